@@ -26,7 +26,7 @@ use crate::quarantine::{self, Quarantine};
 use crate::runs::{Offer, RunArchive, RunFolder, Staging};
 use crate::stats::Counters;
 use crate::steps::Chores;
-use crate::{Book, Label, OpenError, Stats, system};
+use crate::{Book, Label, OpenError, RestoreRecord, Stats, system};
 
 /// Sixteen load in half the time, but hold up other nodes on the same host while they do.
 const LOADING_THREADS_MAX: usize = 3;
@@ -69,6 +69,7 @@ struct Open {
     stagings: Arc<Stagings>,
     chores: Arc<Chores>,
     copies: Arc<Throttle>,
+    restored: RestoreRecord,
     /// Last, so that the lock outlasts all the rest.
     _folder: Arc<Folder>,
 }
@@ -114,6 +115,19 @@ impl Store {
             return Err(OpenError::AlreadyFormatted(folder.path.clone()));
         }
         format(&folder, label, founding.writes)
+    }
+
+    /// Brings a folder of an earlier release up to date, and returns the format that it had. An absent
+    /// or empty folder has none.
+    pub fn migrate(folder: &Path, label: &Label) -> Result<Option<u32>, OpenError> {
+        let host = system::linux();
+        let failed = |error| OpenError::Failed { folder: folder.into(), error };
+        // Locking it would make it.
+        if !host.exists(folder).map_err(failed)? {
+            return Ok(None);
+        }
+        let folder = Folder::lock(host, folder)?;
+        folder.is_formatted().map_err(failed)?.then(|| folder.migrate(label)).transpose()
     }
 
     /// Returns every replica, by group. An absent or empty folder becomes a node with none.
@@ -189,8 +203,9 @@ impl Store {
         });
         let (copies, _folder) =
             (Throttle::new(host, options.copy_bytes_per_second).into(), folder.clone());
-        let store =
-            Store(Arc::new(Open { log, services, shelves, stagings, chores, copies, _folder }));
+        let restored = RestoreRecord::open(host.clone(), &folder.path)?;
+        let open = Open { log, services, shelves, stagings, chores, copies, restored, _folder };
+        let store = Store(Arc::new(open));
         let stored = load_books(&store.0.services, replicas)?;
         for Stored { group, book, .. } in &stored {
             book.shelf().resume();
@@ -232,6 +247,10 @@ impl Store {
     /// Keeps the file of that position until another is named, or no start could prove that it had reached it.
     pub fn keep_log_from(&self, position: LogPosition) {
         self.0.log.keep_from(position);
+    }
+
+    pub fn restore_record(&self) -> &RestoreRecord {
+        &self.0.restored
     }
 
     pub fn disk(&self) -> Disk {
