@@ -344,8 +344,10 @@ impl Witnesses {
         lane.counters.witness_rounds += 1;
         lane.send(witness, Message::Witness { round: self.round, asker: own });
         self.last_question = Some(own);
+        // The masters are nearer than any deputy then, which is left to `seek_third`.
+        let is_last_near = !lane.company.has_two_near() && lane.is_in_our_region(witness.node);
         // Not with each hedge too, which would flood a witness that is merely slow.
-        if self.third_wanted_in == self.round {
+        if self.third_wanted_in == self.round && !is_last_near {
             let machine = lane.other_machine(witness.node);
             // One that is sick has too much to do already, and is left to `seek_third`.
             let suits = |lane: &Lane, it: Endpoint| {
