@@ -14,7 +14,7 @@ use crate::calls::{optional_currency, read_request};
 use crate::{MESSAGE_BYTES_FULL, Malformed, pb};
 
 /// Upper estimates of encoded sizes, without lists and text.
-const ITEM_BYTES: usize = 56;
+const ITEM_BYTES: usize = 64;
 const FAILURE_BYTES: usize = 256;
 
 fn total(counts: &[u32]) -> usize {
@@ -25,6 +25,13 @@ fn total(counts: &[u32]) -> usize {
 fn put_sparse<T: Default>(column: &mut Vec<T>, index: usize, value: T) {
     column.resize_with(index, T::default);
     column.push(value);
+}
+
+/// Takes such a column out, with an entry for each item.
+fn filled<T: Default>(column: Option<&mut Vec<T>>, items: usize) -> std::vec::IntoIter<T> {
+    let mut column = column.map(mem::take).unwrap_or_default();
+    column.resize_with(items, T::default);
+    column.into_iter()
 }
 
 fn millis(left: Span) -> u32 {
@@ -110,13 +117,22 @@ impl pb::Batch {
     /// One for each item, in the order of [`Self::for_each_request`]. Zero means no deadline.
     pub fn take_millis_left(&mut self) -> impl Iterator<Item = u32> + use<> {
         let (transfers, reads) = self.counts();
-        let filled = |column: Option<&mut Vec<u32>>, items| {
-            let mut column = column.map(mem::take).unwrap_or_default();
-            column.resize(items, 0);
-            column.into_iter()
-        };
         filled(self.transfers.as_mut().map(|it| &mut it.millis_left), transfers)
             .chain(filled(self.reads.as_mut().map(|it| &mut it.millis_left), reads))
+    }
+
+    /// Gives every item that has been pushed the highest timestamp that its caller has seen.
+    pub fn set_seen(&mut self, seen: Timestamp) {
+        self.transfers.iter_mut().for_each(|it| it.seen = vec![seen.as_nanos(); it.tags.len()]);
+        self.reads.iter_mut().for_each(|it| it.seen = vec![seen.as_nanos(); it.tags.len()]);
+    }
+
+    /// As [`Self::take_millis_left`].
+    pub fn take_seen(&mut self) -> impl Iterator<Item = Timestamp> + use<> {
+        let (transfers, reads) = self.counts();
+        filled(self.transfers.as_mut().map(|it| &mut it.seen), transfers)
+            .chain(filled(self.reads.as_mut().map(|it| &mut it.seen), reads))
+            .map(Timestamp::from_nanos)
     }
 
     /// The numbers of transfers and of reads.
@@ -142,12 +158,12 @@ impl pb::Batch {
         let transfers = self.transfers.as_ref().map_or(0, |it| {
             let words = [&it.tags, &it.id_high, &it.id_low, &it.owners, &it.wallets];
             let texts = it.currencies.iter().chain(&it.references);
-            8 * (words.map(Vec::len).iter().sum::<usize>() + it.changes.len())
+            8 * (words.map(Vec::len).iter().sum::<usize>() + it.changes.len() + it.seen.len())
                 + 4 * (it.leg_counts.len() + it.millis_left.len())
                 + texts.map(|text| size_of::<String>() + text.len()).sum::<usize>()
         });
         let reads = self.reads.as_ref().map_or(0, |it| {
-            8 * (it.tags.len() + it.wallets.len() + it.at_nanos.len())
+            8 * (it.tags.len() + it.wallets.len() + it.at_nanos.len() + it.seen.len())
                 + 4 * (it.wallet_counts.len() + it.at_kinds.len() + it.millis_left.len())
         });
         transfers + reads

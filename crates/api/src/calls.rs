@@ -53,6 +53,7 @@ impl From<&Transfer> for pb::Transfer {
             legs: transfer.legs.iter().map(leg).collect(),
             currency: transfer.currency.map(|code| code.to_string()).unwrap_or_default(),
             reference: transfer.reference.to_string(),
+            seen: 0,
         }
     }
 }
@@ -97,7 +98,7 @@ impl pb::TransferReply {
 
 impl From<Identity> for pb::LookupRequest {
     fn from(identity: Identity) -> Self {
-        Self { owner: identity.owner, id: Some(identity.id.into()) }
+        Self { owner: identity.owner, id: Some(identity.id.into()), seen: 0 }
     }
 }
 

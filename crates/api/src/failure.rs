@@ -107,6 +107,9 @@ fn encode_refusal(refusal: Refusal) -> pb::Refused {
         }
         Refusal::Clock(ClockRefusal::NotJoined) => plain(Reason::ClockNotJoined),
         Refusal::NoWitness => plain(Reason::NoWitness),
+        Refusal::BehindCaller { by } => {
+            pb::Refused { behind_nanos: by.as_nanos(), ..plain(Reason::BehindCaller) }
+        }
         Refusal::Overloaded { cause, retry_after } => pb::Refused {
             retry_after_nanos: retry_after.as_nanos(),
             cause: cause.name().into(),
@@ -134,6 +137,7 @@ fn decode_refusal(wire: &pb::Refused) -> Refusal {
         }
         Reason::ClockNotJoined => ClockRefusal::NotJoined.into(),
         Reason::NoWitness => Refusal::NoWitness,
+        Reason::BehindCaller => Refusal::BehindCaller { by: Span::from_nanos(wire.behind_nanos) },
         Reason::Overloaded if let Some(limit) = Limit::named(&wire.limit) => {
             Refusal::OverLimit(limit)
         }

@@ -27,6 +27,7 @@ mod files;
 mod pipeline;
 mod retry;
 mod routes;
+mod seen;
 
 use std::time::Duration;
 
@@ -35,6 +36,7 @@ pub use error::{Cause, Error, SetupError};
 pub use files::Courier;
 pub use meridian_api::Period;
 pub use meridian_cluster::Role;
+use meridian_time::Timestamp;
 pub use pipeline::{Answer, Completion, Feed, Item, Pipeline, Snapshot};
 // For the simulator, which runs the dispatcher over connections of its own.
 #[doc(hidden)]
@@ -58,6 +60,9 @@ pub struct Options {
     /// A pipeline connects to the nodes of its region and asks for their routes as it starts, so
     /// that its first items are not slower. Otherwise it connects to a node when it first needs to.
     pub eager: bool,
+    /// Each request carries the highest timestamp that the client has been told, starting from this one,
+    /// and is ordered after it. `None` sends none, which is for tools that check the cluster's own order.
+    pub seen: Option<Timestamp>,
 }
 
 impl Default for Options {
@@ -70,6 +75,7 @@ impl Default for Options {
             // Both streams of the target load, for the length of two failovers.
             backlog: 1 << 19,
             eager: false,
+            seen: Some(Timestamp::ZERO),
         }
     }
 }

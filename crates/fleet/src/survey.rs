@@ -57,7 +57,10 @@ pub struct Survey<'a> {
 
 impl Surveyor {
     pub fn new(cluster: &ClusterFile) -> Result<Self> {
-        let client = Client::new(cluster, Options { deadline: ANSWER_WAIT, ..Options::default() })?;
+        let client = Client::new(
+            cluster,
+            Options { deadline: ANSWER_WAIT, seen: None, ..Options::default() },
+        )?;
         Ok(Self { cluster: cluster.clone(), topology: cluster.topology(), client })
     }
 

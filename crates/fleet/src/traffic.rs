@@ -100,7 +100,7 @@ impl Traffic {
         }
         traffic.ends = Instant::now() + Duration::from_secs(seconds.into());
 
-        let client = Client::new(fleet.cluster(), Options::default())?;
+        let client = Client::new(fleet.cluster(), Options { seen: None, ..Options::default() })?;
         let (stop, stopped) = mpsc::sync_channel(0);
         traffic.auditor = Some((stop, std::thread::spawn(move || audit(&client, &stopped))));
         Ok(traffic)

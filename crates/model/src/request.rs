@@ -197,6 +197,9 @@ pub enum Refusal {
     Expired,
     #[error("a shard did not answer in time")]
     Unavailable,
+    /// It says nothing of the node's other requests, since what the caller has seen may be false.
+    #[error("the node's clock is {by} below a timestamp that the caller has seen")]
+    BehindCaller { by: Span },
     /// This caller has taken its share of the node, which may well have room for others.
     #[error("{0}")]
     OverLimit(Limit),

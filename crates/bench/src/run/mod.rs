@@ -134,6 +134,8 @@ impl Config {
             // The senders keep their own time between batches.
             linger: Duration::ZERO,
             eager: true,
+            // It stands for many callers, and would hide a misorder among them from the check.
+            seen: None,
             ..Options::default()
         };
         (senders, options)

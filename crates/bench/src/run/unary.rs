@@ -112,7 +112,7 @@ pub(super) struct Caller {
 impl Caller {
     /// Connects, and shows its token, for which a node waits only a few seconds.
     pub async fn introduce(&self, dialer: &Dialer) -> bool {
-        self.call::<pb::Interval>(dialer, &dialer.now, pb::NowRequest {}).await.is_ok()
+        self.call::<pb::Interval>(dialer, &dialer.now, pb::NowRequest::default()).await.is_ok()
     }
 
     pub async fn ask(&self, dialer: &Dialer, item: Item) -> Answer {
@@ -133,7 +133,8 @@ impl Caller {
                 }
             }
             Item::Read { wallets, at } => {
-                let read = pb::BalancesRequest { wallets: wallets.to_vec(), at: Some(at.into()) };
+                let read =
+                    pb::BalancesRequest { wallets: wallets.to_vec(), at: Some(at.into()), seen: 0 };
                 match self.call(dialer, &dialer.balances, read).await {
                     Ok(pb::BalancesReply { timestamp, balances }) => Answer::Balances(
                         Timestamp::from_nanos(timestamp),

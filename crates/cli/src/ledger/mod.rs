@@ -18,6 +18,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use meridian_client::{Cause, Client, Error, Options, Role, SetupError};
 use meridian_cluster::{ClusterFile, TOKEN_VARIABLE};
 use meridian_model::{Failure, Invalid, Refusal};
+use meridian_time::Timestamp;
 use serde::Serialize;
 
 use crate::common::{ClusterArg, Output, Usage};
@@ -68,6 +69,9 @@ struct Session {
     /// How long to keep trying.
     #[arg(long, default_value = "10s", value_parser = crate::common::duration)]
     timeout: Duration,
+    /// Order the request after this timestamp, which an earlier command printed, whichever clocks are wrong.
+    #[arg(long, value_name = "NANOSECONDS", value_parser = clap::value_parser!(i64).range(0..))]
+    seen: Option<i64>,
     #[command(flatten)]
     output: Output,
 }
@@ -75,8 +79,14 @@ struct Session {
 impl Session {
     fn connect(&self, role: Role) -> anyhow::Result<(Client, ClusterFile)> {
         let cluster = self.cluster.load()?;
-        let options =
-            Options { region: self.region, role, deadline: self.timeout, ..Options::default() };
+        let seen = Some(Timestamp::from_nanos(self.seen.unwrap_or(0)));
+        let options = Options {
+            region: self.region,
+            role,
+            deadline: self.timeout,
+            seen,
+            ..Options::default()
+        };
         match Client::new(&cluster, options) {
             Ok(client) => Ok((client, cluster)),
             Err(error @ SetupError::Region(_)) => Err(Usage(error.to_string()).into()),
@@ -132,6 +142,9 @@ fn explain(error: Error) -> anyhow::Error {
         }
         Error::Refused(Cause::Node(Failure::Refused(Refusal::Clock(_) | Refusal::NoWitness))) => {
             "Nothing changed. `meridian status` shows each node's clock; try again once they serve."
+        }
+        Error::Refused(Cause::Node(Failure::Refused(Refusal::BehindCaller { .. }))) => {
+            "Nothing changed. Check --seen against `meridian now`, or wait for that time."
         }
         Error::Refused(Cause::Connection(_) | Cause::NoAnswer) => {
             "Nothing changed. Is the cluster running? See `meridian status`."

@@ -266,7 +266,7 @@ async fn read_beside_a_payer(cluster: &Cluster, period: Period, id: &mut u128) -
     };
     let read = async |_| {
         let mut auditor = ledger(cluster, channel.clone(), Role::Auditor);
-        let request = pb::JournalRequest { period: Some(period.into()) };
+        let request = pb::JournalRequest { period: Some(period.into()), ..Default::default() };
         let parts = auditor.journal(request).await.unwrap().into_inner();
         let count = parts.try_fold(0, async |sum, part| Ok(sum + part.commits.len()));
         assert_eq!(count.await.unwrap(), PAYROLLS);

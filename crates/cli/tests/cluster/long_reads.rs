@@ -25,7 +25,7 @@ async fn assert_cut_short<T>(
 /// It is not strong, so it needs no group for its timestamp.
 fn audit_of_the_present() -> pb::AuditRequest {
     let at = Some(ReadAt::Stale(meridian_time::Span::ZERO).into());
-    pb::AuditRequest { at, every_balance: false }
+    pb::AuditRequest { at, every_balance: false, ..Default::default() }
 }
 
 #[test]
@@ -48,7 +48,11 @@ fn a_long_answer_that_misses_a_shard_ends_in_an_error() {
         }
         let audit = ledger.audit(audit_of_the_present()).await.unwrap().into_inner();
         let period = Some(pb::Period { until: audit_of_the_present().at, ..Default::default() });
-        let journal = ledger.journal(pb::JournalRequest { period }).await.unwrap().into_inner();
+        let journal = ledger
+            .journal(pb::JournalRequest { period, ..Default::default() })
+            .await
+            .unwrap()
+            .into_inner();
         tokio::join!(
             assert_cut_short(audit, |part| part.end.is_some() || !part.totals.is_empty()),
             assert_cut_short(journal, |part| part.end.is_some() || !part.commits.is_empty()),
@@ -82,15 +86,18 @@ fn first_part_of_an_audit_ahead() -> (i64, i64, i64) {
         seen = meridian_fleet::block_on(async {
             let mut ledger =
                 LedgerClient::with_interceptor(channel(&cluster).await, bearer.clone());
-            let ahead =
-                ledger.now(pb::NowRequest {}).await.ok()?.get_ref().earliest + 1_900_000_000;
+            let ahead = ledger.now(pb::NowRequest::default()).await.ok()?.get_ref().earliest
+                + 1_900_000_000;
             let at = Some(ReadAt::Timestamp(meridian_time::Timestamp::from_nanos(ahead)).into());
-            let parts = ledger.audit(pb::AuditRequest { at, every_balance: false }).await.ok()?;
+            let parts = ledger
+                .audit(pb::AuditRequest { at, every_balance: false, ..Default::default() })
+                .await
+                .ok()?;
             let first = parts.into_inner().message().await.ok()??;
             Some((
                 ahead,
                 first.timestamp,
-                ledger.now(pb::NowRequest {}).await.ok()?.get_ref().latest,
+                ledger.now(pb::NowRequest::default()).await.ok()?.get_ref().latest,
             ))
         });
         seen.is_some()
@@ -119,14 +126,14 @@ fn a_long_answer_whose_timestamp_cannot_be_proved_past_is_refused_and_not_silent
     let peers = ["node1", "node2"];
     let play = async || {
         let ledger = LedgerClient::with_interceptor(channel(&cluster).await, bearer.clone());
-        let now = async || ledger.clone().now(pb::NowRequest {}).await.ok();
+        let now = async || ledger.clone().now(pb::NowRequest::default()).await.ok();
         let ahead = now().await?.get_ref().earliest + 1_000_000_000;
         let at = Some(ReadAt::Timestamp(meridian_time::Timestamp::from_nanos(ahead)).into());
         let (mut first, mut second) = (ledger.clone(), ledger.clone());
-        let read = pb::BalancesRequest { at, wallets: Vec::new() };
+        let read = pb::BalancesRequest { at, wallets: Vec::new(), ..Default::default() };
         let read = tokio::spawn(async move { first.balances(read).await });
         now().await?;
-        let audit = pb::AuditRequest { at, every_balance: false };
+        let audit = pb::AuditRequest { at, every_balance: false, ..Default::default() };
         let audit = tokio::spawn(async move { second.audit(audit).await.map(drop) });
         now().await?;
         now().await?;

@@ -93,8 +93,11 @@ impl Client {
         period: Period,
         each: impl FnMut(Vec<StatementLine>),
     ) -> Result<Timestamp, Error> {
+        let seen = self.0.seen.nanos();
         let call = |mut to: Connection, period: Period| async move {
-            to.ledger.statement(pb::StatementRequest { wallet, period: Some(period.into()) }).await
+            to.ledger
+                .statement(pb::StatementRequest { wallet, period: Some(period.into()), seen })
+                .await
         };
         Ok(self.follow(wallet, period, call, each).await?.timestamp)
     }
@@ -105,8 +108,9 @@ impl Client {
         period: Period,
         each: impl FnMut(Vec<Commit>),
     ) -> Result<Timestamp, Error> {
+        let seen = self.0.seen.nanos();
         let call = |mut to: Connection, period: Period| async move {
-            to.ledger.journal(pb::JournalRequest { period: Some(period.into()) }).await
+            to.ledger.journal(pb::JournalRequest { period: Some(period.into()), seen }).await
         };
         Ok(self.follow(rand::random(), period, call, each).await?.timestamp)
     }
@@ -131,8 +135,11 @@ impl Client {
         every_balance: bool,
         each: impl FnMut(Vec<WalletBalance>),
     ) -> Result<Audit, Error> {
+        let seen = self.0.seen.nanos();
         let call = |mut to: Connection, period: Period| async move {
-            to.ledger.audit(pb::AuditRequest { at: Some(period.until.into()), every_balance }).await
+            to.ledger
+                .audit(pb::AuditRequest { at: Some(period.until.into()), every_balance, seen })
+                .await
         };
         self.follow(self.0.auditor, Period { until, ..Period::all() }, call, each).await
     }
@@ -165,6 +172,7 @@ impl Client {
                 };
                 let timestamp = Timestamp::from_nanos(part.timestamp);
                 period.until = ReadAt::Timestamp(timestamp);
+                self.0.seen.raise(timestamp);
                 rows += part.rows.len() as u64;
                 if part.end.is_some_and(|end| end.rows != rows) {
                     return Err(Error::Refused(Malformed("a long answer lacks rows").into()));

@@ -13,12 +13,13 @@ use std::sync::{Arc, OnceLock};
 use meridian_api::pb;
 use meridian_cluster::ClusterFile;
 use meridian_model::{Found, Identity, NodeId, Outcome, ReadAt, Transfer, WalletId};
-use meridian_time::Interval;
+use meridian_time::{Interval, Timestamp};
 use tokio::sync::oneshot;
 
 use crate::dial::Dialer;
 use crate::pipeline::{Feed, Pump};
 use crate::routes::Routes;
+use crate::seen::Seen;
 use crate::{Answer, Cause, Completion, Error, Item, Options, Pipeline, SetupError, Snapshot};
 pub use long::Audit;
 pub use open::Opened;
@@ -36,6 +37,7 @@ struct Inner {
     /// As the cluster file has them. Only a pipeline sends enough to gain from fresher ones.
     routes: Routes,
     peers: Vec<Peer>,
+    seen: Seen,
     /// Audits all go to the node near this wallet, where they can share a scan.
     auditor: WalletId,
     pipeline: OnceLock<io::Result<Pipeline<Waiter>>>,
@@ -55,6 +57,7 @@ impl Client {
             dialer: Arc::new(Dialer::new(cluster, options.role)?),
             routes: Routes::new(Arc::new(cluster.topology()), options.region),
             peers: cluster.nodes.iter().map(|_| Peer::default()).collect(),
+            seen: Seen::new(options.seen),
             pipeline: OnceLock::new(),
         })))
     }
@@ -76,8 +79,25 @@ impl Client {
         self.pump().run(feed).await;
     }
 
+    /// The highest timestamp that it has been told. Another process orders its requests after those by
+    /// starting from it: see [`Options::seen`].
+    pub fn seen(&self) -> Option<Timestamp> {
+        self.0.seen.get()
+    }
+
+    fn told(&self, now: pb::Interval) -> Interval {
+        let now = Interval::from(now);
+        self.0.seen.raise(now.earliest);
+        now
+    }
+
     fn pump<T>(&self) -> Pump<T> {
-        Pump::new(self.0.dialer.clone(), self.0.routes.clone(), &self.0.options)
+        Pump::new(
+            self.0.dialer.clone(),
+            self.0.routes.clone(),
+            self.0.seen.clone(),
+            &self.0.options,
+        )
     }
 
     /// A decline is an outcome, not an error. Dropping the future does not cancel the transfer.
@@ -115,26 +135,31 @@ impl Client {
     /// An interval that contains true time, with `earliest` above every transfer confirmed before.
     pub async fn now(&self) -> Result<Interval, Error> {
         let anywhere = self.0.routes.to_read(rand::random());
-        let now =
-            self.call(anywhere, |mut to| async move { to.ledger.now(pb::NowRequest {}).await });
-        Ok(now.await?.into())
+        let now = self.call(anywhere, |mut to| async move {
+            to.ledger.now(pb::NowRequest { seen: self.0.seen.nanos() }).await
+        });
+        Ok(self.told(now.await?))
     }
 
     pub async fn lookup(&self, identity: Identity) -> Result<Found, Error> {
         let owner = self.0.routes.to_write(identity.owner);
         let found = self.call(owner, |mut to| async move {
-            to.ledger.lookup(pb::LookupRequest::from(identity)).await
+            to.ledger
+                .lookup(pb::LookupRequest { seen: self.0.seen.nanos(), ..identity.into() })
+                .await
         });
-        Found::try_from(found.await?).map_err(|malformed| Error::Refused(malformed.into()))
+        let found = found.await?;
+        found.outcome.inspect(|it| self.0.seen.raise(Timestamp::from_nanos(it.timestamp)));
+        Found::try_from(found).map_err(|malformed| Error::Refused(malformed.into()))
     }
 
     /// Asks exactly this node, once. So do the methods below. All of them panic if the cluster
     /// file has no such node.
     pub async fn now_on(&self, node: NodeId) -> Result<Interval, Error> {
         let now = self.call_once(node, Effect::None, |mut to| async move {
-            to.ledger.now(pb::NowRequest {}).await
+            to.ledger.now(pb::NowRequest { seen: self.0.seen.nanos() }).await
         });
-        Ok(now.await?.into())
+        Ok(self.told(now.await?))
     }
 
     /// With `groups`, it lists the node's replicas too.

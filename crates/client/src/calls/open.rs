@@ -54,6 +54,7 @@ impl Client {
                 error => error,
             })?;
             opened.timestamp = opened.timestamp.max(Timestamp::from_nanos(reply.timestamp));
+            self.0.seen.raise(opened.timestamp);
             opened.created += reply.created;
             done += count;
             progress(done);
@@ -76,6 +77,7 @@ impl Client {
             ranges,
             wallets: Vec::new(),
             job_wallets,
+            seen: self.0.seen.nanos(),
         };
         let reply = self.call_after_lookup(first, |mut to| {
             let request = request.clone();

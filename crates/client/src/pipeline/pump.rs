@@ -11,6 +11,7 @@ use super::{Completion, Item, table};
 use crate::Options;
 use crate::dial::Dialer;
 use crate::routes::Routes;
+use crate::seen::Seen;
 
 /// A caller that makes its items on the thread that sends them: see
 /// [`Client::drive`](crate::Client::drive). No method should take long.
@@ -34,12 +35,11 @@ pub struct Pump<T> {
 }
 
 impl<T> Pump<T> {
-    pub fn new(dialer: Arc<Dialer>, routes: Routes, options: &Options) -> Self {
-        Self {
-            streams: Streams::new(dialer, routes.nodes()),
-            dispatcher: Dispatcher::new(routes, options, rand::random()),
-            backlog: options.backlog.min(table::ITEMS_MAX),
-        }
+    pub fn new(dialer: Arc<Dialer>, routes: Routes, seen: Seen, options: &Options) -> Self {
+        let streams = Streams::new(dialer, routes.nodes());
+        let mut dispatcher = Dispatcher::new(routes, options, rand::random());
+        dispatcher.seen = seen;
+        Self { streams, dispatcher, backlog: options.backlog.min(table::ITEMS_MAX) }
     }
 
     pub fn backlog(&self) -> usize {

@@ -20,6 +20,8 @@ pub struct Call {
     pub request: Request,
     pub arrived: Monotonic,
     pub deadline: Timestamp,
+    /// Its stamp must be above this. See [`seen`](super::seen).
+    pub seen: Timestamp,
     /// The window that it has a place in, until its leaders have answered.
     pub window: Option<GroupId>,
     /// The first frame to leave after it arrived. Only readings from after that count for it.

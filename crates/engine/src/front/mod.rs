@@ -9,6 +9,7 @@ mod advance;
 mod asking;
 mod calls;
 mod candidates;
+mod seen;
 mod sharing;
 mod witness;
 
@@ -27,6 +28,7 @@ use admission::{Admission, Decision, leaders};
 use advance::Advance;
 use asking::{backoff, resend_if_due, send};
 use calls::{CALLS_MAX, Call, Calls, Stage};
+use seen::{Ahead, Seen};
 use sharing::Sharing;
 use witness::Witnesses;
 
@@ -38,12 +40,14 @@ struct Arrival {
     ticket: Ticket,
     request: Request,
     deadline: Timestamp,
+    seen: Timestamp,
 }
 
 pub struct Front {
     calls: Calls,
     sharing: Sharing,
     admission: Admission<Arrival>,
+    seen: Seen,
     witnesses: Witnesses,
     advance: Advance,
     has_more_to_resend: bool,
@@ -60,6 +64,7 @@ impl Front {
                 lane.config.limits.requests,
                 lane.config.topology.sharding.groups + 1,
             ),
+            seen: Seen::default(),
             witnesses: Witnesses::new(lane),
             advance: Advance::default(),
             has_more_to_resend: false,
@@ -67,7 +72,7 @@ impl Front {
     }
 
     pub fn under_way(&self) -> usize {
-        self.calls.len() + self.admission.queued()
+        self.calls.len() + self.admission.queued() + self.seen.len()
     }
 
     /// Hints that this call is about to be answered.
@@ -95,6 +100,26 @@ impl Front {
         if let Err(invalid) = check(&request, lane.config.topology.sharding) {
             return reply(lane, ticket, Reply::Failed(invalid.into()));
         }
+        match lane.clock {
+            Ok(own) if own.latest <= time.seen => {
+                if self.seen.hold(lane.now, own, Ahead { ticket, request, time }) {
+                    lane.counters.waited_for_caller += 1;
+                } else {
+                    refuse(lane, ticket, Refusal::BehindCaller { by: time.seen - own.latest });
+                }
+            }
+            _ => self.seek_admission(lane, ticket, request, time),
+        }
+    }
+
+    #[inline(always)]
+    fn seek_admission(
+        &mut self,
+        lane: &mut Lane,
+        ticket: Ticket,
+        request: Request,
+        time: RequestTime,
+    ) {
         let counter = lane.counter();
         let deadline = match lane.clock {
             Err(why) => return refuse(lane, ticket, why.into()),
@@ -106,7 +131,7 @@ impl Front {
             return refuse(lane, ticket, Overload::SlowLeader.refusal());
         }
         let waited = (counter - time.sent).max(Span::ZERO);
-        let arrival = Arrival { ticket, request, deadline };
+        let arrival = Arrival { ticket, request, deadline, seen: time.seen };
         match self.admission.decide(lane.now, window, waited, self.calls.len()) {
             Decision::Start => self.admit(lane, window, arrival),
             Decision::Queue => {
@@ -118,6 +143,15 @@ impl Front {
     }
 
     pub fn admit_queued(&mut self, lane: &mut Lane) {
+        for Ahead { ticket, request, time } in self.seen.take_due(lane.now) {
+            // That wait was no sign of overload.
+            self.seek_admission(
+                lane,
+                ticket,
+                request,
+                RequestTime { sent: Monotonic::MAX, ..time },
+            );
+        }
         while let Some((window, arrival)) = self.admission.next(lane.now) {
             self.admit(lane, window, arrival);
         }
@@ -125,10 +159,13 @@ impl Front {
 
     #[inline(always)]
     fn admit(&mut self, lane: &mut Lane, window: GroupId, arrival: Arrival) {
-        let Arrival { ticket, request, deadline } = arrival;
+        let Arrival { ticket, request, deadline, seen } = arrival;
         let own = match lane.clock {
             Err(why) => return refuse(lane, ticket, why.into()),
             Ok(own) if deadline < own.earliest => return refuse(lane, ticket, Refusal::Expired),
+            Ok(own) if own.latest <= seen => {
+                return refuse(lane, ticket, Refusal::BehindCaller { by: seen - own.latest });
+            }
             Ok(own) => own,
         };
         self.admission.start(lane.now, window);
@@ -144,6 +181,7 @@ impl Front {
             request,
             arrived,
             deadline,
+            seen,
             window: Some(window),
             since,
             stamp,
@@ -203,6 +241,11 @@ impl Front {
 
     fn stamp(&mut self, lane: &mut Lane, id: CallId, stamp: Timestamp) {
         let Some(call) = self.calls.get(id) else { return };
+        // Our clock had passed it, but may have fallen back before it was read for the stamp.
+        if stamp <= call.seen && matches!(call.stage, Stage::Stamping) {
+            let by = call.seen - stamp;
+            return self.fail(lane, id, Refusal::BehindCaller { by }.into());
+        }
         if matches!(call.request, Request::Transfer(_)) {
             lane.counters.stamp_wait_nanos += (lane.now - call.arrived).as_nanos() as u64;
             // Not below a hasty stamp, so that what is invalid now is so for a late hasty copy too.
@@ -437,6 +480,7 @@ impl Front {
         let own_wait = lane.gate.next().map_or(Span::MAX, |next| next - passed + Span::NANOSECOND);
         let own_wait = own_wait.min(self.witnesses.seek_third(lane));
         let own_wait = own_wait.min(self.witnesses.release_held(lane));
+        let own_wait = own_wait.min(self.seen.wait(lane.now));
         if !lane.needs_second_clock() {
             return own_wait;
         }

@@ -20,6 +20,7 @@ counters! {
     confirmed declined openings reads times_told refused queued unknown conflicts invalid
     refused_lasting refused_waited shed_for_delay refused_full refused_expired expired_at_leader
     refused_clock refused_no_witness refused_unavailable
+    waited_for_caller refused_behind_caller
     batches transfer_nanos stamp_wait_nanos commit_wait_nanos
     turns messages frames_sent frame_bytes_sent frames_malformed frames_fenced entries_proposed
     stamped_alone hasty hasty_returned hasty_refused witness_rounds witness_hedges contradictions clock_behind reads_moved_up resyncs gate_pings leader_searches resends
@@ -50,6 +51,7 @@ impl Counters {
             Refusal::Expired => &mut self.refused_expired,
             Refusal::Clock(_) => &mut self.refused_clock,
             Refusal::NoWitness => &mut self.refused_no_witness,
+            Refusal::BehindCaller { .. } => &mut self.refused_behind_caller,
             Refusal::Unavailable => &mut self.refused_unavailable,
             Refusal::OverLimit(_) => unreachable!("the node applies those before the engine"),
         }

@@ -215,19 +215,21 @@ impl Default for Limits {
     }
 }
 
-/// Moments in the life of a request, by the counter of [`Reading`].
+/// Moments in the life of a request. The first two are by the counter of [`Reading`].
 #[derive(Clone, Copy, Debug)]
 pub struct RequestTime {
     /// When its client sent it, as near as the node can tell.
     pub sent: Monotonic,
     /// It is not started after this.
     pub deadline: Monotonic,
+    /// The highest timestamp that its caller has seen, which it is not started before. It may be false.
+    pub seen: Timestamp,
 }
 
 impl Default for RequestTime {
     /// It has not waited, and has no deadline.
     fn default() -> Self {
-        Self { sent: Monotonic::MAX, deadline: Monotonic::MAX }
+        Self { sent: Monotonic::MAX, deadline: Monotonic::MAX, seen: Timestamp::ZERO }
     }
 }
 

@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use meridian_engine::{Input, RequestTime, Ticket};
 use meridian_model::{Reply, Request, prefetch_all, prefetch_end};
-use meridian_time::{Monotonic, Span};
+use meridian_time::{Monotonic, Span, Timestamp};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
@@ -38,6 +38,8 @@ pub struct Submission {
     transit: Span,
     /// What each request had left when it was sent. Zero or missing means no deadline.
     millis_left: Vec<u32>,
+    /// The highest timestamp that each one's caller has seen. Missing means none.
+    seen: Vec<Timestamp>,
     /// Its part of what its token may have under way.
     share: Option<OwnedSemaphorePermit>,
 }
@@ -68,11 +70,16 @@ impl Submission {
             expects_company: true,
             transit: Span::ZERO,
             millis_left: Vec::new(),
+            seen: Vec::new(),
         }
     }
 
     pub fn within(self, millis_left: Vec<u32>) -> Self {
         Self { millis_left, ..self }
+    }
+
+    pub fn above(self, seen: Vec<Timestamp>) -> Self {
+        Self { seen, ..self }
     }
 
     pub fn after(self, transit: Span) -> Self {
@@ -90,7 +97,7 @@ impl Submission {
 
     /// About the memory that it takes. A unit of weight is four legs or four wallets.
     pub fn bytes(&self) -> usize {
-        (size_of::<Request>() + 12) * self.requests.capacity() + 64 * self.weight
+        (size_of::<Request>() + 20) * self.requests.capacity() + 64 * self.weight
     }
 
     pub fn requests(&self) -> usize {
@@ -165,10 +172,16 @@ impl Callers {
         // A wait for its token's turn is no reason to refuse it.
         let sent_for_wait = if is_limited { now.1 } else { sent };
         let mut millis_left = submission.millis_left.into_iter();
+        let mut seen = submission.seen.into_iter();
         submission.requests.into_iter().zip(tickets).map(move |(request, ticket)| {
             let left = millis_left.next().filter(|&millis| millis > 0);
             let deadline = left.map_or(Monotonic::MAX, |it| sent + Span::from_millis(it.into()));
-            Input::Request { ticket, request, time: RequestTime { sent: sent_for_wait, deadline } }
+            let seen = seen.next().unwrap_or(Timestamp::ZERO);
+            Input::Request {
+                ticket,
+                request,
+                time: RequestTime { sent: sent_for_wait, deadline, seen },
+            }
         })
     }
 

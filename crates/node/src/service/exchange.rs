@@ -20,7 +20,7 @@ use meridian_model::limits::{
     ITEM_BYTES, Limit, Metered, PAUSE_MAX, SMALL_READ_WALLETS, SUBMISSION_WEIGHT, UNANSWERED_ITEMS,
 };
 use meridian_model::{Invalid, LEGS_MAX, Reply, Request};
-use meridian_time::Monotonic;
+use meridian_time::{Monotonic, Timestamp};
 use slab::Slab;
 use tokio::sync::mpsc;
 use tokio::time::Sleep;
@@ -83,6 +83,7 @@ pub struct Pile {
     pub tags: Vec<u64>,
     pub requests: Vec<Request>,
     pub millis_left: Vec<u32>,
+    pub seen: Vec<Timestamp>,
     weight: usize,
 }
 
@@ -192,7 +193,7 @@ impl Exchange {
         let refused = Cell::new(Duration::ZERO);
         let submit = |sort,
                       lane,
-                      Pile { tags, requests, millis_left, .. },
+                      Pile { tags, requests, millis_left, seen, .. },
                       wide: &Option<Box<WideReads>>| {
             let outlet = match (sort, wide) {
                 (Sort::Wide(_), Some(wide)) => &wide.replies.outlet,
@@ -200,6 +201,7 @@ impl Exchange {
             };
             let submission = Submission::batch(outlet.clone(), tags, requests)
                 .within(millis_left)
+                .above(seen)
                 .after(transit);
             match sort {
                 Sort::Prompt => lanes.submit(lane, submission),
@@ -209,7 +211,7 @@ impl Exchange {
             }
         };
         let (lane_for, mut kind_of, mut failed) = (lanes.dealer(), caller.sorter(), Tagged::new());
-        let mut place = |mut tag, request: Result<Request, Invalid>, millis_left| match request {
+        let mut place = |mut tag, request: Result<Request, Invalid>, left, seen| match request {
             Err(invalid) => failed.push((tag, Reply::Failed(invalid.into()))),
             Ok(_) if full => failed.push((tag, Reply::Failed(FULL.into()))),
             Ok(request) => {
@@ -232,12 +234,14 @@ impl Exchange {
                     pile.tags.reserve(share);
                     pile.requests.reserve(share);
                     pile.millis_left.reserve(share);
+                    pile.seen.reserve(share);
                 }
                 meridian_model::prefetch_end(&pile.requests);
                 pile.weight += request.weight();
                 pile.tags.push(tag);
                 pile.requests.push(request);
-                pile.millis_left.push(millis_left);
+                pile.millis_left.push(left);
+                pile.seen.push(seen);
                 // The widest transfers go one by one, so that ordinary ones can pass between them.
                 let is_wide = matches!(sort, Sort::Limited(Metered::WideTransfer));
                 if pile.weight >= if is_wide { LEGS_MAX / 8 } else { SUBMISSION_WEIGHT } {
@@ -251,8 +255,14 @@ impl Exchange {
             let older = older.min(u32::MAX.into()) as u32;
             let left = |it: u32| if it == 0 { 0 } else { it.saturating_sub(older).max(1) };
             let mut millis_left = batch.take_millis_left().map(left);
+            let mut seen = batch.take_seen();
             batch.for_each_request(|tag, request| {
-                place(tag, request, millis_left.next().unwrap_or(0))
+                place(
+                    tag,
+                    request,
+                    millis_left.next().unwrap_or(0),
+                    seen.next().unwrap_or_default(),
+                )
             })?;
         }
         drop((lane_for, kind_of));

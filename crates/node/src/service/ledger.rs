@@ -41,6 +41,10 @@ pub fn failure(reply: Reply) -> Status {
     }
 }
 
+async fn pass<T: Sync>(call: &Call<T>, seen: i64) -> Result<(), Status> {
+    caller(call).pass(seen, Deadline::of(call)).await.map_err(status_of)
+}
+
 pub fn transfer_reply(reply: Reply) -> Result<pb::TransferReply, Status> {
     match reply {
         Reply::Transfer(outcome) => Ok(outcome.into()),
@@ -64,7 +68,8 @@ impl pb::ledger_server::Ledger for Ledger {
     type AuditStream = Parts<pb::AuditPart>;
 
     async fn now(&self, call: Call<pb::NowRequest>) -> Answer<pb::Interval> {
-        match caller(&call).ask_within(Request::Now, Deadline::of(&call)).await {
+        match caller(&call).ask_within(Request::Now, Deadline::of(&call), call.get_ref().seen).await
+        {
             Reply::Now(interval) => Ok(Response::new(interval.into())),
             other => Err(failure(other)),
         }
@@ -75,6 +80,7 @@ impl pb::ledger_server::Ledger for Ledger {
         call: Call<pb::OpenWalletsRequest>,
     ) -> Answer<pb::OpenWalletsReply> {
         require(&call, Role::Operator)?;
+        pass(&call, call.get_ref().seen).await?;
         let (topology, place) = (self.node.cluster.load().topology(), caller(&call).place);
         // The leaders would stop it too, but only after it had filled the ledger for good.
         let wallets_max = topology.wallets_max(self.node.id, self.node.wallets_max);
@@ -94,22 +100,25 @@ impl pb::ledger_server::Ledger for Ledger {
 
     async fn transfer(&self, call: Call<pb::Transfer>) -> Answer<pb::TransferReply> {
         require(&call, Role::Payer)?;
-        let left = Deadline::of(&call);
+        let (left, seen) = (Deadline::of(&call), call.get_ref().seen);
         let (caller, request) = (caller(&call), Request::Transfer(call.into_inner().try_into()?));
-        transfer_reply(caller.ask_within(request, left).await).map(Response::new)
+        transfer_reply(caller.ask_within(request, left, seen).await).map(Response::new)
     }
 
     async fn lookup(&self, call: Call<pb::LookupRequest>) -> Answer<pb::LookupReply> {
-        let left = Deadline::of(&call);
-        match caller(&call).ask_within(Request::Lookup(call.into_inner().try_into()?), left).await {
+        let (left, seen) = (Deadline::of(&call), call.get_ref().seen);
+        match caller(&call)
+            .ask_within(Request::Lookup(call.into_inner().try_into()?), left, seen)
+            .await
+        {
             Reply::Lookup(found) => Ok(Response::new(found.into())),
             other => Err(failure(other)),
         }
     }
 
     async fn balances(&self, call: Call<pb::BalancesRequest>) -> Answer<pb::BalancesReply> {
-        let left = Deadline::of(&call);
-        let reply = caller(&call).ask_within(call.into_inner().try_into()?, left).await;
+        let (left, seen) = (Deadline::of(&call), call.get_ref().seen);
+        let reply = caller(&call).ask_within(call.into_inner().try_into()?, left, seen).await;
         balances_reply(reply).map(Response::new)
     }
 
@@ -124,8 +133,9 @@ impl pb::ledger_server::Ledger for Ledger {
     }
 
     async fn statement(&self, call: Call<pb::StatementRequest>) -> Answer<Self::StatementStream> {
+        pass(&call, call.get_ref().seen).await?;
         let caller = caller(&call);
-        let pb::StatementRequest { wallet, period } = call.into_inner();
+        let pb::StatementRequest { wallet, period, .. } = call.into_inner();
         let Period { after, until } = period.unwrap_or_default().try_into()?;
         let read = self.long_reads.begin(Some(caller), Some(wallet), until).await?;
         let empty = |timestamp| pb::StatementPart { timestamp, ..Default::default() };
@@ -133,6 +143,7 @@ impl pb::ledger_server::Ledger for Ledger {
     }
 
     async fn journal(&self, call: Call<pb::JournalRequest>) -> Answer<Self::JournalStream> {
+        pass(&call, call.get_ref().seen).await?;
         let caller = caller(&call);
         let Period { after, until } = call.into_inner().period.unwrap_or_default().try_into()?;
         let read = self.long_reads.begin(Some(caller), None, until).await?;
@@ -141,8 +152,9 @@ impl pb::ledger_server::Ledger for Ledger {
     }
 
     async fn audit(&self, call: Call<pb::AuditRequest>) -> Answer<Self::AuditStream> {
+        pass(&call, call.get_ref().seen).await?;
         let caller = caller(&call);
-        let pb::AuditRequest { at, every_balance } = call.into_inner();
+        let pb::AuditRequest { at, every_balance, .. } = call.into_inner();
         let at = ReadAt::try_from(at.unwrap_or_default())?;
         if at == ReadAt::Strong && !every_balance {
             return self.totals.audit(caller, &self.long_reads.thread).await.map(Response::new);

@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 
 use meridian_cluster::Role;
 use meridian_model::limits::{self, Limit, Meter, Metered};
-use meridian_model::{Refusal, Reply, Request};
-use meridian_time::Timestamp;
+use meridian_model::{Failure, Refusal, Reply, Request};
+use meridian_time::{Interval, Timestamp};
 use meridian_timekeeper::Clock;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -178,13 +178,28 @@ impl Caller {
     }
 
     pub async fn ask(&self, request: Request) -> Reply {
-        self.ask_within(request, Deadline { began: Instant::now(), millis_left: 0 }).await
+        self.ask_within(request, Deadline { began: Instant::now(), millis_left: 0 }, 0).await
     }
 
-    pub async fn ask_within(&self, request: Request, deadline: Deadline) -> Reply {
+    /// Before a call that becomes many requests, some of which may be shared with other callers.
+    /// It ends once the clock has passed `seen`, which with a right clock is at once.
+    pub async fn pass(&self, seen: i64, deadline: Deadline) -> Result<(), Failure> {
+        let has_passed = |now: Interval| now.latest.as_nanos() > seen;
+        if seen <= 0 || self.meters.clock.read().interval.is_ok_and(has_passed) {
+            return Ok(());
+        }
+        match self.ask_within(Request::Now, deadline, seen).await {
+            Reply::Failed(failure) => Err(failure),
+            _ => Ok(()),
+        }
+    }
+
+    /// `seen` is that field of the call's message.
+    pub async fn ask_within(&self, request: Request, deadline: Deadline, seen: i64) -> Reply {
         let (kind, lane) = (self.sorter()(&request), self.meters.lanes.of_request(&request));
         let (submission, reply) = Submission::one(request);
-        let Some(submission) = deadline.apply(submission) else {
+        let Some(submission) = deadline.apply(submission.above(vec![Timestamp::from_nanos(seen)]))
+        else {
             return Reply::Failed(Refusal::Expired.into());
         };
         match kind {

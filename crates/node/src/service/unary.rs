@@ -18,6 +18,7 @@ use hyper::header::{CONTENT_TYPE, HeaderMap, HeaderValue};
 use meridian_api::pb;
 use meridian_model::limits::{Metered, SUBMISSION_WEIGHT};
 use meridian_model::{Reply, Request};
+use meridian_time::Timestamp;
 use prost::Message;
 use slab::Slab;
 use tokio::runtime::Handle;
@@ -56,19 +57,29 @@ impl Method {
     }
 
     /// `None` unless the body is exactly one valid message, to which no limit applies for a payer.
-    pub fn decode(self, body: &[u8]) -> Option<Request> {
+    pub fn decode(self, body: &[u8]) -> Option<Decoded> {
         let (&[0, length @ ..], message) = body.split_first_chunk::<PREFIX_BYTES>()? else {
             return None;
         };
         let message = Some(message).filter(|it| it.len() == u32::from_be_bytes(length) as usize)?;
-        let request = match self {
+        let (seen, request) = match self {
             Self::Transfer => {
-                Request::Transfer(pb::Transfer::decode(message).ok()?.try_into().ok()?)
+                let wire = pb::Transfer::decode(message).ok()?;
+                (wire.seen, Request::Transfer(wire.try_into().ok()?))
             }
-            Self::Balances => pb::BalancesRequest::decode(message).ok()?.try_into().ok()?,
+            Self::Balances => {
+                let wire = pb::BalancesRequest::decode(message).ok()?;
+                (wire.seen, wire.try_into().ok()?)
+            }
         };
-        matches!(Metered::of(&request, |_| true), None | Some(Metered::Small)).then_some(request)
+        matches!(Metered::of(&request, |_| true), None | Some(Metered::Small))
+            .then_some(Decoded { request, seen: Timestamp::from_nanos(seen) })
     }
+}
+
+pub struct Decoded {
+    request: Request,
+    seen: Timestamp,
 }
 
 /// A call that waits for its reply. It is charged until that has been sent, even if the caller has
@@ -80,7 +91,7 @@ pub struct Waiting {
 }
 
 /// Each request comes with its milliseconds left.
-pub struct Desk(mpsc::UnboundedSender<(Request, u32, Waiting)>);
+pub struct Desk(mpsc::UnboundedSender<(Decoded, u32, Waiting)>);
 
 impl Desk {
     /// All the desks of a node share `under_way`.
@@ -90,7 +101,7 @@ impl Desk {
         Self(desk)
     }
 
-    pub fn leave(&self, request: Request, millis_left: u32, waiting: Waiting) {
+    pub fn leave(&self, request: Decoded, millis_left: u32, waiting: Waiting) {
         let left = self.0.send((request, millis_left, waiting));
         assert!(left.is_ok(), "a desk is served for as long as it is open");
     }
@@ -99,7 +110,7 @@ impl Desk {
 /// Tasks run in the order of their waking. So by the time that the first call has woken this one,
 /// every connection that was ready with it has left its calls too.
 async fn serve(
-    mut calls: mpsc::UnboundedReceiver<(Request, u32, Waiting)>,
+    mut calls: mpsc::UnboundedReceiver<(Decoded, u32, Waiting)>,
     lanes: Arc<Lanes>,
     under_way: Arc<AtomicUsize>,
 ) {
@@ -110,16 +121,18 @@ async fn serve(
             1.. = calls.recv_many(&mut came, SUBMISSION_WEIGHT) => {
                 let are_many = under_way.fetch_add(came.len(), Relaxed) + came.len() > FEW_CALLS;
                 let lane_for = lanes.dealer();
-                for (request, millis_left, call) in came.drain(..) {
+                for (Decoded { request, seen }, millis_left, call) in came.drain(..) {
                     let pile = &mut piles[lane_for(&request)];
                     pile.tags.push(waiting.insert(call) as u64);
                     pile.requests.push(request);
                     pile.millis_left.push(millis_left);
+                    pile.seen.push(seen);
                 }
                 for (lane, pile) in piles.iter_mut().enumerate().filter(|it| !it.1.tags.is_empty()) {
-                    let Pile { tags, requests, millis_left, .. } = std::mem::take(pile);
+                    let Pile { tags, requests, millis_left, seen, .. } = std::mem::take(pile);
                     let submission = Submission::batch(replies.outlet.clone(), tags, requests);
-                    lanes.submit(lane, submission.within(millis_left).expecting_company(are_many));
+                    let submission = submission.within(millis_left).above(seen);
+                    lanes.submit(lane, submission.expecting_company(are_many));
                 }
             }
             Some(answered) = replies.receiver.recv() => {
@@ -170,7 +183,11 @@ fn framed(message: impl Message) -> Vec<u8> {
 fn only_one_whole_valid_message_that_no_limit_applies_to_takes_the_short_way() {
     use meridian_model::ReadAt;
     let read = |wallets: u64, at: ReadAt| {
-        framed(pb::BalancesRequest { wallets: (0..wallets).collect(), at: Some(at.into()) })
+        framed(pb::BalancesRequest {
+            wallets: (0..wallets).collect(),
+            at: Some(at.into()),
+            seen: 0,
+        })
     };
     let is_short = |body: &[u8]| Method::Balances.decode(body).is_some();
     let plain = read(2, ReadAt::Strong);

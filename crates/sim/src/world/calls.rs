@@ -59,6 +59,11 @@ impl World {
         self.ask_for(to, request, time, None)
     }
 
+    /// The same for a caller that has `seen` a timestamp.
+    pub fn ask_above(&mut self, to: Endpoint, request: Request, seen: Timestamp) -> Option<CallId> {
+        self.ask_for(to, request, RequestTime { seen, ..RequestTime::default() }, None)
+    }
+
     pub(super) fn ask_for(
         &mut self,
         to: Endpoint,

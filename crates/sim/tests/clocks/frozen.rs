@@ -419,10 +419,9 @@ fn a_front_finds_a_third_clock_beyond_its_usual_witnesses() {
     assert!(bank.try_for(ms(1_000), 3, &bank.payment_in(0)).unwrap().is_some());
 }
 
-/// Three machines of six are frozen, and bear each other out as two once did.
-#[test]
-#[should_panic(expected = "a later transfer has a lower timestamp")]
-fn limit_three_frozen_machines_misorder_the_transfers_of_two_clients() {
+/// Three machines of six are frozen, and bear each other out as two once did. Meanwhile another group
+/// confirms a transfer. Gives one of the three, and that timestamp.
+pub fn with_three_frozen() -> (Bank, NodeId, Timestamp) {
     let mut bank = Bank::open(Shape { nodes: 6, groups: 2, ..Shape::default() }, None).unwrap();
     let frozen = bank.world.topology().placement[0].wanted.clone();
     let rest: Vec<_> = bank.world.node_ids().filter(|it| !frozen.contains(it)).collect();
@@ -433,7 +432,14 @@ fn limit_three_frozen_machines_misorder_the_transfers_of_two_clients() {
     }
     bank.world.run_for(ms(1_000)).unwrap();
     let first = bank.insist(bank.world.leader_of(1).unwrap(), &bank.payment_in(1)).unwrap();
-    let second = bank.try_for(ms(1), frozen[0], &bank.payment_in(0)).unwrap();
+    (bank, frozen[0], first)
+}
+
+#[test]
+#[should_panic(expected = "a later transfer has a lower timestamp")]
+fn limit_three_frozen_machines_misorder_the_transfers_of_two_clients() {
+    let (mut bank, node, first) = with_three_frozen();
+    let second = bank.try_for(ms(1), node, &bank.payment_in(0)).unwrap();
     assert!(second.is_none_or(|it| it > first), "a later transfer has a lower timestamp");
 }
 

@@ -1,21 +1,9 @@
 //! Faults of time that are still open. Each test asserts what should happen.
 
 use meridian_model::Request;
-use meridian_sim::{Fault, Shape};
+use meridian_sim::Shape;
 
 use crate::bank::{Bank, ms};
-use crate::old_disks::after_draining_two_that_told_the_time;
-
-/// Only the two know of that time, and the write-off is the decision not to wait for them.
-#[test]
-#[should_panic(expected = "time goes back after a write-off")]
-fn known_bug_a_write_off_of_two_machines_forgets_the_time_that_they_told() {
-    let (mut bank, said) = after_draining_two_that_told_the_time().unwrap();
-    bank.world.run_for(ms(1_000)).unwrap();
-    (2..5).for_each(|node| bank.world.inject(Fault::ClockWord { node, lost: vec![0, 1] }));
-    let told = bank.try_for(ms(20_000), 2, &Request::Now).unwrap();
-    assert!(told.is_none_or(|it| it > said), "time goes back after a write-off");
-}
 
 /// No node is a sponsor, so they wait for the retired one.
 #[test]

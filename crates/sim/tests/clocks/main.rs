@@ -10,6 +10,7 @@ mod old_disks;
 mod old_lines;
 mod pauses;
 mod retiring;
+mod seen;
 mod slow_links;
 mod small_steps;
 mod support;

@@ -27,6 +27,7 @@ use super::table::{Key, Table};
 use super::{Answer, Completion, Item, Snapshot};
 use crate::retry::{Budget, Tried};
 use crate::routes::{Destination, Routes};
+use crate::seen::Seen;
 use crate::{Cause, Error, Options};
 
 /// How often silence and overdue tries are looked for while there is work.
@@ -83,6 +84,7 @@ pub struct Dispatcher<T> {
     deadline: Span,
     linger: Span,
     eager: bool,
+    pub(crate) seen: Seen,
     routes: Routes,
     routes_asked_at: Monotonic,
     links: Vec<Link>,
@@ -112,6 +114,7 @@ impl<T> Dispatcher<T> {
             deadline: options.deadline.into(),
             linger: options.linger.into(),
             eager: options.eager,
+            seen: Seen::new(options.seen),
             links,
             refusals: Refusals::new(routes.groups(), options.deadline.into()),
             outage: Outage::new(routes.groups(), options.deadline.into()),
@@ -296,6 +299,7 @@ impl<T> Dispatcher<T> {
                 }
                 link.flying.push_back(next);
             }
+            self.seen.get().inspect(|&seen| batch.set_seen(seen));
             link.last_batch = batch.counts();
             batch.sent_micros = (now - Monotonic::ZERO).as_micros() as u64;
             wires.send(node, batch);
@@ -351,11 +355,15 @@ impl<T> Dispatcher<T> {
         let current = self.table.is_current(key);
         let Some(pending) = self.table.get_mut(key) else { return };
         let result = match (&pending.item, reply) {
-            (Item::Transfer(_), Reply::Transfer(outcome)) => Ok(Answer::Transfer(outcome)),
+            (Item::Transfer(_), Reply::Transfer(outcome)) => {
+                self.seen.raise(outcome.timestamp);
+                Ok(Answer::Transfer(outcome))
+            }
             (Item::Transfer(_), Reply::Conflict) => Err(Error::Conflict),
             (Item::Read { wallets, .. }, Reply::Balances { timestamp, balances })
                 if balances.len() == wallets.len() =>
             {
+                self.seen.raise(timestamp);
                 Ok(Answer::Read(Snapshot { timestamp, balances }))
             }
             (_, Reply::Failed(failure)) => return self.try_failed(node, key, Cause::Node(failure)),

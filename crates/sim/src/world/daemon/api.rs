@@ -119,10 +119,14 @@ impl World {
                     let read = self.counter(node);
                     let transit = self.daemon(node).api.transits.entry(stream).or_default();
                     let sent = read - transit.of(batch.sent_micros, read);
-                    let mut times = batch.take_millis_left().map(|left| RequestTime {
-                        sent,
-                        deadline: sent + Span::from_millis(left.into()),
-                    });
+                    let mut times =
+                        batch.take_millis_left().zip(batch.take_seen()).map(|(left, seen)| {
+                            RequestTime {
+                                sent,
+                                seen,
+                                deadline: sent + Span::from_millis(left.into()),
+                            }
+                        });
                     let each = |tag, request| match (request, times.next().expect("each has one")) {
                         (Ok(request), time) => {
                             requests.push((Caller { stream, tag }, request, time))
