@@ -240,6 +240,9 @@ impl Witnesses {
         }
         let Some(oldest) = self.halfway.front() else { return Span::MAX };
         let due = oldest.since + self.patience(lane);
+        // The other near witnesses have their turn before the masters.
+        let hurry_at =
+            if lane.company.has_two_near() { due + self.patience(lane) } else { oldest.since };
         if lane.now >= self.seek_third_at.max(due) {
             self.seek_third_at = lane.now + timing::TICK;
             let first = oldest.machine.filter(|_| oldest.checked_in.is_none());
@@ -252,8 +255,7 @@ impl Witnesses {
             }
         }
         let wait = self.seek_third_at.max(due) - lane.now;
-        let has_near_deputy = lane.now < due && lane.company.has_two_near();
-        if has_near_deputy { wait } else { wait.min(self.hurry_masters(lane)) }
+        wait.min(if lane.now < hurry_at { hurry_at - lane.now } else { self.hurry_masters(lane) })
     }
 
     /// Returns when to look for their answers.
@@ -350,8 +352,11 @@ impl Witnesses {
         if self.third_wanted_in == self.round && !is_last_near {
             let machine = lane.other_machine(witness.node);
             // One that is sick has too much to do already, and is left to `seek_third`.
+            // So is the one near machine, which has been too slow if the witness is far.
             let suits = |lane: &Lane, it: Endpoint| {
-                lane.other_machine(it.node) != machine && !lane.is_sick(it.node)
+                lane.other_machine(it.node) != machine
+                    && !lane.is_sick(it.node)
+                    && (lane.company.has_two_near() || !lane.is_in_our_region(it.node))
             };
             let deputy =
                 self.deputy.filter(|&it| suits(lane, it) && lane.is_in_our_region(it.node));

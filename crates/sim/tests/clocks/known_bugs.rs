@@ -1,7 +1,7 @@
 //! Faults of time that are still open. Each test asserts what should happen.
 
 use meridian_model::Request;
-use meridian_sim::Shape;
+use meridian_sim::{Fault, Shape};
 
 use crate::bank::{Bank, ms};
 

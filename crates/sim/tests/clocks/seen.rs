@@ -34,6 +34,11 @@ fn insist(bank: &mut Bank, node: NodeId, request: &Request, seen: Timestamp) -> 
     panic!("node {node} never answered {request:?}")
 }
 
+fn judge(mut bank: Bank) {
+    bank.world.run_for(ms(5_000)).unwrap();
+    bank.world.judge().unwrap();
+}
+
 fn is_behind(reply: &Reply) -> bool {
     matches!(reply, Reply::Failed(Failure::Refused(Refusal::BehindCaller { .. })))
 }
@@ -59,7 +64,7 @@ fn one_client_stays_in_order_beside_three_frozen_machines() {
         let reply = ask(&mut bank, node, request, first);
         assert!(is_behind(&reply), "{request:?}: {reply:?}");
         assert!(insist(&mut bank, node, request, first) > first, "{request:?}");
-        bank.world.judge().unwrap();
+        judge(bank);
     }
 }
 
@@ -94,7 +99,7 @@ fn a_request_waits_for_a_time_that_is_a_little_ahead() {
         let seen = bank.world.now() + ms(50);
         assert!(timestamp_of(&ask(&mut bank, 0, request, seen)) > Some(seen), "{request:?}");
     }
-    bank.world.judge().unwrap();
+    judge(bank);
 }
 
 #[test]
@@ -112,7 +117,7 @@ fn every_kind_of_request_is_refused_for_a_time_that_is_far_ahead() {
         let reply = ask(&mut bank, 0, request, Timestamp::from_nanos(i64::MIN));
         assert!(!matches!(reply, Reply::Failed(_)), "{request:?}: {reply:?}");
     }
-    bank.world.judge().unwrap();
+    judge(bank);
 }
 
 #[test]
@@ -125,8 +130,7 @@ fn false_times_hold_up_no_other_request_and_raise_no_stamp() {
     }
     let paid = bank.insist(0, &bank.payment_in(0)).unwrap();
     assert!(paid < bank.world.now() && bank.world.now() < began + ms(50));
-    bank.world.run_for(ms(2_000)).unwrap();
-    bank.world.judge().unwrap();
+    judge(bank);
 }
 
 #[test]
