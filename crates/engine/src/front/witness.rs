@@ -5,7 +5,7 @@
 //! is hedged by asking the next. The same question gets the gate its second `earliest`.
 //!
 //! A transfer may [need a third clock](Lane::needs_third_clock). The same round then goes to a *deputy* too.
-//! If that is far or slow, the masters are asked to check our clock, and whichever comes first will do.
+//! If no near one serves, the masters are asked to check our clock, and whichever comes first will do.
 
 use std::collections::VecDeque;
 
@@ -71,6 +71,8 @@ pub struct Witnesses {
     /// The last round that one waits for since the masters' check.
     again_in: u64,
     seek_third_at: Monotonic,
+    /// Whether the last transfer had its third clock from a near witness.
+    was_third_near: bool,
     /// Whether a transfer has come halfway since the masters were last hurried.
     lacks_check: bool,
     last_question: Option<Interval>,
@@ -104,6 +106,7 @@ impl Witnesses {
             third_wanted_in: 0,
             again_in: 0,
             seek_third_at: Monotonic::ZERO,
+            was_third_near: true,
             lacks_check: false,
             last_question: None,
             answered: 0,
@@ -222,6 +225,9 @@ impl Witnesses {
             if is_third && from != self.favourite {
                 self.deputy = Some(from);
             }
+            if is_done {
+                self.was_third_near = is_third && lane.is_in_our_region(from.node);
+            }
             lane.counters.stamped_alone += u64::from(is_done && !is_third);
             done.extend(is_done.then_some((it.call, it.stamp.max(stamp))));
             !is_done
@@ -240,9 +246,6 @@ impl Witnesses {
         }
         let Some(oldest) = self.halfway.front() else { return Span::MAX };
         let due = oldest.since + self.patience(lane);
-        // The other near witnesses have their turn before the masters.
-        let hurry_at =
-            if lane.company.has_two_near() { due + self.patience(lane) } else { oldest.since };
         if lane.now >= self.seek_third_at.max(due) {
             self.seek_third_at = lane.now + timing::TICK;
             let first = oldest.machine.filter(|_| oldest.checked_in.is_none());
@@ -255,7 +258,8 @@ impl Witnesses {
             }
         }
         let wait = self.seek_third_at.max(due) - lane.now;
-        wait.min(if lane.now < hurry_at { hurry_at - lane.now } else { self.hurry_masters(lane) })
+        let is_near = lane.company.has_two_near() && self.was_third_near;
+        if is_near { wait } else { wait.min(self.hurry_masters(lane)) }
     }
 
     /// Returns when to look for their answers.
