@@ -30,6 +30,8 @@ byte now = 1, clock[MACHINES] = 1, frozen;
 /* The first transfer's timestamp, once it is confirmed. */
 byte confirmed;
 byte front, witness, stamp, a, b;
+/* How far the front's counter has run since the second transfer arrived. */
+byte waited;
 bool has_arrived, is_checked, is_alone;
 
 #ifdef SEEN
@@ -51,6 +53,12 @@ bool has_arrived, is_checked, is_alone;
 #define first_stamp clock[front]
 #endif
 
+#ifdef KEEPS_THE_OLD_READING
+#define corrected 0
+#else
+#define corrected (clock[front] - waited)
+#endif
+
 active proctype world() {
     select(front : 0 .. MACHINES - 1);
     do
@@ -59,7 +67,7 @@ active proctype world() {
         now++;
         for (a : 0 .. MACHINES - 1) {
             if
-            :: clock[a]++
+            :: clock[a]++; waited = waited + (a == front && has_arrived)
             :: clock[a] + 1 < now
             :: clock[a] + 1 == now && frozen < FROZEN -> frozen++
             fi
@@ -93,7 +101,7 @@ active proctype world() {
         :: witness != front && b != front && b != witness ->
             stamp = max(stamp, max(clock[witness], clock[b])); break
         :: witness != front && is_checked ->
-            stamp = max(stamp, max(clock[witness], clock[front])); break
+            stamp = max(stamp, max(clock[witness], corrected)); break
         :: else -> witness = 0; b = 0
         fi
     }

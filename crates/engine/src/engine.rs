@@ -485,6 +485,7 @@ impl<D: Disk> Engine<D> {
         self.groups.each_stirred(|group| group.advance(&mut self.lane));
         loop {
             self.empty_inbox();
+            self.front.stamp_checked(&mut self.lane);
             self.front.open_gate(&mut self.lane);
             self.front.admit_queued(&mut self.lane);
             self.groups.each_stirred(|group| group.wake(&mut self.lane));

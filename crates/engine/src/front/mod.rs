@@ -239,6 +239,23 @@ impl Front {
         }
     }
 
+    /// The masters may have corrected our clock in checking it. So it is read again, and taken back to when
+    /// the transfer came. If that is far above its stamp, one clock is not enough to say so.
+    #[inline]
+    pub fn stamp_checked(&mut self, lane: &mut Lane) {
+        let Some(own) = lane.second_reading() else { return };
+        while let Some((id, stamp)) = self.witnesses.take_checked(lane) {
+            let Some(call) = self.calls.get(id) else { continue };
+            let came_by = own.latest - (lane.now - call.arrived);
+            if came_by - stamp > ERROR_BOUND_MAX {
+                self.witnesses.enqueue_transfer(lane, id);
+            } else {
+                lane.counters.stamped_alone += 1;
+                self.stamp(lane, id, stamp.max(came_by));
+            }
+        }
+    }
+
     fn stamp(&mut self, lane: &mut Lane, id: CallId, stamp: Timestamp) {
         let Some(call) = self.calls.get(id) else { return };
         // Our clock had passed it, but may have fallen back before it was read for the stamp.

@@ -42,8 +42,6 @@ struct Halfway {
     /// When that answered, by the lane's time and by the counter.
     since: Monotonic,
     counter: Monotonic,
-    /// The first round since the masters checked our clock after that.
-    checked_in: Option<u64>,
 }
 
 pub struct Witnesses {
@@ -68,8 +66,6 @@ pub struct Witnesses {
     deputy: Option<Endpoint>,
     /// The last round that a transfer needs it in.
     third_wanted_in: u64,
-    /// The last round that one waits for since the masters' check.
-    again_in: u64,
     seek_third_at: Monotonic,
     /// Whether the last transfer had its third clock from a near witness.
     was_third_near: bool,
@@ -104,7 +100,6 @@ impl Witnesses {
             halfway: VecDeque::new(),
             deputy: None,
             third_wanted_in: 0,
-            again_in: 0,
             seek_third_at: Monotonic::ZERO,
             was_third_near: true,
             lacks_check: false,
@@ -206,7 +201,6 @@ impl Witnesses {
             stamp,
             since: lane.now,
             counter: lane.counter(),
-            checked_in: None,
         });
     }
 
@@ -221,34 +215,34 @@ impl Witnesses {
         let (machine, mut done) = (lane.other_machine(from.node), vec![]);
         self.halfway.retain(|it| {
             let is_third = it.round <= round && it.machine != machine;
-            let is_done = is_third || it.checked_in.is_some_and(|first| first <= round);
             if is_third && from != self.favourite {
                 self.deputy = Some(from);
             }
-            if is_done {
-                self.was_third_near = is_third && lane.is_in_our_region(from.node);
+            if is_third {
+                self.was_third_near = lane.is_in_our_region(from.node);
             }
-            lane.counters.stamped_alone += u64::from(is_done && !is_third);
-            done.extend(is_done.then_some((it.call, it.stamp.max(stamp))));
-            !is_done
+            done.extend(is_third.then_some((it.call, it.stamp.max(stamp))));
+            !is_third
         });
         done
+    }
+
+    /// The next transfer for which the masters have taken the place of a third clock, with its stamp so far.
+    #[inline]
+    pub fn take_checked(&mut self, lane: &Lane) -> Option<(CallId, Timestamp)> {
+        let checked = self.halfway.pop_front_if(|it| lane.company.is_checked_after(it.counter))?;
+        self.was_third_near = false;
+        Some((checked.call, checked.stamp))
     }
 
     /// Puts the last question to more witnesses if the deputy is slow. Returns when to be called again.
     #[inline]
     pub fn seek_third(&mut self, lane: &mut Lane) -> Span {
-        // The masters may take the place of a third clock. Ours may have been corrected, so it is read again.
-        let checked =
-            self.halfway.iter_mut().take_while(|it| lane.company.is_checked_after(it.counter));
-        for it in checked.filter(|it| it.checked_in.is_none()) {
-            (it.checked_in, self.again_in) = (Some(self.round + 1), self.round + 1);
-        }
         let Some(oldest) = self.halfway.front() else { return Span::MAX };
         let due = oldest.since + self.patience(lane);
         if lane.now >= self.seek_third_at.max(due) {
             self.seek_third_at = lane.now + timing::TICK;
-            let first = oldest.machine.filter(|_| oldest.checked_in.is_none());
+            let first = oldest.machine;
             let widely = lane.now - oldest.since > timing::SILENCE + lane.links.lags.usual() * 2;
             let rare = widely.then(|| self.candidates.next_of_the_rest()).flatten();
             for &other in self.candidates.usual().iter().chain(&rare) {
@@ -264,9 +258,7 @@ impl Witnesses {
 
     /// Returns when to look for their answers.
     fn hurry_masters(&mut self, lane: &mut Lane) -> Span {
-        let Some(newest) = self.halfway.back().filter(|it| it.checked_in.is_none()) else {
-            return Span::MAX;
-        };
+        let Some(newest) = self.halfway.back() else { return Span::MAX };
         if std::mem::take(&mut self.lacks_check) {
             lane.effects.push(Effect::CheckClock);
         }
@@ -301,8 +293,7 @@ impl Witnesses {
 
     /// Starts a round if one is due. Returns when to be called again at the latest.
     pub fn ask(&mut self, lane: &mut Lane, own: Interval, gate_needs_reading: bool) -> Span {
-        let is_asked_again = self.again_in > self.round;
-        if self.waiting.is_empty() && !gate_needs_reading && !is_asked_again {
+        if self.waiting.is_empty() && !gate_needs_reading {
             self.waiting_since = None;
             return Span::MAX;
         }
@@ -317,7 +308,7 @@ impl Witnesses {
                 let next = self.candidates.next(self.favourite, widely, lane.last_told_time);
                 self.start_round(lane, own, next);
             }
-            _ if new_calls || is_asked_again => self.start_round(lane, own, self.favourite),
+            _ if new_calls => self.start_round(lane, own, self.favourite),
             None if lane.now - self.asked_at < PING_GAP => {
                 return self.asked_at + PING_GAP - lane.now;
             }
