@@ -200,6 +200,10 @@ pub enum Refusal {
     /// It says nothing of the node's other requests, since what the caller has seen may be false.
     #[error("the node's clock is {by} below a timestamp that the caller has seen")]
     BehindCaller { by: Span },
+    #[error(
+        "the disks of a shard are nearly full, so it takes no new transfers or wallets; see `meridian status`"
+    )]
+    DiskFull,
     /// This caller has taken its share of the node, which may well have room for others.
     #[error("{0}")]
     OverLimit(Limit),
@@ -271,4 +275,7 @@ pub enum Invalid {
          all; check the range, or add memory or nodes"
     )]
     LedgerFull { wallets_max: u64 },
+    /// How a group logs and tells [`Refusal::DiskFull`]. No client sees it in this form.
+    #[error("{}", Refusal::DiskFull)]
+    DiskFull,
 }
