@@ -169,6 +169,7 @@ For the rules as they stand, see [Joining](../docs/design.md#joining).
 - [two-frozen-machines](two-frozen-machines.md): two frozen machines served a stale strong read.
 - [third-clock](third-clock.md) †: two frozen machines misordered a transfer.
 - [third-clock-from-a-master](third-clock-from-a-master.md): so did two that were a whole region.
+- [seen](seen.md): a caller keeps its own order against any number of wrong clocks.
 - [gaps-in-joining](gaps-in-joining.md) †: a way past joining that is open.
 - [unsaved-proof](unsaved-proof.md): a node forgot how far time had come.
 - [short-step-unsaved](short-step-unsaved.md): a short step forward was served before it was saved.

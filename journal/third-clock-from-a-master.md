@@ -16,7 +16,7 @@ Longer freezes were caught by another guess from timing: no leader took a transf
 The simulator charges nothing for the clock's thread or the masters, so the last column leaves out up to 500 questions a second to each master from each such node.
 
 The masters' check existed already, as the way out for two machines that are left alone. All that is new is `Client::hurry`, which asks each master once more. It is an ordinary NTP request, so the agreement outvotes liars as ever.
-The far witnesses are still asked, and the first answer wins. Stock servers limit their clients' rate and are never hurried, so under them a region of two pays as in the middle row.
+The far witnesses are asked after 3 ms, and the first answer wins. Stock servers limit their clients' rate and are never hurried, so under them a region of two pays as in the middle row.
 
 **Options that lost.**
 
@@ -25,6 +25,17 @@ The far witnesses are still asked, and the first answer wins. Stock servers limi
 
 **Two mistakes.** The check must be asked for strictly after the transfer's first witness answered. In the simulator no time passes within a turn, so the hurried request left in the same nanosecond and did not count.
 Under load the next turn's request hid that, and only the test with one transfer at a time showed it. A regular round in that same nanosecond then did the same to one transfer in ten.
+
+**Four fault tests failed on the way,** and each was mended in the engine:
+
+| test | the cause | the change |
+|---|---|---|
+| A ring of six across regions waited 1.4 s, against 1.18 | Each round also went to both far witnesses, perhaps only retelling the run | They are asked only when the masters are late |
+| A starved node did not say that it was sick within 5 s | Its neighbour, having turned to a far witness, asked it for the third clock in every round | It asks only far ones then |
+| A ring of six in one region had a p99 of 8.9 ms as it healed, against 8.06 | The masters were hurried whenever the deputy was 3 ms late | With a third near machine, only once a transfer has had to do without it |
+| A starved cluster across far regions confirmed 548 transfers, against 1,000 | After the check the front asked its witness again, to read a clock that may have been corrected | It reads its own, and takes that back to the transfer's arrival. |
+
+The first ring has a tail that its four seeds do not show, with or without a third clock: over 1.18 s in 7 of 40 seeds with one, and in 5 of 26 without.
 
 **What else leaned on late frames.**
 

@@ -10,7 +10,10 @@ use crate::access::{channel, token};
 use crate::harness::Cluster;
 
 /// Sends the batches and closes its side. Returns the answers in the order of their tags.
-async fn exchange(cluster: &Cluster, batches: Vec<pb::Batch>) -> Result<Vec<(u64, Reply)>, Status> {
+pub async fn exchange(
+    cluster: &Cluster,
+    batches: Vec<pb::Batch>,
+) -> Result<Vec<(u64, Reply)>, Status> {
     let bearer = Bearer::new(&token(cluster, Role::Payer)).unwrap();
     let mut ledger = LedgerClient::with_interceptor(channel(cluster).await, bearer);
     let mut answers = ledger.exchange(futures_util::stream::iter(batches)).await?.into_inner();

@@ -37,6 +37,7 @@ mod released;
 mod resizing;
 mod restores;
 mod searching;
+mod seen;
 mod sick_disk;
 mod sick_node;
 mod sources;
