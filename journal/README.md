@@ -372,7 +372,7 @@ For the rules as they stand, see [The operator's word](../docs/design.md#the-ope
 - [deaf-voter](deaf-voter.md): a node that heard nothing got no stand-in.
 - [slow-names](slow-names.md): slow name servers stopped every new connection.
 - [two-nodes-cut-off](two-nodes-cut-off.md): clients went to and fro between two nodes that were cut off.
-- [last-known-node](last-known-node.md) †: a client with an old cluster file depends on the last node that it knows.
+- [last-known-node](last-known-node.md): a client with an old cluster file depended on the last node that it knew, and now learns of others.
 - [slow-answer-slows-a-failover](slow-answer-slows-a-failover.md) †: one slow answer made a later failover slow.
 
 ### Sick and overloaded nodes

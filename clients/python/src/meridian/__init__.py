@@ -1,11 +1,14 @@
-"""The Python client of Meridian. Start with `Client`."""
+"""The Python client of Meridian. Start with `Client`, or with `AsyncClient` for asyncio."""
 
+from meridian._async import AsyncClient
 from meridian._client import Client
 from meridian._errors import Conflict, Denied, Invalid, MeridianError, Refused, Unknown
 from meridian._values import (
     UNBLOCKED,
+    After,
     Audit,
     Commit,
+    Failed,
     Interval,
     Lookup,
     Opened,
@@ -21,11 +24,14 @@ from meridian._values import (
 
 __all__ = [
     "UNBLOCKED",
+    "After",
+    "AsyncClient",
     "Audit",
     "Client",
     "Commit",
     "Conflict",
     "Denied",
+    "Failed",
     "Interval",
     "Invalid",
     "Lookup",
