@@ -11,7 +11,6 @@ mod lag;
 mod links;
 mod newcomers;
 mod past;
-mod reckoning;
 mod roll;
 mod routes;
 mod support;
@@ -42,7 +41,6 @@ pub use health::{Examination, Trips};
 use joining::Joining;
 use links::Links;
 use past::Past;
-use reckoning::Reckoning;
 use routes::Routes;
 pub use routes::Sent;
 use unsynced::Unsynced;
@@ -78,7 +76,8 @@ pub struct Lane {
     /// The lane's own count of time, which never goes back or leaps, whatever the counter does.
     pub now: Monotonic,
     last_counter: Option<Monotonic>,
-    reckoning: Reckoning,
+    /// The counter and the `earliest` of the last reading that had a time.
+    last_time: Option<(Monotonic, Timestamp)>,
     pub standing: Standing,
     /// When replicas next look at their timers. One that cannot wait brings it forward.
     pub tick_at: Monotonic,
@@ -145,7 +144,7 @@ impl Lane {
             profile,
             now: Monotonic::ZERO,
             last_counter: None,
-            reckoning: Reckoning::default(),
+            last_time: None,
             standing: Standing::default(),
             tick_at: Monotonic::ZERO,
             clock: Err(ClockRefusal::Unsynchronised),
@@ -191,9 +190,12 @@ impl Lane {
         let last = self.last_counter.replace(reading.counter).unwrap_or(reading.counter);
         let passed = (reading.counter - last).clamp(Span::ZERO, timing::LEAP_MAX);
         self.now += passed;
-        self.reckoning.watch(reading);
+        if let Ok(time) = reading.interval {
+            self.last_time = Some((reading.counter, time.earliest));
+        }
         self.links.begin_turn(passed);
         self.health.begin_turn(passed);
+        self.company.watch(reading);
         self.past.watch(reading, self.links.next_sequence());
         (self.clock, self.may_witness) = (reading.interval, reading.may_witness);
         if self.keeps_floor() {
@@ -219,6 +221,12 @@ impl Lane {
     #[inline]
     pub fn counter(&self) -> Monotonic {
         self.last_counter.unwrap_or(Monotonic::ZERO)
+    }
+
+    /// For what needs a time that is roughly right even while the clock refuses, and orders no answer.
+    /// None until the clock has first told one.
+    pub fn rough_time(&self) -> Option<Timestamp> {
+        self.last_time.map(|(then, time)| time + (self.counter() - then))
     }
 
     pub fn end_turn(&mut self, effects: &mut Vec<Effect>) {
@@ -316,7 +324,7 @@ impl Lane {
         let has_reading = earliest != Timestamp::ZERO;
         let Some(machine) = self.other_machine(from.node).filter(|_| has_reading) else { return };
         self.last_told_time = Some(from);
-        self.company.hear(machine, self.now);
+        self.company.hear(from.node, &self.config.topology, self.config.me.node);
         if let Ok(own) = self.clock {
             self.time_hop(from.node, earliest, own);
         }

@@ -45,6 +45,8 @@ pub struct ClockOptions {
     pub role: Role,
     /// See [`ClientOptions::offset`].
     pub offset: Span,
+    /// See [`ClientOptions::may_hurry`].
+    pub may_hurry: bool,
 }
 
 /// One look at the clock.
@@ -106,6 +108,7 @@ impl ClockOptions {
             drift: Drift::UNDER_SERVERS,
             role: Role::Observer,
             offset: Span::ZERO,
+            may_hurry: false,
         }
     }
 
@@ -124,7 +127,8 @@ impl ClockOptions {
         let sources = sources.map(|TimeSource { name, key, .. }| SourceOptions { name, key });
         let options = ClientOptions::new(sources.collect(), self.liars, self.poll, os::random());
         options.validate().map_err(io::Error::other)?;
-        Ok(ClientOptions { drift: self.drift, role: self.role, offset: self.offset, ..options })
+        let &Self { drift, role, offset, may_hurry, .. } = self;
+        Ok(ClientOptions { drift, role, offset, may_hurry, ..options })
     }
 
     pub(crate) fn resolve(&self) -> Vec<Option<SocketAddr>> {
@@ -192,6 +196,15 @@ impl Clock {
         let counter = oscillator.read(raw);
         let interval = estimate.ok_or(ClockRefusal::Unsynchronised).and_then(|it| it.read(counter));
         Reading { counter, interval, may_witness: standing.may_witness, run: standing.run }
+    }
+
+    /// See [`Client::hurry`].
+    pub fn hurry(&self) {
+        let mut state = self.shared.lock();
+        let now = state.counter();
+        state.client.hurry(now);
+        drop(state);
+        self.syncer.wake();
     }
 
     /// Drops all that the clock knows. Readings are refused from now until the masters answer.
