@@ -99,6 +99,7 @@ impl World {
                 self.rehearsal = unchanged;
                 self.leave_mark(node);
                 self.start_twin(node, Loss::Unsynced);
+                self.nodes[usize::from(node)].twin.iter_mut().for_each(|it| it.is_snapshot = true);
             }
         }
     }
@@ -123,8 +124,8 @@ impl World {
             self.process(node).ambush = None;
         }
         let taken_at = self.frozen_since(node).filter(|_| self.is_up(node))?;
+        self.nodes[usize::from(node)].twin.as_mut()?.is_snapshot = true;
         self.swap_twins(node);
-        self.signal_restore(node, self.generation(node));
         Some(self.now - taken_at)
     }
 }

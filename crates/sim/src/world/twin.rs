@@ -18,6 +18,8 @@ pub struct Twin {
     pub disk: NodeDisk,
     pub life: u32,
     generation: Generation,
+    /// Its host signals a restore when it first wakes.
+    pub(super) is_snapshot: bool,
     /// What has come due for it.
     pub(super) events: Vec<Event>,
     since: Timestamp,
@@ -65,6 +67,7 @@ impl World {
             disk,
             life,
             generation: node.generation,
+            is_snapshot: false,
             events: vec![],
             since,
             saved,
@@ -109,7 +112,7 @@ impl World {
         let node = &mut self.nodes[usize::from(id)];
         node.starts += 1;
         node.second_future = Some(node.starts);
-        node.twin = Some(Twin { life: node.starts, ..twin });
+        node.twin = Some(Twin { life: node.starts, is_snapshot: true, ..twin });
     }
 
     /// Does nothing while the one that should run is down.
@@ -126,9 +129,13 @@ impl World {
         }
         let since = std::mem::replace(&mut twin.since, self.now);
         let keeps_clock = std::mem::take(&mut twin.keeps_clock);
+        let is_restored = std::mem::take(&mut twin.is_snapshot);
         let file = node.own_file.clone().unwrap_or_else(|| self.topology.clone());
         for event in std::mem::take(&mut twin.events) {
             self.schedule_for(id, self.now, event);
+        }
+        if is_restored {
+            self.signal_restore(id, self.generation(id));
         }
         self.tell_of_file(id, file, self.now);
         // The world has not followed what a broken oscillator did to the frozen one's clock.
