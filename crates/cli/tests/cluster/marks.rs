@@ -32,7 +32,8 @@ fn await_held(cluster: &Cluster) {
 
 /// Whether these nodes' clocks have followed a step of 2 s.
 pub fn are_ahead(cluster: &Cluster, nodes: &[u16]) -> bool {
-    let survey = cluster.surveyor().survey();
+    let surveyor = cluster.surveyor();
+    let survey = surveyor.survey();
     let ahead = (UNIX_EPOCH.elapsed().unwrap() + Duration::from_millis(1_500)).as_nanos() as i64;
     let clock = |node: u16| survey.nodes[usize::from(node)].as_ref().ok()?.clock;
     nodes.iter().all(|&node| clock(node).is_some_and(|it| it.earliest > ahead))

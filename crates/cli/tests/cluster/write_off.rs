@@ -98,7 +98,7 @@ fn a_request_that_was_made_before_a_restart_writes_nothing_off() {
     // Sooner than 2 s after its start it would refuse any word.
     request();
     std::thread::sleep(std::time::Duration::from_millis(2_500));
-    let client = client_within(&cluster, 12);
+    let client = Client::new(cluster.fleet.cluster(), Options::default()).unwrap();
     let released = |request| block_on(client.release(0, request)).unwrap().len();
     assert_eq!((released(late), surveyor.survey().total("write_offs")), (0, 0));
     assert_eq!(released(request()), groups as usize);
