@@ -313,6 +313,21 @@ fn a_step_of_the_sources_does_not_hide_a_restore() -> Ending {
     Ok(())
 }
 
+/// Each replica is in a region of its own, and the others' servers take the step three seconds later.
+#[test]
+fn a_step_that_only_the_restored_machines_servers_have_taken_does_not_hide_a_restore() -> Ending {
+    let restore: Act = &|story, it| {
+        let region = story.world.topology().nodes[usize::from(it.restored)].region.into();
+        let offset = UNDONE * -1;
+        story.then(Fault::StepMasters { region, masters: (0..5).collect(), offset });
+        let fault = Fault::StepSources { offset, within: Span::ZERO }.into();
+        story.then(Fault::Later { after: secs(3), fault });
+        revert(story, it)
+    };
+    let shape = Shape { regions: 3, wan_delay: ms(1), ..stock(3) };
+    Disguise { shape, restore, ..undisguised() }.hides_nothing()
+}
+
 /// The step is minutes old when the machine is put back by as much.
 #[test]
 fn an_old_step_back_does_not_hide_a_restore() -> Ending {
@@ -324,7 +339,7 @@ fn an_old_step_back_does_not_hide_a_restore() -> Ending {
         .hides_nothing()
 }
 
-/// The sources are ahead for a while, which the laggard misses. They step back as the machine is put back by as much.
+/// The sources are ahead for a while, which the laggard misses, and its counter drifts. They step back as the machine is put back by as much.
 #[test]
 fn steps_that_the_laggard_has_missed_do_not_hide_a_restore() -> Ending {
     for (shape, by, ahead_for, lag) in [
@@ -337,6 +352,8 @@ fn steps_that_the_laggard_has_missed_do_not_hide_a_restore() -> Ending {
         (stock(3), 200, 400, 0),
     ] {
         let before_the_snapshot: Act = &|story, it| {
+            story.then(Fault::Wander { node: it.laggard, ppb: -190_000 });
+            story.then(Fault::Wander { node: it.restored, ppb: 190_000 });
             story.deafen(it.laggard, secs(ahead_for + 1));
             story.step(ms(by));
             story.wait(secs(3))?;
