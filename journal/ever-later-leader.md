@@ -42,4 +42,5 @@ Killing the node ended the wait in under 3 s, in one replay that is not kept as 
 
 **The story.** 240 stories of a starved leader did not come to this. What they lacked was the seed's two pauses, one of the leader and one of a peer, which had ended just before the starving began.
 With those, at 400 to 1,000 µs a byte and 850 ms after the leader's pause began, about one seed in twelve keeps its group for 26 to 29 s. In about 3,000 runs none kept it for good, as the seed's leader may have.
+Once frames had become two bytes shorter, it no longer showed at 600 µs and seemed mended. At 450 µs it showed in 41 seeds of 80, so the test now tries many rates.
 So the story shows the slow discovery and the late word, and probably not the last step, in which the lag fades. It is `known_bug_a_starved_leader_that_has_just_been_paused_keeps_its_group` in `sim/tests/late_leader.rs`.

@@ -127,7 +127,7 @@ fn its_lag_holds_up_no_election_in_a_later_term() {
 
 /// The leader of group 1 is starved just as it wakes from a pause, while its peers are still late from another.
 /// Returns how long it keeps its group, up to a minute.
-fn reign_after_a_pause(seed: u64) -> Result<Span, Violation> {
+fn reign_after_a_pause(seed: u64, per_byte: Span) -> Result<Span, Violation> {
     let ms = Span::from_millis;
     let load = Load { node: 20, requests_per_s: 100_000, ..Load::default() };
     let shape = Shape { on_one_machine: 2, lanes: 2, load, real_store: false, ..shape(1, 4, 3) };
@@ -140,18 +140,22 @@ fn reign_after_a_pause(seed: u64) -> Result<Span, Violation> {
         world.run_for(ms(gap))?;
     }
     let began = world.now();
-    world.inject(Fault::Starve { node: 1, per_byte: Span::from_micros(600), length: SECOND * 90 });
+    world.inject(Fault::Starve { node: 1, per_byte, length: SECOND * 90 });
     while world.leader_of(1).is_none_or(|it| it == 1) && world.now() - began < SECOND * 60 {
         world.run_for(ms(250))?;
     }
     Ok(world.now() - began)
 }
 
-/// It is slow to find itself sick, and its word of that then waits in a long queue.
+/// It is slow to find itself sick, and its word of that then waits in a long queue. The rates that show it move with
+/// the size of a frame, so many are tried.
 #[test]
-fn a_starved_leader_that_has_just_been_paused_loses_its_group() {
-    for seed in 1..=80 {
-        let reign = reign_after_a_pause(seed).unwrap();
-        assert!(reign < SECOND * 25, "the starved leader keeps its group for {reign}, seed {seed}");
+#[should_panic(expected = "the starved leader keeps its group")]
+fn known_bug_a_starved_leader_that_has_just_been_paused_keeps_its_group() {
+    for seed in 1..=20 {
+        for per_byte in (350..1_000).step_by(25).map(Span::from_micros) {
+            let reign = reign_after_a_pause(seed, per_byte).unwrap();
+            assert!(reign < SECOND * 25, "the starved leader keeps its group for {reign}");
+        }
     }
 }
