@@ -8,4 +8,5 @@ This is not mended, and no mend was tried.
 [The leader](rejected-too-late.md) and [the clients](rejection-of-an-older-try.md) have each been mended for a like fault.
 
 **The story** shows that the short tries are the cause. A try with time enough is rejected in 1.7 s if it comes alone. With three tries of 0.59 s before each such one, it takes 5 to 8 s, and 23 to 31 s if the tries are 1.05 to 1.12 s apart.
+Without held frames the worst of 200 gaps is 18 s, but a try with time enough still ends `unknown` after three short ones, and that is what the test asks.
 It is `known_bug_slow_disks_across_regions_keep_a_rejection_from_its_caller` in `sim/tests/slow_disks.rs`.

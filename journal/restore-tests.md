@@ -248,7 +248,7 @@ In the list, a number is the known bug's in the design review of b8292828. Paths
 | went | what takes its place |
 |---|---|
 | `a_write_off_ends_the_waits_of_restored_leaders` | Its wait no longer exists. `former_leaders::a_leader_from_a_backup_that_has_the_only_copy_needs_no_operator`, `leaders::a_restored_leader_of_five_and_its_rebooted_peers_need_no_operator`. It was six seed numbers. |
-| `known_bug_a_starved_leader_whose_word_is_over_20_s_late_keeps_its_group` | `late_leader::a_starved_leader_that_has_just_been_paused_loses_its_group`. |
+| `known_bug_a_starved_leader_whose_word_is_over_20_s_late_keeps_its_group` | `late_leader::known_bug_a_starved_leader_that_has_just_been_paused_keeps_its_group`. |
 | `known_bug_a_retired_node_tells_the_time_late_after_a_step` | `pauses::a_retired_node_tells_the_time_soon_after_a_step`. Mended by the deletion. |
 | `known_bug_a_seeds_client_that_keeps_asking_a_starved_node_runs_out_of_time` | `clients::a_client_that_reads_pages_stays_away_from_a_starved_node`. Mended. |
 | `known_bug_a_survivor_ignores_a_leader_that_it_had_yet_to_remove` | The same name, in `membership/written_off.rs`. |

@@ -438,9 +438,9 @@ fn known_bug_far_apart_voters_on_slow_disks_split_their_vote() {
     }
 }
 
-/// How long a transfer of five legs takes to be rejected for a wallet that does not exist. Three tries in four have a
-/// deadline that is shorter than a sync, and each try begins `gap` after the last has ended.
-fn time_to_reject_across_regions(gap: Span) -> Result<Span, Violation> {
+/// A transfer of five legs names a wallet that does not exist. Three tries have a deadline that is shorter than a sync,
+/// and the fourth has time enough. Each begins `gap` after the last has ended. Returns whether any is rejected.
+fn is_rejected_across_regions(gap: Span) -> Result<bool, Violation> {
     let shape = Shape { regions: 3, lanes: 2, real_store: false, ..Shape::default() };
     let mut world = World::new(shape, 1, Options::default());
     world.run_for(SECOND * 8)?;
@@ -454,25 +454,25 @@ fn time_to_reject_across_regions(gap: Span) -> Result<Span, Violation> {
     let legs = (101..).zip([1, 0, 2, -2, -1]).map(|(wallet, change)| Leg { wallet, change });
     let request =
         Request::Transfer(Transfer::new(1, None, legs.collect(), None, "".into()).unwrap());
-    let (began, hasty) = (world.now(), (0, Span::from_millis(590)));
-    for (node, left) in [hasty, hasty, hasty, (1, Span::MAX)].into_iter().cycle().take(40) {
+    let hasty = (0, Span::from_millis(590));
+    for (node, left) in [hasty, hasty, hasty, (1, Span::MAX)] {
         let call = world.ask_within(Endpoint { node, lane: 0 }, request.clone(), left).unwrap();
         while world.calls()[call].end.is_none() {
             world.run_for(Span::from_millis(10))?;
         }
         if matches!(world.calls()[call].reply(), Some(Reply::Failed(Failure::Invalid(_)))) {
-            break;
+            return Ok(true);
         }
         world.run_for(gap)?;
     }
-    Ok(world.now() - began)
+    Ok(false)
 }
 
 /// A try that has time enough is rejected in under 2 s if it comes alone.
 #[test]
-fn slow_disks_across_regions_do_not_keep_a_rejection_from_its_caller() {
-    for gap in (1_040..1_140).step_by(20).map(Span::from_millis) {
-        let time = time_to_reject_across_regions(gap).unwrap();
-        assert!(time < SECOND * 20, "the rejection takes {time}, with tries {gap} apart");
+#[should_panic(expected = "every try ends unknown")]
+fn known_bug_slow_disks_across_regions_keep_a_rejection_from_its_caller() {
+    for gap in (400..2_000).step_by(50).map(Span::from_millis) {
+        assert!(is_rejected_across_regions(gap).unwrap(), "every try ends unknown, {gap} apart");
     }
 }

@@ -324,8 +324,10 @@ fn a_step_that_only_the_restored_machines_servers_have_taken_does_not_hide_a_res
         story.then(Fault::Later { after: secs(3), fault });
         revert(story, it)
     };
-    let shape = Shape { regions: 3, wan_delay: ms(1), ..stock(3) };
-    Disguise { shape, restore, ..undisguised() }.hides_nothing()
+    // The groups that the laggard led elect anew.
+    let before_the_transfer: Act = &|story, _| story.wait(secs(2));
+    let shape = Shape { regions: 3, groups: 3, wan_delay: ms(1), ..stock(3) };
+    Disguise { shape, before_the_transfer, restore, ..undisguised() }.hides_nothing()
 }
 
 /// The step is minutes old when the machine is put back by as much.
