@@ -42,7 +42,6 @@ const RARE_PATHS: &[&str] = &[
     "exits after a restore",
     "fault: restore that a commit depends on",
     "records of a restore cleared",
-    "proofs_doubted",
     "fault: all sources step with a node down",
     "fault: most voters killed and written off",
     "store: merges",
