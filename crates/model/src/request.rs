@@ -203,6 +203,9 @@ pub enum Refusal {
     Expired,
     #[error("a shard did not answer in time")]
     Unavailable,
+    /// It says nothing of the node's other requests, since what the caller has seen may be false.
+    #[error("the node's clock is {by} below a timestamp that the caller has seen")]
+    BehindCaller { by: Span },
     #[error(
         "the disks of a shard are nearly full, so it takes no new transfers or wallets; see `meridian status`"
     )]
