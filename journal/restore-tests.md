@@ -259,3 +259,22 @@ In the list, a number is the known bug's in the design review of b8292828. Paths
 
 | went | what takes its place |
 |---|---|
+| `written_off::brief_restarts_do_not_add_up_to_an_absence…`, `but_those_of_nodes_that_keep_failing_to_start_do` | Absences are no longer timed. Any two that restart together wait: `two_that_were_down_together_wait_for_the_third_or_for_its_write_off`, which now also checks a brief restart. **The first promised more than holds now.** |
+| `written_off::two_that_were_down_in_turn_go_on_without_the_third` (changed) | The two no longer overlap at all. One is down for 600 s. |
+| Eight in `written_off`, from `a_counter_that_is_set_forward_just_after_a_start…` to `nor_if_the_other_node_has_missed_that_step` | Each bent a counter to shorten a timed absence. No counter is asked now: `written_off_nodes_do_not_back_each_other_whatever_their_counters_say`. All eight still passed when they were removed. |
+| `written_off::a_learners_takeover_ends_when_the_voter_beside_it_restarts` (changed) | The restarted voter no longer backs the lost. So it asserts that the learner is not elected, and then that the money is paid once. |
+| `voters::that_takes_no_operator_if_the_masters_have_forgotten_the_later_disk` | `one_old_disk_loses_nothing_after_both_followers_were_recovering` now needs no operator in any case. |
+| `old_disks::nodes_that_are_all_doubted_tell_the_time_if_none_was_ever_retired`, `known_bug_a_step_beside_a_lost_disk_stops_the_clocks…` | `a_step_beside_a_lost_disk_stops_neither_the_clocks_nor_the_groups`. A step doubts no disk. |
+| `pauses::a_step_that_all_missed_does_not_lengthen_the_next_pause_if…`, `known_bug_a_step_beside_a_lost_disk_and_a_pause…` | `a_step_that_all_missed_does_not_lengthen_the_next_pause`, with and without a retired node. |
+| `known_bug_a_step_under_stock_servers_holds_payments_for_over_a_second` | `pauses::a_step_under_stock_servers_holds_payments_for_at_most_a_second`. |
+| `old_disks::restarts_around_the_replacement_of_the_dead_need_no_operator` | `the_clocks_need_no_operator_after_restarts_around_the_replacement_of_the_dead`. **Weaker:** the groups now take a write-off. |
+| `old_disks::a_group_that_has_stopped_does_not_stop_the_others…`, `a_release_lets_a_node_without_replicas_count…`, and `cluster/write_off.rs: a_release_ends_the_wait_of_the_clocks…` (changed) | They restarted most voters at once beside a dead node. The first and the third now restart them in turn, and the second writes the dead node off. |
+| `old_disks::a_retired_founder_on_an_old_or_empty_disk…`, `a_power_cut_during_a_drain_stops_only…` (changed) | Their scenes hung on the seed. The first now lets frames in flight arrive before the start. The second waits 6 s for the cluster file to spread, where 1 s failed in 3 of 12 seeds of the old code too. |
+| `cluster/marks.rs: a_node_whose_counter_loses_time_recovers…` | The opposite now holds: `no_freeze_or_jump_of_a_counter_makes_a_replica_recover_or_spoils_its_proof`. For a restore, `a_recorded_restore_overrides_the_mark_and_a_release…`. |
+| `cluster/marks.rs: a_proof_outlasts_masters_that_are_silent_at_the_start` | `a_proved_start_rejoins_beside_a_dead_node_while_its_masters_are_silent`. |
+| `cluster/sources.rs: a_move_to_real_servers_beside_a_dead_node_waits…` | `a_move_to_real_servers_beside_a_dead_node_stops_no_group`. |
+| `cluster/faults.rs: a_folder_that_has_moved_is_not_released_while_its_old_mark_lasts`, and the two unit tests of `node/src/moved.rs` | There is no countdown. `…until_its_old_machine_is_ruled_out`, and `a_folder_that_has_been_on_two_machines_stays_moved_wherever_it_starts`. |
+| `cluster/write_off.rs: a_write_off_through_the_api_gives_notice…` | `nodes_that_restart_at_once_after_a_write_off_through_the_api_do_not_back_each_other`, with no notice. |
+| The six of `engine/src/replica/tests/tail.rs`; three on referees and meetings in `starts.rs`; `late_frames_from_many_peers_share_one_limit`; the two of `store/src/referees.rs`; `a_jump_does_not_delay_the_news_of_a_step_back`; `the_peers_tallies_are_kept_for_the_next_process` | Unit tests of the deleted code. |
+| `a_mark_expires_although_the_counter_is_perfect`, `the_largest_mark_fits_its_record` | Marks do not expire: `a_mark_proves_only_a_log_that_reaches_it_on_a_machine_that_was_not_restored`. The largest mark is in `a_mark_is_not_believed_if…`. |
+| The three on tallies in `clock`, `time` and `store/src/remembered.rs` | The same, for counts, in `clock/src/reminders.rs` and `remembered.rs`. |

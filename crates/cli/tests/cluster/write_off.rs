@@ -216,12 +216,18 @@ fn a_release_ends_the_wait_of_the_clocks_for_a_rebooted_node_without_replicas() 
     cluster.open(2, 100);
     cluster.fleet.wait_for(Goal::Whole).unwrap();
     ["node2", "node3"].into_iter().for_each(|name| cluster.fleet.kill(name).unwrap());
-    for name in ["node0", "node1"] {
+    let surveyor = cluster.surveyor();
+    for (node, name) in [(0, "node0"), (1, "node1")] {
         cluster.fleet.kill_process(name).unwrap();
         cluster.fleet.start(name).unwrap();
+        eventually("the other voter has backed it", || {
+            let survey = surveyor.survey();
+            survey
+                .replica(node, 0)
+                .is_some_and(|it| !matches!(it.role(), Role::Held | Role::CatchingUp))
+        });
     }
     cluster.fleet.start("node3").unwrap();
-    let surveyor = cluster.surveyor();
     eventually("the clocks wait", || {
         let survey = surveyor.survey();
         survey.nodes.iter().flatten().filter(|it| it.clock_waits_for == [2]).count() == 3
