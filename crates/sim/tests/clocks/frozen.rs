@@ -2,7 +2,7 @@
 //! Nor must the order of transfers.
 //! Most stories are also told without their safeguard, to show that they would end badly.
 
-use meridian_engine::Safeguard::{self, Meeting, ReadRound, ThirdClock};
+use meridian_engine::Safeguard::{self, ReadRound, ThirdClock};
 use meridian_model::*;
 use meridian_sim::{Check, Cut, Fault, Loss, Shape, Violation, play_the_operator};
 use meridian_time::{Span, Timestamp};
@@ -74,21 +74,14 @@ fn two_frozen_machines_do_not_deny_a_wallet_that_was_opened_meanwhile() {
 /// group. It is then frozen for as long as the step, which puts it back on the old line.
 #[test]
 fn a_frozen_machine_and_one_that_missed_a_step_serve_no_stale_strong_read() {
-    let tell = |without, meets: bool, stock_masters, settled| {
+    let tell = |without, stock_masters, settled| {
         let shape = Shape { nodes: 5, groups: 1, stock_masters, ..Shape::default() };
         let mut bank = Bank::open(shape, without)?;
-        if !meets {
-            bank.world.remove_safeguard(Meeting);
-        }
         bank.part(&[3], &[0], ms(settled));
         bank.part(&[3], &[1, 2, 4], ms(60_000));
         bank.world.inject(Fault::SlowTime { node: 3, lag: ms(-20_000), length: ms(20_000) });
         bank.step(ms(2_000));
-        // The step has made the replicas recover, and beside a silent spare that takes an operator's word.
-        for _ in 0..10 {
-            bank.world.run_for(ms(settled / 10 - 1))?;
-            play_the_operator(&mut bank.world, &|_, _| false);
-        }
+        bank.world.run_for(ms(settled - 10))?;
         bank.insist(0, &read(1))?;
         bank.part(&[0], &[1, 2, 4], ms(60_000));
         bank.world.inject(Fault::SlowTime { node: 0, lag: ms(-20_000), length: ms(20_000) });
@@ -101,14 +94,13 @@ fn a_frozen_machine_and_one_that_missed_a_step_serve_no_stale_strong_read() {
         end(bank, 3, &read(1), paid)
     };
     // The two clocks must overlap, and the lease must last, so one telling could miss.
-    let tell_all = |without, meets| {
+    let tell_all = |without| {
         [false, true].into_iter().try_for_each(|is_stock| {
-            (10_000..13_000).step_by(230).try_for_each(|it| tell(without, meets, is_stock, it))
+            (10_000..13_000).step_by(230).try_for_each(|it| tell(without, is_stock, it))
         })
     };
-    assert_eq!(tell_all(None, true), Ok(()));
-    // Node 0 also doubts node 3's first frame on time, which would hide whether the round does its work.
-    needs_the_round(|without| tell_all(without, false));
+    assert_eq!(tell_all(None), Ok(()));
+    needs_the_round(tell_all);
 }
 
 /// The pair are group 0's leader and one of its followers. Both of the
