@@ -12,6 +12,7 @@ Stories of a leader's last entries that had no restore in them are in `membershi
 **What got worse.** Two processes that are down at the same moment, beside a dead third voter, now always wait for that voter or for its write-off. Before, they went on if they had been down together for under 5 s, which was a guess from timing. So known bug 16 stays, and is wider than it was.
 
 **What went wrong on the way.** The first 1,200 seeds had one objection, and it was the simulator's. A clone was due to start while its node was down, and so woke later as a plain twin, with no signal. A snapshot is now signalled however it first wakes.
+Then 3,000 seeds with restores drawn far more often had one lost entry, and that was the simulator's too. Between a restore and the exit, the old process looked like a replica that had caught up, so the seed went on to take a second disk of three.
 
 In the list, a number is the known bug's in the design review of b8292828. Paths are under `crates/sim/tests`, and a replacement is named by its file and its test.
 

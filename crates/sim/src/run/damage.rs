@@ -88,4 +88,5 @@ fn has_caught_up(world: &World, node: NodeId, group: GroupId, index: u64) -> boo
         && own.term == leader.term
         && world.last_commit_on(node, group) >= index
         && !world.has_twin(node)
+        && !world.has_unnoticed_restore(node)
 }

@@ -30,10 +30,17 @@ impl World {
         self.nodes[usize::from(node)].generation = generation;
     }
 
+    /// Whether the node's process is from before a restore. Its replicas then only seem to be sound.
+    pub(crate) fn has_unnoticed_restore(&self, node: NodeId) -> bool {
+        let process = self.nodes[usize::from(node)].process.as_ref();
+        process.is_some_and(|it| it.generation != self.generation(node))
+    }
+
     /// The driver's check, for when a turn has all its inputs and has put nothing out. The process then exits.
     pub(super) fn finds_itself_restored(&mut self, node: NodeId) -> bool {
-        let has_changed = self.generation(node) != self.process(node).generation;
-        if !has_changed || self.options.without == Some(Safeguard::RestoreCheck) {
+        if !self.has_unnoticed_restore(node)
+            || self.options.without == Some(Safeguard::RestoreCheck)
+        {
             return false;
         }
         // If the disk is full, the mark still has the old generation.
