@@ -22,7 +22,7 @@ use crate::ledger::{Draft, Ledger, Memory, PrepareNumber, Prepared};
 use crate::ports::{Book, BookSize, Damage, GroupStatus, PagingIn, Read, Role, Safeguard};
 use crate::replica::{self, Replica};
 use crate::timing;
-use crate::wire::{Answer, LedgerMessage, Message, Query, ReplicaId, Vote};
+use crate::wire::{Answer, Finding, LedgerMessage, Message, Query, ReplicaId, Vote};
 use checkpoints::Checkpoints;
 #[cfg(feature = "sabotage")]
 pub use checkpoints::decode_checkpoint;
@@ -88,6 +88,12 @@ impl<B: Book> Group<B> {
             return lane.answer(Caller { front: from, call: *call }, self.id(), *stamp, answer);
         }
         let group = self.id();
+        if let (LedgerMessage::Vet(vet), None) = (message, &self.tenure) {
+            if self.is_sound() && vet.passes(&self.ledger) {
+                return vet.answer(lane, from, group, Finding::Valid);
+            }
+            vet.answer(lane, from, group, Finding::Unsure);
+        }
         // P4: without a clock we start nothing. Finishing what others decided needs none.
         let starts_work = matches!(message, LedgerMessage::Ask { .. } | LedgerMessage::Prepare(_));
         self.has_far_guest |=
@@ -173,8 +179,13 @@ impl<B: Book> Group<B> {
     /// with no lease and no clock.
     #[inline]
     pub fn safe_at(&self, at: Timestamp) -> Option<&Ledger<B>> {
-        let is_sound = self.replica.has_rejoined() && self.is_readable() && self.is_trusted();
-        (is_sound && at <= self.closed() && at <= self.ledger.safe_time()).then_some(&self.ledger)
+        (self.is_sound() && at <= self.closed() && at <= self.ledger.safe_time())
+            .then_some(&self.ledger)
+    }
+
+    #[inline]
+    fn is_sound(&self) -> bool {
+        self.replica.has_rejoined() && self.is_readable() && self.is_trusted()
     }
 
     /// Nothing new will be stamped at or below this.
@@ -484,7 +495,7 @@ pub fn turn_away(
     message: &LedgerMessage,
 ) {
     match *message {
-        LedgerMessage::WhoLeads | LedgerMessage::Vote { .. } => {}
+        LedgerMessage::WhoLeads | LedgerMessage::Vetted { .. } | LedgerMessage::Vote { .. } => {}
         LedgerMessage::Ask { call, stamp, .. } => {
             if heir.is_some() {
                 lane.send(from, Message::NotLeading { group, heir });

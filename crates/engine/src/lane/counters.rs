@@ -26,7 +26,7 @@ counters! {
     stamped_alone hasty hasty_returned hasty_refused witness_rounds witness_hedges contradictions clock_behind reads_moved_up resyncs gate_pings leader_searches resends
     joined_by_two joined_by_all joined_by_majority joined_again support_lost
     replays rejections_repeated joins debits_parked credits_yielded legs_parked parked_expired busy_votes contended_votes
-    remote_declines attempts_timed_out votes_from_followers results_ahead
+    vettings remote_declines attempts_timed_out votes_from_followers results_ahead
     rides rides_void past_declines rides_given_up chains_cut hopes_met careful_attempts harmless_attempts patience_lost
     steps_aside rests claims_forgone drains strict_drains ages_inherited ages_kept
     attempts_inherited inherited_commits inherited_aborts commits_relogged fences

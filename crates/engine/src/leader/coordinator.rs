@@ -63,6 +63,8 @@ enum Ending {
     /// A trial that every participant would have prepared.
     Passed,
     Declined(Outcome),
+    /// A participant declined it before the others had shown that it is valid.
+    Unvetted,
     Invalid(Invalid),
 }
 
@@ -291,6 +293,10 @@ impl<B: Book> Leader<'_, B> {
             Ending::Declined(_) | Ending::Invalid(_) if underway.second_clock.is_some() => {
                 Ending::Retry
             }
+            // The one vote that may be missing is that of the participant that declined it.
+            Ending::Declined(_) if !underway.is_vetted && attempt.votes_missing > 1 => {
+                Ending::Unvetted
+            }
             ending => ending,
         };
         attempt.ending = Some(ending);
@@ -303,7 +309,7 @@ impl<B: Book> Leader<'_, B> {
                 vec![Record::Decline(Decision { transfer, outcome, attempt: serial })]
             }
             Ending::Invalid(why) => underway.rejections(serial, why),
-            Ending::Retry | Ending::Lost | Ending::Passed => vec![],
+            Ending::Retry | Ending::Lost | Ending::Passed | Ending::Unvetted => vec![],
         };
         // All go in one entry, so they commit together.
         let abort = Record::Abort { prepare: attempt.prepare };
@@ -320,6 +326,7 @@ impl<B: Book> Leader<'_, B> {
             Some(Ending::Declined(outcome)) => (outcome.timestamp, Answer::Outcome(outcome)),
             Some(Ending::Invalid(why)) => (attempt.stamp, Answer::Invalid(why)),
             Some(Ending::Lost) => return self.step_aside(underway),
+            Some(Ending::Unvetted) => return self.begin_vetting(underway),
             Some(Ending::Passed) if !attempt.inherited && self.lane.clock.is_ok() => {
                 underway.backing = Backing::Shown;
                 return self.rule_on_own(underway);

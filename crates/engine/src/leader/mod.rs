@@ -18,8 +18,9 @@ mod recall;
 mod strong;
 mod tables;
 mod transfers;
+mod vetting;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use meridian_model::{Endpoint, GroupId, Identity, Invalid, NodeId};
 use meridian_time::{Monotonic, Span, Timestamp};
@@ -42,6 +43,7 @@ use recall::Search;
 use strong::{Overshoots, Unconfirmed};
 use tables::{Spares, shrink_after_burst};
 use transfers::Underway;
+use vetting::Vetting;
 
 /// What to do once a record is committed.
 enum Then {
@@ -59,6 +61,7 @@ enum Rare {
     Fenced(AttemptId),
     Recalled(Serial, GroupId, Vote),
     Vote(Endpoint, AttemptId, Vote),
+    Denied(Endpoint, wire::Vet, Invalid),
     Answer(Caller, Timestamp, Answer),
     Opened,
     Leased(Timestamp),
@@ -71,7 +74,7 @@ impl Then {
         let Self::Rarely(rare) = self else { return None };
         match **rare {
             Rare::Answer(caller, ..) => Some(caller.front),
-            Rare::Vote(to, ..) => Some(to),
+            Rare::Vote(to, ..) | Rare::Denied(to, ..) => Some(to),
             _ => None,
         }
     }
@@ -99,6 +102,7 @@ pub struct Tenure {
     transfers: IdentityMap<Box<Underway>>,
     /// Transfers that will be declined in a moment, and the debit that each cannot pay.
     hopes: Vec<(Identity, Posting)>,
+    vettings: BTreeMap<u64, Vetting>,
     attempts: FxHashMap<Serial, Box<Attempt>>,
     /// Until then, attempts send their credits only once other groups have claimed their debits.
     careful_until: Monotonic,
@@ -169,6 +173,7 @@ impl Tenure {
             seniority: Seniority::new(lane.config.seed),
             transfers: identity_map(lane.config.seed),
             hopes: vec![],
+            vettings: BTreeMap::new(),
             attempts: FxHashMap::default(),
             careful_until: Monotonic::ZERO,
             guests: FxHashMap::default(),
@@ -333,6 +338,10 @@ impl<B: Book> Leader<'_, B> {
                 }
             }
             LedgerMessage::Prepare(ref prepare) => self.prepare(from, prepare),
+            LedgerMessage::Vet(ref vet) => self.vet(from, vet),
+            LedgerMessage::Vetted { id, participant, finding } => {
+                self.vetted(id, participant, finding)
+            }
             LedgerMessage::Fence { attempt, trace } => self.fence(from, attempt, trace),
             LedgerMessage::Resolve { attempt, committed } => self.resolve(attempt, committed),
             LedgerMessage::Vote { vote: Vote::Outdated(term), .. } => self.hear_of_term(term),
@@ -388,6 +397,7 @@ impl<B: Book> Leader<'_, B> {
             Rare::Fenced(attempt) => self.fenced(attempt),
             Rare::Recalled(serial, participant, vote) => self.count(serial, participant, vote),
             Rare::Vote(to, attempt, vote) => self.vote(to, attempt, vote),
+            Rare::Denied(to, vet, why) => self.deny(to, &vet, why),
             Rare::Answer(caller, after, answer) => self.answer(caller, after, answer),
             Rare::Opened => self.tenure.openings.finish_oldest(),
             Rare::Leased(end) => self.tenure.lease_end = end,
@@ -461,6 +471,7 @@ impl<B: Book> Leader<'_, B> {
         if thorough {
             self.sweep_attempts();
             self.sweep_guests();
+            self.sweep_vettings();
             self.expire_parked();
             self.tenure.reads.stir_all();
             self.tenure.reads_stirred = true;

@@ -44,6 +44,8 @@ pub struct Underway {
     /// Set if `stamp` is from one clock: the participant that adds the second.
     pub second_clock: Option<GroupId>,
     pub backing: Backing,
+    /// Whether all its wallets are known to exist, in one currency. See [`vetting`](super::vetting).
+    pub is_vetted: bool,
     losses: u8,
     /// Whether it is yet to be found unaffordable for the first time.
     may_hope: bool,
@@ -77,6 +79,7 @@ impl Underway {
             since: stamp,
             second_clock: None,
             backing: if pays_here { Backing::Shown } else { Backing::Unknown },
+            is_vetted: postings.len() == transfer.legs.len(),
             losses: 0,
             may_hope: true,
             transfer,
@@ -284,6 +287,10 @@ impl<B: Book> Leader<'_, B> {
                 self.lane.counters.credits_yielded += 1;
                 return self.step_aside(underway);
             }
+            Ruling::Decline(_) | Ruling::DeclineAt(..) if !underway.is_vetted => {
+                underway.may_hope = may_hope;
+                return self.begin_vetting(underway);
+            }
             Ruling::Decline(slot) if may_hope => {
                 let debit = underway.postings.iter().find(|posting| posting.slot == slot);
                 self.tenure.hopes.push((identity, *debit.expect("the ruling names one")));
@@ -304,7 +311,7 @@ impl<B: Book> Leader<'_, B> {
     }
 
     /// The answer waits until the log keeps a late copy of the request from taking effect.
-    fn reject(&mut self, underway: &Underway, stamp: Timestamp, why: Invalid) {
+    pub(super) fn reject(&mut self, underway: &Underway, stamp: Timestamp, why: Invalid) {
         let records = underway.rejections(self.next_serial(), why);
         let then = Rare::Rejected(underway.transfer.identity, why);
         self.tenure.log_then(&Record::Close(stamp), then);

@@ -82,6 +82,13 @@ impl Recipient {
                 };
                 self.is_other(participant) && stamp.is_none_or(is_stamp)
             }
+            LedgerMessage::Vet(ref vet) => {
+                self.is_other(vet.owner)
+                    && is_stamp(vet.stamp)
+                    && are_in_form(&vet.legs)
+                    && vet.legs.iter().all(|leg| self.holds(leg.wallet))
+            }
+            LedgerMessage::Vetted { participant, .. } => self.is_other(participant),
             LedgerMessage::Inquire { participant, identity, .. } => {
                 self.is_other(participant) && self.holds(identity.owner)
             }

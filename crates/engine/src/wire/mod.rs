@@ -341,6 +341,33 @@ pub enum LedgerMessage {
         participant: GroupId,
         identity: Identity,
     },
+    /// From an owner that is about to decline a transfer.
+    Vet(Vet),
+    Vetted {
+        id: u64,
+        participant: GroupId,
+        finding: Finding,
+    },
+}
+
+/// Asks whether the wallets of these legs are open at `stamp`, and hold `currency`.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Vet {
+    pub owner: GroupId,
+    pub id: u64,
+    pub stamp: Timestamp,
+    pub currency: Currency,
+    pub legs: Few<Leg>,
+}
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Finding {
+    Valid,
+    Invalid(Invalid),
+    /// A wallet may be among those being opened.
+    Busy,
+    /// Only the leader can say.
+    Unsure,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -83,17 +83,12 @@ impl Ledger {
         let mut justified = verdict == Verdict::Confirmed;
         for leg in decision.transfer.legs.iter() {
             let Some(wallet) = self.wallets.get_mut(&leg.wallet) else {
-                // A debit can be found wanting before the other legs are looked at.
-                require!(verdict != Verdict::Confirmed, Once, "a leg has no wallet: {decision:?}");
-                continue;
+                let what = format!("a leg has no wallet: {decision:?}");
+                return Err(Violation { check: Check::Once, what });
             };
             let Account { terms, opened_at, .. } = wallet.account;
             let after = i128::from(wallet.balance_at(Timestamp::MAX)) + i128::from(leg.change);
             let overdrawn = after < -i128::from(terms.overdraft_limit);
-            if verdict != Verdict::Confirmed {
-                justified |= overdrawn && verdict == Verdict::Declined { wallet: leg.wallet };
-                continue;
-            }
             require!(
                 opened_at <= position.timestamp,
                 Once,
@@ -101,6 +96,10 @@ impl Ledger {
             );
             let expected = *currency.get_or_insert(terms.currency);
             require!(expected == terms.currency, Once, "currencies are mixed in {decision:?}");
+            if verdict != Verdict::Confirmed {
+                justified |= overdrawn && verdict == Verdict::Declined { wallet: leg.wallet };
+                continue;
+            }
             let fits = !overdrawn && i64::try_from(after).is_ok();
             require!(fits, Once, "wallet {} is left with {after} by {decision:?}", leg.wallet);
             let balance_after = after as i64;

@@ -1,5 +1,6 @@
 //! Stories of the commit protocol and of escrow, among three groups that share no node.
 
+mod invalid;
 mod missed_aborts;
 mod overflow;
 mod story;
