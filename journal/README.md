@@ -170,6 +170,7 @@ For the rules as they stand, see [Joining](../docs/design.md#joining).
 - [third-clock](third-clock.md) †: two frozen machines misordered a transfer.
 - [third-clock-from-a-master](third-clock-from-a-master.md): so did two that were a whole region.
 - [seen](seen.md): a caller keeps its own order against any number of wrong clocks.
+- [invalid-and-short](invalid-and-short.md): a decline hid that a transfer was invalid.
 - [gaps-in-joining](gaps-in-joining.md) †: a way past joining that is open.
 - [unsaved-proof](unsaved-proof.md): a node forgot how far time had come.
 - [short-step-unsaved](short-step-unsaved.md): a short step forward was served before it was saved.

@@ -11,7 +11,7 @@ Longer freezes were caught by another guess from timing: no leader took a transf
 |---|---|---|---|
 | None (b8292828) | 61.3 | 62.4 | 4.03 |
 | A far witness, or the masters' next poll (the earlier attempt, with a shorter warm-up) | 121 | 158 | 3.68 |
-| The masters, asked at once | 62.7 | 64.6 | 4.28 |
+| The masters, asked at once | 62.8 | 64.7 | 3.92 |
 
 The simulator charges nothing for the clock's thread or the masters, so the last column leaves out up to 500 questions a second to each master from each such node.
 
