@@ -177,6 +177,7 @@ fn encode_invalid(invalid: Invalid) -> pb::Invalid {
             pb::Invalid { timestamp: timestamp.as_nanos(), ..plain(Kind::FutureTimestamp) }
         }
         Invalid::Oversized => plain(Kind::Oversized),
+        Invalid::DebitDenied { wallet } => naming(Kind::DebitDenied, wallet),
         Invalid::DiskFull => plain(Kind::Unspecified),
         Invalid::LedgerFull { wallets_max } => {
             pb::Invalid { count: wallets_max, ..plain(Kind::LedgerFull) }
@@ -208,6 +209,7 @@ fn decode_invalid(wire: &pb::Invalid) -> Option<Invalid> {
             Invalid::FutureTimestamp { timestamp: Timestamp::from_nanos(wire.timestamp) }
         }
         Kind::Oversized => Invalid::Oversized,
+        Kind::DebitDenied => Invalid::DebitDenied { wallet },
         Kind::LedgerFull => Invalid::LedgerFull { wallets_max: wire.count },
     })
 }

@@ -15,7 +15,7 @@ pub fn token_of(headers: &HeaderMap) -> Option<&str> {
 }
 
 /// Adds a token to every call of a client. The default adds none.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, PartialEq)]
 pub struct Bearer(Option<AsciiMetadataValue>);
 
 impl Bearer {

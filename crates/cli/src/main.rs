@@ -53,6 +53,10 @@ enum Command {
     Resume(resume::Args),
     /// Bring the data of an earlier release up to date: a stopped local cluster, or one node's folder.
     Migrate(migrate::Args),
+    /// Add, revoke and list the tokens of a running cluster.
+    Token(operate::token::Args),
+    /// Replace the nodes' certificates and their authority, or revoke a retired node's.
+    Cert(operate::cert::Args),
     /// Check a cluster file, and show where it places leaders and replicas.
     Placement(placement::Args),
     // Its processes.
@@ -98,6 +102,8 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Release(args) => release::run(args),
         Command::Resume(args) => resume::run(args),
         Command::Migrate(args) => migrate::run(args),
+        Command::Token(args) => operate::token::run(args),
+        Command::Cert(args) => operate::cert::run(args),
         Command::Placement(args) => placement::run(args),
         // Its processes.
         Command::Reference(args) => clock::reference(args),

@@ -4,16 +4,17 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use futures_util::future::select_ok;
-use meridian_api::{Bearer, pb};
-use meridian_cluster::{API_SERVER_NAME, Address, ClusterFile, Lookup, Role};
+use meridian_api::pb;
+use meridian_cluster::{Address, ClusterFile, Lookup};
 use meridian_model::NodeId;
 use tonic::service::interceptor::InterceptedService;
-use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Uri};
+use tonic::transport::{Channel, Endpoint, Uri};
 
+use crate::credentials::{Credentials, Holder};
 use crate::{Cause, SetupError};
 
-pub type Ledger = pb::ledger_client::LedgerClient<InterceptedService<Channel, Bearer>>;
-pub type Admin = pb::admin_client::AdminClient<InterceptedService<Channel, Bearer>>;
+pub type Ledger = pb::ledger_client::LedgerClient<InterceptedService<Channel, Credentials>>;
+pub type Admin = pb::admin_client::AdminClient<InterceptedService<Channel, Credentials>>;
 
 /// Enough for a million items a second across 100 ms.
 const WINDOW_BYTES: u32 = 8 << 20;
@@ -24,8 +25,7 @@ const KEEP_ALIVE: Duration = Duration::from_secs(10);
 pub struct Dialer {
     /// Indexed by [`NodeId`].
     nodes: Vec<Target>,
-    tls: Option<ClientTlsConfig>,
-    bearer: Bearer,
+    pub credentials: Credentials,
 }
 
 struct Target {
@@ -43,18 +43,10 @@ pub struct Connection {
 }
 
 impl Dialer {
-    pub fn new(cluster: &ClusterFile, role: Role) -> Result<Self, SetupError> {
-        let (tls, bearer) = match cluster.secrets() {
-            None => (None, Bearer::default()),
-            Some(secrets) => {
-                let authority = Certificate::from_pem(secrets.ca_pem()?);
-                let tls =
-                    ClientTlsConfig::new().ca_certificate(authority).domain_name(API_SERVER_NAME);
-                let bearer = Bearer::new(secrets.client_token(role)?.expose());
-                (Some(tls), bearer.map_err(|_| SetupError::Token)?)
-            }
-        };
-        let scheme = if tls.is_some() { "https" } else { "http" };
+    pub fn new(cluster: &ClusterFile, holder: Holder) -> Result<Self, SetupError> {
+        let credentials = cluster.secrets().map(|secrets| Credentials::new(secrets, holder));
+        let credentials = credentials.transpose()?.unwrap_or_default();
+        let scheme = credentials.scheme();
         let nodes = cluster.nodes.iter().map(|node| {
             let label = format!("{} ({})", node.name, node.api);
             let origin = format!("{scheme}://{}", node.api).parse();
@@ -62,7 +54,7 @@ impl Dialer {
                 origin.map_err(|error| SetupError::Endpoint(format!("{label}: {error}")))?;
             Ok(Target { label, address: node.api.clone(), lookup: Lookup::default(), origin })
         });
-        Ok(Self { nodes: nodes.collect::<Result<_, SetupError>>()?, tls, bearer })
+        Ok(Self { nodes: nodes.collect::<Result<_, SetupError>>()?, credentials })
     }
 
     /// For messages.
@@ -81,20 +73,20 @@ impl Dialer {
         let Target { label, origin, .. } = &self.nodes[usize::from(node)];
         let tries = self.look_up(node).await?.into_iter().map(|at| Box::pin(self.open(at, origin)));
         let (channel, _) = select_ok(tries).await.map_err(|error| Cause::broken(label, &error))?;
-        let service = InterceptedService::new(channel, self.bearer.clone());
+        let service = InterceptedService::new(channel, self.credentials.clone());
         Ok(Connection { ledger: Ledger::new(service.clone()), admin: Admin::new(service) })
     }
 
     async fn open(&self, at: SocketAddr, origin: &Uri) -> Result<Channel, tonic::transport::Error> {
-        let scheme = if self.tls.is_some() { "https" } else { "http" };
+        let scheme = self.credentials.scheme();
         let endpoint = Endpoint::from_shared(format!("{scheme}://{at}"))?
             .origin(origin.clone())
             .initial_stream_window_size(WINDOW_BYTES)
             .initial_connection_window_size(2 * WINDOW_BYTES)
             .http2_keep_alive_interval(KEEP_ALIVE)
             .keep_alive_timeout(KEEP_ALIVE);
-        match &self.tls {
-            Some(tls) => endpoint.tls_config(tls.clone())?.connect().await,
+        match self.credentials.tls().await {
+            Some(tls) => endpoint.tls_config(tls)?.connect().await,
             None => endpoint.connect().await,
         }
     }

@@ -101,6 +101,9 @@ impl Cause {
     pub(crate) fn into_error(self, in_doubt: bool) -> Error {
         match self {
             cause if in_doubt => Error::Unknown(cause),
+            Self::Node(Failure::Invalid(denial @ Invalid::DebitDenied { .. })) => {
+                Error::Denied(denial.to_string().into())
+            }
             Self::Node(Failure::Invalid(invalid)) => Error::Invalid(invalid),
             Self::Denied(message) => Error::Denied(message),
             cause => Error::Refused(cause),

@@ -8,6 +8,7 @@ use meridian_cluster::{ClusterFile, Role};
 use meridian_model::NodeId;
 use tonic::{Response, Status};
 
+use crate::credentials::Holder;
 use crate::dial::{Admin, Dialer};
 use crate::{Cause, SetupError};
 
@@ -19,7 +20,17 @@ pub struct Courier {
 impl Courier {
     /// To fetch takes an auditor, and to offer an operator.
     pub fn new(cluster: &ClusterFile, role: Role, patience: Duration) -> Result<Self, SetupError> {
-        Ok(Self { dialer: Dialer::new(cluster, role)?, patience })
+        Ok(Self { dialer: Dialer::new(cluster, Holder::Client(role))?, patience })
+    }
+
+    /// For one of the cluster's nodes, which shows its certificate. It may fetch and offer.
+    pub fn of_node(
+        cluster: &ClusterFile,
+        node: NodeId,
+        patience: Duration,
+    ) -> Result<Self, SetupError> {
+        let holder = Holder::Node(cluster.nodes[usize::from(node)].name.clone());
+        Ok(Self { dialer: Dialer::new(cluster, holder)?, patience })
     }
 
     /// The node's file, if it has any history that `ours` lacks. It may turn out not to continue ours.

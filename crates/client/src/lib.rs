@@ -21,6 +21,7 @@
 //! ```
 
 mod calls;
+mod credentials;
 mod dial;
 mod error;
 mod files;

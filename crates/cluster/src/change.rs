@@ -1,4 +1,4 @@
-//! Changing the nodes or the pins of a running cluster. Each change is a new epoch of the file.
+//! Changing the nodes, pins or credentials of a running cluster. Each change is a new epoch of the file.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -7,7 +7,7 @@ use std::fs::File;
 use meridian_model::{GroupId, NodeId, Topology};
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterFile, Error, Node, Pin, Result, pieces};
+use crate::{ClusterFile, Error, Grant, Node, Pin, Result, Revocation, pieces};
 
 /// A file and a change travel in one message of 4 MiB. Other hosts' copies of the file may be a little longer.
 const TEXT_BYTES_MAX: usize = (4 << 20) - (64 << 10);
@@ -22,6 +22,10 @@ pub struct Change {
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub survivors: Vec<String>,
     pub pin: Vec<Lead>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub tokens: Vec<Grant>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub revoke: Vec<Revocation>,
 }
 
 /// A group, and the node that is to lead it. It becomes a [`Pin`].
@@ -64,6 +68,19 @@ impl Change {
         Self { add: add.collect(), ..self.clone() }
     }
 
+    /// In words that follow "it".
+    pub fn describe(&self) -> String {
+        let added = self.add.iter().map(|node| format!("adds {} on {}", node.name, node.api.host));
+        let retired = self.retire.iter().map(|name| format!("retires {name}"));
+        let pinned = self.pin.first().map(|_| format!("pins {} groups", self.pin.len()));
+        let marked = self.survivors.iter().map(|name| format!("marks {name} as a survivor"));
+        let tokens = self.tokens.iter().map(|it| format!("adds the {} token {}", it.role, it.name));
+        let revoked = self.revoke.iter().flat_map(|it| it.token.iter().chain(&it.node));
+        let credentials = tokens.chain(revoked.map(|name| format!("revokes {name}")));
+        let all = added.chain(retired).chain(marked).chain(pinned).chain(credentials);
+        all.collect::<Vec<_>>().join(", ")
+    }
+
     pub fn to_text(&self) -> std::result::Result<String, String> {
         toml::to_string(self).map_err(|error| error.to_string())
     }
@@ -77,6 +94,8 @@ impl Change {
         self.retire.extend(more.retire);
         self.survivors.extend(more.survivors);
         self.pin.extend(more.pin);
+        self.tokens.extend(more.tokens);
+        self.revoke.extend(more.revoke);
     }
 }
 
@@ -103,6 +122,7 @@ impl ClusterFile {
             let (id, _) = next.node(name)?;
             next.nodes[usize::from(id)].survivor.get_or_insert(epoch);
         }
+        next.add_credentials(change);
         let mut names_bytes = 0;
         for &Lead { group, node, extra_load } in &change.pin {
             let unknown = || Error::NoSuch { kind: "node", name: node.to_string() };

@@ -26,7 +26,7 @@ pub struct ClusterFile {
     pub path: PathBuf,
     /// Random. Data folders and peers carry it, so that clusters cannot be mixed up.
     pub id: String,
-    /// Starts at 0 and rises with each change to the nodes or the pins.
+    /// Starts at 0 and rises with each change to the nodes, the pins or the credentials.
     pub epoch: u32,
     pub regions: u32,
     pub shards: u32,
@@ -46,6 +46,11 @@ pub struct ClusterFile {
     pub nodes: Vec<Node>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub pins: Vec<Pin>,
+    /// With none, nodes accept the three tokens in their folder of secrets.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub tokens: Vec<crate::Grant>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub revocations: Vec<crate::Revocation>,
 }
 
 /// What a later piece of a long file may have.
@@ -56,6 +61,8 @@ struct Lists {
     masters: Vec<Master>,
     nodes: Vec<Node>,
     pins: Vec<Pin>,
+    tokens: Vec<crate::Grant>,
+    revocations: Vec<crate::Revocation>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -218,6 +225,8 @@ impl ClusterFile {
             cluster.masters.extend(more.masters);
             cluster.nodes.extend(more.nodes);
             cluster.pins.extend(more.pins);
+            cluster.tokens.extend(more.tokens);
+            cluster.revocations.extend(more.revocations);
         };
         let mut cluster = pieces::parse(text, extend)
             .map_err(|problem| Error::Faulty { path: path.to_owned(), problem })?;
@@ -347,7 +356,7 @@ impl ClusterFile {
     }
 }
 
-fn folder_of(path: &Path) -> &Path {
+pub(crate) fn folder_of(path: &Path) -> &Path {
     path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 

@@ -1,6 +1,6 @@
 //! Passing new epochs from one copy of the file to another.
 //!
-//! The *history* is what placement is computed from: the nodes and pins, by epoch. A copy takes from
+//! The *history* is the nodes, pins and credentials, by epoch. A copy takes from
 //! another only what continues its own history. So a host's addresses, paths and settings are never
 //! changed from afar, and of two different epochs with one number a copy holds the first that it got.
 
@@ -22,6 +22,7 @@ impl ClusterFile {
         for Pin { epoch, group, node, extra_load } in &self.pins {
             let _ = writeln!(text, "{epoch} {group} {extra_load} {node}");
         }
+        text += &self.credentials_until(self.epoch);
         hex::encode(&ring::digest::digest(&ring::digest::SHA256, text.as_bytes()).as_ref()[..8])
     }
 
@@ -33,6 +34,7 @@ impl ClusterFile {
             return Ok(self.clone());
         }
         let mut next = Self { epoch: other.epoch, pins: other.pins.clone(), ..self.clone() };
+        (next.tokens, next.revocations) = (other.tokens.clone(), other.revocations.clone());
         for (ours, theirs) in next.nodes.iter_mut().zip(&other.nodes) {
             (ours.retired, ours.survivor) = (theirs.retired, theirs.survivor);
         }

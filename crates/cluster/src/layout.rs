@@ -82,16 +82,19 @@ impl ClusterFile {
             masters,
             nodes,
             pins: Vec::new(),
+            tokens: Vec::new(),
+            revocations: Vec::new(),
         }
     }
 
     /// Writes a new cluster's keys, then its file.
-    pub fn create(&self) -> crate::Result<()> {
+    pub fn create(&mut self) -> crate::Result<()> {
         self.validate()?;
         crate::create_folder(self.folder(), 0o777)
             .map_err(crate::Error::io("create", self.folder()))?;
         if let Some(secrets) = self.secrets() {
             secrets.generate(self)?;
+            self.tokens = secrets.founding_grants()?;
         }
         self.save()
     }

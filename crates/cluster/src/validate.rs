@@ -36,6 +36,7 @@ pub(crate) fn check(cluster: &ClusterFile) -> Verdict {
     check_references(cluster)?;
     check_masters(cluster)?;
     check_nodes(cluster)?;
+    cluster.check_credentials()?;
     check_pins(cluster)
 }
 
@@ -44,7 +45,8 @@ fn check_sizes(cluster: &ClusterFile) -> Verdict {
     require!(is_plain_name(&cluster.id), "`id` must be letters, digits, `-`, `_` or `.`");
     // Every change adds one of these, so a file that is at its limit can still be changed.
     let ends = cluster.nodes.iter().flat_map(|node| node.retired.into_iter().chain(node.survivor));
-    let most = EPOCH_MAX + cluster.nodes.len() + ends.count() + cluster.pins.len();
+    let credentials = cluster.tokens.len() + cluster.revocations.len();
+    let most = EPOCH_MAX + cluster.nodes.len() + ends.count() + cluster.pins.len() + credentials;
     require!(epoch as usize <= most, "`epoch` is {epoch}, but must be at most {most}");
     require!((1..=64).contains(&regions), "`regions` is {regions}, but must be from 1 to 64");
     require!(
@@ -252,6 +254,11 @@ pub(crate) fn check_successor(old: &ClusterFile, new: &ClusterFile) -> Verdict {
     require!(
         history(old) == history(new),
         "it rewrites the nodes or pins of epoch {} or earlier, from which placement is computed",
+        old.epoch
+    );
+    require!(
+        old.credentials_until(old.epoch) == new.credentials_until(old.epoch),
+        "it rewrites the tokens or revocations of epoch {} or earlier",
         old.epoch
     );
     Ok(())

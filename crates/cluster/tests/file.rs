@@ -9,7 +9,7 @@ use tempfile::TempDir;
 
 fn created() -> (TempDir, ClusterFile) {
     let folder = tempfile::tempdir().unwrap();
-    let cluster = LocalLayout::default().found(folder.path(), 1000);
+    let mut cluster = LocalLayout::default().found(folder.path(), 1000);
     cluster.create().unwrap();
     (folder, cluster)
 }
@@ -90,16 +90,15 @@ fn secrets_are_private_and_never_printed() {
     for file in folder.path().join("secrets").read_dir().unwrap() {
         assert_eq!(file.unwrap().metadata().unwrap().permissions().mode() & 0o077, 0);
     }
-    let (tokens, payer) = (secrets.tokens().unwrap(), secrets.token(Role::Payer).unwrap());
-    assert_eq!(tokens.role_of(payer.expose().as_bytes()), Some(Role::Payer));
-    assert_eq!(tokens.role_of(&payer.expose().as_bytes()[1..]), None);
-    assert_eq!(tokens.role_of(b""), None);
+    let (tokens, payer) = (&cluster.tokens, secrets.token(Role::Payer).unwrap());
+    assert_eq!(tokens[1].hash(), Some(meridian_cluster::hash_of(payer.expose().as_bytes())));
+    assert!(!std::fs::read_to_string(&cluster.path).unwrap().contains(payer.expose()));
     assert!(!format!("{tokens:?} {payer:?}").contains(payer.expose()));
     assert_eq!(format!("{:?}", secrets.ntp_key().unwrap().bytes), "<secret>");
 
     let exposed = std::fs::Permissions::from_mode(0o644);
     std::fs::set_permissions(folder.path().join("secrets/payer.token"), exposed).unwrap();
-    assert!(secrets.tokens().unwrap_err().to_string().contains("chmod 600"));
+    assert!(secrets.founding_grants().unwrap_err().to_string().contains("chmod 600"));
 }
 
 /// Shakes hands in memory, and says who the server takes the caller for.
@@ -190,6 +189,7 @@ fn a_file_a_change_and_a_vote_of_many_pieces_read_back_whole() {
         retire: vec!["node0".into()],
         pin: (0..9_000).map(lead).collect(),
         survivors: vec!["node0".into()],
+        ..Change::default()
     };
     assert!(Change::parse(&change.to_text().unwrap()).unwrap() == change);
 

@@ -55,6 +55,8 @@ impl Canvass {
             }
             let Ok(text) = answer else { continue };
             self.answered.push(id);
+            // Whoever has a revoked key could offer an epoch with a token of their own.
+            let text = text.filter(|_| !self.newest.is_node_revoked(id));
             let Some(text) = text.filter(|it| last_seen.as_ref() != Some(it)) else { continue };
             let theirs = ClusterFile::parse(&text, &ours.path);
             match theirs.and_then(|theirs| self.newest.extended_by(&theirs)) {
@@ -130,7 +132,7 @@ impl Canvass {
                     "another command, which may have been interrupted, came first. Its change is now \
                      epoch {}: it {}{keys}.\nYours was not made: if it is still wanted, try again",
                     next.epoch,
-                    describe(&other)
+                    other.describe()
                 );
             }
             base = next;
@@ -164,14 +166,6 @@ impl Canvass {
         block_on(join_all(self.answered.iter().map(|&node| courier.offer(node, &text))));
         Ok(())
     }
-}
-
-fn describe(change: &Change) -> String {
-    let added = change.add.iter().map(|node| format!("adds {} on {}", node.name, node.api.host));
-    let retired = change.retire.iter().map(|name| format!("retires {name}"));
-    let pinned = change.pin.first().map(|_| format!("pins {} groups", change.pin.len()));
-    let marked = change.survivors.iter().map(|name| format!("marks {name} as a survivor"));
-    added.chain(retired).chain(marked).chain(pinned).collect::<Vec<_>>().join(", ")
 }
 
 pub(crate) fn parted(node: &str, why: &impl std::fmt::Display) -> anyhow::Error {

@@ -275,4 +275,6 @@ pub enum Invalid {
     /// How a group logs and tells [`Refusal::DiskFull`]. No client sees it in this form.
     #[error("{}", Refusal::DiskFull)]
     DiskFull,
+    #[error("this token may not debit wallet {wallet}")]
+    DebitDenied { wallet: WalletId },
 }

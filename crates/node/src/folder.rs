@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use meridian_client::{Courier, Role};
+use meridian_client::Courier;
 use meridian_cluster::ClusterFile;
 use meridian_engine::Stored;
 use meridian_model::NodeId;
@@ -50,7 +50,7 @@ pub fn open(
 /// For an empty folder, which would be labelled with whatever the file says. This only spares the
 /// operator a search: if no peer answers now, they refuse the node's calls later.
 fn compare_with_peers(cluster: &ClusterFile, me: NodeId) -> anyhow::Result<()> {
-    let courier = &Courier::new(cluster, Role::Auditor, ANSWER_WAIT)?;
+    let courier = &Courier::of_node(cluster, me, ANSWER_WAIT)?;
     let peers = cluster
         .active_nodes()
         .filter(|it| it.0 != me)

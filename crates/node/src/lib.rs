@@ -13,6 +13,7 @@
 mod crew;
 mod folder;
 mod host;
+mod keys;
 mod lane;
 mod leave;
 mod log_output;
@@ -87,6 +88,8 @@ struct Node {
     moved: Arc<moved::Moved>,
     disk_watch: Arc<observe::DiskWatch>,
     access: service::Access,
+    /// None on a cluster without keys.
+    keys: Option<keys::Keys>,
     ports: port::Ports,
     /// The wallets that it has memory for, over all its replicas.
     wallets_max: u64,

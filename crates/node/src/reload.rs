@@ -59,6 +59,7 @@ pub fn peers(cluster: &ClusterFile, me: NodeId, direct_peers_max: usize) -> Vec<
         lookup: Default::default(),
         delay: if node.region == region { Duration::ZERO } else { crossing },
         relays: relays[usize::from(id)],
+        is_revoked: cluster.is_node_revoked(id),
     };
     (0..).zip(&cluster.nodes).map(peer).collect()
 }
@@ -140,6 +141,8 @@ impl Node {
         }
         current.check_successor(&next)?;
         self.follow_masters(&current, &next)?;
+        self.access.follow(&next);
+        self.expire_tokens();
         let topology = Arc::new(next.topology());
         // Before the engines, so that nothing they send by it reaches a node that contradicts it.
         self.transport.editions.follow(next.roster());

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use meridian_client::{Courier, Role};
+use meridian_client::Courier;
 use meridian_cluster::{ClusterFile, Error};
 use meridian_engine::Input;
 use meridian_model::NodeId;
@@ -43,7 +43,7 @@ pub async fn ask_at_random(node: Arc<Node>) {
         let ours = node.cluster.load_full();
         let others = ours.active_nodes().filter(|&(id, _)| id != node.id);
         let Some((peer, _)) = others.choose(&mut rand::rng()) else { return };
-        let has_answered = match courier(&ours, ANSWER_WAIT).await {
+        let has_answered = match courier(&ours, node.id, ANSWER_WAIT).await {
             Some(courier) => reconcile(node.clone(), courier, ours, peer).await,
             None => false,
         };
@@ -68,7 +68,7 @@ pub async fn ask_the_suspect(node: Arc<Node>) {
                 continue;
             }
             if kept.as_ref().is_none_or(|it| !Arc::ptr_eq(&it.0, &ours)) {
-                kept = courier(&ours, SUSPECT_WAIT).await.map(|it| (ours.clone(), it));
+                kept = courier(&ours, node.id, SUSPECT_WAIT).await.map(|it| (ours.clone(), it));
             }
             let Some((ours, courier)) = kept.clone() else { break };
             under_way.insert(peer, tokio::spawn(reconcile(node.clone(), courier, ours, peer)));
@@ -85,10 +85,10 @@ fn watched_by(cluster: &ClusterFile, me: NodeId) -> Vec<NodeId> {
     retired.enumerate().filter(|it| is_ours(it.0)).map(|it| it.1).collect()
 }
 
-async fn courier(file: &Arc<ClusterFile>, patience: Duration) -> Option<Arc<Courier>> {
+async fn courier(file: &Arc<ClusterFile>, me: NodeId, patience: Duration) -> Option<Arc<Courier>> {
     // It reads the keys from their files, and this thread must answer while the disk hangs.
     let file = file.clone();
-    let make = move || Courier::new(&file, Role::Operator, patience);
+    let make = move || Courier::of_node(&file, me, patience);
     spawn_blocking(make).await.expect("a panic ends the process").ok().map(Arc::new)
 }
 
@@ -100,7 +100,8 @@ async fn reconcile(
     peer: NodeId,
 ) -> bool {
     let Ok(answer) = courier.reconcile(peer, &ours).await else { return false };
-    if let Some(text) = answer
+    // Whoever has a revoked key could offer an epoch with a token of their own.
+    if let Some(text) = answer.filter(|_| !ours.is_node_revoked(peer))
         && let Err(error) = node.adopt(text.clone()).await
     {
         if matches!(error, Error::Parted { .. })

@@ -17,6 +17,7 @@ use ring::rand::SystemRandom;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::crew::Crew;
+use crate::keys::Keys;
 use crate::lane::{Driver, Lanes, Surroundings};
 use crate::mark::MarkFile;
 use crate::moved::{self, Moved};
@@ -52,14 +53,10 @@ pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result
     let entry = entry.clone();
     let resolve = |address: &Address| cluster.listen_address(address, entry.bind, options.insecure);
     let addresses = [resolve(&entry.api)?, resolve(&entry.peer)?, resolve(&entry.http)?];
-    let secrets = cluster.secrets();
-    let secrets = secrets.as_ref();
-    secrets.map(|secrets| secrets.check_tag(&entry)).transpose()?;
-    let access = Access::new(secrets.map(|secrets| secrets.tokens()).transpose()?);
-    let api_tls = secrets.map(|secrets| secrets.api_server_tls(name).map(Arc::new)).transpose()?;
-    let peer_tls = secrets.map(|secrets| secrets.peer_tls(name)).transpose()?;
+    let keys = cluster.secrets().map(|secrets| Keys::load(secrets, &entry)).transpose()?;
+    let peer_tls = keys.as_ref().map(|keys| keys.current.load().peer.clone());
+    let access = Access::new(&cluster)?;
 
-    generation::watch(&cluster, name)?;
     // The folder before the ports: it has the clearer message for a node that is already running.
     let folder = cluster.locate(&entry.data_dir);
     let limits = limits(entry.lanes, meridian_store::log_bytes_within(&folder));
@@ -121,6 +118,7 @@ pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result
         moved,
         disk_watch: Arc::default(),
         access,
+        keys,
         ports,
         wallets_max,
         is_leaving: false.into(),
@@ -134,9 +132,13 @@ pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result
     past.keep_saving(node.lanes.clone(), node.disk_watch.clone(), mark.clone())?;
 
     let side = spawn_runtime("http".into(), Default::default)?;
-    service::start(&node, api, api_tls.clone())?;
+    node.expire_tokens();
+    service::start(&node, api)?;
     let _context = side.enter();
-    tokio::spawn(observe::http::listen(node.clone(), port::adopt(http)?, api_tls));
+    tokio::spawn(observe::http::listen(node.clone(), port::adopt(http)?));
+    tokio::spawn(node.clone().keep_expiring_tokens());
+    let follower = node.clone();
+    std::thread::Builder::new().name("keys".into()).spawn(move || follower.follow_keys())?;
     tokio::spawn(spread::ask_at_random(node.clone()));
     tokio::spawn(spread::ask_the_suspect(node.clone()));
     let clock = node.clock.clone();

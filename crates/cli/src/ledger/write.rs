@@ -32,11 +32,7 @@ pub struct Open {
 }
 
 fn parse_range(text: &str) -> Result<RangeInclusive<WalletId>, &'static str> {
-    let (first, last) = text.split_once('-').unwrap_or((text, text));
-    match (first.parse(), last.parse()) {
-        (Ok(first), Ok(last)) if first <= last => Ok(first..=last),
-        _ => Err("write a wallet's number, or FIRST-LAST"),
-    }
+    text.parse().map(|meridian_cluster::Wallets(range)| range)
 }
 
 impl Open {
@@ -48,7 +44,7 @@ impl Open {
             #[serde(flatten, serialize_with = "ts_and_time")]
             ts: Timestamp,
         }
-        let (client, _) = self.session.connect(Role::Operator)?;
+        let (client, _) = self.session.connect(Role::Registrar)?;
         let terms = Terms {
             currency: self.currency,
             opening_balance: self.balance,

@@ -196,7 +196,7 @@ pub fn run(args: Args) -> Result<()> {
     let mut shape = args.shape.shape(u32::from(last_region) + 1, fewest as u32);
     shape.settings.allow_faults = args.allow_faults;
     shape.settings.restores = args.restores;
-    let cluster = ClusterFile::found(&args.dir, shape, references, masters, nodes);
+    let mut cluster = ClusterFile::found(&args.dir, shape, references, masters, nodes);
     cluster.create()?;
     if let Some(first) = cluster.references.first() {
         allow_creation(&cluster.locate(&first.state_file))?;

@@ -1,5 +1,6 @@
 //! The operator's commands: making a cluster, running it on one host, watching it and changing it.
 
+pub mod cert;
 mod disks;
 pub mod drill;
 pub mod init;
@@ -13,3 +14,4 @@ pub mod resize;
 pub mod resume;
 mod shape;
 pub mod status;
+pub mod token;

@@ -199,6 +199,12 @@ impl Follow {
                 change.retire.iter().try_for_each(|name| fleet.dismiss(name))?;
             }
         }
+        if cluster.secrets.is_some() {
+            // One that has not heard of its retirement may yet have to tell the others that it has.
+            let is_done = |name: &String| !self.no_wait && !missed.contains(name);
+            let (done, rest): (Vec<_>, Vec<_>) = change.retire.iter().cloned().partition(is_done);
+            super::cert::revoke_drained(&cluster, &done, rest);
+        }
         let result = json!({
             "epoch": cluster.epoch, "added": added, "retired": change.retire, "settled": !self.no_wait,
         });

@@ -71,7 +71,8 @@ fn role_needed(path: &str) -> Role {
         "GetClusterFile" => Role::Auditor,
         "Check" | "Watch" | "ServerReflectionInfo" => Role::Auditor,
         "Transfer" => Role::Payer,
-        "OpenWallets" | "Release" | "Resume" | "CutLinks" | "OfferClusterFile" => Role::Operator,
+        "OpenWallets" => Role::Registrar,
+        "Release" | "Resume" | "CutLinks" | "OfferClusterFile" => Role::Operator,
         "SickenDisk" | "VoteOnChange" => Role::Operator,
         method => panic!("say which role may call {method}"),
     }
@@ -81,18 +82,22 @@ fn role_needed(path: &str) -> Role {
 fn every_call_and_port_wants_the_right_token() {
     let cluster = Cluster::start();
     let stranger = "0".repeat(64);
+    let file = cluster.folder().join("secrets/registrar.token");
+    cluster
+        .run(&format!("token add front-desk --role registrar --out {}", file.display()))
+        .succeeds();
     assert!(methods().len() >= 13);
     for path in methods() {
         let code =
             |token| call(&cluster, &path, token, ()).map_or_else(|it| it.code(), |()| Code::Ok);
         assert_eq!([code(None), code(Some(&stranger))], [Code::Unauthenticated; 2], "{path}");
-        let tokens = Role::ALL.map(|role| (role, token(&cluster, role)));
+        let tokens = Role::NAMED.map(|role| (role, token(&cluster, role)));
         for (role, token) in &tokens {
             let code = code(Some(token));
             assert_ne!(code, Code::Unauthenticated, "{role} on {path}");
             assert_ne!(code, Code::Unimplemented, "{role} on {path}");
             let denied = code == Code::PermissionDenied;
-            assert_eq!(denied, *role < role_needed(&path), "{role} on {path}: {code:?}");
+            assert_eq!(denied, !role.includes(role_needed(&path)), "{role} on {path}: {code:?}");
         }
     }
 

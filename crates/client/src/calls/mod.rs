@@ -16,6 +16,7 @@ use meridian_model::{Found, Identity, NodeId, Outcome, ReadAt, Transfer, WalletI
 use meridian_time::Interval;
 use tokio::sync::oneshot;
 
+use crate::credentials::Holder;
 use crate::dial::Dialer;
 use crate::pipeline::{Feed, Pump};
 use crate::routes::Routes;
@@ -44,6 +45,20 @@ struct Inner {
 impl Client {
     /// Reads the keys that the file names. It connects to a node only when a request needs it.
     pub fn new(cluster: &ClusterFile, options: Options) -> Result<Self, SetupError> {
+        Self::held_by(cluster, options, Holder::Client(options.role))
+    }
+
+    /// For one of the cluster's nodes, which shows its certificate. It may only ask for statuses.
+    pub fn of_node(cluster: &ClusterFile, node: NodeId) -> Result<Self, SetupError> {
+        let holder = Holder::Node(cluster.nodes[usize::from(node)].name.clone());
+        Self::held_by(cluster, Options::default(), holder)
+    }
+
+    fn held_by(
+        cluster: &ClusterFile,
+        options: Options,
+        holder: Holder,
+    ) -> Result<Self, SetupError> {
         if let Some(region) = options.region
             && cluster.active_nodes().all(|(_, node)| node.region != region)
         {
@@ -52,7 +67,7 @@ impl Client {
         Ok(Self(Arc::new(Inner {
             options,
             auditor: rand::random(),
-            dialer: Arc::new(Dialer::new(cluster, options.role)?),
+            dialer: Arc::new(Dialer::new(cluster, holder)?),
             routes: Routes::new(Arc::new(cluster.topology()), options.region),
             peers: cluster.nodes.iter().map(|_| Peer::default()).collect(),
             pipeline: OnceLock::new(),

@@ -134,7 +134,14 @@ impl Carrier {
 
     async fn run(&self, outgoing: mpsc::Receiver<pb::Batch>) -> Result<Never, Cause> {
         let label = self.dialer.label(self.node);
-        let failed = |status| Cause::of(label, &status);
+        let bearer = self.dialer.credentials.bearer();
+        let failed = |status| match Cause::of(label, &status) {
+            // The next stream will show the token that has replaced it.
+            Cause::Denied(why) if self.dialer.credentials.bearer() != bearer => {
+                Cause::Connection(why)
+            }
+            cause => cause,
+        };
         let mut ledger = self.dialer.connect(self.node).await?.ledger;
         let stream = ledger.exchange(ReceiverStream::new(outgoing)).await;
         let mut answers = stream.map_err(failed)?.into_inner();

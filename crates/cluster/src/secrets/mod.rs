@@ -5,39 +5,69 @@
 //! | `ca.pem` | nodes and clients |
 //! | `ca.key` | whoever adds nodes |
 //! | `<node>.crt`, `<node>.key` | that node |
-//! | `auditor.token`, `payer.token`, `operator.token` | nodes, and clients of that role |
+//! | `<role>.token` | clients of that role; nodes too, if the cluster file lists no tokens |
 //! | `ntp.key` | nodes, masters and the reference |
 //!
 //! No type here prints a secret: their `Debug` is redacted and errors name only the file.
 
+mod authority;
 mod tls;
+mod tokens;
 
 use std::fmt;
+use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use ring::rand::SecureRandom;
-use subtle::ConstantTimeEq;
+use serde::{Deserialize, Serialize};
 
 use crate::{ClusterFile, Error, Result};
-pub use tls::{API_SERVER_NAME, PeerTls};
+pub use authority::Trust;
+pub use tls::{API_SERVER_NAME, NodeKeys, PeerTls};
+pub use tokens::{Grant, Revocation, TokenHash, Wallets, epoch_of, hash_of, new_token};
 
 /// A token in this variable is used in place of the ones beside the cluster file.
 pub const TOKEN_VARIABLE: &str = "MERIDIAN_TOKEN";
 
-/// What a token may do. Each role may also do what the ones before it may.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+/// What a token may do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
 pub enum Role {
-    /// Reads.
+    /// Reads, as all others do too.
     Auditor,
     /// Transfers.
     Payer,
-    /// Wallets, membership and faults.
+    /// Everything.
     Operator,
+    /// Opens wallets.
+    Registrar,
 }
 
 impl Role {
-    pub const ALL: [Self; 3] = [Self::Auditor, Self::Payer, Self::Operator];
+    /// A new cluster has a token for each, and a node has a budget of connections, memory and reads for each.
+    pub const MAIN: [Self; 3] = [Self::Auditor, Self::Payer, Self::Operator];
+    /// All of them, the weakest first.
+    pub const NAMED: [Self; 4] = [Self::Auditor, Self::Payer, Self::Registrar, Self::Operator];
+
+    /// Whether it may do what `other` may.
+    pub fn includes(self, other: Self) -> bool {
+        self == other || self == Self::Operator || other == Self::Auditor
+    }
+
+    /// The one of [`Role::MAIN`] whose budget its calls count against.
+    pub fn budget(self) -> Self {
+        if self == Self::Registrar { Self::Payer } else { self }
+    }
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Auditor => "auditor",
+            Self::Payer => "payer",
+            Self::Operator => "operator",
+            Self::Registrar => "registrar",
+        }
+    }
 
     fn file(self) -> String {
         format!("{self}.token")
@@ -46,11 +76,7 @@ impl Role {
 
 impl fmt::Display for Role {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.write_str(match self {
-            Self::Auditor => "auditor",
-            Self::Payer => "payer",
-            Self::Operator => "operator",
-        })
+        f.write_str(self.name())
     }
 }
 
@@ -77,15 +103,20 @@ impl<T> fmt::Debug for Secret<T> {
 /// Sent by clients as `authorization: Bearer <token>`.
 pub type Token = Secret<String>;
 
-/// The tokens that a node accepts.
-#[derive(Clone, Debug)]
-pub struct Tokens(Vec<(Role, Token)>);
-
-impl Tokens {
-    /// Takes the same time however much of a token is right.
-    pub fn role_of(&self, presented: &[u8]) -> Option<Role> {
-        let matches = |token: &Token| bool::from(token.0.as_bytes().ct_eq(presented));
-        self.0.iter().filter(|(_, token)| matches(token)).map(|&(role, _)| role).max()
+impl Token {
+    /// Writes it to a private file beside `path`. The result puts that in the place of `path`.
+    pub fn draft_for<'a>(&self, path: &'a Path) -> Result<impl FnOnce() -> Result<()> + use<'a>> {
+        let folder = crate::file::folder_of(path);
+        let draft = tempfile::NamedTempFile::new_in(folder).and_then(|mut draft| {
+            writeln!(draft, "{}", self.0)?;
+            draft.as_file().sync_all().map(|()| draft)
+        });
+        let draft = draft.map_err(Error::io("write", path))?;
+        Ok(move || {
+            let persisted = draft.persist(path).map_err(std::io::Error::from);
+            let synced = persisted.and_then(|_| std::fs::File::open(folder)?.sync_all());
+            synced.map_err(Error::io("write", path))
+        })
     }
 }
 
@@ -115,11 +146,11 @@ impl Secrets {
     pub(crate) fn generate(&self, cluster: &ClusterFile) -> Result<()> {
         let created = crate::create_folder(&self.folder, 0o700);
         created.map_err(Error::io("create", &self.folder))?;
-        for role in Role::ALL {
+        for role in Role::MAIN {
             self.write(&role.file(), &format!("{}\n", random_hex::<32>()))?;
         }
         self.write("ntp.key", &format!("1 AES128 HEX:{}\n", random_hex::<16>()))?;
-        self.generate_authority(cluster)?;
+        self.generate_authority(cluster, "")?;
         cluster.active_nodes().try_for_each(|(id, _)| self.certify(cluster, id))
     }
 
@@ -131,9 +162,21 @@ impl Secrets {
         Ok(Secret(token))
     }
 
-    pub fn tokens(&self) -> Result<Tokens> {
-        let tokens = Role::ALL.into_iter().map(|role| Ok((role, self.token(role)?)));
-        tokens.collect::<Result<_>>().map(Tokens)
+    /// For the three tokens that a new cluster's folder has. Each is named after its role.
+    pub fn founding_grants(&self) -> Result<Vec<Grant>> {
+        let grant = |role: Role| Ok(Grant::new(role.name(), role, &self.token(role)?));
+        Role::MAIN.into_iter().map(grant).collect()
+    }
+
+    /// Deletes the role files that hold this token, so that commands go on to one that still works.
+    pub fn discard(&self, revoked: &Grant) -> Result<()> {
+        let holds_it = |role: &Role| {
+            self.token(*role).is_ok_and(|it| revoked.hash() == Some(hash_of(it.0.as_bytes())))
+        };
+        Role::NAMED.into_iter().filter(holds_it).try_for_each(|role| {
+            let path = self.folder.join(role.file());
+            std::fs::remove_file(&path).map_err(Error::io("remove", &path))
+        })
     }
 
     /// What a client presents: the token in [`TOKEN_VARIABLE`], or else the weakest one in the
@@ -142,8 +185,8 @@ impl Secrets {
         if let Ok(token) = std::env::var(TOKEN_VARIABLE) {
             return Ok(Secret(token.trim().to_owned()));
         }
-        let held = |held: &Role| *held >= role && self.folder.join(held.file()).exists();
-        match Role::ALL.into_iter().find(held) {
+        let held = |held: &Role| held.includes(role) && self.folder.join(held.file()).exists();
+        match Role::NAMED.into_iter().find(held) {
             Some(held) => self.token(held),
             None => Err(self.unusable(
                 &role.file(),
@@ -168,7 +211,8 @@ impl Secrets {
 
     fn read(&self, file: &str) -> Result<String> {
         let path = self.folder.join(file);
-        std::fs::read_to_string(&path).map_err(Error::io("read", &path))
+        let text = std::fs::read_to_string(&path).map_err(Error::io("read", &path))?;
+        Ok(text.replace('\u{feff}', ""))
     }
 
     fn read_private(&self, file: &str) -> Result<String> {

@@ -1,22 +1,20 @@
 //! The cluster's own certificate authority, and the TLS 1.3 configurations that rest on it.
 //!
 //! A node's certificate names its id, so a peer is known by who it is and not by where it connects
-//! from. Certificates do not expire: the system clock is the one thing here that is not trusted.
+//! from. Those that it makes do not expire: the system clock is the one thing here that is not trusted.
 
+use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 
 use meridian_model::NodeId;
-use rcgen::{
-    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose,
-};
+use rcgen::{CertificateParams, DnType, ExtendedKeyUsagePurpose, KeyPair};
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig, WantsVerifier};
 
-use super::Secrets;
+use super::{Secret, Secrets, Trust};
 use crate::{ClusterFile, Error, Node, Result};
 
 /// A name in every node's certificate. Clients may verify it, whatever address they dialled.
@@ -29,6 +27,22 @@ pub struct PeerTls {
     pub server: Arc<ServerConfig>,
     /// Dial with [`PeerTls::server_name`].
     pub client: Arc<ClientConfig>,
+}
+
+/// All that a node makes of its files.
+pub struct NodeKeys {
+    pub peer: PeerTls,
+    /// For the gRPC port. Clients show tokens, and other nodes their certificates.
+    pub api: Arc<ServerConfig>,
+    /// It asks for no certificate, or browsers would ask their users for one.
+    pub http: Arc<ServerConfig>,
+    pub trust: Trust,
+}
+
+impl NodeKeys {
+    pub fn trusts_all_of(&self, earlier: &Self) -> bool {
+        earlier.trust.authorities.iter().all(|it| self.trust.authorities.contains(it))
+    }
 }
 
 impl PeerTls {
@@ -76,39 +90,26 @@ fn client_builder() -> ConfigBuilder<ClientConfig, WantsVerifier> {
         .expect("the suites are TLS 1.3's")
 }
 
-fn authority_params(cluster: &ClusterFile) -> CertificateParams {
-    let mut params = CertificateParams::default();
-    params.distinguished_name.push(DnType::CommonName, format!("Meridian cluster {}", cluster.id));
-    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-    params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-    params
+/// Whether a peer that trusts only `authority` would accept the chain now.
+pub(super) fn is_issued_by(chain: &[CertificateDer], authority: &CertificateDer) -> bool {
+    let verify = || {
+        let mut roots = RootCertStore::empty();
+        roots.add(authority.clone()).ok()?;
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots.into(), provider());
+        let (own, rest) = chain.split_first()?;
+        verifier.build().ok()?.verify_client_cert(own, rest, UnixTime::now()).ok()
+    };
+    verify().is_some()
 }
 
 impl Secrets {
-    pub(super) fn generate_authority(&self, cluster: &ClusterFile) -> Result<()> {
-        let failed = |error| self.unusable("ca.key", error);
-        let key = KeyPair::generate().map_err(failed)?;
-        let certificate = authority_params(cluster).self_signed(&key).map_err(failed)?;
-        self.write("ca.key", &key.serialize_pem())?;
-        self.write("ca.pem", &certificate.pem())
-    }
-
-    /// Fails if no certificate could be made.
-    pub fn check_authority(&self) -> Result<()> {
-        self.authority().map(drop)
-    }
-
-    fn authority(&self) -> Result<KeyPair> {
-        KeyPair::from_pem(&self.read_private("ca.key")?).map_err(|it| self.unusable("ca.key", it))
-    }
-
     /// Fails unless the keys under the node's name were made for this very node.
     pub fn check_tag(&self, node: &Node) -> Result<()> {
         let file = format!("{}.crt", node.name);
-        let (Some(wanted), certificate) = (tag_name(node), self.certificate(&file)?) else {
+        let (Some(wanted), chain) = (tag_name(node), self.certificates(&file)?) else {
             return Ok(());
         };
-        let certificate = webpki::EndEntityCert::try_from(&certificate);
+        let certificate = webpki::EndEntityCert::try_from(&chain[0]);
         match certificate.is_ok_and(|it| it.valid_dns_names().any(|name| name == wanted)) {
             true => Ok(()),
             false => Err(self.unusable(&file, "it was made for another node of that name")),
@@ -126,7 +127,7 @@ impl Secrets {
     pub fn certify(&self, cluster: &ClusterFile, id: NodeId) -> Result<()> {
         let node = &cluster.nodes[usize::from(id)];
         let failed = |error| self.unusable("ca.key", error);
-        let issuer = Issuer::new(authority_params(cluster), self.authority()?);
+        let issuer = self.issuer()?;
         // The identity comes first, where `identify` looks. The host is for tools such as curl.
         let names = [identity(id), API_SERVER_NAME.to_owned(), node.api.host.clone()];
         let names: Vec<_> = names.into_iter().chain(tag_name(node)).collect();
@@ -141,9 +142,23 @@ impl Secrets {
         self.write(&format!("{}.crt", node.name), &certificate.pem())
     }
 
-    /// The authority's certificate, for libraries that take PEM.
+    /// The authorities' certificates, for libraries that take PEM.
     pub fn ca_pem(&self) -> Result<String> {
         self.read("ca.pem")
+    }
+
+    /// A node's certificates and key, likewise.
+    pub fn identity_pem(&self, node: &str) -> Result<(String, Secret<String>)> {
+        let key = Secret::new(self.read_private(&format!("{node}.key"))?);
+        Ok((self.read(&format!("{node}.crt"))?, key))
+    }
+
+    /// It differs from an earlier answer if the files of [`Secrets::node_keys`] have changed.
+    pub fn key_stamps(&self, node: &str) -> [Option<(u64, u64, i64, i64)>; 3] {
+        ["ca.pem".to_owned(), format!("{node}.crt"), format!("{node}.key")].map(|file| {
+            let it = self.folder.join(file).metadata().ok()?;
+            Some((it.ino(), it.len(), it.ctime(), it.ctime_nsec()))
+        })
     }
 
     pub fn peer_tls(&self, node: &str) -> Result<PeerTls> {
@@ -161,13 +176,25 @@ impl Secrets {
         Ok(PeerTls { server: Arc::new(server), client: Arc::new(client) })
     }
 
-    /// For a node's gRPC port. Clients prove who they are with tokens.
-    pub fn api_server_tls(&self, node: &str) -> Result<ServerConfig> {
-        let (chain, key) = self.identity(node)?;
-        let config = server_builder().with_no_client_auth().with_single_cert(chain, key);
-        let mut config = config.map_err(|error| self.unusable(&format!("{node}.key"), error))?;
-        config.alpn_protocols = vec![b"h2".to_vec()];
-        Ok(config)
+    pub fn node_keys(&self, node: &Node) -> Result<NodeKeys> {
+        self.check_tag(node)?;
+        let name = &node.name;
+        let (chain, key) = self.identity(name)?;
+        let serving = |verifier, protocol: &[u8]| {
+            let builder = server_builder().with_client_cert_verifier(verifier);
+            let config = builder.with_single_cert(chain.clone(), key.clone_key());
+            let mut config = config.map_err(|it| self.unusable(&format!("{name}.key"), it))?;
+            config.alpn_protocols = vec![protocol.to_vec()];
+            Ok(Arc::new(config))
+        };
+        let nodes = WebPkiClientVerifier::builder_with_provider(self.roots()?, provider());
+        let nodes = nodes.clear_root_hint_subjects().allow_unauthenticated().build();
+        Ok(NodeKeys {
+            api: serving(nodes.map_err(|error| self.unusable("ca.pem", error))?, b"h2")?,
+            http: serving(WebPkiClientVerifier::no_client_auth(), b"http/1.1")?,
+            peer: self.peer_tls(name)?,
+            trust: self.trust(name)?,
+        })
     }
 
     /// For a client of the gRPC port. Verify the name [`API_SERVER_NAME`].
@@ -180,13 +207,19 @@ impl Secrets {
 
     fn roots(&self) -> Result<Arc<RootCertStore>> {
         let mut roots = RootCertStore::empty();
-        roots.add(self.certificate("ca.pem")?).map_err(|error| self.unusable("ca.pem", error))?;
+        for authority in self.certificates("ca.pem")? {
+            roots.add(authority).map_err(|error| self.unusable("ca.pem", error))?;
+        }
         Ok(Arc::new(roots))
     }
 
-    fn certificate(&self, file: &str) -> Result<CertificateDer<'static>> {
-        CertificateDer::from_pem_slice(self.read(file)?.as_bytes())
-            .map_err(|_| self.unusable(file, "it is not a PEM certificate"))
+    /// There is at least one.
+    pub(super) fn certificates(&self, file: &str) -> Result<Vec<CertificateDer<'static>>> {
+        let text = self.read(file)?;
+        let all = CertificateDer::pem_slice_iter(text.as_bytes())
+            .collect::<std::result::Result<Vec<_>, _>>();
+        let all = all.ok().filter(|all| !all.is_empty());
+        all.ok_or_else(|| self.unusable(file, "it is not a PEM certificate"))
     }
 
     fn identity(
@@ -197,6 +230,6 @@ impl Secrets {
         // The parser's own error could quote the key.
         let key = PrivateKeyDer::from_pem_slice(self.read_private(&file)?.as_bytes())
             .map_err(|_| self.unusable(&file, "it is not a PEM private key"))?;
-        Ok((vec![self.certificate(&format!("{node}.crt"))?], key))
+        Ok((self.certificates(&format!("{node}.crt"))?, key))
     }
 }

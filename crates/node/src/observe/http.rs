@@ -1,6 +1,6 @@
 //! The HTTP port: `/metrics` and the console. Nothing on it changes anything.
 //!
-//! With keys, every path wants an auditor's token, as a bearer token or as the password of basic
+//! With keys, every path wants a token, as a bearer token or as the password of basic
 //! authentication, which is what makes a browser ask for it. So that the token never crosses a
 //! network in the clear, only a caller on this host may leave out TLS.
 
@@ -16,7 +16,6 @@ use hyper::body::Incoming;
 use hyper::header::{self, HeaderValue};
 use hyper::{Method, Request, StatusCode};
 use hyper_util::rt::{TokioIo, TokioTimer};
-use rustls::ServerConfig;
 use tokio::net::TcpListener;
 
 use super::console::{self, Console};
@@ -35,17 +34,11 @@ type Response = hyper::Response<Bytes>;
 struct Site {
     node: Arc<Node>,
     console: Console,
-    tls: Option<Arc<ServerConfig>>,
 }
 
-pub async fn listen(node: Arc<Node>, listener: TcpListener, tls: Option<Arc<ServerConfig>>) {
-    let tls = tls.map(|tls| {
-        let mut tls = ServerConfig::clone(&tls);
-        tls.alpn_protocols = vec![b"http/1.1".to_vec()];
-        Arc::new(tls)
-    });
+pub async fn listen(node: Arc<Node>, listener: TcpListener) {
     let port = node.ports.http.clone();
-    let site = Arc::new(Site { node, console: Console::default(), tls });
+    let site = Arc::new(Site { node, console: Console::default() });
     let serve = move |socket, accepted: Accepted| {
         let site = site.clone();
         async move {
@@ -65,9 +58,9 @@ pub async fn listen(node: Arc<Node>, listener: TcpListener, tls: Option<Arc<Serv
 impl Site {
     async fn serve(&self, mut socket: Socket, place: &Arc<Place>) -> anyhow::Result<()> {
         let first = socket.first_byte().await?;
-        let tls = self.tls.clone().filter(|_| first == TLS_HANDSHAKE);
-        let exposed = exposes_token(self.tls.is_some(), tls.is_some(), place.address);
-        let connection = TokioIo::new(port::secure(socket, tls).await?);
+        let tls = self.node.keys().filter(|_| first == TLS_HANDSHAKE).map(|it| it.http.clone());
+        let exposed = exposes_token(self.node.keys.is_some(), tls.is_some(), place.address);
+        let connection = TokioIo::new(port::secure(socket, tls).await?.0);
         let service = hyper::service::service_fn(|request| async move {
             let response = match exposed {
                 true => respond(StatusCode::FORBIDDEN, TEXT, "use https:// from another host\n"),
@@ -83,8 +76,8 @@ impl Site {
 
     async fn answer(&self, request: Request<Incoming>, place: &Arc<Place>) -> Response {
         let token = request.headers().get(header::AUTHORIZATION).and_then(token_of);
-        let role = self.node.access.role_of(token.as_deref());
-        if let Err(why) = role.map(|role| place.identify(role)) {
+        let permit = self.node.access.permit_for(token.as_deref());
+        if let Err(why) = permit.map(|it| place.identify(it.role.budget())) {
             place.deny();
             let mut response = respond(StatusCode::UNAUTHORIZED, TEXT, format!("{why}\n"));
             let challenge = "Basic realm=\"Meridian: the password is the auditor's token\"";

@@ -219,11 +219,20 @@ fn callers(page: &mut Page, node: &Node) {
         page.sample(&format!("{{port=\"{}\"}}", port.name), port.strangers());
     }
     let tokens =
-        meridian_cluster::Role::ALL.map(|it| (format!("{{token=\"{it}\"}}"), api.use_by(it)));
-    page.family("meridian_token_connections", "gauge", "Connections to the API, by token.");
+        meridian_cluster::Role::MAIN.map(|it| (format!("{{token=\"{it}\"}}"), api.use_by(it)));
+    page.family(
+        "meridian_token_connections",
+        "gauge",
+        "Connections to the API, by the role of their token.",
+    );
     tokens.iter().for_each(|(label, (connections, _))| page.sample(label, connections));
     page.family("meridian_token_bytes", "gauge", "The memory that their calls are charged.");
     tokens.iter().for_each(|(label, (_, bytes))| page.sample(label, bytes));
+    let help = "When each token that is still accepted will expire, if it will.";
+    page.family("meridian_token_expiry_timestamp_seconds", "gauge", help);
+    for (name, expires) in node.access.expiries() {
+        page.sample(&format!("{{name=\"{name}\"}}"), expires);
+    }
 }
 
 #[derive(Default)]

@@ -288,6 +288,7 @@ impl Node {
             address: address(&source.name).unwrap_or_default(),
             ..master_status(source, &clock)
         };
+        let trust = self.keys().map(|keys| keys.trust.clone()).unwrap_or_default();
         let free_bytes = self.store.disk().free_bytes();
         let group_status = |(it, stalled): (&GroupStatus, bool)| {
             let copy = self.store.copy_progress(it.group);
@@ -311,6 +312,8 @@ impl Node {
             disk_room_bytes: Some(free_bytes.saturating_sub(Limits::default().unsaved_bytes)),
             disk_hung: disk.is_hung(),
             disk_space: Some(self.disk_space()),
+            authorities: trust.authorities,
+            certificate_issuer: trust.issuer.unwrap_or_default(),
             groups: survey.groups_and_stalls().filter(|_| with_groups).map(group_status).collect(),
             quarantined: survey.quarantined().map(|(id, it)| (id, it.name().into())).collect(),
             counters: counters.map(|(name, n)| (name.to_owned(), n)).chain(over_limit).collect(),

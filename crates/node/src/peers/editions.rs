@@ -141,8 +141,9 @@ impl Editions {
         known.theirs.insert(peer, theirs);
         known.check(peer, theirs)?;
         self.newest.fetch_max(theirs.epoch, SeqCst);
-        // We relay nothing for it until we have its file.
-        if theirs.nodes > known.ours.edition().nodes {
+        // We relay nothing for it while it has more nodes, and any later epoch may revoke a token.
+        let ours = known.ours.edition();
+        if theirs.nodes > ours.nodes || theirs.epoch > ours.epoch {
             known.suspects.insert(peer);
         }
         Ok(())

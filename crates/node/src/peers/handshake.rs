@@ -4,8 +4,10 @@
 //! greeting names. Without, the greeting is believed, which still catches two clusters that are mixed up.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
+use arc_swap::ArcSwapOption;
 use bytes::Buf;
 use meridian_cluster::{Edition, PeerTls};
 use meridian_model::NodeId;
@@ -26,10 +28,18 @@ pub struct Credentials {
     /// A digest of the cluster's id.
     cluster: u32,
     pub me: NodeId,
-    tls: Option<PeerTls>,
+    tls: Arc<ArcSwapOption<PeerTls>>,
+}
+
+impl Peer {
+    pub(super) fn check_not_revoked(&self) -> io::Result<()> {
+        let refused = || refusal(format!("the certificate of {} has been revoked", self.name));
+        (!self.is_revoked).then_some(()).ok_or_else(refused)
+    }
 }
 
 pub async fn connect(peer: &Peer) -> io::Result<TcpStream> {
+    peer.check_not_revoked()?;
     let addresses = peer.lookup.find(&peer.address).await?;
     let socket =
         tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(&addresses[..])).await??;
@@ -45,7 +55,16 @@ pub async fn welcome(connection: &mut Connection) -> io::Result<()> {
 impl Credentials {
     pub fn new(cluster_id: &str, me: NodeId, tls: Option<PeerTls>) -> Self {
         let digest = ring::digest::digest(&ring::digest::SHA256, cluster_id.as_bytes());
-        Self { cluster: digest.as_ref().get_u32_le(), me, tls }
+        Self {
+            cluster: digest.as_ref().get_u32_le(),
+            me,
+            tls: ArcSwapOption::from_pointee(tls).into(),
+        }
+    }
+
+    /// For the connections that are made from now on.
+    pub fn set_tls(&self, tls: PeerTls) {
+        self.tls.store(Some(tls.into()));
     }
 
     /// The caller's side. It ends once the peer has welcomed us.
@@ -57,7 +76,7 @@ impl Credentials {
         purpose: Purpose,
     ) -> io::Result<Connection> {
         let exchange = async {
-            let mut connection: Connection = match &self.tls {
+            let mut connection: Connection = match self.tls.load_full() {
                 None => Box::new(socket),
                 Some(tls) => {
                     let socket = buffered(socket);
@@ -81,7 +100,7 @@ impl Credentials {
     /// The listener's side, up to but not including the welcome.
     pub async fn receive(&self, mut socket: Socket) -> io::Result<(Hello, Connection)> {
         socket.first_byte().await?;
-        let (mut connection, certified): (Connection, _) = match &self.tls {
+        let (mut connection, certified): (Connection, _) = match self.tls.load_full() {
             None => (Box::new(socket), None),
             Some(tls) => {
                 let socket = buffered(socket);

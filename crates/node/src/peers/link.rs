@@ -187,7 +187,7 @@ impl Link {
             ended = self.read(transport, reader) => ended,
             ended = self.write(transport, writer) => ended,
             () = self.hang_up.notified() => {
-                Err(io::Error::new(io::ErrorKind::TimedOut, "the peer has gone silent"))
+                Err(io::Error::new(io::ErrorKind::TimedOut, "the peer has gone silent, or its keys are in doubt"))
             }
         }
     }

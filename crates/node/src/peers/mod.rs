@@ -52,6 +52,8 @@ pub struct Peer {
     /// Simulated distance, added to each frame that we send it.
     pub delay: Duration,
     pub relays: Relays,
+    /// No frame or copy passes between it and us.
+    pub is_revoked: bool,
 }
 
 /// What an [`Effect::Send`](meridian_engine::Effect::Send) holds.
@@ -92,7 +94,7 @@ struct Slot {
 }
 
 pub struct Transport {
-    credentials: Credentials,
+    pub credentials: Credentials,
     pub editions: Editions,
     /// Indexed by [`NodeId`]. It only ever grows.
     peers: ArcSwap<Vec<Peer>>,
@@ -153,6 +155,13 @@ impl Transport {
         let relays = peers.iter().map(|peer| peer.relays).collect();
         self.peers.store(Arc::new(peers));
         self.router.lock().lay_out(self.credentials.me, relays);
+        self.hang_up_on(|peer| peer.is_revoked);
+    }
+
+    pub fn hang_up_on(&self, is_chosen: impl Fn(&Peer) -> bool) {
+        for peer in self.peers().iter().filter(|peer| is_chosen(peer)) {
+            self.slot(peer.id).link.get().inspect(|link| link.hang_up());
+        }
     }
 
     fn peers(&self) -> Arc<Vec<Peer>> {
@@ -258,7 +267,9 @@ impl Transport {
     /// A relay's word is taken for who sent a frame: every node is trusted with the ledger anyway.
     fn arrived(self: &Arc<Self>, neighbour: NodeId, frame: Frame) {
         let (from, to, way, me) = (frame.from, frame.to, frame.way, self.credentials.me);
-        let is_known = usize::from(from.node.max(to.node)) < self.peers.load().len();
+        let peers = self.peers.load();
+        let is_known = usize::from(from.node.max(to.node)) < peers.len()
+            && [from.node, neighbour].iter().all(|&it| !peers[usize::from(it)].is_revoked);
         let taken = if !is_known || from.node == to.node {
             false
         } else if to.node != me {
@@ -369,6 +380,7 @@ impl Transport {
     async fn answer(self: &Arc<Self>, socket: Socket, place: &Place) -> io::Result<()> {
         let greeting = self.credentials.receive(socket);
         let (hello, connection) = tokio::time::timeout(HANDSHAKE_TIMEOUT, greeting).await??;
+        self.peers().get(usize::from(hello.from)).map_or(Ok(()), Peer::check_not_revoked)?;
         self.editions.greeted(hello.from, hello.edition)?;
         if usize::from(hello.from) >= self.peers().len() {
             return Err(handshake::refusal(format!(

@@ -23,7 +23,7 @@ struct Cluster {
 impl Cluster {
     fn new() -> Self {
         let folder = tempfile::tempdir().unwrap();
-        let file = LocalLayout::default().found(folder.path(), 1);
+        let mut file = LocalLayout::default().found(folder.path(), 1);
         file.create().unwrap();
         Self { file, _folder: folder }
     }
@@ -115,6 +115,7 @@ impl End {
 fn peers_at(ports: [u16; 3], delay: Duration) -> Vec<Peer> {
     let address = |port| Address::new(LOOPBACK, port);
     let peer = |(id, port)| Peer {
+        is_revoked: false,
         id,
         name: format!("n{id}"),
         address: address(port),

@@ -65,7 +65,7 @@ pub struct Port {
     queue_max: usize,
     descriptors: Arc<Semaphore>,
     /// Indexed by role.
-    token_bytes: [AtomicUsize; Role::ALL.len()],
+    token_bytes: [AtomicUsize; Role::MAIN.len()],
     refusals: Arc<Refusals>,
     opened: Instant,
 }
@@ -291,7 +291,7 @@ impl Place {
             match role {
                 // Its token must not make a flood from its address dearer for payers elsewhere.
                 Role::Auditor => self.stop_being_strange(),
-                Role::Payer | Role::Operator => self.trust(),
+                _ => self.trust(),
             }
             let used_at = |place: &Arc<Place>| place.used_at.load(Relaxed);
             let displaced = self.port.places.lock().identify(self.key, role, used_at);

@@ -42,7 +42,7 @@ pub struct Places<T> {
     ranking: BTreeSet<(usize, Reverse<u64>, IpAddr)>,
     stranger_count: usize,
     /// Indexed by role.
-    known: [BTreeMap<Key, T>; Role::ALL.len()],
+    known: [BTreeMap<Key, T>; Role::MAIN.len()],
     /// The last addresses from which a payer or a peer called, newest first.
     shown_from: VecDeque<IpAddr>,
 }
@@ -163,7 +163,7 @@ mod tests {
                 assert_eq!(places.arrive(key(1, serial), serial), None);
                 places.identify(key(1, serial), role, |&serial| serial);
             }
-            Role::ALL.map(|role| places.of(role).len())
+            Role::MAIN.map(|role| places.of(role).len())
         };
         assert_eq!(connect(Role::Auditor, 500), [60, 0, 0]);
         assert_eq!(connect(Role::Payer, 500), [4, 56, 0]);

@@ -34,10 +34,17 @@ pub fn buffered<S: AsyncRead>(socket: S) -> BufReader<S> {
 }
 
 /// The server's side of a client's connection.
-pub async fn secure(mut socket: Socket, tls: Option<Arc<ServerConfig>>) -> io::Result<Connection> {
-    let Some(tls) = tls else { return Ok(Box::new(socket)) };
+/// Also returns the node that the caller has proved to be, if any.
+pub async fn secure(
+    mut socket: Socket,
+    tls: Option<Arc<ServerConfig>>,
+) -> io::Result<(Connection, Option<meridian_model::NodeId>)> {
+    let Some(tls) = tls else { return Ok((Box::new(socket), None)) };
     socket.first_byte().await?;
-    Ok(Box::new(TlsAcceptor::from(tls).accept(socket).await?))
+    let stream = TlsAcceptor::from(tls).accept(socket).await?;
+    let chain = stream.get_ref().1.peer_certificates();
+    let node = chain.and_then(meridian_cluster::PeerTls::identify);
+    Ok((Box::new(stream), node))
 }
 
 /// Must be called within the runtime that is to accept.

@@ -1,44 +1,215 @@
 //! Who may make which call.
 //!
-//! Every call passes [`Access`] before its message is even decoded, which refuses strangers and
-//! notes the role. The role that its [method](super::methods) takes is checked then too. Handlers
+//! Every call passes [`Access`] before its message is even decoded, which refuses strangers and gives
+//! the others their [`Permit`]. The role that its [method](super::methods) takes is checked then too. Handlers
 //! that need more than an auditor's also call [`require`], so that no new one is open by mistake.
+//!
+//! A permit *ends* when its token is revoked or expires. Calls that are under way watch for that.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use meridian_cluster::{Role, Tokens};
-use tonic::{Request, Status};
+use arc_swap::ArcSwap;
+use meridian_api::status_of;
+use meridian_cluster::{ClusterFile, Grant, Role, TokenHash, epoch_of, hash_of};
+use meridian_model::{Invalid, Refusal, Request, WalletId};
+use rustc_hash::FxHashMap;
+use tokio::sync::watch;
+use tonic::Status;
 
 use super::meters::Caller;
 
-#[derive(Clone)]
+/// Why a call has no permit, or has one no longer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Denial {
+    #[error("this cluster wants a token: send `authorization: Bearer TOKEN`")]
+    Missing,
+    #[error("the token is not one of this cluster's")]
+    Unknown,
+    #[error("the token has been revoked")]
+    Revoked,
+    #[error("the token has expired")]
+    Expired,
+    #[error("the token is newer than this node's cluster file")]
+    TooNew,
+}
+
+impl From<Denial> for Status {
+    fn from(denial: Denial) -> Self {
+        match denial {
+            // A denial is final, and another node may know the token.
+            Denial::TooNew => status_of(Refusal::Unavailable),
+            _ => Status::unauthenticated(denial.to_string()),
+        }
+    }
+}
+
+/// What one caller may do.
+pub struct Permit {
+    /// The token's, or the node's.
+    pub name: String,
+    pub role: Role,
+    /// Sorted, and apart from each other.
+    debits: Option<Vec<RangeInclusive<WalletId>>>,
+    expires: Option<u32>,
+    end: watch::Sender<Option<Denial>>,
+}
+
+impl Permit {
+    pub fn unlimited(name: String, role: Role) -> Arc<Self> {
+        Arc::new(Self { name, role, debits: None, expires: None, end: watch::Sender::new(None) })
+    }
+
+    fn of(grant: &Grant) -> Arc<Self> {
+        let debits = grant.debits.as_ref().map(|it| merged(it.iter().map(|it| it.0.clone())));
+        let (name, role, expires) = (grant.name.clone(), grant.role, grant.expires);
+        Arc::new(Self { name, role, debits, expires, end: watch::Sender::new(None) })
+    }
+
+    pub fn check_live(&self) -> Result<(), Denial> {
+        self.end.borrow().map_or(Ok(()), Err)
+    }
+
+    pub async fn ended(self: Arc<Self>) -> Denial {
+        let mut end = self.end.subscribe();
+        let denial = *end.wait_for(Option::is_some).await.expect("we hold the sender");
+        denial.expect("that was waited for")
+    }
+
+    /// A clock that was wrong can take an expiry back, but nothing takes back a revocation.
+    fn set_end(&self, new: Option<Denial>) {
+        self.end.send_if_modified(|end| {
+            *end != Some(Denial::Revoked) && std::mem::replace(end, new) != new
+        });
+    }
+
+    pub fn check_role(&self, needed: Role) -> Result<(), Status> {
+        if !self.role.includes(needed) {
+            let (name, held) = (&self.name, self.role);
+            let who = match needed {
+                Role::Operator => "an operator".to_owned(),
+                _ => format!("a {needed} or an operator"),
+            };
+            let why = format!("this takes {who}, and `{name}` has the role of {held}");
+            return Err(Status::permission_denied(why));
+        }
+        Ok(())
+    }
+
+    /// Every request that can move money passes here, whichever way it came.
+    #[inline]
+    pub fn check_debits(&self, request: &Request) -> Result<(), Invalid> {
+        let (Some(ranges), Request::Transfer(transfer)) = (&self.debits, request) else {
+            return Ok(());
+        };
+        let may_debit = |wallet| {
+            let at = ranges.partition_point(|range| *range.end() < wallet);
+            ranges.get(at).is_some_and(|range| range.contains(&wallet))
+        };
+        let denied = transfer.legs.iter().find(|leg| leg.change < 0 && !may_debit(leg.wallet));
+        denied.map_or(Ok(()), |leg| Err(Invalid::DebitDenied { wallet: leg.wallet }))
+    }
+}
+
+fn merged(ranges: impl Iterator<Item = RangeInclusive<WalletId>>) -> Vec<RangeInclusive<WalletId>> {
+    let mut ranges = Vec::from_iter(ranges);
+    ranges.sort_by_key(|range| *range.start());
+    ranges.dedup_by(|next, last| {
+        let overlap = next.start() <= last.end();
+        if overlap {
+            *last = *last.start()..=*last.end().max(next.end());
+        }
+        overlap
+    });
+    ranges
+}
+
+#[derive(Default)]
+struct Table {
+    epoch: u32,
+    permits: FxHashMap<TokenHash, Arc<Permit>>,
+}
+
 pub struct Access {
-    /// `None` on a cluster without keys, where everyone is an operator.
-    tokens: Option<Arc<Tokens>>,
-    refused: Arc<AtomicU64>,
+    /// Everyone's, on a cluster without keys.
+    keyless: Option<Arc<Permit>>,
+    table: ArcSwap<Table>,
+    refused: AtomicU64,
 }
 
 impl Access {
-    pub fn new(tokens: Option<Tokens>) -> Self {
-        Self { tokens: tokens.map(Arc::new), refused: Arc::default() }
+    /// A cluster file that lists no tokens goes by the three that are in the folder of secrets.
+    pub fn new(cluster: &ClusterFile) -> meridian_cluster::Result<Self> {
+        let secrets = cluster.secrets();
+        let keyless = secrets.is_none().then(|| Permit::unlimited("anyone".into(), Role::Operator));
+        let access = Self { keyless, table: ArcSwap::default(), refused: 0.into() };
+        if let Some(secrets) = secrets.filter(|_| cluster.tokens.is_empty()) {
+            access.set(cluster.epoch, &secrets.founding_grants()?, |_| false);
+        }
+        access.follow(cluster);
+        Ok(access)
     }
 
-    pub fn role_of(&self, token: Option<&[u8]>) -> Result<Role, &'static str> {
-        let role = match (&self.tokens, token) {
-            (None, _) => Ok(Role::Operator),
-            (Some(_), None) => {
-                Err("this cluster wants a token: send `authorization: Bearer TOKEN`")
+    /// Calls to this must not overlap.
+    pub fn follow(&self, cluster: &ClusterFile) {
+        if cluster.tokens.is_empty() {
+            let permits = self.table.load().permits.clone();
+            return self.table.store(Arc::new(Table { epoch: cluster.epoch, permits }));
+        }
+        let revoked = cluster.revoked_tokens();
+        self.set(cluster.epoch, &cluster.tokens, |name| revoked.contains(name));
+    }
+
+    fn set(&self, epoch: u32, grants: &[Grant], is_revoked: impl Fn(&str) -> bool) {
+        let (old, mut permits) = (self.table.load_full(), FxHashMap::default());
+        for (hash, grant) in grants.iter().filter_map(|it| Some((it.hash()?, it))) {
+            let kept = old.permits.get(&hash).filter(|it| it.name == grant.name).cloned();
+            let permit = kept.unwrap_or_else(|| Permit::of(grant));
+            if is_revoked(&grant.name) {
+                permit.set_end(Some(Denial::Revoked));
             }
-            (Some(tokens), Some(token)) => {
-                tokens.role_of(token).ok_or("the token is not one of this cluster's")
+            permits.insert(hash, permit);
+        }
+        let is_kept = |hash, old| permits.get(hash).is_some_and(|new| Arc::ptr_eq(new, old));
+        let gone = old.permits.iter().filter(|(hash, old)| !is_kept(*hash, *old));
+        gone.for_each(|(_, permit)| permit.set_end(Some(Denial::Revoked)));
+        self.table.store(Arc::new(Table { epoch, permits }));
+    }
+
+    /// `now` is in seconds since 1970. Calls read no clock, so this must be called often.
+    pub fn expire(&self, now: i64) {
+        for permit in self.table.load().permits.values() {
+            if let Some(expires) = permit.expires {
+                permit.set_end((now >= expires.into()).then_some(Denial::Expired));
+            }
+        }
+    }
+
+    /// When each token that is still accepted will expire, if it will.
+    pub fn expiries(&self) -> Vec<(String, u32)> {
+        let table = self.table.load();
+        let live = table.permits.values().filter(|it| it.check_live().is_ok());
+        live.filter_map(|it| Some((it.name.clone(), it.expires?))).collect()
+    }
+
+    /// The time that it takes tells of the token's hash at most, which is no help in finding the token.
+    #[inline]
+    pub fn permit_for(&self, token: Option<&[u8]>) -> Result<Arc<Permit>, Denial> {
+        let look_up = |token| {
+            let table = self.table.load();
+            match table.permits.get(&hash_of(token)) {
+                Some(permit) => permit.check_live().map(|()| permit.clone()),
+                None if epoch_of(token) > Some(table.epoch) => Err(Denial::TooNew),
+                None => Err(Denial::Unknown),
             }
         };
-        if role.is_err() {
-            self.refused.fetch_add(1, Relaxed);
-        }
-        role
+        let permit = match &self.keyless {
+            Some(permit) => Ok(permit.clone()),
+            None => token.map_or(Err(Denial::Missing), look_up),
+        };
+        permit.inspect_err(|_| _ = self.refused.fetch_add(1, Relaxed))
     }
 
     pub fn refused(&self) -> u64 {
@@ -46,18 +217,60 @@ impl Access {
     }
 }
 
-pub fn caller<T>(request: &Request<T>) -> Caller {
+pub fn caller<T>(request: &tonic::Request<T>) -> Caller {
     request.extensions().get::<Caller>().expect("every service is behind `Access`").clone()
 }
 
-pub fn require<T>(request: &Request<T>, needed: Role) -> Result<(), Status> {
-    permit(request.extensions().get::<Caller>().expect("it is behind `Access`").role, needed)
+/// The token may have ended while the call's message was on its way.
+pub fn require<T>(request: &tonic::Request<T>, needed: Role) -> Result<(), Status> {
+    let permit = &request.extensions().get::<Caller>().expect("it is behind `Access`").permit;
+    permit.check_live()?;
+    permit.check_role(needed)
 }
 
-pub fn permit(held: Role, needed: Role) -> Result<(), Status> {
-    if held < needed {
-        let why = format!("this takes the {needed}'s token, and yours is the {held}'s");
-        return Err(Status::permission_denied(why));
+#[cfg(test)]
+mod tests {
+    use meridian_cluster::{Change, LocalLayout, Revocation, Wallets, new_token};
+    use meridian_model::{Leg, Transfer};
+
+    use super::*;
+
+    fn founded() -> (tempfile::TempDir, ClusterFile) {
+        let folder = tempfile::tempdir().unwrap();
+        let mut cluster = LocalLayout::default().found(folder.path(), 1);
+        cluster.create().unwrap();
+        (folder, cluster)
     }
-    Ok(())
+
+    #[test]
+    fn a_token_is_too_new_then_accepted_then_expired_and_at_last_revoked() {
+        let ((_folder, founded), token) = (founded(), new_token(1));
+        let access = Access::new(&founded).unwrap();
+        let denial = |token: &str| access.permit_for(Some(token.as_bytes())).err();
+        assert_eq!(denial(token.expose()), Some(Denial::TooNew));
+        let tokens = vec![Grant { expires: Some(100), ..Grant::new("shop", Role::Payer, &token) }];
+        let added = founded.with(&Change { tokens, ..Change::default() }).unwrap();
+        access.follow(&added);
+        assert_eq!([denial(token.expose()), denial("mrd_1_guess")], [None, Some(Denial::Unknown)]);
+        let at = |now| (access.expire(now), denial(token.expose())).1;
+        assert_eq!([at(99), at(100), at(99)], [None, Some(Denial::Expired), None]);
+        let revoke = vec![Revocation::of_token("shop")];
+        access.follow(&added.with(&Change { revoke, ..Change::default() }).unwrap());
+        assert_eq!([at(0), at(100)], [Some(Denial::Revoked); 2]);
+    }
+
+    #[test]
+    fn a_limited_token_debits_exactly_the_wallets_of_its_ranges_however_they_overlap() {
+        let ranges = ["20-30", "5", "22-24", "29-33", "18446744073709551615"];
+        let debits = Vec::from(ranges.map(|it| it.parse::<Wallets>().unwrap()));
+        let grant = Grant::new("shop", Role::Payer, &new_token(1));
+        let permit = Permit::of(&Grant { debits: Some(debits.clone()), ..grant });
+        for wallet in (0..40).chain([u64::MAX - 1, u64::MAX]) {
+            let legs =
+                [(wallet, -1), (99, 1), (98, 0)].map(|(wallet, change)| Leg { wallet, change });
+            let transfer = Transfer::new(1, None, legs.into_iter().collect(), None, "".into());
+            let is_allowed = permit.check_debits(&Request::Transfer(transfer.unwrap())).is_ok();
+            assert_eq!(is_allowed, debits.iter().any(|it| it.0.contains(&wallet)), "{wallet}");
+        }
+    }
 }

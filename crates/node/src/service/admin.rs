@@ -13,6 +13,7 @@ use meridian_store::sickness::{Sickness, sicken};
 use meridian_timekeeper::generation;
 use tokio::task::spawn_blocking;
 use tonic::{Request, Response, Status};
+use tracing::Instrument;
 
 use super::access::{caller, require};
 use super::answering::Answering;
@@ -180,6 +181,7 @@ impl pb::admin_server::Admin for Admin {
         if group >= self.0.cluster.load().groups {
             return Err(Status::invalid_argument(format!("the cluster has no group {group}")));
         }
+        tracing::warn!(group, "the operator lets a replica take transfers again");
         self.0.lanes.tell(self.0.lanes.of_group(group), Input::Resume { group });
         Ok(Response::new(pb::ResumeReply {}))
     }
@@ -227,10 +229,16 @@ impl pb::admin_server::Admin for Admin {
             // A long text would hold up this thread's transfers.
             let parse = spawn_blocking(move || change.as_deref().map(Change::parse).transpose());
             let change = parse.await.expect("a panic ends the process")?;
+            if let Some(change) = &change {
+                tracing::info!(
+                    change = format!("{:.500}", change.describe()),
+                    "asked to accept a change"
+                );
+            }
             Ok::<_, String>(node.vote(base, ballot, change).await)
         };
         let mut reply = pb::VoteOnChangeReply::default();
-        match self.in_turn(vote).await.map_err(Status::invalid_argument)? {
+        match self.in_turn(vote.in_current_span()).await.map_err(Status::invalid_argument)? {
             Ok(Some(Vote { promised, accepted, change })) => {
                 let change = change.as_ref().map(Change::to_text).transpose();
                 reply.change = change.map_err(Status::internal)?;

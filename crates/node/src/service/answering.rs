@@ -8,7 +8,7 @@ use tokio::sync::{Mutex, MutexGuard};
 
 /// Each token has a line of its own, so that none waits behind another's flood.
 #[derive(Default)]
-pub struct Answering([Mutex<()>; Role::ALL.len()]);
+pub struct Answering([Mutex<()>; Role::MAIN.len()]);
 
 impl Answering {
     pub async fn turn(&self, role: Role) -> MutexGuard<'_, ()> {
@@ -23,7 +23,7 @@ impl Answering {
 async fn an_answer_waits_only_for_those_of_its_own_token() {
     let answering = Answering::default();
     let _held = answering.turn(Role::Auditor).await;
-    for role in Role::ALL {
+    for role in Role::MAIN {
         let mut turn = std::pin::pin!(answering.turn(role));
         assert!(futures_util::poll!(&mut turn).is_pending());
         assert_eq!(futures_util::poll!(&mut turn).is_pending(), role == Role::Auditor, "{role}");

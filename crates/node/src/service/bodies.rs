@@ -170,10 +170,12 @@ impl Outbound {
     }
 
     /// Sends the response as fast as the caller takes it, and drops it if the caller cancels.
+    /// If `cut_off` ends first, so does the answer, with that status.
     pub async fn send(
         mut self,
         response: impl Future<Output = Response<tonic::body::Body>>,
         mut respond: SendResponse<Bytes>,
+        cut_off: impl Future<Output = Status>,
     ) -> Result<(), h2::Error> {
         let (mut head, body) = tokio::select! {
             biased;
@@ -186,10 +188,18 @@ impl Outbound {
         if is_all {
             return Ok(());
         }
+        let mut cut_off = pin!(cut_off);
         loop {
             let next = poll_fn(|context| match stream.poll_reset(context)? {
                 Poll::Ready(reason) => Poll::Ready(Err(h2::Error::from(reason))),
-                Poll::Pending => body.as_mut().poll_frame(context).map(Ok),
+                Poll::Pending => match cut_off.as_mut().poll(context) {
+                    Poll::Ready(status) => {
+                        let mut trailers = HeaderMap::new();
+                        let added = status.add_header(&mut trailers);
+                        Poll::Ready(Ok(Some(added.map(|()| Frame::trailers(trailers)))))
+                    }
+                    Poll::Pending => body.as_mut().poll_frame(context).map(Ok),
+                },
             });
             let piece = match next.await?.map(|frame| frame.map(Frame::into_data)) {
                 Some(Ok(Ok(piece))) => self.charged(piece),

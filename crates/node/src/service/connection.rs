@@ -18,7 +18,7 @@ use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::time::{sleep, timeout};
 
 use super::frames::{Frames, HEAD_BYTES};
-use super::{Api, Calls};
+use super::{Api, Calls, Certified};
 use crate::port::{self, Accepted, Connection, Place, Socket};
 
 const KEEP_ALIVE: Duration = Duration::from_secs(30);
@@ -49,8 +49,9 @@ pub async fn serve(api: Arc<Api>, socket: Socket, accepted: Accepted) {
 
 async fn speak(api: Arc<Api>, socket: Socket, place: &Arc<Place>) -> anyhow::Result<()> {
     let mut closed = std::pin::pin!(place.closed());
-    let connection = tokio::select! {
-        secured = Box::pin(port::secure(socket, api.tls.clone())) => secured?,
+    let keys = api.node.keys();
+    let (connection, node) = tokio::select! {
+        secured = Box::pin(port::secure(socket, keys.as_ref().map(|it| it.api.clone()))) => secured?,
         limit = &mut closed => anyhow::bail!(limit),
     };
     let intake = Mutex::default();
@@ -58,7 +59,7 @@ async fn speak(api: Arc<Api>, socket: Socket, place: &Arc<Place>) -> anyhow::Res
     let limit = tokio::select! {
         biased;
         limit = closed => limit,
-        ended = Box::pin(take_calls(&api, &mut wire)) => return ended,
+        ended = Box::pin(take_calls(&api, &mut wire, node.zip(keys))) => return ended,
     };
     // One try only: a caller that does not read must not keep its descriptor.
     if wire.is_between_frames {
@@ -69,8 +70,12 @@ async fn speak(api: Arc<Api>, socket: Socket, place: &Arc<Place>) -> anyhow::Res
     anyhow::bail!(limit)
 }
 
-async fn take_calls(api: &Arc<Api>, wire: &mut Wire<'_>) -> anyhow::Result<()> {
-    let (calls, intake) = (Calls::new(wire.place.clone()), wire.intake);
+async fn take_calls(
+    api: &Arc<Api>,
+    wire: &mut Wire<'_>,
+    peer: Option<Certified>,
+) -> anyhow::Result<()> {
+    let (calls, intake) = (Calls::new(wire.place.clone(), peer), wire.intake);
     let mut http = h2::server::Builder::new()
         .initial_window_size(WINDOW_BYTES as u32)
         .initial_connection_window_size(WINDOW_BYTES as u32)

@@ -14,7 +14,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
-use futures_util::{Stream, StreamExt};
+use futures_util::future::{BoxFuture, MaybeDone, maybe_done};
+use futures_util::{FutureExt, Stream, StreamExt};
 use meridian_api::{AnswersBuilder, Transit, pb};
 use meridian_model::limits::{
     ITEM_BYTES, Limit, Metered, PAUSE_MAX, SMALL_READ_WALLETS, SUBMISSION_WEIGHT, UNANSWERED_ITEMS,
@@ -26,6 +27,7 @@ use tokio::sync::mpsc;
 use tokio::time::Sleep;
 use tonic::{Status, Streaming};
 
+use super::access::Denial;
 use super::meters::Caller;
 use crate::lane::{FULL, Outlet, Submission, Tagged};
 use crate::port::Charge;
@@ -41,6 +43,9 @@ pub struct Exchange {
     held: Option<Box<pb::Batch>>,
     may_transfer: Result<(), Status>,
     replies: Replies,
+    /// Once its token has ended it reads no more, and is denied when it has answered all that it took.
+    /// So no transfer that is unanswered then has had an effect.
+    token_end: MaybeDone<BoxFuture<'static, Denial>>,
     wide: Option<Box<WideReads>>,
     /// Replies taken from a channel that did not fit in the last message.
     unpacked: std::vec::IntoIter<(u64, Reply)>,
@@ -119,6 +124,7 @@ impl Exchange {
         may_transfer: Result<(), Status>,
     ) -> Self {
         Self {
+            token_end: maybe_done(caller.permit.clone().ended().boxed()),
             charge: caller.place.charge(0),
             caller,
             batches: Some(batches),
@@ -211,6 +217,9 @@ impl Exchange {
         let (lane_for, mut kind_of, mut failed) = (lanes.dealer(), caller.sorter(), Tagged::new());
         let mut place = |mut tag, request: Result<Request, Invalid>, millis_left| match request {
             Err(invalid) => failed.push((tag, Reply::Failed(invalid.into()))),
+            Ok(ref request) if let Err(denial) = caller.permit.check_debits(request) => {
+                failed.push((tag, Reply::Failed(denial.into())))
+            }
             Ok(_) if full => failed.push((tag, Reply::Failed(FULL.into()))),
             Ok(request) => {
                 let sort = match (kind_of(&request), &request) {
@@ -334,7 +343,8 @@ impl Stream for Exchange {
         // A batch can hold far more items than a message of answers, so a backlog goes first.
         let mut answers = AnswersBuilder::with_room(self.unanswered.min(DEALT_ITEMS_MAX) / 8);
         self.pack(context, &mut answers);
-        if !answers.is_full() || self.unanswered < UNANSWERED_ITEMS {
+        let is_denied = self.token_end.poll_unpin(context).is_ready();
+        if !is_denied && (!answers.is_full() || self.unanswered < UNANSWERED_ITEMS) {
             if self.held.is_some() {
                 self.recharge();
             }
@@ -348,6 +358,8 @@ impl Stream for Exchange {
         if std::mem::take(&mut self.pinged) || !answers.is_empty() {
             let sick = self.caller.meters.lanes.are_best_avoided();
             Poll::Ready(Some(Ok(pb::Answers { sick, ..answers.take() })))
+        } else if is_denied && self.unanswered == 0 {
+            Poll::Ready(Pin::new(&mut self.token_end).output_mut().map(|it| Err((*it).into())))
         } else if self.batches.is_none() && self.unanswered == 0 {
             Poll::Ready(None)
         } else {

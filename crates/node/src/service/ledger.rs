@@ -74,7 +74,26 @@ impl pb::ledger_server::Ledger for Ledger {
         &self,
         call: Call<pb::OpenWalletsRequest>,
     ) -> Answer<pb::OpenWalletsReply> {
-        require(&call, Role::Operator)?;
+        require(&call, Role::Registrar)?;
+        let pb::OpenWalletsRequest {
+            currency,
+            opening_balance,
+            overdraft_limit,
+            ranges,
+            wallets,
+            ..
+        } = call.get_ref();
+        let first = ranges.first().map(|it| it.first).or(wallets.first().copied());
+        let (ranges, singles, currency) = (ranges.len(), wallets.len(), currency.get(..3));
+        tracing::info!(
+            first,
+            ranges,
+            singles,
+            currency,
+            opening_balance,
+            overdraft_limit,
+            "asked to open wallets"
+        );
         let (topology, place) = (self.node.cluster.load().topology(), caller(&call).place);
         // The leaders would stop it too, but only after it had filled the ledger for good.
         let wallets_max = topology.wallets_max(self.node.id, self.node.wallets_max);
@@ -96,6 +115,8 @@ impl pb::ledger_server::Ledger for Ledger {
         require(&call, Role::Payer)?;
         let left = Deadline::of(&call);
         let (caller, request) = (caller(&call), Request::Transfer(call.into_inner().try_into()?));
+        let allowed = caller.permit.check_debits(&request);
+        allowed.map_err(|denial| Status::permission_denied(denial.to_string()))?;
         transfer_reply(caller.ask_within(request, left).await).map(Response::new)
     }
 

@@ -165,7 +165,7 @@ pub struct LongReads {
     nodes: usize,
     pub pages_at_once: usize,
     /// Indexed by role.
-    readers: [Readers; Role::ALL.len()],
+    readers: [Readers; Role::MAIN.len()],
     /// Merging a journal takes milliseconds at a time, so it is kept off the payers' threads.
     pub thread: Handle,
 }

@@ -1,4 +1,5 @@
 //! Lets each token's reads and wide transfers into the lanes no faster than its limits allow.
+//! Tokens of one role count as one.
 //!
 //! What is over a limit waits here, where it costs the lanes nothing, and is refused if its turn
 //! does not come soon. The connections of one token take turns.
@@ -16,6 +17,7 @@ use meridian_timekeeper::Clock;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use super::access::Permit;
 use super::deadline::Deadline;
 use crate::lane::{Lanes, Submission};
 use crate::port::Place;
@@ -132,8 +134,8 @@ pub struct Meters {
     pub lanes: Arc<Lanes>,
     clock: Clock,
     /// Indexed by role and by kind.
-    allowances: [[Allowance; KINDS]; Role::ALL.len()],
-    rows: [RowRate; Role::ALL.len()],
+    allowances: [[Allowance; KINDS]; Role::MAIN.len()],
+    rows: [RowRate; Role::MAIN.len()],
 }
 
 impl Meters {
@@ -142,14 +144,16 @@ impl Meters {
             let most = if kind == Metered::Page { pages_at_once * limits::PAGE_WEIGHT } else { !0 };
             Allowance::new(Meter { under_way: kind.limit().under_way.min(most), ..kind.limit() })
         };
-        let allowances = Role::ALL.map(|_| Metered::ALL.map(allowance));
-        Self { lanes, clock, allowances, rows: Role::ALL.map(|_| RowRate::new()) }
+        let allowances = Role::MAIN.map(|_| Metered::ALL.map(allowance));
+        Self { lanes, clock, allowances, rows: Role::MAIN.map(|_| RowRate::new()) }
     }
 }
 
 /// Whose call it is. Every call that has a valid token carries one.
 #[derive(Clone)]
 pub struct Caller {
+    pub permit: Arc<Permit>,
+    /// Whose [budget](Role::budget) it uses.
     pub role: Role,
     pub place: Arc<Place>,
     pub queues: Arc<Queues>,

@@ -5,6 +5,10 @@ use meridian_cluster::Role;
 pub struct Rules {
     /// The weakest token that may make it.
     pub role: Role,
+    /// Another node may make it, with its certificate in place of a token.
+    pub is_for_nodes: bool,
+    /// Its answer is cut off when its token ends. A call that can have an effect is left to tell of that.
+    pub ends_with_token: bool,
     /// The caller sends any number of messages.
     pub is_stream: bool,
     /// For each byte of its longest message, the bytes that it may keep.
@@ -14,22 +18,38 @@ pub struct Rules {
 }
 
 /// The decoder's buffer, and a decoded form that is as large.
-const PLAIN: Rules = Rules { role: Role::Auditor, is_stream: false, growth: 2, bytes: 0 };
+const PLAIN: Rules = Rules {
+    role: Role::Auditor,
+    is_for_nodes: false,
+    ends_with_token: true,
+    is_stream: false,
+    growth: 2,
+    bytes: 0,
+};
+const WRITES: Rules = Rules { ends_with_token: false, ..PLAIN };
+const COMMAND: Rules = Rules { role: Role::Operator, growth: LISTS, ..WRITES };
 /// Two bytes can stand for an entry of sixteen in a list. Reflection keeps as many copies.
 const LISTS: usize = 9;
 /// The descriptions of files that wait for reflection's encoder.
 const REFLECTION_BYTES: usize = 128 << 10;
 
 impl Rules {
+    /// Whether the log must say who made it.
+    pub fn is_command(&self) -> bool {
+        matches!(self.role, Role::Operator | Role::Registrar)
+    }
+
     pub fn at(path: &str) -> Self {
         match path.rsplit_once('/').map_or("", |(_, method)| method) {
-            "Transfer" => Self { role: Role::Payer, ..PLAIN },
-            "Exchange" => Self { is_stream: true, ..PLAIN },
+            "Transfer" => Self { role: Role::Payer, ..WRITES },
+            "Exchange" => Self { is_stream: true, ..WRITES },
             "ServerReflectionInfo" => {
                 Self { is_stream: true, growth: LISTS, bytes: REFLECTION_BYTES, ..PLAIN }
             }
-            "OpenWallets" | "Release" | "Resume" | "OfferClusterFile" | "VoteOnChange"
-            | "CutLinks" | "SickenDisk" => Self { role: Role::Operator, growth: LISTS, ..PLAIN },
+            "OpenWallets" => Self { role: Role::Registrar, ..COMMAND },
+            "Release" | "Resume" | "VoteOnChange" | "CutLinks" | "SickenDisk" => COMMAND,
+            "OfferClusterFile" => Self { is_for_nodes: true, ..COMMAND },
+            "GetClusterFile" | "Status" | "Routes" => Self { is_for_nodes: true, ..PLAIN },
             _ => PLAIN,
         }
     }

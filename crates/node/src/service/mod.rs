@@ -39,17 +39,18 @@ use hyper_util::service::TowerToHyperService;
 use meridian_api::pb::admin_server::AdminServer;
 use meridian_api::pb::ledger_server::{self, LedgerServer};
 use meridian_api::{DESCRIPTORS, MESSAGE_BYTES_MAX, status_of};
-use meridian_cluster::Role;
-use meridian_model::Refusal;
+use meridian_cluster::{NodeKeys, Role};
 use meridian_model::limits::{CALL_BYTES, Limit, MESSAGE_TIME, SHORT_CALL_BYTES};
-use rustls::ServerConfig;
+use meridian_model::{NodeId, Refusal};
 use tokio::runtime::Handle;
 use tonic::Status;
 use tonic::service::Routes;
 use tonic_health::ServingStatus;
 use tonic_health::server::HealthReporter;
+use tracing::Instrument;
 
 pub use access::Access;
+use access::Permit;
 use bodies::{Inbound, Outbound};
 use deadline::Deadline;
 use incoming::{Arrived, Inboxes, Incoming};
@@ -70,8 +71,7 @@ const HEALTH_PERIOD: Duration = Duration::from_millis(500);
 const ENCODING: &str = "grpc-encoding";
 
 struct Api {
-    tls: Option<Arc<ServerConfig>>,
-    access: Access,
+    node: Arc<Node>,
     routes: TowerToHyperService<Routes>,
     meters: Arc<Meters>,
     /// Each connection has a clone of its thread's handle, so the count is the thread's load.
@@ -79,16 +79,20 @@ struct Api {
     auditors_thread: Arc<Handle>,
 }
 
+/// A node that has shown its certificate, and the keys by which that was checked.
+type Certified = (NodeId, Arc<NodeKeys>);
+
 /// What the calls of one connection share.
 struct Calls {
+    peer: Option<Certified>,
     place: Arc<Place>,
     queues: Arc<Queues>,
     inboxes: Arc<Inboxes>,
 }
 
 impl Calls {
-    fn new(place: Arc<Place>) -> Self {
-        Self { place, queues: Arc::default(), inboxes: Arc::default() }
+    fn new(place: Arc<Place>, peer: Option<Certified>) -> Self {
+        Self { peer, place, queues: Arc::default(), inboxes: Arc::default() }
     }
 }
 
@@ -100,11 +104,7 @@ struct Admitted {
     respond: SendResponse<Bytes>,
 }
 
-pub fn start(
-    node: &Arc<Node>,
-    listener: std::net::TcpListener,
-    tls: Option<Arc<ServerConfig>>,
-) -> anyhow::Result<()> {
+pub fn start(node: &Arc<Node>, listener: std::net::TcpListener) -> anyhow::Result<()> {
     let acceptor = spawn_runtime("api-accept".into(), Default::default)?;
     let paced = |name| {
         let period = node.lanes.period.clone();
@@ -140,8 +140,7 @@ pub fn start(
         .add_service(reflection().build_v1()?)
         .add_service(reflection().build_v1alpha()?);
     let api = Arc::new(Api {
-        tls,
-        access: node.access.clone(),
+        node: node.clone(),
         routes: TowerToHyperService::new(routes.prepare()),
         meters: Arc::new(meters),
         payers_threads,
@@ -162,17 +161,19 @@ impl Api {
         mut respond: SendResponse<Bytes>,
     ) {
         let (place, rules) = (&calls.place, Rules::at(request.uri().path()));
-        let (role, bytes) = match self.admit(place, &request, &rules) {
+        let (permit, bytes) = match self.admit(calls, &request, &rules) {
             Ok(admitted) => admitted,
             Err(status) => return drop(respond.send_response(status.into_http(), true)),
         };
         let (head, mut body) = request.map(Arrived::new).into_parts();
         let millis_left = deadline::millis_left(&head.headers);
         let is_plain = head.headers.get(ENCODING).is_none_or(|it| it == "identity");
-        let method = Method::at(head.uri.path()).filter(|_| role >= Role::Payer && is_plain);
+        let role = permit.role.budget();
+        let method = Method::at(head.uri.path()).filter(|_| role != Role::Auditor && is_plain);
         let short = method.zip(self.desk_of(place));
         if let Some((method, desk)) = short
-            && let Some(request) = body.whole(unary::BYTES_MAX).and_then(|it| method.decode(it))
+            && let Some(request) =
+                body.whole(unary::BYTES_MAX).and_then(|it| method.decode_for(&permit, it))
         {
             body.finish();
             let waiting = Waiting { method, respond, charge: place.charge(SHORT_CALL_BYTES) };
@@ -181,7 +182,7 @@ impl Api {
 
         let (queues, meters) = (calls.queues.clone(), self.meters.clone());
         let call = Admitted {
-            caller: Caller { role, place: place.clone(), queues, meters },
+            caller: Caller { permit, role, place: place.clone(), queues, meters },
             deadline: Deadline { began: Instant::now(), millis_left },
             body: calls.inboxes.open(body, place.charge(0)),
             respond,
@@ -209,7 +210,9 @@ impl Api {
         bytes: usize,
     ) {
         let place = call.caller.place.clone();
-        let decode = |message: &[u8]| method.decode(message);
+        let permit = call.caller.permit.clone();
+        let decode =
+            |message: &[u8]| permit.check_live().ok().and(method.decode_for(&permit, message));
         let whole = poll_fn(|context| call.body.poll_whole(context, unary::BYTES_MAX, decode));
         let request = tokio::time::timeout(MESSAGE_TIME, whole).await.ok().flatten();
         if let Some((request, millis_left)) = request.zip(call.deadline.left())
@@ -232,7 +235,14 @@ impl Api {
 
     fn go_long(&self, head: Request<()>, rules: &Rules, call: Admitted, charge: Charge) {
         let Admitted { caller, deadline, body, respond } = call;
-        let place = caller.place.clone();
+        let (place, permit) = (caller.place.clone(), caller.permit.clone());
+        let span = match rules.is_command() {
+            true => tracing::error_span!("command", token = permit.name, from = %place.address),
+            false => tracing::Span::none(),
+        };
+        if rules.is_command() {
+            tracing::info!(parent: &span, method = head.uri().path(), "a command was given");
+        }
         let (body, buffers) = Inbound::new(body, place.clone(), rules, deadline.began);
         let mut request = head.map(|()| body);
         request.extensions_mut().insert(caller);
@@ -240,39 +250,56 @@ impl Api {
         let response = self.routes.call(request);
         let is_sick = self.meters.lanes.are_best_avoided();
         let response = async move {
-            let Ok(mut response) = response.await;
+            let Ok(mut response) = response.instrument(span).await;
             tell_if_sick(&mut response, is_sick);
             response
+        };
+        let watched = rules.ends_with_token.then_some(permit);
+        let cut_off = async move {
+            let Some(permit) = watched else { return std::future::pending().await };
+            Status::from(permit.ended().await)
         };
         let outbound = Outbound::new(place.clone(), rules.is_stream);
         // On its connection's thread, even if it comes before that has moved there.
         place.home().expect("it has been admitted").spawn(async move {
             // An error means that the caller has gone away.
-            let _ = outbound.send(response, respond).await;
+            let _ = outbound.send(response, respond, cut_off).await;
             drop((charge, buffers));
         });
     }
 
-    /// Returns the caller's role, and the memory that the call takes before it has any message.
+    /// A node that our file lacks has been added since, and may bring the file that says so.
+    fn permit_for_node(&self, (id, checked_by): &Certified) -> Option<Arc<Permit>> {
+        let cluster = self.node.cluster.load();
+        let name = cluster.nodes.get(usize::from(*id)).map(|it| it.name.clone());
+        let name = format!("certificate of {}", name.unwrap_or_else(|| format!("node {id}")));
+        (self.node.keys()?.trusts_all_of(checked_by) && !cluster.is_node_revoked(*id))
+            .then(|| Permit::unlimited(name, Role::Operator))
+    }
+
+    /// Returns the caller's permit, and the memory that the call takes before it has any message.
     fn admit<B>(
         &self,
-        place: &Arc<Place>,
+        Calls { place, peer, .. }: &Calls,
         request: &Request<B>,
         rules: &Rules,
-    ) -> Result<(Role, usize), Status> {
+    ) -> Result<(Arc<Permit>, usize), Status> {
         let token = meridian_api::token_of(request.headers()).map(str::as_bytes);
-        let role = self.access.role_of(token).map_err(Status::unauthenticated);
-        let role = role.inspect_err(|_| place.deny())?;
+        let peer = peer.as_ref().filter(|_| rules.is_for_nodes);
+        let permit = peer.and_then(|peer| self.permit_for_node(peer));
+        let permit = permit.map_or_else(|| self.node.access.permit_for(token), Ok);
+        let permit = permit.inspect_err(|_| place.deny())?;
+        let role = permit.role.budget();
         place.identify(role);
         place.move_to(|| match role {
             Role::Auditor => self.auditors_thread.clone(),
             _ => self.thread_for_a_payer(),
         });
-        access::permit(role, rules.role)?;
+        permit.check_role(rules.role)?;
         let encoding = request.headers().get(ENCODING).map_or(0, |it| it.len());
         let bytes = CALL_BYTES + rules.bytes + request.uri().path().len() + encoding;
         check_room(place, bytes)?;
-        Ok((role, bytes))
+        Ok((permit, bytes))
     }
 
     fn thread_for_a_payer(&self) -> Arc<Handle> {

@@ -25,6 +25,7 @@ use tokio::sync::mpsc;
 use tonic::Status;
 use tonic::metadata::GRPC_CONTENT_TYPE;
 
+use super::access::Permit;
 use super::bodies::PREFIX_BYTES;
 use super::exchange::{Pile, Replies};
 use super::ledger::{balances_reply, transfer_reply};
@@ -55,8 +56,14 @@ impl Method {
         }
     }
 
+    /// A debit that the caller may not make is left to the long way, which says so.
+    #[inline]
+    pub fn decode_for(self, permit: &Permit, body: &[u8]) -> Option<Request> {
+        self.decode(body).filter(|request| permit.check_debits(request).is_ok())
+    }
+
     /// `None` unless the body is exactly one valid message, to which no limit applies for a payer.
-    pub fn decode(self, body: &[u8]) -> Option<Request> {
+    fn decode(self, body: &[u8]) -> Option<Request> {
         let (&[0, length @ ..], message) = body.split_first_chunk::<PREFIX_BYTES>()? else {
             return None;
         };

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures_util::future::join_all;
 use meridian_api::pb::{self, group_status::Role};
-use meridian_client::{Client, Options};
+use meridian_client::Client;
 use meridian_cluster::ClusterFile;
 use meridian_model::{NodeId, Topology};
 use meridian_time::ERROR_BOUND_MAX;
@@ -58,7 +58,7 @@ impl Console {
         let mut watch = self.0.lock().await;
         let watch = match &mut *watch {
             Some(watch) if watch.cluster == *cluster => watch,
-            stale => stale.insert(Watch::new(&cluster)?),
+            stale => stale.insert(Watch::new(&cluster, node.id)?),
         };
         if let Some((_, overview)) = watch.last.as_ref().filter(|(at, _)| at.elapsed() < FRESH) {
             return Ok(overview.clone());
@@ -70,9 +70,8 @@ impl Console {
 }
 
 impl Watch {
-    fn new(cluster: &ClusterFile) -> anyhow::Result<Self> {
-        let options = Options { role: meridian_cluster::Role::Auditor, ..Options::default() };
-        let (client, topology) = (Client::new(cluster, options)?, cluster.topology());
+    fn new(cluster: &ClusterFile, me: NodeId) -> anyhow::Result<Self> {
+        let (client, topology) = (Client::of_node(cluster, me)?, cluster.topology());
         Ok(Self { cluster: cluster.clone(), topology, client, began: Instant::now(), last: None })
     }
 

@@ -1,0 +1,151 @@
+//! `meridian cert`: the steps that replace the nodes' certificates and their authority.
+//!
+//! Each changes only the operator's folder of secrets, from which files are then copied to the hosts.
+//! A step that would cut off a running node, because the last has not reached it, is refused.
+
+use anyhow::{Result, ensure};
+use meridian_api::pb::NodeStatus;
+use meridian_cluster::{Change, ClusterFile, Revocation};
+use meridian_fleet::{Canvass, Goal, Surveyor};
+use serde_json::json;
+
+use super::token::{Common, publish};
+use crate::common::table;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    common: Common,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Show which authorities each node trusts, and which has signed its certificate.
+    Status,
+    /// Make an authority that signs from now on, and add it to ca.pem.
+    NewAuthority,
+    /// Make new keys and certificates for nodes.
+    Renew {
+        /// [default: every node that is not retired]
+        nodes: Vec<String>,
+    },
+    /// Take every authority out of ca.pem but the one that signs.
+    DropOldAuthorities,
+    /// Have every node refuse the certificates of these retired nodes.
+    Revoke {
+        #[arg(required = true)]
+        nodes: Vec<String>,
+    },
+}
+
+pub fn run(Args { command, common }: Args) -> Result<()> {
+    match command {
+        Command::Status => status(&common),
+        Command::NewAuthority => {
+            let (cluster, secrets) = common.load()?;
+            secrets.add_authority(&cluster)?;
+            let next = "Copy ca.pem to every node and client. Then run `meridian cert renew`.";
+            done(&common, &secrets.check_authority()?, next)
+        }
+        Command::Renew { nodes } => renew(&nodes, &common),
+        Command::DropOldAuthorities => {
+            let (cluster, secrets) = common.load()?;
+            let signer = secrets.check_authority()?;
+            let lack = "no certificate from the new authority yet: run `meridian cert renew`, and copy the keys";
+            check_nodes(&cluster, |node| node.certificate_issuer == signer, lack)?;
+            secrets.drop_old_authorities()?;
+            done(&common, &signer, "Copy ca.pem to every node and client.")
+        }
+        Command::Revoke { nodes } => {
+            let canvass = Canvass::of(&common.load()?.0)?;
+            let change = revocation_of(&nodes);
+            canvass.newest.with(&change)?;
+            if let Some(why) = Surveyor::new(&canvass.newest)?.survey().shortfall(Goal::Whole) {
+                anyhow::bail!("a retired node may be needed until the cluster is whole. {why}");
+            }
+            let result = json!({ "revoked": nodes, "epoch": publish(canvass, &change)? });
+            common.output().print(&result, |_| format!("Revoked {}.", nodes.join(", ")))
+        }
+    }
+}
+
+/// For the end of a drain, which has done its work even if this fails.
+pub fn revoke_drained(cluster: &ClusterFile, done: &[String], mut rest: Vec<String>) {
+    let revoke = || Canvass::of(cluster)?.catch_up()?.publish(&revocation_of(done));
+    match (!done.is_empty()).then(revoke) {
+        Some(Ok(_)) => eprintln!("Revoked the certificate of {}.", done.join(", ")),
+        Some(Err(error)) => {
+            eprintln!("No certificate was revoked: {error:#}");
+            rest.extend_from_slice(done);
+        }
+        None => {}
+    }
+    if !rest.is_empty() {
+        let names = rest.join(" ");
+        eprintln!("Once they are stopped for good, run `meridian cert revoke {names}`.");
+    }
+}
+
+fn revocation_of(nodes: &[String]) -> Change {
+    Change { revoke: nodes.iter().map(|it| Revocation::of_node(it)).collect(), ..Change::default() }
+}
+
+fn done(common: &Common, authority: &str, next: &str) -> Result<()> {
+    common.output().print(&json!({ "authority": authority }), |_| next.to_owned())
+}
+
+/// Each node that is not retired, with its answer.
+fn ask_nodes(cluster: &ClusterFile) -> Result<Vec<(String, Result<NodeStatus, String>)>> {
+    let surveyor = Surveyor::new(&Canvass::of(cluster)?.newest)?;
+    let survey = surveyor.survey();
+    let answers = survey.cluster.nodes.iter().zip(survey.nodes.clone());
+    let active = answers.filter(|it| it.0.retired.is_none());
+    Ok(active.map(|(node, answer)| (node.name.clone(), answer)).collect())
+}
+
+fn check_nodes(
+    cluster: &ClusterFile,
+    is_ready: impl Fn(&NodeStatus) -> bool,
+    lack: &str,
+) -> Result<()> {
+    let answers = ask_nodes(cluster)?;
+    let unready = answers.iter().filter(|it| it.1.as_ref().is_ok_and(|status| !is_ready(status)));
+    let unready = Vec::from_iter(unready.map(|it| it.0.as_str()));
+    ensure!(unready.is_empty(), "{}: {lack}. Nothing was changed", unready.join(", "));
+    let silent = Vec::from_iter(answers.iter().filter(|it| it.1.is_err()).map(|it| it.0.as_str()));
+    if !silent.is_empty() {
+        eprintln!("{} did not answer, and will need the new files to rejoin.", silent.join(", "));
+    }
+    Ok(())
+}
+
+fn renew(nodes: &[String], common: &Common) -> Result<()> {
+    let (cluster, secrets) = common.load()?;
+    let (cluster, signer) = (Canvass::of(&cluster)?.newest, secrets.check_authority()?);
+    let mut ids = nodes.iter().map(|name| Ok(cluster.node(name)?.0)).collect::<Result<Vec<_>>>()?;
+    if ids.is_empty() {
+        ids.extend(cluster.active_nodes().map(|it| it.0));
+    }
+    let lack = "the new authority is not trusted there yet: copy ca.pem, and wait a second";
+    check_nodes(&cluster, |node| node.authorities.contains(&signer), lack)?;
+    ids.into_iter().try_for_each(|id| secrets.certify(&cluster, id))?;
+    done(common, &signer, "Copy each node's .crt and .key to its host. It needs no restart.")
+}
+
+fn status(common: &Common) -> Result<()> {
+    let answers = ask_nodes(&common.load()?.0)?;
+    let nodes = answers.iter().map(|(name, answer)| match answer {
+        Ok(it) => {
+            json!({ "name": name, "issuer": it.certificate_issuer, "trusts": it.authorities })
+        }
+        Err(why) => json!({ "name": name, "error": why }),
+    });
+    let rows = answers.iter().map(|(name, answer)| match answer {
+        Ok(it) => [name.clone(), it.certificate_issuer.clone(), it.authorities.join(", ")],
+        Err(why) => [name.clone(), "-".into(), why.clone()],
+    });
+    let result = json!({ "nodes": Vec::from_iter(nodes) });
+    common.output().print(&result, |_| table(["NODE", "SIGNED BY", "TRUSTS"], rows))
+}

@@ -1,0 +1,227 @@
+//! `meridian token add`, `revoke` and `list`. A change is a new epoch of the cluster file.
+
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result, ensure};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use meridian_cluster::{Change, ClusterFile, Grant, Revocation, Role, Secrets, Wallets, new_token};
+use meridian_fleet::Canvass;
+use serde::Serialize;
+use serde_json::json;
+
+use crate::common::{Output, Usage, duration, table};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    common: Common,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Make a token. Its secret is shown only this once.
+    Add(AddArgs),
+    /// Have every node refuse these tokens, on open streams too.
+    Revoke(RevokeArgs),
+    /// Show every token that the cluster has had.
+    List,
+}
+
+/// These may come before the subcommand or after it.
+#[derive(clap::Args)]
+pub struct Common {
+    /// The cluster file. Credentials are read from the folder that it names, or from MERIDIAN_TOKEN.
+    #[arg(long, global = true, env = "MERIDIAN_CLUSTER", value_name = "FILE")]
+    cluster: Option<PathBuf>,
+    /// Print one JSON object on stdout, and progress on stderr.
+    #[arg(long, global = true)]
+    json: bool,
+}
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "Example: meridian token add shop-2027 --role payer --debits 1000-1999 --expires 90d"
+)]
+pub struct AddArgs {
+    /// The logs call it by this name, which can never be used again.
+    name: String,
+    /// All may read. A payer also transfers, a registrar opens wallets, and an operator does everything.
+    #[arg(long, ignore_case = true, value_parser = role_parser())]
+    role: Role,
+    /// After this long, such as 90d, or at this time, such as 2027-06-30T00:00:00Z. [default: never]
+    #[arg(long, value_name = "WHEN", value_parser = expiry)]
+    expires: Option<u32>,
+    /// For a payer: the only wallets that it may debit, such as 7,1000-1999. [default: any]
+    #[arg(long, value_name = "WALLETS", value_delimiter = ',')]
+    debits: Option<Vec<Wallets>>,
+    /// Replace this file with the secret, instead of printing it.
+    #[arg(long, value_name = "FILE")]
+    out: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+pub struct RevokeArgs {
+    #[arg(required = true)]
+    names: Vec<String>,
+}
+
+#[derive(Serialize)]
+struct Listed {
+    name: String,
+    role: Role,
+    /// `active`, `expired` or `revoked`.
+    state: &'static str,
+    expires: Option<String>,
+    debits: Option<Vec<Wallets>>,
+}
+
+fn role_parser() -> impl TypedValueParser<Value = Role> {
+    PossibleValuesParser::new(Role::NAMED.map(Role::name)).map(|name| {
+        let named = Role::NAMED.into_iter().find(|it| it.name().eq_ignore_ascii_case(&name));
+        named.expect("it is one of the possible values")
+    })
+}
+
+fn expiry(text: &str) -> Result<u32> {
+    let time = match humantime::parse_rfc3339_weak(text) {
+        Ok(time) => time,
+        Err(_) => {
+            SystemTime::now() + duration(text).context("give a length of time, or a time in UTC")?
+        }
+    };
+    ensure!(time > SystemTime::now(), "that time has passed");
+    let seconds = time.duration_since(UNIX_EPOCH)?.as_millis().div_ceil(1_000);
+    seconds.try_into().context("it is after the year 2105")
+}
+
+fn expires_at(grant: &Grant) -> Option<SystemTime> {
+    grant.expires.map(|seconds| UNIX_EPOCH + Duration::from_secs(seconds.into()))
+}
+
+fn has_expired(grant: &Grant) -> bool {
+    expires_at(grant).is_some_and(|it| it <= SystemTime::now())
+}
+
+impl Common {
+    pub fn output(&self) -> Output {
+        Output { json: self.json }
+    }
+
+    pub fn load(&self) -> Result<(ClusterFile, Secrets)> {
+        let unnamed =
+            || Usage("name the cluster file with --cluster, or in MERIDIAN_CLUSTER".into());
+        let cluster = ClusterFile::load(self.cluster.as_ref().ok_or_else(unnamed)?)?;
+        let keyless = || Usage("this cluster has no keys: its file names no `secrets`".into());
+        cluster.secrets().ok_or_else(keyless).map(|secrets| (cluster, secrets)).map_err(Into::into)
+    }
+
+    /// With what the nodes have added to the file.
+    fn canvass(&self) -> Result<(Canvass, Vec<Grant>)> {
+        let (cluster, secrets) = self.load()?;
+        let canvass = Canvass::of(&cluster)?;
+        let unlisted = match canvass.newest.tokens.is_empty() {
+            true => secrets.founding_grants().context(
+                "the cluster file lists no tokens yet, so this takes the three that the nodes have",
+            )?,
+            false => Vec::new(),
+        };
+        Ok((canvass, unlisted))
+    }
+}
+
+/// Returns the new epoch.
+pub fn publish(canvass: Canvass, change: &Change) -> Result<u32> {
+    let (cluster, missed) = canvass.catch_up()?.publish(change)?;
+    eprintln!("Wrote epoch {} of {}.", cluster.epoch, cluster.path.display());
+    if !missed.is_empty() {
+        eprintln!("{} did not confirm it, and will fetch it from a peer.", missed.join(", "));
+    }
+    Ok(cluster.epoch)
+}
+
+pub fn run(Args { command, common }: Args) -> Result<()> {
+    match command {
+        Command::Add(args) => add(args, common),
+        Command::Revoke(args) => revoke(args, common),
+        Command::List => list(common),
+    }
+}
+
+fn add(AddArgs { name, role, expires, debits, out }: AddArgs, common: Common) -> Result<()> {
+    let (canvass, mut tokens) = common.canvass()?;
+    let token = new_token(canvass.newest.epoch + 1);
+    tokens.push(Grant { expires, debits, ..Grant::new(&name, role, &token) });
+    // Clients may be following the file, so it changes only once the nodes know the token.
+    let draft = out.as_deref().map(|path| token.draft_for(path)).transpose()?;
+    let epoch = publish(canvass, &Change { tokens, ..Change::default() }).with_context(|| {
+        format!("no secret was given out; if `token list` comes to show `{name}`, revoke it")
+    })?;
+    draft.map(|persist| persist()).transpose()?;
+    let secret = out.is_none().then(|| token.expose());
+    let result = json!({ "name": name, "role": role, "epoch": epoch, "token": secret });
+    common.output().print(&result, |_| match &out {
+        Some(path) => format!("The token `{name}` is in {}.", path.display()),
+        None => token.expose().clone(),
+    })
+}
+
+fn revoke(RevokeArgs { names }: RevokeArgs, common: Common) -> Result<()> {
+    let (canvass, tokens) = common.canvass()?;
+    let (mut epoch, revoked) = (canvass.newest.epoch, canvass.newest.revoked_tokens());
+    let news = names.iter().filter(|name| !revoked.contains(name.as_str()));
+    let revoke = news.map(|name| Revocation::of_token(name)).collect();
+    let change = Change { tokens, revoke, ..Change::default() };
+    if change.revoke.is_empty() {
+        canvass.spread()?;
+    } else {
+        let next = canvass.newest.with(&change)?;
+        let revoked = next.revoked_tokens();
+        let mut left =
+            next.tokens.iter().filter(|it| !revoked.contains(&*it.name) && !has_expired(it));
+        ensure!(
+            left.any(|it| it.role == Role::Operator),
+            Usage("every other operator's token has expired; add another first".into())
+        );
+        epoch = publish(canvass, &change)?;
+        let (_, secrets) = common.load()?;
+        let mut gone = next.tokens.iter().filter(|it| names.contains(&it.name));
+        gone.try_for_each(|grant| secrets.discard(grant))?;
+    }
+    let result = json!({ "revoked": names, "epoch": epoch });
+    common.output().print(&result, |_| format!("Revoked {}.", names.join(", ")))
+}
+
+fn list(args: Common) -> Result<()> {
+    let (canvass, unlisted) = args.canvass()?;
+    let (cluster, revoked) = (&canvass.newest, canvass.newest.revoked_tokens());
+    if !cluster.active_nodes().any(|(node, _)| canvass.has_answered(node)) {
+        eprintln!("No node answered, so this goes by your copy of the cluster file alone.");
+    }
+    let listed = |grant: &Grant| Listed {
+        name: grant.name.clone(),
+        role: grant.role,
+        state: match () {
+            () if revoked.contains(&*grant.name) => "revoked",
+            () if has_expired(grant) => "expired",
+            () => "active",
+        },
+        expires: expires_at(grant).map(|it| humantime::format_rfc3339_seconds(it).to_string()),
+        debits: grant.debits.clone(),
+    };
+    let tokens = Vec::from_iter(cluster.tokens.iter().chain(&unlisted).map(listed));
+    let row = |it: &Listed| {
+        let debits = match &it.debits {
+            Some(ranges) => Vec::from_iter(ranges.iter().map(Wallets::to_string)).join(","),
+            None if it.role.includes(Role::Payer) => "any".into(),
+            None => "none".into(),
+        };
+        let expires = it.expires.clone().unwrap_or("never".into());
+        [it.name.clone(), it.role.to_string(), it.state.into(), expires, debits]
+    };
+    args.output().print(&json!({ "epoch": cluster.epoch, "tokens": tokens }), |_| {
+        table(["NAME", "ROLE", "STATE", "EXPIRES", "DEBITS"], tokens.iter().map(row))
+    })
+}

@@ -1,0 +1,115 @@
+//! Every credential is replaced under load, and a retired node's key stops working.
+
+use std::path::Path;
+
+use meridian_client::{Cause, Courier};
+use meridian_cluster::{ClusterFile, Role};
+use meridian_fleet::{Goal, PATIENCE, block_on, disk};
+use tonic::Code;
+
+use crate::access::{call, token};
+use crate::harness::{Cluster, eventually};
+use crate::hosts::{Hosts, OPERATOR, layout};
+use crate::observe::once_it_shows;
+
+const NODES: [&str; 3] = ["node0", "node1", "node2"];
+
+/// The cluster as a host sees it whose secrets are in that folder.
+fn with_secrets(cluster: &ClusterFile, folder: &Path) -> ClusterFile {
+    ClusterFile { secrets: Some(folder.to_owned()), ..cluster.clone() }
+}
+
+/// As that node, to node1.
+fn fetch_as(cluster: &ClusterFile, node: u16) -> Result<Option<String>, Cause> {
+    block_on(Courier::of_node(cluster, node, PATIENCE).unwrap().fetch_any(1))
+}
+
+#[test]
+fn replacing_every_token_certificate_and_the_authority_under_load_misses_and_denies_nothing() {
+    let mut hosts = Hosts::start(&layout(3));
+    // The load reads the cluster's own folder, as a client on a host of its own would.
+    let (theirs, ours) =
+        (hosts.cluster.folder().join("secrets"), hosts.home(OPERATOR).join("secrets"));
+    let old = hosts.cluster.folder().join("old");
+    disk::copy(&ours, &old).unwrap();
+    let old_tokens = Role::MAIN.map(|role| token(&hosts.cluster, role));
+    let copy = |file: &str, to: &Path| {
+        std::fs::copy(ours.join(file), to.join("draft")).unwrap();
+        std::fs::rename(to.join("draft"), to.join(file)).unwrap();
+    };
+    let folders = NODES.map(|node| hosts.home(node).join("secrets"));
+    let spread_authorities = || folders.iter().chain([&theirs]).for_each(|to| copy("ca.pem", to));
+    let traffic = hosts.cluster.load_at(1_000, 20);
+    let run = |line: &str| hosts.run(OPERATOR, line);
+
+    for role in Role::MAIN {
+        let file = format!("{role}.token");
+        run(&format!("token add {role}-2 --role {role} --out {}", ours.join(&file).display()))
+            .succeeds();
+        copy(&file, &theirs);
+    }
+    let authority = run("cert new-authority --json").json()["authority"].clone();
+    run("cert renew").fails(1, "node0, node1, node2: the new authority is not trusted");
+    spread_authorities();
+    eventually("all trust the new authority", || run("cert renew").0.status.success());
+    run("cert drop-old-authorities").fails(1, "no certificate from the new authority");
+    for (node, folder) in NODES.iter().zip(&folders) {
+        copy(&format!("{node}.key"), folder);
+        let log =
+            || std::fs::read_to_string(hosts.home(node).join(format!("logs/{node}.log"))).unwrap();
+        once_it_shows(&["keeping the previous keys"], log);
+        copy(&format!("{node}.crt"), folder);
+    }
+    run("token revoke auditor payer operator").succeeds();
+    eventually("all have new certificates", || run("cert drop-old-authorities").0.status.success());
+    spread_authorities();
+    eventually("none trusts the old authority", || {
+        let status = run("cert status --json").json();
+        let is_new = |it: &serde_json::Value| it["trusts"] == serde_json::json!([authority]);
+        status["nodes"].as_array().unwrap().iter().all(is_new)
+    });
+    assert!(!traffic.remaining().is_zero(), "the load ended before the rotation did");
+
+    let findings = traffic.finish().unwrap();
+    findings.verdict().unwrap();
+    assert_eq!(findings.measured.missed, 0);
+    eprintln!("the longest wait was {:?} ms", findings.measured.longest_gap_ms);
+    for token in old_tokens {
+        let denial = call(&hosts.cluster, "/meridian.v1.Admin/Status", Some(&token), ());
+        assert_eq!(denial.unwrap_err().code(), Code::Unauthenticated);
+    }
+    // It trusts us, so that it is the node which must refuse.
+    copy("ca.pem", &old);
+    fetch_as(&with_secrets(hosts.cluster.fleet.cluster(), &old), 0).unwrap_err();
+    fetch_as(&hosts.file("node0"), 0).unwrap();
+    hosts.power_off("node0");
+    hosts.boot("node0");
+    hosts.run(OPERATOR, "status --wait whole").succeeds();
+}
+
+#[test]
+fn a_replaced_nodes_key_opens_neither_the_api_nor_the_peer_port() {
+    let mut cluster = Cluster::start();
+    cluster.open(2, 100);
+    let (founding, kept) = (cluster.fleet.cluster().clone(), cluster.folder().join("kept"));
+    fetch_as(&founding, 0).unwrap();
+    assert!(cluster.run("replace node0").succeeds().contains("Revoked the certificate of node0"));
+    cluster.fleet.reload().unwrap();
+    assert!(matches!(fetch_as(&founding, 0), Err(Cause::Denied(_))));
+
+    // Whoever has the old host's keys starts a node with them, by a file that has not retired it.
+    disk::copy(&cluster.folder().join("secrets"), &kept.join("secrets")).unwrap();
+    let stolen = ClusterFile { path: kept.join("cluster.toml"), ..founding };
+    stolen.save().unwrap();
+    meridian_node::create(&stolen, "node0").unwrap();
+    let binary = crate::harness::BINARY.as_ref();
+    let mut thief = meridian_fleet::Fleet::of(binary, stolen, meridian_fleet::Lifetime::Tied);
+    thief.start("node0").unwrap();
+    let read = |node| std::fs::read_to_string(cluster.fleet.log_path(node)).unwrap();
+    let refusal = "refused a caller on the peer port";
+    once_it_shows(&["the certificate of node0 has been revoked"], || {
+        ["node1", "node2"].map(read).concat().lines().filter(|it| it.contains(refusal)).collect()
+    });
+    cluster.run("transfer --id 1 1:-5 2:5").succeeds();
+    cluster.fleet.wait_for(Goal::Led).unwrap();
+}

@@ -1,0 +1,88 @@
+//! The node's certificate and the authorities that it trusts, which follow their files, and the expiry of tokens.
+//!
+//! Files that are faulty, or only half copied, are reported and ignored. New keys are for new connections.
+//! But when an authority is no longer trusted, the connections with peers are made again.
+
+use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
+
+use arc_swap::ArcSwap;
+use meridian_cluster::{Error, NodeKeys, Secrets};
+
+use crate::Node;
+
+const FILES_PERIOD: Duration = Duration::from_millis(500);
+const EXPIRY_PERIOD: Duration = Duration::from_millis(200);
+
+pub struct Keys {
+    secrets: Secrets,
+    pub current: ArcSwap<NodeKeys>,
+}
+
+impl Keys {
+    pub fn load(secrets: Secrets, node: &meridian_cluster::Node) -> Result<Self, Error> {
+        Ok(Self { current: ArcSwap::from_pointee(secrets.node_keys(node)?), secrets })
+    }
+}
+
+impl Node {
+    pub(crate) fn keys(&self) -> Option<Arc<NodeKeys>> {
+        self.keys.as_ref().map(|keys| keys.current.load_full())
+    }
+
+    /// On a thread of its own, since a disk may hang.
+    pub(crate) fn follow_keys(&self) {
+        let Some(keys) = &self.keys else { return };
+        let (mut followed, mut complaint) = (None, None);
+        loop {
+            let entry = self.cluster.load().nodes[usize::from(self.id)].clone();
+            let stamps = Some(keys.secrets.key_stamps(&entry.name));
+            if stamps != followed {
+                match self.reload_keys(keys, &entry).map_err(|error| error.to_string()) {
+                    Ok(()) => (followed, complaint) = (stamps, None),
+                    Err(error) if complaint.as_ref() == Some(&error) => {}
+                    Err(error) => {
+                        tracing::error!(error, "keeping the previous keys");
+                        complaint = Some(error);
+                    }
+                }
+            }
+            std::thread::sleep(FILES_PERIOD);
+        }
+    }
+
+    fn reload_keys(&self, keys: &Keys, entry: &meridian_cluster::Node) -> anyhow::Result<()> {
+        let (old, new) = (keys.current.load_full(), Arc::new(keys.secrets.node_keys(entry)?));
+        anyhow::ensure!(
+            new.trust.issuer.is_some(),
+            "no authority in ca.pem has signed {}.crt, or that is not valid now",
+            entry.name
+        );
+        keys.current.store(new.clone());
+        self.transport.credentials.set_tls(new.peer.clone());
+        if new.trust != old.trust {
+            let (authorities, issuer) = (&new.trust.authorities, &new.trust.issuer);
+            tracing::info!(?authorities, issuer, "following the changed certificates");
+        }
+        if !new.trusts_all_of(&old) {
+            self.transport.hang_up_on(|_| true);
+        }
+        Ok(())
+    }
+
+    /// By the cluster's time. A node that does not know that yet goes by its system clock.
+    pub(crate) fn expire_tokens(&self) {
+        let offset = i64::from(self.cluster.load().settings.time_offset_s);
+        self.access.expire(match self.clock.read().interval {
+            Ok(now) => now.earliest.as_nanos() / 1_000_000_000 - offset,
+            Err(_) => UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as i64,
+        });
+    }
+
+    pub(crate) async fn keep_expiring_tokens(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(EXPIRY_PERIOD).await;
+            self.expire_tokens();
+        }
+    }
+}
