@@ -232,13 +232,20 @@ groups:
           summary: "{{ $labels.instance }} refuses {{ $value | humanize }} requests a second."
           action: "If it is overloaded, run `meridian rebalance` or `meridian add-node`."
 
+      - alert: MeridianTokenExpiring
+        expr: min by (name) (meridian_token_expiry_timestamp_seconds) - time() < 7 * 86400
+        labels: { severity: ticket }
+        annotations:
+          summary: "The token {{ $labels.name }} expires within a week."
+          action: "Add another and give it to its users. See 'Replacing a token' in docs/credentials.md."
+
       - alert: MeridianCallerOverLimit
         expr: rate(meridian_over_limit_total[5m]) > 1
         for: 5m
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} keeps refusing a caller for the limit {{ $labels.limit }}."
-          action: "Its log has the address and the token. See 'A caller is over a limit' in the runbook."
+          action: "Its log has the address and the token's role. See 'A caller is over a limit' in the runbook."
 
       - alert: MeridianWalletsFillMemory
         expr: meridian_wallets / meridian_wallets_max > 0.8

@@ -407,6 +407,7 @@ For the rules as they stand, see [api.md](../docs/api.md#limits).
 - [file-for-every-caller](file-for-every-caller.md): an auditor could run a node out of memory by asking for a long cluster file.
 - [one-line-for-all-audits](one-line-for-all-audits.md): an auditor's flood could hold up an operator's audit.
 - [disks-that-fill](disks-that-fill.md): all nodes exited together when their disks were full.
+- [credentials-that-rotate](credentials-that-rotate.md): changing a token failed payments, and any payer could mint money.
 
 ### Faults in the checks themselves
 - [model-of-the-log](model-of-the-log.md): the simulator's model followed the wrong log after a crash.
