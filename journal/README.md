@@ -47,6 +47,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [sick-disk](sick-disk.md): committing on any two disks, what else had waited for the third, and a status that said all was well.
 - [log-tail](log-tail.md): what holds up the log's sync.
 - [resumable-copies](resumable-copies.md): a rebuild that never ended, and how fast a copy must be to outrun the merges.
+- [everyday-failures](everyday-failures.md): dropping a voter that is gone, a clean stop with no token, a shorter census, and a write-off outside Raft.
 - [own-log](own-log.md): why raft-engine went, and what the page cache cost.
 - [bounded-history](bounded-history.md): telling that a transfer is new, in fixed memory.
 - [fewer-bytes](fewer-bytes.md): every byte of a transfer on disk, an id that was kept twice, and books that all merged at once.
@@ -139,6 +140,7 @@ One entry each: how it showed, the cause, the fix, its cost and the test. Read t
 - [copy-with-a-spoilt-prefix](copy-with-a-spoilt-prefix.md): a copy with a spoilt prefix never ended.
 - [repair-cut-link](repair-cut-link.md): no repair crossed a cut link.
 - [copy-from-a-wrong-follower](copy-from-a-wrong-follower.md) †: a copy of a wrong follower outvoted a right leader.
+- [copies-are-no-votes](copies-are-no-votes.md): a copy and its source count as one vote, and the loser's book is kept.
 - [slow-disk-no-repair](slow-disk-no-repair.md): no repair finished on a slow disk under load.
 - [first-checkpoint-hangs](first-checkpoint-hangs.md): a leader whose first checkpoint hung blocked a move.
 

@@ -100,7 +100,7 @@ pub struct LogEnd {
 }
 
 /// Of a replica's ledger, once it has applied the log up to `index`.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Digest {
     pub index: u64,
     pub value: u64,
@@ -112,6 +112,8 @@ pub struct Digests {
     pub from: ReplicaId,
     pub term: u64,
     pub list: Vec<Digest>,
+    /// The nodes whose books its own was copied from, until other replicas have confirmed it.
+    pub copied_from: Vec<NodeId>,
     pub breach: Option<Breach>,
 }
 
