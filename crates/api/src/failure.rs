@@ -107,6 +107,9 @@ fn encode_refusal(refusal: Refusal) -> pb::Refused {
         }
         Refusal::Clock(ClockRefusal::NotJoined) => plain(Reason::ClockNotJoined),
         Refusal::NoWitness => plain(Reason::NoWitness),
+        Refusal::BehindCaller { by } => {
+            pb::Refused { behind_nanos: by.as_nanos(), ..plain(Reason::BehindCaller) }
+        }
         Refusal::Overloaded { cause, retry_after } => pb::Refused {
             retry_after_nanos: retry_after.as_nanos(),
             cause: cause.name().into(),
@@ -137,6 +140,7 @@ fn decode_refusal(wire: &pb::Refused) -> Refusal {
         }
         Reason::ClockNotJoined => ClockRefusal::NotJoined.into(),
         Reason::NoWitness => Refusal::NoWitness,
+        Reason::BehindCaller => Refusal::BehindCaller { by: Span::from_nanos(wire.behind_nanos) },
         Reason::Overloaded if let Some(limit) = Limit::named(&wire.limit) => {
             Refusal::OverLimit(limit)
         }
@@ -182,6 +186,13 @@ fn encode_invalid(invalid: Invalid) -> pb::Invalid {
         Invalid::LedgerFull { wallets_max } => {
             pb::Invalid { count: wallets_max, ..plain(Kind::LedgerFull) }
         }
+        Invalid::Cursor => plain(Kind::Cursor),
+        Invalid::Period { start } => {
+            pb::Invalid { timestamp: start.as_nanos(), ..plain(Kind::Period) }
+        }
+        Invalid::AncientTimestamp { timestamp } => {
+            pb::Invalid { timestamp: timestamp.as_nanos(), ..plain(Kind::AncientTimestamp) }
+        }
     }
 }
 
@@ -211,5 +222,10 @@ fn decode_invalid(wire: &pb::Invalid) -> Option<Invalid> {
         Kind::Oversized => Invalid::Oversized,
         Kind::DebitDenied => Invalid::DebitDenied { wallet },
         Kind::LedgerFull => Invalid::LedgerFull { wallets_max: wire.count },
+        Kind::Cursor => Invalid::Cursor,
+        Kind::Period => Invalid::Period { start: Timestamp::from_nanos(wire.timestamp) },
+        Kind::AncientTimestamp => {
+            Invalid::AncientTimestamp { timestamp: Timestamp::from_nanos(wire.timestamp) }
+        }
     })
 }

@@ -8,8 +8,8 @@ use meridian_cluster::{ClusterFile, Role};
 use meridian_model::NodeId;
 use tonic::{Response, Status};
 
-use crate::credentials::Holder;
 use crate::dial::{Admin, Dialer};
+use crate::keyring::{Holder, Keyring};
 use crate::{Cause, SetupError};
 
 pub struct Courier {
@@ -20,7 +20,10 @@ pub struct Courier {
 impl Courier {
     /// To fetch takes an auditor, and to offer an operator.
     pub fn new(cluster: &ClusterFile, role: Role, patience: Duration) -> Result<Self, SetupError> {
-        Ok(Self { dialer: Dialer::new(cluster, Holder::Client(role))?, patience })
+        Ok(Self {
+            dialer: Dialer::new(cluster, Keyring::of(cluster, Holder::Client(role))?),
+            patience,
+        })
     }
 
     /// For one of the cluster's nodes, which shows its certificate. It may fetch and offer.
@@ -29,8 +32,10 @@ impl Courier {
         node: NodeId,
         patience: Duration,
     ) -> Result<Self, SetupError> {
-        let holder = Holder::Node(cluster.nodes[usize::from(node)].name.clone());
-        Ok(Self { dialer: Dialer::new(cluster, holder)?, patience })
+        Ok(Self {
+            dialer: Dialer::new(cluster, Keyring::of(cluster, Holder::node(cluster, node))?),
+            patience,
+        })
     }
 
     /// The node's file, if it has any history that `ours` lacks. It may turn out not to continue ours.
@@ -91,7 +96,7 @@ impl Courier {
         self.dialer.look_up(node).await?;
         let exchange = async {
             let answer = call(self.dialer.connect(node).await?.admin).await;
-            answer.map(Response::into_inner).map_err(|it| Cause::of(self.dialer.label(node), &it))
+            answer.map(Response::into_inner).map_err(|it| Cause::of(&self.dialer.label(node), &it))
         };
         tokio::time::timeout(self.patience, exchange).await.unwrap_or(Err(Cause::NoAnswer))
     }

@@ -52,7 +52,7 @@ pub enum ReadAt {
     Strong,
     /// Served by a nearby replica when it can. A moment in the future is waited for.
     Timestamp(Timestamp),
-    /// At most this old by the asked node's clock, so that a nearby replica can serve it.
+    /// As recent as a nearby replica can serve, and at most this old by the asked node's clock.
     Stale(Span),
     /// The newest timestamp at which no undecided transfer blocks these wallets.
     Unblocked,
@@ -137,6 +137,12 @@ pub struct Commit {
     pub transfer: Transfer,
 }
 
+impl Commit {
+    pub fn position(&self) -> Position {
+        Position { timestamp: self.timestamp, identity: self.transfer.identity }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct StatementLine {
     pub position: Position,
@@ -197,6 +203,9 @@ pub enum Refusal {
     Expired,
     #[error("a shard did not answer in time")]
     Unavailable,
+    /// It says nothing of the node's other requests, since what the caller has seen may be false.
+    #[error("the node's clock is {by} below a timestamp that the caller has seen")]
+    BehindCaller { by: Span },
     #[error(
         "the disks of a shard are nearly full, so it takes no new transfers or wallets; see `meridian status`"
     )]
@@ -275,6 +284,12 @@ pub enum Invalid {
     /// How a group logs and tells [`Refusal::DiskFull`]. No client sees it in this form.
     #[error("{}", Refusal::DiskFull)]
     DiskFull,
+    #[error("the cursor is incomplete, was altered, or comes from another cluster")]
+    Cursor,
+    #[error("the period ends before its start, which is {start}")]
+    Period { start: Timestamp },
+    #[error("timestamp {timestamp} is before 1973; give nanoseconds since 1970, not a larger unit")]
+    AncientTimestamp { timestamp: Timestamp },
     #[error("this token may not debit wallet {wallet}")]
     DebitDenied { wallet: WalletId },
 }

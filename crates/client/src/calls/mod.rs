@@ -8,18 +8,20 @@ mod open;
 mod tries;
 
 use std::io;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
-use meridian_api::pb;
-use meridian_cluster::ClusterFile;
+use meridian_api::{Cursors, pb};
+use meridian_cluster::{Address, ClusterFile};
 use meridian_model::{Found, Identity, NodeId, Outcome, ReadAt, Transfer, WalletId};
-use meridian_time::Interval;
+use meridian_time::{Interval, Timestamp};
 use tokio::sync::oneshot;
 
-use crate::credentials::Holder;
-use crate::dial::Dialer;
+use crate::dial::{Credentials, Dialer};
+use crate::follow::{Following, discover};
+use crate::keyring::{Holder, Keyring};
 use crate::pipeline::{Feed, Pump};
 use crate::routes::Routes;
+use crate::seen::Seen;
 use crate::{Answer, Cause, Completion, Error, Item, Options, Pipeline, SetupError, Snapshot};
 pub use long::Audit;
 pub use open::Opened;
@@ -34,31 +36,54 @@ pub struct Client(Arc<Inner>);
 struct Inner {
     options: Options,
     dialer: Arc<Dialer>,
-    /// As the cluster file has them. Only a pipeline sends enough to gain from fresher ones.
-    routes: Routes,
-    peers: Vec<Peer>,
+    /// With the leaders that the cluster file wants. Only a pipeline sends enough to gain from fresher ones.
+    routes: Mutex<Routes>,
+    peers: Mutex<Vec<Arc<Peer>>>,
+    /// A pipeline has its own, since it may outlive the client and needs no runtime of the caller's.
+    following: Mutex<Option<Following>>,
     /// Audits all go to the node near this wallet, where they can share a scan.
     auditor: WalletId,
+    cursors: Cursors,
+    seen: Seen,
     pipeline: OnceLock<io::Result<Pipeline<Waiter>>>,
 }
 
 impl Client {
     /// Reads the keys that the file names. It connects to a node only when a request needs it.
     pub fn new(cluster: &ClusterFile, options: Options) -> Result<Self, SetupError> {
-        Self::held_by(cluster, options, Holder::Client(options.role))
+        Self::with(cluster, Keyring::of(cluster, Holder::Client(options.role))?, options)
     }
 
     /// For one of the cluster's nodes, which shows its certificate. It may only ask for statuses.
     pub fn of_node(cluster: &ClusterFile, node: NodeId) -> Result<Self, SetupError> {
-        let holder = Holder::Node(cluster.nodes[usize::from(node)].name.clone());
-        Self::held_by(cluster, Options::default(), holder)
+        Self::with(cluster, Keyring::of(cluster, Holder::node(cluster, node))?, Options::default())
     }
 
-    fn held_by(
-        cluster: &ClusterFile,
+    /// Finds the cluster through any of `addresses`, which are the API ports of some of its nodes.
+    /// `credentials` is `None` only for a cluster without keys.
+    ///
+    /// ```no_run
+    /// # async fn connect() -> Result<(), Box<dyn std::error::Error>> {
+    /// use meridian_client::{Client, Credentials, Options};
+    ///
+    /// let addresses = ["a.example:7400".parse()?, "b.example:7400".parse()?];
+    /// let ca_pem = std::fs::read_to_string("ca.pem")?;
+    /// let credentials = Credentials { ca_pem, token: std::env::var("MERIDIAN_TOKEN")? };
+    /// let client = Client::connect(&addresses, Some(&credentials), Options::default()).await?;
+    /// # Ok(()) }
+    /// ```
+    pub async fn connect(
+        addresses: &[Address],
+        credentials: Option<&Credentials>,
         options: Options,
-        holder: Holder,
     ) -> Result<Self, SetupError> {
+        let cluster = discover(addresses, credentials, options.deadline).await?;
+        let client = Self::with(&cluster, Keyring::fixed(credentials)?, options)?;
+        client.keep_following();
+        Ok(client)
+    }
+
+    fn with(cluster: &ClusterFile, keyring: Keyring, options: Options) -> Result<Self, SetupError> {
         if let Some(region) = options.region
             && cluster.active_nodes().all(|(_, node)| node.region != region)
         {
@@ -67,11 +92,39 @@ impl Client {
         Ok(Self(Arc::new(Inner {
             options,
             auditor: rand::random(),
-            dialer: Arc::new(Dialer::new(cluster, holder)?),
-            routes: Routes::new(Arc::new(cluster.topology()), options.region),
-            peers: cluster.nodes.iter().map(|_| Peer::default()).collect(),
+            cursors: Cursors::of_cluster(&cluster.id),
+            dialer: Arc::new(Dialer::new(cluster, keyring)),
+            routes: Mutex::new(Routes::new(Arc::new(cluster.topology()), options.region)),
+            peers: Mutex::default(),
+            following: Mutex::default(),
+            seen: Seen::new(options.seen),
             pipeline: OnceLock::new(),
         })))
+    }
+
+    /// The newest epoch of the cluster file whose nodes it knows.
+    pub fn epoch(&self) -> u32 {
+        self.routes().epoch()
+    }
+
+    fn routes(&self) -> MutexGuard<'_, Routes> {
+        let mut routes = self.0.routes.lock().expect("never poisoned");
+        self.0.dialer.members_after(routes.epoch()).inspect(|members| routes.follow(members));
+        routes
+    }
+
+    fn peer(&self, node: NodeId) -> Arc<Peer> {
+        let mut peers = self.0.peers.lock().expect("never poisoned");
+        let count = peers.len().max(usize::from(node) + 1);
+        peers.resize_with(count, Arc::default);
+        peers[usize::from(node)].clone()
+    }
+
+    /// On the caller's runtime, which need not be that of its last call.
+    fn keep_following(&self) {
+        let mut following = self.0.following.lock().expect("never poisoned");
+        following.take_if(|it| it.has_ended());
+        following.get_or_insert_with(|| Following::start(&self.0.dialer));
     }
 
     /// Starts a pipeline, with a thread and connections of its own. It needs no async runtime.
@@ -91,8 +144,25 @@ impl Client {
         self.pump().run(feed).await;
     }
 
+    /// The highest timestamp that it has been told. Another process orders its requests after those by
+    /// starting from it: see [`Options::seen`].
+    pub fn seen(&self) -> Option<Timestamp> {
+        self.0.seen.get()
+    }
+
+    fn told(&self, now: pb::Interval) -> Interval {
+        let now = Interval::from(now);
+        self.0.seen.raise(now.earliest);
+        now
+    }
+
     fn pump<T>(&self) -> Pump<T> {
-        Pump::new(self.0.dialer.clone(), self.0.routes.clone(), &self.0.options)
+        Pump::new(
+            self.0.dialer.clone(),
+            self.routes().clone(),
+            self.0.seen.clone(),
+            &self.0.options,
+        )
     }
 
     /// A decline is an outcome, not an error. Dropping the future does not cancel the transfer.
@@ -129,27 +199,32 @@ impl Client {
 
     /// An interval that contains true time, with `earliest` above every transfer confirmed before.
     pub async fn now(&self) -> Result<Interval, Error> {
-        let anywhere = self.0.routes.to_read(rand::random());
-        let now =
-            self.call(anywhere, |mut to| async move { to.ledger.now(pb::NowRequest {}).await });
-        Ok(now.await?.into())
+        let anywhere = self.routes().to_read(rand::random());
+        let now = self.call(anywhere, |mut to| async move {
+            to.ledger.now(pb::NowRequest { seen: self.0.seen.nanos() }).await
+        });
+        Ok(self.told(now.await?))
     }
 
     pub async fn lookup(&self, identity: Identity) -> Result<Found, Error> {
-        let owner = self.0.routes.to_write(identity.owner);
+        let owner = self.routes().to_write(identity.owner);
         let found = self.call(owner, |mut to| async move {
-            to.ledger.lookup(pb::LookupRequest::from(identity)).await
+            to.ledger
+                .lookup(pb::LookupRequest { seen: self.0.seen.nanos(), ..identity.into() })
+                .await
         });
-        Found::try_from(found.await?).map_err(|malformed| Error::Refused(malformed.into()))
+        let found = found.await?;
+        found.outcome.inspect(|it| self.0.seen.raise(Timestamp::from_nanos(it.timestamp)));
+        Found::try_from(found).map_err(|malformed| Error::Refused(malformed.into()))
     }
 
     /// Asks exactly this node, once. So do the methods below. All of them panic if the cluster
     /// file has no such node.
     pub async fn now_on(&self, node: NodeId) -> Result<Interval, Error> {
         let now = self.call_once(node, Effect::None, |mut to| async move {
-            to.ledger.now(pb::NowRequest {}).await
+            to.ledger.now(pb::NowRequest { seen: self.0.seen.nanos() }).await
         });
-        Ok(now.await?.into())
+        Ok(self.told(now.await?))
     }
 
     /// With `groups`, it lists the node's replicas too.

@@ -68,13 +68,14 @@ impl Streams {
     }
 
     fn stream(&self, node: NodeId) -> Option<&Stream> {
-        self.streams[usize::from(node)].as_ref()
+        self.streams.get(usize::from(node))?.as_ref()
     }
 }
 
 impl Wires for Streams {
     fn open(&mut self, node: NodeId) {
         self.opened += 1;
+        self.streams.resize_with(self.streams.len().max(usize::from(node) + 1), || None);
         let (batches, outgoing) = mpsc::channel(BATCHES_MAX);
         let routes_wanted = Arc::new(Notify::new());
         let carrier = Carrier {
@@ -133,13 +134,11 @@ impl Carrier {
     }
 
     async fn run(&self, outgoing: mpsc::Receiver<pb::Batch>) -> Result<Never, Cause> {
-        let label = self.dialer.label(self.node);
-        let bearer = self.dialer.credentials.bearer();
+        let label = &self.dialer.label(self.node);
+        let bearer = self.dialer.keyring.bearer();
         let failed = |status| match Cause::of(label, &status) {
             // The next stream will show the token that has replaced it.
-            Cause::Denied(why) if self.dialer.credentials.bearer() != bearer => {
-                Cause::Connection(why)
-            }
+            Cause::Denied(why) if self.dialer.keyring.bearer() != bearer => Cause::Connection(why),
             cause => cause,
         };
         let mut ledger = self.dialer.connect(self.node).await?.ledger;
@@ -162,9 +161,9 @@ impl Carrier {
     async fn fetch_routes(&self, mut ledger: Ledger) -> Never {
         loop {
             self.routes_wanted.notified().await;
-            let call = ledger.routes(pb::RoutesRequest {});
+            let call = self.dialer.routes(&mut ledger);
             if let Ok(Ok(hints)) = tokio::time::timeout(ROUTES_TIMEOUT, call).await {
-                self.report(Event::Routes(hints.into_inner())).await;
+                self.report(Event::Routes(hints)).await;
             }
         }
     }

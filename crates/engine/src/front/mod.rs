@@ -9,7 +9,9 @@ mod advance;
 mod asking;
 mod calls;
 mod candidates;
+mod seen;
 mod sharing;
+mod stale;
 mod witness;
 
 use meridian_model::{
@@ -27,6 +29,7 @@ use admission::{Admission, Decision, leaders};
 use advance::Advance;
 use asking::{backoff, resend_if_due, send};
 use calls::{CALLS_MAX, Call, Calls, Stage};
+use seen::{Ahead, Seen};
 use sharing::Sharing;
 use witness::Witnesses;
 
@@ -38,12 +41,14 @@ struct Arrival {
     ticket: Ticket,
     request: Request,
     deadline: Timestamp,
+    seen: Timestamp,
 }
 
 pub struct Front {
     calls: Calls,
     sharing: Sharing,
     admission: Admission<Arrival>,
+    seen: Seen,
     witnesses: Witnesses,
     advance: Advance,
     has_more_to_resend: bool,
@@ -60,6 +65,7 @@ impl Front {
                 lane.config.limits.requests,
                 lane.config.topology.sharding.groups + 1,
             ),
+            seen: Seen::default(),
             witnesses: Witnesses::new(lane),
             advance: Advance::default(),
             has_more_to_resend: false,
@@ -67,7 +73,7 @@ impl Front {
     }
 
     pub fn under_way(&self) -> usize {
-        self.calls.len() + self.admission.queued()
+        self.calls.len() + self.admission.queued() + self.seen.len()
     }
 
     /// Hints that this call is about to be answered.
@@ -95,6 +101,26 @@ impl Front {
         if let Err(invalid) = check(&request, lane.config.topology.sharding) {
             return reply(lane, ticket, Reply::Failed(invalid.into()));
         }
+        match lane.clock {
+            Ok(own) if own.latest <= time.seen => {
+                if self.seen.hold(lane.now, own, Ahead { ticket, request, time }) {
+                    lane.counters.waited_for_caller += 1;
+                } else {
+                    refuse(lane, ticket, Refusal::BehindCaller { by: time.seen - own.latest });
+                }
+            }
+            _ => self.seek_admission(lane, ticket, request, time),
+        }
+    }
+
+    #[inline(always)]
+    fn seek_admission(
+        &mut self,
+        lane: &mut Lane,
+        ticket: Ticket,
+        request: Request,
+        time: RequestTime,
+    ) {
         let counter = lane.counter();
         let deadline = match lane.clock {
             Err(why) => return refuse(lane, ticket, why.into()),
@@ -106,7 +132,7 @@ impl Front {
             return refuse(lane, ticket, Overload::SlowLeader.refusal());
         }
         let waited = (counter - time.sent).max(Span::ZERO);
-        let arrival = Arrival { ticket, request, deadline };
+        let arrival = Arrival { ticket, request, deadline, seen: time.seen };
         match self.admission.decide(lane.now, window, waited, self.calls.len()) {
             Decision::Start => self.admit(lane, window, arrival),
             Decision::Queue => {
@@ -118,6 +144,15 @@ impl Front {
     }
 
     pub fn admit_queued(&mut self, lane: &mut Lane) {
+        for Ahead { ticket, request, time } in self.seen.take_due(lane.now) {
+            // That wait was no sign of overload.
+            self.seek_admission(
+                lane,
+                ticket,
+                request,
+                RequestTime { sent: Monotonic::MAX, ..time },
+            );
+        }
         while let Some((window, arrival)) = self.admission.next(lane.now) {
             self.admit(lane, window, arrival);
         }
@@ -125,10 +160,13 @@ impl Front {
 
     #[inline(always)]
     fn admit(&mut self, lane: &mut Lane, window: GroupId, arrival: Arrival) {
-        let Arrival { ticket, request, deadline } = arrival;
+        let Arrival { ticket, request, deadline, seen } = arrival;
         let own = match lane.clock {
             Err(why) => return refuse(lane, ticket, why.into()),
             Ok(own) if deadline < own.earliest => return refuse(lane, ticket, Refusal::Expired),
+            Ok(own) if own.latest <= seen => {
+                return refuse(lane, ticket, Refusal::BehindCaller { by: seen - own.latest });
+            }
             Ok(own) => own,
         };
         self.admission.start(lane.now, window);
@@ -144,6 +182,7 @@ impl Front {
             request,
             arrived,
             deadline,
+            seen,
             window: Some(window),
             since,
             stamp,
@@ -201,8 +240,30 @@ impl Front {
         }
     }
 
+    /// The masters may have corrected our clock in checking it. So it is read again, and taken back to when
+    /// the transfer came. If that is far above its stamp, one clock is not enough to say so.
+    #[inline]
+    pub fn stamp_checked(&mut self, lane: &mut Lane) {
+        let Some(own) = lane.second_reading() else { return };
+        while let Some((id, stamp)) = self.witnesses.take_checked(lane) {
+            let Some(call) = self.calls.get(id) else { continue };
+            let came_by = own.latest - (lane.now - call.arrived);
+            if came_by - stamp > ERROR_BOUND_MAX {
+                self.witnesses.enqueue_transfer(lane, id);
+            } else {
+                lane.counters.stamped_alone += 1;
+                self.stamp(lane, id, stamp.max(came_by));
+            }
+        }
+    }
+
     fn stamp(&mut self, lane: &mut Lane, id: CallId, stamp: Timestamp) {
         let Some(call) = self.calls.get(id) else { return };
+        // Our clock had passed it, but may have fallen back before it was read for the stamp.
+        if stamp <= call.seen && matches!(call.stage, Stage::Stamping) {
+            let by = call.seen - stamp;
+            return self.fail(lane, id, Refusal::BehindCaller { by }.into());
+        }
         if matches!(call.request, Request::Transfer(_)) {
             lane.counters.stamp_wait_nanos += (lane.now - call.arrived).as_nanos() as u64;
             // Not below a hasty stamp, so that what is invalid now is so for a late hasty copy too.
@@ -210,7 +271,9 @@ impl Front {
             return self.start(lane, id, stamp);
         }
         let at = match call.request {
-            Request::Balances { at: ReadAt::Stale(age), .. } => stamp - age.max(Span::ZERO),
+            Request::Balances { at: ReadAt::Stale(age), .. } => {
+                stale::first(lane, call, stamp, age)
+            }
             _ => read_at(&call.request).unwrap_or(stamp),
         };
         if at <= stamp {
@@ -340,6 +403,11 @@ impl Front {
                     balances: std::mem::take(&mut asking.balances),
                 }
             }
+            Answer::Invalid(_) if stale::may_move_up(&call.request) && !call.has_moved_back => {
+                let present = stale::move_to_present(lane, call);
+                let id = self.disown_answers(id);
+                return self.start(lane, id, present);
+            }
             // The wallet may have been opened since, and its opener told so.
             Answer::Invalid(_) if call.has_moved_back => Reply::Failed(Refusal::Unavailable.into()),
             // A wallet was opened above the transfer's stamp. A new request will get a higher one.
@@ -438,6 +506,7 @@ impl Front {
         let own_wait = lane.gate.next().map_or(Span::MAX, |next| next - passed + Span::NANOSECOND);
         let own_wait = own_wait.min(self.witnesses.seek_third(lane));
         let own_wait = own_wait.min(self.witnesses.release_held(lane));
+        let own_wait = own_wait.min(self.seen.wait(lane.now));
         if !lane.needs_second_clock() {
             return own_wait;
         }
@@ -451,11 +520,13 @@ impl Front {
         self.admission.expect_backlog(lane.now, is_leaderless);
         self.admission
             .sweep(lane.now, |arrival, cause| refuse(lane, arrival.ticket, cause.refusal()));
-        let (mut failed, mut resent) = (vec![], 0);
+        let (mut failed, mut moved, mut resent) = (vec![], vec![], 0);
         let concerns_all = is_rerouted || self.has_more_to_resend || lane.clock.is_err();
         for call in self.calls.due_by(if concerns_all { Monotonic::MAX } else { lane.now }) {
             if let Some(failure) = overdue(lane, call) {
                 failed.push((call.id, failure));
+            } else if let Some(oldest) = stale::move_back(lane, call) {
+                moved.push((call.id, oldest));
             } else if let Stage::Asking(asking) = &call.stage
                 && resent < RESENDS_PER_SWEEP
             {
@@ -464,6 +535,10 @@ impl Front {
             }
         }
         self.has_more_to_resend = resent >= RESENDS_PER_SWEEP;
+        for (id, oldest) in moved {
+            let id = self.disown_answers(id);
+            self.start(lane, id, oldest);
+        }
         for &(id, ref failure) in &failed {
             self.fail(lane, id, failure.clone());
         }

@@ -5,6 +5,7 @@
 //! is hedged by asking the next. The same question gets the gate its second `earliest`.
 //!
 //! A transfer may [need a third clock](Lane::needs_third_clock). The same round then goes to a *deputy* too.
+//! If no near one serves, the masters are asked to check our clock, and whichever comes first will do.
 
 use std::collections::VecDeque;
 
@@ -22,6 +23,8 @@ const HEDGE_MIN: Span = Span::from_millis(3);
 const HEDGE_MAX: Span = Span::from_millis(25);
 /// Keeps the gate from spinning on a witness whose interval is wider than ours.
 const PING_GAP: Span = Span::from_micros(200);
+/// Nothing wakes a lane when its masters have answered. It looks after this, and then ever less often.
+const CHECK_GAP: Span = Span::from_micros(200);
 /// How long one machine's contradiction waits for a second's.
 const CONTRADICTION_MEMORY: Span = Span::from_millis(500);
 /// How many questions are remembered from before one that has been answered, and in all.
@@ -39,8 +42,6 @@ struct Halfway {
     /// When that answered, by the lane's time and by the counter.
     since: Monotonic,
     counter: Monotonic,
-    /// The first round since the masters checked our clock after that.
-    checked_in: Option<u64>,
 }
 
 pub struct Witnesses {
@@ -65,9 +66,11 @@ pub struct Witnesses {
     deputy: Option<Endpoint>,
     /// The last round that a transfer needs it in.
     third_wanted_in: u64,
-    /// The last round that one waits for since the masters' check.
-    again_in: u64,
     seek_third_at: Monotonic,
+    /// Whether the last transfer had its third clock from a near witness.
+    was_third_near: bool,
+    /// Whether a transfer has come halfway since the masters were last hurried.
+    lacks_check: bool,
     last_question: Option<Interval>,
     /// The last round that any witness has answered.
     answered: u64,
@@ -97,8 +100,9 @@ impl Witnesses {
             halfway: VecDeque::new(),
             deputy: None,
             third_wanted_in: 0,
-            again_in: 0,
             seek_third_at: Monotonic::ZERO,
+            was_third_near: true,
+            lacks_check: false,
             last_question: None,
             answered: 0,
             asked_at: Monotonic::ZERO,
@@ -189,6 +193,7 @@ impl Witnesses {
         stamp: Timestamp,
     ) {
         let machine = lane.other_machine(from.node);
+        self.lacks_check = true;
         self.halfway.push_back(Halfway {
             round,
             call,
@@ -196,7 +201,6 @@ impl Witnesses {
             stamp,
             since: lane.now,
             counter: lane.counter(),
-            checked_in: None,
         });
     }
 
@@ -211,31 +215,34 @@ impl Witnesses {
         let (machine, mut done) = (lane.other_machine(from.node), vec![]);
         self.halfway.retain(|it| {
             let is_third = it.round <= round && it.machine != machine;
-            let is_done = is_third || it.checked_in.is_some_and(|first| first <= round);
             if is_third && from != self.favourite {
                 self.deputy = Some(from);
             }
-            lane.counters.stamped_alone += u64::from(is_done && !is_third);
-            done.extend(is_done.then_some((it.call, it.stamp.max(stamp))));
-            !is_done
+            if is_third {
+                self.was_third_near = lane.is_in_our_region(from.node);
+            }
+            done.extend(is_third.then_some((it.call, it.stamp.max(stamp))));
+            !is_third
         });
         done
+    }
+
+    /// The next transfer for which the masters have taken the place of a third clock, with its stamp so far.
+    #[inline]
+    pub fn take_checked(&mut self, lane: &Lane) -> Option<(CallId, Timestamp)> {
+        let checked = self.halfway.pop_front_if(|it| lane.company.is_checked_after(it.counter))?;
+        self.was_third_near = false;
+        Some((checked.call, checked.stamp))
     }
 
     /// Puts the last question to more witnesses if the deputy is slow. Returns when to be called again.
     #[inline]
     pub fn seek_third(&mut self, lane: &mut Lane) -> Span {
-        // The masters may take the place of a third clock. Ours may have been corrected, so it is read again.
-        let checked =
-            self.halfway.iter_mut().take_while(|it| lane.links.is_checked_after(it.counter));
-        for it in checked.filter(|it| it.checked_in.is_none()) {
-            (it.checked_in, self.again_in) = (Some(self.round + 1), self.round + 1);
-        }
         let Some(oldest) = self.halfway.front() else { return Span::MAX };
         let due = oldest.since + self.patience(lane);
         if lane.now >= self.seek_third_at.max(due) {
             self.seek_third_at = lane.now + timing::TICK;
-            let first = oldest.machine.filter(|_| oldest.checked_in.is_none());
+            let first = oldest.machine;
             let widely = lane.now - oldest.since > timing::SILENCE + lane.links.lags.usual() * 2;
             let rare = widely.then(|| self.candidates.next_of_the_rest()).flatten();
             for &other in self.candidates.usual().iter().chain(&rare) {
@@ -244,7 +251,18 @@ impl Witnesses {
                 }
             }
         }
-        self.seek_third_at.max(due) - lane.now
+        let wait = self.seek_third_at.max(due) - lane.now;
+        let is_near = lane.company.has_two_near() && self.was_third_near;
+        if is_near { wait } else { wait.min(self.hurry_masters(lane)) }
+    }
+
+    /// Returns when to look for their answers.
+    fn hurry_masters(&mut self, lane: &mut Lane) -> Span {
+        let Some(newest) = self.halfway.back() else { return Span::MAX };
+        if std::mem::take(&mut self.lacks_check) {
+            lane.effects.push(Effect::CheckClock);
+        }
+        CHECK_GAP.max(Span::from_nanos((lane.now - newest.since).as_nanos() / 2))
     }
 
     fn ask_again(&self, lane: &mut Lane, witness: Endpoint) {
@@ -275,8 +293,7 @@ impl Witnesses {
 
     /// Starts a round if one is due. Returns when to be called again at the latest.
     pub fn ask(&mut self, lane: &mut Lane, own: Interval, gate_needs_reading: bool) -> Span {
-        let is_asked_again = self.again_in > self.round;
-        if self.waiting.is_empty() && !gate_needs_reading && !is_asked_again {
+        if self.waiting.is_empty() && !gate_needs_reading {
             self.waiting_since = None;
             return Span::MAX;
         }
@@ -291,7 +308,7 @@ impl Witnesses {
                 let next = self.candidates.next(self.favourite, widely, lane.last_told_time);
                 self.start_round(lane, own, next);
             }
-            _ if new_calls || is_asked_again => self.start_round(lane, own, self.favourite),
+            _ if new_calls => self.start_round(lane, own, self.favourite),
             None if lane.now - self.asked_at < PING_GAP => {
                 return self.asked_at + PING_GAP - lane.now;
             }
@@ -324,12 +341,17 @@ impl Witnesses {
         lane.counters.witness_rounds += 1;
         lane.send(witness, Message::Witness { round: self.round, asker: own });
         self.last_question = Some(own);
+        // The masters are nearer than any deputy then, which is left to `seek_third`.
+        let is_last_near = !lane.company.has_two_near() && lane.is_in_our_region(witness.node);
         // Not with each hedge too, which would flood a witness that is merely slow.
-        if self.third_wanted_in == self.round {
+        if self.third_wanted_in == self.round && !is_last_near {
             let machine = lane.other_machine(witness.node);
             // One that is sick has too much to do already, and is left to `seek_third`.
+            // So is the one near machine, which has been too slow if the witness is far.
             let suits = |lane: &Lane, it: Endpoint| {
-                lane.other_machine(it.node) != machine && !lane.is_sick(it.node)
+                lane.other_machine(it.node) != machine
+                    && !lane.is_sick(it.node)
+                    && (lane.company.has_two_near() || !lane.is_in_our_region(it.node))
             };
             let deputy =
                 self.deputy.filter(|&it| suits(lane, it) && lane.is_in_our_region(it.node));

@@ -27,6 +27,7 @@ use super::table::{Key, Table};
 use super::{Answer, Completion, Item, Snapshot};
 use crate::retry::{Budget, Tried};
 use crate::routes::{Destination, Routes};
+use crate::seen::Seen;
 use crate::{Cause, Error, Options};
 
 /// How often silence and overdue tries are looked for while there is work.
@@ -83,8 +84,10 @@ pub struct Dispatcher<T> {
     deadline: Span,
     linger: Span,
     eager: bool,
+    pub(crate) seen: Seen,
     routes: Routes,
     routes_asked_at: Monotonic,
+    has_had_routes: bool,
     links: Vec<Link>,
     /// Nodes to connect to at the end of the turn.
     to_dial: Vec<NodeId>,
@@ -112,11 +115,13 @@ impl<T> Dispatcher<T> {
             deadline: options.deadline.into(),
             linger: options.linger.into(),
             eager: options.eager,
+            seen: Seen::new(options.seen),
             links,
             refusals: Refusals::new(routes.groups(), options.deadline.into()),
             outage: Outage::new(routes.groups(), options.deadline.into()),
             routes,
             routes_asked_at: Monotonic::ZERO,
+            has_had_routes: false,
             to_dial,
             table: Table::new(),
             alarms: Alarms::default(),
@@ -136,6 +141,17 @@ impl<T> Dispatcher<T> {
 
     pub fn is_empty(&self) -> bool {
         self.table.is_empty()
+    }
+
+    /// The epoch of its list of nodes.
+    pub fn epoch(&self) -> u32 {
+        self.routes.epoch()
+    }
+
+    /// The wires must be able to reach every node of `members`.
+    pub fn follow(&mut self, members: &pb::Members) {
+        self.routes.follow(members);
+        self.links.resize_with(self.routes.nodes(), Link::default);
     }
 
     /// For the caller to drain.
@@ -296,6 +312,7 @@ impl<T> Dispatcher<T> {
                 }
                 link.flying.push_back(next);
             }
+            self.seen.get().inspect(|&seen| batch.set_seen(seen));
             link.last_batch = batch.counts();
             batch.sent_micros = (now - Monotonic::ZERO).as_micros() as u64;
             wires.send(node, batch);
@@ -327,13 +344,16 @@ impl<T> Dispatcher<T> {
             _ if self.link(node).state == State::Closed => {}
             Event::Opened => {
                 self.link(node).opened(now);
-                if self.eager {
+                // The cluster file may be old, and this the last of its nodes that is left.
+                if self.eager || !self.has_had_routes {
                     wires.ask_routes(node);
                 }
             }
             Event::Routes(hints) => {
                 self.link(node).is_sick = hints.sick;
+                hints.members.iter().for_each(|members| self.follow(members));
                 self.routes.learn(&hints);
+                self.has_had_routes = true;
             }
             Event::Broke(cause) => self.disconnect(node, cause, wires),
             Event::Answers(answers) => {
@@ -351,11 +371,15 @@ impl<T> Dispatcher<T> {
         let current = self.table.is_current(key);
         let Some(pending) = self.table.get_mut(key) else { return };
         let result = match (&pending.item, reply) {
-            (Item::Transfer(_), Reply::Transfer(outcome)) => Ok(Answer::Transfer(outcome)),
+            (Item::Transfer(_), Reply::Transfer(outcome)) => {
+                self.seen.raise(outcome.timestamp);
+                Ok(Answer::Transfer(outcome))
+            }
             (Item::Transfer(_), Reply::Conflict) => Err(Error::Conflict),
             (Item::Read { wallets, .. }, Reply::Balances { timestamp, balances })
                 if balances.len() == wallets.len() =>
             {
+                self.seen.raise(timestamp);
                 Ok(Answer::Read(Snapshot { timestamp, balances }))
             }
             (_, Reply::Failed(failure)) => return self.try_failed(node, key, Cause::Node(failure)),

@@ -5,13 +5,14 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use meridian_api::Bearer;
-use meridian_cluster::{API_SERVER_NAME, Role, Secrets};
+use meridian_cluster::{API_SERVER_NAME, ClusterFile, Role, Secrets};
 use tonic::service::Interceptor;
 use tonic::transport::{Certificate, ClientTlsConfig, Identity};
 use tonic::{Request, Status};
 
-use crate::SetupError;
+use crate::{Credentials, SetupError};
 
+const BYTE_ORDER_MARK: char = '\u{feff}';
 /// The token's file is read at most this often.
 const TOKEN_PERIOD: Duration = Duration::from_millis(250);
 /// A disk that hangs must not keep a connection from being made.
@@ -27,11 +28,11 @@ pub enum Holder {
 
 /// The default is for a cluster without keys.
 #[derive(Clone, Default)]
-pub struct Credentials(Option<Arc<Keys>>);
+pub struct Keyring(Option<Arc<Keys>>);
 
 struct Keys {
-    secrets: Secrets,
-    holder: Holder,
+    /// None if the caller gave the credentials themselves.
+    files: Option<(Secrets, Holder)>,
     last: Mutex<Last>,
 }
 
@@ -41,10 +42,22 @@ struct Last {
     bearer_read_at: Instant,
 }
 
+fn trusting(ca_pem: &str) -> ClientTlsConfig {
+    let authorities = Certificate::from_pem(ca_pem.trim_start_matches(BYTE_ORDER_MARK));
+    ClientTlsConfig::new().ca_certificate(authorities).domain_name(API_SERVER_NAME)
+}
+
+fn bearing(token: &str) -> Result<Bearer, SetupError> {
+    Bearer::new(token.trim_start_matches(BYTE_ORDER_MARK).trim()).map_err(|_| SetupError::Token)
+}
+
 impl Holder {
+    pub fn node(cluster: &ClusterFile, node: meridian_model::NodeId) -> Self {
+        Self::Node(cluster.nodes[usize::from(node)].name.clone())
+    }
+
     fn read_tls(&self, secrets: &Secrets) -> Result<ClientTlsConfig, SetupError> {
-        let authorities = Certificate::from_pem(secrets.ca_pem()?);
-        let tls = ClientTlsConfig::new().ca_certificate(authorities).domain_name(API_SERVER_NAME);
+        let tls = trusting(&secrets.ca_pem()?);
         let Self::Node(name) = self else { return Ok(tls) };
         let (chain, key) = secrets.identity_pem(name)?;
         Ok(tls.identity(Identity::from_pem(chain, key.expose())))
@@ -52,7 +65,7 @@ impl Holder {
 
     fn read_bearer(&self, secrets: &Secrets) -> Result<Bearer, SetupError> {
         let &Self::Client(role) = self else { return Ok(Bearer::default()) };
-        Bearer::new(secrets.client_token(role)?.expose()).map_err(|_| SetupError::Token)
+        bearing(secrets.client_token(role)?.expose())
     }
 }
 
@@ -62,11 +75,22 @@ impl Keys {
     }
 }
 
-impl Credentials {
-    pub fn new(secrets: Secrets, holder: Holder) -> Result<Self, SetupError> {
+impl Keyring {
+    /// From the folder that the file names.
+    pub fn of(cluster: &ClusterFile, holder: Holder) -> Result<Self, SetupError> {
+        let Some(secrets) = cluster.secrets() else { return Ok(Self::default()) };
         let (tls, bearer) = (holder.read_tls(&secrets)?, holder.read_bearer(&secrets)?);
+        Ok(Self::new(Some((secrets, holder)), tls, bearer))
+    }
+
+    pub fn fixed(credentials: Option<&Credentials>) -> Result<Self, SetupError> {
+        let Some(Credentials { ca_pem, token }) = credentials else { return Ok(Self::default()) };
+        Ok(Self::new(None, trusting(ca_pem), bearing(token)?))
+    }
+
+    fn new(files: Option<(Secrets, Holder)>, tls: ClientTlsConfig, bearer: Bearer) -> Self {
         let last = Mutex::new(Last { tls, bearer, bearer_read_at: Instant::now() });
-        Ok(Self(Some(Arc::new(Keys { secrets, holder, last }))))
+        Self(Some(Arc::new(Keys { files, last })))
     }
 
     pub fn scheme(&self) -> &'static str {
@@ -77,7 +101,9 @@ impl Credentials {
     pub async fn tls(&self) -> Option<ClientTlsConfig> {
         let (keys, reader) = (self.0.as_ref()?, self.0.clone()?);
         let read = tokio::task::spawn_blocking(move || {
-            reader.holder.read_tls(&reader.secrets).map(|tls| reader.last().tls = tls)
+            if let Some(Ok(tls)) = reader.files.as_ref().map(|(folder, it)| it.read_tls(folder)) {
+                reader.last().tls = tls;
+            }
         });
         let _ = tokio::time::timeout(READ_WAIT, read).await;
         Some(keys.last().tls.clone())
@@ -89,7 +115,8 @@ impl Credentials {
         let mut last = keys.last();
         if last.bearer_read_at.elapsed() > TOKEN_PERIOD {
             last.bearer_read_at = Instant::now();
-            if let Ok(bearer) = keys.holder.read_bearer(&keys.secrets) {
+            if let Some(Ok(bearer)) = keys.files.as_ref().map(|(folder, it)| it.read_bearer(folder))
+            {
                 last.bearer = bearer;
             }
         }
@@ -97,7 +124,7 @@ impl Credentials {
     }
 }
 
-impl Interceptor for Credentials {
+impl Interceptor for Keyring {
     fn call(&mut self, request: Request<()>) -> Result<Request<()>, Status> {
         self.bearer().call(request)
     }
