@@ -57,6 +57,7 @@ pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result
     let peer_tls = keys.as_ref().map(|keys| keys.current.load().peer.clone());
     let access = Access::new(&cluster)?;
 
+    generation::watch(&cluster, name)?;
     // The folder before the ports: it has the clearer message for a node that is already running.
     let folder = cluster.locate(&entry.data_dir);
     let limits = limits(entry.lanes, meridian_store::log_bytes_within(&folder));
