@@ -41,7 +41,7 @@ impl Open {
             #[serde(flatten, serialize_with = "ts_and_time")]
             ts: Timestamp,
         }
-        let (client, _) = self.session.connect(Role::Operator)?;
+        let (client, _) = self.session.connect(Role::Registrar)?;
         let terms = Terms {
             currency: self.currency,
             opening_balance: self.balance,

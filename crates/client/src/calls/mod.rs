@@ -18,6 +18,7 @@ use tokio::sync::oneshot;
 
 use crate::dial::{Credentials, Dialer};
 use crate::follow::{Following, discover};
+use crate::keyring::{Holder, Keyring};
 use crate::pipeline::{Feed, Pump};
 use crate::routes::Routes;
 use crate::seen::Seen;
@@ -50,7 +51,12 @@ struct Inner {
 impl Client {
     /// Reads the keys that the file names. It connects to a node only when a request needs it.
     pub fn new(cluster: &ClusterFile, options: Options) -> Result<Self, SetupError> {
-        Self::with(cluster, Credentials::of(cluster, options.role)?.as_ref(), options)
+        Self::with(cluster, Keyring::of(cluster, Holder::Client(options.role))?, options)
+    }
+
+    /// For one of the cluster's nodes, which shows its certificate. It may only ask for statuses.
+    pub fn of_node(cluster: &ClusterFile, node: NodeId) -> Result<Self, SetupError> {
+        Self::with(cluster, Keyring::of(cluster, Holder::node(cluster, node))?, Options::default())
     }
 
     /// Finds the cluster through any of `addresses`, which are the API ports of some of its nodes.
@@ -72,16 +78,12 @@ impl Client {
         options: Options,
     ) -> Result<Self, SetupError> {
         let cluster = discover(addresses, credentials, options.deadline).await?;
-        let client = Self::with(&cluster, credentials, options)?;
+        let client = Self::with(&cluster, Keyring::fixed(credentials)?, options)?;
         client.keep_following();
         Ok(client)
     }
 
-    fn with(
-        cluster: &ClusterFile,
-        credentials: Option<&Credentials>,
-        options: Options,
-    ) -> Result<Self, SetupError> {
+    fn with(cluster: &ClusterFile, keyring: Keyring, options: Options) -> Result<Self, SetupError> {
         if let Some(region) = options.region
             && cluster.active_nodes().all(|(_, node)| node.region != region)
         {
@@ -91,7 +93,7 @@ impl Client {
             options,
             auditor: rand::random(),
             cursors: Cursors::of_cluster(&cluster.id),
-            dialer: Arc::new(Dialer::new(cluster, credentials)?),
+            dialer: Arc::new(Dialer::new(cluster, keyring)),
             routes: Mutex::new(Routes::new(Arc::new(cluster.topology()), options.region)),
             peers: Mutex::default(),
             following: Mutex::default(),

@@ -168,7 +168,7 @@ pub struct LongReads {
     pub pages_at_once: usize,
     cursors: Cursors,
     /// Indexed by role.
-    readers: [Readers; Role::ALL.len()],
+    readers: [Readers; Role::MAIN.len()],
     /// Merging a journal takes milliseconds at a time, so it is kept off the payers' threads.
     pub thread: Handle,
 }
