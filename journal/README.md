@@ -171,6 +171,7 @@ For the rules as they stand, see [Joining](../docs/design.md#joining).
 - [third-clock](third-clock.md) †: two frozen machines misordered a transfer.
 - [third-clock-from-a-master](third-clock-from-a-master.md): so did two that were a whole region.
 - [seen](seen.md): a caller keeps its own order against any number of wrong clocks.
+- [invalid-and-short](invalid-and-short.md): a decline hid that a transfer was invalid.
 - [gaps-in-joining](gaps-in-joining.md) †: a way past joining that is open.
 - [unsaved-proof](unsaved-proof.md): a node forgot how far time had come.
 - [short-step-unsaved](short-step-unsaved.md): a short step forward was served before it was saved.
@@ -412,6 +413,7 @@ For the rules as they stand, see [api.md](../docs/api.md#limits).
 - [file-for-every-caller](file-for-every-caller.md): an auditor could run a node out of memory by asking for a long cluster file.
 - [one-line-for-all-audits](one-line-for-all-audits.md): an auditor's flood could hold up an operator's audit.
 - [disks-that-fill](disks-that-fill.md): all nodes exited together when their disks were full.
+- [credentials-that-rotate](credentials-that-rotate.md): changing a token failed payments, and any payer could mint money.
 
 ### Faults in the checks themselves
 - [model-of-the-log](model-of-the-log.md): the simulator's model followed the wrong log after a crash.

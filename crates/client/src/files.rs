@@ -8,7 +8,8 @@ use meridian_cluster::{ClusterFile, Role};
 use meridian_model::NodeId;
 use tonic::{Response, Status};
 
-use crate::dial::{Admin, Credentials, Dialer};
+use crate::dial::{Admin, Dialer};
+use crate::keyring::{Holder, Keyring};
 use crate::{Cause, SetupError};
 
 pub struct Courier {
@@ -20,7 +21,19 @@ impl Courier {
     /// To fetch takes an auditor, and to offer an operator.
     pub fn new(cluster: &ClusterFile, role: Role, patience: Duration) -> Result<Self, SetupError> {
         Ok(Self {
-            dialer: Dialer::new(cluster, Credentials::of(cluster, role)?.as_ref())?,
+            dialer: Dialer::new(cluster, Keyring::of(cluster, Holder::Client(role))?),
+            patience,
+        })
+    }
+
+    /// For one of the cluster's nodes, which shows its certificate. It may fetch and offer.
+    pub fn of_node(
+        cluster: &ClusterFile,
+        node: NodeId,
+        patience: Duration,
+    ) -> Result<Self, SetupError> {
+        Ok(Self {
+            dialer: Dialer::new(cluster, Keyring::of(cluster, Holder::node(cluster, node))?),
             patience,
         })
     }

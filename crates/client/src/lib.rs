@@ -28,6 +28,7 @@ mod dial;
 mod error;
 mod files;
 mod follow;
+mod keyring;
 mod pipeline;
 mod retry;
 mod routes;

@@ -1,4 +1,4 @@
-//! Between regions that are over 100 ms apart every frame is held. No wrong clock may keep it so.
+//! Regions that are over 100 ms apart, beside wrong clocks and on thin links.
 
 use meridian_model::Request;
 use meridian_sim::{Fault, Shape, Violation};
