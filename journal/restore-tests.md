@@ -278,3 +278,6 @@ In the list, a number is the known bug's in the design review of b8292828. Paths
 | The six of `engine/src/replica/tests/tail.rs`; three on referees and meetings in `starts.rs`; `late_frames_from_many_peers_share_one_limit`; the two of `store/src/referees.rs`; `a_jump_does_not_delay_the_news_of_a_step_back`; `the_peers_tallies_are_kept_for_the_next_process` | Unit tests of the deleted code. |
 | `a_mark_expires_although_the_counter_is_perfect`, `the_largest_mark_fits_its_record` | Marks do not expire: `a_mark_proves_only_a_log_that_reaches_it_on_a_machine_that_was_not_restored`. The largest mark is in `a_mark_is_not_believed_if…`. |
 | The three on tallies in `clock`, `time` and `store/src/remembered.rs` | The same, for counts, in `clock/src/reminders.rs` and `remembered.rs`. |
+| `slow_links::starved_nodes_far_apart_join_after_a_restart_of_all` (changed) | **Looser.** The clocks join 3 s before its limit, and it wanted every lead at home by then. That needed the first in line to win all six elections, which the slowness of held frames had favoured (10 of 12 seeds, now none). It wants the time and a leader for each group at the same limit, and the leads at home 10 s later. |
+| `terms::a_replica_that_has_applied_what_was_given_up_is_refilled` (changed) | It needs no wrong clock to get a late frame taken. Its scene gives a transfer 290 ms where it gave 250, since the third clock made that take just over 250. |
+| `frozen::a_frozen_machine_and_one_that_missed_a_step…` (changed) | It is told without an operator, since a step makes no replica recover. |

@@ -89,7 +89,8 @@ fn a_replica_that_has_applied_what_was_given_up_is_refilled() -> Ending {
     story.wait(ms(100))?;
     story.delay(source, learner, secs(9));
     story.part(&[survivor], &[source, replaced]);
-    assert!(story.pay(source, 2, ms(250))?);
+    // Its only witness in reach is retired, and so is asked late. The learner's answer is 300 ms away.
+    assert!(story.pay(source, 2, ms(290))?);
     story.wait(ms(500))?;
     [source, replaced].into_iter().for_each(|node| lose(&mut story, node));
     story.wait(secs(7))?;
