@@ -121,6 +121,13 @@ groups:
           summary: "A committed transfer overdrew a wallet or does not balance, so {{ $value }} groups on {{ $labels.instance }} take no more."
           action: "`meridian resume` names it. See 'A transfer broke a rule' in the runbook."
 
+      - alert: MeridianGroupsDisagree
+        expr: meridian_replicas_in_disagreement > 0
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} groups on {{ $labels.instance }} disagree with others about the transfers that they share, and take no more."
+          action: "Were data folders put back from copies? `meridian resume` names the groups. See 'Groups disagree' in the runbook."
+
       - alert: MeridianCopiesWrong
         expr: increase(meridian_wrong_copies_total[10m]) > 0
         labels: { severity: page }

@@ -56,6 +56,7 @@ pub fn status_of(failure: impl Into<Failure>) -> Status {
         }
         Failure::Refused(_) => Code::Unavailable,
         Failure::Unknown => Code::Unknown,
+        Failure::HalfApplied { .. } => Code::DataLoss,
     };
     let wire = pb::Failure::from(&failure);
     let mut status = Status::new(code, &wire.message);
@@ -77,6 +78,9 @@ impl From<&Failure> for pb::Failure {
             Failure::Invalid(invalid) => Class::Invalid(encode_invalid(invalid)),
             Failure::Refused(refusal) => Class::Refused(encode_refusal(refusal)),
             Failure::Unknown => Class::Unknown(pb::Unknown {}),
+            Failure::HalfApplied { timestamp } => {
+                Class::HalfApplied(pb::HalfApplied { timestamp: timestamp.as_nanos() })
+            }
         };
         Self { message: failure.to_string(), class: Some(class) }
     }
@@ -90,6 +94,9 @@ impl From<&pb::Failure> for Failure {
                 decode_invalid(invalid).map_or(Self::Unknown, Self::from)
             }
             Some(Class::Refused(refused)) => decode_refusal(refused).into(),
+            Some(Class::HalfApplied(it)) => {
+                Self::HalfApplied { timestamp: Timestamp::from_nanos(it.timestamp) }
+            }
             Some(Class::Unknown(_)) | None => Self::Unknown,
         }
     }

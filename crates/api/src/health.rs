@@ -10,4 +10,9 @@ impl GroupStatus {
         let writing = self.voters.iter().filter(|&&node| !has_hung_disk(node)).count();
         self.role() == Role::Leader && !self.stalled && 2 * writing > self.voters.len()
     }
+
+    /// Whether its ledger takes no new transfers, although it may serve reads.
+    pub fn is_read_only(&self) -> bool {
+        !self.breach.is_empty() || !self.reconciling.is_empty()
+    }
 }

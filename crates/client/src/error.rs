@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use meridian_api::{Malformed, failure_of};
 use meridian_model::{Failure, Invalid, Refusal};
+use meridian_time::Timestamp;
 use tonic::{Code, Status};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -23,6 +24,9 @@ pub enum Error {
     /// Some try may have taken effect, or may yet. Send the same request again to learn which.
     #[error("the outcome is unknown: {0}")]
     Unknown(Cause),
+    /// The final answer for this identity: some legs were posted, and no more will be. Tell an operator.
+    #[error("{}", Failure::HalfApplied { timestamp: *timestamp })]
+    HalfApplied { timestamp: Timestamp },
 }
 
 /// Why the last try failed.
@@ -82,7 +86,10 @@ impl Cause {
 
     /// Whether trying again cannot help.
     pub(crate) fn is_permanent(&self) -> bool {
-        matches!(self, Self::Node(Failure::Invalid(_)) | Self::Denied(_))
+        matches!(
+            self,
+            Self::Node(Failure::Invalid(_) | Failure::HalfApplied { .. }) | Self::Denied(_)
+        )
     }
 
     /// Whether the node itself is at fault, so that another may do better at once.
@@ -100,6 +107,7 @@ impl Cause {
     /// the time that a paused node wakes up with the first copy.
     pub(crate) fn into_error(self, in_doubt: bool) -> Error {
         match self {
+            Self::Node(Failure::HalfApplied { timestamp }) => Error::HalfApplied { timestamp },
             cause if in_doubt => Error::Unknown(cause),
             Self::Node(Failure::Invalid(invalid)) => Error::Invalid(invalid),
             Self::Denied(message) => Error::Denied(message),

@@ -184,9 +184,9 @@ impl Survey<'_> {
 
     /// Those that take no transfers, for whatever reason.
     pub fn stopped_groups(&self) -> Vec<GroupId> {
-        let is_in_breach = |group| self.leader(group).is_some_and(|it| !it.1.breach.is_empty());
+        let is_read_only = |group| self.leader(group).is_some_and(|it| it.1.is_read_only());
         let is_stopped =
-            |&group: &GroupId| !self.group_reached(group, Goal::Led) || is_in_breach(group);
+            |&group: &GroupId| !self.group_reached(group, Goal::Led) || is_read_only(group);
         (0..self.cluster.groups).filter(is_stopped).collect()
     }
 
@@ -220,6 +220,8 @@ impl Survey<'_> {
         };
         let whole = || {
             in_step(status)
+                && !status.comparing
+                && !status.is_read_only()
                 && !wanted.iter().any(|&node| self.has_hung_disk(node.into()))
                 && self.damaged(group).all(|(node, _)| !wanted.contains(&node))
                 && wanted.iter().all(|&node| self.replica(node, group).is_some_and(in_step))
@@ -365,7 +367,15 @@ impl Survey<'_> {
             let role = if it.stalled { format!("stalled {role}") } else { role };
             let disk = if self.has_hung_disk(node.into()) { ", on a hung disk" } else { "" };
             let (name, term, last) = (self.name(node), it.term, it.last_index);
-            let breach = if it.breach.is_empty() { "" } else { ", waiting for `meridian resume`" };
+            let breach = match () {
+                () if !it.breach.is_empty() => ", waiting for `meridian resume`",
+                () if it.role() != Role::Leader => "",
+                () if !it.reconciling.is_empty() => {
+                    &format!(", read-only while {}", it.reconciling)
+                }
+                () if it.comparing => ", yet to compare its transfers with other groups",
+                () => "",
+            };
             let wait = self.wait_of(it);
             format!("{name} {role} in term {term} at entry {last}{disk}{copy}{breach}{wait}")
         });

@@ -183,6 +183,12 @@ pub enum Failure {
     Refused(#[from] Refusal),
     #[error("the request may or may not have taken effect; send it again to learn its outcome")]
     Unknown,
+    /// The final answer for this identity, to a transfer or a lookup. Nothing more will be posted for it.
+    #[error(
+        "this transfer is half applied: some of its legs were posted at {timestamp}, and its owner's \
+         shard has since lost it"
+    )]
+    HalfApplied { timestamp: Timestamp },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

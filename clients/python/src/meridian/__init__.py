@@ -1,7 +1,7 @@
 """The Python client of Meridian. Start with `Client`."""
 
 from meridian._client import Client
-from meridian._errors import Conflict, Denied, Invalid, MeridianError, Refused, Unknown
+from meridian._errors import Conflict, Denied, HalfApplied, Invalid, MeridianError, Refused, Unknown
 from meridian._values import (
     UNBLOCKED,
     Audit,
@@ -27,6 +27,7 @@ __all__ = [
     "Conflict",
     "Denied",
     "Interval",
+    "HalfApplied",
     "Invalid",
     "Lookup",
     "MeridianError",

@@ -30,3 +30,10 @@ class Refused(MeridianError):
 
 class Unknown(MeridianError):
     """Some try may have taken effect, or may yet. Send the same request again to learn which."""
+
+
+class HalfApplied(Unknown):
+    """Some legs were posted, and the owner's shard has since lost the transfer. This is final.
+
+    No resend will post more, and a new id would post those legs twice. Tell an operator.
+    """

@@ -14,7 +14,7 @@ from typing import Any
 import grpc
 
 from meridian._cluster import Cluster, Node
-from meridian._errors import Denied, Invalid, MeridianError, Refused, Unknown
+from meridian._errors import Denied, HalfApplied, Invalid, MeridianError, Refused, Unknown
 from meridian.v1 import ledger_pb2
 from meridian.v1 import types_pb2 as pb
 
@@ -71,6 +71,8 @@ def classify(node: Node, error: Any) -> TryFailed:
         kind = kinds.get(failure.invalid.kind, "UNSPECIFIED").removeprefix("KIND_")
         wallet = failure.invalid.wallet if kind in _NAMES_WALLET.split() else None
         return TryFailed(message, no_effect=True, permanent=Invalid(failure.message, kind, wallet))
+    if failure.HasField("half_applied"):
+        return TryFailed(message, permanent=HalfApplied(failure.message))
     if not failure.HasField("refused"):
         return TryFailed(message)
     if failure.refused.reason == pb.Refused.REASON_OVERLOADED:
@@ -246,7 +248,7 @@ class Tries:
         if permanent is None and self._pause(failed):
             return
         assert self._last is not None
-        if self._is_in_doubt():
+        if not isinstance(permanent, HalfApplied) and self._is_in_doubt():
             # Even "invalid" does not settle an earlier try, which a paused node may still hold.
             raise Unknown(self._last.message) from None
         raise permanent or Refused(self._last.message) from None

@@ -150,7 +150,7 @@ pub(super) fn answer_of(Completion { tag, result, .. }: Completion<Sent>) -> (Se
         },
         Ok(meridian_client::Answer::Read(read)) => Answer::Balances(read.timestamp, read.balances),
         Err(Error::Conflict) => Answer::Conflict,
-        Err(Error::Unknown(_)) => Answer::Unknown,
+        Err(Error::Unknown(_) | Error::HalfApplied { .. }) => Answer::Unknown,
         Err(Error::Invalid(_) | Error::Denied(_) | Error::Refused(_)) => Answer::Refused,
     };
     (tag, answer)

@@ -74,7 +74,9 @@ fn until_answered(
         for completion in &done {
             let Sent(request, _) = &completion.tag;
             match completion.result {
-                Ok(_) | Err(Error::Conflict) => last_answer = Instant::now(),
+                Ok(_) | Err(Error::Conflict | Error::HalfApplied { .. }) => {
+                    last_answer = Instant::now()
+                }
                 // A trace may name a wallet that does not exist. Any other has to be readable.
                 Err(Error::Invalid(_)) if request.op.identity().is_some() => {}
                 Err(Error::Invalid(ref invalid)) => anyhow::bail!("cannot read back: {invalid}"),

@@ -107,6 +107,7 @@ impl From<&Error> for Failed {
             Error::Denied(_) => "denied",
             Error::Refused(_) => "refused",
             Error::Unknown(_) => "unknown",
+            Error::HalfApplied { .. } => "half-applied",
         };
         Self { outcome, error: error.to_string() }
     }
@@ -127,6 +128,9 @@ fn explain(error: Error) -> anyhow::Error {
         }
         Error::Invalid(_) => "Nothing changed.",
         Error::Conflict => "`meridian lookup` shows that transfer. Give this one a new --id.",
+        Error::HalfApplied { .. } => {
+            "Do not send it again under a new id. `meridian audit --transfers` names its legs."
+        }
         Error::Denied(_) => {
             &format!("Check {TOKEN_VARIABLE}, or the tokens in the cluster's secrets folder.")
         }

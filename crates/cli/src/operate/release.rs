@@ -21,6 +21,7 @@ use meridian_fleet::{Canvass, Goal, Survey, Surveyor, block_on};
 use meridian_model::{GroupId, NodeId};
 use serde_json::json;
 
+use super::resume::await_reconciliation;
 use crate::common::{ClusterArg, Output};
 
 /// For the groups that were released to elect their leaders.
@@ -189,8 +190,15 @@ pub fn run(args: Args) -> Result<()> {
         let why = if awaited.is_empty() { awaited } else { format!(", and waits for {awaited}") };
         eprintln!("{} still has no leader{why}", survey.describe(group));
     }
+    let reopened = await_reconciliation(&surveyor, &(&released - &leaderless));
     let is_retired = |&node: &u32| survey.cluster.nodes[node as usize].retired.is_some();
-    args.output.print(&json!({ "released": released, "leaderless": leaderless }), |_| {
+    let report = json!({
+        "released": released,
+        "leaderless": leaderless,
+        "read_only": reopened.read_only,
+        "half_applied": reopened.half_applied,
+    });
+    args.output.print(&report, |_| {
         let next = match leaderless.len() {
             0 if !damaged.is_empty() => "The damaged replicas are being repaired.".into(),
             0 if !write_off.is_empty() && write_off.iter().all(is_retired) => {
@@ -201,7 +209,7 @@ pub fn run(args: Args) -> Result<()> {
         };
         let audit =
             if released.is_empty() { "" } else { " Then run `meridian audit --transfers`." };
-        format!("Released {} groups. {next}{audit}", released.len())
+        format!("Released {} groups. {reopened}{next}{audit}", released.len())
     })?;
     let is_elected =
         |&group: &GroupId| survey.replicas(group).any(|it| it.1.role() == Role::Elected);

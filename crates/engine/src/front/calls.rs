@@ -117,6 +117,7 @@ impl Call {
         match (answer, &self.request) {
             (Answer::Again | Answer::NeedsWitness | Answer::NotLeader | Answer::Invalid(_), _)
             | (Answer::Conflict, Request::Transfer(_))
+            | (Answer::HalfApplied(_), Request::Transfer(_) | Request::Lookup(_))
             | (Answer::Opened { .. }, Request::Open { .. })
             | (Answer::Found(_), Request::Lookup(_)) => true,
             (Answer::Newest, request) => request.asks_every_group(),

@@ -355,6 +355,7 @@ impl Front {
                 Reply::Transfer(outcome)
             }
             Answer::Conflict => Reply::Conflict,
+            Answer::HalfApplied(timestamp) => Reply::Failed(Failure::HalfApplied { timestamp }),
             Answer::Opened { created } => Reply::Opened { timestamp: after, created },
             Answer::Found(found) => Reply::Lookup(found),
             Answer::Page(page) => Reply::Page(page),
@@ -574,6 +575,7 @@ fn reply(lane: &mut Lane, ticket: Ticket, reply: Reply) {
             counters.refused += 1;
             counters.of_refusal(*refusal)
         }
+        Reply::Failed(Failure::HalfApplied { .. }) => &mut counters.half_applied,
         Reply::Failed(Failure::Unknown) => &mut counters.unknown,
     } += 1;
     meridian_model::prefetch_end(&lane.effects);

@@ -1,11 +1,12 @@
 //! A lane reads all its wallets again and again, a segment at a time, to check them against their
 //! digests. What it finds is acted on in [`quarantine`](super::quarantine), except for a breach.
+//! That stops the group until an operator resumes it, and so does a disagreement with another group.
 
 use meridian_time::{Monotonic, Span};
 
 use super::{Group, Groups};
 use crate::lane::Lane;
-use crate::ports::{Book, Disk};
+use crate::ports::{Book, Disk, Reconciling};
 use crate::timing;
 
 /// A lane with few wallets goes round sooner than it must, at this pace, which costs 0.05% of a core.
@@ -60,12 +61,39 @@ impl<B: Book> Group<B> {
         }
     }
 
+    /// A leader is read-only from its first moment, before its log says so.
+    pub(super) fn reconciling(&self) -> Option<Reconciling> {
+        let (agreement, groups) = (&self.ledger.state.agreement, self.ledger.sharding.groups);
+        if self.tenure.as_ref().is_some_and(|it| it.has_unlogged_loss(&self.ledger)) && groups > 1 {
+            let first = u32::from(self.id() == 0);
+            return Some(Reconciling { first, groups: groups as usize - 1, is_waived: false });
+        }
+        agreement.reconciling()
+    }
+
+    /// Returns whether it has something to propose.
+    pub(super) fn check_agreement(&mut self, lane: &mut Lane) -> bool {
+        let disagrees = self.ledger.state.agreement.disagreement.is_some();
+        if !std::mem::replace(&mut self.has_reported_disagreement, disagrees) && disagrees {
+            lane.counters.disagreements += 1;
+            let what = "taking no transfers: it disagrees with another group about the transfers \
+                        that they share, and `meridian resume` says with which";
+            lane.note(self.id(), self.replica.term(), what);
+        }
+        self.leader(lane).is_some_and(|mut leader| {
+            leader.check_agreement();
+            leader.tenure.has_proposal()
+        })
+    }
+
     pub fn resume(&mut self, lane: &mut Lane) {
         if let Some(breach) = self.ledger.state.breach.take() {
             self.comparison.resumed_from = Some(breach);
             lane.note(self.id(), self.replica.term(), "the operator lets it take transfers again");
             // Or else the next start would replay that transfer, and stop again.
             self.checkpoints.is_due = true;
+        } else if let Some(mut leader) = self.leader(lane) {
+            leader.resume();
         }
     }
 }

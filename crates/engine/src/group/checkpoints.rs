@@ -57,7 +57,7 @@ impl<B: Book> Group<B> {
         let entries = if is_apart { vec![] } else { entries };
         let mut replica = Replica::new(lane, group, reader, state, base, &entries);
         replica.log_mut().has_checkpoint = has_checkpoint;
-        let mut ledger = Ledger::new(group, book, ledger_state);
+        let mut ledger = Ledger::new(group, lane.config.topology.sharding, book, ledger_state);
         ledger.note(ledger.state.check_whole(&ledger.book));
         replica.log().is_damaged.set(is_apart || damage == Some(Damage::Log));
         let mut group = Self {
@@ -65,6 +65,7 @@ impl<B: Book> Group<B> {
             ledger,
             comparison: Comparison::new(entries.last().map_or(index, |it| it.index)),
             has_reported_breach: false,
+            has_reported_disagreement: false,
             records_seen: 0,
             tenure: None,
             damage: None,
@@ -213,7 +214,7 @@ impl<B: Book> Group<B> {
         lane.note(self.id(), self.replica.term(), "installed a copied checkpoint");
         self.checkpoints =
             Checkpoints { saved_index: base.applied.index, ..Checkpoints::default() };
-        self.ledger = Ledger::new(self.id(), book, state);
+        self.ledger = Ledger::new(self.id(), self.ledger.sharding, book, state);
         self.replica.jump_to(lane, reader, base);
         self.replica.log_mut().has_checkpoint = true;
     }

@@ -44,6 +44,7 @@ pub struct Group<B> {
     comparison: Comparison,
     /// Whether the ledger's breach has been counted and noted.
     has_reported_breach: bool,
+    has_reported_disagreement: bool,
     /// How many records the ledger had applied when the lane last looked at its health.
     records_seen: u64,
     /// Lanes that are looking for the leader. They are told the moment that we start to serve.
@@ -387,7 +388,7 @@ impl<B: Book> Group<B> {
         if self.check_for_damage(lane) {
             self.follow_checkpoint(lane.now);
             self.report_breach(lane);
-            has_compared = self.compare(lane);
+            has_compared = self.compare(lane) | self.check_agreement(lane);
         }
         if !self.replica.tick(lane) {
             return has_compared;
@@ -458,6 +459,10 @@ impl<B: Book> Group<B> {
             on_loan: role == Role::Leader && replica.is_on_loan(lane),
             is_disputed: self.comparison.is_disputed,
             breach: self.ledger.state.breach,
+            disagreement: self.ledger.state.agreement.disagreement,
+            reconciling: self.reconciling(),
+            half_applied: self.ledger.state.agreement.half_applied.len(),
+            is_comparing: self.tenure.as_ref().is_some_and(|it| it.is_comparing()),
             is_stalled: match &self.tenure {
                 Some(tenure) => tenure.backlog(lane.now) > timing::COMMIT_OVERDUE,
                 None => replica.is_unled(lane),

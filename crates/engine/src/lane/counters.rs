@@ -31,6 +31,7 @@ counters! {
     attempts_inherited inherited_commits inherited_aborts commits_relogged fences
     inquiries inquiry_commits inquiry_aborts repeated_prepares late_prepares
     legs_left_out legs_posted_late attempts_recalled trials
+    sums_agreed disagreements half_applied_legs half_applied
     leases reads_shared reads_blocked reads_from_followers bulk_reads reads_moved_back congested appends_refused applied_unsynced checkpoints_ahead leads_dropped
     elections tenures handovers handovers_abandoned fell_sick messages_kept quorum_lost peer_restarts
     starts_proved eras_begun proofs_doubted counters_heard frames_from_the_future frames_held frames_to_the_undone tails_forgotten messages_refused rejoined votes_withheld vouches superseded releases write_offs

@@ -6,6 +6,7 @@
 //! The *floor* is at or above every timestamp in the log, every read served, and every earlier
 //! lease. Each new stamp is above it, which is what makes a read repeatable.
 
+mod agreement;
 mod coordinator;
 mod escrow;
 mod hashing;
@@ -15,6 +16,7 @@ mod participant;
 mod prefetch;
 mod reads;
 mod recall;
+mod reconcile;
 mod strong;
 mod tables;
 mod transfers;
@@ -31,6 +33,7 @@ use crate::ports::{Book, Safeguard, Serial, Slot};
 use crate::replica::{may_have_gone_back, may_have_lost_entries};
 use crate::sizes::{ENTRY_BYTES_FULL, UNFINISHED_BYTES_MAX};
 use crate::wire::{self, Answer, AttemptId, LedgerMessage, Query, Vote};
+use agreement::{AgreementStep, Comparisons};
 use coordinator::Attempt;
 use escrow::{Age, Bid, Claimant, Escrow, Horizon, Place, Ruling, Seniority, Waiter};
 use hashing::{IdentityMap, identity_map};
@@ -39,6 +42,7 @@ use opening::Openings;
 use participant::{Aging, Guest};
 use reads::{BlockedReads, Served};
 use recall::Search;
+use reconcile::Lists;
 use strong::{Overshoots, Unconfirmed};
 use tables::{Spares, shrink_after_burst};
 use transfers::Underway;
@@ -63,6 +67,7 @@ enum Rare {
     Opened,
     Leased(Timestamp),
     Outdated(u64),
+    Agreement(Box<AgreementStep>),
 }
 
 impl Then {
@@ -105,6 +110,8 @@ pub struct Tenure {
     guests: FxHashMap<AttemptId, Guest>,
     aging: Aging,
     searches: VecDeque<Search>,
+    comparisons: Comparisons,
+    lists: Lists,
     spare_transfers: Spares<Underway>,
     spare_attempts: Spares<Attempt>,
     /// The careful guests that were parked, when each is next held to wait-die, and how many times
@@ -172,6 +179,8 @@ impl Tenure {
             guests: FxHashMap::default(),
             aging: Aging::new(lane.now, state.prepared.next_number()),
             searches: VecDeque::new(),
+            comparisons: Comparisons::default(),
+            lists: Lists::default(),
             spare_transfers: Spares::default(),
             spare_attempts: Spares::default(),
             patient: VecDeque::new(),
@@ -293,6 +302,7 @@ impl<B: Book> Leader<'_, B> {
 
     /// Takes up the Prepares that earlier tenures left open.
     fn inherit(&mut self) {
+        self.log_any_loss();
         let open: Vec<_> = self.ledger.state.prepared.iter().map(|(number, _)| number).collect();
         for prepare in open {
             let Prepared { attempt, stamp, ref body, committed, .. } =
@@ -345,6 +355,9 @@ impl<B: Book> Leader<'_, B> {
             LedgerMessage::Inquire { serial, participant, identity } => {
                 self.inquired(from, serial, participant, identity);
             }
+            LedgerMessage::Agreement { peer, ref message } => {
+                self.hear_of_agreement(from, peer, message)
+            }
         }
     }
 
@@ -389,6 +402,7 @@ impl<B: Book> Leader<'_, B> {
             Rare::Opened => self.tenure.openings.finish_oldest(),
             Rare::Leased(end) => self.tenure.lease_end = end,
             Rare::Outdated(term) => self.tenure.term_to_pass = Some(term),
+            Rare::Agreement(step) => self.follow_up_agreement(*step),
         }
     }
 
@@ -578,6 +592,7 @@ impl<B: Book> Leader<'_, B> {
             || underway as u64 >= times_the_limit * 2 * limits.requests as u64;
         self.lane.counters.congested += u64::from(full);
         full || self.ledger.state.breach.is_some()
+            || self.is_read_only()
             || self.has_too_much_unfinished(times_the_limit as usize)
     }
 

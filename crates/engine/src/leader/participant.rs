@@ -416,6 +416,7 @@ impl<B: Book> Leader<'_, B> {
             None => (&mut self.lane.counters.legs_left_out, LEFT_OUT),
         };
         *counter += 1;
+        self.spoil_sums();
         self.lane.note(self.ledger.group, self.tenure.term, what);
         earliest
     }

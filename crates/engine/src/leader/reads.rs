@@ -324,6 +324,7 @@ impl<B: Book> Leader<'_, B> {
                 None => Ok(self
                     .ledger
                     .final_outcome(*identity)?
+                    .or_else(|| Some((at, self.doubt_about(*identity)?)))
                     .unwrap_or((at, Answer::Found(Found::Nothing)))),
                 // An earlier leader may have confirmed it, so "pending" could be stale.
                 Some(underway) if underway.is_inherited() => Err(Obstacle::Other),

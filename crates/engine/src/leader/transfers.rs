@@ -184,6 +184,10 @@ impl<B: Book> Leader<'_, B> {
             self.answer(caller, decision.outcome.timestamp, answer);
             return None;
         }
+        if let Some(answer) = self.bar_to(transfer) {
+            self.answer(caller, stamp, answer);
+            return None;
+        }
         if let Some(answer) = self.ledger.state.rejections.recall(stamp, caller.call) {
             self.lane.counters.rejections_repeated += 1;
             self.answer(caller, stamp, answer);

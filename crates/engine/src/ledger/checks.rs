@@ -51,7 +51,7 @@ impl<'a> Legs<'a> {
     }
 
     #[inline(always)]
-    fn next(&mut self) -> Option<Leg> {
+    pub fn next(&mut self) -> Option<Leg> {
         self.left = self.left.checked_sub(1)?;
         self.input.leg().inspect(|leg| self.sum += i128::from(leg.change))
     }

@@ -7,10 +7,12 @@
 //! a leader posts it on hearing of it. The Prepare stays, marked, until its Commit is in the log:
 //! that makes the record harmless when it comes, and tells a later tenure to log it if it never did.
 
+mod agreement;
 mod body;
 mod checks;
 mod digest;
 mod entry;
+mod pairs;
 mod reads;
 mod record;
 mod rejections;
@@ -19,11 +21,13 @@ mod ring;
 mod visitors;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridian_model::{GroupId, Leg, Position};
+use meridian_model::{GroupId, Leg, Position, Sharding};
 use meridian_time::{Span, Timestamp};
 
 use crate::ports::{Account, Book, Breach, PackedDecision, Rule, Serial};
 use crate::wire::AttemptId;
+use agreement::Agreement;
+pub use agreement::AgreementRecord;
 pub use body::{Body, Posting};
 pub use checks::Flaw;
 use checks::{Legs, require};
@@ -33,6 +37,7 @@ pub use entry::Draft;
 #[cfg(feature = "sabotage")]
 pub use entry::decode_all;
 use entry::{Item, Items};
+pub use pairs::{Baseline, Second, second_at_or_above, second_at_or_below, timestamp_of};
 pub use record::{PrepareNumber, Record};
 use rejections::Rejections;
 use rides::Rides;
@@ -69,10 +74,13 @@ pub struct State {
     pub digests: Digests,
     /// The first since an operator last let the replica resume.
     pub breach: Option<Breach>,
+    #[borsh(serialize_with = "Agreement::write", deserialize_with = "Agreement::read")]
+    pub agreement: Agreement,
 }
 
 pub struct Ledger<B> {
     pub group: GroupId,
+    pub sharding: Sharding,
     pub book: B,
     pub state: State,
     pub records_applied: u64,
@@ -85,9 +93,18 @@ pub struct Ledger<B> {
 }
 
 impl<B: Book> Ledger<B> {
-    pub fn new(group: GroupId, book: B, state: State) -> Self {
+    pub fn new(group: GroupId, sharding: Sharding, book: B, state: State) -> Self {
         let prepared_bytes = state.prepared.iter().map(|(_, it)| it.body.bytes()).sum();
-        Self { group, book, state, records_applied: 0, prepared_bytes, flaw: None, commits: vec![] }
+        Self {
+            group,
+            sharding,
+            book,
+            state,
+            records_applied: 0,
+            prepared_bytes,
+            flaw: None,
+            commits: vec![],
+        }
     }
 
     pub fn own(&self, serial: Serial) -> AttemptId {
@@ -155,6 +172,7 @@ impl<B: Book> Ledger<B> {
         }
         for &(prepare, timestamp) in commits {
             self.try_post(prepare, timestamp)?;
+            self.add_to_sums(prepare, timestamp);
             self.forget(prepare);
         }
         Ok(())
@@ -196,6 +214,7 @@ impl<B: Book> Ledger<B> {
                 self.state.digests.open(stamp, terms, &wallets);
                 self.book.open(stamp, terms, &wallets);
             }
+            Record::Agreement(record) => self.apply_agreement(record),
             Record::Close(_) => {}
             Record::Lease { end } => self.state.lease_end = self.state.lease_end.max(end),
             Record::CutLease { end } => self.state.lease_end = end,

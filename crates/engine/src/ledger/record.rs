@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_model::{Invalid, Terms, WalletId};
 use meridian_time::Timestamp;
 
+use super::AgreementRecord;
 use crate::ports::{Decision, Serial};
 use crate::wire::{AttemptId, CallId};
 
@@ -51,6 +52,7 @@ pub enum Record {
         rider: PrepareNumber,
         credits: Vec<PrepareNumber>,
     },
+    Agreement(AgreementRecord),
 }
 
 impl Record {
@@ -62,6 +64,7 @@ impl Record {
             Self::Decline(decision) => decision.outcome.timestamp,
             Self::Abort { .. }
             | Self::Reject { .. }
+            | Self::Agreement(_)
             | Self::Ride { .. }
             | Self::Fence { .. }
             | Self::Lease { .. }

@@ -57,6 +57,42 @@ impl fmt::Display for Breach {
     }
 }
 
+/// Two groups have posted different transfers together, so one has lost history that the other has.
+/// Neither takes new transfers until an operator has looked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, BorshSerialize, BorshDeserialize)]
+pub struct Disagreement {
+    pub peer: GroupId,
+    /// The difference is at or below this.
+    pub at: Timestamp,
+}
+
+impl fmt::Display for Disagreement {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let (peer, at) = (self.peer, self.at.as_nanos());
+        write!(f, "it disagrees with group {peer} about their transfers up to {at}")
+    }
+}
+
+/// A group that has lost history is asking the others which of its transfers they have posted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Reconciling {
+    /// How many have yet to say, and the lowest of those.
+    pub groups: usize,
+    pub first: GroupId,
+    /// Meanwhile it takes the transfers that have no leg in them. Otherwise it takes none.
+    pub is_waived: bool,
+}
+
+impl fmt::Display for Reconciling {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "it is asking group {}", self.first)?;
+        if self.groups > 1 {
+            write!(f, " and {} more", self.groups - 1)?;
+        }
+        write!(f, " for transfers that it may have lost")
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct Ruling {
     /// The [`Word::id`](crate::Word::id).
@@ -143,8 +179,23 @@ pub struct GroupStatus {
     /// It serves nothing, because its digest differs from a voter's and no majority has decided it.
     pub is_disputed: bool,
     pub breach: Option<Breach>,
+    pub disagreement: Option<Disagreement>,
+    pub reconciling: Option<Reconciling>,
+    /// How many transfers it has recorded as half applied.
+    pub half_applied: usize,
+    /// It has only just begun to lead, and has yet to compare its sums with its first peers.
+    pub is_comparing: bool,
     /// As far as this replica can tell, its group has lately been unable to commit.
     pub is_stalled: bool,
+}
+
+impl GroupStatus {
+    /// Whether its ledger takes no new transfers, although it may serve reads.
+    pub fn is_read_only(&self) -> bool {
+        self.breach.is_some()
+            || self.disagreement.is_some()
+            || self.reconciling.is_some_and(|it| !it.is_waived)
+    }
 }
 
 #[derive(Clone, Debug, Serialize)]

@@ -85,6 +85,9 @@ impl Recipient {
             LedgerMessage::Inquire { participant, identity, .. } => {
                 self.is_other(participant) && self.holds(identity.owner)
             }
+            LedgerMessage::Agreement { peer, ref message } => {
+                self.is_other(peer) && message.fits(self.sharding, self.group)
+            }
         }
     }
 
@@ -125,7 +128,7 @@ impl Recipient {
 }
 
 #[inline]
-fn is_stamp(timestamp: Timestamp) -> bool {
+pub(super) fn is_stamp(timestamp: Timestamp) -> bool {
     Timestamp::ZERO < timestamp && timestamp <= TIMESTAMP_MAX
 }
 

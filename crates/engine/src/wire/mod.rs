@@ -3,6 +3,7 @@
 //! Frames may be lost, repeated or late. Messages about the ledger state facts or are safe to act
 //! on twice, so they need no more. Those between replicas are fenced by the header (see `Links`).
 
+mod agreement;
 mod fitting;
 mod header;
 mod packed;
@@ -17,6 +18,7 @@ use meridian_time::{CounterAnswer, CounterQuestion, Interval, Monotonic, Span, T
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::ports::{Incarnations, Memory, Serial};
+pub use agreement::*;
 pub use header::Presence;
 pub use packed::{put, take};
 pub use replication::*;
@@ -340,6 +342,11 @@ pub enum LedgerMessage {
         participant: GroupId,
         identity: Identity,
     },
+    /// From the leader of `peer`.
+    Agreement {
+        peer: GroupId,
+        message: Box<AgreementMessage>,
+    },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -402,6 +409,8 @@ pub enum Answer {
     MovedUp(Box<MovedUp>),
     /// All that the group had confirmed when the question came is at or below `after`.
     Newest,
+    /// The group has lost this transfer, and another has posted a leg of it at this timestamp.
+    HalfApplied(Timestamp),
 }
 
 /// The balances of a strong read, at a higher timestamp than was asked for.

@@ -144,6 +144,11 @@ fn replicas(page: &mut Page, node: &Node, survey: &Survey) {
         "Those that take no transfers, since one broke a rule of the ledger.",
         survey.groups().filter(|group| group.breach.is_some()).count(),
     );
+    page.gauge(
+        "replicas_in_disagreement",
+        "Those that take no transfers, since their group disagrees with another about the ones they share.",
+        survey.groups().filter(|group| group.disagreement.is_some()).count(),
+    );
     let sharding = node.cluster.load().sharding();
     let help = "Groups with a replica here that take no transfers, as far as this node can tell.";
     page.gauge("groups_stopped", help, node.stopped_groups(survey));

@@ -216,7 +216,7 @@ impl Node {
         let is_stopped = |&(group, is_stalled): &(&GroupStatus, bool)| {
             // A replica that has moved away or is being rebuilt hears from no leader anyway.
             let takes_part = group.voters.contains(&self.id) && group.role != Role::Damaged;
-            takes_part && (is_stalled || group.is_disputed || group.breach.is_some())
+            takes_part && (is_stalled || group.is_disputed || group.is_read_only())
         };
         survey.groups_and_stalls().filter(is_stopped).count()
     }
@@ -390,6 +390,8 @@ fn group_status(
         Role::Leader => Wire::Leader,
     };
     let widen = |nodes: &[NodeId]| nodes.iter().map(|&node| node.into()).collect();
+    let breach = group.breach.map(|breach| breach.to_string());
+    let reconciling = group.reconciling.filter(|it| !it.is_waived);
     pb::GroupStatus {
         group: group.group,
         role: role.into(),
@@ -416,7 +418,10 @@ fn group_status(
         lost_voter: group.lost_voter.map(Into::into),
         logged_epoch: group.logged_epoch,
         disputed: group.is_disputed,
-        breach: group.breach.map(|breach| breach.to_string()).unwrap_or_default(),
+        breach: breach.or(group.disagreement.map(|it| it.to_string())).unwrap_or_default(),
+        reconciling: reconciling.map(|it| it.to_string()).unwrap_or_default(),
+        half_applied: group.half_applied as u64,
+        comparing: group.is_comparing,
     }
 }
 

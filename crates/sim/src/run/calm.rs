@@ -27,6 +27,8 @@ impl World {
                     && it.voters.iter().all(|voter| wanted.contains(voter))
                     && it.learners.is_empty()
                     && it.open_prepares == 0
+                    && it.reconciling.is_none()
+                    && !it.is_comparing
             };
             let settled = found.len() == wanted.len() && found.iter().all(at_rest);
             (!settled).then(|| {

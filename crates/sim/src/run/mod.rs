@@ -48,6 +48,8 @@ const ALARMS: &[&str] = &[
     "flawed_ledgers",
     "disputes",
     "breaches",
+    "disagreements",
+    "half_applied_legs",
     "wrong_copies",
     "frames_malformed",
     "legs_left_out",

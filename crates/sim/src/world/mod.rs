@@ -130,6 +130,8 @@ pub struct World {
     pub(crate) moments: VecDeque<Moment>,
     /// By group.
     pub(crate) logs: Vec<GroupLog>,
+    /// A script has put back most of a group's disks, so the rules of replication are no longer checked.
+    pub has_rewound_majority: bool,
     pub(crate) traffic: Vec<Traffic>,
     #[cfg(test)]
     pub(crate) specimens: crate::fuzz::Specimens,
@@ -194,6 +196,7 @@ impl World {
             keeps_books_resident: false,
             moments: VecDeque::new(),
             logs: (0..shape.groups).map(|_| GroupLog::default()).collect(),
+            has_rewound_majority: false,
             traffic: Vec::new(),
             #[cfg(test)]
             specimens: BTreeMap::new(),

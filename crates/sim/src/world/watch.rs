@@ -64,6 +64,9 @@ impl Tail {
 impl World {
     /// Judges the turn that `me` has just taken, before any of its effects.
     pub(super) fn watch(&mut self, me: Endpoint, effects: &[Effect]) {
+        if self.has_rewound_majority {
+            return;
+        }
         // Lent out, so that they can change while the rest of the world is looked at.
         let mut logs = std::mem::take(&mut self.logs);
         let mut tails = std::mem::take(&mut self.lane(me).tails);

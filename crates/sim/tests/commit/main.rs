@@ -1,5 +1,7 @@
 //! Stories of the commit protocol and of escrow, among three groups that share no node.
 
+mod disagreements;
+mod half_applied;
 mod missed_aborts;
 mod overflow;
 mod story;

@@ -1,5 +1,6 @@
 //! What the stories share.
 
+use meridian_engine::GroupStatus;
 use meridian_model::*;
 use meridian_sim::{CallId, Cut, Fault, Loss, Options, Shape, Violation, World, play_the_operator};
 use meridian_time::Span;
@@ -145,6 +146,42 @@ impl Story {
             let loss = if lost.contains(&node) { Loss::Everything } else { Loss::Unsynced };
             self.world.inject(Fault::Start { node, loss });
         }
+    }
+
+    /// What the group's leader says of itself.
+    pub fn status(&self, group: GroupId) -> GroupStatus {
+        let node = self.world.leader_of(group).expect("it has a leader");
+        self.world.replicas_on(node).into_iter().find(|it| it.group == group).unwrap()
+    }
+
+    /// Tells the group's leader, as `meridian resume` does.
+    pub fn resume(&mut self, group: GroupId) -> Ending {
+        let node = self.world.leader_of(group).expect("it has a leader");
+        self.world.inject(Fault::Resume { node, group });
+        self.wait(SECOND * 4)
+    }
+
+    /// Of the transfer that this call sent.
+    pub fn look_up(&mut self, call: CallId) -> Reply {
+        let Request::Transfer(transfer) = &self.world.calls()[call].request else { panic!() };
+        let identity = transfer.identity;
+        let call = self.ask(
+            self.world.topology().sharding.group_of(identity.owner),
+            Request::Lookup(identity),
+        );
+        self.reply(call)
+    }
+
+    /// Sends a transfer, and returns whether it is confirmed. If not, it is no longer under way.
+    pub fn pays(&mut self, legs: &[(WalletId, i64)]) -> bool {
+        let call = self.send(legs);
+        matches!(self.reply(call), Reply::Transfer(it) if it.verdict == Verdict::Confirmed)
+    }
+
+    /// The answer that a confirmed transfer must get once its owner's group has lost it.
+    pub fn half_applied(&mut self, call: CallId) -> Reply {
+        let Reply::Transfer(Outcome { timestamp, .. }) = self.reply(call) else { panic!() };
+        Reply::Failed(Failure::HalfApplied { timestamp })
     }
 
     pub fn count(&self, what: &str) -> u64 {

@@ -129,22 +129,3 @@ fn an_attempt_that_its_participant_has_aborted_does_not_commit_after_a_write_off
     assert_eq!(story.balances(&[alice, bob]), [91, 9]);
     Ok(())
 }
-
-/// Two of the owner's three disks are lost, and with them all that its group knew of the transfer.
-#[test]
-#[should_panic(expected = "the payee is paid twice")]
-fn known_bug_a_transfer_that_was_written_off_is_posted_again_by_a_resend() {
-    let mut story = Story::begin(1).unwrap();
-    let ([alice], [bob], [a1, a2, a3]) = (story.open(0, [100]), story.open(1, [0]), story.nodes(0));
-    story.wait(SECOND).unwrap();
-    story.stop(&[a3]);
-    let payment = story.send(&[(alice, -9), (bob, 9)]);
-    assert_eq!(story.verdict(payment), Verdict::Confirmed);
-    story.wait(SECOND).unwrap();
-
-    story.stop(&[a1, a2]);
-    story.write_off(&[a1, a2]).unwrap();
-    assert_eq!(story.balances(&[alice, bob]), [100, 9]);
-    story.repeat(payment);
-    assert_eq!(story.balances(&[alice, bob]), [91, 9], "the payee is paid twice");
-}

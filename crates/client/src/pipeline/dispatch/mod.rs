@@ -353,6 +353,9 @@ impl<T> Dispatcher<T> {
         let result = match (&pending.item, reply) {
             (Item::Transfer(_), Reply::Transfer(outcome)) => Ok(Answer::Transfer(outcome)),
             (Item::Transfer(_), Reply::Conflict) => Err(Error::Conflict),
+            (Item::Transfer(_), Reply::Failed(Failure::HalfApplied { timestamp })) => {
+                Err(Error::HalfApplied { timestamp })
+            }
             (Item::Read { wallets, .. }, Reply::Balances { timestamp, balances })
                 if balances.len() == wallets.len() =>
             {

@@ -174,7 +174,7 @@ fn health(topology: &Topology, statuses: &[Option<pb::NodeStatus>]) -> Vec<Healt
     let judge = |(group, replicas): (u32, Vec<(NodeId, &pb::GroupStatus)>)| {
         let leaders = replicas.iter().filter(|(_, replica)| replica.role() == Role::Leader);
         let leader = leaders.max_by_key(|(_, replica)| replica.term);
-        let pays = |it: &pb::GroupStatus| it.can_commit(has_hung_disk) && it.breach.is_empty();
+        let pays = |it: &pb::GroupStatus| it.can_commit(has_hung_disk) && !it.is_read_only();
         let Some(&(leader, status)) = leader.filter(|it| pays(it.1)) else {
             return Health::Stopped;
         };

@@ -224,6 +224,9 @@ impl World {
                 Reply::Balances { timestamp: it.timestamp, balances: it.balances },
             ),
             Err(Error::Conflict) => ("client: answered", Reply::Conflict),
+            Err(Error::HalfApplied { timestamp }) => {
+                ("client: answered", Reply::Failed(Failure::HalfApplied { timestamp }))
+            }
             Err(Error::Invalid(invalid)) => ("client: invalid", Reply::Failed(invalid.into())),
             Err(Error::Unknown(_)) => ("client: unknown", Reply::Failed(Failure::Unknown)),
             // It does not matter to the oracle why.

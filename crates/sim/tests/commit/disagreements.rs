@@ -1,0 +1,126 @@
+//! All of a group's disks are put back from copies. Nothing in that group shows it, but the others know more.
+
+use meridian_model::{Failure, GroupId, Reply, Verdict};
+use meridian_sim::{Fault, Loss};
+
+use crate::story::{Ending, SECOND, Story};
+
+fn back_up(story: &mut Story, group: GroupId) -> Ending {
+    story.wait(SECOND * 3)?;
+    let nodes = story.nodes(group as usize);
+    nodes.into_iter().for_each(|node| story.world.inject(Fault::BackUp { node }));
+    Ok(())
+}
+
+fn restore(story: &mut Story, group: GroupId) -> Ending {
+    story.wait(SECOND * 3)?;
+    let nodes = story.nodes(group as usize);
+    story.stop(&nodes);
+    story.world.has_rewound_majority = true;
+    for node in nodes {
+        story.world.inject(Fault::Start { node, loss: Loss::SinceBackup });
+    }
+    story.wait(SECOND * 15)
+}
+
+fn peers(story: &Story) -> [Option<GroupId>; 3] {
+    [0, 1, 2].map(|group| story.status(group).disagreement.map(|it| it.peer))
+}
+
+#[test]
+fn groups_that_disagree_stop_until_they_are_resumed_and_no_resend_pays_twice() -> Ending {
+    let mut story = Story::begin(1)?;
+    let ([alice, ada], [bob, ben]) = (story.open(0, [100, 0]), story.open(1, [0, 0]));
+    let [carol, cid] = story.open(2, [100, 0]);
+    back_up(&mut story, 0)?;
+    let payment = story.send(&[(alice, -9), (bob, 9)]);
+    assert_eq!(story.verdict(payment), Verdict::Confirmed);
+    restore(&mut story, 0)?;
+
+    assert_eq!(peers(&story), [Some(1), Some(0), None]);
+    assert_eq!(story.balances(&[alice, bob]), [100, 9]);
+    assert!(!story.pays(&[(alice, -1), (ada, 1)]) && !story.pays(&[(bob, -1), (ben, 1)]));
+    assert!(!story.pays(&[(carol, -1), (bob, 1)]) && story.pays(&[(carol, -1), (cid, 1)]));
+    assert!(matches!(story.look_up(payment), Reply::Failed(Failure::Refused(_))));
+
+    // It is in their logs, so a restart does not end it.
+    story.stop(&story.nodes(1));
+    story.start_all(&[]);
+    story.wait(SECOND * 15)?;
+    story.resume(0)?;
+    assert_eq!(peers(&story), [None, Some(0), None]);
+    story.resume(1)?;
+    assert_eq!(story.repeat(payment), story.half_applied(payment));
+    assert!(story.pays(&[(alice, -1), (bob, 1)]));
+    story.wait(SECOND * 10)?;
+    assert_eq!((peers(&story), story.world.unsettled()), ([None; 3], None));
+    assert_eq!(story.balances(&[alice, bob]), [99, 10]);
+    Ok(())
+}
+
+#[test]
+fn groups_that_were_resumed_notice_the_next_loss() -> Ending {
+    let mut story = Story::begin(1)?;
+    let ([alice], [bob]) = (story.open(0, [100]), story.open(1, [0]));
+    for _ in 0..2 {
+        back_up(&mut story, 1)?;
+        assert!(story.pays(&[(alice, -9), (bob, 9)]));
+        restore(&mut story, 1)?;
+        assert_eq!(peers(&story), [Some(1), Some(0), None]);
+        [0, 1].into_iter().try_for_each(|group| story.resume(group))?;
+        assert_eq!(peers(&story), [None; 3]);
+    }
+    Ok(())
+}
+
+#[test]
+fn groups_are_compared_again_after_a_write_off() -> Ending {
+    let mut story = Story::begin(1)?;
+    let ([alice], [bob], [a1, a2, a3]) = (story.open(0, [100]), story.open(1, [0]), story.nodes(0));
+    story.stop(&[a3]);
+    assert!(story.pays(&[(alice, -9), (bob, 9)]));
+    story.stop(&[a1, a2]);
+    story.write_off(&[a1, a2])?;
+    back_up(&mut story, 1)?;
+    assert!(story.pays(&[(alice, -9), (bob, 9)]));
+    assert_eq!(peers(&story), [None; 3]);
+    restore(&mut story, 1)?;
+    assert_eq!(peers(&story), [Some(1), Some(0), None]);
+    Ok(())
+}
+
+#[test]
+fn a_silent_group_and_its_open_prepares_stop_no_other_group() -> Ending {
+    let mut story = Story::begin(1)?;
+    let ([alice], [bob, ben], [carol]) =
+        (story.open(0, [100]), story.open(1, [0, 100]), story.open(2, [0]));
+    story.send(&[(alice, -9), (bob, 9)]);
+    while story.status(1).open_prepares == 0 {
+        story.wait(meridian_time::Span::from_micros(20))?;
+    }
+    story.stop(&story.nodes(0));
+    for _ in 0..20 {
+        assert!(story.pays(&[(ben, -1), (carol, 1)]));
+        story.wait(SECOND)?;
+    }
+    assert_eq!(story.status(1).open_prepares, 1);
+    story.start_all(&[]);
+    story.wait(SECOND * 15)?;
+    assert_eq!((peers(&story), story.world.unsettled()), ([None; 3], None));
+    Ok(())
+}
+
+#[test]
+fn groups_that_have_agreed_log_nothing_while_they_are_idle() -> Ending {
+    let mut story = Story::begin(1)?;
+    let ([alice], [bob]) = (story.open(0, [100]), story.open(1, [0]));
+    assert!(story.pays(&[(alice, -9), (bob, 9)]));
+    story.wait(SECOND * 5)?;
+    let work = |story: &Story| {
+        ([0, 1, 2].map(|it| story.status(it).last_index), story.count("sums_agreed"))
+    };
+    let before = work(&story);
+    story.wait(SECOND * 100)?;
+    assert_eq!(work(&story), before);
+    Ok(())
+}

@@ -1,0 +1,138 @@
+//! Two of the owner's three disks are lost, and with them all that its group knew of some transfers.
+
+use meridian_model::{Failure, Found, Reply, Verdict, WalletId};
+use meridian_sim::{CallId, Violation};
+
+use crate::story::{Ending, MOMENT, SECOND, Story};
+
+struct Loss {
+    story: Story,
+    /// Alice and Ada are in the group that loses history, Bob in the second and Carol in the third.
+    wallets: [WalletId; 4],
+    payments: Vec<CallId>,
+}
+
+/// Alice pays Bob 1 so many times while her third replica is down. The other two are then lost.
+fn lose_payments(count: usize) -> Result<Loss, Violation> {
+    let mut story = Story::begin(1)?;
+    let ([alice, ada], [bob], [carol]) =
+        (story.open(0, [10_000, 0]), story.open(1, [0]), story.open(2, [0]));
+    let [a1, a2, a3] = story.nodes(0);
+    story.wait(SECOND)?;
+    story.stop(&[a3]);
+    let payments: Vec<_> = (0..count).map(|_| story.send(&[(alice, -1), (bob, 1)])).collect();
+    payments.iter().for_each(|&call| assert_eq!(story.verdict(call), Verdict::Confirmed));
+    story.wait(SECOND)?;
+    story.stop(&[a1, a2]);
+    Ok(Loss { story, wallets: [alice, ada, bob, carol], payments })
+}
+
+#[test]
+fn a_transfer_that_was_written_off_is_not_posted_again_by_a_resend() -> Ending {
+    let Loss { mut story, wallets: [alice, _, bob, _], payments } = lose_payments(1)?;
+    let ([a1, a2, _], payment) = (story.nodes(0), payments[0]);
+    story.write_off(&[a1, a2])?;
+    assert_eq!(story.repeat(payment), story.half_applied(payment));
+    assert_eq!(story.look_up(payment), story.half_applied(payment));
+    assert_eq!(story.balances(&[alice, bob]), [10_000, 1]);
+
+    // The group goes on unaided, and the difference that the write-off has left stops nobody.
+    assert!(story.pays(&[(alice, -5), (bob, 5)]));
+    let agreed = story.count("sums_agreed");
+    story.wait(SECOND * 5)?;
+    assert!(story.count("sums_agreed") > agreed);
+    assert_eq!((story.count("disagreements"), story.world.unsettled()), (0, None));
+
+    // The replicas that were refilled from a copy know it too, after a power cut.
+    story.stop(&story.nodes(0));
+    story.start_all(&[]);
+    story.wait(SECOND * 15)?;
+    assert_eq!(story.repeat(payment), story.half_applied(payment));
+    Ok(())
+}
+
+#[test]
+fn the_search_for_lost_transfers_outlives_both_leaders() -> Ending {
+    let Loss { mut story, wallets: [alice, _, bob, _], payments } = lose_payments(3_000)?;
+    let ([a1, a2, a3], [b1, ..]) = (story.nodes(0), story.nodes(1));
+    story.begin_write_off(&[a1, a2], "half_applied_legs")?;
+    assert!(story.count("half_applied_legs") < 3_000);
+    story.stop(&[a3, b1]);
+    story.wait(SECOND * 2)?;
+    story.write_off(&[a1, a2])?;
+    story.wait(SECOND * 10)?;
+    assert_eq!((story.status(0).half_applied, story.world.unsettled()), (3_000, None));
+    for &payment in payments.iter().step_by(97) {
+        assert_eq!(story.repeat(payment), story.half_applied(payment));
+    }
+    assert_eq!(story.balances(&[alice, bob]), [10_000, 3_000]);
+    Ok(())
+}
+
+#[test]
+fn a_group_that_was_written_off_is_read_only_until_every_other_has_answered() -> Ending {
+    let Loss { mut story, wallets: [alice, ada, bob, carol], payments } = lose_payments(1)?;
+    let ([a1, a2, _], payment) = (story.nodes(0), payments[0]);
+    story.begin_write_off(&[a1, a2], "write_offs")?;
+    story.stop(&story.nodes(1));
+    story.wait(SECOND * 10)?;
+    assert_eq!(story.status(0).reconciling.map(|it| (it.first, it.groups)), Some((1, 1)));
+    assert_eq!(story.balances(&[alice]), [10_000]);
+    assert!(!story.pays(&[(alice, -1), (ada, 1)]));
+    assert!(matches!(story.look_up(payment), Reply::Failed(Failure::Refused(_))));
+
+    // The operator may end that wait, but not for transfers that have a leg in the silent group.
+    story.resume(0)?;
+    assert!(story.pays(&[(alice, -1), (carol, 1)]));
+    assert!(matches!(story.look_up(payment), Reply::Failed(Failure::Refused(_))));
+    story.start_all(&[]);
+    let resends: Vec<_> = (0..100)
+        .map(|_| {
+            story.wait(MOMENT * 20).unwrap();
+            story.ask(2, story.world.calls()[payment].request.clone())
+        })
+        .collect();
+    for resend in resends {
+        assert!(matches!(story.reply(resend), Reply::Failed(_)));
+    }
+    assert_eq!(story.repeat(payment), story.half_applied(payment));
+    assert_eq!(story.balances(&[bob]), [1]);
+    Ok(())
+}
+
+#[test]
+fn a_transfer_that_was_written_off_with_all_its_legs_is_posted_once_by_a_resend() -> Ending {
+    let mut story = Story::begin(1)?;
+    let ([alice], [bob]) = (story.open(0, [100]), story.open(1, [0]));
+    let ([a1, a2, a3], [b1, b2, b3]) = (story.nodes(0), story.nodes(1));
+    story.wait(SECOND)?;
+    story.stop(&[a3, b3]);
+    let payment = story.send(&[(alice, -9), (bob, 9)]);
+    assert_eq!(story.verdict(payment), Verdict::Confirmed);
+    story.stop(&[a1, a2, b1, b2]);
+    story.write_off(&[a1, a2, b1, b2])?;
+    assert_eq!(story.look_up(payment), Reply::Lookup(Found::Nothing));
+    assert!(
+        matches!(story.repeat(payment), Reply::Transfer(it) if it.verdict == Verdict::Confirmed)
+    );
+    assert_eq!(story.balances(&[alice, bob]), [91, 9]);
+    Ok(())
+}
+
+#[test]
+fn a_transfer_whose_participant_was_written_off_keeps_its_outcome_and_stops_nobody() -> Ending {
+    let mut story = Story::begin(1)?;
+    let ([alice], [bob], [b1, b2, b3]) = (story.open(0, [100]), story.open(1, [0]), story.nodes(1));
+    story.wait(SECOND)?;
+    story.stop(&[b3]);
+    let payment = story.send(&[(alice, -9), (bob, 9)]);
+    story.wait(SECOND * 3)?;
+    story.stop(&[b1, b2]);
+    story.write_off(&[b1, b2])?;
+    assert_eq!(story.repeat(payment), story.reply(payment));
+    assert!(story.pays(&[(alice, -1), (bob, 1)]));
+    story.wait(SECOND * 5)?;
+    assert_eq!(story.balances(&[alice, bob]), [90, 1]);
+    assert_eq!((story.count("disagreements"), story.world.unsettled()), (0, None));
+    Ok(())
+}
