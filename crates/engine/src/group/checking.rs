@@ -64,7 +64,7 @@ impl<B: Book> Group<B> {
     /// A leader is read-only from its first moment, before its log says so.
     pub(super) fn reconciling(&self) -> Option<Reconciling> {
         let (agreement, groups) = (&self.ledger.state.agreement, self.ledger.sharding.groups);
-        if self.tenure.as_ref().is_some_and(|it| it.has_unlogged_loss(&self.ledger)) && groups > 1 {
+        if self.tenure.as_ref().is_some_and(|it| it.has_unlogged_loss(&self.ledger)) {
             let first = u32::from(self.id() == 0);
             return Some(Reconciling { first, groups: groups as usize - 1, is_waived: false });
         }

@@ -24,6 +24,8 @@ use crate::replica::{self, Replica};
 use crate::timing;
 use crate::wire::{Answer, LedgerMessage, Message, Query, ReplicaId, Vote};
 use checkpoints::Checkpoints;
+#[cfg(feature = "sabotage")]
+pub use checkpoints::decode_checkpoint;
 use comparing::Comparison;
 use copying::Copying;
 pub use set::Groups;
@@ -45,6 +47,8 @@ pub struct Group<B> {
     /// Whether the ledger's breach has been counted and noted.
     has_reported_breach: bool,
     has_reported_disagreement: bool,
+    /// Where its log ended at this start, until it has led or has applied a record beyond that.
+    loaded_until: Option<u64>,
     /// How many records the ledger had applied when the lane last looked at its health.
     records_seen: u64,
     /// Lanes that are looking for the leader. They are told the moment that we start to serve.
@@ -287,7 +291,11 @@ impl<B: Book> Group<B> {
             if lane.clock.is_ok() {
                 lane.announce(self.id(), self.replica.term());
             }
-            self.tenure = Some(Tenure::begin(self.replica.term(), &mut self.ledger, lane));
+            let mut tenure = Tenure::begin(self.replica.term(), &mut self.ledger, lane);
+            if self.loaded_until.take().is_some() {
+                tenure.compare_urgently();
+            }
+            self.tenure.insert(tenure).lacks_disk_room = self.replica.lacks_disk_room(lane);
         }
     }
 
@@ -304,6 +312,7 @@ impl<B: Book> Group<B> {
                     let first = self.ledger.state.prepared.next_number();
                     self.checkpoints.unsaved_bytes += UNPACKING * self.ledger.apply(&entry.data);
                     self.take_digest_if_due(closed);
+                    self.loaded_until.take_if(|loaded| entry.index > *loaded);
                     if let Some(mut leader) = self.leader(lane) {
                         leader.applied();
                     } else {
@@ -316,7 +325,9 @@ impl<B: Book> Group<B> {
             }
             self.replica.evict();
             lane.past.raise(self.ledger.state.closed - timing::LOGGED_AHEAD_MAX);
-            self.check_for_damage(lane);
+            if self.check_for_damage(lane) {
+                self.tell_of_breach(lane);
+            }
         }
         self.begin_tenure_if_due(lane);
         if !self.kept.is_empty() && (self.tenure.is_some() || !self.replica.is_taking_over(lane)) {
@@ -384,6 +395,9 @@ impl<B: Book> Group<B> {
     /// Returns whether it did anything. `handovers` is how many more the lane allows in this tick.
     pub fn tick(&mut self, lane: &mut Lane, handovers: &mut usize) -> bool {
         self.is_disk_stalled = lane.is_disk_stalled();
+        if let Some(tenure) = &mut self.tenure {
+            tenure.lacks_disk_room = self.replica.lacks_disk_room(lane);
+        }
         let mut has_compared = false;
         if self.check_for_damage(lane) {
             self.follow_checkpoint(lane.now);
@@ -458,6 +472,7 @@ impl<B: Book> Group<B> {
             records: self.ledger.records_applied,
             on_loan: role == Role::Leader && replica.is_on_loan(lane),
             is_disputed: self.comparison.is_disputed,
+            lacks_disk_room: self.tenure.as_ref().is_some_and(|it| it.lacks_disk_room),
             breach: self.ledger.state.breach,
             disagreement: self.ledger.state.agreement.disagreement,
             reconciling: self.reconciling(),

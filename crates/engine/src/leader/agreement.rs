@@ -8,8 +8,9 @@
 //! A group that knows why its sums are off, as after a write-off, begins them again. Each side then
 //! logs the next difference that it sees as its baseline, and expects that one from then on.
 //!
-//! A new leader asks its first few peers at once. After that it goes round all the groups at a fixed
-//! pace, and skips those with which nothing has been posted since they last agreed.
+//! A leader goes round all the groups at a fixed pace, and skips those with which nothing has been
+//! posted since they last agreed. The first leader after a start may be on a restored disk. So it
+//! asks its first few peers at once, and until they answer.
 
 use std::collections::VecDeque;
 
@@ -25,7 +26,7 @@ use crate::ledger::{
 use crate::ports::Book;
 use crate::wire::{AgreementMessage, LedgerMessage, Listing, Sum};
 
-/// So many peers are asked at a time, and a new leader begins with as many.
+/// So many peers are asked at a time, and an urgent round begins with as many.
 const ASKING_MAX: usize = 64;
 /// So many groups are looked at in each step.
 const GROUPS_PER_STEP: u32 = 8;
@@ -50,6 +51,7 @@ pub enum AgreementStep {
 pub struct Comparisons {
     /// The second at which this tenure began to compare.
     began: Option<Second>,
+    begins_urgently: bool,
     is_restarting_sums: bool,
     /// The newest second at which each peer has agreed.
     agreed: FxHashMap<GroupId, Second>,
@@ -65,14 +67,16 @@ struct Question {
     /// It is asked once the safe time has reached this.
     at_least: Second,
     sent: Option<Sent>,
-    /// The leader is new, or has seen a difference. Its group is not whole until it has the answer.
+    /// It is repeated, and the group is not whole until it has the answer. Others wait for the next lap.
     is_urgent: bool,
 }
 
 impl Comparisons {
     /// A peer that never answers gives up its place to the others.
     fn ask(&mut self, peer: GroupId, at_least: Second, is_urgent: bool) {
-        if self.asking.iter().all(|it| it.peer != peer) {
+        if let Some(question) = self.asking.iter_mut().find(|it| it.peer == peer) {
+            question.is_urgent |= is_urgent;
+        } else {
             if self.asking.len() == ASKING_MAX {
                 self.asking.pop_front();
             }
@@ -82,9 +86,14 @@ impl Comparisons {
 }
 
 impl Tenure {
-    /// Whether any of the peers that it asked first has yet to answer.
+    pub fn compare_urgently(&mut self) {
+        self.comparisons = Comparisons { begins_urgently: true, ..Comparisons::default() };
+    }
+
+    /// Whether an urgent question is yet to be asked or answered.
     pub fn is_comparing(&self) -> bool {
-        self.comparisons.began.is_none() || self.comparisons.asking.iter().any(|it| it.is_urgent)
+        let Comparisons { began, begins_urgently, asking, .. } = &self.comparisons;
+        *begins_urgently && began.is_none() || asking.iter().any(|it| it.is_urgent)
     }
 
     pub(super) fn log_agreement(&mut self, record: AgreementRecord) {
@@ -141,7 +150,7 @@ impl<B: Book> Leader<'_, B> {
 
     pub(super) fn follow_up_agreement(&mut self, step: AgreementStep) {
         match step {
-            AgreementStep::CompareAfresh => self.tenure.comparisons = Comparisons::default(),
+            AgreementStep::CompareAfresh => self.tenure.compare_urgently(),
             AgreementStep::Answer(to, peer, theirs) => self.answer_sum(to, peer, theirs),
             AgreementStep::List(to, peer, listing) => self.list(to, peer, listing),
             AgreementStep::Nothing => {}
@@ -199,7 +208,13 @@ impl<B: Book> Leader<'_, B> {
         }
         let began = *comparisons.began.get_or_insert(present);
         comparisons.step_at = self.lane.now + STEP;
-        for _ in 0..groups.min(if is_first { ASKING_MAX as u32 } else { GROUPS_PER_STEP }) {
+        let count = match is_first {
+            true if comparisons.begins_urgently => ASKING_MAX as u32,
+            // A change of leader is no time for more work.
+            true => 0,
+            false => GROUPS_PER_STEP,
+        };
+        for _ in 0..groups.min(count) {
             comparisons.last = (comparisons.last + 1) % groups;
             let peer = comparisons.last;
             let newest = agreement.pair(peer).newest().max(began);
@@ -215,10 +230,11 @@ impl<B: Book> Leader<'_, B> {
         }
         let at = second_at_or_below(self.ledger.safe_time()).min(present);
         let mut asking = std::mem::take(&mut self.tenure.comparisons.asking);
-        for question in &mut asking {
+        asking.retain_mut(|question| {
+            let peer = question.peer;
             if question.sent.is_some() {
-                if !self.lane.should_resend(question.peer, question.sent, PATIENCE) {
-                    continue;
+                if !self.lane.should_resend(peer, question.sent, PATIENCE) {
+                    return true;
                 }
                 // The peer may be unable to judge so early a second.
                 (question.sent, question.at_least) = (None, present);
@@ -227,11 +243,18 @@ impl<B: Book> Leader<'_, B> {
                 if self.tenure.closing < timestamp_of(question.at_least.min(present)) {
                     self.close_then(timestamp_of(present), AgreementStep::Nothing);
                 }
-            } else if let Some(ours) = self.sum_at(question.peer, at) {
-                let message = self.agreement_message(AgreementMessage::Compare(ours));
-                question.sent = self.lane.ask_leader(question.peer, message);
+                return true;
             }
-        }
+            if let Some(ours) = self.sum_at(peer, at) {
+                let message = self.agreement_message(AgreementMessage::Compare(ours));
+                if question.is_urgent {
+                    question.sent = self.lane.ask_leader(peer, message);
+                } else if let Some(leader) = self.lane.routes.leader(peer) {
+                    self.lane.tell(leader, peer, message);
+                }
+            }
+            question.is_urgent
+        });
         self.tenure.comparisons.asking = asking;
     }
 
@@ -263,7 +286,10 @@ impl<B: Book> Leader<'_, B> {
         }
         // The question stays until the record is applied, so that the group does not pass for whole.
         match self.ledger.state.agreement.disagreement {
-            None => self.tenure.log_agreement(AgreementRecord::Disagreed { peer, at: theirs.at }),
+            None => {
+                self.tenure.comparisons.ask(peer, theirs.at, true);
+                self.tenure.log_agreement(AgreementRecord::Disagreed { peer, at: theirs.at });
+            }
             Some(_) => self.tenure.comparisons.asking.retain(|it| it.peer != peer),
         }
     }

@@ -36,10 +36,10 @@ pub struct Lists {
 }
 
 impl Tenure {
-    /// Whether it follows a write-off that the ledger has yet to hear of.
+    /// Whether it follows a write-off that the ledger has yet to hear of. A lone group has nobody to ask.
     #[inline]
     pub fn has_unlogged_loss<B>(&self, ledger: &Ledger<B>) -> bool {
-        may_have_lost_entries(ledger.state.agreement.term, self.term)
+        may_have_lost_entries(ledger.state.agreement.term, self.term) && ledger.sharding.groups > 1
     }
 }
 
