@@ -2,8 +2,11 @@
 
 import enum
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from datetime import datetime
 from typing import Final, Literal, TypeAlias
+
+from meridian._errors import MeridianError
 
 
 @dataclass(frozen=True, slots=True)
@@ -45,6 +48,16 @@ class Outcome:
 
 
 @dataclass(frozen=True, slots=True)
+class Failed:
+    """One of many transfers that has no outcome. It is false, although `Unknown` may have paid."""
+
+    error: MeridianError
+
+    def __bool__(self) -> bool:
+        return False
+
+
+@dataclass(frozen=True, slots=True)
 class Lookup:
     """What is known of a transfer. It is true only if the money moved."""
 
@@ -73,6 +86,8 @@ class Snapshot:
 class Commit:
     timestamp: int
     transfer: Transfer
+    cursor: str = field(default="", compare=False)
+    """Give it as `after` to go on. Commits share timestamps, so a row's own would skip some."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -82,6 +97,8 @@ class Posting:
     id: int
     change: int
     balance_after: int
+    cursor: str = field(default="", compare=False)
+    """As in `Commit`."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -116,7 +133,7 @@ class Audit:
 
 @dataclass(frozen=True, slots=True)
 class Stale:
-    """A snapshot at most this old by the asked node's clock. A nearby replica can serve it."""
+    """A snapshot that a nearby replica can serve: recent, or in an outage up to this old."""
 
     seconds: float
 
@@ -128,5 +145,8 @@ class Unblocked(enum.Enum):
 UNBLOCKED: Final = Unblocked.UNBLOCKED
 """The newest snapshot that no undecided transfer holds up."""
 
-ReadAt: TypeAlias = int | Stale | Unblocked | None
-"""Which snapshot to read: a timestamp, or by default one with every transfer confirmed so far."""
+ReadAt: TypeAlias = int | datetime | Stale | Unblocked | None
+"""Which snapshot to read: a time, or by default one with every transfer confirmed so far."""
+
+After: TypeAlias = str | int | datetime
+"""Where a statement or journal starts: after a row's cursor, or after a time."""
