@@ -16,6 +16,8 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [collapse](collapse.md): why thin wallets confirmed less as the load rose, and the five causes.
 - [shared-groups](shared-groups.md): many shards in one Raft group.
 - [front-and-gate](front-and-gate.md): both clock rules in one place.
+- [groups-disagree](groups-disagree.md): sums for each pair of groups, which catch folders from different moments.
+- [half-applied](half-applied.md): why a resend after a write-off is answered and not posted.
 - [denials](denials.md): why a lease cannot say that a transfer has no outcome.
 - [hot-path](hot-path.md): where a lane's time goes.
 - [packed-records](packed-records.md): a log of less than half the size, and what limits the rate now.

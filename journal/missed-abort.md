@@ -14,7 +14,7 @@ The transfer then commits in the owner's group at the timestamp that the client 
 **The cost.** A `Fence` is one byte longer. After a write-off, a release or the restart of a sole voter, an attempt that is still open at a participant ends only when that has read its wallet's postings since the Begin,
 at about 200,000 a second. One reading now serves all the attempts on a wallet. Ordinary changes of leader are as before.
 
-**What is left.** If the survivor lacks the first Begin too, or a participant never prepared it, the owner's group has lost the transfer. It is then
+**What was left,** until [reconciling](half-applied.md). If the survivor lacks the first Begin too, or a participant never prepared it, the owner's group has lost the transfer. It is then
 [half applied](../docs/runbook.md#half-applied-transfers), and sending it again posts the other groups' legs twice.
 That takes the loss of committed entries with a majority of the owner's disks, which is outside [the assumptions](../docs/promises.md#what-is-assumed). `known_bug_a_transfer_that_was_written_off_is_posted_again_by_a_resend` shows it.
 

@@ -8,8 +8,8 @@
  *            a half-applied transfer must ring. Once the owner has been resumed, no resend may pay twice.
  * WRITE_OFF: either group goes back, and knows. No alarm may ring, and no resend may pay twice.
  *
- * It leaves out replication, third groups, riders, the paging of a list, and attempts that a
- * successor inherits, which are in commit.pml.
+ * It leaves out replication, third groups, riders, the paging of a list, and the names of
+ * attempts and those that a successor inherits, which are in commit.pml.
  */
 #define T 2
 #define LAST 3          /* the last tick for a stamp */

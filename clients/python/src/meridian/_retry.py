@@ -10,7 +10,7 @@ import time
 from dataclasses import dataclass
 
 from meridian._cluster import Cluster, Node
-from meridian._errors import Denied, Invalid, MeridianError, Refused, Unknown
+from meridian._errors import Denied, HalfApplied, Invalid, MeridianError, Refused, Unknown
 from meridian._transport import CallFailed
 from meridian.v1 import types_pb2 as pb
 
@@ -57,6 +57,8 @@ class TryFailed(Exception):
             kind = _KINDS.get(failure.invalid.kind, "UNSPECIFIED")
             wallet = failure.invalid.wallet if kind in _NAMES_WALLET.split() else None
             return cls(message, no_effect=True, permanent=Invalid(failure.message, kind, wallet))
+        if failure.HasField("half_applied"):
+            return cls(message, permanent=HalfApplied(failure.message))
         if not failure.HasField("refused"):
             return cls(message)
         shun = SHUN if failure.refused.reason in _BLAMES_NODE else 0.0
@@ -136,7 +138,8 @@ class Tries:
 
     def error(self) -> MeridianError:
         message = self.last.message if self.last else "no answer came in time"
-        if self.writes and self.in_doubt:
+        permanent = self.last.permanent if self.last else None
+        if self.writes and self.in_doubt and not isinstance(permanent, HalfApplied):
             # Even "invalid" does not settle an earlier try, which a paused node may still hold.
             return Unknown(message)
-        return (self.last and self.last.permanent) or Refused(message)
+        return permanent or Refused(message)

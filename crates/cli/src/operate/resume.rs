@@ -18,6 +18,7 @@ use crate::common::{ClusterArg, Output};
 
 /// For the other groups to read their wallets' histories. That goes on after the command has ended.
 const RECONCILING_WAIT: Duration = Duration::from_secs(15);
+const ELECTION_WAIT: Duration = Duration::from_secs(5);
 const POLL_PERIOD: Duration = Duration::from_millis(100);
 const GROUPS_SHOWN: usize = 10;
 
@@ -91,13 +92,16 @@ pub fn run(args: Args) -> Result<()> {
 /// Waits a while for these groups to take transfers, and tells why any does not.
 pub fn await_reconciliation(surveyor: &Surveyor, groups: &BTreeSet<GroupId>) -> Reopened {
     let deadline = Instant::now() + RECONCILING_WAIT;
+    let mut all_led_at = Instant::now();
     loop {
         let survey = surveyor.survey();
         let waiting = groups.iter().filter_map(|&group| read_only_replica(&survey, group));
         let waiting: Vec<_> = waiting.collect();
         // Nothing can come of waiting for a group that has no leader to answer.
-        let is_hopeless = (0..survey.cluster.groups).any(|group| survey.leader(group).is_none())
-            && deadline - Instant::now() < RECONCILING_WAIT * 4 / 5;
+        if (0..survey.cluster.groups).all(|group| survey.leader(group).is_some()) {
+            all_led_at = Instant::now();
+        }
+        let is_hopeless = all_led_at.elapsed() > ELECTION_WAIT;
         if waiting.is_empty() || is_hopeless || Instant::now() > deadline {
             for replica in waiting.iter().take(GROUPS_SHOWN) {
                 eprintln!("group {} takes no transfers yet: {}", replica.group, reason(replica));

@@ -24,6 +24,7 @@ use crate::ledger::{
     AgreementRecord, Baseline, Record, Second, second_at_or_above, second_at_or_below, timestamp_of,
 };
 use crate::ports::Book;
+use crate::replica::may_have_gone_back;
 use crate::wire::{AgreementMessage, LedgerMessage, Listing, Sum};
 
 /// So many peers are asked at a time, and an urgent round begins with as many.
@@ -53,6 +54,7 @@ pub struct Comparisons {
     began: Option<Second>,
     begins_urgently: bool,
     is_restarting_sums: bool,
+    has_heard_of_lost_term: bool,
     /// The newest second at which each peer has agreed.
     agreed: FxHashMap<GroupId, Second>,
     /// Oldest first.
@@ -108,6 +110,11 @@ impl Tenure {
 impl<B: Book> Leader<'_, B> {
     /// At every tick.
     pub fn check_agreement(&mut self) {
+        if self.ledger.state.agreement.must_skip_terms {
+            let has_skipped = self.tenure.has_unlogged_loss(self.ledger);
+            self.tenure.term_to_pass = (!has_skipped).then_some(self.tenure.term);
+            return;
+        }
         self.ask_for_lists();
         if self.has_usable_sums() {
             let present = second_at_or_below(self.lane.proved_past() - SETTLING);
@@ -157,6 +164,23 @@ impl<B: Book> Leader<'_, B> {
         }
     }
 
+    /// `peer` holds a Prepare of ours from a later term. If we have merely been deposed, this record
+    /// is never committed. If it is, our group has lost that term, and the Prepare would stay open
+    /// for ever and keep both groups' sums from being compared.
+    #[cold]
+    pub(super) fn hear_of_lost_term(&mut self, peer: GroupId, term: u64) {
+        let agreement = &self.ledger.state.agreement;
+        let is_explained = agreement.disagreement.is_some()
+            || agreement.must_skip_terms
+            || may_have_gone_back(self.tenure.term, term);
+        if !is_explained
+            && !std::mem::replace(&mut self.tenure.comparisons.has_heard_of_lost_term, true)
+        {
+            let at = second_at_or_above(self.tenure.floor).max(agreement.valid_from);
+            self.tenure.log_agreement(AgreementRecord::Disagreed { peer, at });
+        }
+    }
+
     /// The operator's word: it ends a disagreement, or else a wait for groups that are silent.
     pub fn resume(&mut self) {
         let agreement = &self.ledger.state.agreement;
@@ -165,8 +189,7 @@ impl<B: Book> Leader<'_, B> {
                 self.tenure.log_agreement(AgreementRecord::Waived);
             }
         } else if let Some(until) = self.second_above_all_postings() {
-            let record = AgreementRecord::Accepted { until };
-            self.tenure.log_agreement_then(record, AgreementStep::CompareAfresh);
+            self.tenure.log_agreement(AgreementRecord::Accepted { until });
         }
     }
 

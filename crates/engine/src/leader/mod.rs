@@ -356,6 +356,9 @@ impl<B: Book> Leader<'_, B> {
                 self.count(serial, participant, vote)
             }
             LedgerMessage::Inquire { serial, participant, identity } => {
+                if serial.term > self.tenure.term {
+                    self.hear_of_lost_term(participant, serial.term);
+                }
                 self.inquired(from, serial, participant, identity);
             }
             LedgerMessage::Agreement { peer, ref message } => {

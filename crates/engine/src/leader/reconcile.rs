@@ -47,6 +47,7 @@ impl<B: Book> Leader<'_, B> {
     /// Before any other record of the tenure, since those would move the safe time.
     pub(super) fn log_any_loss(&mut self) {
         if self.tenure.has_unlogged_loss(self.ledger) {
+            self.tenure.compare_urgently();
             self.tenure.log_agreement(AgreementRecord::HistoryLost { term: self.tenure.term });
         }
     }

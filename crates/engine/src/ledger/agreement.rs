@@ -69,6 +69,9 @@ pub struct Agreement {
     pub disagreement: Option<Disagreement>,
     /// Of the last [`AgreementRecord::HistoryLost`].
     pub term: u64,
+    /// A disagreement has been accepted, and the group has yet to skip terms as a write-off does.
+    /// Other groups may know attempts by the terms that it has lost, and would take new ones for those.
+    pub must_skip_terms: bool,
     /// How many times the group has begun to reconcile.
     pub round: u64,
     /// The groups that have yet to list what they posted for us, each with the time to list from.
@@ -148,7 +151,9 @@ impl<B: Book> Ledger<B> {
         match record {
             // Stamps rise along the log, so all that was lost is above the safe time of what is left.
             AgreementRecord::HistoryLost { term } => {
-                (agreement.term, agreement.are_sums_spoiled) = (term, true);
+                // After a disagreement the sums stay, so that a peer which has yet to notice it still does.
+                agreement.are_sums_spoiled |= !std::mem::take(&mut agreement.must_skip_terms);
+                agreement.term = term;
                 agreement.begin_round(peers.map(|peer| (peer, safe_time)));
             }
             AgreementRecord::SumsSpoiled => agreement.are_sums_spoiled = true,
@@ -172,7 +177,7 @@ impl<B: Book> Ledger<B> {
                 let peers: Vec<_> = peers.map(agreed).collect();
                 agreement.begin_round(peers.into_iter());
                 agreement.valid_from = agreement.valid_from.max(until);
-                agreement.disagreement = None;
+                (agreement.disagreement, agreement.must_skip_terms) = (None, true);
             }
             AgreementRecord::HalfApplied(found) => {
                 for Position { timestamp, identity } in found {

@@ -1,7 +1,8 @@
 //! All of a group's disks are put back from copies. Nothing in that group shows it, but the others know more.
 
-use meridian_model::{Failure, GroupId, Reply, Verdict};
+use meridian_model::{Failure, GroupId, Reply, Verdict, WalletId};
 use meridian_sim::{Fault, Loss};
+use meridian_time::Span;
 
 use crate::story::{Ending, SECOND, Story};
 
@@ -21,6 +22,16 @@ fn restore(story: &mut Story, group: GroupId) -> Ending {
         story.world.inject(Fault::Start { node, loss: Loss::SinceBackup });
     }
     story.wait(SECOND * 15)
+}
+
+/// Group 0 goes down as soon as group 1 has prepared its transfer.
+fn leave_a_prepare_open(story: &mut Story, legs: &[(WalletId, i64)]) -> Ending {
+    story.send(legs);
+    while story.status(1).open_prepares == 0 {
+        story.wait(Span::from_micros(20))?;
+    }
+    story.stop(&story.nodes(0));
+    Ok(())
 }
 
 fn peers(story: &Story) -> [Option<GroupId>; 3] {
@@ -44,9 +55,7 @@ fn groups_that_disagree_stop_until_they_are_resumed_and_no_resend_pays_twice() -
     assert!(matches!(story.look_up(payment), Reply::Failed(Failure::Refused(_))));
 
     // It is in their logs, so a restart does not end it.
-    story.stop(&story.nodes(1));
-    story.start_all(&[]);
-    story.wait(SECOND * 15)?;
+    restart(&mut story, 1)?;
     story.resume(0)?;
     assert_eq!(peers(&story), [None, Some(0), None]);
     story.resume(1)?;
@@ -73,6 +82,46 @@ fn groups_that_were_resumed_notice_the_next_loss() -> Ending {
     Ok(())
 }
 
+/// A power cut, after which the group has a new term.
+fn restart(story: &mut Story, group: usize) -> Ending {
+    story.stop(&story.nodes(group));
+    story.start_all(&[]);
+    story.wait(SECOND * 15)
+}
+
+#[test]
+fn a_resumed_group_does_not_name_a_new_attempt_as_it_did_a_lost_one() -> Ending {
+    let mut story = Story::begin(1)?;
+    let ([alice], [bob]) = (story.open(0, [100]), story.open(1, [0]));
+    back_up(&mut story, 0)?;
+    restart(&mut story, 0)?;
+    assert!(story.pays(&[(alice, -9), (bob, 9)]));
+    let lost_term = story.status(0).term;
+    restore(&mut story, 0)?;
+    assert_eq!(story.status(0).term, lost_term);
+    [0, 1].into_iter().try_for_each(|group| story.resume(group))?;
+    assert!(story.pays(&[(alice, -1), (bob, 1)]));
+    assert_eq!(story.balances(&[alice, bob]), [99, 10]);
+    Ok(())
+}
+
+#[test]
+fn a_group_that_is_asked_about_a_term_that_it_has_lost_stops() -> Ending {
+    let mut story = Story::begin(1)?;
+    let ([alice], [bob]) = (story.open(0, [100]), story.open(1, [0]));
+    back_up(&mut story, 0)?;
+    (0..4).try_for_each(|_| restart(&mut story, 0))?;
+    leave_a_prepare_open(&mut story, &[(alice, -9), (bob, 9)])?;
+    restore(&mut story, 0)?;
+    assert_eq!((peers(&story), story.status(1).open_prepares), ([Some(1), None, None], 1));
+    story.resume(0)?;
+    story.wait(SECOND * 5)?;
+    assert!(story.pays(&[(alice, -1), (bob, 1)]));
+    story.wait(SECOND)?;
+    assert_eq!((story.balances(&[alice, bob]), story.world.unsettled()), (vec![99, 1], None));
+    Ok(())
+}
+
 #[test]
 fn groups_are_compared_again_after_a_write_off() -> Ending {
     let mut story = Story::begin(1)?;
@@ -94,11 +143,7 @@ fn a_silent_group_and_its_open_prepares_stop_no_other_group() -> Ending {
     let mut story = Story::begin(1)?;
     let ([alice], [bob, ben], [carol]) =
         (story.open(0, [100]), story.open(1, [0, 100]), story.open(2, [0]));
-    story.send(&[(alice, -9), (bob, 9)]);
-    while story.status(1).open_prepares == 0 {
-        story.wait(meridian_time::Span::from_micros(20))?;
-    }
-    story.stop(&story.nodes(0));
+    leave_a_prepare_open(&mut story, &[(alice, -9), (bob, 9)])?;
     for _ in 0..20 {
         assert!(story.pays(&[(ben, -1), (carol, 1)]));
         story.wait(SECOND)?;
