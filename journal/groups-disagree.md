@@ -1,0 +1,37 @@
+# Groups that disagree about what they did together
+
+**The problem.** Six loaded nodes' folders were copied half a second apart, and all were put back. The cluster served, took payments and called itself whole,
+with 631 transfers half applied. Each group's log was a true prefix of its history, so no check inside a group could see it. Only `audit --transfers` did, if someone ran it.
+
+**The choice.** Each pair of groups keeps one sum of hashes of the legs that either has posted for the other, and their leaders compare it as of a whole second below both safe times.
+The [design](../docs/design.md#groups-check-each-other) has the rules. These were the other options, judged by argument and not built:
+
+| option | why not |
+|---|---|
+| One net sum for each group, added up over the cluster | 8 bytes a group, but one silent group blinds the whole check, and a difference names nobody. |
+| Sums for each second, dropped after a while | A disk that is a week old is then compared with nothing. A running total still differs a week later. |
+| Sums worked out from the books on demand | A participant's postings are filed by wallet, so each comparison would read every wallet. |
+| Compare the highest attempt that each has seen | It says nothing of what was posted, and a lost leader's uncommitted Begin looks the same. |
+| No transfer after a start until the pair has agreed | One dead group's open Prepare pins a safe time, and would then stop payments between two healthy groups. |
+
+A pair takes 64 bytes: the total, and what each of its last three busy seconds added. A quiet pair can so be compared at any time, and a busy one within two seconds.
+The sums are added at the Commit in the log and not at the posting, since a leader posts ahead of its log and a reset of the sums must fall at the same place on every replica.
+
+**Format 24 and write-offs are one case.** In both, a group's sums are off for a known reason. It logs that they begin again, and each pair logs the first difference that it then sees as its baseline.
+So nothing has to be agreed between two logs.
+
+## What went wrong on the way
+- **A question must not ring the alarm.** At first the receiver of a sum judged it at once. The model found a false alarm: a leader sends its sum and is written off, the participant then aborts
+  a Prepare which that leader had committed, and the old sum arrives. Now only an answer rings, since the asker's sum was final before the answer was given. `QUESTION_RINGS` plants the fault.
+- **A resumed group reused the names of its lost attempts.** The first test with real processes confirmed a new payment after `resume`, and the payee did not get it. The restored group had elected a leader in the same
+  term as in its lost future, so the participant knew the attempt and repeated its old vote. The model has no names of attempts, and the first stories happened to use other terms. A resumed group now skips terms.
+- **A Prepare from a lost term hid the loss.** Its owner will not answer for a term above its own, so the Prepare pinned the safe time for ever and no sums were compared. The inquiry itself is now the evidence.
+- **Every new leader asked its peers at once,** and searched for the silent ones. That added searches to each failover, which `orphaned_prepare.rs` caught. Only the first leader after a start hurries now.
+
+## What is left
+- Transfers are taken between a restored group's election and its first comparison. A resend in that time pays twice, and a new transfer may be half applied by a reused name. The groups then stop all the same.
+- A Prepare whose owner is down pins its group's safe time, and that group is not compared until the owner is back.
+- A loss that shares nothing with another group, or that all groups made at one point of their common history, is not seen.
+- A group that begins its sums again forgives all that came before. So a restore is missed if a write-off of either group comes before their first comparison.
+  So it is too if a group that has skipped terms before is restored, and skips past a lost term before it has compared.
+- With 2,000 groups a lap takes 250 s. A restored group is found at once only if it has lost something that it shared with its first 64 peers.

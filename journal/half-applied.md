@@ -1,0 +1,36 @@
+# A resend after a write-off
+
+**The problem.** A write-off can take a confirmed transfer from its owner's group, while other groups have posted their legs. A resend then looked new, and the payee was paid twice.
+[missed-abort.md](missed-abort.md) shows that no rule in the owner's group alone can stop that. The participants have to be asked.
+
+**The choice.** They are asked once, right after the loss, and not before every later vote. The group is read-only until each has listed the legs that it has posted for it since the
+survivor's safe time. Each listed transfer that has no outcome is logged as half applied. The [design](../docs/design.md#reconciling) has the rules.
+
+| option | why not |
+|---|---|
+| The command runs `audit --transfers` and sends the identities to the group | It needs the command to live to the end, and every group to be safe at one timestamp. The simulator would run a copy of the logic. A release can lose entries too. |
+| A participant looks for the identity before each vote | A change of the commit protocol and an index in every book, for a case beyond the assumptions. |
+| The owner refuses only the transfers that have a leg in a group that is yet to answer | No resend pays twice, and no operator is needed beside a dead group. But a lost id could be used again for other legs. It is what `resume --group` now allows. |
+
+So it runs in the leaders, and the only hook in the takeover is the one that `recall.rs` already used: a tenure whose term has skipped may follow a loss. A later takeover need only replace `may_have_lost_entries`.
+The lister keeps no state, so neither side's failover needs code of its own. A resume after a [disagreement](groups-disagree.md) takes the same path.
+
+**What a caller is told.** No existing answer was true:
+
+| answer | what would be false |
+|---|---|
+| confirmed | The payer has not paid, and the journal lacks the transfer. The group cannot even tell whether the resend has the same legs. |
+| declined, invalid, conflict, or "nothing" for a lookup | Each says that nothing was posted, and invites a new id, which pays twice. |
+| unknown | Nothing, but the caller would send it again for ever. |
+
+To post the missing legs on a resend was no better: the payer may have spent the money, and snapshots since would change or be wrong.
+So there is a new class of failure, with the timestamp of the legs that were posted. A client that does not know it takes it for "unknown".
+
+**The model** is `agreement.pml` with `WRITE_OFF`. It needs both of the lister's rules: a late Resolve from the lost leader can post an open Prepare after the list (`LIST_BESIDE_OPEN_PREPARE`),
+and a deposed leader lacks postings (`DEPOSED_LISTS`).
+
+## What is left
+- Each lister reads all its wallets once for each group that asks, unless its sums show that the two have posted nothing together since the loss.
+- The identities are kept in the group's state, at 32 bytes each in memory and in every checkpoint. A survivor that was hours behind under a heavy load would have millions. They belong in the book's runs, whose layout this release keeps.
+- A transfer that only a participant has lost stays confirmed, which it was. Only `audit --transfers` shows its missing legs.
+- A transfer that every group has lost is unknown, and a resend posts it once.
