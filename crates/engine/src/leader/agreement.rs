@@ -142,8 +142,7 @@ impl<B: Book> Leader<'_, B> {
                 let at = timestamp_of(theirs.at);
                 if at <= self.ledger.safe_time() {
                     self.answer_sum(from, peer, theirs);
-                } else if self.ledger.state.closed < at && at <= self.lane.proved_past() {
-                    // An idle group's safe time stands still.
+                } else if self.is_idle() && at <= self.lane.proved_past() {
                     self.close_then(at, AgreementStep::Answer(from, peer, theirs));
                 }
             }
@@ -209,6 +208,11 @@ impl<B: Book> Leader<'_, B> {
         LedgerMessage::Agreement { peer: self.group(), message: Box::new(message) }
     }
 
+    /// Whether its safe time stands still only for want of a record. An open Prepare would hold it anyway.
+    fn is_idle(&self) -> bool {
+        self.ledger.state.prepared.len() == 0
+    }
+
     fn has_usable_sums(&self) -> bool {
         !self.ledger.state.agreement.are_sums_spoiled && !self.tenure.has_unlogged_loss(self.ledger)
     }
@@ -263,7 +267,9 @@ impl<B: Book> Leader<'_, B> {
                 (question.sent, question.at_least) = (None, present);
             }
             if at < question.at_least {
-                if self.tenure.closing < timestamp_of(question.at_least.min(present)) {
+                if self.is_idle()
+                    && self.tenure.closing < timestamp_of(question.at_least.min(present))
+                {
                     self.close_then(timestamp_of(present), AgreementStep::Nothing);
                 }
                 return true;
