@@ -91,7 +91,26 @@ impl pb::ledger_server::Ledger for Ledger {
         &self,
         call: Call<pb::OpenWalletsRequest>,
     ) -> Answer<pb::OpenWalletsReply> {
-        require(&call, Role::Operator)?;
+        require(&call, Role::Registrar)?;
+        let pb::OpenWalletsRequest {
+            currency,
+            opening_balance,
+            overdraft_limit,
+            ranges,
+            wallets,
+            ..
+        } = call.get_ref();
+        let first = ranges.first().map(|it| it.first).or(wallets.first().copied());
+        let (ranges, singles, currency) = (ranges.len(), wallets.len(), format!("{currency:.8}"));
+        tracing::info!(
+            first,
+            ranges,
+            singles,
+            currency,
+            opening_balance,
+            overdraft_limit,
+            "asked to open wallets"
+        );
         pass(&call, call.get_ref().seen).await?;
         let (topology, place) = (self.node.cluster.load().topology(), caller(&call).place);
         // The leaders would stop it too, but only after it had filled the ledger for good.
@@ -114,6 +133,8 @@ impl pb::ledger_server::Ledger for Ledger {
         require(&call, Role::Payer)?;
         let (left, seen) = (Deadline::of(&call), call.get_ref().seen);
         let (caller, request) = (caller(&call), Request::Transfer(call.into_inner().try_into()?));
+        let allowed = caller.permit.check_debits(&request);
+        allowed.map_err(|denial| Status::permission_denied(denial.to_string()))?;
         transfer_reply(caller.ask_within(request, left, seen).await).map(Response::new)
     }
 
