@@ -2,6 +2,7 @@
 
 mod disagreements;
 mod half_applied;
+mod invalid;
 mod missed_aborts;
 mod overflow;
 mod story;
