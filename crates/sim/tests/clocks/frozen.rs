@@ -465,3 +465,25 @@ fn a_third_clock_costs_no_longer_wait_when_one_of_four_machines_dies_and_the_mas
         (0..3).for_each(|_| pay_all_round(&mut bank));
     }
 }
+
+/// It can let answers out together with the one machine that is not frozen. Only a transfer that needs
+/// no third clock is hasty.
+#[test]
+fn a_retired_machine_that_still_tells_the_time_is_the_fourth() {
+    let is_hasty = |is_dead| {
+        let shape = Shape { nodes: 4, groups: 4, ..Shape::default() };
+        let mut bank = Bank::open(shape, None).unwrap();
+        if is_dead {
+            bank.kill([3]);
+            bank.world.run_for(ms(1_000)).unwrap();
+        }
+        bank.world.inject(Fault::Retire { node: 3 });
+        bank.world.run_for(ms(20_000)).unwrap();
+        for (front, payee) in [(0, 1), (1, 2), (2, 0)] {
+            let payment = bank.payment(bank.wallet_at(front), bank.wallet_at(payee));
+            bank.insist(front, &payment).unwrap();
+        }
+        bank.world.coverage()["hasty"] > 0
+    };
+    assert!(is_hasty(true) && !is_hasty(false));
+}
