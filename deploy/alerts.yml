@@ -147,6 +147,13 @@ groups:
           summary: "A committed transfer overdrew a wallet or does not balance, so {{ $value }} groups on {{ $labels.instance }} take no more."
           action: "`meridian resume` names it. See 'A transfer broke a rule' in the runbook."
 
+      - alert: MeridianGroupsDisagree
+        expr: meridian_replicas_in_disagreement > 0
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} groups on {{ $labels.instance }} disagree with others about the transfers that they share, and take no more."
+          action: "Were data folders put back from copies? `meridian resume` names the groups. See 'Groups disagree' in the runbook."
+
       - alert: MeridianCopiesWrong
         expr: increase(meridian_wrong_copies_total[10m]) > 0
         labels: { severity: page }
@@ -232,13 +239,20 @@ groups:
           summary: "{{ $labels.instance }} refuses {{ $value | humanize }} requests a second."
           action: "If it is overloaded, run `meridian rebalance` or `meridian add-node`."
 
+      - alert: MeridianTokenExpiring
+        expr: min by (name) (meridian_token_expiry_timestamp_seconds) - time() < 7 * 86400
+        labels: { severity: ticket }
+        annotations:
+          summary: "The token {{ $labels.name }} expires within a week."
+          action: "Add another and give it to its users. See 'Replacing a token' in docs/credentials.md."
+
       - alert: MeridianCallerOverLimit
         expr: rate(meridian_over_limit_total[5m]) > 1
         for: 5m
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} keeps refusing a caller for the limit {{ $labels.limit }}."
-          action: "Its log has the address and the token. See 'A caller is over a limit' in the runbook."
+          action: "Its log has the address and the token's role. See 'A caller is over a limit' in the runbook."
 
       - alert: MeridianWalletsFillMemory
         expr: meridian_wallets / meridian_wallets_max > 0.8

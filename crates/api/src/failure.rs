@@ -56,6 +56,7 @@ pub fn status_of(failure: impl Into<Failure>) -> Status {
         ) => Code::ResourceExhausted,
         Failure::Refused(_) => Code::Unavailable,
         Failure::Unknown => Code::Unknown,
+        Failure::HalfApplied { .. } => Code::DataLoss,
     };
     let wire = pb::Failure::from(&failure);
     let mut status = Status::new(code, &wire.message);
@@ -77,6 +78,9 @@ impl From<&Failure> for pb::Failure {
             Failure::Invalid(invalid) => Class::Invalid(encode_invalid(invalid)),
             Failure::Refused(refusal) => Class::Refused(encode_refusal(refusal)),
             Failure::Unknown => Class::Unknown(pb::Unknown {}),
+            Failure::HalfApplied { timestamp } => {
+                Class::HalfApplied(pb::HalfApplied { timestamp: timestamp.as_nanos() })
+            }
         };
         Self { message: failure.to_string(), class: Some(class) }
     }
@@ -90,6 +94,9 @@ impl From<&pb::Failure> for Failure {
                 decode_invalid(invalid).map_or(Self::Unknown, Self::from)
             }
             Some(Class::Refused(refused)) => decode_refusal(refused).into(),
+            Some(Class::HalfApplied(it)) => {
+                Self::HalfApplied { timestamp: Timestamp::from_nanos(it.timestamp) }
+            }
             Some(Class::Unknown(_)) | None => Self::Unknown,
         }
     }
@@ -181,6 +188,7 @@ fn encode_invalid(invalid: Invalid) -> pb::Invalid {
             pb::Invalid { timestamp: timestamp.as_nanos(), ..plain(Kind::FutureTimestamp) }
         }
         Invalid::Oversized => plain(Kind::Oversized),
+        Invalid::DebitDenied { wallet } => naming(Kind::DebitDenied, wallet),
         Invalid::DiskFull => plain(Kind::Unspecified),
         Invalid::LedgerFull { wallets_max } => {
             pb::Invalid { count: wallets_max, ..plain(Kind::LedgerFull) }
@@ -219,6 +227,7 @@ fn decode_invalid(wire: &pb::Invalid) -> Option<Invalid> {
             Invalid::FutureTimestamp { timestamp: Timestamp::from_nanos(wire.timestamp) }
         }
         Kind::Oversized => Invalid::Oversized,
+        Kind::DebitDenied => Invalid::DebitDenied { wallet },
         Kind::LedgerFull => Invalid::LedgerFull { wallets_max: wire.count },
         Kind::Cursor => Invalid::Cursor,
         Kind::Period => Invalid::Period { start: Timestamp::from_nanos(wire.timestamp) },

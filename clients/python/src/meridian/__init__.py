@@ -2,7 +2,7 @@
 
 from meridian._async import AsyncClient
 from meridian._client import Client
-from meridian._errors import Conflict, Denied, Invalid, MeridianError, Refused, Unknown
+from meridian._errors import Conflict, Denied, HalfApplied, Invalid, MeridianError, Refused, Unknown
 from meridian._values import (
     UNBLOCKED,
     After,
@@ -33,6 +33,7 @@ __all__ = [
     "Denied",
     "Failed",
     "Interval",
+    "HalfApplied",
     "Invalid",
     "Lookup",
     "MeridianError",

@@ -68,7 +68,7 @@ impl<B: Book> Group<B> {
         let entries = if is_apart { vec![] } else { entries };
         let mut replica = Replica::new(lane, group, reader, state, base, &entries);
         replica.log_mut().has_checkpoint = has_checkpoint;
-        let mut ledger = Ledger::new(group, book, ledger_state);
+        let mut ledger = Ledger::new(group, lane.config.topology.sharding, book, ledger_state);
         ledger.note(ledger.state.check_whole(&ledger.book));
         replica.log().is_damaged.set(is_apart || damage == Some(Damage::Log));
         let loaded = entries.last().map_or(index, |it| it.index);
@@ -77,6 +77,8 @@ impl<B: Book> Group<B> {
             ledger,
             comparison: Comparison::new(loaded, lane.config.me.node, sources),
             has_reported_breach: false,
+            has_reported_disagreement: false,
+            loaded_until: Some(loaded),
             records_seen: 0,
             tenure: None,
             damage: None,
@@ -234,7 +236,7 @@ impl<B: Book> Group<B> {
         self.checkpoints = Checkpoints { saved_index, is_due, ..Checkpoints::default() };
         sources.extend(source);
         self.comparison.load(saved_index, lane.config.me.node, sources);
-        self.ledger = Ledger::new(self.id(), book, state);
+        self.ledger = Ledger::new(self.id(), self.ledger.sharding, book, state);
         self.replica.jump_to(lane, reader, base);
         self.replica.log_mut().has_checkpoint = true;
     }

@@ -342,7 +342,7 @@ impl Replica {
         peer.map_or(Span::ZERO, |peer| lane.links.lag(peer, lane.now))
     }
 
-    fn heard_within(&self, lane: &Lane, peer: ReplicaId, span: Span) -> bool {
+    pub(super) fn heard_within(&self, lane: &Lane, peer: ReplicaId, span: Span) -> bool {
         peer == self.id || self.heard.iter().any(|&(id, at)| id == peer && lane.now - at < span)
     }
 

@@ -74,8 +74,18 @@ impl Recipient {
                 };
                 self.is_other(participant) && stamp.is_none_or(is_stamp)
             }
+            LedgerMessage::Vet(ref vet) => {
+                self.is_other(vet.owner)
+                    && is_stamp(vet.stamp)
+                    && are_in_form(&vet.legs)
+                    && vet.legs.iter().all(|leg| self.holds(leg.wallet))
+            }
+            LedgerMessage::Vetted { participant, .. } => self.is_other(participant),
             LedgerMessage::Inquire { participant, identity, .. } => {
                 self.is_other(participant) && self.holds(identity.owner)
+            }
+            LedgerMessage::Agreement { peer, ref message } => {
+                self.is_other(peer) && message.fits(self.sharding, self.group)
             }
         }
     }
@@ -117,7 +127,7 @@ impl Recipient {
 }
 
 #[inline]
-fn is_stamp(timestamp: Timestamp) -> bool {
+pub(super) fn is_stamp(timestamp: Timestamp) -> bool {
     Timestamp::ZERO < timestamp && timestamp <= TIMESTAMP_MAX
 }
 

@@ -3,6 +3,7 @@
 //! Frames may be lost, repeated or late. Messages about the ledger state facts or are safe to act
 //! on twice, so they need no more. Those between replicas are fenced by the header (see `Links`).
 
+mod agreement;
 mod fitting;
 mod header;
 mod packed;
@@ -17,6 +18,7 @@ use meridian_time::{Interval, Monotonic, Span, Timestamp};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::ports::{Incarnations, Memory, Serial};
+pub use agreement::*;
 pub use packed::{put, take};
 pub use replication::*;
 
@@ -318,6 +320,38 @@ pub enum LedgerMessage {
         participant: GroupId,
         identity: Identity,
     },
+    /// From the leader of `peer`.
+    Agreement {
+        peer: GroupId,
+        message: Box<AgreementMessage>,
+    },
+    /// From an owner that is about to decline a transfer.
+    Vet(Vet),
+    Vetted {
+        id: u64,
+        participant: GroupId,
+        finding: Finding,
+    },
+}
+
+/// Asks whether the wallets of these legs are open at `stamp`, and hold `currency`.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Vet {
+    pub owner: GroupId,
+    pub id: u64,
+    pub stamp: Timestamp,
+    pub currency: Currency,
+    pub legs: Few<Leg>,
+}
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Finding {
+    Valid,
+    Invalid(Invalid),
+    /// A wallet may be among those being opened.
+    Busy,
+    /// Only the leader can say.
+    Unsure,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -380,6 +414,8 @@ pub enum Answer {
     MovedUp(Box<MovedUp>),
     /// All that the group had confirmed when the question came is at or below `after`.
     Newest,
+    /// The group has lost this transfer, and another has posted a leg of it at this timestamp.
+    HalfApplied(Timestamp),
 }
 
 /// The balances of a strong read, at a higher timestamp than was asked for.

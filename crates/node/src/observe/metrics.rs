@@ -151,6 +151,11 @@ fn replicas(page: &mut Page, node: &Node, survey: &Survey) {
         "Those that take no transfers, since one broke a rule of the ledger.",
         survey.groups().filter(|group| group.breach.is_some()).count(),
     );
+    page.gauge(
+        "replicas_in_disagreement",
+        "Those that take no transfers, since their group disagrees with another about the ones they share.",
+        survey.groups().filter(|group| group.disagreement.is_some()).count(),
+    );
     let sharding = node.cluster.load().sharding();
     let help = "Groups with a replica here that take no transfers, as far as this node can tell.";
     page.gauge("groups_stopped", help, node.stopped_groups(survey));
@@ -219,11 +224,20 @@ fn callers(page: &mut Page, node: &Node) {
         page.sample(&format!("{{port=\"{}\"}}", port.name), port.strangers());
     }
     let tokens =
-        meridian_cluster::Role::ALL.map(|it| (format!("{{token=\"{it}\"}}"), api.use_by(it)));
-    page.family("meridian_token_connections", "gauge", "Connections to the API, by token.");
+        meridian_cluster::Role::MAIN.map(|it| (format!("{{token=\"{it}\"}}"), api.use_by(it)));
+    page.family(
+        "meridian_token_connections",
+        "gauge",
+        "Connections to the API, by the role of their token.",
+    );
     tokens.iter().for_each(|(label, (connections, _))| page.sample(label, connections));
     page.family("meridian_token_bytes", "gauge", "The memory that their calls are charged.");
     tokens.iter().for_each(|(label, (_, bytes))| page.sample(label, bytes));
+    let help = "When each token that is still accepted will expire, if it will.";
+    page.family("meridian_token_expiry_timestamp_seconds", "gauge", help);
+    for (name, expires) in node.access.expiries() {
+        page.sample(&format!("{{name=\"{name}\"}}"), expires);
+    }
 }
 
 #[derive(Default)]
