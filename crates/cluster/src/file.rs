@@ -261,6 +261,11 @@ impl ClusterFile {
         format!("/dev/shm/meridian-{}-{node}.mark", self.id).into()
     }
 
+    /// Where that node keeps the tokens of its links for its next process.
+    pub fn tokens_path(&self, node: NodeId) -> PathBuf {
+        self.mark_path(node).with_extension("tokens")
+    }
+
     /// Where that master keeps the nodes' counts for its next process.
     pub fn counts_path(&self, master: &str) -> PathBuf {
         format!("/dev/shm/meridian-{}-{master}.counts", self.id).into()

@@ -155,6 +155,11 @@ impl<D: Disk> Engine<D> {
         self.lane.recall_past(saved, counter);
     }
 
+    /// Before the first turn, with the last [`Effect::Keep`] for each peer.
+    pub fn recall_tokens(&mut self, kept: KeptTokens) {
+        self.lane.links.recall_tokens(kept, self.lane.config.mark_id);
+    }
+
     /// Before each turn: the time of the newest proof that is on the node's disk. One that is
     /// [`SAVING_LATE`](crate::SAVING_LATE) beyond that is to be saved at once, since stamps wait for it.
     #[inline]

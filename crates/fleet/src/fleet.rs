@@ -252,6 +252,7 @@ impl Fleet {
     fn remove_marks(&self, is_meant: impl Fn(&str) -> bool) {
         for (id, _) in (0..).zip(&self.cluster.nodes).filter(|(_, node)| is_meant(&node.name)) {
             let _ = std::fs::remove_file(self.cluster.mark_path(id));
+            let _ = std::fs::remove_file(self.cluster.tokens_path(id));
         }
         for master in self.cluster.masters.iter().filter(|it| is_meant(&it.name)) {
             let _ = std::fs::remove_file(self.cluster.counts_path(&master.name));

@@ -12,6 +12,7 @@
 
 mod crew;
 mod folder;
+mod forked;
 mod host;
 mod lane;
 mod leave;
@@ -27,6 +28,7 @@ mod reload;
 mod service;
 mod spread;
 mod start;
+mod tokens;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};

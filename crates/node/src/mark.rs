@@ -210,7 +210,7 @@ fn remove_abandoned(folder: &Path) {
         let name = entry.file_name().to_string_lossy().into_owned();
         let age = || entry.metadata().ok()?.modified().ok()?.elapsed().ok();
         if name.starts_with("meridian-")
-            && (name.ends_with(".mark") || name.ends_with(".counts"))
+            && [".mark", ".tokens", ".counts"].iter().any(|it| name.ends_with(it))
             && age() > Some(ABANDONED_AFTER)
         {
             let _ = fs::remove_file(entry.path());

@@ -24,6 +24,7 @@ use crate::past::PastFile;
 use crate::peers::{Credentials, Duplex, Receiver, Transport};
 use crate::port::{self, Ports};
 use crate::service::Access;
+use crate::tokens::TokenFile;
 use crate::{LogOutput, Node, Options, folder, leave, moved, observe, reload, service, spread};
 
 /// Over all lanes: the log kept for replicas that fall behind, and the log to replay at a restart.
@@ -172,7 +173,14 @@ fn start_lanes(
     mark: &Arc<MarkFile>,
 ) -> anyhow::Result<()> {
     let (settings, lanes) = (node.cluster.load().settings, node.lanes.count() as u16);
+    let path = node.cluster.load().tokens_path(node.id);
+    let complain = |error: &io::Error| {
+        tracing::warn!(path = %path.display(), %error, "cannot keep the links' tokens, so a restart forgets them");
+    };
+    let tokens =
+        mark.is_kept().then(|| TokenFile::open(&path).inspect_err(complain).ok()).flatten();
     let surroundings = Surroundings {
+        tokens,
         lanes: node.lanes.clone(),
         transport: node.transport.clone(),
         store: node.store.clone(),
@@ -195,6 +203,7 @@ fn start_lanes(
             },
             seed: u64::from_le_bytes(seed.expose()),
             mark_id: mark.id(),
+            has_forked: node.store.restore_record().was_forked(),
         };
         crew.seat(lane.into(), Driver::new(surroundings.clone(), config, own.collect()));
     }

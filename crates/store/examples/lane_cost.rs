@@ -86,6 +86,7 @@ impl Cluster {
                     limits: Limits::default(),
                     seed: engines.len() as u64,
                     mark_id: 1,
+                    has_forked: false,
                 };
                 let own = stored.extract_if(.., |it| topology.endpoint(node, it.group) == me);
                 engines.push(Engine::new(config, store.disk(), own.collect()));

@@ -14,11 +14,14 @@ use parking_lot::Mutex;
 use crate::host::Host;
 
 const FILE: &str = "restored";
+/// Beside it if a peer found the restore. The process had run on until then, so its log may hold second entries.
+const FORKED: &str = "forked";
 
 pub struct RestoreRecord {
     host: Arc<dyn Host>,
     folder: PathBuf,
     stands: AtomicBool,
+    was_forked: bool,
     /// Set once this process has itself been restored. It is locked while the file changes.
     is_final: Mutex<bool>,
 }
@@ -26,13 +29,19 @@ pub struct RestoreRecord {
 impl RestoreRecord {
     /// The folder's names must have been synced, so that what is seen here outlasts a power cut.
     pub(crate) fn open(host: Arc<dyn Host>, folder: &Path) -> io::Result<Self> {
-        let stands = host.exists(&folder.join(FILE))?.into();
-        Ok(Self { host, folder: folder.into(), stands, is_final: false.into() })
+        let was_forked = host.exists(&folder.join(FORKED))?;
+        let stands = (was_forked || host.exists(&folder.join(FILE))?).into();
+        Ok(Self { host, folder: folder.into(), stands, was_forked, is_final: false.into() })
     }
 
     /// It costs no access to the disk.
     pub fn stands(&self) -> bool {
         self.stands.load(SeqCst)
+    }
+
+    /// Whether this start has found the record of a fork.
+    pub fn was_forked(&self) -> bool {
+        self.was_forked
     }
 
     /// For a start that finds a mark from another generation. The record is durable when this returns.
@@ -50,11 +59,22 @@ impl RestoreRecord {
         self.write()
     }
 
+    /// The same for a process that a peer has proved to be restored.
+    pub fn write_fork_before_exit(&self) -> io::Result<()> {
+        *self.is_final.lock() = true;
+        self.host.write_synced(&self.folder.join(FORKED), &[])?;
+        self.write()
+    }
+
     /// For when every replica has caught up. It waits for the disk only if there is a record.
     pub fn clear(&self) -> io::Result<()> {
         let is_final = self.is_final.lock();
         if self.stands() && !*is_final {
-            self.host.remove_file(&self.folder.join(FILE))?;
+            for path in [FORKED, FILE].map(|name| self.folder.join(name)) {
+                if self.host.exists(&path)? {
+                    self.host.remove_file(&path)?;
+                }
+            }
             self.stands.store(false, SeqCst);
             self.host.sync_folder(&self.folder)?;
         }
@@ -80,6 +100,19 @@ mod tests {
         assert!(record.stands());
         record.clear().unwrap();
         assert!(!record.stands() && !start(&folder).stands());
+    }
+
+    #[test]
+    fn the_record_tells_each_start_of_a_fork_until_it_is_cleared() {
+        let folder = tempfile::tempdir().unwrap();
+        start(&folder).write().unwrap();
+        assert!(!start(&folder).was_forked());
+        start(&folder).write_fork_before_exit().unwrap();
+        start(&folder).write().unwrap();
+        let record = start(&folder);
+        assert!(record.stands() && record.was_forked());
+        record.clear().unwrap();
+        assert!(!start(&folder).stands() && !start(&folder).was_forked());
     }
 
     #[test]

@@ -4,7 +4,7 @@ use meridian_model::Endpoint;
 use meridian_model::packing::Unpacker;
 
 use super::{Engine, PREFETCH_BATCH};
-use crate::ports::Disk;
+use crate::ports::{Disk, Safeguard};
 use crate::wire::{self, Header, Message};
 
 impl<D: Disk> Engine<D> {
@@ -14,9 +14,15 @@ impl<D: Disk> Engine<D> {
             return;
         };
         let lane = &mut self.lane;
+        let heeds_tokens = lane.keeps(Safeguard::Tokens);
+        if heeds_tokens && lane.links.is_forked_by(from, &header) {
+            lane.is_forked = true;
+            return;
+        }
         lane.health.hear(from.node, header.vitals, lane.now);
         lane.hear_time(from, &header);
         let fresh = lane.links.receive(from, &header, lane.now);
+        let fresh = (lane.links.take_tokens(from, &header, fresh) || !heeds_tokens) && fresh;
         let mut rest = Unpacker(messages);
         while self.unpack(from, &mut rest) {
             self.take_unpacked(from, &header, fresh);
@@ -69,8 +75,9 @@ impl<D: Disk> Engine<D> {
                 lane.wallets_of.insert(from.node, wallets);
                 self.welcomed(from, header, challenge);
             }
-            Message::Replica { group, message, incarnations } => {
-                self.groups.receive(lane, from, group, message, &incarnations)
+            Message::Replica { group, message, incarnations, checksum } => {
+                lane.links.keep_tokens(from);
+                self.groups.receive(lane, from, group, message, (&incarnations, checksum))
             }
             _ => self.deliver(from, &mut message),
         }

@@ -461,7 +461,15 @@ mod tests {
         });
         let (me, commit_wait) = (Endpoint { node: 0, lane: 0 }, CommitWait::TwoClocks);
         let limits = Limits::default();
-        let mut lane = Lane::new(Config { me, topology, commit_wait, limits, seed: 1, mark_id: 1 });
+        let mut lane = Lane::new(Config {
+            me,
+            topology,
+            commit_wait,
+            limits,
+            seed: 1,
+            mark_id: 1,
+            has_forked: false,
+        });
         let (mut witnesses, mut effects) = (Witnesses::new(&mut lane), vec![]);
         assert!(lane.clock.is_err() && lane.past.silence() == Span::MAX);
         for _ in 0..200 {

@@ -17,8 +17,9 @@ use meridian_time::{Monotonic, Timestamp};
 use super::Group;
 use crate::lane::Lane;
 use crate::ports::{Book, Breach};
+use crate::replica::Likeness;
 use crate::timing;
-use crate::wire::{Digest, Digests, Message, ReplicaId};
+use crate::wire::{Checksum, Digest, Digests, Message, ReplicaId, ReplicaMessage};
 
 /// Replicas that are further apart than this many have nothing to compare until they are closer.
 const DIGESTS_KEPT: usize = 8;
@@ -230,12 +231,35 @@ impl<B: Book> Group<B> {
         }
     }
 
+    /// Whether the message may be acted on, as far as the entry that it names is concerned.
+    #[inline]
+    pub(super) fn has_same_log(
+        &mut self,
+        lane: &mut Lane,
+        node: NodeId,
+        message: &ReplicaMessage,
+        theirs: Option<Checksum>,
+    ) -> bool {
+        let likeness = self.replica.compare_log(lane, node, message, theirs);
+        if likeness == Likeness::Overruled && self.comparison.outvoted_at.is_none() {
+            self.outvote(lane);
+        }
+        likeness == Likeness::Alike
+    }
+
+    fn outvote(&mut self, lane: &mut Lane) {
+        self.comparison.outvoted_at = Some(self.replica.applied.index);
+        self.comparison.is_disputed = true;
+        self.checkpoints.is_due = true;
+        self.stop_serving(lane, None);
+    }
+
     /// The quarantine keeps only the last checkpoint, so one is saved first. Returns whether it was outvoted.
     fn give_up_if_outvoted(&mut self, lane: &mut Lane) -> bool {
         let Some(index) = self.comparison.outvoted_at else { return false };
         self.replica.step_down(lane);
         if self.checkpoints.has_saved(index) {
-            self.ledger.note(Err("its digest differs from that of a majority of its group"));
+            self.ledger.note(Err("its history differs from that of a majority of its group"));
         }
         true
     }
@@ -258,12 +282,7 @@ impl<B: Book> Group<B> {
                     lane.note(group, term, "a majority has the same digest, so it serves again");
                 }
             }
-            Some(Finding::Outvoted) => {
-                comparison.outvoted_at = Some(self.replica.applied.index);
-                comparison.is_disputed = true;
-                self.checkpoints.is_due = true;
-                self.stop_serving(lane, None);
-            }
+            Some(Finding::Outvoted) => self.outvote(lane),
             Some(Finding::Tied) => {
                 // The deciding digest may be on its way.
                 let since = *comparison.tied_since.get_or_insert(lane.now);

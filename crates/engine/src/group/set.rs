@@ -14,7 +14,7 @@ use crate::lane::{Books, Examination, Lane};
 use crate::ports::{Damage, Disk, Incarnations, LogWrite, ReplicaState, Stored};
 use crate::replica::{EntryReader, vetting};
 use crate::timing;
-use crate::wire::{ReplicaId, ReplicaMessage};
+use crate::wire::{Checksum, ReplicaId, ReplicaMessage};
 
 /// In times the limit: what a slow store has yet to save. Leaders refuse work at three.
 const BACKLOGS: [(u64, Books); 3] =
@@ -209,7 +209,7 @@ impl<D: Disk> Groups<D> {
         from: Endpoint,
         id: GroupId,
         message: ReplicaMessage,
-        theirs: &Incarnations,
+        (theirs, checksum): (&Incarnations, Option<Checksum>),
     ) {
         if !vetting::is_well_formed(&message, from.node, lane.config.me.node) {
             return vetting::refuse(lane, id);
@@ -225,7 +225,8 @@ impl<D: Disk> Groups<D> {
         let Some(group) = self.stir(id) else {
             return self.receive_vacant(lane, from, id, message);
         };
-        let is_accepted = group.replica.accepts(lane, from.node, theirs);
+        let is_accepted = group.replica.accepts(lane, from.node, theirs)
+            && group.has_same_log(lane, from.node, &message, checksum);
         group.end_lost_tenure(lane);
         let (me, replica) = (group.replica.id, &mut group.replica);
         match message {
@@ -273,6 +274,7 @@ impl<D: Disk> Groups<D> {
             | ReplicaMessage::Saved { .. }
             | ReplicaMessage::Vouch { .. }
             | ReplicaMessage::Create(_)
+            | ReplicaMessage::Differs { .. }
             | ReplicaMessage::Superseded => {}
         }
     }

@@ -33,6 +33,7 @@ counters! {
     legs_left_out legs_posted_late attempts_recalled trials
     leases reads_shared reads_blocked reads_from_followers bulk_reads reads_moved_back congested appends_refused applied_unsynced checkpoints_ahead leads_dropped
     elections tenures handovers handovers_abandoned fell_sick messages_kept quorum_lost peer_restarts
+    entries_differed tails_dropped
     starts_proved messages_refused rejoined votes_withheld vouches superseded releases write_offs
     replicas_created replicas_reused replicas_destroyed replicas_damaged replicas_repaired
     stand_ins_added voters_relieved room_refused

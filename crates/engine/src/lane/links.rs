@@ -10,6 +10,8 @@
 //! Frames are counted too. The first to pass after a cut so tells both ends that some were lost, and
 //! their questions need not wait for a timeout.
 
+mod tokens;
+
 use meridian_model::{Endpoint, NodeId, prefetch_end};
 use meridian_time::{Monotonic, Span};
 use rustc_hash::FxHashMap;
@@ -20,6 +22,7 @@ use crate::ports::Effect;
 use crate::sizes::FRAME_BYTES_FULL;
 use crate::timing;
 use crate::wire::{self, BootId, Fitness, Header, Message, Sequence, Time, Vitals};
+use tokens::Tokens;
 
 const FRAME_BYTES_FIRST: usize = 1 << 10;
 /// So many urgent frames, each within a sweep of the last, make a stream. Its end costs one more.
@@ -42,6 +45,7 @@ struct Link {
     newest_sequence: Sequence,
     /// The newest frame of the boot that was last heard, whether or not that boot is believed. Ours name it.
     heard: (BootId, Sequence),
+    tokens: Tokens,
     greet_after: Monotonic,
     /// The first and the last ping since it was last heard.
     pinged: Option<(Monotonic, Monotonic)>,
@@ -86,6 +90,8 @@ pub struct Links {
     /// The peers that have said since the last tick that they missed frames of ours.
     pub bereft: Vec<Endpoint>,
     links: FxHashMap<Endpoint, Link>,
+    /// Those whose tokens have changed in this turn, and are to be kept.
+    unkept: Vec<Endpoint>,
     filling: Vec<Endpoint>,
     /// Those that were promised a sequel, and when we next see to it.
     streams: Vec<Endpoint>,
@@ -105,6 +111,7 @@ impl Links {
             sequence: boot >> 1,
             bereft: vec![],
             links: FxHashMap::default(),
+            unkept: vec![],
             filling: vec![],
             streams: vec![],
             streams_at: Monotonic::ZERO,
@@ -426,6 +433,8 @@ impl Links {
                 has_sequel: link.streak == STREAM_FRAMES,
                 count: link.ours.0,
                 gaps: link.ours.1,
+                token: link.tokens.own,
+                echoed_token: link.tokens.heard,
             };
             borsh::to_writer(&mut frame[..Header::BYTES], &header).expect("room was reserved");
             frames += 1;

@@ -31,7 +31,8 @@ use crate::ports::{
 };
 use crate::timing::{self, Profile};
 use crate::wire::{
-    Answer, CallId, Fitness, Header, LedgerMessage, Message, Query, ReplicaMessage, Sequence, Time,
+    Answer, CallId, Checksum, Fitness, Header, LedgerMessage, Message, Query, ReplicaMessage,
+    Sequence, Time,
 };
 use census::Census;
 use company::Company;
@@ -95,6 +96,8 @@ pub struct Lane {
     haste_after: Monotonic,
     /// The node is about to stop.
     pub is_leaving: bool,
+    /// A peer has proved that this machine was put back, so nothing more leaves the lane.
+    pub is_forked: bool,
     /// Until then, some peer's cluster file is taken to lack this node.
     pub unknown_until: Monotonic,
     /// The groups whose replica here was damaged, and which are not yet whole again.
@@ -157,6 +160,7 @@ impl Lane {
             catching_up_until: Monotonic::ZERO,
             haste_after: Monotonic::ZERO,
             is_leaving: false,
+            is_forked: false,
             unknown_until: Monotonic::ZERO,
             safe_scans: vec![],
             wallets_of: BTreeMap::new(),
@@ -222,6 +226,9 @@ impl Lane {
     }
 
     pub fn end_turn(&mut self, effects: &mut Vec<Effect>) {
+        if self.is_forked {
+            return effects.push(Effect::Forked);
+        }
         if !self.batch.writes.is_empty() {
             self.unsynced.add(&self.batch, self.now);
             let next = LogBatch { number: self.batch.number + 1, writes: vec![], sync: false };
@@ -232,6 +239,8 @@ impl Lane {
             proved: self.past.proved(),
         };
         self.links.end_dry_streams(self.now);
+        self.links.draw_tokens(self.now, self.counter());
+        self.links.flush_tokens(self.config.mark_id, effects);
         let (frames, bytes) =
             self.links.flush(self.now, time, self.fitness(), self.health.vitals, effects);
         self.counters.frames_sent += frames;
@@ -433,10 +442,20 @@ impl Lane {
         message: ReplicaMessage,
         incarnations: Incarnations,
     ) {
+        self.send_with_checksum(node, group, message, (incarnations, None));
+    }
+
+    pub fn send_with_checksum(
+        &mut self,
+        node: NodeId,
+        group: GroupId,
+        message: ReplicaMessage,
+        (incarnations, checksum): (Incarnations, Option<Checksum>),
+    ) {
         match self.endpoint(node, group) {
             Some(to) if to == self.config.me || self.awaits_book(group) => {}
             Some(to) if self.links.knows_boot(to) => {
-                self.send(to, Message::Replica { group, message, incarnations })
+                self.send(to, Message::Replica { group, message, incarnations, checksum })
             }
             Some(to) => self.links.greet(to, self.now),
             None => {}

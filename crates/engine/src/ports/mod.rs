@@ -12,6 +12,7 @@ mod digest;
 mod disk;
 mod incarnations;
 mod status;
+mod tokens;
 
 use std::sync::Arc;
 
@@ -25,6 +26,7 @@ pub use digest::posting_digest;
 pub use disk::*;
 pub use incarnations::*;
 pub use status::*;
+pub use tokens::*;
 
 /// Chosen by the driver to match a reply with its request. Each request gets exactly one reply.
 pub type Ticket = u64;
@@ -100,6 +102,8 @@ pub struct Config {
     /// The id of the node's mark. It is the same as at the last start only if the disk is proved to have
     /// all that was reported as persisted since. Otherwise it is random. Never 0.
     pub mark_id: u32,
+    /// An [`Effect::Forked`] has been recorded, and the replicas have not caught up since.
+    pub has_forked: bool,
 }
 
 /// Whether a node's saved proof is known to be the last that it saved. The worst of its lanes counts.
@@ -271,6 +275,12 @@ pub enum Effect {
         direct: bool,
     },
     Persist(LogBatch),
+    /// To be given to [`Engine::recall_tokens`](crate::Engine::recall_tokens) at the next start, unless the machine
+    /// reboots. It replaces the last for that peer, and must be kept before any later frame leaves.
+    Keep(KeptTokens),
+    /// A peer has proved that this machine was put back to a snapshot. No lane may put out anything more: the node
+    /// must record that on its disk, and start again.
+    Forked,
     /// Copy the newest checkpoint of `group` from that node into a staging place, and open it. What is
     /// staged stays until a book is installed, so that the next fetch brings only what is missing.
     Fetch {
@@ -327,4 +337,8 @@ pub enum Safeguard {
     Backers,
     /// Without it two write-offs that skip from the same term often land near each other.
     FarSkips,
+    /// Without it nobody looks at the tokens in frames.
+    Tokens,
+    /// Without it entries are compared by their terms and indexes alone.
+    Chain,
 }

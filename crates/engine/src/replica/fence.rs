@@ -122,6 +122,7 @@ impl Replica {
     }
 
     pub(super) fn tell(&self, lane: &mut Lane, node: NodeId, message: ReplicaMessage) {
-        lane.send_to_replica(node, self.group, message, self.fence.incarnations.clone());
+        let evidence = (self.fence.incarnations.clone(), self.checksum_for(&message));
+        lane.send_with_checksum(node, self.group, message, evidence);
     }
 }

@@ -9,6 +9,7 @@ use meridian_model::GroupId;
 use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
 
+use super::chain::{UNCHAINED, checksum_of};
 use crate::ports::{EntryInfo, ReplicaState, Unreadable};
 use crate::wire::{LogEnd, Members};
 
@@ -30,14 +31,23 @@ const CATCH_UP_ALLOWANCE: u64 = 256 << 10;
 pub type EntryReader =
     Arc<dyn Fn(GroupId, u64, u64, u64, bool) -> Result<Vec<Entry>, Unreadable> + Send + Sync>;
 
+/// What is known of an entry without its data.
+struct Known {
+    term: u64,
+    cost: u64,
+    /// None while it is only on the disk.
+    checksum: Cell<Option<u64>>,
+}
+
 pub struct Log {
     group: GroupId,
     reader: EntryReader,
     initial: RaftState,
     /// The entry just before the first that is kept.
     start: LogEnd,
-    /// The term and cost of each entry from there on.
-    entries: VecDeque<(u64, u64)>,
+    start_checksum: Cell<Option<u64>>,
+    /// Each entry from there on.
+    entries: VecDeque<Known>,
     pub bytes: u64,
     /// A suffix of the log.
     cache: VecDeque<Entry>,
@@ -76,14 +86,19 @@ impl Log {
             replicas.iter().map(|id| id.0).collect::<Vec<_>>()
         };
         let conf_state = ConfState::from((ids(&members.voters), ids(&members.learners)));
-        let entries: VecDeque<_> =
-            entries.iter().map(|e| (e.term, cost(e.bytes as usize))).collect();
+        let known = |e: &EntryInfo| Known {
+            term: e.term,
+            cost: cost(e.bytes as usize),
+            checksum: None.into(),
+        };
+        let entries: VecDeque<_> = entries.iter().map(known).collect();
         Self {
             group,
             reader,
             initial: RaftState::new(HardState { term, vote, commit }, conf_state),
             start,
-            bytes: entries.iter().map(|entry| entry.1).sum(),
+            bytes: entries.iter().map(|entry| entry.cost).sum(),
+            start_checksum: None.into(),
             entries,
             cache: VecDeque::new(),
             cache_bytes: 0,
@@ -99,6 +114,28 @@ impl Log {
 
     fn last(&self) -> u64 {
         self.start.index + self.entries.len() as u64
+    }
+
+    fn checksum_cell(&self, index: u64) -> Option<&Cell<Option<u64>>> {
+        match index.checked_sub(self.start.index)? {
+            0 => Some(&self.start_checksum),
+            after => self.entries.get(after as usize - 1).map(|it| &it.checksum),
+        }
+    }
+
+    pub fn note_checksum(&self, index: u64, checksum: u64) {
+        self.checksum_cell(index).inspect(|it| it.set(Some(checksum)));
+    }
+
+    /// It reads the disk once for an entry from before this start. [`UNCHAINED`] if the log lacks it.
+    pub fn checksum(&self, index: u64) -> u64 {
+        let Some(cell) = self.checksum_cell(index) else { return UNCHAINED };
+        if cell.get().is_none() && !self.is_damaged.get() {
+            let read = (self.reader)(self.group, index, index + 1, 0, false);
+            self.is_damaged.set(read.is_err());
+            cell.set(read.ok().and_then(|it| it.first().map(checksum_of)));
+        }
+        cell.get().unwrap_or(UNCHAINED)
     }
 
     /// The lowest index that needs no disk.
@@ -119,7 +156,8 @@ impl Log {
             );
             self.truncate(entry.index);
             let bytes = cost(entry.data.len());
-            self.entries.push_back((entry.term, bytes));
+            let checksum = Some(checksum_of(entry)).into();
+            self.entries.push_back(Known { term: entry.term, cost: bytes, checksum });
             self.cache.push_back(entry.clone());
             self.bytes += bytes;
             self.cache_bytes += bytes;
@@ -131,7 +169,7 @@ impl Log {
     /// Drops the entries from `index` on.
     pub fn truncate(&mut self, index: u64) {
         while self.last() >= index {
-            self.bytes -= self.entries.pop_back().expect("it is above the start").1;
+            self.bytes -= self.entries.pop_back().expect("it is above the start").cost;
             self.cache_bytes -= self.cache.pop_back().map_or(0, |old| cost(old.data.len()));
         }
     }
@@ -165,9 +203,11 @@ impl Log {
             if self.cache.len() == self.entries.len() {
                 self.cache_bytes -= self.cache.pop_front().map_or(0, |old| cost(old.data.len()));
             }
-            let (term, bytes) = self.entries.pop_front().expect("it has been applied");
+            let Known { term, cost, checksum } =
+                self.entries.pop_front().expect("it has been applied");
             self.start = LogEnd { term, index: self.start.index + 1 };
-            self.bytes -= bytes;
+            self.start_checksum = checksum;
+            self.bytes -= cost;
         }
         (self.start.index > before).then_some(self.start.index)
     }
@@ -216,6 +256,7 @@ impl raft::Storage for Log {
                     None if can_wait => return Err(StorageError::LogTemporarilyUnavailable.into()),
                     first => assert_eq!(first.map(|entry| entry.index), Some(next)),
                 }
+                read.iter().for_each(|it| self.note_checksum(it.index, checksum_of(it)));
                 entries.extend(read);
             }
             bytes +=
@@ -230,7 +271,7 @@ impl raft::Storage for Log {
             Some(0) => Ok(self.start.term),
             Some(after) => {
                 let entry = self.entries.get(after as usize - 1);
-                entry.map(|entry| entry.0).ok_or(StorageError::Unavailable.into())
+                entry.map(|entry| entry.term).ok_or(StorageError::Unavailable.into())
             }
         }
     }

@@ -5,6 +5,7 @@
 //! does. Anyone else's wait until all that it has written so far is durable. A commit is a fact whichever
 //! disks it is on, so it is applied without waiting for our own.
 
+mod chain;
 mod disk_room;
 mod elections;
 mod fence;
@@ -33,12 +34,12 @@ use meridian_time::Monotonic;
 use raft::eraftpb::{Entry, EntryType, Message, MessageType};
 use raft::{INVALID_ID, RawNode, StateRole};
 use rand::Rng;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::lane::Lane;
 use crate::ports::{EntryInfo, LogWrite, ReplicaState, Safeguard};
 use crate::timing;
 use crate::wire::{self, LogEnd, Members, Poll, RaftMessage, ReplicaId, ReplicaMessage};
+pub use chain::Likeness;
 use fence::Fence;
 use handover::Handover;
 use healing::Healing;
@@ -65,7 +66,7 @@ pub const FOUNDING: LogEnd = LogEnd { term: 1, index: 1 };
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Base {
     pub applied: LogEnd,
-    /// Of the entries of that term, up to there.
+    /// Of the entries of that term, up to there: see `chain`.
     pub checksum: u64,
     pub members: Members,
 }
@@ -164,6 +165,7 @@ fn restore(
         ..raft::Config::default()
     };
     let log = Log::new(group, reader, &state, &base.members, start, kept);
+    log.note_checksum(at.index, base.checksum);
     let raft = RawNode::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!()));
     (raft.expect("the configuration is valid"), !kept.is_empty())
 }
@@ -180,7 +182,11 @@ impl Replica {
     ) -> Self {
         let (id, incarnations) = (ReplicaId(state.replica), state.incarnations.clone());
         let (is_proved, led) = (state.rejoined_in == lane.config.mark_id, state.led);
-        let (raft, log_kept) = restore(group, reader, state, &base, entries);
+        let trusted = match lane.config.has_forked {
+            true => chain::without_own_tail(entries, &state, &base),
+            false => entries,
+        };
+        let (raft, log_kept) = restore(group, reader, state, &base, trusted);
         // An earlier replica's rounds and views may still be named by what is on its way here.
         let first = lane.rng.random::<u64>() >> 1;
         let mut replica = Self {
@@ -230,7 +236,10 @@ impl Replica {
         } else {
             replica.start_anew(lane, replica.fence.incarnations.of(id.0));
         }
-        lane.counters.checkpoints_ahead += u64::from(!log_kept && !entries.is_empty());
+        if trusted.len() < entries.len() {
+            replica.erase_own_tail(lane);
+        }
+        lane.counters.checkpoints_ahead += u64::from(!log_kept && !trusted.is_empty());
         if replica.is_blank() || !log_kept && !entries.is_empty() {
             replica.rewrite(lane);
         }
@@ -382,6 +391,7 @@ impl Replica {
 
     /// Writes and sends what Raft has ready. Returns newly committed entries for [`Replica::apply`].
     pub fn advance(&mut self, lane: &mut Lane) -> Vec<Entry> {
+        self.chain_new_entries();
         let mut ready = self.raft.ready();
         if self.log().is_damaged.get() {
             return vec![];
@@ -464,7 +474,10 @@ impl Replica {
     pub fn apply(&mut self, entry: &Entry) -> bool {
         assert_eq!(entry.index, self.applied.index + 1, "entries are applied in order");
         let so_far = if entry.term == self.applied.term { self.applied_checksum } else { 0 };
-        self.applied_checksum = xxh3_64_with_seed(&entry.data, so_far ^ entry.entry_type as u64);
+        self.applied_checksum = match chain::checksum_of(entry) {
+            chain::UNCHAINED => chain::add_to_checksum(so_far, entry),
+            saved => saved,
+        };
         self.applied = LogEnd { term: entry.term, index: entry.index };
         let changes_members = entry.entry_type == EntryType::EntryConfChange;
         if changes_members {

@@ -127,7 +127,8 @@ impl Replica {
         {
             let (message, incarnations) =
                 (ReplicaMessage::Poll(poll), self.fence.incarnations.clone());
-            lane.tell_spare(to, &Message::Replica { group: self.group, message, incarnations });
+            let (group, checksum) = (self.group, self.checksum_for(&message));
+            lane.tell_spare(to, &Message::Replica { group, message, incarnations, checksum });
         }
         for node in nodes {
             self.tell(lane, node, ReplicaMessage::Poll(poll));

@@ -13,7 +13,7 @@ impl BorshSerialize for Header {
             (self.fitness as u8) << 2 | u8::from(self.has_sequel) << 1 | u8::from(self.knows_boot);
         (self.from_boot, self.sequence, self.heard, self.time).serialize(writer)?;
         (self.vitals, self.echo, self.backlog_ms, small).serialize(writer)?;
-        (self.count, self.gaps).serialize(writer)
+        (self.count, self.gaps, self.token, self.echoed_token).serialize(writer)
     }
 }
 
@@ -23,7 +23,7 @@ impl BorshDeserialize for Header {
         let (from_boot, sequence, heard, time) = BorshDeserialize::deserialize_reader(reader)?;
         let (vitals, echo, backlog_ms, small): (_, _, _, u8) =
             BorshDeserialize::deserialize_reader(reader)?;
-        let (count, gaps) = BorshDeserialize::deserialize_reader(reader)?;
+        let (count, gaps, token, echoed_token) = BorshDeserialize::deserialize_reader(reader)?;
         let [knows_boot, has_sequel] = [0, 1].map(|bit| small >> bit & 1 == 1);
         let fitness = [Fitness::Unfit, Fitness::Unknown, Fitness::Strained, Fitness::Fit];
         Ok(Self {
@@ -39,6 +39,8 @@ impl BorshDeserialize for Header {
             has_sequel,
             count,
             gaps,
+            token,
+            echoed_token,
         })
     }
 }

@@ -16,7 +16,7 @@ use meridian_model::{
 use meridian_time::{Interval, Monotonic, Span, Timestamp};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::ports::{Incarnations, Memory, Serial};
+use crate::ports::{Incarnations, Memory, Serial, Token};
 pub use packed::{put, take};
 pub use replication::*;
 
@@ -48,6 +48,9 @@ pub struct Header {
     /// that came the other way. Both wrap, and only decide when to send a question again.
     pub count: u16,
     pub gaps: u8,
+    /// The sender's for this link, and the newest that it has had of the receiver's.
+    pub token: Token,
+    pub echoed_token: Token,
 }
 
 /// What a frame says of the time.
@@ -128,7 +131,7 @@ pub enum Fitness {
 }
 
 impl Header {
-    pub const BYTES: usize = 64;
+    pub const BYTES: usize = 84;
 
     pub fn split(mut frame: &[u8]) -> Option<(Header, &[u8])> {
         Header::deserialize(&mut frame).ok().map(|header| (header, frame))
@@ -210,6 +213,7 @@ pub enum Message {
         group: GroupId,
         message: ReplicaMessage,
         incarnations: Incarnations,
+        checksum: Option<Checksum>,
     },
     /// Answers a ping, and says nothing. Its frame shows that the sender is there.
     Alive,

@@ -98,6 +98,13 @@ pub struct LogEnd {
     pub index: u64,
 }
 
+/// Of an entry of the sender's log, and those of its term before it: see `replica/chain.rs`.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Checksum {
+    pub entry: LogEnd,
+    pub value: u64,
+}
+
 /// Of a replica's ledger, once it has applied the log up to `index`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Digest {
@@ -200,6 +207,12 @@ pub enum ReplicaMessage {
     /// Asks a follower whether it has a checkpoint to give, since none comes from the leader. Only a yes is answered.
     SeekCopy,
     HasCopy,
+    /// The sender has another entry there than the receiver, of the same term.
+    Differs {
+        index: u64,
+        /// It leads, and has committed its own.
+        is_decided: bool,
+    },
 }
 
 /// Encoded by hand, because protobuf walks every message twice and copies its entries.

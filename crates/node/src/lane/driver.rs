@@ -15,6 +15,7 @@ use super::{Callers, Lanes, Report};
 use crate::crew::Work;
 use crate::mark::MarkFile;
 use crate::peers::{Outgoing, Transport};
+use crate::tokens::{LaneTokens, TokenFile};
 
 /// An engine's wait is measured on a counter that may jump, so it is never trusted for long.
 const WAIT_MAX: Duration = Duration::from_millis(100);
@@ -29,6 +30,7 @@ pub struct Surroundings {
     pub store: Store,
     pub clock: Clock,
     pub mark: Arc<MarkFile>,
+    pub tokens: Option<Arc<TokenFile>>,
 }
 
 pub struct Driver {
@@ -41,6 +43,7 @@ pub struct Driver {
     outgoing: Vec<Outgoing>,
     callers: Callers,
     bulk: BulkShare,
+    tokens: LaneTokens,
     /// What waits for the end of the crew's round.
     batches: Vec<LogBatch>,
     has_replied: bool,
@@ -132,8 +135,10 @@ impl Driver {
         let (me, lanes, mark) = (config.me, node.lanes.clone(), node.mark.clone());
         let mut engine = Engine::new(config, node.store.disk(), stored);
         engine.recall_past(mark.past, node.clock.read().counter);
+        let tokens = LaneTokens::new(node.tokens.clone(), me.lane, |it| engine.recall_tokens(it));
         Self {
             me,
+            tokens,
             log: node.store.log(move |batch| {
                 mark.advance();
                 lanes.tell(me.lane.into(), Input::Persisted { batch });
@@ -180,6 +185,8 @@ impl Driver {
                 self.outgoing.push(Outgoing { to, frame, direct })
             }
             Effect::Persist(batch) => self.batches.push(batch),
+            Effect::Keep(tokens) => self.tokens.keep(tokens),
+            Effect::Forked => crate::forked::start_again(&self.node.store),
             Effect::Fetch { group, from } => self.fetch(group, from),
             Effect::Resync => self.node.clock.resync(),
             Effect::Quarantined { group, damage } => tracing::error!(

@@ -54,6 +54,8 @@ const ALARMS: &[&str] = &[
     "legs_left_out",
     "legs_posted_late",
     "messages_refused",
+    "entries_differed",
+    "forks found",
 ];
 /// One seed in so many also runs the references' world, which costs about as much as the ledger's.
 const TIMEKEEPING_EVERY: u64 = 8;

@@ -1,5 +1,8 @@
 //! The mark in a machine's memory, by which a node proves after a restart that its disk is not old.
 
+use std::collections::BTreeMap;
+
+use meridian_engine::KeptTokens;
 use meridian_model::{Endpoint, NodeId};
 use meridian_store::{Mark, Rememberers, RestoreRecord, Unproved};
 use meridian_time::Generation;
@@ -8,10 +11,14 @@ use super::World;
 use super::node::Process;
 use crate::Safeguard;
 
+/// By lane and peer. They last as a mark does.
+pub type Tokens = BTreeMap<(u16, Endpoint), KeptTokens>;
+
 /// What a snapshot of the whole machine has besides the disk.
 #[derive(Clone)]
 pub struct Memory {
     mark: Option<Mark>,
+    tokens: Tokens,
     generation: Generation,
 }
 
@@ -66,17 +73,21 @@ impl World {
     pub(super) fn memory(&self, id: NodeId) -> Memory {
         let node = &self.nodes[usize::from(id)];
         let mark = node.process.as_ref().map(|it| &it.mark).or(node.mark.as_ref()).cloned();
-        Memory { mark, generation: self.generation(id) }
+        let tokens = node.process.as_ref().map_or(&node.tokens, |it| &it.tokens).clone();
+        Memory { mark, tokens, generation: self.generation(id) }
     }
 
     /// Its process is about to end, and its machine stays up.
     pub(super) fn leave_mark(&mut self, node: NodeId) {
-        self.nodes[usize::from(node)].mark = self.memory(node).mark;
+        let (Memory { mark, tokens, .. }, node) =
+            (self.memory(node), &mut self.nodes[usize::from(node)]);
+        (node.mark, node.tokens) = (mark, tokens);
     }
 
     pub(super) fn restore_memory(&mut self, node: NodeId, memory: Memory) {
         self.signal_restore(node, memory.generation);
         self.count("machines restored from a snapshot");
-        self.nodes[usize::from(node)].mark = memory.mark;
+        let node = &mut self.nodes[usize::from(node)];
+        (node.mark, node.tokens) = (memory.mark, memory.tokens);
     }
 }

@@ -13,7 +13,7 @@ use meridian_time::{Generation, Span, Timestamp};
 use super::clocks::NodeClock;
 use super::cpu::Core;
 use super::daemon::{Daemon, Write};
-use super::marks::Memory;
+use super::marks::{Memory, Tokens};
 use super::sickness::Ailment;
 use super::twin::Twin;
 use super::watch::Tails;
@@ -28,6 +28,7 @@ pub struct Node {
     pub disk: NodeDisk,
     /// What its last process left in the machine's memory.
     pub mark: Option<Mark>,
+    pub tokens: Tokens,
     /// Oldest first, each with the cluster file and the memory of its time.
     pub backups: Vec<(Image, Arc<Topology>, Memory)>,
     /// The disks that faults have taken from it.
@@ -85,6 +86,11 @@ pub struct Process {
     /// What its host reported when it started.
     pub generation: Generation,
     pub mark: Mark,
+    pub tokens: Tokens,
+    /// Whether it found the record of a fork when it started.
+    pub has_forked: bool,
+    /// A lane has found a fork, and no other may take a turn.
+    pub is_ending: bool,
     pub remembered: Remembered,
     pub lanes: Vec<Lane>,
     pub paused_until: Timestamp,
@@ -131,6 +137,8 @@ impl World {
         let mut stored = disk.open(&self.wanted_on(id));
         let (counter, mark) = (self.counter(id), self.take_mark(id));
         let past = mark.past_or(self.nodes[usize::from(id)].saved_past.0);
+        let tokens = std::mem::take(&mut self.nodes[usize::from(id)].tokens);
+        let has_forked = self.is_fork_recorded(id);
         let lane = |lane| {
             let me = Endpoint { node: id, lane };
             let config = Config {
@@ -140,12 +148,14 @@ impl World {
                 limits: self.shape.limits,
                 seed: self.dice.seed(),
                 mark_id: mark.id,
+                has_forked,
             };
             let own = stored.extract_if(.., |it| self.topology.endpoint(id, it.group) == me);
             let own: Vec<_> = own.collect();
             let tails = Tails::of(&own);
             let mut engine = Engine::new(config, disk.clone(), own);
             engine.recall_past(past, counter);
+            tokens.iter().filter(|it| it.0.0 == lane).for_each(|it| engine.recall_tokens(*it.1));
             if let Some(Safeguard::Engine(safeguard)) = self.options.without {
                 engine.remove_safeguard(safeguard);
             }
@@ -173,6 +183,9 @@ impl World {
             clock,
             generation: node.generation,
             mark,
+            tokens,
+            has_forked,
+            is_ending: false,
             remembered,
             lanes,
             paused_until: now,
@@ -326,6 +339,8 @@ impl World {
                 self.send(me, to, frame, direct)
             }
             Effect::Persist(batch) => self.persist(me, batch),
+            Effect::Keep(it) => _ = self.process(me.node).tokens.insert((me.lane, it.peer), it),
+            Effect::Forked => self.end_forked(me.node),
             Effect::Fetch { group, from } => {
                 self.narrate(format_args!("node {} fetches group {group} from {from}", me.node));
                 let at = self.now + self.delay_between(me.node, from);

@@ -32,6 +32,9 @@ impl World {
 
     /// The driver's check, for when a turn has all its inputs and has put nothing out. The process then exits.
     pub(super) fn finds_itself_restored(&mut self, node: NodeId) -> bool {
+        if self.process(node).is_ending {
+            return true;
+        }
         let has_changed = self.generation(node) != self.process(node).generation;
         if !has_changed || self.options.without == Some(Safeguard::RestoreCheck) {
             return false;
@@ -40,6 +43,22 @@ impl World {
         self.change_record(node, RestoreRecord::write_before_exit);
         self.schedule_for(node, self.now, Event::ExitRestored);
         true
+    }
+
+    /// A peer has proved a restore that the host did not signal.
+    pub(super) fn end_forked(&mut self, node: NodeId) {
+        self.count("forks found");
+        let process = self.process(node);
+        process.is_ending = true;
+        // The disk in memory has no record, so there the mark must show it.
+        process.mark.generation = process.generation.next();
+        self.change_record(node, RestoreRecord::write_fork_before_exit);
+        self.schedule_for(node, self.now, Event::ExitRestored);
+    }
+
+    pub(super) fn is_fork_recorded(&self, node: NodeId) -> bool {
+        let running = self.real_store(node).and_then(|it| it.running());
+        running.is_some_and(|it| it.store.restore_record().was_forked())
     }
 
     pub(super) fn exit_restored(&mut self, node: NodeId) {

@@ -342,7 +342,9 @@ impl Watch<'_> {
     /// Whether a fault has undone what this node logged after `had`, or in its place. It then counts as a bad disk,
     /// and cannot know that its copy was ever counted. So that one copy is excused.
     fn is_put_back(&self, log: &GroupLog, group: GroupId, had: u64) -> bool {
+        let process = self.world.nodes[usize::from(self.node)].process.as_ref();
         self.is_second_future()
+            || process.is_some_and(|it| it.has_forked)
             || self.ever_had(log, group, self.node, had + 1)
             || log.is_second_entry_of(self.node, had)
     }

@@ -17,14 +17,14 @@ fn restore(story: &mut Story, node: NodeId) -> Ending {
 }
 
 /// Replicas soon keep their entries only in checkpoints.
-fn with_short_logs(unsaved_bytes: u64, shape: Shape) -> Shape {
+pub fn with_short_logs(unsaved_bytes: u64, shape: Shape) -> Shape {
     let limits = Limits { unsaved_bytes, retained_bytes: 0, ..Limits::default() };
     Shape { limits, checkpoint_delay: ms(1), ..shape }
 }
 
 /// The snapshot is taken while the last voter and each node without a replica have a request on its way to the leader.
 /// Those come just after the restore. Nothing else of theirs does, and `first_future` is told meanwhile.
-fn on_the_brink(
+pub fn on_the_brink(
     shape: Shape,
     first_future: impl Fn(&mut Story) -> Ending,
 ) -> Result<Story, Violation> {
@@ -49,7 +49,7 @@ fn on_the_brink(
 }
 
 /// Of three voters, the third misses it.
-fn confirm_a_transfer(story: &mut Story) -> Ending {
+pub fn confirm_a_transfer(story: &mut Story) -> Ending {
     let [leader, second, third] = story.nodes();
     story.mute(&[leader, second], &[third]);
     assert!(story.pay(leader, 2, secs(1))?);

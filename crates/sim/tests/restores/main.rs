@@ -5,6 +5,7 @@
 
 mod clones;
 mod disguises;
+mod forks;
 mod late_answers;
 mod leaders;
 mod look_alikes;

@@ -102,6 +102,17 @@ fn exit(watch: &Watch, unreadable: Option<io::Error>) -> ! {
     unsafe { libc::_exit(EXIT_RESTORED) }
 }
 
+/// For a restore that the host has not signalled. Every other thread stops at its next [`check`], and `act` runs in
+/// place of what [`before_exit`] was given.
+#[cold]
+pub fn exit_after(act: impl FnOnce()) -> ! {
+    let _others_stop = last_act();
+    WATCH.get().inspect(|it| _ = it.simulated.fetch_add(1, SeqCst));
+    act();
+    // SAFETY: `_exit` has no preconditions.
+    unsafe { libc::_exit(EXIT_RESTORED) }
+}
+
 /// Raises the simulated host's generation. The process lives until `acknowledge` has returned.
 pub(crate) fn simulate_restore(acknowledge: impl FnOnce()) {
     let _alive = last_act();

@@ -64,6 +64,7 @@ impl Scene {
             limits: Limits::default(),
             seed: 1,
             mark_id: 1,
+            has_forked: false,
         });
         let zero = meridian_time::Timestamp::ZERO;
         lane.standing.newest_epoch = Some(1);

@@ -1,0 +1,110 @@
+//! Keeps the lanes' [`KeptTokens`] in a file of shared memory, beside the mark. Without it the node works as ever, and
+//! a restart forgets what it has sent and heard.
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use meridian_engine::KeptTokens;
+use meridian_model::Endpoint;
+use meridian_timekeeper::shared_memory;
+use rustc_hash::FxHashMap;
+
+/// It divides a page, so a record is written whole or not at all.
+const RECORD_BYTES: usize = 64;
+
+pub struct TokenFile {
+    file: File,
+    /// With the place and the lane of each.
+    found: Vec<(u64, u16, KeptTokens)>,
+    next_place: AtomicU64,
+}
+
+impl TokenFile {
+    /// Only for the process that has the mark, whose lock serves for both.
+    pub fn open(path: &Path) -> io::Result<Arc<Self>> {
+        let (mut file, mut bytes) = (shared_memory::open_unlocked(path)?, Vec::new());
+        file.read_to_end(&mut bytes)?;
+        let (records, _) = bytes.as_chunks::<RECORD_BYTES>();
+        let found = (0..).zip(records).filter_map(|(place, record)| {
+            decode(record).map(|(lane, tokens)| (place, lane, tokens))
+        });
+        let (found, next_place) = (found.collect(), (records.len() as u64).into());
+        Ok(Arc::new(Self { file, found, next_place }))
+    }
+}
+
+/// One lane's records.
+pub struct LaneTokens {
+    file: Option<Arc<TokenFile>>,
+    lane: u16,
+    places: FxHashMap<Endpoint, u64>,
+}
+
+impl LaneTokens {
+    /// Calls `recall` with each record that the last process has left.
+    pub fn new(
+        file: Option<Arc<TokenFile>>,
+        lane: u16,
+        mut recall: impl FnMut(KeptTokens),
+    ) -> Self {
+        let found = file.iter().flat_map(|it| &it.found).filter(|it| it.1 == lane);
+        let places = found.inspect(|it| recall(it.2)).map(|it| (it.2.peer, it.0)).collect();
+        Self { file, lane, places }
+    }
+
+    pub fn keep(&mut self, tokens: KeptTokens) {
+        let Some(kept) = &self.file else { return };
+        let next = || kept.next_place.fetch_add(1, Relaxed);
+        let offset = *self.places.entry(tokens.peer).or_insert_with(next) * RECORD_BYTES as u64;
+        // Only the first write to a page needs room, so a failure leaves no older record behind.
+        let _ = kept.file.write_all_at(&encode(self.lane, tokens), offset);
+    }
+}
+
+fn encode(lane: u16, KeptTokens { peer, mark_id, own, heard }: KeptTokens) -> [u8; RECORD_BYTES] {
+    let mut record = [0; RECORD_BYTES];
+    let (checksum, body) = record.split_at_mut(size_of::<u32>());
+    let fields = (lane, peer.node, peer.lane, mark_id, own, heard);
+    borsh::to_writer(&mut *body, &fields).expect("it fits");
+    checksum.copy_from_slice(&crc32fast::hash(body).to_le_bytes());
+    record
+}
+
+fn decode(record: &[u8; RECORD_BYTES]) -> Option<(u16, KeptTokens)> {
+    let (checksum, mut body) = record.split_first_chunk()?;
+    (crc32fast::hash(body).to_le_bytes() == *checksum).then_some(())?;
+    let (own_lane, node, lane, mark_id, own, heard) =
+        borsh::BorshDeserialize::deserialize(&mut body).ok()?;
+    Some((own_lane, KeptTokens { peer: Endpoint { node, lane }, mark_id, own, heard }))
+}
+
+#[test]
+fn each_lane_recalls_its_own_last_records_and_none_that_is_damaged() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("tokens");
+    let start = || {
+        let (file, mut recalled) = (TokenFile::open(&path).unwrap(), [vec![], vec![]]);
+        let of = |lane: u16| {
+            LaneTokens::new(Some(file.clone()), lane, |it| recalled[usize::from(lane)].push(it))
+        };
+        ([0, 1].map(of), recalled)
+    };
+    let tokens = |node, round| {
+        let own = meridian_engine::Token { line: 1, round, salt: 2 };
+        KeptTokens { peer: Endpoint { node, lane: 0 }, mark_id: 9, own, heard: Default::default() }
+    };
+    let ([mut first, mut second], _) = start();
+    [tokens(1, 1), tokens(2, 1), tokens(1, 2)].into_iter().for_each(|it| first.keep(it));
+    second.keep(tokens(1, 5));
+    let ([mut first, _], recalled) = start();
+    assert_eq!(recalled, [vec![tokens(1, 2), tokens(2, 1)], vec![tokens(1, 5)]]);
+
+    [tokens(2, 3), tokens(3, 1)].into_iter().for_each(|it| first.keep(it));
+    first.file.unwrap().file.write_all_at(&[0xff], 10).unwrap();
+    assert_eq!(start().1, [vec![tokens(2, 3), tokens(3, 1)], vec![tokens(1, 5)]]);
+}

@@ -1,0 +1,148 @@
+//! A machine is put back, and its host gives no signal. Only its peers can tell, by a token or by an entry that they
+//! have from the undone time.
+
+use meridian_engine::Safeguard;
+use meridian_model::{NodeId, ReadAt, Request};
+use meridian_sim::{Check, Fault, Options, Shape, Violation};
+
+use crate::leaders::{confirm_a_transfer, on_the_brink, with_short_logs};
+use crate::scene::*;
+use crate::story::{Ending, Story, secs, without};
+
+fn silent(shape: Shape) -> Shape {
+    Shape { signals_restores: false, ..shape }
+}
+
+fn count(story: &Story, what: &str) -> u64 {
+    story.world.coverage().get(what).copied().unwrap_or(0)
+}
+
+/// The machine at `place` and its partner confirm a transfer that the third replica misses. The partner goes down, and
+/// the machine is put back. The third has heard it only before the transfer, so no log shows the fork.
+fn beside_a_laggard(place: usize, restarts: [bool; 2], options: Options) -> Ending {
+    let (mut story, restored) = with_a_snapshot(|| {
+        let story = Story::begin_in(silent(stock(3)), options)?;
+        let node = story.voters()[place];
+        Ok((story, node))
+    })?;
+    let nodes @ [leader, _, laggard] = story.nodes();
+    let partner = nodes[1 - place];
+    story.wait(secs(5))?;
+    story.part(&[laggard], &[restored, partner]);
+    assert!(story.pay(leader, 2, secs(1))?);
+    story.stop(partner);
+    story.revert_and_set_forward(restored);
+    // It sends many frames meanwhile, and must not get ahead of what the laggard has had.
+    story.wait(secs(20))?;
+    for (node, _) in [restored, laggard].into_iter().zip(restarts).filter(|it| it.1) {
+        story.restart_process(node);
+    }
+    story.then(Fault::Mend);
+    story.wait(secs(10))?;
+    let led_by = story.world.leader_of(0);
+    story.start(partner);
+    story.end(&[])?;
+    assert_eq!((led_by, count(&story, "forks found")), (None, 1), "{place} {restarts:?}");
+    Ok(())
+}
+
+#[test]
+fn a_peer_that_heard_the_undone_time_refuses_the_fork_also_across_restarts_of_either() -> Ending {
+    let restarts = [[false, false], [false, true], [true, false], [true, true]];
+    let mut cases = restarts.into_iter().flat_map(|it| [(0, it), (1, it)]);
+    cases.try_for_each(|(place, restarts)| beside_a_laggard(place, restarts, Options::default()))
+}
+
+#[test]
+fn without_tokens_a_restore_with_no_signal_loses_a_transfer() {
+    for restarts in [[false, false], [false, true], [true, false]] {
+        let found = without(Safeguard::Tokens, |options| beside_a_laggard(1, restarts, options));
+        assert_eq!(found, Some(Check::OneLog));
+    }
+}
+
+/// The leader is put back while its peers are down, and logs second entries.
+fn with_second_entries(shape: Shape) -> Result<(Story, [NodeId; 3]), Violation> {
+    let mut story = on_the_brink(silent(shape), confirm_a_transfer)?;
+    let nodes @ [leader, second, third] = story.nodes();
+    [second, third].into_iter().for_each(|node| story.stop(node));
+    story.revert_and_set_forward(leader);
+    let before = story.last_index(leader);
+    story.wait(ms(200))?;
+    assert!(story.last_index(leader) > before, "it has logged nothing");
+    Ok((story, nodes))
+}
+
+/// All three reboot, so no token is left. The one peer with the first entries may have them only in its checkpoint.
+fn all_reboot(shape: Shape, is_chained: bool) -> Ending {
+    let (mut story, nodes) = with_second_entries(shape)?;
+    story.stop(nodes[0]);
+    story.part(&story.outsiders(), &nodes);
+    nodes.into_iter().for_each(|node| story.start(node));
+    if !is_chained {
+        story.world.remove_safeguard(Safeguard::Chain);
+    }
+    story.then(Fault::Mend);
+    story.end(&[])?;
+    assert_eq!((count(&story, "forks found"), count(&story, "replicas_damaged")), (1, 0));
+    Ok(())
+}
+
+#[test]
+fn a_second_entry_is_found_by_its_checksum_after_every_machine_has_rebooted() -> Ending {
+    [stock(3), stock(6), with_short_logs(400, stock(4)), with_short_logs(300, stock(6))]
+        .into_iter()
+        .try_for_each(|shape| all_reboot(shape, true))
+}
+
+#[test]
+fn without_checksums_a_second_entry_passes_for_the_first() {
+    assert_eq!(all_reboot(stock(3), false).map_err(|it| it.check), Err(Check::OneLog));
+}
+
+/// Its peers have elected another and gone far on, and it hears only that one.
+#[test]
+fn a_later_leader_does_not_build_on_a_second_entry() -> Ending {
+    for shape in [stock(3), with_short_logs(400, stock(4))] {
+        let mut story = on_the_brink(silent(shape), confirm_a_transfer)?;
+        let [leader, second, third] = story.nodes();
+        story.mute(&[leader], &[second, third]);
+        story.revert_and_set_forward(leader);
+        story.world.remove_safeguard(Safeguard::Tokens);
+        story.wait(ms(200))?;
+        story.stop(leader);
+        story.then(Fault::Mend);
+        assert!(story.wait_until(secs(5), |it| it.leads(second))?);
+        for _ in 0..5 {
+            assert!(story.pay_from(second, (3, 1), secs(1))?);
+        }
+        story.part(&[leader], &[third]);
+        story.start(leader);
+        story.wait(secs(5))?;
+        story.end(&[])?;
+        assert_eq!(count(&story, "replicas_damaged"), 0);
+    }
+    Ok(())
+}
+
+/// In the undone time the leader only serves a read. So no peer has an entry to set against the transfer that it then
+/// logs below that read.
+#[test]
+fn a_forked_leader_drops_an_entry_that_no_peer_can_contradict() -> Ending {
+    let mut story = on_the_brink(silent(stock(3)), |story| {
+        story.wait(ms(30))?;
+        let (wallets, at) = ((1..=3).collect(), ReadAt::Timestamp(story.world.now()));
+        story.send(story.voters()[0], Request::Balances { wallets, at });
+        Ok(())
+    })?;
+    let [leader, second, third] = story.nodes();
+    story.mute(&[second], &[leader]);
+    story.part(&[second], &[third]);
+    story.revert_and_set_forward(leader);
+    story.wait(ms(200))?;
+    story.then(Fault::Mend);
+    story.part(&[second], &[third]);
+    assert!(story.wait_until(secs(10), |it| count(it, "tails_dropped") == 1)?);
+    story.wait(secs(5))?;
+    story.end(&[])
+}
