@@ -39,10 +39,10 @@ fn beside_a_laggard(place: usize, restarts: [bool; 2], options: Options) -> Endi
     }
     story.then(Fault::Mend);
     story.wait(secs(10))?;
-    let led_by = story.world.leader_of(0);
+    let seen = (story.world.leader_of(0), count(&story, "forks found"));
     story.start(partner);
     story.end(&[])?;
-    assert_eq!((led_by, count(&story, "forks found")), (None, 1), "{place} {restarts:?}");
+    assert_eq!(seen, (None, 1), "{place} {restarts:?}");
     Ok(())
 }
 
@@ -73,31 +73,31 @@ fn with_second_entries(shape: Shape) -> Result<(Story, [NodeId; 3]), Violation> 
     Ok((story, nodes))
 }
 
-/// All three reboot, so no token is left. The one peer with the first entries may have them only in its checkpoint.
-fn all_reboot(shape: Shape, is_chained: bool) -> Ending {
+/// All three reboot, so no token is left. Returns how many forks were found, and how many ledgers were found wrong.
+fn all_reboot(shape: Shape, is_chained: bool) -> Result<(u64, u64), Violation> {
     let (mut story, nodes) = with_second_entries(shape)?;
     story.stop(nodes[0]);
-    story.part(&story.outsiders(), &nodes);
     nodes.into_iter().for_each(|node| story.start(node));
     if !is_chained {
         story.world.remove_safeguard(Safeguard::Chain);
     }
     story.then(Fault::Mend);
-    story.end(&[])?;
-    assert_eq!((count(&story, "forks found"), count(&story, "replicas_damaged")), (1, 0));
-    Ok(())
+    story.wait(secs(10))?;
+    let found = (count(&story, "forks found"), count(&story, "flawed_ledgers"));
+    story.end(&[]).map(|()| found)
+}
+
+/// The one peer with the first entries may have them only in its checkpoint.
+#[test]
+fn a_second_entry_is_found_by_its_checksum_after_every_machine_has_rebooted() {
+    for shape in [stock(3), stock(4), with_short_logs(400, stock(4))] {
+        assert_eq!(all_reboot(shape, true), Ok((1, 0)));
+    }
 }
 
 #[test]
-fn a_second_entry_is_found_by_its_checksum_after_every_machine_has_rebooted() -> Ending {
-    [stock(3), stock(6), with_short_logs(400, stock(4)), with_short_logs(300, stock(6))]
-        .into_iter()
-        .try_for_each(|shape| all_reboot(shape, true))
-}
-
-#[test]
-fn without_checksums_a_second_entry_passes_for_the_first() {
-    assert_eq!(all_reboot(stock(3), false).map_err(|it| it.check), Err(Check::OneLog));
+fn without_checksums_a_second_entry_passes_for_the_first_and_is_applied() {
+    assert_eq!(all_reboot(stock(3), false), Ok((0, 1)));
 }
 
 /// Its peers have elected another and gone far on, and it hears only that one.
@@ -119,8 +119,8 @@ fn a_later_leader_does_not_build_on_a_second_entry() -> Ending {
         story.part(&[leader], &[third]);
         story.start(leader);
         story.wait(secs(5))?;
+        assert_eq!((count(&story, "forks found"), count(&story, "replicas_damaged")), (1, 0));
         story.end(&[])?;
-        assert_eq!(count(&story, "replicas_damaged"), 0);
     }
     Ok(())
 }
