@@ -168,6 +168,8 @@ For the rules as they stand, see [Joining](../docs/design.md#joining).
 - [two-time-lines](two-time-lines.md): two time lines served at once.
 - [two-frozen-machines](two-frozen-machines.md): two frozen machines served a stale strong read.
 - [third-clock](third-clock.md) †: two frozen machines misordered a transfer.
+- [third-clock-from-a-master](third-clock-from-a-master.md): so did two that were a whole region.
+- [seen](seen.md): a caller keeps its own order against any number of wrong clocks.
 - [gaps-in-joining](gaps-in-joining.md) †: a way past joining that is open.
 - [unsaved-proof](unsaved-proof.md): a node forgot how far time had come.
 - [short-step-unsaved](short-step-unsaved.md): a short step forward was served before it was saved.
@@ -370,7 +372,7 @@ For the rules as they stand, see [The operator's word](../docs/design.md#the-ope
 - [deaf-voter](deaf-voter.md): a node that heard nothing got no stand-in.
 - [slow-names](slow-names.md): slow name servers stopped every new connection.
 - [two-nodes-cut-off](two-nodes-cut-off.md): clients went to and fro between two nodes that were cut off.
-- [last-known-node](last-known-node.md) †: a client with an old cluster file depends on the last node that it knows.
+- [last-known-node](last-known-node.md): a client with an old cluster file depended on the last node that it knew, and now learns of others.
 - [slow-answer-slows-a-failover](slow-answer-slows-a-failover.md) †: one slow answer made a later failover slow.
 
 ### Sick and overloaded nodes

@@ -189,6 +189,7 @@ impl Driver {
             Effect::Forked => crate::forked::start_again(&self.node.store),
             Effect::Fetch { group, from } => self.fetch(group, from),
             Effect::Resync => self.node.clock.resync(),
+            Effect::CheckClock => self.node.clock.hurry(),
             Effect::Quarantined { group, damage } => tracing::error!(
                 group,
                 damage = damage.name(),

@@ -3,8 +3,8 @@
 
 use std::sync::Arc;
 
-use meridian_api::{Period, failure_of, pb, status_of};
-use meridian_cluster::Role;
+use meridian_api::{check_unit, failure_of, pb, status_of};
+use meridian_cluster::{ClusterFile, Role};
 use meridian_model::limits::Limit;
 use meridian_model::{Failure, Invalid, ReadAt, Reply, Request};
 use tonic::{Response, Status, Streaming};
@@ -41,6 +41,10 @@ pub fn failure(reply: Reply) -> Status {
     }
 }
 
+async fn pass<T: Sync>(call: &Call<T>, seen: i64) -> Result<(), Status> {
+    caller(call).pass(seen, Deadline::of(call)).await.map_err(status_of)
+}
+
 pub fn transfer_reply(reply: Reply) -> Result<pb::TransferReply, Status> {
     match reply {
         Reply::Transfer(outcome) => Ok(outcome.into()),
@@ -56,6 +60,18 @@ pub fn balances_reply(reply: Reply) -> Result<pb::BalancesReply, Status> {
     }
 }
 
+fn members_of(cluster: &ClusterFile) -> pb::Members {
+    let nodes = cluster.nodes.iter().map(|node| pb::Member {
+        name: node.name.clone(),
+        address: node.api.to_string(),
+        region: node.region.into(),
+        retired: node.retired.is_some(),
+    });
+    let ClusterFile { epoch, regions, shards, groups, .. } = *cluster;
+    let (cluster_id, nodes) = (cluster.id.clone(), nodes.collect());
+    pb::Members { cluster_id, epoch, regions, shards, groups, nodes }
+}
+
 #[tonic::async_trait]
 impl pb::ledger_server::Ledger for Ledger {
     type ExchangeStream = Exchange;
@@ -64,7 +80,8 @@ impl pb::ledger_server::Ledger for Ledger {
     type AuditStream = Parts<pb::AuditPart>;
 
     async fn now(&self, call: Call<pb::NowRequest>) -> Answer<pb::Interval> {
-        match caller(&call).ask_within(Request::Now, Deadline::of(&call)).await {
+        match caller(&call).ask_within(Request::Now, Deadline::of(&call), call.get_ref().seen).await
+        {
             Reply::Now(interval) => Ok(Response::new(interval.into())),
             other => Err(failure(other)),
         }
@@ -75,6 +92,7 @@ impl pb::ledger_server::Ledger for Ledger {
         call: Call<pb::OpenWalletsRequest>,
     ) -> Answer<pb::OpenWalletsReply> {
         require(&call, Role::Operator)?;
+        pass(&call, call.get_ref().seen).await?;
         let (topology, place) = (self.node.cluster.load().topology(), caller(&call).place);
         // The leaders would stop it too, but only after it had filled the ledger for good.
         let wallets_max = topology.wallets_max(self.node.id, self.node.wallets_max);
@@ -94,22 +112,25 @@ impl pb::ledger_server::Ledger for Ledger {
 
     async fn transfer(&self, call: Call<pb::Transfer>) -> Answer<pb::TransferReply> {
         require(&call, Role::Payer)?;
-        let left = Deadline::of(&call);
+        let (left, seen) = (Deadline::of(&call), call.get_ref().seen);
         let (caller, request) = (caller(&call), Request::Transfer(call.into_inner().try_into()?));
-        transfer_reply(caller.ask_within(request, left).await).map(Response::new)
+        transfer_reply(caller.ask_within(request, left, seen).await).map(Response::new)
     }
 
     async fn lookup(&self, call: Call<pb::LookupRequest>) -> Answer<pb::LookupReply> {
-        let left = Deadline::of(&call);
-        match caller(&call).ask_within(Request::Lookup(call.into_inner().try_into()?), left).await {
+        let (left, seen) = (Deadline::of(&call), call.get_ref().seen);
+        match caller(&call)
+            .ask_within(Request::Lookup(call.into_inner().try_into()?), left, seen)
+            .await
+        {
             Reply::Lookup(found) => Ok(Response::new(found.into())),
             other => Err(failure(other)),
         }
     }
 
     async fn balances(&self, call: Call<pb::BalancesRequest>) -> Answer<pb::BalancesReply> {
-        let left = Deadline::of(&call);
-        let reply = caller(&call).ask_within(call.into_inner().try_into()?, left).await;
+        let (left, seen) = (Deadline::of(&call), call.get_ref().seen);
+        let reply = caller(&call).ask_within(call.into_inner().try_into()?, left, seen).await;
         balances_reply(reply).map(Response::new)
     }
 
@@ -118,32 +139,40 @@ impl pb::ledger_server::Ledger for Ledger {
         Ok(Response::new(Exchange::new(caller(&call), call.into_inner(), may_transfer)))
     }
 
-    async fn routes(&self, _: Call<pb::RoutesRequest>) -> Answer<pb::RoutesReply> {
+    async fn routes(&self, call: Call<pb::RoutesRequest>) -> Answer<pb::RoutesReply> {
         let routes = self.node.recent_survey().await.routes();
-        Ok(Response::new(pb::RoutesReply { sick: self.node.lanes.are_best_avoided(), ..routes }))
+        let (cluster, sick) = (self.node.cluster.load(), self.node.lanes.are_best_avoided());
+        let is_news = call.get_ref().members_from_epoch.is_some_and(|from| cluster.epoch >= from);
+        let members = is_news.then(|| members_of(&cluster));
+        Ok(Response::new(pb::RoutesReply { sick, members, ..routes }))
     }
 
     async fn statement(&self, call: Call<pb::StatementRequest>) -> Answer<Self::StatementStream> {
+        pass(&call, call.get_ref().seen).await?;
         let caller = caller(&call);
-        let pb::StatementRequest { wallet, period } = call.into_inner();
-        let Period { after, until } = period.unwrap_or_default().try_into()?;
-        let read = self.long_reads.begin(Some(caller), Some(wallet), until).await?;
+        let pb::StatementRequest { wallet, period, .. } = call.into_inner();
+        let (read, after, cursors) =
+            self.long_reads.begin_period(caller, Some(wallet), period).await?;
         let empty = |timestamp| pb::StatementPart { timestamp, ..Default::default() };
-        Ok(Response::new(read.stream(empty, move |read, out| read.statement(wallet, after, out))))
+        Ok(Response::new(
+            read.stream(empty, move |read, out| read.statement(wallet, after, cursors, out)),
+        ))
     }
 
     async fn journal(&self, call: Call<pb::JournalRequest>) -> Answer<Self::JournalStream> {
+        pass(&call, call.get_ref().seen).await?;
         let caller = caller(&call);
-        let Period { after, until } = call.into_inner().period.unwrap_or_default().try_into()?;
-        let read = self.long_reads.begin(Some(caller), None, until).await?;
+        let period = call.into_inner().period;
+        let (read, after, cursors) = self.long_reads.begin_period(caller, None, period).await?;
         let empty = |timestamp| pb::JournalPart { timestamp, ..Default::default() };
-        Ok(Response::new(read.stream(empty, move |read, out| read.journal(after, out))))
+        Ok(Response::new(read.stream(empty, move |read, out| read.journal(after, cursors, out))))
     }
 
     async fn audit(&self, call: Call<pb::AuditRequest>) -> Answer<Self::AuditStream> {
+        pass(&call, call.get_ref().seen).await?;
         let caller = caller(&call);
-        let pb::AuditRequest { at, every_balance } = call.into_inner();
-        let at = ReadAt::try_from(at.unwrap_or_default())?;
+        let pb::AuditRequest { at, every_balance, .. } = call.into_inner();
+        let at = check_unit(at.unwrap_or_default().try_into()?).map_err(status_of)?;
         if at == ReadAt::Strong && !every_balance {
             return self.totals.audit(caller, &self.long_reads.thread).await.map(Response::new);
         }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use meridian_api::{AnswersBuilder, Transit, pb};
 use meridian_client::{Cause, Event};
 use meridian_engine::RequestTime;
-use meridian_model::{NodeId, Reply, Request};
+use meridian_model::{NodeId, NodeInfo, Reply, Request};
 use meridian_node::policy;
 use meridian_time::Span;
 
@@ -119,10 +119,14 @@ impl World {
                     let read = self.counter(node);
                     let transit = self.daemon(node).api.transits.entry(stream).or_default();
                     let sent = read - transit.of(batch.sent_micros, read);
-                    let mut times = batch.take_millis_left().map(|left| RequestTime {
-                        sent,
-                        deadline: sent + Span::from_millis(left.into()),
-                    });
+                    let mut times =
+                        batch.take_millis_left().zip(batch.take_seen()).map(|(left, seen)| {
+                            RequestTime {
+                                sent,
+                                seen,
+                                deadline: sent + Span::from_millis(left.into()),
+                            }
+                        });
                     let each = |tag, request| match (request, times.next().expect("each has one")) {
                         (Ok(request), time) => {
                             requests.push((Caller { stream, tag }, request, time))
@@ -183,6 +187,14 @@ impl World {
             routes.leaders.push(leader.into());
             routes.terms.push(term);
         }
+        let topology = &self.topology;
+        let member = |it: &NodeInfo| pb::Member {
+            region: it.region.into(),
+            retired: it.retired,
+            ..Default::default()
+        };
+        let (epoch, nodes) = (topology.epoch, topology.nodes.iter().map(member).collect());
+        routes.members = Some(pb::Members { epoch, nodes, ..Default::default() });
         routes
     }
 
