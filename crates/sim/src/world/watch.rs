@@ -313,12 +313,15 @@ impl Watch<'_> {
         disks.any(|disk| last_commit_on(disk, group, log) >= index)
     }
 
-    /// A log that has become shorter must still have its commits, unless a write-off has given those up.
+    /// A log that has become shorter must still have its commits, unless a write-off has given those up. After a fork a
+    /// node counts as an old disk, and drops its own tail.
     fn shortens(&self, log: &GroupLog, replica: &ReplicaView) -> Judgement {
         let disk = self.world.disk(self.node);
         let had = last_commit_on(disk, replica.group, log);
+        let process = self.world.nodes[usize::from(self.node)].process.as_ref();
         require!(
             had <= replica.log_end.index
+                || process.is_some_and(|it| it.has_forked)
                 || disk.is_unsound(replica.group)
                 || !log.written_off.is_empty(),
             Erasure,

@@ -2,7 +2,7 @@
 //!
 //! The machine and its partner confirm a transfer that the third replica, the laggard, misses. The partner goes down,
 //! and the machine is restored beside the laggard. The two must wait for the partner. Each story is told with the
-//! machine as a follower, and as the leader.
+//! machine as a follower, and as the leader. It is told again with no signal, and a laggard that heard the undone time.
 
 use meridian_model::{NodeId, Request};
 use meridian_sim::{Check, Fault, Loss, Options, Safeguard, Shape};
@@ -104,8 +104,11 @@ impl Disguise<'_> {
     }
 
     fn hides_nothing(self) -> Ending {
-        (usize::from(!self.may_lead)..2)
-            .try_for_each(|place| self.tell(place, false, Options::default()))
+        let unsignalled = Self { shape: Shape { signals_restores: false, ..self.shape }, ..self };
+        (usize::from(!self.may_lead)..2).try_for_each(|place| {
+            self.tell(place, false, Options::default())?;
+            unsignalled.tell(place, true, Options::default())
+        })
     }
 }
 

@@ -1,6 +1,7 @@
 //! One replica, told exactly what its peers would tell it. These are schedules so narrow that the
 //! simulator's seeds do not find them.
 
+mod chain;
 mod changes;
 mod starts;
 mod vetting;
@@ -104,6 +105,8 @@ impl Scene {
             has_sequel: false,
             count: 0,
             gaps: 0,
+            token: Default::default(),
+            echoed_token: Default::default(),
             from_boot: 1,
             knows_boot: false,
             sequence: 0,
