@@ -140,6 +140,7 @@ One entry each: how it showed, the cause, the fix, its cost and the test. Read t
 - [copy-with-a-spoilt-prefix](copy-with-a-spoilt-prefix.md): a copy with a spoilt prefix never ended.
 - [repair-cut-link](repair-cut-link.md): no repair crossed a cut link.
 - [copy-from-a-wrong-follower](copy-from-a-wrong-follower.md) †: a copy of a wrong follower outvoted a right leader.
+- [forks](forks.md): tokens and chained checksums, by which peers find a restore that no host signals.
 - [copies-are-no-votes](copies-are-no-votes.md): a copy and its source count as one vote, and the loser's book is kept.
 - [slow-disk-no-repair](slow-disk-no-repair.md): no repair finished on a slow disk under load.
 - [first-checkpoint-hangs](first-checkpoint-hangs.md): a leader whose first checkpoint hung blocked a move.

@@ -177,8 +177,11 @@ fn start_lanes(
     let complain = |error: &io::Error| {
         tracing::warn!(path = %path.display(), %error, "cannot keep the links' tokens, so a restart forgets them");
     };
-    let tokens =
-        mark.is_kept().then(|| TokenFile::open(&path).inspect_err(complain).ok()).flatten();
+    let tokens = mark
+        .is_kept()
+        .then(|| TokenFile::open(&path, &node.folder).inspect_err(complain).ok())
+        .flatten();
+    tokens.clone().map_or(Ok(()), TokenFile::keep_copying)?;
     let surroundings = Surroundings {
         tokens,
         lanes: node.lanes.clone(),

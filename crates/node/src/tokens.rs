@@ -1,13 +1,16 @@
 //! Keeps the lanes' [`KeptTokens`] in a file of shared memory, beside the mark. Without it the node works as ever, and
 //! a restart forgets what it has sent and heard.
+//!
+//! A copy in the data folder keeps what it has heard across a reboot.
 
-use std::fs::File;
-use std::io::{self, Read};
+use std::fs::{self, File};
+use std::io;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use meridian_engine::KeptTokens;
 use meridian_model::Endpoint;
@@ -16,26 +19,63 @@ use rustc_hash::FxHashMap;
 
 /// It divides a page, so a record is written whole or not at all.
 const RECORD_BYTES: usize = 64;
+const COPY: &str = "link-tokens";
+/// A power cut loses what was heard since the last copy.
+const COPYING: Duration = Duration::from_secs(1);
 
 pub struct TokenFile {
     file: File,
+    copy: PathBuf,
     /// With the place and the lane of each.
     found: Vec<(u64, u16, KeptTokens)>,
     next_place: AtomicU64,
 }
 
 impl TokenFile {
-    /// Only for the process that has the mark, whose lock serves for both.
-    pub fn open(path: &Path) -> io::Result<Arc<Self>> {
-        let (mut file, mut bytes) = (shared_memory::open_unlocked(path)?, Vec::new());
-        file.read_to_end(&mut bytes)?;
+    /// Only for the process that has the mark, whose lock serves for both. `folder` is the data folder.
+    pub fn open(path: &Path, folder: &Path) -> io::Result<Arc<Self>> {
+        let (file, copy) = (shared_memory::open_unlocked(path)?, folder.join(COPY));
+        let mut bytes = read_records(&file)?;
+        if bytes.is_empty() {
+            // The copy lags, so it cannot tell what we last sent. No mark has the id 0.
+            let copied = fs::read(&copy).unwrap_or_default();
+            let records = copied.as_chunks().0.iter().filter_map(decode);
+            bytes.extend(
+                records.flat_map(|(lane, it)| encode(lane, KeptTokens { mark_id: 0, ..it })),
+            );
+            file.write_all_at(&bytes, 0)?;
+        }
         let (records, _) = bytes.as_chunks::<RECORD_BYTES>();
         let found = (0..).zip(records).filter_map(|(place, record)| {
             decode(record).map(|(lane, tokens)| (place, lane, tokens))
         });
         let (found, next_place) = (found.collect(), (records.len() as u64).into());
-        Ok(Arc::new(Self { file, found, next_place }))
+        Ok(Arc::new(Self { file, copy, found, next_place }))
     }
+
+    /// In place, since each record has its own checksum.
+    fn save_copy(&self) -> io::Result<()> {
+        let bytes = read_records(&self.file)?;
+        let copy = File::options().write(true).create(true).truncate(false).open(&self.copy)?;
+        copy.write_all_at(&bytes, 0)?;
+        copy.set_len(bytes.len() as u64)?;
+        copy.sync_data()
+    }
+
+    pub fn keep_copying(self: Arc<Self>) -> io::Result<()> {
+        let copy = move || loop {
+            std::thread::sleep(COPYING);
+            // An older copy is still true, and the node reports a failing disk in other ways.
+            let _ = self.save_copy();
+        };
+        std::thread::Builder::new().name("tokens".into()).spawn(copy).map(drop)
+    }
+}
+
+fn read_records(file: &File) -> io::Result<Vec<u8>> {
+    let mut bytes = vec![0; file.metadata()?.len() as usize];
+    file.read_exact_at(&mut bytes, 0)?;
+    Ok(bytes)
 }
 
 /// One lane's records.
@@ -88,7 +128,8 @@ fn each_lane_recalls_its_own_last_records_and_none_that_is_damaged() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("tokens");
     let start = || {
-        let (file, mut recalled) = (TokenFile::open(&path).unwrap(), [vec![], vec![]]);
+        let (file, mut recalled) =
+            (TokenFile::open(&path, folder.path()).unwrap(), [vec![], vec![]]);
         let of = |lane: u16| {
             LaneTokens::new(Some(file.clone()), lane, |it| recalled[usize::from(lane)].push(it))
         };
@@ -105,6 +146,14 @@ fn each_lane_recalls_its_own_last_records_and_none_that_is_damaged() {
     assert_eq!(recalled, [vec![tokens(1, 2), tokens(2, 1)], vec![tokens(1, 5)]]);
 
     [tokens(2, 3), tokens(3, 1)].into_iter().for_each(|it| first.keep(it));
-    first.file.unwrap().file.write_all_at(&[0xff], 10).unwrap();
-    assert_eq!(start().1, [vec![tokens(2, 3), tokens(3, 1)], vec![tokens(1, 5)]]);
+    let file = first.file.unwrap();
+    file.file.write_all_at(&[0xff], 10).unwrap();
+    let kept = [vec![tokens(2, 3), tokens(3, 1)], vec![tokens(1, 5)]];
+    assert_eq!(start().1, kept);
+
+    file.save_copy().unwrap();
+    fs::remove_file(&path).unwrap();
+    let unmarked = |it| KeptTokens { mark_id: 0, ..it };
+    let after_a_reboot = kept.map(|lane| Vec::from_iter(lane.into_iter().map(unmarked)));
+    assert_eq!([start().1, start().1], [after_a_reboot.clone(), after_a_reboot]);
 }

@@ -83,6 +83,31 @@ fn a_recorded_restore_overrides_the_mark_and_a_release_until_the_replicas_have_c
     assert_eq!(cluster.balances(&[1, 2]), [90, 110]);
 }
 
+/// Old tokens under a good mark are what a snapshot leaves, if the host gives no signal.
+#[test]
+fn a_node_that_its_peers_prove_forked_starts_again_by_itself_and_recovers() {
+    let mut cluster = Cluster::start();
+    cluster.open(2, 100);
+    cluster.fleet.wait_for(Goal::Whole).unwrap();
+    let path = cluster.fleet.cluster().tokens_path(1);
+    let old = std::fs::read(&path).unwrap();
+    cluster.fleet.kill("node2").unwrap();
+    for id in 1..=20 {
+        cluster.pay(id, &[(1, -1), (2, 1)]);
+    }
+    eventually("node1 has drawn new tokens", || std::fs::read(&path).unwrap() != old);
+    ["node1", "node0"].iter().for_each(|name| cluster.fleet.kill_process(name).unwrap());
+    std::fs::write(&path, old).unwrap();
+    ["node0", "node1", "node2"].iter().for_each(|name| cluster.fleet.start(name).unwrap());
+
+    let log = || std::fs::read_to_string(cluster.fleet.log_path("node1")).unwrap();
+    eventually("it has caught up", || log().contains("have caught up since the restore"));
+    assert_eq!(log().matches("that this node never sent").count(), 1);
+    assert!(cluster.fleet.missing().is_empty(), "no process ends");
+    assert!(!cluster.fleet.data_dir("node1").unwrap().join("forked").exists());
+    assert_eq!(cluster.balances(&[1, 2]), [80, 120]);
+}
+
 #[test]
 fn a_proved_start_rejoins_beside_a_dead_node_while_its_masters_are_silent() {
     let mut cluster = short_of_a_node();

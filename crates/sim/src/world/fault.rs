@@ -553,7 +553,7 @@ impl World {
         let lost = std::mem::replace(&mut node.disk, left);
         if is_lost {
             node.lost_disks.push((*lost).clone());
-            node.saved_past = Default::default();
+            (node.saved_past, node.copied_tokens) = Default::default();
             // The disk in memory has no positions by which to tell that it is old.
             node.mark = node.mark.take().filter(|_| lost.real().is_some());
         }

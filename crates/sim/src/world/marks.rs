@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use meridian_engine::KeptTokens;
 use meridian_model::{Endpoint, NodeId};
 use meridian_store::{Mark, Rememberers, RestoreRecord, Unproved};
-use meridian_time::Generation;
+use meridian_time::{Generation, Span};
 
 use super::World;
 use super::node::Process;
@@ -53,8 +53,29 @@ impl World {
         }
     }
 
+    /// Those of the process that is starting. After a reboot it has only what it had heard.
+    pub(super) fn take_tokens(&mut self, id: NodeId) -> Tokens {
+        let node = &mut self.nodes[usize::from(id)];
+        let mut tokens = std::mem::take(&mut node.tokens);
+        if tokens.is_empty() {
+            tokens = node.copied_tokens.0.clone();
+            tokens.values_mut().for_each(|it| it.mark_id = 0);
+        }
+        tokens
+    }
+
+    fn copy_tokens_if_due(&mut self, id: NodeId) {
+        let node = &mut self.nodes[usize::from(id)];
+        if self.now >= node.copied_tokens.1.max(node.disk_stalled_until)
+            && let Some(process) = &node.process
+        {
+            node.copied_tokens = (process.tokens.clone(), self.now + Span::from_secs(1));
+        }
+    }
+
     /// The driver's duties before a turn.
     pub(super) fn serve_mark(&mut self, me: Endpoint) {
+        self.copy_tokens_if_due(me.node);
         self.advance_mark(me.node);
         self.remind_masters(me.node);
         let is_restored = self.is_restore_recorded(me.node);

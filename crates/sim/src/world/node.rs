@@ -29,6 +29,8 @@ pub struct Node {
     /// What its last process left in the machine's memory.
     pub mark: Option<Mark>,
     pub tokens: Tokens,
+    /// Their copy on its disk, and when it next makes one.
+    pub copied_tokens: (Tokens, Timestamp),
     /// Oldest first, each with the cluster file and the memory of its time.
     pub backups: Vec<(Image, Arc<Topology>, Memory)>,
     /// The disks that faults have taken from it.
@@ -137,7 +139,7 @@ impl World {
         let mut stored = disk.open(&self.wanted_on(id));
         let (counter, mark) = (self.counter(id), self.take_mark(id));
         let past = mark.past_or(self.nodes[usize::from(id)].saved_past.0);
-        let tokens = std::mem::take(&mut self.nodes[usize::from(id)].tokens);
+        let tokens = self.take_tokens(id);
         let has_forked = self.is_fork_recorded(id);
         let lane = |lane| {
             let me = Endpoint { node: id, lane };

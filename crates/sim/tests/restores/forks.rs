@@ -61,6 +61,29 @@ fn without_tokens_a_restore_with_no_signal_loses_a_transfer() {
     }
 }
 
+/// Its disk is good, so the operator may release it. The restored machine would then be its majority.
+#[test]
+fn a_peer_that_has_rebooted_and_is_released_still_refuses_the_fork() -> Ending {
+    let (mut story, restored) = with_a_snapshot(|| {
+        let story = begin(silent(stock(3)))?;
+        let node = story.voters()[1];
+        Ok((story, node))
+    })?;
+    let [leader, _, laggard] = story.nodes();
+    story.wait(secs(6))?;
+    story.stop(laggard);
+    assert!(story.pay(leader, 2, secs(1))?);
+    story.stop(leader);
+    story.revert_and_set_forward(restored);
+    story.start(laggard);
+    story.wait(secs(10))?;
+    story.then(Fault::Release { node: laggard, group: 0 });
+    story.wait(secs(10))?;
+    assert_eq!((story.world.leader_of(0), count(&story, "forks found")), (None, 1));
+    story.start(leader);
+    story.end(&[])
+}
+
 /// The leader is put back while its peers are down, and logs second entries.
 fn with_second_entries(shape: Shape) -> Result<(Story, [NodeId; 3]), Violation> {
     let mut story = on_the_brink(silent(shape), confirm_a_transfer)?;
@@ -73,7 +96,7 @@ fn with_second_entries(shape: Shape) -> Result<(Story, [NodeId; 3]), Violation> 
     Ok((story, nodes))
 }
 
-/// All three reboot, so no token is left. Returns how many forks were found, and how many ledgers were found wrong.
+/// All three reboot, so the leader no longer knows its own tokens. Returns how many forks were found, and how many ledgers were found wrong.
 fn all_reboot(shape: Shape, is_chained: bool) -> Result<(u64, u64), Violation> {
     let (mut story, nodes) = with_second_entries(shape)?;
     story.stop(nodes[0]);
