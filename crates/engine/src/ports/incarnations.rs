@@ -45,10 +45,10 @@ impl Incarnations {
 /// Packed, because every append and every write of the log carries one.
 impl BorshSerialize for Incarnations {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        put(writer, self.0.len() as u64)?;
+        put_varint(writer, self.0.len() as u64)?;
         self.iter().try_for_each(|(replica, Incarnation { count, salt })| {
-            put(writer, replica)?;
-            put(writer, count)?;
+            put_varint(writer, replica)?;
+            put_varint(writer, count)?;
             salt.serialize(writer)
         })
     }
@@ -57,15 +57,15 @@ impl BorshSerialize for Incarnations {
 impl BorshDeserialize for Incarnations {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let mut all = Vec::new();
-        for _ in 0..take(reader)? {
-            let (replica, count) = (take(reader)?, take(reader)?);
+        for _ in 0..take_varint(reader)? {
+            let (replica, count) = (take_varint(reader)?, take_varint(reader)?);
             all.push((replica, Incarnation { count, salt: u32::deserialize_reader(reader)? }));
         }
         Ok(Self(all.into()))
     }
 }
 
-fn put(writer: &mut impl io::Write, mut value: u64) -> io::Result<()> {
+pub(crate) fn put_varint(writer: &mut impl io::Write, mut value: u64) -> io::Result<()> {
     while value >= 0x80 {
         writer.write_all(&[value as u8 | 0x80])?;
         value >>= 7;
@@ -73,7 +73,7 @@ fn put(writer: &mut impl io::Write, mut value: u64) -> io::Result<()> {
     writer.write_all(&[value as u8])
 }
 
-fn take(reader: &mut impl io::Read) -> io::Result<u64> {
+pub(crate) fn take_varint(reader: &mut impl io::Read) -> io::Result<u64> {
     let mut value = 0;
     for shift in (0..u64::BITS).step_by(7) {
         let byte = u8::deserialize_reader(reader)?;

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_model::NodeId;
 use raft::eraftpb::{self, Entry, EntryType, MessageType};
 
-use crate::ports::{BookSize, Breach};
+use crate::ports::{BookSize, Breach, put_varint, take_varint};
 
 /// Raft's id for a replica: the index of the entry that added it, and its node. So an id is
 /// never used twice, and a later replica on a node has a higher one.
@@ -99,10 +99,26 @@ pub struct LogEnd {
 }
 
 /// Of an entry of the sender's log, and those of its term before it: see `replica/chain.rs`.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug)]
 pub struct Checksum {
     pub entry: LogEnd,
     pub value: u64,
+}
+
+/// Packed, because every append and every acknowledgement carries one.
+impl BorshSerialize for Checksum {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        put_varint(writer, self.entry.term)?;
+        put_varint(writer, self.entry.index)?;
+        self.value.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Checksum {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let entry = LogEnd { term: take_varint(reader)?, index: take_varint(reader)? };
+        Ok(Self { entry, value: u64::deserialize_reader(reader)? })
+    }
 }
 
 /// Of a replica's ledger, once it has applied the log up to `index`.
