@@ -231,7 +231,8 @@ pub enum ReplicaMessage {
     },
 }
 
-/// Encoded by hand, because protobuf walks every message twice and copies its entries.
+/// Encoded by hand, because protobuf walks every message twice and copies its entries. Its numbers are packed, since
+/// a starved node pays for each byte.
 pub struct RaftMessage(pub Box<eraftpb::Message>);
 
 impl fmt::Debug for RaftMessage {
@@ -251,10 +252,12 @@ impl BorshSerialize for RaftMessage {
         let m = &self.0;
         (m.msg_type as u8, m.reject, &m.context[..]).serialize(writer)?;
         [m.to, m.from, m.term, m.log_term, m.index, m.commit, m.commit_term, m.reject_hint]
-            .serialize(writer)?;
-        (m.entries.len() as u32).serialize(writer)?;
+            .into_iter()
+            .try_for_each(|it| put_varint(writer, it))?;
+        put_varint(writer, m.entries.len() as u64)?;
         m.entries.iter().try_for_each(|entry| {
-            (entry.entry_type as u8, entry.term, entry.index, &entry.data[..]).serialize(writer)
+            [entry.term, entry.index].into_iter().try_for_each(|it| put_varint(writer, it))?;
+            (entry.entry_type as u8, &entry.data[..]).serialize(writer)
         })
     }
 }
@@ -265,10 +268,15 @@ impl BorshDeserialize for RaftMessage {
         let (kind, reject, context) = <(u8, bool, Vec<u8>)>::deserialize_reader(reader)?;
         m.msg_type = MessageType::from_i32(kind.into()).ok_or(io::ErrorKind::InvalidData)?;
         (m.reject, m.context) = (reject, context.into());
+        let mut numbers = [0; 8];
+        for number in &mut numbers {
+            *number = take_varint(reader)?;
+        }
         [m.to, m.from, m.term, m.log_term, m.index, m.commit, m.commit_term, m.reject_hint] =
-            BorshDeserialize::deserialize_reader(reader)?;
-        for _ in 0..u32::deserialize_reader(reader)? {
-            let (kind, term, index, data) = <(u8, u64, u64, Vec<u8>)>::deserialize_reader(reader)?;
+            numbers;
+        for _ in 0..take_varint(reader)? {
+            let (term, index) = (take_varint(reader)?, take_varint(reader)?);
+            let (kind, data) = <(u8, Vec<u8>)>::deserialize_reader(reader)?;
             let entry_type = EntryType::from_i32(kind.into()).ok_or(io::ErrorKind::InvalidData)?;
             m.entries.push(Entry {
                 entry_type,
