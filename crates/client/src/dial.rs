@@ -5,25 +5,24 @@ use std::sync::{Arc, RwLock, RwLockReadGuard};
 use std::time::Duration;
 
 use futures_util::future::select_ok;
-use meridian_api::{Bearer, pb};
-use meridian_cluster::{API_SERVER_NAME, Address, ClusterFile, Lookup, Role};
+use meridian_api::pb;
+use meridian_cluster::{Address, ClusterFile, Lookup};
 use meridian_model::NodeId;
 use tonic::Status;
 use tonic::service::interceptor::InterceptedService;
-use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Uri};
+use tonic::transport::{Channel, Endpoint, Uri};
 
+use crate::keyring::Keyring;
 use crate::{Cause, SetupError};
 
-pub type Ledger = pb::ledger_client::LedgerClient<InterceptedService<Channel, Bearer>>;
-pub type Admin = pb::admin_client::AdminClient<InterceptedService<Channel, Bearer>>;
+pub type Ledger = pb::ledger_client::LedgerClient<InterceptedService<Channel, Keyring>>;
+pub type Admin = pb::admin_client::AdminClient<InterceptedService<Channel, Keyring>>;
 
 /// Enough for a million items a second across 100 ms.
 const WINDOW_BYTES: u32 = 8 << 20;
 
 /// A backstop that frees dead connections. Requests notice silence much sooner by themselves.
 const KEEP_ALIVE: Duration = Duration::from_secs(10);
-
-const BYTE_ORDER_MARK: char = '\u{feff}';
 
 /// What a cluster with keys wants of its clients.
 #[derive(Clone)]
@@ -36,8 +35,7 @@ pub struct Credentials {
 pub struct Dialer {
     cluster_id: String,
     known: RwLock<Known>,
-    tls: Option<ClientTlsConfig>,
-    bearer: Bearer,
+    pub keyring: Keyring,
 }
 
 struct Known {
@@ -69,24 +67,12 @@ pub struct Connection {
     pub admin: Admin,
 }
 
-impl Credentials {
-    /// From the folder that the file names, or `None` if the cluster has no keys.
-    pub(crate) fn of(cluster: &ClusterFile, role: Role) -> Result<Option<Self>, SetupError> {
-        let Some(secrets) = cluster.secrets() else { return Ok(None) };
-        let (ca_pem, token) = (secrets.ca_pem()?, secrets.client_token(role)?.expose().clone());
-        Ok(Some(Self { ca_pem, token }))
-    }
-}
-
 impl Dialer {
-    pub fn new(
-        cluster: &ClusterFile,
-        credentials: Option<&Credentials>,
-    ) -> Result<Self, SetupError> {
+    pub fn new(cluster: &ClusterFile, keyring: Keyring) -> Self {
         let nodes = cluster.nodes.iter().map(|it| Target::new(&it.name, it.api.clone())).collect();
         let active = cluster.active_nodes().map(|(id, _)| id).collect();
         let known = Known { epoch: cluster.epoch, nodes, active, members: None };
-        Self::with(cluster.id.clone(), known, credentials)
+        Self { cluster_id: cluster.id.clone(), known: known.into(), keyring }
     }
 
     /// For nodes of which only the addresses are known.
@@ -96,25 +82,11 @@ impl Dialer {
     ) -> Result<Self, SetupError> {
         let nodes = seeds.iter().map(|address| Target::new("a node", address.clone())).collect();
         let known = Known { epoch: 0, nodes, active: Vec::new(), members: None };
-        Self::with(String::new(), known, credentials)
-    }
-
-    fn with(
-        cluster_id: String,
-        known: Known,
-        credentials: Option<&Credentials>,
-    ) -> Result<Self, SetupError> {
-        let (tls, bearer) = match credentials {
-            None => (None, Bearer::default()),
-            Some(Credentials { ca_pem, token }) => {
-                let authority = Certificate::from_pem(ca_pem.trim_start_matches(BYTE_ORDER_MARK));
-                let tls =
-                    ClientTlsConfig::new().ca_certificate(authority).domain_name(API_SERVER_NAME);
-                let bearer = Bearer::new(token.trim_start_matches(BYTE_ORDER_MARK).trim());
-                (Some(tls), bearer.map_err(|_| SetupError::Token)?)
-            }
-        };
-        Ok(Self { cluster_id, known: RwLock::new(known), tls, bearer })
+        Ok(Self {
+            cluster_id: String::new(),
+            known: known.into(),
+            keyring: Keyring::fixed(credentials)?,
+        })
     }
 
     fn known(&self) -> RwLockReadGuard<'_, Known> {
@@ -175,27 +147,23 @@ impl Dialer {
     /// A failure here means that no request has left.
     pub async fn connect(&self, node: NodeId) -> Result<Connection, Cause> {
         let Target { label, address, .. } = &*self.target(node);
-        let origin = format!("{}://{address}", self.scheme()).parse();
+        let origin = format!("{}://{address}", self.keyring.scheme()).parse();
         let origin = &origin.map_err(|error| Cause::broken(label, &error))?;
         let tries = self.look_up(node).await?.into_iter().map(|at| Box::pin(self.open(at, origin)));
         let (channel, _) = select_ok(tries).await.map_err(|error| Cause::broken(label, &error))?;
-        let service = InterceptedService::new(channel, self.bearer.clone());
+        let service = InterceptedService::new(channel, self.keyring.clone());
         Ok(Connection { ledger: Ledger::new(service.clone()), admin: Admin::new(service) })
     }
 
-    fn scheme(&self) -> &'static str {
-        if self.tls.is_some() { "https" } else { "http" }
-    }
-
     async fn open(&self, at: SocketAddr, origin: &Uri) -> Result<Channel, tonic::transport::Error> {
-        let endpoint = Endpoint::from_shared(format!("{}://{at}", self.scheme()))?
+        let endpoint = Endpoint::from_shared(format!("{}://{at}", self.keyring.scheme()))?
             .origin(origin.clone())
             .initial_stream_window_size(WINDOW_BYTES)
             .initial_connection_window_size(2 * WINDOW_BYTES)
             .http2_keep_alive_interval(KEEP_ALIVE)
             .keep_alive_timeout(KEEP_ALIVE);
-        match &self.tls {
-            Some(tls) => endpoint.tls_config(tls.clone())?.connect().await,
+        match self.keyring.tls().await {
+            Some(tls) => endpoint.tls_config(tls)?.connect().await,
             None => endpoint.connect().await,
         }
     }

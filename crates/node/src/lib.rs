@@ -14,6 +14,7 @@ mod crew;
 mod folder;
 mod forked;
 mod host;
+mod keys;
 mod lane;
 mod leave;
 mod log_output;
@@ -90,6 +91,8 @@ struct Node {
     has_moved: bool,
     disk_watch: Arc<observe::DiskWatch>,
     access: service::Access,
+    /// None on a cluster without keys.
+    keys: Option<keys::Keys>,
     ports: port::Ports,
     /// The wallets that it has memory for, over all its replicas.
     wallets_max: u64,

@@ -11,6 +11,7 @@ use super::Replica;
 use super::log::LAG_MAX;
 use crate::lane::Lane;
 use crate::ports::Room;
+use crate::timing;
 use crate::wire::ReplicaId;
 
 impl Replica {
@@ -29,11 +30,20 @@ impl Replica {
         is_ample(node).cmp(&is_ample(self.id.node()))
     }
 
+    /// It is lenient, since a hiccup or a change of leader must not be reported as a full disk.
+    fn keeps_up(&self, lane: &Lane, voter: ReplicaId) -> bool {
+        let raft = &self.raft.raft;
+        let matched = raft.prs().get(voter.0).map_or(0, |it| it.matched);
+        lane.now - self.led_since < timing::STEADY
+            || self.heard_within(lane, voter, timing::STEADY)
+                && matched + 16 * LAG_MAX >= raft.raft_log.committed
+    }
+
     /// Whether new transfers would have to be saved on a disk that is short of room.
     pub fn lacks_disk_room(&self, lane: &Lane) -> bool {
         let voters = &self.members.voters;
         let is_ample = |it: &&ReplicaId| self.room_of(lane, it.node()) == Room::Ample;
-        let keeps_up = |it: &&ReplicaId| **it == self.id || self.is_caught_up(lane, **it);
+        let keeps_up = |it: &&ReplicaId| **it == self.id || self.keeps_up(lane, **it);
         let ample = || voters.iter().filter(is_ample);
         lane.health.vitals.room == Room::Full
             || ample().count() < voters.len()
