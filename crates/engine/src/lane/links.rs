@@ -74,9 +74,9 @@ impl Link {
     /// More frames would gain little, and their headers would lengthen the queue. Distance is no queue.
     #[inline]
     fn is_paced(&self, lags: &Lags, now: Monotonic) -> bool {
-        let distance = lags.excess(self.trips.distance().unwrap_or(Span::ZERO));
+        let distance = self.trips.distance().unwrap_or(Span::ZERO);
         now - self.sent_at < timing::PACED_GAP
-            && lags.of(Some(&self.round_trips), now) - distance > timing::PACED_GAP
+            && lags.queue(&self.round_trips, distance, now) > timing::PACED_GAP
     }
 }
 
