@@ -1,18 +1,17 @@
-//! `audit --transfers` names what a write-off has left half applied.
+//! What a write-off or a restore leaves half applied is named by `audit --transfers`, and is never posted again.
 
-use meridian_fleet::{Goal, disk};
+use meridian_client::Error;
+use meridian_fleet::{Goal, block_on, disk};
 use serde_json::json;
 
-use crate::harness::{Cluster, eventually, small};
+use crate::harness::{Cluster, eventually, small, transfer};
+
+const PAYER: u64 = 1;
 
 /// Bob's group loses a credit and the debit that passed it on, so every balance is still right.
 #[test]
 fn an_audit_names_each_half_applied_transfer_although_the_money_adds_up() {
-    let mut layout = small();
-    layout.nodes = 5;
-    let mut cluster = Cluster::start_with(&layout);
-    cluster.open(200, 100);
-    cluster.fleet.wait_for(Goal::Whole).unwrap();
+    let (mut cluster, [one, two, survivor], _) = start_with_groups_apart();
     let topology = cluster.fleet.cluster().topology();
     let nodes_of = |wallet| &topology.placement[topology.sharding.group_of(wallet) as usize].wanted;
     let is_apart = |bob, other| {
@@ -20,27 +19,17 @@ fn an_audit_names_each_half_applied_transfer_although_the_money_adds_up() {
     };
     let (bob, others) = (1, Vec::from_iter((2..=200).filter(|&it| is_apart(1, it)).take(2)));
     let (alice, carol) = (others[0], others[1]);
-    let [one, two, survivor] = [0, 1, 2].map(|at| format!("node{}", nodes_of(bob)[at]));
     cluster.pay(1, &[(alice, -1), (carol, 1)]);
     assert!(cluster.run("audit --transfers").succeeds().contains("applied in full"));
 
     cluster.fleet.kill(&survivor).unwrap();
     let credit = cluster.pay(2, &[(alice, -9), (bob, 9)]);
-    let debit = crate::harness::transfer(3, &[(bob, -9), (carol, 9)]);
+    let debit = transfer(3, &[(bob, -9), (carol, 9)]);
     let debit = meridian_model::Transfer::new(3, Some(carol), debit.legs, None, "".into());
-    let debit = meridian_fleet::block_on(cluster.client.transfer(debit.unwrap())).unwrap();
+    let debit = block_on(cluster.client.transfer(debit.unwrap())).unwrap();
     // A statement closes each log above both, so their owners' logs have their Commits.
     cluster.run("audit --transfers").succeeds();
-    for name in [&one, &two] {
-        cluster.fleet.kill(name).unwrap();
-        disk::erase(&cluster.fleet.data_dir(name).unwrap()).unwrap();
-    }
-    cluster.fleet.start(&survivor).unwrap();
-    let write_off = format!("release --write-off {one},{two} --accept-data-loss");
-    eventually("every group is led", || {
-        cluster.run(&write_off);
-        cluster.run("status --wait led --timeout-s 2").0.status.success()
-    });
+    write_off(&mut cluster, [&one, &two], &survivor);
 
     cluster.run("audit --journal").succeeds();
     cluster.run("audit --transfers").fails(1, &format!("id 3  confirmed but not posted: {bob}:-9"));
@@ -55,4 +44,89 @@ fn an_audit_names_each_half_applied_transfer_although_the_money_adds_up() {
     ];
     assert_eq!(named("audit --transfers --json"), due);
     assert_eq!(named(&format!("audit --transfers --json --after {}", credit.timestamp)), due[1..]);
+}
+
+/// The nodes of wallet 1's group, and a wallet whose group keeps a majority without the first two of them.
+fn start_with_groups_apart() -> (Cluster, [String; 3], u64) {
+    let mut layout = small();
+    layout.nodes = 5;
+    let cluster = Cluster::start_with(&layout);
+    cluster.open(200, 100);
+    cluster.fleet.wait_for(Goal::Whole).unwrap();
+    let topology = cluster.fleet.cluster().topology();
+    let nodes_of = |wallet| &topology.placement[topology.sharding.group_of(wallet) as usize].wanted;
+    let is_apart =
+        |&other: &u64| !nodes_of(PAYER)[..2].iter().all(|it| nodes_of(other).contains(it));
+    let names = [0, 1, 2].map(|at| format!("node{}", nodes_of(PAYER)[at]));
+    let other = (2..=200).find(is_apart).unwrap();
+    (cluster, names, other)
+}
+
+fn write_off(cluster: &mut Cluster, lost: [&str; 2], survivor: &str) {
+    for name in lost {
+        cluster.fleet.kill(name).unwrap();
+        disk::erase(&cluster.fleet.data_dir(name).unwrap()).unwrap();
+    }
+    cluster.fleet.start(survivor).unwrap();
+    let write_off = format!("release --write-off {} --accept-data-loss", lost.join(","));
+    eventually("every group is led", || {
+        cluster.run(&write_off);
+        cluster.run("status --wait led --timeout-s 2").0.status.success()
+    });
+}
+
+#[test]
+fn a_resend_or_lookup_after_a_write_off_is_told_that_its_transfer_is_half_applied() {
+    let (mut cluster, [one, two, survivor], bob) = start_with_groups_apart();
+    cluster.fleet.kill(&survivor).unwrap();
+    let timestamp = cluster.pay(2, &[(PAYER, -9), (bob, 9)]).timestamp;
+    cluster.run("audit --transfers").succeeds();
+    write_off(&mut cluster, [&one, &two], &survivor);
+
+    let resent = block_on(cluster.client.transfer(transfer(2, &[(PAYER, -9), (bob, 9)])));
+    assert_eq!(resent, Err(Error::HalfApplied { timestamp }));
+    cluster.run(&format!("transfer --id 2 {PAYER}:-9 {bob}:9")).fails(1, "half applied");
+    cluster.run(&format!("lookup --owner {PAYER} --id 2")).fails(1, "half applied");
+    cluster.pay(3, &[(PAYER, -1), (bob, 1)]);
+    assert_eq!(cluster.balances(&[PAYER, bob]), [99, 110]);
+}
+
+#[test]
+fn folders_from_different_moments_stop_payments_until_the_operator_resumes_them() {
+    let (mut cluster, old, bob) = start_with_groups_apart();
+    let folder = |cluster: &Cluster, name: &str| cluster.fleet.data_dir(name).unwrap();
+    let backup = |cluster: &Cluster, name: &str| cluster.folder().join(format!("backup-{name}"));
+    let topology = cluster.fleet.cluster().topology();
+    let bobs = &topology.placement[topology.sharding.group_of(bob) as usize].wanted;
+    assert!(bobs.iter().any(|node| !old.contains(&format!("node{node}"))));
+    cluster.fleet.kill_all().unwrap();
+    old.iter().for_each(|it| disk::copy(&folder(&cluster, it), &backup(&cluster, it)).unwrap());
+    cluster.fleet.up().unwrap();
+    cluster.fleet.wait_for(Goal::Whole).unwrap();
+    cluster.pay(2, &[(PAYER, -9), (bob, 9)]);
+    cluster.run("audit --transfers").succeeds();
+    cluster.fleet.wait_for(Goal::Whole).unwrap();
+    cluster.fleet.kill_all().unwrap();
+    for name in &old {
+        std::fs::remove_dir_all(folder(&cluster, name)).unwrap();
+        std::fs::rename(backup(&cluster, name), folder(&cluster, name)).unwrap();
+    }
+    cluster.fleet.start_missing().unwrap();
+
+    let disagreeing = || String::from_utf8(cluster.run("resume").0.stderr).unwrap();
+    eventually("both groups have noticed", || {
+        [PAYER, bob]
+            .map(|it| topology.sharding.group_of(it))
+            .iter()
+            .all(|group| disagreeing().contains(&format!("it disagrees with group {group} ")))
+    });
+    cluster.fleet.wait_for(Goal::Led).unwrap();
+    cluster.run("status").fails(1, "shards cannot commit");
+    let resend = format!("transfer --id 2 {PAYER}:-9 {bob}:9");
+    cluster.run(&format!("{resend} --timeout 1s")).fails(1, "");
+    assert!(cluster.run("resume --all").succeeds().contains("1 transfers are recorded as half"));
+    cluster.run(&resend).fails(1, "half applied");
+    cluster.pay(3, &[(PAYER, -1), (bob, 1)]);
+    cluster.fleet.wait_for(Goal::Whole).unwrap();
+    assert_eq!(cluster.balances(&[PAYER, bob]), [99, 110]);
 }

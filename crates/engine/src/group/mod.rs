@@ -46,6 +46,9 @@ pub struct Group<B> {
     comparison: Comparison,
     /// Whether the ledger's breach has been counted and noted.
     has_reported_breach: bool,
+    has_reported_disagreement: bool,
+    /// Where its log ended at this start, until it has led or has applied a record beyond that.
+    loaded_until: Option<u64>,
     /// How many records the ledger had applied when the lane last looked at its health.
     records_seen: u64,
     /// Lanes that are looking for the leader. They are told the moment that we start to serve.
@@ -294,7 +297,10 @@ impl<B: Book> Group<B> {
             if lane.clock.is_ok() {
                 lane.announce(self.id(), self.replica.term());
             }
-            let tenure = Tenure::begin(self.replica.term(), &mut self.ledger, lane);
+            let mut tenure = Tenure::begin(self.replica.term(), &mut self.ledger, lane);
+            if self.loaded_until.take().is_some() {
+                tenure.compare_urgently();
+            }
             self.tenure.insert(tenure).lacks_disk_room = self.replica.lacks_disk_room(lane);
         }
     }
@@ -312,6 +318,7 @@ impl<B: Book> Group<B> {
                     let first = self.ledger.state.prepared.next_number();
                     self.checkpoints.unsaved_bytes += UNPACKING * self.ledger.apply(&entry.data);
                     self.take_digest_if_due(closed);
+                    self.loaded_until.take_if(|loaded| entry.index > *loaded);
                     if let Some(mut leader) = self.leader(lane) {
                         leader.applied();
                     } else {
@@ -401,7 +408,7 @@ impl<B: Book> Group<B> {
         if self.check_for_damage(lane) {
             self.follow_checkpoint(lane.now);
             self.report_breach(lane);
-            has_compared = self.compare(lane);
+            has_compared = self.compare(lane) | self.check_agreement(lane);
         }
         if !self.replica.tick(lane) {
             return has_compared;
@@ -473,6 +480,10 @@ impl<B: Book> Group<B> {
             is_disputed: self.comparison.is_disputed,
             lacks_disk_room: self.tenure.as_ref().is_some_and(|it| it.lacks_disk_room),
             breach: self.ledger.state.breach,
+            disagreement: self.ledger.state.agreement.disagreement,
+            reconciling: self.reconciling(),
+            half_applied: self.ledger.state.agreement.half_applied.len(),
+            is_comparing: self.tenure.as_ref().is_some_and(|it| it.is_comparing()),
             is_stalled: match &self.tenure {
                 Some(tenure) => tenure.backlog(lane.now) > timing::COMMIT_OVERDUE,
                 None => replica.is_unled(lane),
