@@ -1,17 +1,24 @@
 //! The mark in a machine's memory, by which a node proves after a restart that its disk is not old.
 
+use std::collections::BTreeMap;
+
+use meridian_engine::KeptTokens;
 use meridian_model::{Endpoint, NodeId};
 use meridian_store::{Mark, Rememberers, RestoreRecord, Unproved};
-use meridian_time::Generation;
+use meridian_time::{Generation, Span};
 
 use super::World;
 use super::node::Process;
 use crate::Safeguard;
 
+/// By lane and peer. They last as a mark does.
+pub type Tokens = BTreeMap<(u16, Endpoint), KeptTokens>;
+
 /// What a snapshot of the whole machine has besides the disk.
 #[derive(Clone)]
 pub struct Memory {
     mark: Option<Mark>,
+    tokens: Tokens,
     generation: Generation,
 }
 
@@ -46,8 +53,29 @@ impl World {
         }
     }
 
+    /// Those of the process that is starting. After a reboot it has only what it had heard.
+    pub(super) fn take_tokens(&mut self, id: NodeId) -> Tokens {
+        let node = &mut self.nodes[usize::from(id)];
+        let mut tokens = std::mem::take(&mut node.tokens);
+        if tokens.is_empty() {
+            tokens = node.copied_tokens.0.clone();
+            tokens.values_mut().for_each(|it| it.mark_id = 0);
+        }
+        tokens
+    }
+
+    fn copy_tokens_if_due(&mut self, id: NodeId) {
+        let node = &mut self.nodes[usize::from(id)];
+        if self.now >= node.copied_tokens.1.max(node.disk_stalled_until)
+            && let Some(process) = &node.process
+        {
+            node.copied_tokens = (process.tokens.clone(), self.now + Span::from_secs(1));
+        }
+    }
+
     /// The driver's duties before a turn.
     pub(super) fn serve_mark(&mut self, me: Endpoint) {
+        self.copy_tokens_if_due(me.node);
         self.advance_mark(me.node);
         self.remind_masters(me.node);
         let is_restored = self.is_restore_recorded(me.node);
@@ -66,17 +94,21 @@ impl World {
     pub(super) fn memory(&self, id: NodeId) -> Memory {
         let node = &self.nodes[usize::from(id)];
         let mark = node.process.as_ref().map(|it| &it.mark).or(node.mark.as_ref()).cloned();
-        Memory { mark, generation: self.generation(id) }
+        let tokens = node.process.as_ref().map_or(&node.tokens, |it| &it.tokens).clone();
+        Memory { mark, tokens, generation: self.generation(id) }
     }
 
     /// Its process is about to end, and its machine stays up.
     pub(super) fn leave_mark(&mut self, node: NodeId) {
-        self.nodes[usize::from(node)].mark = self.memory(node).mark;
+        let (Memory { mark, tokens, .. }, node) =
+            (self.memory(node), &mut self.nodes[usize::from(node)]);
+        (node.mark, node.tokens) = (mark, tokens);
     }
 
     pub(super) fn restore_memory(&mut self, node: NodeId, memory: Memory) {
         self.signal_restore(node, memory.generation);
         self.count("machines restored from a snapshot");
-        self.nodes[usize::from(node)].mark = memory.mark;
+        let node = &mut self.nodes[usize::from(node)];
+        (node.mark, node.tokens) = (memory.mark, memory.tokens);
     }
 }
