@@ -7,6 +7,9 @@ Each disguise is told with the machine as a follower and as the leader. So it al
 `leaders.rs` keeps the stories in which the first entries are hard to find, `late_answers.rs` those of messages from the undone time, and `look_alikes.rs` the faults that used to be taken for a restore.
 Stories of a leader's last entries that had no restore in them are in `membership/former_leaders.rs`.
 
+**Without the signal,** each disguise is told again with a laggard that heard the undone time, and ends well. `forks.rs` has the second entries that only a checksum shows. `leaders.rs` and `late_answers.rs` are told only with the signal, since each hides the undone time from some peer.
+As a control, every disguise was once told with no signal and a laggard that heard nothing. 146 of the 162 tellings then ended with a broken promise, so the stories do put a transfer at stake. The other 16 were not traced: in most the laggard has rebooted, or is too late or has no time.
+
 **The oracle** used to excuse a restored leader for leading its term again, for a second entry, and for forgetting or replacing its last entries. With the signal it now excuses none of that. The simulated operator no longer stops and writes off a restored leader, since no group waits for that.
 
 **What got worse.** Two processes that are down at the same moment, beside a dead third voter, now always wait for that voter or for its write-off. Before, they went on if they had been down together for under 5 s, which was a guess from timing. So known bug 16 stays, and is wider than it was.
