@@ -5,10 +5,12 @@
 
 use std::io;
 
+use meridian_engine::Effect;
 use meridian_model::NodeId;
 use meridian_store::RestoreRecord;
 use meridian_time::{Generation, Span};
 
+use super::node::Process;
 use super::{Event, Fault, Loss, Rehearsal, World};
 use crate::dice::millis;
 use crate::{Check, Safeguard};
@@ -54,6 +56,7 @@ impl World {
 
     /// A peer has proved a restore that the host did not signal.
     pub(super) fn end_forked(&mut self, node: NodeId) {
+        self.narrate(format_args!("node {node} finds a fork"));
         self.count("forks found");
         let process = self.process(node);
         process.is_ending = true;
@@ -123,9 +126,22 @@ impl World {
             }
             unchanged => {
                 self.rehearsal = unchanged;
+                self.keep_unfinished_tokens(node);
                 self.leave_mark(node);
                 self.start_twin(node, Loss::Unsynced);
                 self.nodes[usize::from(node)].twin.iter_mut().for_each(|it| it.is_snapshot = true);
+            }
+        }
+    }
+
+    /// The machine would have finished its turns. So the process that plays it must know the tokens that a clone may send.
+    fn keep_unfinished_tokens(&mut self, node: NodeId) {
+        let Process { lanes, tokens, .. } = self.process(node);
+        for (number, lane) in (0..).zip(lanes) {
+            for effect in &lane.unfinished {
+                if let Effect::Keep(it) = effect {
+                    tokens.insert((number, it.peer), *it);
+                }
             }
         }
     }
