@@ -19,8 +19,6 @@ pub enum Safeguard {
     Store(StoreSafeguard),
     /// A mark proves nothing of a log that ends before it.
     MarkLog,
-    /// Nor on a machine that has lost time, whose running node must recover too.
-    MarkTime,
     /// A running node checks its host's generation before each turn puts anything out.
     RestoreCheck,
     LiarFilter,
@@ -34,7 +32,7 @@ pub enum Safeguard {
 }
 
 impl Safeguard {
-    pub const ALL: [(&str, Self); 27] = [
+    pub const ALL: [(&str, Self); 23] = [
         ("commit-wait", Self::Engine(meridian_engine::Safeguard::CommitWait)),
         ("second-clock", Self::Engine(meridian_engine::Safeguard::SecondClock)),
         ("third-clock", Self::Engine(meridian_engine::Safeguard::ThirdClock)),
@@ -48,7 +46,6 @@ impl Safeguard {
         ("rejoin", Self::Engine(meridian_engine::Safeguard::Rejoin)),
         ("restore-check", Self::RestoreCheck),
         ("mark-log", Self::MarkLog),
-        ("mark-time", Self::MarkTime),
         ("crash-vectors", Self::Engine(meridian_engine::Safeguard::CrashVectors)),
         ("voter-floor", Self::Engine(meridian_engine::Safeguard::VoterFloor)),
         ("ask-wanted", Self::Engine(meridian_engine::Safeguard::AskWanted)),
@@ -58,9 +55,6 @@ impl Safeguard {
         ("few-stand-ins", Self::Engine(meridian_engine::Safeguard::FewStandIns)),
         ("ask-spares", Self::Engine(meridian_engine::Safeguard::AskSpares)),
         ("backers", Self::Engine(meridian_engine::Safeguard::Backers)),
-        ("future-frames", Self::Engine(meridian_engine::Safeguard::FutureFrames)),
-        ("meeting", Self::Engine(meridian_engine::Safeguard::Meeting)),
-        ("own-tail", Self::Engine(meridian_engine::Safeguard::OwnTail)),
         ("far-skips", Self::Engine(meridian_engine::Safeguard::FarSkips)),
     ];
     /// Those of the store, which its simulated host defeats.
@@ -120,7 +114,7 @@ pub struct Shape {
     pub load: Load,
     /// Each region has twice as many masters and one more.
     pub liars: usize,
-    /// Whether they are stock NTP servers, which do not tell their counters.
+    /// Whether they are stock NTP servers, which remember nothing for the nodes.
     pub stock_masters: bool,
     /// The width of an honest master's interval.
     pub clock_width: Span,
