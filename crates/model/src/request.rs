@@ -290,4 +290,6 @@ pub enum Invalid {
     Period { start: Timestamp },
     #[error("timestamp {timestamp} is before 1973; give nanoseconds since 1970, not a larger unit")]
     AncientTimestamp { timestamp: Timestamp },
+    #[error("this token may not debit wallet {wallet}")]
+    DebitDenied { wallet: WalletId },
 }
