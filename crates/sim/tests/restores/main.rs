@@ -8,6 +8,8 @@ mod disguises;
 mod late_answers;
 mod leaders;
 mod look_alikes;
+mod old_hosts;
+mod reboots;
 mod recovery;
 mod scene;
 #[allow(dead_code)]

@@ -1,0 +1,62 @@
+//! A node's host stands still, and the node is started elsewhere on a copy of its folder. Later the old host wakes.
+//! Nothing was put back there, so it gets no signal.
+
+use meridian_model::NodeId;
+use meridian_sim::{Check, Fault, Loss, Violation};
+use meridian_time::Span;
+
+use crate::scene::*;
+use crate::story::{Ending, Story, secs};
+
+/// The third voter's process is down when the node moves. Returns the leader, the node and that voter.
+fn moved_beside_a_process_that_is_down() -> Result<(Story, [NodeId; 3]), Violation> {
+    let mut story = begin(cluster(3))?;
+    let nodes @ [_, moved, absent] = story.nodes();
+    story.kill(absent, Span::MAX);
+    story.wait(secs(1))?;
+    story.then(Fault::Twin { node: moved, loss: Loss::Unsynced });
+    story.wait(secs(15))?;
+    assert_eq!(story.replica(moved).unwrap().waiting_for, [absent]);
+    Ok((story, nodes))
+}
+
+/// It meets only the third voter, whose process is started if it is down. Returns whether the two have elected a leader.
+fn wake_the_old_host(
+    story: &mut Story,
+    [leader, moved, absent]: [NodeId; 3],
+) -> Result<bool, Violation> {
+    story.part(&[leader], &[moved, absent]);
+    story.wait(secs(1))?;
+    story.then(Fault::SwapTwins { node: moved });
+    story.start(absent);
+    story.wait_until(secs(15), |it| it.leads(moved) || it.leads(absent))
+}
+
+#[test]
+fn the_old_host_of_a_node_that_has_caught_up_elsewhere_backs_nobody() -> Ending {
+    let (mut story, nodes @ [leader, moved, absent]) = moved_beside_a_process_that_is_down()?;
+    story.start(absent);
+    story.wait(secs(5))?;
+    story.kill(absent, Span::MAX);
+    assert!(story.pay(leader, 2, secs(3))?);
+    assert!(!wake_the_old_host(&mut story, nodes)?);
+    story.then(Fault::KillTwin { node: moved });
+    story.end(&[])
+}
+
+/// The voter that was done without has not heard of the move. That is why a daemon whose folder has moved takes neither word.
+#[test]
+fn a_release_or_a_write_off_on_a_moved_folder_would_let_its_old_host_form_a_second_group() -> Ending
+{
+    for is_written_off in [false, true] {
+        let (mut story, nodes @ [leader, moved, absent]) = moved_beside_a_process_that_is_down()?;
+        match is_written_off {
+            true => assert!(story.write_off(&[moved], &[absent])?),
+            false => story.then(Fault::Release { node: moved, group: 0 }),
+        }
+        story.wait(secs(3))?;
+        assert!(story.pay(leader, 2, secs(3))?);
+        assert_eq!(wake_the_old_host(&mut story, nodes).map_err(|it| it.check), Err(Check::OneLog));
+    }
+    Ok(())
+}
