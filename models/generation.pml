@@ -13,12 +13,15 @@
  * A finished sync is an input too. Without a check after it, the original could crash before its own
  * sync, and then promise something else than the copy has already decided to send.
  *
+ * So is whatever the process learns while it decides. A node's turn asks the disk which reads are ready, and that
+ * settles which request it takes first. The check must therefore follow the turn too.
+ *
  * What must hold: all promises that are sent go to one asker.
  */
 
 #define NOBODY 0
 
-mtype = { absent, down, starting, rejoining, idle, asked, saved, checked };
+mtype = { absent, down, starting, rejoining, idle, turning, asked, saved, checked };
 
 typedef Machine {
     mtype step;
@@ -44,7 +47,12 @@ inline run_one(i) {
     :: m[i].step == rejoining ->
         m[1 - i].is_shut_out = true;
         m[i].promised = heard; m[i].left_in = m[i].at_start; m[i].step = idle
-    :: m[i].step == idle ->
+#ifdef NO_CHECK
+    :: m[i].step == idle -> m[i].step = turning
+#else
+    :: m[i].step == idle -> m[i].step = (m[i].host == m[i].at_start -> turning : down)
+#endif
+    :: m[i].step == turning ->
         if :: m[i].asker = 1 :: m[i].asker = 2 fi;
         m[i].step = (m[i].promised == NOBODY || m[i].promised == m[i].asker -> asked : idle)
 #ifdef CHECK_BEFORE_SYNC
@@ -52,7 +60,7 @@ inline run_one(i) {
     :: m[i].step == saved -> m[i].promised = m[i].asker; m[i].step = checked
 #else
     :: m[i].step == asked -> m[i].promised = m[i].asker; m[i].step = saved
-#ifdef NO_CHECK
+#if defined(NO_CHECK) || defined(CHECK_ONLY_BEFORE_TURN)
     :: m[i].step == saved -> m[i].step = checked
 #else
     :: m[i].step == saved -> m[i].step = (m[i].host == m[i].at_start -> checked : down)

@@ -17,9 +17,8 @@ use meridian_engine::{Proof, Standing};
 use meridian_model::NodeId;
 use meridian_store::{Mark, Remembered, Rememberers, Store, Unproved};
 use meridian_time::{Generation, Monotonic, Reminder};
-use meridian_timekeeper::{Reminding, shared_memory::open};
+use meridian_timekeeper::{Reminding, random, shared_memory::open};
 use parking_lot::Mutex;
-use ring::rand::SystemRandom;
 
 /// A file that changed so long after its record was made has been put back by someone else.
 const WRITE_DELAY_MAX: Duration = Duration::from_millis(100);
@@ -50,7 +49,7 @@ impl MarkFile {
         on_disk: Proof,
     ) -> anyhow::Result<Arc<Self>> {
         let path = &cluster.mark_path(me);
-        remove_abandoned(path.parent().expect("it is a file"));
+        remove_abandoned(path.parent().expect("it is a file"), &cluster.id);
         let complain = |error: &io::Error| {
             tracing::warn!(path = %path.display(), %error, "cannot keep a mark, so a restart must hear every peer");
         };
@@ -74,11 +73,11 @@ impl MarkFile {
                 if why == Unproved::Restored {
                     restore.write().context("cannot record that this machine was restored")?;
                 }
-                Mark::new(fresh() as u32, generation, store.log_position())
+                Mark::new(random() as u32, generation, store.log_position())
             }
         };
         let (past, masters) = (mark.past_or(on_disk), rememberers(cluster, me));
-        let remembered = Remembered::new((&cluster.id, me), cluster.epoch, past, masters, fresh());
+        let remembered = Remembered::new((&cluster.id, me), cluster.epoch, past, masters, random());
         let taken = Self {
             file,
             mark: mark.into(),
@@ -110,6 +109,11 @@ impl MarkFile {
         **self.standing.load()
     }
 
+    /// Whether all the replicas have rejoined since this start.
+    pub fn has_caught_up(&self) -> bool {
+        self.remembered.lock().has_caught_up()
+    }
+
     /// Must come between a sync and any lane's hearing of it.
     pub fn advance(&self) {
         let mark = &mut *self.mark.lock();
@@ -126,7 +130,7 @@ impl MarkFile {
         drop(mark);
         self.remember(|it| it.note_saved(saved));
         let restore = self.store.restore_record();
-        if restore.stands() && self.remembered.lock().has_caught_up() {
+        if restore.stands() && self.has_caught_up() {
             match restore.clear() {
                 Ok(()) => tracing::info!("the replicas have caught up since the restore"),
                 Err(error) => tracing::warn!(%error, "cannot clear the record of a restore"),
@@ -173,12 +177,6 @@ fn rememberers(cluster: &ClusterFile, me: NodeId) -> Rememberers {
     Rememberers::new(masters.map(|it| it.name.clone()).collect(), cluster.settings.liars as usize)
 }
 
-fn fresh() -> u64 {
-    // Not from a generator in our memory, which a snapshot would make repeat itself.
-    let bytes = ring::rand::generate(&SystemRandom::new()).expect("the kernel has randomness");
-    u64::from_le_bytes(bytes.expose())
-}
-
 fn since_1970(time: SystemTime) -> Duration {
     time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default()
 }
@@ -204,12 +202,12 @@ fn read(file: &File) -> Option<(Mark, bool)> {
     is_sound.then_some((mark, is_untouched))
 }
 
-/// Those of clusters that have been thrown away.
-fn remove_abandoned(folder: &Path) {
+/// Those of clusters that have been thrown away. Ours has not, and an old mark of it may be all that shows a restore.
+fn remove_abandoned(folder: &Path, our_cluster: &str) {
     for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
         let name = entry.file_name().to_string_lossy().into_owned();
         let age = || entry.metadata().ok()?.modified().ok()?.elapsed().ok();
-        if name.starts_with("meridian-")
+        if name.strip_prefix("meridian-").is_some_and(|it| !it.starts_with(our_cluster))
             && (name.ends_with(".mark") || name.ends_with(".counts"))
             && age() > Some(ABANDONED_AFTER)
         {
@@ -239,4 +237,23 @@ fn a_mark_is_not_believed_if_it_is_in_use_damaged_or_put_back() {
     std::thread::sleep(WRITE_DELAY_MAX * 2);
     fs::write(&path, copy).unwrap();
     assert_eq!(read(&file), Some((mark, false)));
+}
+
+#[test]
+fn only_the_old_files_of_other_clusters_are_removed() {
+    let folder = tempfile::tempdir().unwrap();
+    let cases = [
+        ("meridian-ours-0.mark", 2, true),
+        ("meridian-ours-master0.counts", 2, true),
+        ("meridian-other-0.mark", 0, true),
+        ("meridian-other-1.mark", 2, false),
+    ];
+    for (name, days, _) in cases {
+        let file = File::create(folder.path().join(name)).unwrap();
+        file.set_modified(SystemTime::now() - ABANDONED_AFTER * days).unwrap();
+    }
+    remove_abandoned(folder.path(), "ours");
+    for (name, _, is_kept) in cases {
+        assert_eq!(folder.path().join(name).exists(), is_kept, "{name}");
+    }
 }

@@ -3,7 +3,8 @@
 //! A released start is known to a bare majority. If the folder has moved, the machine that it came from
 //! could prove its own copy, and form another majority with the voter that the release excused. A mark lasts until
 //! its machine reboots, which no other can see. So the folder names the machine that has its mark, and once it
-//! has been on another it is never released. See `models/moved.pml`.
+//! has been on another it is never released, and takes a write-off only once it has caught up.
+//! See `models/moved.pml`.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};

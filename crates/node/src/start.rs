@@ -13,7 +13,6 @@ use meridian_engine::{Config, Engine, Limits, Stored};
 use meridian_model::{Endpoint, GroupId, Topology, limits};
 use meridian_store::{Book, Disk, Store};
 use meridian_timekeeper::generation;
-use ring::rand::SystemRandom;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::crew::Crew;
@@ -72,6 +71,8 @@ pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result
         meridian_timekeeper::cluster::start_node_clock(&cluster, name, options.insecure)?;
     let past = PastFile::new(&folder, &cluster.id);
     let generation = generation::at_start();
+    (store.restore_record().note_start(generation))
+        .context("cannot record that this machine was restored")?;
     let mark =
         MarkFile::take((&cluster, id), options.ignores_mark, generation, &store, past.read())?;
     clock.carry_reminders_of(Arc::<MarkFile>::downgrade(&mark));
@@ -185,7 +186,6 @@ fn start_lanes(
     for lane in 0..lanes {
         let me = Endpoint { node: node.id, lane };
         let own = stored.extract_if(.., |replica| topology.endpoint(node.id, replica.group) == me);
-        let seed = ring::rand::generate(&SystemRandom::new()).ok().context("no randomness")?;
         let config = Config {
             me,
             topology: topology.clone(),
@@ -196,7 +196,7 @@ fn start_lanes(
                     .then(|| meridian_time::Span::from_secs(settings.heal_after_s.into())),
                 ..limits
             },
-            seed: u64::from_le_bytes(seed.expose()),
+            seed: meridian_timekeeper::random(),
             mark_id: mark.id(),
         };
         crew.seat(lane.into(), Driver::new(surroundings.clone(), config, own.collect()));

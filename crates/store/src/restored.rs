@@ -9,11 +9,13 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 
+use meridian_time::Generation;
 use parking_lot::Mutex;
 
 use crate::host::Host;
 
 const FILE: &str = "restored";
+const LAST_GENERATION: &str = "generation";
 
 pub struct RestoreRecord {
     host: Arc<dyn Host>,
@@ -33,6 +35,22 @@ impl RestoreRecord {
     /// It costs no access to the disk.
     pub fn stands(&self) -> bool {
         self.stands.load(SeqCst)
+    }
+
+    /// Writes the record if the folder's last start had another generation ID. A mark cannot show that
+    /// once the machine has booted, as a clone of a disk does, or a machine that is made from a backup.
+    pub fn note_start(&self, generation: Generation) -> io::Result<()> {
+        // VMClock counts anew at each power-on, so it tells nothing across boots.
+        let now = borsh::to_vec(&Generation { vmclock: None, ..generation })?;
+        let path = self.folder.join(LAST_GENERATION);
+        match self.host.read(&path) {
+            Ok(last) if last == now => return Ok(()),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            _ => self.write()?,
+        }
+        // A full disk must not stop the start. The next one then records a restore, or tries again.
+        _ = self.host.write_synced(&path, &now).and_then(|()| self.host.sync_folder(&self.folder));
+        Ok(())
     }
 
     /// For a start that finds a mark from another generation. The record is durable when this returns.
@@ -80,6 +98,20 @@ mod tests {
         assert!(record.stands());
         record.clear().unwrap();
         assert!(!record.stands() && !start(&folder).stands());
+    }
+
+    #[test]
+    fn a_start_records_a_restore_only_if_the_generation_id_differs_from_the_last_start() {
+        let folder = tempfile::tempdir().unwrap();
+        for (id, vmclock, is_recorded) in
+            [(1, 0, false), (1, 5, false), (2, 5, true), (2, 0, false)]
+        {
+            let generation =
+                Generation { id: Some([id; 16]), vmclock: Some(vmclock), simulated: 0 };
+            start(&folder).note_start(generation).unwrap();
+            assert_eq!(start(&folder).stands(), is_recorded, "{id}, {vmclock}");
+            start(&folder).clear().unwrap();
+        }
     }
 
     #[test]

@@ -21,7 +21,7 @@ pub use meridian_clock::{
 };
 pub use os::alarm::Alarm;
 pub use os::counter::raw_counter;
-pub use os::{precise, run_until_terminated};
+pub use os::{precise, random, run_until_terminated};
 pub use reference::{
     Line, Reference, ReferenceOptions, allow_creation, checksum as state_checksum,
 };

@@ -18,7 +18,7 @@ pub fn short_of_a_node() -> Cluster {
     cluster
 }
 
-fn await_held(cluster: &Cluster) {
+pub fn await_held(cluster: &Cluster) {
     let (surveyor, groups) = (cluster.surveyor(), cluster.fleet.cluster().groups);
     eventually("node1 waits for node2", || {
         let survey = surveyor.survey();

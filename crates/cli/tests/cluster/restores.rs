@@ -8,6 +8,7 @@ use meridian_timekeeper::generation::EXIT_RESTORED;
 use serde_json::Value;
 
 use crate::harness::{Cluster, assert_sound, eventually, meridian, small};
+use crate::marks::{await_held, short_of_a_node};
 
 const ONE_OF_EACH: [(&str, &str); 3] =
     [("node", "node1"), ("master", "master1"), ("reference", "reference1")];
@@ -55,6 +56,55 @@ fn a_node_answers_nothing_once_its_host_has_a_new_generation() {
     cluster.run("now --node node1").succeeds();
     cluster.run("fault node1 new-generation").succeeds();
     assert!(!cluster.run("now --node node1 --timeout 1s").0.status.success());
+}
+
+/// A clone of a disk boots with the name of its original, and with no mark. That original may yet wake.
+#[test]
+fn a_machine_that_boots_with_another_generation_is_not_released() {
+    let mut cluster = short_of_a_node();
+    restore(&cluster, "node1");
+    let record = cluster.fleet.data_dir("node1").unwrap().join("restored");
+    // The clone's disk was copied before that, and its memory is new.
+    std::fs::remove_file(&record).unwrap();
+    std::fs::remove_file(cluster.fleet.cluster().mark_path(1)).unwrap();
+    cluster.fleet.start("node1").unwrap();
+    await_held(&cluster);
+    cluster.run("release --accept-data-loss").fails(1, "its machine was restored");
+    cluster.fleet.start("node2").unwrap();
+    assert_eq!(cluster.balances(&[1, 2]), [90, 110]);
+    eventually("the record is cleared", || !record.exists());
+}
+
+/// Its old machine could wake, and back the node that was written off.
+#[test]
+fn a_moved_folder_takes_a_write_off_only_once_it_has_caught_up_or_its_old_machine_is_ruled_out() {
+    let mut cluster = short_of_a_node();
+    let named = cluster.fleet.data_dir("node1").unwrap().join("mark-machine");
+    let reboot = |cluster: &mut Cluster| {
+        cluster.fleet.kill("node1").unwrap();
+        cluster.fleet.start("node1").unwrap();
+    };
+    let write_off = "release --write-off node2 --accept-data-loss";
+    std::fs::write(&named, "another machine\n").unwrap();
+    reboot(&mut cluster);
+    await_held(&cluster);
+    cluster.run(write_off).fails(1, "node1 refuses: its data has moved");
+    await_held(&cluster);
+
+    std::fs::remove_file(&named).unwrap();
+    reboot(&mut cluster);
+    await_held(&cluster);
+    cluster.run(write_off).succeeds();
+    assert_eq!(cluster.balances(&[1, 2]), [90, 110]);
+
+    std::fs::write(&named, "another machine\n").unwrap();
+    reboot(&mut cluster);
+    cluster.fleet.start("node2").unwrap();
+    cluster.fleet.wait_for(Goal::Settled).unwrap();
+    cluster.pay(2, &[(1, -10), (2, 10)]);
+    ["node0", "node2"].iter().for_each(|name| cluster.fleet.kill(name).unwrap());
+    let said = cluster.run("release --write-off node0,node2 --accept-data-loss").said();
+    assert!(said.contains("groups have elected a leader"), "{said}");
 }
 
 #[test]

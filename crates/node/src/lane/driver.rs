@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use meridian_engine::{CaughtUp, Config, Effect, Engine, Input, LogBatch, Reading, Stored};
 use meridian_model::{Endpoint, GroupId, NodeId};
 use meridian_store::{Book, Disk, Log, Store};
-use meridian_timekeeper::Clock;
+use meridian_timekeeper::{Clock, generation};
 
 use super::bulk::BulkShare;
 use super::inbox::Mail;
@@ -77,9 +77,13 @@ impl Work for Driver {
         let mut effects = std::mem::take(&mut self.effects);
         let inputs = self.mail.inputs.drain(..).chain(self.mail.frames.drain()).chain(requests);
         self.engine.note_saved_past(lanes.saved_past.time());
-        // After the turn's last input, and before anything that it sends or writes.
-        meridian_timekeeper::generation::check();
+        // A turn can hand a checkpoint to the store, so it must take no mail from after a restore.
+        generation::check();
         let wait = self.engine.turn(reading, inputs, &mut effects);
+        // It also asks the disk what is ready. So a copy from within it may have logged another entry than its original.
+        if !effects.is_empty() {
+            generation::check();
+        }
         lane.room_in_batch.store(self.engine.room_in_batch() as isize, SeqCst);
         lane.is_sick.store(self.engine.is_sick(), Relaxed);
         lane.is_best_avoided.store(self.engine.is_best_avoided(), Relaxed);

@@ -95,10 +95,12 @@ impl pb::admin_server::Admin for Admin {
             }
             Err(number) => return Err(no_such_node(number)),
         };
-        if lost.is_empty() && self.0.has_moved {
+        // A node that is written off may return, and would not know that the old machine is out of date.
+        if self.0.has_moved && (lost.is_empty() || !self.0.mark.has_caught_up()) {
             return Err(Status::permission_denied(
-                "its data has moved, and the machine that it came from could still start its own copy \
-                 unchecked; bring back the missing nodes or write them off, or see the runbook",
+                "its data has moved, and the machine that it came from could still go on with its own \
+                 copy; bring back the missing nodes. Or, if that machine is surely off, delete \
+                 `mark-machine` in the data folder, restart this node and try again",
             ));
         }
         if lost.is_empty() && self.0.mark.standing().is_restored {
