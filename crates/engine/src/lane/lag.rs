@@ -176,7 +176,12 @@ impl Lags {
         self.excess(own.max(self.usual_round_trip))
     }
 
-    pub fn excess(&self, took: Span) -> Span {
+    /// What one peer's own round trip has beyond a healthy one at that distance.
+    pub fn queue(&self, round_trips: &RoundTrips, distance: Span, now: Monotonic) -> Span {
+        round_trips.faded(round_trips.round_trip, now) - distance.max(self.healthy)
+    }
+
+    fn excess(&self, took: Span) -> Span {
         (took - self.healthy).max(Span::ZERO)
     }
 }
