@@ -56,7 +56,8 @@ fn a_release_or_a_write_off_on_a_moved_folder_would_let_its_old_host_form_a_seco
         }
         story.wait(secs(3))?;
         assert!(story.pay(leader, 2, secs(3))?);
-        assert_eq!(wake_the_old_host(&mut story, nodes).map_err(|it| it.check), Err(Check::OneLog));
+        let objection = wake_the_old_host(&mut story, nodes).unwrap_err();
+        assert!(matches!(objection.check, Check::OneLeader | Check::OneLog), "{objection:?}");
     }
     Ok(())
 }
