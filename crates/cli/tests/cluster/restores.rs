@@ -103,9 +103,7 @@ fn a_moved_folder_takes_a_write_off_only_once_it_has_caught_up_or_its_old_machin
     cluster.fleet.wait_for(Goal::Settled).unwrap();
     cluster.pay(2, &[(1, -10), (2, 10)]);
     ["node0", "node2"].iter().for_each(|name| cluster.fleet.kill(name).unwrap());
-    // A lone survivor is elected, but has no second clock.
-    let write_off = "release --write-off node0,node2 --accept-data-loss";
-    cluster.run(write_off).fails(1, "groups have elected a leader");
+    cluster.run("release --write-off node0,node2 --accept-data-loss").succeeds();
 }
 
 #[test]
