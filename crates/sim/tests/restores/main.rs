@@ -7,6 +7,7 @@ mod clones;
 mod disguises;
 mod late_answers;
 mod leaders;
+mod learners;
 mod look_alikes;
 mod old_hosts;
 mod reboots;
