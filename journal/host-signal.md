@@ -19,14 +19,14 @@ The marker is kept inverted, since a marker of 1 on the old host and a counter o
 
 | process | the check comes |
 |---|---|
-| a node's lane | after the mail, the clock and the saved time are read, and before the engine's turn. So it covers frames, log writes, replies and `Now`. |
+| a node's lane | after the mail, the clock and the saved time are read, and before the engine's turn. Again after a turn that puts anything out. So it covers frames, log writes, replies and `Now`. |
 | a node's copy of a book | before each write to the connection |
 | a node's vote on the cluster file, its word that it has saved one, and its own file | after the work, and before the reply |
 | a master | after it has stamped an answer, and before it sends that |
 | a reference | before each datagram |
 
 **Before the engine's turn, or after it?** After it would also cover what the engine reads from its books. But a turn can apply entries and hand a checkpoint to the store, and it should
-do neither on inputs from after a restore. What it reads from disk is from the snapshot's own disk. So it is before.
+do neither on inputs from after a restore. What it reads from disk is from the snapshot's own disk. So it was before, until [an attack](#what-an-attack-found) showed that it must be both.
 
 **A wrong guess, which writing the model showed.** The first draft had the order input, check, save, send, on the argument that a snapshot after the check only repeats what was decided.
 That is false if the decision is not yet durable: the original can crash before its sync and then promise something else, while the copy goes on to save and send.
@@ -57,7 +57,7 @@ Only x86 has a flag for a hypervisor, so other processors count as virtual.
 
 ## What it costs
 
-One check, as the median of nine runs of 200 ms in a loop, with the range. The build had the dev profile, and the host was busy. A turn makes one check.
+One check, as the median of nine runs of 200 ms in a loop, with the range. The build had the dev profile, and the host was busy. A turn makes one check, or two if it puts anything out.
 
 | | on the host | in an emulated guest (QEMU 10, Linux 7.3) |
 |---|---|---|
@@ -83,6 +83,26 @@ Without them it needs no edited counter and no deaf masters. The first tries als
 
 **Not tried:** KVM, any cloud, a real generation counter (QEMU has none yet; a file stood in for it), and the shipped units under systemd.
 
+## What an attack found
+
+A second reader looked for runs that lose a transfer once the timing rules were gone.
+
+| the run | how it was shown | the mend |
+|---|---|---|
+| B's host is paused, and its folder is moved while C's process is down. The release is refused, and the refusal advises a write-off of C. A and the new B commit. Then the old host wakes and backs C, and those two elect a leader. | `restores/old_hosts.rs` | A moved folder refuses a write-off too, until it has caught up or its old machine is ruled out. |
+| B is started from a clone of its whole disk. It has the same name and no mark, so nothing said that it had moved, and it was released. Its original could then do the same as above, and marks no longer expire. | a real cluster, up to the release | The folder keeps the generation ID, and a start with another records a restore. |
+| A snapshot falls inside a turn. A transfer waits for a read of the disk, which is done in the copy's turn and was not in the original's. The two log different entries in one place, and the copy sends its own. Tails and held frames used to stop that. | by reading, and `CHECK_ONLY_BEFORE_TURN` in the model; a simulated turn cannot be split | The check follows the turn too. |
+| A reference is copied while it runs with leave to begin time. The copy then need not hear both others. | by reading; a real cluster shows the mend | It deletes the leave before it exits. |
+| A start removed all marks over a day old, its own too, before it had looked at the generation in it. | by reading | It leaves those of its own cluster. |
+| `loadvm` does not reseed the guest's kernel, so a start could draw the boot id of one in the undone time. Its peers would drop its frames as repeats, since frames are no longer numbered by the counter. | by reading; not tested | The counter is mixed into each draw. |
+
+It found nothing against the backers' rule without a twin, nor a path that answers a client without the check. The record was cleared within 10 s in 28 simulated cases, with idle lanes and nodes without replicas among them.
+
 ## What is left
 
 A false `restores`, a process that CRIU puts back, and a copy of a hibernated disk on a machine that has only VMClock's marker.
+
+A clone cannot be told from a restore, and takes a write-off. If its original is paused and the node that was written off returns, they form a second group. That is two bad replicas of three.
+A move of a whole disk that keeps the generation ID looks like a reboot, and is even released. The promises now ask the operator to rule the original out first.
+A node without replicas has caught up at once, so its record bars no release of its clock.
+A snapshot of a reference's host from before its first start still has the leave to begin time.

@@ -59,7 +59,7 @@ In the list, a number is the known bug's in the design review of b8292828. Paths
 | `a_start_that_waits_for_the_time_keeps_its_proof_for_just_the_life_of_its_mark` | Marks no longer expire, so no counter can keep one alive. `look_alikes::a_restart_is_proved_however_long_it_hears_no_master`. |
 | `a_counter_that_runs_fast_after_a_start_does_not_keep_a_mark_alive` | Marks no longer expire, so no counter can keep one alive. `look_alikes::a_restart_is_proved_however_long_the_process_was_down`. |
 | `nor_if_the_start_has_heard_the_time_first` | Marks no longer expire, so no counter can keep one alive. `look_alikes::a_restart_is_proved_however_long_the_process_was_down`. |
-| `the_machine_that_a_released_folder_has_left_loses_no_transfer` | `recovery::a_machine_that_is_restored_after_its_folder_was_released_elsewhere_loses_no_transfer`. |
+| `the_machine_that_a_released_folder_has_left_loses_no_transfer` | That machine was not restored, so it gets no signal. The daemon now refuses the release: `old_hosts.rs` shows why, and `cluster/faults.rs` that it does. If the machine is restored, `recovery::a_machine_that_is_restored_after_its_folder_was_released_elsewhere_loses_no_transfer`. |
 | `a_start_that_hears_no_time_rejoins_again_when_its_mark_expires` | Marks no longer expire, so no counter can keep one alive. `look_alikes::a_restart_is_proved_however_long_it_hears_no_master`. |
 | `long_absences_that_are_over_do_not_stop_later_restarts_beside_a_dead_node` | `look_alikes::a_restart_is_proved_however_long_the_process_was_down`, `look_alikes::known_bug_a_peer_that_returns_during_a_restart_stops_a_group_beside_a_dead_node`. Its restarts one at a time still need no operator. Its last one, of both processes at once, now waits. |
 | `known_bug_a_restart_that_hears_no_master_for_long_waits_for_a_dead_voter` (13) | `look_alikes::a_restart_is_proved_however_long_it_hears_no_master`. |
@@ -95,7 +95,7 @@ In the list, a number is the known bug's in the design review of b8292828. Paths
 | `known_bug_a_release_of_a_restored_leader_that_no_master_remembers_keeps_its_second_entry` (8) | `recovery::a_restored_machine_is_not_released_before_it_has_caught_up`. |
 | `a_disk_from_a_backup_is_not_released_and_a_write_off_ends_its_wait` | The same name, in `membership/former_leaders.rs`. |
 | `under_stock_servers_slow_links_still_carry_transfers` | `look_alikes::a_step_beside_a_dead_node_stops_no_group_on_slow_links`. |
-| `a_restored_leader_waits_to_compare_its_tail_with_a_learner` | `leaders::a_first_entry_that_only_a_learner_has_meets_no_second_one`. |
+| `a_restored_leader_waits_to_compare_its_tail_with_a_learner` | `learners::a_restored_leader_logs_no_second_entry_where_only_a_learner_has_the_first`. |
 | `a_former_leader_keeps_its_tail_until_the_others_have_saved_it` | The same name, in `membership/former_leaders.rs`. |
 | `a_restored_leader_drops_a_tail_that_a_peer_has_left_far_behind` | `leaders::a_restored_leader_catches_up_with_peers_that_it_meets_one_at_a_time`. |
 | `a_restored_leader_keeps_no_second_entry_at_a_write_off` | `leaders::a_write_off_of_the_peer_that_lacked_the_first_entries_keeps_them`. |
@@ -123,7 +123,7 @@ In the list, a number is the known bug's in the design review of b8292828. Paths
 | `a_former_leader_keeps_a_confirmed_tail_however_a_minority_comes_back` | The same name, in `membership/former_leaders.rs`. |
 | `a_former_leader_drops_nothing_on_the_word_of_a_restored_process` | `leaders::a_former_leader_keeps_a_transfer_that_a_restored_follower_has_forgotten`. |
 | `a_write_off_of_the_peer_lets_a_leader_from_a_backup_keep_its_tail` | Its wait no longer exists. `former_leaders::a_leader_from_a_backup_that_has_the_only_copy_needs_no_operator`. |
-| `so_does_a_write_off_of_the_old_disks_when_all_have_rebooted` | Its wait no longer exists. `former_leaders::a_leader_from_a_backup_that_has_the_only_copy_needs_no_operator`. |
+| `so_does_a_write_off_of_the_old_disks_when_all_have_rebooted` | Its wait no longer exists. `former_leaders::a_leader_from_a_backup_that_has_the_only_copy_needs_no_operator`, `reboots::a_transfer_that_only_one_of_three_backups_has_is_kept`. |
 | `a_leader_that_loses_power_with_a_peer_goes_on_with_what_only_it_has` | The same name, in `membership/former_leaders.rs`. |
 | `so_it_does_when_all_lose_power` | `former_leaders::a_leader_goes_on_with_what_only_it_has_when_all_lose_power`. |
 | `so_it_does_beside_a_peer_on_an_old_disk_if_nobody_writes_it_off` | `former_leaders::a_leader_goes_on_with_what_only_it_has_beside_a_peer_on_an_old_disk`. It now asserts that the leader goes on, where it asserted a wait. |
@@ -136,7 +136,7 @@ In the list, a number is the known bug's in the design review of b8292828. Paths
 | `or_else_a_write_off_does_once_that_leader_is_replaced` | Its wait no longer exists. `leaders::a_restored_leader_needs_no_operator_during_a_move`. |
 | `a_write_off_of_the_peer_and_of_a_dead_node_ends_the_wait_of_a_restored_leader` | `former_leaders::a_write_off_of_a_dead_node_keeps_what_only_the_leaders_backup_has`. |
 | `beside_a_dead_voter_a_good_peer_is_written_off_and_not_the_restored_leader` | `former_leaders::a_write_off_of_a_voter_that_dies_on_an_old_disk_keeps_what_only_the_leaders_backup_has`. |
-| `a_retired_leader_from_a_backup_writes_off_its_peers_once_they_are_replaced` | Its wait no longer exists. `former_leaders::a_leader_from_a_backup_that_has_the_only_copy_needs_no_operator`. |
+| `a_retired_leader_from_a_backup_writes_off_its_peers_once_they_are_replaced` | Its wait no longer exists: `former_leaders::a_leader_from_a_backup_that_has_the_only_copy_needs_no_operator`. For its write-off, `reboots::a_retired_survivor_takes_over_only_once_the_lost_are_replaced`. |
 | `of_five_a_write_off_of_two_old_peers_and_a_dead_node_ends_the_wait` | `former_leaders::a_write_off_of_a_dead_node_keeps_what_only_the_leaders_backup_has`. |
 
 ### `membership/second_futures.rs`
@@ -151,7 +151,7 @@ In the list, a number is the known bug's in the design review of b8292828. Paths
 | `a_restored_leader_drops_its_second_entry_before_it_is_elected_again` | `leaders::a_restored_leader_whose_peers_all_reboot_gets_the_first_entries_back`. |
 | `a_restored_machines_vote_does_not_count_although_frames_and_masters_are_both_late` | `disguises::a_laggard_whose_frames_are_slow_does_not_hide_a_restore`. |
 | `a_machine_that_had_never_told_the_time_does_not_miss_its_restore` | `disguises::a_snapshot_from_before_the_machine_could_tell_the_time_does_not_hide_a_restore`. |
-| `a_leader_that_is_vouched_for_may_install_a_copy_from_within_its_tail` | A leader no longer drops its last entries. So no copy is installed within them. |
+| `a_leader_that_is_vouched_for_may_install_a_copy_from_within_its_tail` | `reboots::a_former_leader_that_is_vouched_for_catches_up_from_a_checkpoint_within_its_log`. |
 
 ### `membership/snapshots.rs`
 
@@ -210,7 +210,7 @@ In the list, a number is the known bug's in the design review of b8292828. Paths
 | `nor_if_the_peer_has_rebooted_since_the_step_back` | `disguises::a_laggard_that_has_lost_its_memory_of_the_time_does_not_hide_a_restore`. |
 | `masters_that_fall_silent_just_after_a_step_forward_stop_no_group` | `look_alikes::a_step_after_which_the_masters_fall_silent_makes_no_replica_recover`. |
 | `nor_if_an_emptied_node_returns_while_they_are_silent` | `look_alikes::a_node_rejoins_a_whole_group_while_its_masters_are_silent`. |
-| `a_rebooted_node_is_met_although_masters_are_dead_or_slow` | `look_alikes::a_node_rejoins_a_whole_group_while_its_masters_are_silent`. |
+| `a_rebooted_node_is_met_although_masters_are_dead_or_slow` | `reboots::a_rebooted_node_rejoins_in_two_seconds_although_masters_are_dead_or_slow`. |
 | `under_stock_servers_a_peer_whose_counter_has_jumped_is_met_beside_a_dead_node` | `look_alikes::a_jump_of_a_counter_makes_no_replica_recover`, `look_alikes::a_restart_is_proved_however_long_the_process_was_down`. |
 | `under_stock_servers_a_restart_beside_a_dead_node_costs_two_seconds_across_regions` | `look_alikes::a_pause_or_a_restart_beside_a_dead_node_costs_two_seconds`. |
 | `known_bug_a_freeze_beside_a_lost_disk_stops_the_group` (11) | `look_alikes::a_freeze_or_a_restart_beside_a_lost_disk_stops_no_group`. |
@@ -235,7 +235,7 @@ In the list, a number is the known bug's in the design review of b8292828. Paths
 | `a_restored_leader_drops_entries_that_nobody_can_have_counted` | `late_answers::a_prepare_from_the_undone_time_is_no_vote_for_another_transfer`. |
 | `a_prepare_from_the_undone_time_is_no_vote_for_another_transfer` | The same name, in `restores/late_answers.rs`. |
 | `nor_is_it_when_the_masters_have_forgotten_that_time` | `late_answers::a_prepare_from_the_undone_time_is_no_vote_for_another_transfer`. |
-| `a_group_commits_through_links_that_stay_slow` | `look_alikes::a_link_that_stays_slow_makes_no_replica_recover`. |
+| `a_group_commits_through_links_that_stay_slow` | `reboots::a_leader_commits_through_a_link_that_is_still_slow_beside_a_dead_voter`. |
 
 ### `membership/ghosts.rs`
 
@@ -281,3 +281,27 @@ In the list, a number is the known bug's in the design review of b8292828. Paths
 | `slow_links::starved_nodes_far_apart_join_after_a_restart_of_all` (changed) | **Looser.** The clocks join 3 s before its limit, and it wanted every lead at home by then. That needed the first in line to win all six elections, which the slowness of held frames had favoured (10 of 12 seeds, now none). It wants the time and a leader for each group at the same limit, and the leads at home 10 s later. |
 | `terms::a_replica_that_has_applied_what_was_given_up_is_refilled` (changed) | It needs no wrong clock to get a late frame taken. Its scene gives a transfer 290 ms where it gave 250, since the third clock made that take just over 250. |
 | `frozen::a_frozen_machine_and_one_that_missed_a_step…` (changed) | It is told without an operator, since a step makes no replica recover. |
+| `known_bug_a_clone_of_a_running_reference_behind_a_partition_makes_a_second_line` | `a_clone_of_a_running_reference_behind_a_partition_makes_no_second_line`, in `sim/src/timekeeping/stories.rs`. |
+| `a_master_takes_the_tallies_over_from_its_last_process` | `a_master_takes_the_counts_over_from_its_last_process`. |
+| `ghosts::machines_whose_restore_a_step_has_hidden…`, `marks::a_restored_machine_is_not_proved_by_its_old_mark` (changed) | Both now have the signal. The second still fails without it. |
+
+## What a second reader found
+
+**The list.** The names of the Rust tests at b8292828 were compared with those after the deletion. Every test that went with it is listed, two of them only since this check, and every replacement in the eight removed files' tables exists.
+Other work had meanwhile renamed or mended some known bugs, which do not belong here. Each old story that put back no memory was then read beside its replacement.
+
+| what was wrong | now |
+|---|---|
+| A reboot of a former leader was dropped as a matter of tails, though it had no restore in it. | `restores/reboots.rs` |
+| Four replacements asked less: a reboot beside slow masters, a commit while a link is still slow, three old disks at once, and the write-off by a retired survivor. | the same |
+| The old host of a moved folder was given a signal that it would never get. **That hid a loss:** see [the attack](host-signal.md#what-an-attack-found). | `restores/old_hosts.rs` |
+| The story of the learner no longer put a second entry at stake. | `restores/learners.rs`, with a control |
+
+The lost stories all passed when they were told again, but for the moved folder.
+
+**Do the replacements assert anything?** The 45 stories that put memory back were run with the signal off, and with a plain restart where they wait for the exit. 34 failed, and 2 are controls that expect to.
+Three are about progress, and one was the learner's. The other five pass either way, so they show nothing about the signal:
+`a_former_leader_keeps_a_transfer_that_a_restored_follower_has_forgotten`, and in `late_answers.rs` the undone call, the undone reading, the acknowledgement of a second entry and the undone prepare.
+
+**The six former seeds.** The tests of the two faults of the simulator fail when their mends are taken out. The retired node's story was a known bug before the deletion, and passes unchanged after it. The other three still show their bugs.
+Whether each script has the same cause as its seed was not checked.

@@ -125,6 +125,23 @@ fn a_restored_reference_waits_to_hear_both_others_though_a_restarted_one_does_no
     eventually("it has rejoined", || has_time(&cluster));
 }
 
+/// Its original may have begun time since the snapshot.
+#[test]
+fn a_restored_reference_gives_up_its_leave_to_begin_time() {
+    let mut cluster = Cluster::create(&small());
+    let file = cluster.fleet.cluster().clone();
+    let note = file.locate(&file.references[0].state_file).with_added_extension("create");
+    let mut child = start_own(&cluster, "reference", "reference0");
+    assert!(note.exists());
+    restore(&cluster, "reference0");
+    assert_eq!(child.wait().unwrap().code(), Some(EXIT_RESTORED));
+    assert!(!note.exists());
+    cluster.fleet.start("reference0").unwrap();
+    let state = || status_of(&cluster, "reference", "reference0")["state"].clone();
+    eventually("it answers", || state() != "does not answer");
+    assert_eq!(state(), "waits to hear both other references, or for --create");
+}
+
 /// What must happen depends on the machine that runs the test, so it asks first.
 #[test]
 fn a_machine_without_a_signal_starts_no_process_until_the_file_states_restores() {

@@ -31,7 +31,7 @@ pub const EXIT_RESTORED: i32 = 75;
 
 static WATCH: OnceLock<Watch> = OnceLock::new();
 /// The thread that ends the process holds it, so every other stops at its next check.
-static LAST_ACT: Mutex<Option<LastAct>> = Mutex::new(None);
+static LAST_ACTS: Mutex<Vec<LastAct>> = Mutex::new(Vec::new());
 
 type LastAct = Box<dyn FnOnce() + Send>;
 
@@ -67,7 +67,7 @@ pub fn protection() -> Option<Protection> {
 
 /// `act` runs between a restore and the exit. Nothing is sent meanwhile.
 pub fn before_exit(act: impl FnOnce() + Send + 'static) {
-    *last_act() = Some(Box::new(act));
+    last_acts().push(Box::new(act));
 }
 
 /// Returns only if the generation can be read, and is that of the start.
@@ -86,7 +86,7 @@ pub fn check() {
 fn exit(watch: &Watch, unreadable: Option<io::Error>) -> ! {
     // The other threads must stop even if the signal reads as before again.
     watch.simulated.fetch_add(1, SeqCst);
-    let mut act = last_act();
+    let mut acts = last_acts();
     match unreadable {
         None => tracing::error!(
             "stopping, because the host says that this machine was restored from a snapshot or \
@@ -97,14 +97,14 @@ fn exit(watch: &Watch, unreadable: Option<io::Error>) -> ! {
             "stopping, because the host's generation can no longer be read, which may hide a restore"
         ),
     }
-    act.take().into_iter().for_each(|act| act());
+    acts.drain(..).for_each(|act| act());
     // SAFETY: `_exit` has no preconditions.
     unsafe { libc::_exit(EXIT_RESTORED) }
 }
 
 /// Raises the simulated host's generation. The process lives until `acknowledge` has returned.
 pub(crate) fn simulate_restore(acknowledge: impl FnOnce()) {
-    let _alive = last_act();
+    let _alive = last_acts();
     if let Some(watch) = WATCH.get() {
         let file = File::options().append(true).create(true).open(&watch.simulated_file);
         if let Err(error) = file.and_then(|mut file| file.write_all(b"\n")) {
@@ -121,6 +121,6 @@ pub(crate) fn answer_inquiry(datagram: &[u8], key: Option<&Key>) -> Option<Vec<u
     Some(Inquiry { answer: Some(protection()?), ..question }.encode(key))
 }
 
-fn last_act() -> MutexGuard<'static, Option<LastAct>> {
-    LAST_ACT.lock().unwrap_or_else(PoisonError::into_inner)
+fn last_acts() -> MutexGuard<'static, Vec<LastAct>> {
+    LAST_ACTS.lock().unwrap_or_else(PoisonError::into_inner)
 }

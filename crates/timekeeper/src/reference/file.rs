@@ -58,7 +58,7 @@ fn parse(bytes: &[u8]) -> anyhow::Result<Contents> {
     Ok(it)
 }
 
-fn note_beside(state_file: &Path) -> PathBuf {
+pub(super) fn note_beside(state_file: &Path) -> PathBuf {
     state_file.with_added_extension("create")
 }
 

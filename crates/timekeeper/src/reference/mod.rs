@@ -75,6 +75,9 @@ impl Reference {
     ) -> anyhow::Result<Self> {
         let ReferenceOptions { key, state_file, addresses, place, masters, .. } = options;
         let address = socket.local_address()?;
+        // The original of a restored or cloned machine may have used the leave to begin time.
+        let note = file::note_beside(&state_file);
+        generation::before_exit(move || _ = std::fs::remove_file(note));
         let file = StateFile::new(state_file)?;
         let (saved, mut oscillator) = file.load()?;
         oscillator.heal(raw_counter());
