@@ -24,8 +24,14 @@ So the commit protocol has no new step, and there is no new model. It costs a sm
 While the other two carry the load, it would follow them until it exited. Its first design had the follower drop appends, as one with a stuck store does. But when all three disks are full that stops
 reads, and a follower cannot tell the two cases apart. The leader can, so it withholds entries from a full voter only while it takes transfers, or if the voter is far behind.
 
+The first rule for "keeps up" was the one that handovers use. On a busy host it then refused for a moment with only one disk low, as it also must just after an election, when no follower has matched yet. It now allows 2 s and 1,024 entries.
+
 ## Merges
 A merge writes its runs again before it frees them, and the largest is most of a book. Keeping room for that would take a sixth of the disk for good. A merge only makes reads faster, so it is put off instead, until twice its size is spare.
+
+## On real file systems
+Disks of 150, 400 and 400 MiB, at 40,000 transfers a second. The small one gave up its leads, and stopped growing at 86% with nothing missed. The others warned from 56%, refused from 63%, and stayed at 64% through 30 s of refused load, while
+every read that was tried succeeded. When all three were grown, payments resumed within a second, the small node caught up, and the history had no violation.
 
 ## What is left
 - Another program can fill the disk faster than a node looks, and take the floor too. The node then exits as before.
