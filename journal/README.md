@@ -16,6 +16,8 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [collapse](collapse.md): why thin wallets confirmed less as the load rose, and the five causes.
 - [shared-groups](shared-groups.md): many shards in one Raft group.
 - [front-and-gate](front-and-gate.md): both clock rules in one place.
+- [groups-disagree](groups-disagree.md): sums for each pair of groups, which catch folders from different moments.
+- [half-applied](half-applied.md): why a resend after a write-off is answered and not posted.
 - [denials](denials.md): why a lease cannot say that a transfer has no outcome.
 - [hot-path](hot-path.md): where a lane's time goes.
 - [packed-records](packed-records.md): a log of less than half the size, and what limits the rate now.
@@ -161,6 +163,7 @@ For the rules as they stand, see [clock.md](../docs/clock.md#the-references).
 - [stale-rise](stale-rise.md): an old step forward stayed recent.
 - [jump-hidden-by-a-wide-agreement](jump-hidden-by-a-wide-agreement.md): a wide agreement hid a jump of the counter.
 - [cloned-reference](cloned-reference.md): a clone of a running reference made a second line.
+- [restore-tests](restore-tests.md): each test that went with the detection of restores from timing, and what takes its place.
 - [host-signal](host-signal.md): asking the hypervisor whether the machine was restored, and refusing to start where it cannot say.
 
 ### Order across a step of the sources, or a freeze
@@ -170,6 +173,7 @@ For the rules as they stand, see [Joining](../docs/design.md#joining).
 - [third-clock](third-clock.md) †: two frozen machines misordered a transfer.
 - [third-clock-from-a-master](third-clock-from-a-master.md): so did two that were a whole region.
 - [seen](seen.md): a caller keeps its own order against any number of wrong clocks.
+- [invalid-and-short](invalid-and-short.md): a decline hid that a transfer was invalid.
 - [gaps-in-joining](gaps-in-joining.md) †: a way past joining that is open.
 - [unsaved-proof](unsaved-proof.md): a node forgot how far time had come.
 - [short-step-unsaved](short-step-unsaved.md): a short step forward was served before it was saved.

@@ -30,18 +30,10 @@ impl Message {
             Self::Alive
             | Self::Census
             | Self::Ping
-            | Self::Reckoning(_)
-            | Self::Break(_)
-            | Self::Heard { .. }
             | Self::Hello { .. }
             | Self::Welcome { .. }
             | Self::ClockQuestion(_)
             | Self::ClockAnswer(_)
-            | Self::CounterQuestion(_)
-            | Self::CounterAnswer(_)
-            | Self::OldLine(_)
-            | Self::Stepped(_)
-            | Self::Met(_)
             | Self::Witness { .. }
             | Self::Witnessed { .. } => true,
         }
@@ -82,8 +74,18 @@ impl Recipient {
                 };
                 self.is_other(participant) && stamp.is_none_or(is_stamp)
             }
+            LedgerMessage::Vet(ref vet) => {
+                self.is_other(vet.owner)
+                    && is_stamp(vet.stamp)
+                    && are_in_form(&vet.legs)
+                    && vet.legs.iter().all(|leg| self.holds(leg.wallet))
+            }
+            LedgerMessage::Vetted { participant, .. } => self.is_other(participant),
             LedgerMessage::Inquire { participant, identity, .. } => {
                 self.is_other(participant) && self.holds(identity.owner)
+            }
+            LedgerMessage::Agreement { peer, ref message } => {
+                self.is_other(peer) && message.fits(self.sharding, self.group)
             }
         }
     }
@@ -125,7 +127,7 @@ impl Recipient {
 }
 
 #[inline]
-fn is_stamp(timestamp: Timestamp) -> bool {
+pub(super) fn is_stamp(timestamp: Timestamp) -> bool {
     Timestamp::ZERO < timestamp && timestamp <= TIMESTAMP_MAX
 }
 

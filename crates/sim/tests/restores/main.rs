@@ -7,6 +7,7 @@ mod clones;
 mod disguises;
 mod late_answers;
 mod leaders;
+mod look_alikes;
 mod recovery;
 mod scene;
 #[allow(dead_code)]
