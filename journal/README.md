@@ -164,6 +164,7 @@ For the rules as they stand, see [clock.md](../docs/clock.md#the-references).
 - [jump-hidden-by-a-wide-agreement](jump-hidden-by-a-wide-agreement.md): a wide agreement hid a jump of the counter.
 - [cloned-reference](cloned-reference.md): a clone of a running reference made a second line.
 - [restore-tests](restore-tests.md): each test that went with the detection of restores from timing, and what takes its place.
+- [restores-by-evidence](restores-by-evidence.md): deleting the detection of restores from timing, what had to stay, and what it had silently been doing.
 - [host-signal](host-signal.md): asking the hypervisor whether the machine was restored, and refusing to start where it cannot say.
 
 ### Order across a step of the sources, or a freeze
