@@ -13,3 +13,15 @@ python_environment() {
     [ -x "$target/$1/bin/pip" ] || python3 -m venv "$target/$1"
     export PATH=$target/$1/bin:$PATH
 }
+
+# Builds the Python client into that folder, by way of its source archive. It needs `build` installed.
+build_wheel() {
+    local said
+    rm -rf "$1"
+    said=$(python -m build --outdir "$1" "$root/clients/python" 2>&1) || { echo "$said"; return 1; }
+}
+
+maven() {
+    command -v mvn >/dev/null || { apt-get update -qq && apt-get install -y -qq maven default-jdk-headless; }
+    mvn --batch-mode --quiet "$@"
+}

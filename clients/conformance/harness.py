@@ -1,0 +1,83 @@
+"""A local cluster, and the clients' drivers. `check` puts those in the folder named by DRIVERS."""
+
+import contextlib
+import json
+import os
+import signal
+import subprocess
+import tomllib
+from collections.abc import Iterator
+from pathlib import Path
+from typing import IO, Any, cast
+
+CLIENTS = sorted(os.listdir(os.environ["DRIVERS"]))
+PATIENT_MS = 120_000
+
+
+class Driver:
+    def __init__(self, name: str, arguments: list[str]) -> None:
+        self.name, self.micros = name, 0
+        program = Path(os.environ["DRIVERS"], name)
+        pipe = subprocess.PIPE
+        self.process = subprocess.Popen([program, *arguments], stdin=pipe, stdout=pipe, text=True)
+
+    def send(self, *words: object) -> None:
+        print(*words, file=self.process.stdin, flush=True)
+
+    def receive(self) -> list[str]:
+        lines = []
+        for line in cast(IO[str], self.process.stdout):
+            if line.startswith("end "):
+                self.micros = int(line.split()[1])
+                return lines
+            lines.append(line.strip())
+        raise AssertionError(f"the driver of {self.name} has ended")
+
+    def ask(self, *words: object) -> list[str]:
+        self.send(*words)
+        return self.receive()
+
+
+class Cluster:
+    def __init__(self, folder: Path) -> None:
+        self._folder, self._drivers = folder, list[Driver]()
+
+    def run(self, *words: object) -> str:
+        environment = {**os.environ, "MERIDIAN_CLUSTER": str(self._folder / "cluster.toml")}
+        command = [os.environ["MERIDIAN"], *map(str, words)]
+        done = subprocess.run(command, capture_output=True, text=True, env=environment)
+        assert done.returncode == 0, done.stderr
+        return done.stdout
+
+    def json(self, *words: object) -> Any:
+        return json.loads(self.run(*words, "--json"))
+
+    def up(self, *flags: object) -> None:
+        """Starts whatever is not running."""
+        self.run("up", "--dir", self._folder, "--detach", *flags)
+        self.run("status", "--wait", "settled", "--timeout-s", PATIENT_MS // 1000)
+
+    def pids(self) -> list[int]:
+        return [node["pid"] for node in self.json("status")["nodes"]]
+
+    def driver(self, name: str, role: str = "operator", timeout_ms: int = PATIENT_MS) -> Driver:
+        """It is given one address that is dead, and one of a node."""
+        nodes = tomllib.loads((self._folder / "cluster.toml").read_text())["nodes"]
+        secrets = self._folder / "secrets"
+        token = (secrets / f"{role}.token").read_text().strip()
+        arguments = [f"127.0.0.1:1,{nodes[0]['api']}", str(secrets / "ca.pem"), token]
+        self._drivers.append(Driver(name, [*arguments, str(timeout_ms)]))
+        return self._drivers[-1]
+
+    def close(self) -> None:
+        for driver in self._drivers:
+            driver.process.send_signal(signal.SIGKILL)
+            driver.process.communicate()
+        self.run("down", "--dir", self._folder)
+
+
+@contextlib.contextmanager
+def local_cluster(folder: Path, *flags: object) -> Iterator[Cluster]:
+    with contextlib.closing(Cluster(folder)) as cluster:
+        cluster.up(*flags)
+        yield cluster

@@ -1,0 +1,188 @@
+"""What every client must do. Those with faults run all clients at once, on wallets of their own."""
+
+import os
+import signal
+import time
+
+import pytest
+
+from harness import CLIENTS, local_cluster
+
+BALANCE = 1_000_000
+
+
+@pytest.fixture(scope="module")
+def healthy(tmp_path_factory):
+    with local_cluster(tmp_path_factory.mktemp("healthy"), "--shards", 12) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with local_cluster(tmp_path, "--shards", 12, "--lanes", 1) as cluster:
+        cluster.run("open", f"1000-{1000 * len(CLIENTS) + 999}", "--balance", BALANCE)
+        yield cluster
+
+
+def base_of(driver):
+    return 1000 * (1 + CLIENTS.index(driver.name))
+
+
+def connected_to_every_node(cluster, **options):
+    drivers = [cluster.driver(name, **options) for name in CLIENTS]
+    for driver in drivers:
+        for _ in range(2):
+            while not all(
+                it.startswith("confirmed") for it in driver.ask("many", 1, 100, base_of(driver))
+            ):
+                pass
+    return drivers
+
+
+def committed(cluster, driver):
+    """What the journal has of this client's transfers, by id, in the driver's words."""
+    commits = cluster.json("journal", "--timeout", "2m")["commits"]
+    own = [it for it in commits if 0 <= it["owner"] - base_of(driver) < 1000]
+    by_id = {int(it["id"]): f"confirmed {it['ts']}" for it in own}
+    assert len(by_id) == len(own)
+    return {id: line for id, line in by_id.items() if id > 100}
+
+
+def send_many_on_slow_disks(cluster, drivers, count):
+    """Returns once some transfers of each client are confirmed. Many more are under way then."""
+    for node in range(3):
+        cluster.run("fault", f"node{node}", "slow-disk", "100ms")
+    for driver in drivers:
+        driver.send("many", 1000, count, base_of(driver))
+    for driver in drivers:
+        while cluster.json("balance", base_of(driver))["balances"] == [BALANCE - 1]:
+            pass
+
+
+@pytest.mark.parametrize("name", CLIENTS)
+def test_a_payment_is_seen_by_every_kind_of_read(healthy, name):
+    client = healthy.driver(name)
+    a, id = 2**64 - base_of(client), 2**128 - 1
+    assert client.ask("open", a, a + 2, 100) == ["3"]
+    [paid] = client.ask("transfer", id, f"{a + 1}:-30", f"{a}:29", f"{a + 2}:1")
+    at = int(paid.removeprefix("confirmed "))
+    assert client.ask("transfer", id, f"{a}:29", f"{a + 2}:1", f"{a + 1}:-30") == [paid]
+    assert healthy.json("lookup", "--owner", a + 1, "--id", id)["ts"] == at
+
+    assert int(client.ask("now")[0]) > at
+    assert client.ask("lookup", a + 1, id) == [paid]
+    assert client.ask("lookup", a, id) == ["nothing"]
+    assert client.ask("balances", 0, a + 1, a)[0].split()[1:] == ["70", "129"]
+    assert client.ask("balances", at - 1, a) == [f"{at - 1} 100"]
+    cursor = healthy.json("statement", a)["postings"][0]["cursor"]
+    assert client.ask("statement", a) == [f"{at} {a + 1} {id} {cursor}"]
+    assert client.ask("journal")[-1:] == client.ask("statement", a)
+    audit = healthy.json("audit")
+    assert client.ask("audit") == [f"{audit['wallets']} {audit['total']}"]
+    assert f"{a} 129" in client.ask("every")
+
+
+@pytest.mark.parametrize("name", CLIENTS)
+def test_each_failure_has_its_class(healthy, name):
+    client = healthy.driver(name)
+    a = 100 * base_of(client)
+    client.ask("open", a, a + 1, 10)
+    [declined] = client.ask("transfer", 1, f"{a}:-11", f"{a + 1}:11")
+    assert declined.split()[::2] == ["declined", str(a)]
+    assert client.ask("lookup", a, 1) == [declined]
+    assert client.ask("transfer", 1, f"{a}:-1", f"{a + 1}:1") == ["conflict"]
+    for command in [
+        f"transfer 2 {a}:-1 {a + 1}:2",
+        f"transfer 2 {a}:-1 {a + 2}:1",
+        f"open {a} {a} 11",
+        f"balances {int(time.time())} {a}",
+        f"statement {a + 2}",
+        "journal p123",
+    ]:
+        assert client.ask(command) == ["invalid"], command
+    auditor = healthy.driver(name, role="auditor")
+    assert auditor.ask("transfer", 2, f"{a}:-1", f"{a + 1}:1") == ["denied"]
+    assert auditor.ask("open", a + 2, a + 2, 0) == ["denied"]
+    assert auditor.ask("balances", 0, a)[0].split()[1:] == ["10"]
+
+
+@pytest.mark.parametrize("name", CLIENTS)
+def test_a_reader_resumes_between_commits_of_one_timestamp(healthy, name):
+    client = healthy.driver(name)
+    client.ask("open", base_of(client), base_of(client) + 199, BALANCE)
+    times = []
+    while len(set(times)) == len(times):
+        client.ask("many", 1 + len(times), 5_000, base_of(client))
+        rows = client.ask("journal")
+        times = [row.split()[0] for row in rows]
+    tie = next(at for at in range(len(rows)) if times[at] == times[at + 1])
+    assert client.ask("journal", rows[tie].split()[3]) == rows[tie + 1 :]
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
+def test_every_retry_has_the_same_id_when_a_node_is_lost(cluster, fault):
+    drivers, [pid, *_], count = connected_to_every_node(cluster), cluster.pids(), 20_000
+    send_many_on_slow_disks(cluster, drivers, count)
+    os.kill(pid, fault)
+    try:
+        for node in (1, 2):
+            cluster.run("fault", f"node{node}", "heal")
+        for driver in drivers:
+            told = dict(enumerate(driver.receive(), 1000))
+            assert len(told) == count and told == committed(cluster, driver), driver.name
+    finally:
+        if fault == signal.SIGSTOP:
+            os.kill(pid, signal.SIGCONT)
+
+
+def test_nothing_that_was_called_refused_is_paid_when_all_nodes_are_killed(cluster):
+    drivers, pids = connected_to_every_node(cluster, timeout_ms=2_000), cluster.pids()
+    send_many_on_slow_disks(cluster, drivers, 16_000)
+    for pid in pids:
+        os.kill(pid, signal.SIGKILL)
+    results = [dict(enumerate(driver.receive(), 1000)) for driver in drivers]
+    cluster.up()
+    for driver, told in zip(drivers, results, strict=True):
+        truth = committed(cluster, driver)
+        assert truth.keys() <= told.keys(), driver.name
+        wrong = {
+            id: it for id, it in told.items() if it not in ("unknown", truth.get(id, "refused"))
+        }
+        assert not wrong, driver.name
+    assert any("unknown" in told.values() for told in results)
+
+
+def test_a_transfer_that_left_stays_unknown_although_no_later_try_can_connect(cluster):
+    drivers, pids = connected_to_every_node(cluster, timeout_ms=4_000), cluster.pids()
+
+    def pay(id):
+        for driver in drivers:
+            driver.send("transfer", id, f"{base_of(driver)}:-1", f"{base_of(driver) + 1}:1")
+
+    def results():
+        return {driver.name: driver.receive()[0].split()[0] for driver in drivers}
+
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    pay(201)
+    time.sleep(2)
+    for pid in pids:
+        os.kill(pid, signal.SIGKILL)
+    assert results() == dict.fromkeys(CLIENTS, "unknown")
+    pay(202)
+    assert results() == dict.fromkeys(CLIENTS, "refused")
+
+    cluster.up()
+    pay(201)
+    assert results() == dict.fromkeys(CLIENTS, "confirmed")
+    assert all(committed(cluster, driver).keys() == {201} for driver in drivers)
+
+
+def test_an_idle_client_outlives_every_node_that_it_first_knew(cluster):
+    drivers = connected_to_every_node(cluster)
+    cluster.run("add-node", "--count", 3, "--timeout-s", 120)
+    time.sleep(11)  # An idle client asks for changes every 5 s.
+    cluster.run("drain", "node0", "node1", "node2", "--timeout-s", 120)
+    for driver in drivers:
+        told = dict(enumerate(driver.ask("many", 1000, 100, base_of(driver)), 1000))
+        assert told == committed(cluster, driver), driver.name

@@ -1,0 +1,61 @@
+"""Times each call through each client on a local cluster, and prints the medians as a table."""
+
+import itertools
+import statistics
+import tempfile
+from collections.abc import Callable
+from pathlib import Path
+
+from harness import CLIENTS, Driver, local_cluster
+
+ROWS = 100_000
+FAILURES = {"conflict", "invalid", "denied", "refused", "unknown"}
+
+
+def median_ms(driver: Driver, command: Callable[[], str], repeats: int) -> float:
+    """The first run only warms the client up."""
+    times = []
+    for _ in range(repeats + 1):
+        lines = driver.ask(command())
+        assert lines and FAILURES.isdisjoint(lines), (driver.name, set(lines) & FAILURES)
+        times.append(driver.micros / 1000)
+    return statistics.median(times[1:])
+
+
+def main() -> None:
+    ids, wallets = itertools.count(1, ROWS), itertools.count(10 * ROWS, ROWS)
+    wide = " ".join(f"{wallet}:1" for wallet in range(2_001, 3_000))
+    many_wallets = " ".join(map(str, range(1, 10_001)))
+
+    def opening(count: int) -> str:
+        first = next(wallets)
+        return f"open {first} {first + count - 1} 0"
+
+    # The reads come first, while the ledger has the size that their names give.
+    calls: list[tuple[str, Callable[[], str], int]] = [
+        ("now", lambda: "now", 300),
+        ("lookup", lambda: "lookup 1 1", 300),
+        ("2 balances", lambda: "balances 0 1 2", 300),
+        ("10,000 balances", lambda: f"balances 0 {many_wallets}", 9),
+        ("statement of 1,000 rows", lambda: "statement 1", 9),
+        ("journal of 100,000 rows", lambda: "journal", 3),
+        ("audit of 100,000 wallets", lambda: "audit", 3),
+        ("list of 100,000 wallets", lambda: "every", 3),
+        ("transfer of 2 legs", lambda: f"transfer {next(ids)} 1:-1 2:1", 300),
+        ("transfer of 1,000 legs", lambda: f"transfer {next(ids)} 2000:-999 {wide}", 9),
+        ("100,000 transfers", lambda: f"many {next(ids)} {ROWS} 1", 3),
+        ("open 1 wallet", lambda: opening(1), 30),
+        ("open 100,000 wallets", lambda: opening(ROWS), 3),
+    ]
+    with tempfile.TemporaryDirectory() as folder, local_cluster(Path(folder)) as cluster:
+        drivers = [cluster.driver(name) for name in CLIENTS]
+        drivers[0].ask("open", 1, ROWS, 10**9)
+        drivers[0].ask("many", next(ids), ROWS, 1)
+        print(f"| milliseconds | {' | '.join(CLIENTS)} |\n|---{'|--:' * len(CLIENTS)}|")
+        for name, command, repeats in calls:
+            medians = [f"{median_ms(driver, command, repeats):,.1f}" for driver in drivers]
+            print(f"| {name} | {' | '.join(medians)} |", flush=True)
+
+
+if __name__ == "__main__":
+    main()

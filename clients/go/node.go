@@ -1,0 +1,198 @@
+package meridian
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/metadata"
+
+	"meridian.example/meridian/clients/go/pb"
+)
+
+const (
+	probeGap  = 100 * time.Millisecond
+	routesGap = 500 * time.Millisecond
+	// pollGap is short enough for an idle client to hear of a new node before the last old one is stopped.
+	pollGap       = 5 * time.Second
+	connectingMax = 10 * time.Second
+	roundTripMax  = 500 * time.Millisecond
+)
+
+// An instant is a time on the monotonic clock that goroutines share.
+type instant struct{ sinceStart atomic.Int64 }
+
+var start = time.Now()
+
+func (i *instant) set(fromNow time.Duration) { i.sinceStart.Store(int64(time.Since(start) + fromNow)) }
+
+func (i *instant) age() time.Duration { return time.Since(start) - time.Duration(i.sinceStart.Load()) }
+
+// A node connects when it is first needed.
+type node struct {
+	address               string
+	shunnedUntil, heardAt instant
+	transfers, reads      queue
+
+	mu   sync.Mutex
+	conn *grpc.ClientConn
+	// greeting is the last first call on a connection, or after a silence.
+	greeting  *greeting
+	roundTrip time.Duration
+	// calls are those that another node could take over.
+	calls     map[*context.CancelFunc]struct{}
+	isWatched bool
+}
+
+type greeting struct {
+	ended  chan struct{}
+	failed *failure
+}
+
+func (n *node) shun(span time.Duration) { n.shunnedUntil.set(span) }
+
+func (n *node) isShunned() bool { return n.shunnedUntil.age() < 0 }
+
+// ledger may be used once the node has been reached.
+func (n *node) ledger() pb.LedgerClient { return pb.NewLedgerClient(n.conn) }
+
+// reach waits until the node is known to answer, so that a dead one leaves no doubt.
+func (c *Client) reach(ctx context.Context, n *node, limit time.Duration) *failure {
+	greeting := c.greet(n)
+	if greeting == nil {
+		return nil
+	}
+	select {
+	case <-greeting.ended:
+		return greeting.failed
+	case <-time.After(limit):
+		// The greeting goes on, so a node that is merely far away serves a later try.
+		return unsent(n.late(shunSilent))
+	case <-ctx.Done():
+		return unsent(n.late(0))
+	}
+}
+
+// greet returns nil if the node needs no greeting.
+func (c *Client) greet(n *node) *greeting {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.greeting != nil {
+		select {
+		case <-n.greeting.ended:
+			if n.greeting.failed == nil && n.conn.GetState() == connectivity.Ready {
+				return nil
+			}
+		default:
+			return n.greeting
+		}
+	}
+	g := &greeting{ended: make(chan struct{})}
+	if n.conn == nil {
+		conn, err := grpc.NewClient("passthrough:///"+n.address, c.dialOptions...)
+		if err != nil {
+			g.failed = unsent(n.failed(err, nil))
+			close(g.ended)
+			return g
+		}
+		n.conn, n.calls = conn, map[*context.CancelFunc]struct{}{}
+		context.AfterFunc(c.ctx, func() { conn.Close() })
+	}
+	n.greeting = g
+	go func() {
+		defer close(g.ended)
+		began := time.Now()
+		if f := c.askRoutes(n, connectingMax); f != nil {
+			g.failed = unsent(f)
+		}
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		// Connecting takes about three round trips.
+		n.roundTrip = min(time.Since(began)/3, roundTripMax)
+	}()
+	return g
+}
+
+func (c *Client) askRoutes(n *node, limit time.Duration) *failure {
+	ctx, cancel := context.WithTimeout(c.ctx, limit)
+	defer cancel()
+	c.routesAskedAt.set(0)
+	var trailer metadata.MD
+	request := &pb.RoutesRequest{MembersFromEpoch: new(c.cluster.nextEpoch())}
+	routes, err := n.ledger().Routes(ctx, request, grpc.Trailer(&trailer))
+	if err != nil {
+		return n.failed(err, trailer)
+	}
+	n.heardAt.set(0)
+	c.cluster.learn(routes)
+	if routes.Sick {
+		n.shun(shunSilent)
+	}
+	return nil
+}
+
+// watch calls cancel if the node falls silent before stop is called.
+//
+// A paused or cut-off node just goes quiet, and so does a healthy one whose shards are electing. So one
+// that owes answers and says nothing is asked for its routes, which it answers from memory.
+func (c *Client) watch(n *node, cancel context.CancelFunc) (stop func()) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.calls[&cancel] = struct{}{}
+	if !n.isWatched {
+		n.isWatched = true
+		go func() {
+			for c.look(n) {
+			}
+		}()
+	}
+	return func() {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		delete(n.calls, &cancel)
+	}
+}
+
+// look reports whether the node still needs watching.
+func (c *Client) look(n *node) bool {
+	time.Sleep(probeGap)
+	n.mu.Lock()
+	isQuiet, limit := len(n.calls) > 0 && n.heardAt.age() > probeGap, silence+2*n.roundTrip
+	n.mu.Unlock()
+	isSilent := (isQuiet || c.routesAskedAt.age() > routesGap) && c.askRoutes(n, limit) != nil && n.heardAt.age() >= limit
+
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if isSilent {
+		n.shun(shunSilent)
+		n.greeting = nil
+		for cancel := range n.calls {
+			(*cancel)()
+		}
+		clear(n.calls)
+	}
+	n.isWatched = len(n.calls) > 0
+	return n.isWatched
+}
+
+// follow asks some node for changes now and then, until the client is closed.
+func (c *Client) follow() {
+	for turn := rand.IntN(1 << 16); ; {
+		select {
+		case <-c.ctx.Done():
+			return
+		case <-time.After(pollGap):
+		}
+		nodes := c.cluster.reachable()
+		for range nodes {
+			if n := nodes[turn%len(nodes)]; c.reach(c.ctx, n, patience) == nil && c.askRoutes(n, patience) == nil {
+				break
+			}
+			turn++
+		}
+	}
+}
