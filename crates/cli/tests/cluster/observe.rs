@@ -72,8 +72,11 @@ fn metrics_pass_promtool_and_they_and_health_follow_the_clock() {
     let mut cluster = Cluster::start();
     cluster.open(2, 5);
     cluster.pay(1, &[(1, -5), (2, 5)]);
-    let metrics =
-        once_it_shows(&["meridian_serving 1", "meridian_cluster_shards 12"], || cluster.metrics());
+    cluster.run("token add brief --role auditor --expires 1h").succeeds();
+    let metrics = once_it_shows(
+        &["meridian_serving 1", "meridian_cluster_shards 12", "name=\"brief\""],
+        || cluster.metrics(),
+    );
     eventually("it is healthy", || cluster.health() == ServingStatus::Serving);
     promtool_accepts(&cluster, &metrics);
 

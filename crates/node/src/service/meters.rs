@@ -1,4 +1,5 @@
 //! Lets each token's reads and wide transfers into the lanes no faster than its limits allow.
+//! Tokens of one role count as one.
 //!
 //! What is over a limit waits here, where it costs the lanes nothing, and is refused if its turn
 //! does not come soon. The connections of one token take turns.
@@ -10,12 +11,13 @@ use std::time::{Duration, Instant};
 
 use meridian_cluster::Role;
 use meridian_model::limits::{self, Limit, Meter, Metered};
-use meridian_model::{Refusal, Reply, Request};
-use meridian_time::Timestamp;
+use meridian_model::{Failure, Refusal, Reply, Request};
+use meridian_time::{Interval, Timestamp};
 use meridian_timekeeper::Clock;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use super::access::Permit;
 use super::deadline::Deadline;
 use crate::lane::{Lanes, Submission};
 use crate::port::Place;
@@ -132,8 +134,8 @@ pub struct Meters {
     pub lanes: Arc<Lanes>,
     clock: Clock,
     /// Indexed by role and by kind.
-    allowances: [[Allowance; KINDS]; Role::ALL.len()],
-    rows: [RowRate; Role::ALL.len()],
+    allowances: [[Allowance; KINDS]; Role::MAIN.len()],
+    rows: [RowRate; Role::MAIN.len()],
 }
 
 impl Meters {
@@ -142,14 +144,16 @@ impl Meters {
             let most = if kind == Metered::Page { pages_at_once * limits::PAGE_WEIGHT } else { !0 };
             Allowance::new(Meter { under_way: kind.limit().under_way.min(most), ..kind.limit() })
         };
-        let allowances = Role::ALL.map(|_| Metered::ALL.map(allowance));
-        Self { lanes, clock, allowances, rows: Role::ALL.map(|_| RowRate::new()) }
+        let allowances = Role::MAIN.map(|_| Metered::ALL.map(allowance));
+        Self { lanes, clock, allowances, rows: Role::MAIN.map(|_| RowRate::new()) }
     }
 }
 
 /// Whose call it is. Every call that has a valid token carries one.
 #[derive(Clone)]
 pub struct Caller {
+    pub permit: Arc<Permit>,
+    /// Whose [budget](Role::budget) it uses.
     pub role: Role,
     pub place: Arc<Place>,
     pub queues: Arc<Queues>,
@@ -178,13 +182,28 @@ impl Caller {
     }
 
     pub async fn ask(&self, request: Request) -> Reply {
-        self.ask_within(request, Deadline { began: Instant::now(), millis_left: 0 }).await
+        self.ask_within(request, Deadline { began: Instant::now(), millis_left: 0 }, 0).await
     }
 
-    pub async fn ask_within(&self, request: Request, deadline: Deadline) -> Reply {
+    /// Before a call that becomes many requests, some of which may be shared with other callers.
+    /// It ends once the clock has passed `seen`, which with a right clock is at once.
+    pub async fn pass(&self, seen: i64, deadline: Deadline) -> Result<(), Failure> {
+        let has_passed = |now: Interval| now.latest.as_nanos() > seen;
+        if seen <= 0 || self.meters.clock.read().interval.is_ok_and(has_passed) {
+            return Ok(());
+        }
+        match self.ask_within(Request::Now, deadline, seen).await {
+            Reply::Failed(failure) => Err(failure),
+            _ => Ok(()),
+        }
+    }
+
+    /// `seen` is that field of the call's message.
+    pub async fn ask_within(&self, request: Request, deadline: Deadline, seen: i64) -> Reply {
         let (kind, lane) = (self.sorter()(&request), self.meters.lanes.of_request(&request));
         let (submission, reply) = Submission::one(request);
-        let Some(submission) = deadline.apply(submission) else {
+        let Some(submission) = deadline.apply(submission.above(vec![Timestamp::from_nanos(seen)]))
+        else {
             return Reply::Failed(Refusal::Expired.into());
         };
         match kind {
