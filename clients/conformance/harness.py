@@ -25,7 +25,7 @@ class Driver:
         print(*words, file=self.process.stdin, flush=True)
 
     def receive(self) -> list[str]:
-        lines = []
+        lines: list[str] = []
         for line in cast(IO[str], self.process.stdout):
             if line.startswith("end "):
                 self.micros = int(line.split()[1])
@@ -57,14 +57,18 @@ class Cluster:
         self.run("up", "--dir", self._folder, "--detach", *flags)
         self.run("status", "--wait", "settled", "--timeout-s", PATIENT_MS // 1000)
 
+    def token(self, name: str, role: str, *flags: object) -> str:
+        self.run("token", "add", name, "--role", role, "--out", self._folder / name, *flags)
+        return (self._folder / name).read_text().strip()
+
     def pids(self) -> list[int]:
         return [node["pid"] for node in self.json("status")["nodes"]]
 
-    def driver(self, name: str, role: str = "operator", timeout_ms: int = PATIENT_MS) -> Driver:
+    def driver(self, name: str, token: str = "", timeout_ms: int = PATIENT_MS) -> Driver:
         """It is given one address that is dead, and one of a node."""
         nodes = tomllib.loads((self._folder / "cluster.toml").read_text())["nodes"]
         secrets = self._folder / "secrets"
-        token = (secrets / f"{role}.token").read_text().strip()
+        token = token or (secrets / "operator.token").read_text().strip()
         arguments = [f"127.0.0.1:1,{nodes[0]['api']}", str(secrets / "ca.pem"), token]
         self._drivers.append(Driver(name, [*arguments, str(timeout_ms)]))
         return self._drivers[-1]

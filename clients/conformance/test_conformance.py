@@ -100,7 +100,9 @@ def test_each_failure_has_its_class(healthy, name):
         "journal p123",
     ]:
         assert client.ask(command) == ["invalid"], command
-    auditor = healthy.driver(name, role="auditor")
+    limited = healthy.driver(name, healthy.token(f"{name}-shop", "payer", "--debits", a))
+    assert limited.ask("transfer", 2, f"{a}:1", f"{a + 1}:-1") == ["denied"]
+    auditor = healthy.driver(name, healthy.token(f"{name}-auditor", "auditor"))
     assert auditor.ask("transfer", 2, f"{a}:-1", f"{a + 1}:1") == ["denied"]
     assert auditor.ask("open", a + 2, a + 2, 0) == ["denied"]
     assert auditor.ask("balances", 0, a)[0].split()[1:] == ["10"]

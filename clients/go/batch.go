@@ -153,6 +153,7 @@ func (i *item) addTo(batch *pb.Batch, tag uint64, millisLeft uint32, seen Timest
 		c.Tags, c.MillisLeft = append(c.Tags, tag), append(c.MillisLeft, millisLeft)
 		c.IdHigh, c.IdLow = append(c.IdHigh, high), append(c.IdLow, low)
 		c.Owners, c.LegCounts = append(c.Owners, *t.Owner), append(c.LegCounts, uint32(len(t.Legs)))
+		c.Seen = append(c.Seen, int64(seen))
 		c.Currencies, c.References = append(c.Currencies, t.Currency), append(c.References, t.Reference)
 		for _, leg := range t.Legs {
 			c.Wallets, c.Changes = append(c.Wallets, leg.Wallet), append(c.Changes, leg.Change)
@@ -163,6 +164,7 @@ func (i *item) addTo(batch *pb.Batch, tag uint64, millisLeft uint32, seen Timest
 	c.Tags, c.MillisLeft = append(c.Tags, tag), append(c.MillisLeft, millisLeft)
 	c.WalletCounts, c.Wallets = append(c.WalletCounts, uint32(len(i.wallets))), append(c.Wallets, i.wallets...)
 	c.AtKinds, c.AtNanos = append(c.AtKinds, i.at.kind), append(c.AtNanos, i.at.nanos)
+	c.Seen = append(c.Seen, int64(seen))
 }
 
 // deliver takes the tries that are answered out of waiting. It reports whether the columns agree.

@@ -48,6 +48,8 @@ type Options struct {
 	// CA is the contents of the cluster's ca.pem. It and Token are empty only for a cluster without keys.
 	CA    []byte
 	Token string
+	// TokenSource overrides Token, for one that is replaced now and then. Each call asks it, so it must be quick.
+	TokenSource func() string
 	// Region is where the caller is. If it is set, reads go to nodes of that region.
 	Region *uint32
 	// Timeout is for a request whose context has no deadline, and for each part of a long answer. Zero means 10 s.
@@ -66,10 +68,11 @@ type Client struct {
 	seen          atomic.Int64
 }
 
-type bearer string
+type bearer func() string
 
 func (b bearer) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
-	return map[string]string{"authorization": "Bearer " + string(b)}, nil
+	token := strings.TrimSpace(strings.TrimPrefix(b(), byteOrderMark))
+	return map[string]string{"authorization": "Bearer " + token}, nil
 }
 
 func (bearer) RequireTransportSecurity() bool { return true }
@@ -95,7 +98,10 @@ func New(options Options) (*Client, error) {
 		grpc.WithNoProxy(),
 	}
 	transport := insecure.NewCredentials()
-	if token := strings.TrimSpace(strings.TrimPrefix(options.Token, byteOrderMark)); token != "" || len(options.CA) > 0 {
+	if token := options.TokenSource; token != nil || options.Token != "" || len(options.CA) > 0 {
+		if token == nil {
+			token = func() string { return options.Token }
+		}
 		roots := x509.NewCertPool()
 		if !roots.AppendCertsFromPEM(bytes.TrimPrefix(options.CA, []byte(byteOrderMark))) {
 			return nil, errors.New("the CA has no certificate: give the contents of the cluster's ca.pem")
@@ -152,7 +158,7 @@ func unary[Request, Reply any](c *Client, call method[Request, Reply], request R
 
 // Now contains true time. Its Earliest is above every transfer that was confirmed before the call.
 func (c *Client) Now(ctx context.Context) (Interval, error) {
-	now, err := retry(ctx, c, tries{wallet: rand.Uint64()}, unary(c, pb.LedgerClient.Now, &pb.NowRequest{}))
+	now, err := retry(ctx, c, tries{wallet: rand.Uint64()}, unary(c, pb.LedgerClient.Now, &pb.NowRequest{Seen: c.seen.Load()}))
 	c.Observe(Timestamp(now.GetEarliest()))
 	return Interval{Timestamp(now.GetEarliest()), Timestamp(now.GetLatest())}, err
 }
@@ -168,7 +174,7 @@ func (c *Client) OpenWallets(ctx context.Context, first, last uint64, terms Term
 		end := first + min(last-first, walletsPerOpening-1)
 		open := unary(c, pb.LedgerClient.OpenWallets, &pb.OpenWalletsRequest{
 			Currency: terms.Currency, OpeningBalance: terms.Balance, OverdraftLimit: terms.OverdraftLimit,
-			Ranges: []*pb.WalletRange{{First: first, Last: end}}, JobWallets: job,
+			Ranges: []*pb.WalletRange{{First: first, Last: end}}, JobWallets: job, Seen: c.seen.Load(),
 		})
 		lookUp := unary(c, pb.LedgerClient.Lookup, &pb.LookupRequest{Owner: first, Id: NewID().encode()})
 		// An opening may rightly take seconds, as it also would at a node that is cut off. A lookup tells them apart.
@@ -240,7 +246,7 @@ func (c *Client) TransferMany(ctx context.Context, transfers []Transfer) []Resul
 
 // Lookup says what became of a transfer.
 func (c *Client) Lookup(ctx context.Context, owner uint64, id ID) (Found, error) {
-	request := &pb.LookupRequest{Owner: owner, Id: id.encode()}
+	request := &pb.LookupRequest{Owner: owner, Id: id.encode(), Seen: c.seen.Load()}
 	reply, err := retry(ctx, c, tries{wallet: owner}, unary(c, pb.LedgerClient.Lookup, request))
 	switch {
 	case err != nil:

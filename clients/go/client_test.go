@@ -162,6 +162,17 @@ func TestASlowTryLeavesDoubtUnlessItIsAnsweredToo(t *testing.T) {
 	}
 }
 
+func TestARequestCarriesTheHighestTimestampSeen(t *testing.T) {
+	node := inTurn(nil)
+	client := clientOf(t, node)
+	for _, seen := range []int64{0, 9} {
+		_, err := client.Transfer(t.Context(), payment)
+		if sent := node.sent(); err != nil || sent[len(sent)-1].Seen[0] != seen {
+			t.Error(err, sent)
+		}
+	}
+}
+
 func TestATransferThatNeverLeftIsRefused(t *testing.T) {
 	client, _ := New(Options{Addresses: []string{"127.0.0.1:1"}, Timeout: 300 * time.Millisecond})
 	defer client.Close()

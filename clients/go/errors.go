@@ -86,6 +86,9 @@ func (n *node) said(word *pb.Failure) *failure {
 	if bad := word.GetInvalid(); bad != nil {
 		f.noEffect = true
 		f.permanent = &InvalidError{strings.TrimPrefix(bad.Kind.String(), "KIND_"), word.Message, bad.Wallet}
+		if bad.Kind == pb.Invalid_KIND_DEBIT_DENIED {
+			f.permanent = fmt.Errorf("%w: %s", ErrDenied, word.Message)
+		}
 	}
 	if refused := word.GetRefused(); refused != nil {
 		f.noEffect, f.retryAfter = true, time.Duration(refused.RetryAfterNanos)

@@ -112,7 +112,7 @@ func (c *Client) Statement(ctx context.Context, wallet uint64, period Period) it
 	return rowsOf(ctx, c, longRead[pb.StatementPart, Posting]{
 		period: period,
 		open: func(ctx context.Context, ledger pb.LedgerClient, period Period) (pb.Ledger_StatementClient, error) {
-			return ledger.Statement(ctx, &pb.StatementRequest{Wallet: wallet, Period: period.encode()})
+			return ledger.Statement(ctx, &pb.StatementRequest{Wallet: wallet, Period: period.encode(), Seen: c.seen.Load()})
 		},
 		rows: func(part *pb.StatementPart) []Posting {
 			rows := make([]Posting, len(part.Lines))
@@ -131,7 +131,7 @@ func (c *Client) Journal(ctx context.Context, period Period) iter.Seq2[Commit, e
 	return rowsOf(ctx, c, longRead[pb.JournalPart, Commit]{
 		period: period,
 		open: func(ctx context.Context, ledger pb.LedgerClient, period Period) (pb.Ledger_JournalClient, error) {
-			return ledger.Journal(ctx, &pb.JournalRequest{Period: period.encode()})
+			return ledger.Journal(ctx, &pb.JournalRequest{Period: period.encode(), Seen: c.seen.Load()})
 		},
 		rows: func(part *pb.JournalPart) []Commit {
 			rows := make([]Commit, len(part.Commits))
@@ -148,7 +148,7 @@ func (c *Client) audit(ctx context.Context, at ReadAt, everyBalance bool, rows f
 	return rowsOf(ctx, c, longRead[pb.AuditPart, WalletBalance]{
 		period: Period{Until: at},
 		open: func(ctx context.Context, ledger pb.LedgerClient, period Period) (pb.Ledger_AuditClient, error) {
-			return ledger.Audit(ctx, &pb.AuditRequest{At: period.Until.encode(), EveryBalance: everyBalance})
+			return ledger.Audit(ctx, &pb.AuditRequest{At: period.Until.encode(), EveryBalance: everyBalance, Seen: c.seen.Load()})
 		},
 		rows: rows,
 	})

@@ -79,6 +79,7 @@ func (LookupReply_State) EnumDescriptor() ([]byte, []int) {
 
 type NowRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Seen          int64                  `protobuf:"fixed64,1,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -113,6 +114,13 @@ func (*NowRequest) Descriptor() ([]byte, []int) {
 	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{0}
 }
 
+func (x *NowRequest) GetSeen() int64 {
+	if x != nil {
+		return x.Seen
+	}
+	return 0
+}
+
 // Opens the wallets of `ranges` and of `wallets`, at most 1,048,576 in all, on the same terms.
 type OpenWalletsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -126,6 +134,7 @@ type OpenWalletsRequest struct {
 	// If this call is one of several: how many wallets they name together. A job that could never
 	// fit in the cluster's memory is then refused before it has opened any.
 	JobWallets    uint64 `protobuf:"varint,6,opt,name=job_wallets,json=jobWallets,proto3" json:"job_wallets,omitempty"`
+	Seen          int64  `protobuf:"fixed64,7,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -198,6 +207,13 @@ func (x *OpenWalletsRequest) GetWallets() []uint64 {
 func (x *OpenWalletsRequest) GetJobWallets() uint64 {
 	if x != nil {
 		return x.JobWallets
+	}
+	return 0
+}
+
+func (x *OpenWalletsRequest) GetSeen() int64 {
+	if x != nil {
+		return x.Seen
 	}
 	return 0
 }
@@ -432,6 +448,7 @@ type LookupRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Owner         uint64                 `protobuf:"fixed64,1,opt,name=owner,proto3" json:"owner,omitempty"`
 	Id            *TransferId            `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Seen          int64                  `protobuf:"fixed64,3,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -478,6 +495,13 @@ func (x *LookupRequest) GetId() *TransferId {
 		return x.Id
 	}
 	return nil
+}
+
+func (x *LookupRequest) GetSeen() int64 {
+	if x != nil {
+		return x.Seen
+	}
+	return 0
 }
 
 type LookupReply struct {
@@ -545,6 +569,7 @@ type BalancesRequest struct {
 	// At most 10,000. With none, the call only picks a timestamp.
 	Wallets       []uint64 `protobuf:"fixed64,1,rep,packed,name=wallets,proto3" json:"wallets,omitempty"`
 	At            *ReadAt  `protobuf:"bytes,2,opt,name=at,proto3" json:"at,omitempty"`
+	Seen          int64    `protobuf:"fixed64,3,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -591,6 +616,13 @@ func (x *BalancesRequest) GetAt() *ReadAt {
 		return x.At
 	}
 	return nil
+}
+
+func (x *BalancesRequest) GetSeen() int64 {
+	if x != nil {
+		return x.Seen
+	}
+	return 0
 }
 
 type BalancesReply struct {
@@ -736,7 +768,9 @@ type TransferColumns struct {
 	Currencies []string `protobuf:"bytes,8,rep,name=currencies,proto3" json:"currencies,omitempty"`
 	References []string `protobuf:"bytes,9,rep,name=references,proto3" json:"references,omitempty"`
 	// The time until each one's deadline, after which it is not started. Zero or missing means none.
-	MillisLeft    []uint32 `protobuf:"varint,10,rep,packed,name=millis_left,json=millisLeft,proto3" json:"millis_left,omitempty"`
+	MillisLeft []uint32 `protobuf:"varint,10,rep,packed,name=millis_left,json=millisLeft,proto3" json:"millis_left,omitempty"`
+	// May be shorter than `tags`: the missing entries are zero.
+	Seen          []int64 `protobuf:"fixed64,11,rep,packed,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -841,6 +875,13 @@ func (x *TransferColumns) GetMillisLeft() []uint32 {
 	return nil
 }
 
+func (x *TransferColumns) GetSeen() []int64 {
+	if x != nil {
+		return x.Seen
+	}
+	return nil
+}
+
 // The fields of BalancesRequest, in columns.
 type ReadColumns struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -851,8 +892,9 @@ type ReadColumns struct {
 	// These two are of one length, which may be shorter than `tags`: the remaining reads are strong.
 	AtKinds []ReadAt_Kind `protobuf:"varint,4,rep,packed,name=at_kinds,json=atKinds,proto3,enum=meridian.v1.ReadAt_Kind" json:"at_kinds,omitempty"`
 	AtNanos []int64       `protobuf:"fixed64,5,rep,packed,name=at_nanos,json=atNanos,proto3" json:"at_nanos,omitempty"`
-	// As for transfers.
+	// These two are as for transfers.
 	MillisLeft    []uint32 `protobuf:"varint,6,rep,packed,name=millis_left,json=millisLeft,proto3" json:"millis_left,omitempty"`
+	Seen          []int64  `protobuf:"fixed64,7,rep,packed,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -925,6 +967,13 @@ func (x *ReadColumns) GetAtNanos() []int64 {
 func (x *ReadColumns) GetMillisLeft() []uint32 {
 	if x != nil {
 		return x.MillisLeft
+	}
+	return nil
+}
+
+func (x *ReadColumns) GetSeen() []int64 {
+	if x != nil {
+		return x.Seen
 	}
 	return nil
 }
@@ -1706,6 +1755,7 @@ type StatementRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Wallet        uint64                 `protobuf:"fixed64,1,opt,name=wallet,proto3" json:"wallet,omitempty"`
 	Period        *Period                `protobuf:"bytes,2,opt,name=period,proto3" json:"period,omitempty"`
+	Seen          int64                  `protobuf:"fixed64,3,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1752,6 +1802,13 @@ func (x *StatementRequest) GetPeriod() *Period {
 		return x.Period
 	}
 	return nil
+}
+
+func (x *StatementRequest) GetSeen() int64 {
+	if x != nil {
+		return x.Seen
+	}
+	return 0
 }
 
 type StatementPart struct {
@@ -1887,6 +1944,7 @@ func (x *StatementLine) GetCursor() string {
 type JournalRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Period        *Period                `protobuf:"bytes,1,opt,name=period,proto3" json:"period,omitempty"`
+	Seen          int64                  `protobuf:"fixed64,2,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1926,6 +1984,13 @@ func (x *JournalRequest) GetPeriod() *Period {
 		return x.Period
 	}
 	return nil
+}
+
+func (x *JournalRequest) GetSeen() int64 {
+	if x != nil {
+		return x.Seen
+	}
+	return 0
 }
 
 type JournalPart struct {
@@ -2055,7 +2120,8 @@ type AuditRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	At    *ReadAt                `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
 	// List every wallet, in no particular order, and not only the totals.
-	EveryBalance  bool `protobuf:"varint,2,opt,name=every_balance,json=everyBalance,proto3" json:"every_balance,omitempty"`
+	EveryBalance  bool  `protobuf:"varint,2,opt,name=every_balance,json=everyBalance,proto3" json:"every_balance,omitempty"`
+	Seen          int64 `protobuf:"fixed64,3,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2102,6 +2168,13 @@ func (x *AuditRequest) GetEveryBalance() bool {
 		return x.EveryBalance
 	}
 	return false
+}
+
+func (x *AuditRequest) GetSeen() int64 {
+	if x != nil {
+		return x.Seen
+	}
+	return 0
 }
 
 type AuditPart struct {
@@ -2317,9 +2390,10 @@ var File_meridian_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x18meridian/v1/ledger.proto\x12\vmeridian.v1\x1a\x17meridian/v1/types.proto\"\f\n" +
+	"\x18meridian/v1/ledger.proto\x12\vmeridian.v1\x1a\x17meridian/v1/types.proto\" \n" +
 	"\n" +
-	"NowRequest\"\xef\x01\n" +
+	"NowRequest\x12\x12\n" +
+	"\x04seen\x18\x01 \x01(\x10R\x04seen\"\x83\x02\n" +
 	"\x12OpenWalletsRequest\x12\x1a\n" +
 	"\bcurrency\x18\x01 \x01(\tR\bcurrency\x12'\n" +
 	"\x0fopening_balance\x18\x02 \x01(\x10R\x0eopeningBalance\x12'\n" +
@@ -2327,7 +2401,8 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\x06ranges\x18\x04 \x03(\v2\x18.meridian.v1.WalletRangeR\x06ranges\x12\x18\n" +
 	"\awallets\x18\x05 \x03(\x06R\awallets\x12\x1f\n" +
 	"\vjob_wallets\x18\x06 \x01(\x04R\n" +
-	"jobWallets\"7\n" +
+	"jobWallets\x12\x12\n" +
+	"\x04seen\x18\a \x01(\x10R\x04seen\"7\n" +
 	"\vWalletRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x06R\x04last\"J\n" +
@@ -2339,10 +2414,11 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\bconflict\x18\x02 \x01(\v2\x15.meridian.v1.ConflictH\x00R\bconflictB\b\n" +
 	"\x06result\"\n" +
 	"\n" +
-	"\bConflict\"N\n" +
+	"\bConflict\"b\n" +
 	"\rLookupRequest\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x06R\x05owner\x12'\n" +
-	"\x02id\x18\x02 \x01(\v2\x17.meridian.v1.TransferIdR\x02id\"\xfd\x01\n" +
+	"\x02id\x18\x02 \x01(\v2\x17.meridian.v1.TransferIdR\x02id\x12\x12\n" +
+	"\x04seen\x18\x03 \x01(\x10R\x04seen\"\xfd\x01\n" +
 	"\vLookupReply\x124\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1e.meridian.v1.LookupReply.StateR\x05state\x121\n" +
 	"\btransfer\x18\x02 \x01(\v2\x15.meridian.v1.TransferR\btransfer\x12.\n" +
@@ -2351,10 +2427,11 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATE_NOTHING\x10\x01\x12\x11\n" +
 	"\rSTATE_PENDING\x10\x02\x12\x0f\n" +
-	"\vSTATE_FINAL\x10\x03\"P\n" +
+	"\vSTATE_FINAL\x10\x03\"d\n" +
 	"\x0fBalancesRequest\x12\x18\n" +
 	"\awallets\x18\x01 \x03(\x06R\awallets\x12#\n" +
-	"\x02at\x18\x02 \x01(\v2\x13.meridian.v1.ReadAtR\x02at\"I\n" +
+	"\x02at\x18\x02 \x01(\v2\x13.meridian.v1.ReadAtR\x02at\x12\x12\n" +
+	"\x04seen\x18\x03 \x01(\x10R\x04seen\"I\n" +
 	"\rBalancesReply\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\x12\x1a\n" +
 	"\bbalances\x18\x02 \x03(\x10R\bbalances\"\xa8\x01\n" +
@@ -2363,7 +2440,7 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\x05reads\x18\x02 \x01(\v2\x18.meridian.v1.ReadColumnsR\x05reads\x12\x12\n" +
 	"\x04ping\x18\x03 \x01(\bR\x04ping\x12\x1f\n" +
 	"\vsent_micros\x18\x04 \x01(\x06R\n" +
-	"sentMicros\"\xa1\x02\n" +
+	"sentMicros\"\xb5\x02\n" +
 	"\x0fTransferColumns\x12\x12\n" +
 	"\x04tags\x18\x01 \x03(\x06R\x04tags\x12\x17\n" +
 	"\aid_high\x18\x02 \x03(\x06R\x06idHigh\x12\x15\n" +
@@ -2381,7 +2458,8 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"references\x12\x1f\n" +
 	"\vmillis_left\x18\n" +
 	" \x03(\rR\n" +
-	"millisLeft\"\xd1\x01\n" +
+	"millisLeft\x12\x12\n" +
+	"\x04seen\x18\v \x03(\x10R\x04seen\"\xe5\x01\n" +
 	"\vReadColumns\x12\x12\n" +
 	"\x04tags\x18\x01 \x03(\x06R\x04tags\x12#\n" +
 	"\rwallet_counts\x18\x02 \x03(\rR\fwalletCounts\x12\x18\n" +
@@ -2389,7 +2467,8 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\bat_kinds\x18\x04 \x03(\x0e2\x18.meridian.v1.ReadAt.KindR\aatKinds\x12\x19\n" +
 	"\bat_nanos\x18\x05 \x03(\x10R\aatNanos\x12\x1f\n" +
 	"\vmillis_left\x18\x06 \x03(\rR\n" +
-	"millisLeft\"\xa3\x02\n" +
+	"millisLeft\x12\x12\n" +
+	"\x04seen\x18\a \x03(\x10R\x04seen\"\xa3\x02\n" +
 	"\aAnswers\x12;\n" +
 	"\tconfirmed\x18\x01 \x01(\v2\x1d.meridian.v1.ConfirmedColumnsR\tconfirmed\x128\n" +
 	"\bdeclined\x18\x02 \x01(\v2\x1c.meridian.v1.DeclinedColumnsR\bdeclined\x12\x1c\n" +
@@ -2448,10 +2527,11 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\x0fwithout_cursors\x18\x05 \x01(\bR\x0ewithoutCursorsB\a\n" +
 	"\x05after\"\x19\n" +
 	"\x03End\x12\x12\n" +
-	"\x04rows\x18\x01 \x01(\x04R\x04rows\"W\n" +
+	"\x04rows\x18\x01 \x01(\x04R\x04rows\"k\n" +
 	"\x10StatementRequest\x12\x16\n" +
 	"\x06wallet\x18\x01 \x01(\x06R\x06wallet\x12+\n" +
-	"\x06period\x18\x02 \x01(\v2\x13.meridian.v1.PeriodR\x06period\"\x83\x01\n" +
+	"\x06period\x18\x02 \x01(\v2\x13.meridian.v1.PeriodR\x06period\x12\x12\n" +
+	"\x04seen\x18\x03 \x01(\x10R\x04seen\"\x83\x01\n" +
 	"\rStatementPart\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\x120\n" +
 	"\x05lines\x18\x02 \x03(\v2\x1a.meridian.v1.StatementLineR\x05lines\x12\"\n" +
@@ -2460,9 +2540,10 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\v2\x15.meridian.v1.PositionR\bposition\x12\x16\n" +
 	"\x06change\x18\x02 \x01(\x10R\x06change\x12#\n" +
 	"\rbalance_after\x18\x03 \x01(\x10R\fbalanceAfter\x12\x16\n" +
-	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"=\n" +
+	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"Q\n" +
 	"\x0eJournalRequest\x12+\n" +
-	"\x06period\x18\x01 \x01(\v2\x13.meridian.v1.PeriodR\x06period\"~\n" +
+	"\x06period\x18\x01 \x01(\v2\x13.meridian.v1.PeriodR\x06period\x12\x12\n" +
+	"\x04seen\x18\x02 \x01(\x10R\x04seen\"~\n" +
 	"\vJournalPart\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\x12-\n" +
 	"\acommits\x18\x02 \x03(\v2\x13.meridian.v1.CommitR\acommits\x12\"\n" +
@@ -2470,10 +2551,11 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\x06Commit\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\x121\n" +
 	"\btransfer\x18\x02 \x01(\v2\x15.meridian.v1.TransferR\btransfer\x12\x16\n" +
-	"\x06cursor\x18\x03 \x01(\tR\x06cursor\"X\n" +
+	"\x06cursor\x18\x03 \x01(\tR\x06cursor\"l\n" +
 	"\fAuditRequest\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.meridian.v1.ReadAtR\x02at\x12#\n" +
-	"\revery_balance\x18\x02 \x01(\bR\feveryBalance\"\xae\x01\n" +
+	"\revery_balance\x18\x02 \x01(\bR\feveryBalance\x12\x12\n" +
+	"\x04seen\x18\x03 \x01(\x10R\x04seen\"\xae\x01\n" +
 	"\tAuditPart\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\x123\n" +
 	"\bbalances\x18\x02 \x03(\v2\x17.meridian.v1.BalanceRunR\bbalances\x12*\n" +

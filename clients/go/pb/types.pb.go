@@ -119,6 +119,8 @@ const (
 	Invalid_KIND_PERIOD Invalid_Kind = 17
 	// timestamp
 	Invalid_KIND_ANCIENT_TIMESTAMP Invalid_Kind = 18
+	// The token may not debit `wallet`. Only an item of a stream fails so: a single call is PERMISSION_DENIED.
+	Invalid_KIND_DEBIT_DENIED Invalid_Kind = 30
 )
 
 // Enum value maps for Invalid_Kind.
@@ -143,6 +145,7 @@ var (
 		16: "KIND_CURSOR",
 		17: "KIND_PERIOD",
 		18: "KIND_ANCIENT_TIMESTAMP",
+		30: "KIND_DEBIT_DENIED",
 	}
 	Invalid_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":        0,
@@ -164,6 +167,7 @@ var (
 		"KIND_CURSOR":             16,
 		"KIND_PERIOD":             17,
 		"KIND_ANCIENT_TIMESTAMP":  18,
+		"KIND_DEBIT_DENIED":       30,
 	}
 )
 
@@ -211,6 +215,8 @@ const (
 	Refused_REASON_EXPIRED Refused_Reason = 6
 	// The node's clock has started or stepped, and too few other machines have borne it out yet.
 	Refused_REASON_CLOCK_NOT_JOINED Refused_Reason = 7
+	// The node's clock is far below the request's `seen`. That says nothing of its other requests.
+	Refused_REASON_BEHIND_CALLER Refused_Reason = 8
 	// Too few replicas of one of its shards have room on their disks. Reads and outcomes are still served.
 	Refused_REASON_DISK_FULL Refused_Reason = 20
 )
@@ -226,6 +232,7 @@ var (
 		5:  "REASON_UNAVAILABLE",
 		6:  "REASON_EXPIRED",
 		7:  "REASON_CLOCK_NOT_JOINED",
+		8:  "REASON_BEHIND_CALLER",
 		20: "REASON_DISK_FULL",
 	}
 	Refused_Reason_value = map[string]int32{
@@ -237,6 +244,7 @@ var (
 		"REASON_UNAVAILABLE":          5,
 		"REASON_EXPIRED":              6,
 		"REASON_CLOCK_NOT_JOINED":     7,
+		"REASON_BEHIND_CALLER":        8,
 		"REASON_DISK_FULL":            20,
 	}
 )
@@ -438,7 +446,9 @@ type Transfer struct {
 	// If not empty, every wallet must hold it. Either way all must hold the same one.
 	Currency string `protobuf:"bytes,4,opt,name=currency,proto3" json:"currency,omitempty"`
 	// Free text of at most 140 bytes.
-	Reference     string `protobuf:"bytes,5,opt,name=reference,proto3" json:"reference,omitempty"`
+	Reference string `protobuf:"bytes,5,opt,name=reference,proto3" json:"reference,omitempty"`
+	// See the service Ledger. It is no part of the content: it may differ in a retry, and is not recorded.
+	Seen          int64 `protobuf:"fixed64,6,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -506,6 +516,13 @@ func (x *Transfer) GetReference() string {
 		return x.Reference
 	}
 	return ""
+}
+
+func (x *Transfer) GetSeen() int64 {
+	if x != nil {
+		return x.Seen
+	}
+	return 0
 }
 
 // A transfer's one final result.
@@ -893,6 +910,7 @@ type Refused struct {
 	// the name of the limit, such as "wide_reads".
 	Limit string `protobuf:"bytes,4,opt,name=limit,proto3" json:"limit,omitempty"`
 	// With REASON_CLOCK_UNSYNCHRONISED, if the clock is this far below a time that was already used.
+	// With REASON_BEHIND_CALLER, how far it is below `seen`.
 	BehindNanos int64 `protobuf:"varint,5,opt,name=behind_nanos,json=behindNanos,proto3" json:"behind_nanos,omitempty"`
 	// With REASON_OVERLOADED and no `limit`: "lasting", "waited", "slow_leader" or "full".
 	Cause         string `protobuf:"bytes,6,opt,name=cause,proto3" json:"cause,omitempty"`
@@ -1022,13 +1040,14 @@ const file_meridian_v1_types_proto_rawDesc = "" +
 	"\x03low\x18\x02 \x01(\x06R\x03low\"5\n" +
 	"\x03Leg\x12\x16\n" +
 	"\x06wallet\x18\x01 \x01(\x06R\x06wallet\x12\x16\n" +
-	"\x06change\x18\x02 \x01(\x10R\x06change\"\xb8\x01\n" +
+	"\x06change\x18\x02 \x01(\x10R\x06change\"\xcc\x01\n" +
 	"\bTransfer\x12'\n" +
 	"\x02id\x18\x01 \x01(\v2\x17.meridian.v1.TransferIdR\x02id\x12\x19\n" +
 	"\x05owner\x18\x02 \x01(\x06H\x00R\x05owner\x88\x01\x01\x12$\n" +
 	"\x04legs\x18\x03 \x03(\v2\x10.meridian.v1.LegR\x04legs\x12\x1a\n" +
 	"\bcurrency\x18\x04 \x01(\tR\bcurrency\x12\x1c\n" +
-	"\treference\x18\x05 \x01(\tR\treferenceB\b\n" +
+	"\treference\x18\x05 \x01(\tR\treference\x12\x12\n" +
+	"\x04seen\x18\x06 \x01(\x10R\x04seenB\b\n" +
 	"\x06_owner\"i\n" +
 	"\aOutcome\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\x12,\n" +
@@ -1052,7 +1071,7 @@ const file_meridian_v1_types_proto_rawDesc = "" +
 	"\ainvalid\x18\x02 \x01(\v2\x14.meridian.v1.InvalidH\x00R\ainvalid\x120\n" +
 	"\arefused\x18\x03 \x01(\v2\x14.meridian.v1.RefusedH\x00R\arefused\x120\n" +
 	"\aunknown\x18\x04 \x01(\v2\x14.meridian.v1.UnknownH\x00R\aunknownB\a\n" +
-	"\x05class\"\xff\x04\n" +
+	"\x05class\"\x96\x05\n" +
 	"\aInvalid\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.meridian.v1.Invalid.KindR\x04kind\x12\x16\n" +
 	"\x06wallet\x18\x02 \x01(\x06R\x06wallet\x12\x14\n" +
@@ -1060,7 +1079,7 @@ const file_meridian_v1_types_proto_rawDesc = "" +
 	"\x03sum\x18\x04 \x01(\tR\x03sum\x12\x14\n" +
 	"\x05holds\x18\x05 \x01(\tR\x05holds\x12\x1a\n" +
 	"\bexpected\x18\x06 \x01(\tR\bexpected\x12\x1c\n" +
-	"\ttimestamp\x18\a \x01(\x10R\ttimestamp\"\xb4\x03\n" +
+	"\ttimestamp\x18\a \x01(\x10R\ttimestamp\"\xcb\x03\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eKIND_LEG_COUNT\x10\x01\x12\x13\n" +
@@ -1082,14 +1101,15 @@ const file_meridian_v1_types_proto_rawDesc = "" +
 	"\x10KIND_LEDGER_FULL\x10\x0f\x12\x0f\n" +
 	"\vKIND_CURSOR\x10\x10\x12\x0f\n" +
 	"\vKIND_PERIOD\x10\x11\x12\x1a\n" +
-	"\x16KIND_ANCIENT_TIMESTAMP\x10\x12\"\xd6\x03\n" +
+	"\x16KIND_ANCIENT_TIMESTAMP\x10\x12\x12\x15\n" +
+	"\x11KIND_DEBIT_DENIED\x10\x1e\"\xf0\x03\n" +
 	"\aRefused\x123\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1b.meridian.v1.Refused.ReasonR\x06reason\x12*\n" +
 	"\x11retry_after_nanos\x18\x02 \x01(\x03R\x0fretryAfterNanos\x12*\n" +
 	"\x11error_bound_nanos\x18\x03 \x01(\x03R\x0ferrorBoundNanos\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\tR\x05limit\x12!\n" +
 	"\fbehind_nanos\x18\x05 \x01(\x03R\vbehindNanos\x12\x14\n" +
-	"\x05cause\x18\x06 \x01(\tR\x05cause\"\xee\x01\n" +
+	"\x05cause\x18\x06 \x01(\tR\x05cause\"\x88\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x1f\n" +
 	"\x1bREASON_CLOCK_UNSYNCHRONISED\x10\x01\x12\x1e\n" +
@@ -1098,7 +1118,8 @@ const file_meridian_v1_types_proto_rawDesc = "" +
 	"\x11REASON_OVERLOADED\x10\x04\x12\x16\n" +
 	"\x12REASON_UNAVAILABLE\x10\x05\x12\x12\n" +
 	"\x0eREASON_EXPIRED\x10\x06\x12\x1b\n" +
-	"\x17REASON_CLOCK_NOT_JOINED\x10\a\x12\x14\n" +
+	"\x17REASON_CLOCK_NOT_JOINED\x10\a\x12\x18\n" +
+	"\x14REASON_BEHIND_CALLER\x10\b\x12\x14\n" +
 	"\x10REASON_DISK_FULL\x10\x14\"\t\n" +
 	"\aUnknownB)Z'meridian.example/meridian/clients/go/pbb\x06proto3"
 

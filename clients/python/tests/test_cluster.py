@@ -128,6 +128,20 @@ def test_an_async_client_needs_only_an_address_a_ca_and_a_token(client, cluster)
     assert asyncio.run(pay()) == list(range(1_001, 1_101))
 
 
+def test_a_client_goes_on_with_a_token_that_has_replaced_its_own(client, cluster, tmp_path):
+    def token(*words):
+        command("token", *words, "--cluster", cluster)
+
+    file = tmp_path / "shop.token"
+    token("add", "old", "--role", "payer", "--out", file)
+    with meridian.Client(cluster, token=file, timeout=PATIENT) as shop:
+        assert shop.transfer(Transfer(1, {80: -1, 81: 1}))
+        token("add", "new", "--role", "payer", "--out", file)
+        token("revoke", "old")
+        time.sleep(1)
+        assert shop.transfer(Transfer(2, {80: -1, 81: 1}))
+
+
 def test_it_reads_files_as_people_save_them(client, cluster, tmp_path):
     shutil.copytree(cluster.parent / "secrets", tmp_path / "secrets")
     head, rest = cluster.read_text().split("[settings]\n")

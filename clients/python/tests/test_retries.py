@@ -195,6 +195,12 @@ def test_transfers_that_are_awaited_together_share_a_batch(node, tmp_path):
     assert list(node.batches[0].id_low) == list(range(100))
 
 
+def test_a_request_carries_the_highest_timestamp_seen(node, client):
+    client.observe(5)
+    assert client.transfer(PAYMENT) and client.transfer(PAYMENT)
+    assert (node.batches[0].seen, node.batches[-1].seen, client.seen) == ([5], [9], 9)
+
+
 def test_a_retry_is_the_same_transfer_although_its_legs_were_changed_meanwhile(node, client):
     legs = {1: -5, 2: 5}
 

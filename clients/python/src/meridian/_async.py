@@ -67,8 +67,9 @@ class AsyncClient:
     the cluster's `ca`. Only a cluster without keys needs no `ca`. The client connects to nodes as
     it needs them, and learns of those that are added or retired.
 
-    Its token is `token`, or else the variable MERIDIAN_TOKEN, or else the file for `role` in the
-    secrets folder that the cluster file names. Reads go to nodes of `region`, if it is given.
+    Its token is `token`, as text or as the `Path` of a file. Otherwise it is the variable
+    MERIDIAN_TOKEN, or else the file for `role` in the secrets folder that the cluster file names.
+    A token's file and the CA may be replaced meanwhile. Reads go to nodes of `region`, if given.
 
     Every request is retried, on other nodes if need be, until it is answered or `timeout` seconds
     have passed. A long answer gets that time anew with each part. Transfers and reads that are
@@ -81,8 +82,8 @@ class AsyncClient:
         *,
         addresses: Sequence[str] = (),
         ca: str | os.PathLike[str] | None = None,
-        role: Literal["auditor", "payer", "operator"] = "payer",
-        token: str | None = None,
+        role: Literal["auditor", "payer", "registrar", "operator"] = "payer",
+        token: str | os.PathLike[str] | None = None,
         region: int | None = None,
         timeout: float = 10.0,
     ) -> None:
@@ -99,15 +100,17 @@ class AsyncClient:
         if not timeout > 0:
             raise ValueError("the timeout is a positive number of seconds")
         self._cluster, self._timeout = Cluster(addresses, region), timeout
+        secrets = None
         if cluster_file is not None:
-            members, secrets = _files.read_cluster_file(Path(cluster_file))
+            members, secrets = _files.read_cluster_file(Path(cluster_file).absolute())
             self._cluster.follow(members)
             if all(region not in (None, node.region) for node in self._cluster.active):
                 where = "" if region is None else f" in region {region}"
                 raise ValueError(f"the cluster has no nodes{where}")
-            if secrets is not None:
-                ca, token = ca or secrets / "ca.pem", token or _files.token_in(secrets, role)
-        self._credentials = None if ca is None else _files.credentials(Path(ca), token)
+        authority = Path(ca).absolute() if ca else secrets and secrets / "ca.pem"
+        self._credentials = (
+            _files.credentials(authority, token, secrets, role) if authority else None
+        )
         self._current: _Session | None = None
 
     def _session(self) -> _Session:
@@ -135,8 +138,14 @@ class AsyncClient:
     def _deadline(self) -> float:
         return time.monotonic() + self._timeout
 
-    def _note(self, timestamp: int) -> None:
-        self._cluster.seen = max(self._cluster.seen, timestamp)
+    @property
+    def seen(self) -> int:
+        """The highest timestamp in any answer so far. Every later request is ordered above it."""
+        return self._cluster.seen
+
+    def observe(self, timestamp: int) -> None:
+        """Takes over what another client has `seen`."""
+        self._cluster.seen = max(self._cluster.seen, pb.Interval(earliest=timestamp).earliest)
 
     async def _exchange(self, item: Item) -> Any:
         results = Results(1)
@@ -150,7 +159,7 @@ class AsyncClient:
         """Contains true time, with `earliest` above every transfer confirmed before the call."""
         tries, request = Tries(random.getrandbits(64), self._deadline()), ledger.NowRequest()
         reply = await _calls.read(self._session().links, tries, "Now", request, pb.Interval)
-        self._note(reply.earliest)
+        self.observe(reply.earliest)
         return Interval(reply.earliest, reply.latest)
 
     async def open_wallets(
@@ -172,7 +181,7 @@ class AsyncClient:
                 if opened.timestamp:
                     raise Unknown(f"only some of the wallets are open: {refused}") from None
                 raise
-            self._note(reply.timestamp)
+            self.observe(reply.timestamp)
             opened = Opened(max(opened.timestamp, reply.timestamp), opened.created + reply.created)
         return opened
 
@@ -214,7 +223,7 @@ class AsyncClient:
         links, tries = self._session().links, Tries(owner, self._deadline())
         reply = await _calls.read(links, tries, "Lookup", request, ledger.LookupReply)
         if reply.state == ledger.LookupReply.STATE_FINAL:
-            self._note(reply.outcome.timestamp)
+            self.observe(reply.outcome.timestamp)
             transfer = _wire.decode_transfer(reply.transfer)
             return Lookup("final", transfer, _wire.decode_outcome(reply.outcome))
         return Lookup("nothing" if reply.state == ledger.LookupReply.STATE_NOTHING else "pending")

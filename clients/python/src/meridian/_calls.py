@@ -14,7 +14,7 @@ from meridian._cluster import Node
 from meridian._errors import Refused
 from meridian._links import Links
 from meridian._retry import FREE_MOVES, PATIENCE, SHUN, Tries, TryFailed
-from meridian._transport import CallFailed
+from meridian._transport import Call, CallFailed
 from meridian.v1 import ledger_pb2 as ledger
 from meridian.v1 import types_pb2 as pb
 
@@ -40,8 +40,13 @@ async def _pause(tries: Tries, node: Node, failed: TryFailed) -> None:
     await asyncio.sleep(wait)
 
 
+def _call(links: Links, node: Node, method: str, request: Any) -> Call:
+    request.seen = links.cluster.seen
+    return links.call(node, method, request.SerializeToString())
+
+
 async def _ask(links: Links, node: Node, method: str, request: Message, limit: float) -> bytes:
-    with _failing_as_a_try(node), links.call(node, method, request.SerializeToString()) as call:
+    with _failing_as_a_try(node), _call(links, node, method, request) as call:
         async with asyncio.timeout(limit):
             return await call.only_message()
 
@@ -99,10 +104,7 @@ async def parts(
         node, rows = tries.pick(links.cluster), 0
         try:
             await links.reach(node, tries)
-            with (
-                _failing_as_a_try(node),
-                links.call(node, method, request.SerializeToString()) as call,
-            ):
+            with _failing_as_a_try(node), _call(links, node, method, request) as call:
                 while True:
                     async with asyncio.timeout(tries.deadline - time.monotonic()):
                         message = await call.receive()

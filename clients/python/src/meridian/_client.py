@@ -66,8 +66,8 @@ def _close_soon(client: AsyncClient) -> None:
 class Options(TypedDict, total=False):
     addresses: Sequence[str]
     ca: str | os.PathLike[str] | None
-    role: Literal["auditor", "payer", "operator"]
-    token: str | None
+    role: Literal["auditor", "payer", "registrar", "operator"]
+    token: str | os.PathLike[str] | None
     region: int | None
     timeout: float
 
@@ -92,6 +92,19 @@ class Client:
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+    @property
+    def seen(self) -> int:
+        """See `AsyncClient.seen`."""
+        return self._inner.seen
+
+    def observe(self, timestamp: int) -> None:
+        """Takes over what another client has `seen`."""
+
+        async def observe() -> None:
+            self._inner.observe(timestamp)
+
+        _run(observe())
 
     def now(self) -> Interval:
         """Contains true time, with `earliest` above every transfer confirmed before the call."""

@@ -1,16 +1,27 @@
 """Reading the cluster file, the CA and tokens."""
 
+import contextlib
 import os
 import ssl
+import time
 import tomllib
+from collections.abc import Callable
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 from meridian._errors import Denied
 from meridian._transport import Credentials
 from meridian.v1 import ledger_pb2 as ledger
 
-_ROLES = ("auditor", "payer", "operator")
+_ENOUGH_FOR = {
+    "auditor": ("auditor", "payer", "registrar", "operator"),
+    "payer": ("payer", "operator"),
+    "registrar": ("registrar", "operator"),
+    "operator": ("operator",),
+}
+"""The weakest comes first."""
+
+_T = TypeVar("_T")
 
 
 def _text(path: Path) -> str:
@@ -52,24 +63,46 @@ def read_cluster_file(path: Path) -> tuple[ledger.Members, Path | None]:
     return members, path.parent / file["secrets"] if "secrets" in file else None
 
 
-def credentials(ca: Path, token: str | None) -> Credentials:
-    token = (token or os.environ.get("MERIDIAN_TOKEN", "")).removeprefix("\ufeff").strip()
-    if not token:
-        raise Denied("there is no token; give one, or set MERIDIAN_TOKEN")
-    if not (token.isascii() and token.isprintable()):
-        raise Denied("the token has characters that cannot be sent")
+def _followed(read: Callable[[], _T]) -> Callable[[], _T]:
+    """Reads now, and again when the value is a second old. If that fails, the old one is kept."""
+    value, read_at = read(), time.monotonic()
+
+    def current() -> _T:
+        nonlocal value, read_at
+        if time.monotonic() - read_at > 1:
+            read_at = time.monotonic()
+            with contextlib.suppress(OSError, ValueError, Denied):
+                value = read()
+        return value
+
+    return current
+
+
+def _tls(ca: Path) -> ssl.SSLContext:
     tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     # Only the comments around a certificate can be other than ASCII.
     tls.load_verify_locations(cadata=_text(ca).encode("ascii", "ignore").decode())
     tls.set_alpn_protocols(["h2"])
-    return Credentials(tls, token)
+    return tls
 
 
-def token_in(secrets: Path, role: str) -> str:
-    """That of MERIDIAN_TOKEN, or else the weakest in the folder that is enough for `role`."""
-    if token := os.environ.get("MERIDIAN_TOKEN"):
-        return token
-    for held in _ROLES[_ROLES.index(role) :]:
-        if (file := secrets / f"{held}.token").exists():
-            return _text(file)
-    raise Denied(f"{secrets / role}.token is missing; put it there, or set MERIDIAN_TOKEN")
+def _token(given: str | os.PathLike[str] | None, secrets: Path | None, role: str) -> str:
+    token = _text(Path(given)) if isinstance(given, os.PathLike) else given
+    token = token or os.environ.get("MERIDIAN_TOKEN")
+    if not token and secrets is not None:
+        files = [secrets / f"{held}.token" for held in _ENOUGH_FOR[role]]
+        if not any(map(Path.exists, files)):
+            raise Denied(f"{files[0]} is missing; put it there, or set MERIDIAN_TOKEN")
+        token = _text(next(filter(Path.exists, files)))
+    token = (token or "").removeprefix("\ufeff").strip()
+    if not token:
+        raise Denied("there is no token; give one, or set MERIDIAN_TOKEN")
+    if not (token.isascii() and token.isprintable()):
+        raise Denied("the token has characters that cannot be sent")
+    return token
+
+
+def credentials(
+    ca: Path, token: str | os.PathLike[str] | None, secrets: Path | None, role: str
+) -> Credentials:
+    return Credentials(_followed(lambda: _tls(ca)), _followed(lambda: _token(token, secrets, role)))

@@ -94,6 +94,7 @@ class Payment(Item):
         columns.currencies.extend([item.currency for item in items])
         columns.references.extend([item.reference for item in items])
         columns.millis_left.extend(_millis_left(items, now))
+        columns.seen.extend([seen] * len(items))
         return batch
 
 
@@ -114,6 +115,7 @@ class Read(Item):
         columns.at_kinds.extend([item.at.kind for item in items])
         columns.at_nanos.extend([item.at.nanos for item in items])
         columns.millis_left.extend(_millis_left(items, now))
+        columns.seen.extend([seen] * len(items))
         return batch
 
 

@@ -55,6 +55,8 @@ class TryFailed(Exception):
         message = f"{node.name}: {failure.message}"
         if failure.HasField("invalid"):
             kind = _KINDS.get(failure.invalid.kind, "UNSPECIFIED")
+            if kind == "DEBIT_DENIED":
+                return cls(message, no_effect=True, permanent=Denied(failure.message))
             wallet = failure.invalid.wallet if kind in _NAMES_WALLET.split() else None
             return cls(message, no_effect=True, permanent=Invalid(failure.message, kind, wallet))
         if not failure.HasField("refused"):

@@ -9,6 +9,7 @@ import base64
 import ssl
 import time
 from collections import deque
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import cast
 from urllib.parse import unquote
@@ -31,8 +32,10 @@ _PREFIX_BYTES = 5
 
 @dataclass(frozen=True)
 class Credentials:
-    tls: ssl.SSLContext
-    token: str
+    """Both may be replaced while the client runs."""
+
+    tls: Callable[[], ssl.SSLContext]
+    token: Callable[[], str]
 
 
 @dataclass
@@ -133,7 +136,7 @@ class Connection(asyncio.Protocol):
                 lambda: cls(address, credentials),
                 host.strip("[]"),
                 int(port),
-                ssl=credentials.tls if credentials else None,
+                ssl=credentials.tls() if credentials else None,
                 server_hostname=_SERVER_NAME if credentials else None,
             )
         except OSError as error:
@@ -152,9 +155,8 @@ class Connection(asyncio.Protocol):
             (b"content-type", b"application/grpc"),
             (b"te", b"trailers"),
         ]
-        if credentials:
-            self._headers.append((b"authorization", f"Bearer {credentials.token}".encode()))
-        # The headers are always the same, and checking them would be a third of a call's cost.
+        self._credentials = credentials
+        # Checking the same headers again for each call would be wasted.
         config = h2.config.H2Configuration(
             validate_outbound_headers=False,
             normalize_outbound_headers=False,
@@ -167,10 +169,12 @@ class Connection(asyncio.Protocol):
         """Use the call in a `with` block, which cancels it if it has not ended."""
         if not self.takes_calls:
             raise CallFailed("the connection is closed", was_sent=False)
+        headers = [(b":path", f"/meridian.v1.Ledger/{method}".encode()), *self._headers]
+        if self._credentials:
+            headers.append((b"authorization", f"Bearer {self._credentials.token()}".encode()))
         try:
             stream = self._h2.get_next_available_stream_id()
-            path = (b":path", f"/meridian.v1.Ledger/{method}".encode())
-            self._h2.send_headers(stream, [path, *self._headers])
+            self._h2.send_headers(stream, headers)
         except h2.exceptions.ProtocolError as error:
             # It has too many calls, or has used up their numbers.
             self.retire()

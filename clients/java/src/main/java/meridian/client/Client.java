@@ -1,0 +1,389 @@
+package meridian.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static meridian.client.ReadAt.instant;
+
+import io.grpc.MethodDescriptor;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import meridian.client.Answers.Audit;
+import meridian.client.Answers.Commit;
+import meridian.client.Answers.Found;
+import meridian.client.Answers.Interval;
+import meridian.client.Answers.Opened;
+import meridian.client.Answers.Posting;
+import meridian.client.Answers.Snapshot;
+import meridian.client.Answers.Total;
+import meridian.client.Answers.WalletBalance;
+import meridian.client.LongRead.Part;
+import meridian.v1.LedgerGrpc;
+import meridian.v1.LedgerOuterClass.AuditPart;
+import meridian.v1.LedgerOuterClass.AuditRequest;
+import meridian.v1.LedgerOuterClass.JournalPart;
+import meridian.v1.LedgerOuterClass.JournalRequest;
+import meridian.v1.LedgerOuterClass.LookupReply;
+import meridian.v1.LedgerOuterClass.LookupRequest;
+import meridian.v1.LedgerOuterClass.NowRequest;
+import meridian.v1.LedgerOuterClass.OpenWalletsReply;
+import meridian.v1.LedgerOuterClass.OpenWalletsRequest;
+import meridian.v1.LedgerOuterClass.StatementPart;
+import meridian.v1.LedgerOuterClass.StatementRequest;
+import meridian.v1.LedgerOuterClass.WalletRange;
+
+/**
+ * A handle to a cluster. Threads that share it share batches too.
+ *
+ * <p>Every request is retried, on other nodes if need be, until it is answered or its time is up.
+ * It fails with a {@link MeridianException}. Cancelling a future does not undo its request.
+ * Wallets' numbers are unsigned.
+ */
+public final class Client implements AutoCloseable {
+  private static final int LEGS_MAX = 1_000;
+  private static final int REFERENCE_BYTES_MAX = 140;
+  private static final int READ_WALLETS_MAX = 10_000;
+  private static final long WALLETS_PER_OPENING = 1 << 17;
+  private static final int TRANSFERS_UNDER_WAY = 4_096;
+
+  private final Links links;
+  private final Requests requests;
+  private final Batches batches;
+
+  /** Reads the CA. It connects to a node when a request needs it. */
+  public Client(Options options) throws IOException {
+    links = new Links(options);
+    requests = new Requests(links);
+    batches = new Batches(links);
+  }
+
+  /** Transfers that are under way end as unknown. */
+  @Override
+  public void close() {
+    requests.close();
+  }
+
+  /** The highest time in any answer so far. Every later request is ordered above it. */
+  public Instant seen() {
+    return instant(links.seen.get());
+  }
+
+  /** Takes over what another client has {@link #seen}. */
+  public void observe(Instant time) {
+    links.observe(ReadAt.nanos(time));
+  }
+
+  private Instant observed(long timestamp) {
+    links.observe(timestamp);
+    return instant(timestamp);
+  }
+
+  /** Its earliest is above every transfer that was confirmed before the call. */
+  public CompletableFuture<Interval> now() {
+    var request = NowRequest.newBuilder().setSeen(links.seen.get()).build();
+    return read(ThreadLocalRandom.current().nextLong(), LedgerGrpc.getNowMethod(), request)
+        .thenApply(now -> new Interval(observed(now.getEarliest()), instant(now.getLatest())));
+  }
+
+  /**
+   * Opens those from first to last, both included. It may be repeated, but is not atomic: whatever
+   * the error, some may have been opened.
+   */
+  public CompletableFuture<Opened> openWallets(
+      long first, long last, String currency, long balance, long overdraftLimit) {
+    if (Long.compareUnsigned(last, first) < 0) {
+      return invalid("MALFORMED", "the range ends before it starts");
+    }
+    var job =
+        OpenWalletsRequest.newBuilder()
+            .setCurrency(currency)
+            .setOpeningBalance(balance)
+            .setOverdraftLimit(overdraftLimit)
+            .setJobWallets(last - first == -1 ? -1 : last - first + 1)
+            .setSeen(links.seen.get())
+            .build();
+    return open(job, first, last);
+  }
+
+  private CompletableFuture<Opened> open(OpenWalletsRequest job, long first, long last) {
+    long end =
+        Long.compareUnsigned(last - first, WALLETS_PER_OPENING) < 0
+            ? last
+            : first + WALLETS_PER_OPENING - 1;
+    var request =
+        job.toBuilder().addRanges(WalletRange.newBuilder().setFirst(first).setLast(end)).build();
+    var lookup =
+        LookupRequest.newBuilder()
+            .setOwner(first)
+            .setId(Transfer.encode(UUID.randomUUID()))
+            .build();
+    // An opening may rightly take seconds, as it also would at a node that is cut off. A lookup
+    // tells them apart.
+    Consumer<Requests.Request<OpenWalletsReply>.Try> send =
+        it -> {
+          Consumer<LookupReply> open =
+              found -> {
+                if (it.isWanted()) {
+                  unary(
+                      it.node,
+                      LedgerGrpc.getOpenWalletsMethod(),
+                      request,
+                      it.leftNanos(),
+                      it::answer,
+                      it::fail);
+                }
+              };
+          unary(
+              it.node,
+              LedgerGrpc.getLookupMethod(),
+              lookup,
+              2 * Tries.PATIENCE,
+              open,
+              why -> it.fail(why.withNoEffect(true)));
+        };
+    return requests
+        .start(first, true, true, send)
+        .thenCompose(
+            reply -> {
+              var opened = new Opened(observed(reply.getTimestamp()), reply.getCreated());
+              return end == last
+                  ? CompletableFuture.completedFuture(opened)
+                  : open(job, end + 1, last).handle((rest, error) -> joined(opened, rest, error));
+            });
+  }
+
+  private static Opened joined(Opened first, Opened rest, Throwable error) {
+    if (error != null) {
+      Throwable cause = error instanceof CompletionException ? error.getCause() : error;
+      throw new CompletionException(
+          cause instanceof MeridianException.Refused
+              ? new MeridianException.Unknown(
+                  "only some of the wallets are open: " + cause.getMessage())
+              : cause);
+    }
+    return new Opened(
+        first.time().isAfter(rest.time()) ? first.time() : rest.time(),
+        first.created() + rest.created());
+  }
+
+  /** Succeeds only if the money has moved. After Unknown, send the same transfer again. */
+  public CompletableFuture<Instant> transfer(Transfer transfer) {
+    // A node would refuse these too, but they may not even fit in a message.
+    if (transfer.legs().size() > LEGS_MAX) {
+      return invalid("LEG_COUNT", "a transfer has 2 to " + LEGS_MAX + " legs");
+    } else if (transfer.reference().getBytes(UTF_8).length > REFERENCE_BYTES_MAX) {
+      return invalid(
+          "REFERENCE_TOO_LONG", "a reference has at most " + REFERENCE_BYTES_MAX + " bytes");
+    } else if (transfer.currency().length() > REFERENCE_BYTES_MAX) {
+      return invalid("CURRENCY_CODE", "a currency is a short code, such as EUR");
+    }
+    return requests
+        .<Snapshot>start(
+            transfer.owner(),
+            true,
+            false,
+            it -> batches.add(new Batches.Item(it, transfer, null, null)))
+        .thenApply(Snapshot::time);
+  }
+
+  /**
+   * Sends them a few thousand at a time, and returns when all have ended. They are separate
+   * transfers, and take effect in any order: one that spends what another brings may be declined.
+   */
+  public List<CompletableFuture<Instant>> transferMany(Iterable<Transfer> transfers)
+      throws InterruptedException {
+    var room = new Semaphore(TRANSFERS_UNDER_WAY);
+    var results = new ArrayList<CompletableFuture<Instant>>();
+    for (Transfer transfer : transfers) {
+      room.acquire();
+      var result = transfer(transfer);
+      var unused = result.whenComplete((time, error) -> room.release());
+      results.add(result);
+    }
+    room.acquire(TRANSFERS_UNDER_WAY);
+    return results;
+  }
+
+  /** What became of a transfer. */
+  public CompletableFuture<Found> lookup(long owner, UUID id) {
+    var request =
+        LookupRequest.newBuilder()
+            .setOwner(owner)
+            .setId(Transfer.encode(id))
+            .setSeen(links.seen.get())
+            .build();
+    return read(owner, LedgerGrpc.getLookupMethod(), request).thenApply(this::found);
+  }
+
+  private Found found(LookupReply reply) {
+    if (!reply.hasOutcome()) {
+      return reply.getState() == LookupReply.State.STATE_NOTHING
+          ? new Found.Nothing()
+          : new Found.Pending();
+    }
+    Instant time = observed(reply.getOutcome().getTimestamp());
+    Transfer transfer = Transfer.decode(reply.getTransfer());
+    return reply.getOutcome().hasDeclinedWallet()
+        ? new Found.Declined(time, transfer, reply.getOutcome().getDeclinedWallet())
+        : new Found.Confirmed(time, transfer);
+  }
+
+  /** Up to 10,000 wallets in one snapshot. With none, it only picks a time. */
+  public CompletableFuture<Snapshot> balances(List<Long> wallets, ReadAt at) {
+    Objects.requireNonNull(at, "at");
+    if (wallets.size() > READ_WALLETS_MAX) {
+      return invalid("OVERSIZED", "a read has at most " + READ_WALLETS_MAX + " wallets");
+    }
+    var asked = List.copyOf(wallets);
+    return requests.start(
+        asked.isEmpty() ? 0 : asked.get(0),
+        false,
+        false,
+        it -> batches.add(new Batches.Item(it, null, asked, at)));
+  }
+
+  /**
+   * Gives a wallet's postings in order. Returns the period's end, and only once they are complete.
+   */
+  public Instant statement(long wallet, Period period, Consumer<Posting> each)
+      throws InterruptedException {
+    Function<Period, StatementRequest> request =
+        it ->
+            StatementRequest.newBuilder()
+                .setWallet(wallet)
+                .setPeriod(it.wire)
+                .setSeen(links.seen.get())
+                .build();
+    var read =
+        new LongRead<>(
+            links, LedgerGrpc.getStatementMethod(), request, Client::postings, Posting::cursor);
+    return instant(read.run(period, each).getTimestamp());
+  }
+
+  private static Part<Posting> postings(StatementPart part) {
+    var rows = new ArrayList<Posting>();
+    for (var line : part.getLinesList()) {
+      var at = line.getPosition();
+      rows.add(
+          new Posting(
+              instant(at.getTimestamp()),
+              at.getOwner(),
+              Transfer.decode(at.getId()),
+              line.getChange(),
+              line.getBalanceAfter(),
+              line.getCursor()));
+    }
+    return new Part<>(part.getTimestamp(), rows, part.hasEnd() ? part.getEnd() : null);
+  }
+
+  /** Gives every commit in order. Returns the period's end, and only once they are complete. */
+  public Instant journal(Period period, Consumer<Commit> each) throws InterruptedException {
+    Function<Period, JournalRequest> request =
+        it -> JournalRequest.newBuilder().setPeriod(it.wire).setSeen(links.seen.get()).build();
+    var read =
+        new LongRead<>(
+            links, LedgerGrpc.getJournalMethod(), request, Client::commits, Commit::cursor);
+    return instant(read.run(period, each).getTimestamp());
+  }
+
+  private static Part<Commit> commits(JournalPart part) {
+    var rows = new ArrayList<Commit>();
+    for (var commit : part.getCommitsList()) {
+      rows.add(
+          new Commit(
+              instant(commit.getTimestamp()),
+              Transfer.decode(commit.getTransfer()),
+              commit.getCursor()));
+    }
+    return new Part<>(part.getTimestamp(), rows, part.hasEnd() ? part.getEnd() : null);
+  }
+
+  /** Adds up all wallets in one snapshot. */
+  public Audit audit(ReadAt at) throws InterruptedException {
+    return auditWith(at, false, row -> {});
+  }
+
+  /** Also gives every wallet, in no order. After an exception, discard what it gave. */
+  public Audit audit(ReadAt at, Consumer<WalletBalance> each) throws InterruptedException {
+    return auditWith(at, true, each);
+  }
+
+  private Audit auditWith(ReadAt at, boolean everyBalance, Consumer<WalletBalance> each)
+      throws InterruptedException {
+    Function<Period, AuditRequest> request =
+        it ->
+            AuditRequest.newBuilder()
+                .setAt(it.wire.getUntil())
+                .setEveryBalance(everyBalance)
+                .setSeen(links.seen.get())
+                .build();
+    AuditPart last =
+        new LongRead<>(links, LedgerGrpc.getAuditMethod(), request, Client::walletBalances, null)
+            .run(Period.ALL.until(at), each);
+    var totals = new HashMap<String, Total>();
+    for (var total : last.getTotalsList()) {
+      totals.put(
+          total.getCurrency(),
+          new Total(
+              total.getWallets(),
+              new BigInteger(total.getBalance()),
+              new BigInteger(total.getOpeningBalance())));
+    }
+    return new Audit(instant(last.getTimestamp()), Map.copyOf(totals));
+  }
+
+  private static Part<WalletBalance> walletBalances(AuditPart part) {
+    var rows = new ArrayList<WalletBalance>();
+    for (var run : part.getBalancesList()) {
+      for (int i = 0; i < run.getWalletsCount(); i++) {
+        rows.add(new WalletBalance(run.getWallets(i), run.getCurrency(), run.getBalances(i)));
+      }
+    }
+    return new Part<>(part.getTimestamp(), rows, part.hasEnd() ? part.getEnd() : null);
+  }
+
+  private <Q, R> CompletableFuture<R> read(long wallet, MethodDescriptor<Q, R> method, Q request) {
+    return requests.start(
+        wallet,
+        false,
+        false,
+        it -> unary(it.node, method, request, it.leftNanos(), it::answer, it::fail));
+  }
+
+  private <Q, R> void unary(
+      Node node,
+      MethodDescriptor<Q, R> method,
+      Q request,
+      long limitNanos,
+      Consumer<R> answered,
+      Consumer<Failure> failed) {
+    var reply = new AtomicReference<R>();
+    Consumer<Failure> ended =
+        why -> {
+          if (reply.get() != null) {
+            answered.accept(reply.get());
+          } else {
+            failed.accept(why == null ? Failure.broken(node, "the call ended with no reply") : why);
+          }
+        };
+    var call = links.call(node, method, request, limitNanos, reply::set, ended);
+    call.request(2);
+    links.watch(node, call);
+  }
+
+  private static <T> CompletableFuture<T> invalid(String kind, String message) {
+    return CompletableFuture.failedFuture(new MeridianException.Invalid(message, kind, 0));
+  }
+}

@@ -1,0 +1,86 @@
+package meridian.client;
+
+import static meridian.v1.Types.Refused.Reason.REASON_CLOCK_NOT_JOINED;
+import static meridian.v1.Types.Refused.Reason.REASON_CLOCK_TOO_UNCERTAIN;
+import static meridian.v1.Types.Refused.Reason.REASON_CLOCK_UNSYNCHRONISED;
+import static meridian.v1.Types.Refused.Reason.REASON_NO_WITNESS;
+
+import io.grpc.Metadata;
+import io.grpc.Status;
+import io.grpc.protobuf.ProtoUtils;
+import java.util.Set;
+import meridian.v1.Types;
+
+/**
+ * The end of one try. A status code does not prove that it had no effect, since a broken connection
+ * gives the same codes as a refusal. Only the node's own word does, or not having sent it.
+ *
+ * @param permanent set if trying again cannot help
+ * @param shunNanos how long to pass the node over, if it is itself at fault
+ * @param retryAfterNanos set if the node has no room
+ */
+record Failure(
+    String message,
+    boolean noEffect,
+    MeridianException permanent,
+    long shunNanos,
+    long retryAfterNanos) {
+  static final long SHUN = 250_000_000;
+  static final long SHUN_SILENT = 2_000_000_000;
+
+  private static final Metadata.Key<Types.Failure> TRAILER =
+      Metadata.Key.of(
+          "meridian-failure-bin",
+          ProtoUtils.metadataMarshaller(Types.Failure.getDefaultInstance()));
+  private static final Set<Types.Refused.Reason> BLAME_THE_NODE =
+      Set.of(
+          REASON_CLOCK_UNSYNCHRONISED,
+          REASON_CLOCK_TOO_UNCERTAIN,
+          REASON_CLOCK_NOT_JOINED,
+          REASON_NO_WITNESS);
+
+  static Failure late(Node node, long shunNanos) {
+    return new Failure(node.address + ": no answer came in time", false, null, shunNanos, 0);
+  }
+
+  static Failure broken(Node node, String how) {
+    return new Failure(node.address + ": " + how, false, null, SHUN, 0);
+  }
+
+  /** What the node's own word amounts to. */
+  static Failure said(Node node, Types.Failure word) {
+    String message = node.address + ": " + word.getMessage();
+    if (word.hasInvalid()) {
+      String kind = word.getInvalid().getKind().name().replace("KIND_", "");
+      var error =
+          kind.equals("DEBIT_DENIED")
+              ? new MeridianException.Denied(word.getMessage())
+              : new MeridianException.Invalid(
+                  word.getMessage(), kind, word.getInvalid().getWallet());
+      return new Failure(message, true, error, 0, 0);
+    }
+    long shun = BLAME_THE_NODE.contains(word.getRefused().getReason()) ? SHUN : 0;
+    return new Failure(
+        message, word.hasRefused(), null, shun, word.getRefused().getRetryAfterNanos());
+  }
+
+  /** What a failed call amounts to. */
+  static Failure of(Node node, Status status, Metadata trailers) {
+    String how = String.valueOf(status.getDescription());
+    return switch (status.getCode()) {
+      case UNAUTHENTICATED, PERMISSION_DENIED ->
+          new Failure(how, true, new MeridianException.Denied(how), 0, 0);
+      // The caller has stopped waiting, or the node was found silent and shunned.
+      case CANCELLED, DEADLINE_EXCEEDED -> late(node, 0);
+      default ->
+          trailers.containsKey(TRAILER)
+              ? said(node, trailers.get(TRAILER))
+              : broken(node, status.getCause() == null ? how : status.getCause().getMessage());
+    };
+  }
+
+  /** The same, if it came before the request left, or says nothing of whether it had an effect. */
+  Failure withNoEffect(boolean noEffect) {
+    return new Failure(message, noEffect, permanent, shunNanos, retryAfterNanos);
+  }
+}

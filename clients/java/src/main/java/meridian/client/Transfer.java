@@ -1,0 +1,62 @@
+package meridian.client;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import meridian.v1.Types;
+
+/**
+ * A movement of money. However often one owner and id are sent, they have one outcome.
+ *
+ * @param id chosen and saved before the transfer is sent
+ * @param legs on 2 to 1,000 different wallets, summing to zero
+ * @param owner one of the legs' wallets
+ * @param currency what every wallet must hold, unless it is empty
+ * @param reference free text of up to 140 bytes
+ */
+public record Transfer(UUID id, List<Leg> legs, long owner, String currency, String reference) {
+  public Transfer {
+    Objects.requireNonNull(id, "id");
+    Objects.requireNonNull(currency, "currency");
+    Objects.requireNonNull(reference, "reference");
+    legs = List.copyOf(legs);
+  }
+
+  /** Its owner is the lowest-numbered debited wallet. */
+  public static Transfer of(UUID id, List<Leg> legs) {
+    Comparator<Leg> debitsFirst = Comparator.comparing(leg -> leg.change() >= 0);
+    var first = legs.stream().min(debitsFirst.thenComparing(Leg::wallet, Long::compareUnsigned));
+    return new Transfer(id, legs, first.map(Leg::wallet).orElse(0L), "", "");
+  }
+
+  public Transfer withOwner(long owner) {
+    return new Transfer(id, legs, owner, currency, reference);
+  }
+
+  public Transfer withCurrency(String currency) {
+    return new Transfer(id, legs, owner, currency, reference);
+  }
+
+  public Transfer withReference(String reference) {
+    return new Transfer(id, legs, owner, currency, reference);
+  }
+
+  static Transfer decode(Types.Transfer wire) {
+    var legs =
+        wire.getLegsList().stream().map(it -> new Leg(it.getWallet(), it.getChange())).toList();
+    return new Transfer(
+        decode(wire.getId()), legs, wire.getOwner(), wire.getCurrency(), wire.getReference());
+  }
+
+  static UUID decode(Types.TransferId id) {
+    return new UUID(id.getHigh(), id.getLow());
+  }
+
+  static Types.TransferId encode(UUID id) {
+    return Types.TransferId.newBuilder()
+        .setHigh(id.getMostSignificantBits())
+        .setLow(id.getLeastSignificantBits())
+        .build();
+  }
+}

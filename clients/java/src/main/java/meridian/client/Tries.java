@@ -1,0 +1,81 @@
+package meridian.client;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** When and where a request is tried again, and how it ends. */
+final class Tries {
+  /** How long a live node gets for a short call before another is asked too. */
+  static final long PATIENCE = 1_000_000_000;
+
+  static final int FREE_MOVES = 3;
+  private static final long BACKOFF_FIRST = 10_000_000;
+  private static final long BACKOFF_MAX = 320_000_000;
+
+  final boolean writes;
+  long deadline;
+  int failures;
+
+  /** Some try was sent, and its node did not rule it out. */
+  boolean isInDoubt;
+
+  private final long wallet;
+  private final List<Node> tried = new ArrayList<>();
+  private Failure last;
+
+  Tries(long wallet, boolean writes, long timeoutNanos) {
+    this.wallet = wallet;
+    this.writes = writes;
+    deadline = System.nanoTime() + timeoutNanos;
+  }
+
+  Node pick(Cluster cluster) {
+    return cluster.pick(wallet, writes, tried);
+  }
+
+  long left() {
+    return deadline - System.nanoTime();
+  }
+
+  /** How long to wait for something. It grows, so that a slow cluster can still be used. */
+  long grown(long first) {
+    return first << Math.min(failures, 4);
+  }
+
+  /** Returns the time until the next try. */
+  long failed(Node node, Failure failure) {
+    failures++;
+    last = failure;
+    tried.add(node);
+    if (failure.shunNanos() > 0) {
+      node.shun(failure.shunNanos());
+    }
+    if (failure.retryAfterNanos() > 0) {
+      // Another node would only pass the work on to the one that has no room.
+      tried.clear();
+    } else if (node.isShunned() && failures <= FREE_MOVES) {
+      return 0;
+    }
+    return backoff();
+  }
+
+  long backoff() {
+    long doubled = Math.min(BACKOFF_FIRST << Math.min(failures - 1, 16), BACKOFF_MAX);
+    long least = Math.max(doubled, last.retryAfterNanos());
+    return least + ThreadLocalRandom.current().nextLong(least);
+  }
+
+  boolean isRejected() {
+    return last != null && last.permanent() != null;
+  }
+
+  /** Even "invalid" does not settle an earlier try, which a paused node may still hold. */
+  MeridianException error() {
+    String message = last == null ? "no answer came in time" : last.message();
+    if (writes && isInDoubt) {
+      return new MeridianException.Unknown(message);
+    }
+    return isRejected() ? last.permanent() : new MeridianException.Refused(message);
+  }
+}
