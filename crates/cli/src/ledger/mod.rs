@@ -4,6 +4,7 @@
 //! `refused` or `unknown`. Only the last may have had an effect.
 
 mod half_applied;
+mod import;
 mod json;
 mod list;
 mod read;
@@ -31,6 +32,8 @@ pub enum Command {
     Open(write::Open),
     /// Move money between wallets, exactly once for each id.
     Transfer(write::Transfer),
+    /// Send the transfers in a CSV or JSON Lines file. Repeating it does no harm.
+    Import(import::Import),
     /// Find out what became of a transfer.
     Lookup(read::Lookup),
     /// Show some wallets' balances in one snapshot, now or in the past.
@@ -49,6 +52,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
             Command::Now(args) => args.run().await,
             Command::Open(args) => args.run().await,
             Command::Transfer(args) => args.run().await,
+            Command::Import(args) => args.run().await,
             Command::Lookup(args) => args.run().await,
             Command::Balance(args) => args.run().await,
             Command::Statement(args) => args.run().await,

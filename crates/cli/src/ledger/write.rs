@@ -91,7 +91,7 @@ pub struct Transfer {
     session: Session,
 }
 
-fn parse_leg(text: &str) -> Result<Leg, &'static str> {
+pub fn parse_leg(text: &str) -> Result<Leg, &'static str> {
     let parse = || {
         let (wallet, change) = text.split_once(':')?;
         Some(Leg { wallet: wallet.parse().ok()?, change: change.parse().ok()? })

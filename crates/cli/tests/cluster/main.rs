@@ -20,6 +20,7 @@ mod half_applied;
 mod harness;
 mod healing;
 mod hosts;
+mod import;
 mod ledger;
 mod limits;
 mod links;

@@ -66,7 +66,7 @@ impl Client {
     /// # async fn connect() -> Result<(), Box<dyn std::error::Error>> {
     /// use meridian_client::{Client, Credentials, Options};
     ///
-    /// let addresses = ["a.example:7400".parse()?, "b.example:7400".parse()?];
+    /// let addresses = ["a.example:7500".parse()?, "b.example:7500".parse()?];
     /// let ca_pem = std::fs::read_to_string("ca.pem")?;
     /// let credentials = Credentials { ca_pem, token: std::env::var("MERIDIAN_TOKEN")? };
     /// let client = Client::connect(&addresses, Some(&credentials), Options::default()).await?;

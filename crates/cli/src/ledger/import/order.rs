@@ -1,0 +1,46 @@
+//! Which rows may be sent: those whose earlier rows on the same wallets all have their outcomes.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, HashMap};
+
+use meridian_model::{Few, Transfer};
+
+pub struct Order {
+    /// For each row, how many rows it waits for, and the next row on each of its wallets.
+    waits: Vec<u32>,
+    successors: Vec<Few<usize>>,
+    ready: BinaryHeap<Reverse<usize>>,
+}
+
+impl Order {
+    pub fn by_wallet<'a>(transfers: impl ExactSizeIterator<Item = &'a Transfer>) -> Self {
+        let (mut order, mut last_on) = (Self::none(transfers.len()), HashMap::new());
+        for (row, transfer) in transfers.enumerate() {
+            for earlier in transfer.legs.iter().filter_map(|leg| last_on.insert(leg.wallet, row)) {
+                order.waits[row] += 1;
+                order.successors[earlier].push(row);
+            }
+        }
+        order.ready.retain(|&Reverse(row)| order.waits[row] == 0);
+        order
+    }
+
+    pub fn none(rows: usize) -> Self {
+        let ready = (0..rows).map(Reverse).collect();
+        Self { waits: vec![0; rows], successors: vec![Few::default(); rows], ready }
+    }
+
+    pub fn take_ready(&mut self) -> Option<usize> {
+        self.ready.pop().map(|Reverse(row)| row)
+    }
+
+    /// Until this is called for a row, all that follow it on its wallets are held back.
+    pub fn decided(&mut self, row: usize) {
+        for &next in self.successors[row].iter() {
+            self.waits[next] -= 1;
+            if self.waits[next] == 0 {
+                self.ready.push(Reverse(next));
+            }
+        }
+    }
+}

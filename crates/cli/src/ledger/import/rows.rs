@@ -1,0 +1,198 @@
+//! Reads a file of transfers whole, so that nothing is sent if any row is faulty.
+
+use std::path::Path;
+use std::str::FromStr;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use meridian_model::{Few, Leg, Transfer};
+use serde::Deserialize;
+use serde_json::value::RawValue;
+
+use crate::ledger::json::Id;
+use crate::ledger::write::parse_leg;
+
+const COLUMNS: &str = "the header names id, and either from, to and amount, or legs. It may add \
+    owner, currency and reference. Commas separate them";
+
+pub struct Row {
+    /// In the file, from 1.
+    pub line: u64,
+    pub transfer: Transfer,
+}
+
+pub fn read(path: &Path) -> Result<Vec<Row>> {
+    let text = std::fs::read_to_string(path).context("cannot read it as text in UTF-8")?;
+    let text = text.trim_start_matches('\u{feff}');
+    if path.extension().is_some_and(|it| it.eq_ignore_ascii_case("csv")) {
+        from_csv(text)
+    } else {
+        from_json_lines(text)
+    }
+}
+
+fn parse<T: FromStr<Err: std::fmt::Display>>(name: &str, text: &str) -> Result<T> {
+    text.trim().parse().map_err(|why| anyhow!("{name} {text:?}: {why}"))
+}
+
+fn whole<T: FromStr>(name: &str, text: &str) -> Result<T> {
+    text.trim().parse().map_err(|_| anyhow!("{name} {text:?} is not a whole number that fits"))
+}
+
+/// What both formats have. An optional field that is missing is empty.
+fn transfer(
+    id: &str,
+    legs: Few<Leg>,
+    owner: &str,
+    currency: &str,
+    reference: &str,
+) -> Result<Transfer> {
+    let is_given = |text: &str| !text.trim().is_empty();
+    let owner = is_given(owner).then(|| whole("owner", owner)).transpose()?;
+    let currency = is_given(currency).then(|| parse("currency", &currency.to_ascii_uppercase()));
+    let Id(id) = parse("id", id)?;
+    Ok(Transfer::new(id, owner, legs, currency.transpose()?, reference.into())?)
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct Cells<'a> {
+    id: &'a str,
+    from: &'a str,
+    to: &'a str,
+    amount: &'a str,
+    legs: &'a str,
+    owner: &'a str,
+    currency: &'a str,
+    reference: &'a str,
+}
+
+impl Cells<'_> {
+    fn transfer(&self) -> Result<Transfer> {
+        let legs = if self.legs.trim().is_empty() {
+            let change: i64 = whole("amount", self.amount)?;
+            ensure!(change > 0, "the amount must be above zero, in minor units such as cents");
+            let (from, to) = (whole("from", self.from)?, whole("to", self.to)?);
+            [Leg { wallet: from, change: -change }, Leg { wallet: to, change }]
+                .into_iter()
+                .collect()
+        } else {
+            let others = [self.from, self.to, self.amount];
+            ensure!(others.concat().trim().is_empty(), "give either legs, or from, to and amount");
+            let leg = |word| parse_leg(word).map_err(|why| anyhow!("leg {word:?}: {why}"));
+            self.legs.split_whitespace().map(leg).collect::<Result<_>>()?
+        };
+        transfer(self.id, legs, self.owner, self.currency, self.reference)
+    }
+}
+
+fn from_csv(text: &str) -> Result<Vec<Row>> {
+    // The library miscounts lines that end in CRLF.
+    let text = text.replace("\r\n", "\n");
+    let mut reader = csv::Reader::from_reader(text.as_bytes());
+    let header: csv::StringRecord =
+        reader.headers()?.iter().map(|name| name.trim().to_ascii_lowercase()).collect();
+    ensure!(header.iter().any(|name| name == "id"), "line 1: {COLUMNS}");
+    if let Err(error) = header.deserialize::<Cells>(Some(&header)) {
+        bail!("line 1: {COLUMNS} ({error})");
+    }
+    let mut rows = Vec::new();
+    for record in reader.records() {
+        let record = record?;
+        let line = record.position().map_or(0, csv::Position::line);
+        // A spreadsheet may leave rows of empty cells.
+        if !record.as_slice().trim().is_empty() {
+            let transfer = record.deserialize::<Cells>(Some(&header))?.transfer();
+            rows.push(Row { line, transfer: transfer.with_context(|| format!("line {line}"))? });
+        }
+    }
+    Ok(rows)
+}
+
+/// Numbers are kept as text, since an id must never pass through a float. Each may be in quotes.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Object<'a> {
+    op: Option<String>,
+    #[serde(borrow)]
+    id: &'a RawValue,
+    #[serde(borrow)]
+    legs: Vec<[&'a RawValue; 2]>,
+    #[serde(borrow)]
+    owner: Option<&'a RawValue>,
+    currency: Option<String>,
+    reference: Option<String>,
+}
+
+fn json_transfer(line: &str) -> Result<Transfer> {
+    fn text(value: &RawValue) -> &str {
+        value.get().trim_matches('"')
+    }
+    ensure!(
+        line.starts_with('{'),
+        "this is no JSON object. The name of a CSV file must end in .csv"
+    );
+    let Object { op, id, legs, owner, currency, reference } = serde_json::from_str(line)?;
+    ensure!(op.is_none_or(|op| op == "transfer"), "only transfers can be imported");
+    let leg = |[wallet, change]: [&RawValue; 2]| {
+        Ok(Leg { wallet: whole("wallet", text(wallet))?, change: whole("change", text(change))? })
+    };
+    let legs = legs.into_iter().map(leg).collect::<Result<_>>()?;
+    let [currency, reference] = [currency, reference].map(Option::unwrap_or_default);
+    transfer(text(id), legs, owner.map_or("", text), &currency, &reference)
+}
+
+fn from_json_lines(text: &str) -> Result<Vec<Row>> {
+    let lines = (1..).zip(text.lines().map(str::trim)).filter(|(_, text)| !text.is_empty());
+    let row = |(line, text)| {
+        Ok(Row { line, transfer: json_transfer(text).with_context(|| format!("line {line}"))? })
+    };
+    lines.map(row).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn transfers(rows: Result<Vec<Row>>) -> Vec<Transfer> {
+        rows.unwrap().into_iter().map(|row| row.transfer).collect()
+    }
+
+    #[test]
+    fn each_way_of_writing_a_transfer_gives_the_same_one() {
+        let id = u128::MAX;
+        let json = format!(
+            r#"{{"op":"transfer","id":{id},"legs":[[1,-5],["2",5]],"currency":"EUR","reference":" a, b"}}"#
+        );
+        let expected = transfers(from_json_lines(&format!("\n{json}\r\n")));
+        assert_eq!((expected.len(), expected[0].identity.id), (1, id));
+        for csv in [
+            format!(
+                "ID, From,To,Amount,Currency,Reference\r\n{id}, 1,2,5,eur,\" a, b\"\r\n,,,,,\r\n"
+            ),
+            format!("legs,owner,id,reference,currency\n2:5 1:-5,,{id},\" a, b\",EUR"),
+        ] {
+            assert_eq!(transfers(from_csv(&csv)), expected, "{csv}");
+        }
+    }
+
+    #[test]
+    fn a_row_that_could_be_misread_is_refused_with_its_line() {
+        let why = |rows: Result<Vec<Row>>| format!("{:#}", rows.err().unwrap());
+        for row in
+            ["2,1,2,5.00", "2,1,2,\"1,000\"", "2,1,2,-5", "1.7E+18,1,2,5", ",1,2,5", "2,1,1,5"]
+        {
+            let why = why(from_csv(&format!("id,from,to,amount\r\n1,1,2,5\r\n{row}\r\n")));
+            assert!(why.starts_with("line 3"), "{row}: {why}");
+        }
+        assert!(why(from_csv("id,from,to,amount\n1,1,2,1,000")).contains("line: 2"));
+        for header in ["id;from;to;amount", "id,from,to,amount,curency", "1,1,2,5", "id,legs,legs"]
+        {
+            assert!(why(from_csv(header)).starts_with("line 1"), "{header}");
+        }
+        for line in
+            [r#"{"id":1e3,"legs":[[1,-5],[2,5]]}"#, r#"{"op":"read","id":1,"legs":[]}"#, "id"]
+        {
+            assert!(why(from_json_lines(line)).starts_with("line 1"), "{line}");
+        }
+    }
+}
