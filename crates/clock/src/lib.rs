@@ -9,7 +9,6 @@
 
 pub mod agreement;
 mod client;
-pub mod counters;
 mod estimate;
 mod fault;
 mod master;
@@ -17,6 +16,7 @@ pub mod ntp;
 mod oscillator;
 pub mod protection;
 pub mod reference;
+pub mod reminders;
 mod signed;
 
 pub use client::{

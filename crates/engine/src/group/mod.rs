@@ -22,7 +22,7 @@ use crate::ledger::{Draft, Ledger, Memory, PrepareNumber, Prepared};
 use crate::ports::{Book, BookSize, Damage, GroupStatus, PagingIn, Read, Role, Safeguard};
 use crate::replica::{self, Replica};
 use crate::timing;
-use crate::wire::{Answer, LedgerMessage, Message, Query, ReplicaId, Vote};
+use crate::wire::{Answer, Finding, LedgerMessage, Message, Query, ReplicaId, Vote};
 use checkpoints::Checkpoints;
 #[cfg(feature = "sabotage")]
 pub use checkpoints::decode_checkpoint;
@@ -46,6 +46,9 @@ pub struct Group<B> {
     comparison: Comparison,
     /// Whether the ledger's breach has been counted and noted.
     has_reported_breach: bool,
+    has_reported_disagreement: bool,
+    /// Where its log ended at this start, until it has led or has applied a record beyond that.
+    loaded_until: Option<u64>,
     /// How many records the ledger had applied when the lane last looked at its health.
     records_seen: u64,
     /// Lanes that are looking for the leader. They are told the moment that we start to serve.
@@ -88,6 +91,12 @@ impl<B: Book> Group<B> {
             return lane.answer(Caller { front: from, call: *call }, self.id(), *stamp, answer);
         }
         let group = self.id();
+        if let (LedgerMessage::Vet(vet), None) = (message, &self.tenure) {
+            if self.is_sound() && vet.passes(&self.ledger) {
+                return vet.answer(lane, from, group, Finding::Valid);
+            }
+            vet.answer(lane, from, group, Finding::Unsure);
+        }
         // P4: without a clock we start nothing. Finishing what others decided needs none.
         let starts_work = matches!(message, LedgerMessage::Ask { .. } | LedgerMessage::Prepare(_));
         self.has_far_guest |=
@@ -173,8 +182,13 @@ impl<B: Book> Group<B> {
     /// with no lease and no clock.
     #[inline]
     pub fn safe_at(&self, at: Timestamp) -> Option<&Ledger<B>> {
-        let is_sound = self.replica.has_rejoined() && self.is_readable() && self.is_trusted();
-        (is_sound && at <= self.closed() && at <= self.ledger.safe_time()).then_some(&self.ledger)
+        (self.is_sound() && at <= self.closed() && at <= self.ledger.safe_time())
+            .then_some(&self.ledger)
+    }
+
+    #[inline]
+    fn is_sound(&self) -> bool {
+        self.replica.has_rejoined() && self.is_readable() && self.is_trusted()
     }
 
     /// Nothing new will be stamped at or below this.
@@ -210,11 +224,6 @@ impl<B: Book> Group<B> {
         if let Some(leader) = self.replica.step(lane, message) {
             self.fetch(lane, leader, offered_index);
         }
-        self.end_lost_tenure(lane);
-    }
-
-    pub fn change_eras(&mut self, lane: &mut Lane, change: crate::lane::EraChange) {
-        self.replica.change_eras(lane, change);
         self.end_lost_tenure(lane);
     }
 
@@ -288,7 +297,10 @@ impl<B: Book> Group<B> {
             if lane.clock.is_ok() {
                 lane.announce(self.id(), self.replica.term());
             }
-            let tenure = Tenure::begin(self.replica.term(), &mut self.ledger, lane);
+            let mut tenure = Tenure::begin(self.replica.term(), &mut self.ledger, lane);
+            if self.loaded_until.take().is_some() {
+                tenure.compare_urgently();
+            }
             self.tenure.insert(tenure).lacks_disk_room = self.replica.lacks_disk_room(lane);
         }
     }
@@ -306,6 +318,7 @@ impl<B: Book> Group<B> {
                     let first = self.ledger.state.prepared.next_number();
                     self.checkpoints.unsaved_bytes += UNPACKING * self.ledger.apply(&entry.data);
                     self.take_digest_if_due(closed);
+                    self.loaded_until.take_if(|loaded| entry.index > *loaded);
                     if let Some(mut leader) = self.leader(lane) {
                         leader.applied();
                     } else {
@@ -395,7 +408,7 @@ impl<B: Book> Group<B> {
         if self.check_for_damage(lane) {
             self.follow_checkpoint(lane.now);
             self.report_breach(lane);
-            has_compared = self.compare(lane);
+            has_compared = self.compare(lane) | self.check_agreement(lane);
         }
         if !self.replica.tick(lane) {
             return has_compared;
@@ -467,6 +480,10 @@ impl<B: Book> Group<B> {
             is_disputed: self.comparison.is_disputed,
             lacks_disk_room: self.tenure.as_ref().is_some_and(|it| it.lacks_disk_room),
             breach: self.ledger.state.breach,
+            disagreement: self.ledger.state.agreement.disagreement,
+            reconciling: self.reconciling(),
+            half_applied: self.ledger.state.agreement.half_applied.len(),
+            is_comparing: self.tenure.as_ref().is_some_and(|it| it.is_comparing()),
             is_stalled: match &self.tenure {
                 Some(tenure) => tenure.backlog(lane.now) > timing::COMMIT_OVERDUE,
                 None => replica.is_unled(lane),
@@ -484,7 +501,7 @@ pub fn turn_away(
     message: &LedgerMessage,
 ) {
     match *message {
-        LedgerMessage::WhoLeads | LedgerMessage::Vote { .. } => {}
+        LedgerMessage::WhoLeads | LedgerMessage::Vetted { .. } | LedgerMessage::Vote { .. } => {}
         LedgerMessage::Ask { call, stamp, .. } => {
             if heir.is_some() {
                 lane.send(from, Message::NotLeading { group, heir });

@@ -6,6 +6,7 @@
 //! The *floor* is at or above every timestamp in the log, every read served, and every earlier
 //! lease. Each new stamp is above it, which is what makes a read repeatable.
 
+mod agreement;
 mod coordinator;
 mod escrow;
 mod hashing;
@@ -15,11 +16,13 @@ mod participant;
 mod prefetch;
 mod reads;
 mod recall;
+mod reconcile;
 mod strong;
 mod tables;
 mod transfers;
+mod vetting;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use meridian_model::{Endpoint, GroupId, Identity, Invalid, NodeId};
 use meridian_time::{Monotonic, Span, Timestamp};
@@ -31,6 +34,7 @@ use crate::ports::{Book, Safeguard, Serial, Slot};
 use crate::replica::{may_have_gone_back, may_have_lost_entries};
 use crate::sizes::{ENTRY_BYTES_FULL, UNFINISHED_BYTES_MAX};
 use crate::wire::{self, Answer, AttemptId, LedgerMessage, Query, Vote};
+use agreement::{AgreementStep, Comparisons};
 use coordinator::Attempt;
 use escrow::{Age, Bid, Claimant, Escrow, Horizon, Place, Ruling, Seniority, Waiter};
 use hashing::{IdentityMap, identity_map};
@@ -39,9 +43,11 @@ use opening::Openings;
 use participant::{Aging, Guest};
 use reads::{BlockedReads, Served};
 use recall::Search;
+use reconcile::Lists;
 use strong::{Overshoots, Unconfirmed};
 use tables::{Spares, shrink_after_burst};
 use transfers::Underway;
+use vetting::Vetting;
 
 /// What to do once a record is committed.
 enum Then {
@@ -59,10 +65,12 @@ enum Rare {
     Fenced(AttemptId),
     Recalled(Serial, GroupId, Vote),
     Vote(Endpoint, AttemptId, Vote),
+    Denied(Endpoint, wire::Vet, Invalid),
     Answer(Caller, Timestamp, Answer),
     Opened,
     Leased(Timestamp),
     Outdated(u64),
+    Agreement(Box<AgreementStep>),
 }
 
 impl Then {
@@ -71,7 +79,7 @@ impl Then {
         let Self::Rarely(rare) = self else { return None };
         match **rare {
             Rare::Answer(caller, ..) => Some(caller.front),
-            Rare::Vote(to, ..) => Some(to),
+            Rare::Vote(to, ..) | Rare::Denied(to, ..) => Some(to),
             _ => None,
         }
     }
@@ -99,12 +107,15 @@ pub struct Tenure {
     transfers: IdentityMap<Box<Underway>>,
     /// Transfers that will be declined in a moment, and the debit that each cannot pay.
     hopes: Vec<(Identity, Posting)>,
+    vettings: BTreeMap<u64, Vetting>,
     attempts: FxHashMap<Serial, Box<Attempt>>,
     /// Until then, attempts send their credits only once other groups have claimed their debits.
     careful_until: Monotonic,
     guests: FxHashMap<AttemptId, Guest>,
     aging: Aging,
     searches: VecDeque<Search>,
+    comparisons: Comparisons,
+    lists: Lists,
     spare_transfers: Spares<Underway>,
     spare_attempts: Spares<Attempt>,
     /// The careful guests that were parked, when each is next held to wait-die, and how many times
@@ -169,11 +180,14 @@ impl Tenure {
             seniority: Seniority::new(lane.config.seed),
             transfers: identity_map(lane.config.seed),
             hopes: vec![],
+            vettings: BTreeMap::new(),
             attempts: FxHashMap::default(),
             careful_until: Monotonic::ZERO,
             guests: FxHashMap::default(),
             aging: Aging::new(lane.now, state.prepared.next_number()),
             searches: VecDeque::new(),
+            comparisons: Comparisons::default(),
+            lists: Lists::default(),
             spare_transfers: Spares::default(),
             spare_attempts: Spares::default(),
             patient: VecDeque::new(),
@@ -296,6 +310,7 @@ impl<B: Book> Leader<'_, B> {
 
     /// Takes up the Prepares that earlier tenures left open.
     fn inherit(&mut self) {
+        self.log_any_loss();
         let open: Vec<_> = self.ledger.state.prepared.iter().map(|(number, _)| number).collect();
         for prepare in open {
             let Prepared { attempt, stamp, ref body, committed, .. } =
@@ -333,6 +348,10 @@ impl<B: Book> Leader<'_, B> {
                 }
             }
             LedgerMessage::Prepare(ref prepare) => self.prepare(from, prepare),
+            LedgerMessage::Vet(ref vet) => self.vet(from, vet),
+            LedgerMessage::Vetted { id, participant, finding } => {
+                self.vetted(id, participant, finding)
+            }
             LedgerMessage::Fence { attempt, trace } => self.fence(from, attempt, trace),
             LedgerMessage::Resolve { attempt, committed } => self.resolve(attempt, committed),
             LedgerMessage::Vote { vote: Vote::Outdated(term), .. } => self.hear_of_term(term),
@@ -346,7 +365,13 @@ impl<B: Book> Leader<'_, B> {
                 self.count(serial, participant, vote)
             }
             LedgerMessage::Inquire { serial, participant, identity } => {
+                if serial.term > self.tenure.term {
+                    self.hear_of_lost_term(participant, serial.term);
+                }
                 self.inquired(from, serial, participant, identity);
+            }
+            LedgerMessage::Agreement { peer, ref message } => {
+                self.hear_of_agreement(from, peer, message)
             }
         }
     }
@@ -388,10 +413,12 @@ impl<B: Book> Leader<'_, B> {
             Rare::Fenced(attempt) => self.fenced(attempt),
             Rare::Recalled(serial, participant, vote) => self.count(serial, participant, vote),
             Rare::Vote(to, attempt, vote) => self.vote(to, attempt, vote),
+            Rare::Denied(to, vet, why) => self.deny(to, &vet, why),
             Rare::Answer(caller, after, answer) => self.answer(caller, after, answer),
             Rare::Opened => self.tenure.openings.finish_oldest(),
             Rare::Leased(end) => self.tenure.lease_end = end,
             Rare::Outdated(term) => self.tenure.term_to_pass = Some(term),
+            Rare::Agreement(step) => self.follow_up_agreement(*step),
         }
     }
 
@@ -461,6 +488,7 @@ impl<B: Book> Leader<'_, B> {
         if thorough {
             self.sweep_attempts();
             self.sweep_guests();
+            self.sweep_vettings();
             self.expire_parked();
             self.tenure.reads.stir_all();
             self.tenure.reads_stirred = true;
@@ -581,6 +609,7 @@ impl<B: Book> Leader<'_, B> {
             || underway as u64 >= times_the_limit * 2 * limits.requests as u64;
         self.lane.counters.congested += u64::from(full);
         full || self.ledger.state.breach.is_some()
+            || self.is_read_only()
             || self.has_too_much_unfinished(times_the_limit as usize)
     }
 

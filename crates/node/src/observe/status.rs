@@ -118,12 +118,8 @@ impl Survey {
         self.lanes().map(|lane| lane.status.memory).max()
     }
 
-    pub fn may_be_rewound(&self) -> bool {
-        self.lanes().any(|lane| lane.status.may_be_rewound)
-    }
-
-    pub fn era(&self) -> u32 {
-        self.lanes().next().map_or(0, |lane| lane.status.era)
+    pub fn mark_id(&self) -> u32 {
+        self.lanes().next().map_or(0, |lane| lane.status.mark_id)
     }
 
     /// What the node's own replicas know, and what its first lane was told of the other groups.
@@ -217,7 +213,7 @@ impl Node {
         let is_stopped = |&(group, is_stalled): &(&GroupStatus, bool)| {
             // A replica that has moved away or is being rebuilt hears from no leader anyway.
             let takes_part = group.voters.contains(&self.id) && group.role != Role::Damaged;
-            takes_part && (is_stalled || group.is_disputed || group.breach.is_some())
+            takes_part && (is_stalled || group.is_disputed || group.is_read_only())
         };
         survey.groups_and_stalls().filter(is_stopped).count()
     }
@@ -320,7 +316,7 @@ impl Node {
             requests_under_way: survey.requests_under_way() as u64,
             load_percent: survey.load().into(),
             sick_because: survey.sickness().map(|it| it.to_string()).unwrap_or_default(),
-            era: survey.era(),
+            era: survey.mark_id(),
             clock_waits_for: awaited.iter().map(|&node| node.into()).collect(),
             saved_time_in_doubt: survey.memory() == Some(Memory::Doubted),
             cpu_seconds: cpu_seconds(),
@@ -397,6 +393,8 @@ fn group_status(
         Role::Leader => Wire::Leader,
     };
     let widen = |nodes: &[NodeId]| nodes.iter().map(|&node| node.into()).collect();
+    let breach = group.breach.map(|breach| breach.to_string());
+    let reconciling = group.reconciling.filter(|it| !it.is_waived);
     pb::GroupStatus {
         group: group.group,
         role: role.into(),
@@ -424,7 +422,10 @@ fn group_status(
         logged_epoch: group.logged_epoch,
         disputed: group.is_disputed,
         lacks_disk_room: group.lacks_disk_room,
-        breach: group.breach.map(|breach| breach.to_string()).unwrap_or_default(),
+        breach: breach.or(group.disagreement.map(|it| it.to_string())).unwrap_or_default(),
+        reconciling: reconciling.map(|it| it.to_string()).unwrap_or_default(),
+        half_applied: group.half_applied as u64,
+        comparing: group.is_comparing,
     }
 }
 
