@@ -115,6 +115,7 @@ func TestOnlyTheNodesWordOnEveryTryRulesOutAnEffect(t *testing.T) {
 		"rejected":               {inTurn(noWallet), ErrInvalid, 1},
 		"refused, then rejected": {inTurn(overloaded, noWallet), ErrInvalid, 2},
 		"lost, then rejected":    {inTurn(lost, noWallet), ErrUnknown, 2},
+		"half applied":           {inTurn(&pb.Failure{Class: &pb.Failure_HalfApplied{}}), ErrHalfApplied, 1},
 		"lost, then confirmed":   {inTurn(lost, overloaded, nil), nil, 3},
 	} {
 		_, err := clientOf(t, test.node).Transfer(t.Context(), payment)

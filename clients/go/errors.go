@@ -30,6 +30,10 @@ var (
 	ErrUnknown = errors.New("the outcome is unknown")
 )
 
+// ErrHalfApplied is an [ErrUnknown] that is final: some legs were posted, and the owner's shard has since lost
+// the transfer. A new id would post those legs twice. Tell an operator.
+var ErrHalfApplied = fmt.Errorf("half applied, so %w", ErrUnknown)
+
 // A DeclinedError names the wallet that lacked the funds.
 type DeclinedError struct {
 	Wallet    uint64
@@ -89,6 +93,9 @@ func (n *node) said(word *pb.Failure) *failure {
 		if bad.Kind == pb.Invalid_KIND_DEBIT_DENIED {
 			f.permanent = fmt.Errorf("%w: %s", ErrDenied, word.Message)
 		}
+	}
+	if word.GetHalfApplied() != nil {
+		f.permanent = fmt.Errorf("%w: %s", ErrHalfApplied, word.Message)
 	}
 	if refused := word.GetRefused(); refused != nil {
 		f.noEffect, f.retryAfter = true, time.Duration(refused.RetryAfterNanos)

@@ -2,6 +2,7 @@ package meridian
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -92,7 +93,8 @@ func (t *tries) isRejected() bool { return t.last != nil && t.last.permanent != 
 // err is the request's error. Even "invalid" does not settle an earlier try, which a paused node may still hold.
 func (t *tries) err(ctx context.Context) error {
 	class := ErrRefused
-	if t.writes && t.inDoubt {
+	isHalfApplied := t.isRejected() && errors.Is(t.last.permanent, ErrHalfApplied)
+	if t.writes && t.inDoubt && !isHalfApplied {
 		class = ErrUnknown
 	} else if t.isRejected() {
 		return t.last.permanent

@@ -195,7 +195,7 @@ func (x Invalid_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Invalid_Kind.Descriptor instead.
 func (Invalid_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_meridian_v1_types_proto_rawDescGZIP(), []int{8, 0}
+	return file_meridian_v1_types_proto_rawDescGZIP(), []int{9, 0}
 }
 
 type Refused_Reason int32
@@ -273,7 +273,7 @@ func (x Refused_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refused_Reason.Descriptor instead.
 func (Refused_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_meridian_v1_types_proto_rawDescGZIP(), []int{9, 0}
+	return file_meridian_v1_types_proto_rawDescGZIP(), []int{10, 0}
 }
 
 // Bounds on true time at one instant.
@@ -705,6 +705,7 @@ type Failure struct {
 	//	*Failure_Invalid
 	//	*Failure_Refused
 	//	*Failure_Unknown
+	//	*Failure_HalfApplied
 	Class         isFailure_Class `protobuf_oneof:"class"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -781,6 +782,15 @@ func (x *Failure) GetUnknown() *Unknown {
 	return nil
 }
 
+func (x *Failure) GetHalfApplied() *HalfApplied {
+	if x != nil {
+		if x, ok := x.Class.(*Failure_HalfApplied); ok {
+			return x.HalfApplied
+		}
+	}
+	return nil
+}
+
 type isFailure_Class interface {
 	isFailure_Class()
 }
@@ -800,11 +810,65 @@ type Failure_Unknown struct {
 	Unknown *Unknown `protobuf:"bytes,4,opt,name=unknown,proto3,oneof"`
 }
 
+type Failure_HalfApplied struct {
+	// The final answer for this identity, to a transfer or a lookup. Do not send it again under any id.
+	HalfApplied *HalfApplied `protobuf:"bytes,5,opt,name=half_applied,json=halfApplied,proto3,oneof"`
+}
+
 func (*Failure_Invalid) isFailure_Class() {}
 
 func (*Failure_Refused) isFailure_Class() {}
 
 func (*Failure_Unknown) isFailure_Class() {}
+
+func (*Failure_HalfApplied) isFailure_Class() {}
+
+// Some of the transfer's legs were posted, and its owner's shard has since lost it, to a write-off or
+// a restore. Nothing more will be posted for it. An operator must set its wallets right.
+type HalfApplied struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of the legs that were posted.
+	Timestamp     int64 `protobuf:"fixed64,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HalfApplied) Reset() {
+	*x = HalfApplied{}
+	mi := &file_meridian_v1_types_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HalfApplied) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HalfApplied) ProtoMessage() {}
+
+func (x *HalfApplied) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_types_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HalfApplied.ProtoReflect.Descriptor instead.
+func (*HalfApplied) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_types_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *HalfApplied) GetTimestamp() int64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
 
 type Invalid struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -822,7 +886,7 @@ type Invalid struct {
 
 func (x *Invalid) Reset() {
 	*x = Invalid{}
-	mi := &file_meridian_v1_types_proto_msgTypes[8]
+	mi := &file_meridian_v1_types_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +898,7 @@ func (x *Invalid) String() string {
 func (*Invalid) ProtoMessage() {}
 
 func (x *Invalid) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_types_proto_msgTypes[8]
+	mi := &file_meridian_v1_types_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +911,7 @@ func (x *Invalid) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invalid.ProtoReflect.Descriptor instead.
 func (*Invalid) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_types_proto_rawDescGZIP(), []int{8}
+	return file_meridian_v1_types_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Invalid) GetKind() Invalid_Kind {
@@ -920,7 +984,7 @@ type Refused struct {
 
 func (x *Refused) Reset() {
 	*x = Refused{}
-	mi := &file_meridian_v1_types_proto_msgTypes[9]
+	mi := &file_meridian_v1_types_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -932,7 +996,7 @@ func (x *Refused) String() string {
 func (*Refused) ProtoMessage() {}
 
 func (x *Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_types_proto_msgTypes[9]
+	mi := &file_meridian_v1_types_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -945,7 +1009,7 @@ func (x *Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refused.ProtoReflect.Descriptor instead.
 func (*Refused) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_types_proto_rawDescGZIP(), []int{9}
+	return file_meridian_v1_types_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Refused) GetReason() Refused_Reason {
@@ -998,7 +1062,7 @@ type Unknown struct {
 
 func (x *Unknown) Reset() {
 	*x = Unknown{}
-	mi := &file_meridian_v1_types_proto_msgTypes[10]
+	mi := &file_meridian_v1_types_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1074,7 @@ func (x *Unknown) String() string {
 func (*Unknown) ProtoMessage() {}
 
 func (x *Unknown) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_types_proto_msgTypes[10]
+	mi := &file_meridian_v1_types_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1087,7 @@ func (x *Unknown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unknown.ProtoReflect.Descriptor instead.
 func (*Unknown) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_types_proto_rawDescGZIP(), []int{10}
+	return file_meridian_v1_types_proto_rawDescGZIP(), []int{11}
 }
 
 var File_meridian_v1_types_proto protoreflect.FileDescriptor
@@ -1065,13 +1129,16 @@ const file_meridian_v1_types_proto_rawDesc = "" +
 	"\x0eKIND_TIMESTAMP\x10\x01\x12\x0e\n" +
 	"\n" +
 	"KIND_STALE\x10\x02\x12\x12\n" +
-	"\x0eKIND_UNBLOCKED\x10\x03\"\xc2\x01\n" +
+	"\x0eKIND_UNBLOCKED\x10\x03\"\x81\x02\n" +
 	"\aFailure\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\tR\amessage\x120\n" +
 	"\ainvalid\x18\x02 \x01(\v2\x14.meridian.v1.InvalidH\x00R\ainvalid\x120\n" +
 	"\arefused\x18\x03 \x01(\v2\x14.meridian.v1.RefusedH\x00R\arefused\x120\n" +
-	"\aunknown\x18\x04 \x01(\v2\x14.meridian.v1.UnknownH\x00R\aunknownB\a\n" +
-	"\x05class\"\x96\x05\n" +
+	"\aunknown\x18\x04 \x01(\v2\x14.meridian.v1.UnknownH\x00R\aunknown\x12=\n" +
+	"\fhalf_applied\x18\x05 \x01(\v2\x18.meridian.v1.HalfAppliedH\x00R\vhalfAppliedB\a\n" +
+	"\x05class\"+\n" +
+	"\vHalfApplied\x12\x1c\n" +
+	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\"\x96\x05\n" +
 	"\aInvalid\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.meridian.v1.Invalid.KindR\x04kind\x12\x16\n" +
 	"\x06wallet\x18\x02 \x01(\x06R\x06wallet\x12\x14\n" +
@@ -1136,7 +1203,7 @@ func file_meridian_v1_types_proto_rawDescGZIP() []byte {
 }
 
 var file_meridian_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_meridian_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_meridian_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_meridian_v1_types_proto_goTypes = []any{
 	(ReadAt_Kind)(0),    // 0: meridian.v1.ReadAt.Kind
 	(Invalid_Kind)(0),   // 1: meridian.v1.Invalid.Kind
@@ -1149,25 +1216,27 @@ var file_meridian_v1_types_proto_goTypes = []any{
 	(*Position)(nil),    // 8: meridian.v1.Position
 	(*ReadAt)(nil),      // 9: meridian.v1.ReadAt
 	(*Failure)(nil),     // 10: meridian.v1.Failure
-	(*Invalid)(nil),     // 11: meridian.v1.Invalid
-	(*Refused)(nil),     // 12: meridian.v1.Refused
-	(*Unknown)(nil),     // 13: meridian.v1.Unknown
+	(*HalfApplied)(nil), // 11: meridian.v1.HalfApplied
+	(*Invalid)(nil),     // 12: meridian.v1.Invalid
+	(*Refused)(nil),     // 13: meridian.v1.Refused
+	(*Unknown)(nil),     // 14: meridian.v1.Unknown
 }
 var file_meridian_v1_types_proto_depIdxs = []int32{
 	4,  // 0: meridian.v1.Transfer.id:type_name -> meridian.v1.TransferId
 	5,  // 1: meridian.v1.Transfer.legs:type_name -> meridian.v1.Leg
 	4,  // 2: meridian.v1.Position.id:type_name -> meridian.v1.TransferId
 	0,  // 3: meridian.v1.ReadAt.kind:type_name -> meridian.v1.ReadAt.Kind
-	11, // 4: meridian.v1.Failure.invalid:type_name -> meridian.v1.Invalid
-	12, // 5: meridian.v1.Failure.refused:type_name -> meridian.v1.Refused
-	13, // 6: meridian.v1.Failure.unknown:type_name -> meridian.v1.Unknown
-	1,  // 7: meridian.v1.Invalid.kind:type_name -> meridian.v1.Invalid.Kind
-	2,  // 8: meridian.v1.Refused.reason:type_name -> meridian.v1.Refused.Reason
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	12, // 4: meridian.v1.Failure.invalid:type_name -> meridian.v1.Invalid
+	13, // 5: meridian.v1.Failure.refused:type_name -> meridian.v1.Refused
+	14, // 6: meridian.v1.Failure.unknown:type_name -> meridian.v1.Unknown
+	11, // 7: meridian.v1.Failure.half_applied:type_name -> meridian.v1.HalfApplied
+	1,  // 8: meridian.v1.Invalid.kind:type_name -> meridian.v1.Invalid.Kind
+	2,  // 9: meridian.v1.Refused.reason:type_name -> meridian.v1.Refused.Reason
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_types_proto_init() }
@@ -1181,6 +1250,7 @@ func file_meridian_v1_types_proto_init() {
 		(*Failure_Invalid)(nil),
 		(*Failure_Refused)(nil),
 		(*Failure_Unknown)(nil),
+		(*Failure_HalfApplied)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1188,7 +1258,7 @@ func file_meridian_v1_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_types_proto_rawDesc), len(file_meridian_v1_types_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -23,7 +23,7 @@ fn result_line(result: Result<Outcome, Error>) -> String {
         Err(Error::Invalid(_)) => "invalid".into(),
         Err(Error::Denied(_)) => "denied".into(),
         Err(Error::Refused(_)) => "refused".into(),
-        Err(Error::Unknown(_)) => "unknown".into(),
+        Err(Error::Unknown(_) | Error::HalfApplied { .. }) => "unknown".into(),
     }
 }
 

@@ -13,6 +13,8 @@ from collections.abc import Coroutine
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
+from google.protobuf.message import DecodeError
+
 from meridian._cluster import Cluster, Node
 from meridian._retry import SHUN_SILENT, SILENCE, Tries, TryFailed
 from meridian._transport import Call, CallFailed, Connection, Credentials
@@ -92,6 +94,8 @@ class Links:
             return failed
         except TimeoutError:
             return _silent()
+        except (DecodeError, ValueError) as error:
+            return CallFailed(f"this is not the address of a node: {error}")
         finally:
             del self._connecting[node]
             if connection and not link:
@@ -111,7 +115,7 @@ class Links:
     async def _probe(self, node: Node, link: _Link) -> bool:
         """Whether the node gave its routes."""
         asked_at = time.monotonic()
-        with contextlib.suppress(CallFailed, TimeoutError):
+        with contextlib.suppress(CallFailed, DecodeError, TimeoutError):
             async with asyncio.timeout(SILENCE + 2 * link.round_trip):
                 await self._ask_routes(node, link.connection)
             return True

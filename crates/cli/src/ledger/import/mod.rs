@@ -138,7 +138,7 @@ impl Import {
             match result {
                 Ok(_) => order.decided(row),
                 // The rows that follow it on its wallets may need it, and a decline could not be undone.
-                Err(Error::Invalid(_) | Error::Conflict) => {}
+                Err(Error::Invalid(_) | Error::Conflict | Error::HalfApplied { .. }) => {}
                 Err(Error::Denied(_) | Error::Refused(_) | Error::Unknown(_)) => is_stopping = true,
             }
         }

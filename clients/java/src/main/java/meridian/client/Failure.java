@@ -59,6 +59,10 @@ record Failure(
                   word.getMessage(), kind, word.getInvalid().getWallet());
       return new Failure(message, true, error, 0, 0);
     }
+    if (word.hasHalfApplied()) {
+      return new Failure(
+          message, false, new MeridianException.HalfApplied(word.getMessage()), 0, 0);
+    }
     long shun = BLAME_THE_NODE.contains(word.getRefused().getReason()) ? SHUN : 0;
     return new Failure(
         message, word.hasRefused(), null, shun, word.getRefused().getRetryAfterNanos());

@@ -60,8 +60,18 @@ public abstract sealed class MeridianException extends RuntimeException {
   }
 
   /** Some try may have taken effect, or may yet. Send the same request again to learn which. */
-  public static final class Unknown extends MeridianException {
+  public static sealed class Unknown extends MeridianException {
     Unknown(String message) {
+      super(message);
+    }
+  }
+
+  /**
+   * Some legs were posted, and the owner's shard has since lost the transfer. This is final, and a
+   * new id would post those legs twice. Tell an operator.
+   */
+  public static final class HalfApplied extends Unknown {
+    HalfApplied(String message) {
       super(message);
     }
   }

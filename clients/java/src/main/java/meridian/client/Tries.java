@@ -73,7 +73,9 @@ final class Tries {
   /** Even "invalid" does not settle an earlier try, which a paused node may still hold. */
   MeridianException error() {
     String message = last == null ? "no answer came in time" : last.message();
-    if (writes && isInDoubt) {
+    boolean isHalfApplied =
+        isRejected() && last.permanent() instanceof MeridianException.HalfApplied;
+    if (writes && isInDoubt && !isHalfApplied) {
       return new MeridianException.Unknown(message);
     }
     return isRejected() ? last.permanent() : new MeridianException.Refused(message);

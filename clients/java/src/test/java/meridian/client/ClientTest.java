@@ -155,6 +155,9 @@ class ClientTest {
     assertEquals(MeridianException.Invalid.class, resultOf(NO_WALLET));
     assertEquals(MeridianException.Invalid.class, resultOf(OVERLOADED, NO_WALLET));
     assertEquals(MeridianException.Unknown.class, resultOf(LOST, NO_WALLET));
+    var half =
+        Types.Failure.newBuilder().setHalfApplied(Types.HalfApplied.getDefaultInstance()).build();
+    assertEquals(MeridianException.HalfApplied.class, resultOf(LOST, half));
     assertEquals(Instant.class, resultOf(LOST, OVERLOADED, CONFIRMED));
   }
 
