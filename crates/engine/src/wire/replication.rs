@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_model::NodeId;
 use raft::eraftpb::{self, Entry, EntryType, MessageType};
 
-use crate::ports::{BookSize, Breach};
+use crate::ports::{BookSize, Breach, put_varint, take_varint};
 
 /// Raft's id for a replica: the index of the entry that added it, and its node. So an id is
 /// never used twice, and a later replica on a node has a higher one.
@@ -96,6 +96,29 @@ impl Members {
 pub struct LogEnd {
     pub term: u64,
     pub index: u64,
+}
+
+/// Of an entry of the sender's log, and those of its term before it: see `replica/chain.rs`.
+#[derive(Clone, Copy, Debug)]
+pub struct Checksum {
+    pub entry: LogEnd,
+    pub value: u64,
+}
+
+/// Packed, because every append and every acknowledgement carries one.
+impl BorshSerialize for Checksum {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        put_varint(writer, self.entry.term)?;
+        put_varint(writer, self.entry.index)?;
+        self.value.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Checksum {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let entry = LogEnd { term: take_varint(reader)?, index: take_varint(reader)? };
+        Ok(Self { entry, value: u64::deserialize_reader(reader)? })
+    }
 }
 
 /// Of a replica's ledger, once it has applied the log up to `index`.
@@ -200,9 +223,16 @@ pub enum ReplicaMessage {
     /// Asks a follower whether it has a checkpoint to give, since none comes from the leader. Only a yes is answered.
     SeekCopy,
     HasCopy,
+    /// The sender has another entry there than the receiver, of the same term.
+    Differs {
+        index: u64,
+        /// It leads, and has committed its own.
+        is_decided: bool,
+    },
 }
 
-/// Encoded by hand, because protobuf walks every message twice and copies its entries.
+/// Encoded by hand, because protobuf walks every message twice and copies its entries. Its numbers are packed, since
+/// a starved node pays for each byte.
 pub struct RaftMessage(pub Box<eraftpb::Message>);
 
 impl fmt::Debug for RaftMessage {
@@ -222,10 +252,12 @@ impl BorshSerialize for RaftMessage {
         let m = &self.0;
         (m.msg_type as u8, m.reject, &m.context[..]).serialize(writer)?;
         [m.to, m.from, m.term, m.log_term, m.index, m.commit, m.commit_term, m.reject_hint]
-            .serialize(writer)?;
-        (m.entries.len() as u32).serialize(writer)?;
+            .into_iter()
+            .try_for_each(|it| put_varint(writer, it))?;
+        put_varint(writer, m.entries.len() as u64)?;
         m.entries.iter().try_for_each(|entry| {
-            (entry.entry_type as u8, entry.term, entry.index, &entry.data[..]).serialize(writer)
+            [entry.term, entry.index].into_iter().try_for_each(|it| put_varint(writer, it))?;
+            (entry.entry_type as u8, &entry.data[..]).serialize(writer)
         })
     }
 }
@@ -236,10 +268,15 @@ impl BorshDeserialize for RaftMessage {
         let (kind, reject, context) = <(u8, bool, Vec<u8>)>::deserialize_reader(reader)?;
         m.msg_type = MessageType::from_i32(kind.into()).ok_or(io::ErrorKind::InvalidData)?;
         (m.reject, m.context) = (reject, context.into());
+        let mut numbers = [0; 8];
+        for number in &mut numbers {
+            *number = take_varint(reader)?;
+        }
         [m.to, m.from, m.term, m.log_term, m.index, m.commit, m.commit_term, m.reject_hint] =
-            BorshDeserialize::deserialize_reader(reader)?;
-        for _ in 0..u32::deserialize_reader(reader)? {
-            let (kind, term, index, data) = <(u8, u64, u64, Vec<u8>)>::deserialize_reader(reader)?;
+            numbers;
+        for _ in 0..take_varint(reader)? {
+            let (term, index) = (take_varint(reader)?, take_varint(reader)?);
+            let (kind, data) = <(u8, Vec<u8>)>::deserialize_reader(reader)?;
             let entry_type = EntryType::from_i32(kind.into()).ok_or(io::ErrorKind::InvalidData)?;
             m.entries.push(Entry {
                 entry_type,
