@@ -8,7 +8,10 @@ mod disguises;
 mod forks;
 mod late_answers;
 mod leaders;
+mod learners;
 mod look_alikes;
+mod old_hosts;
+mod reboots;
 mod recovery;
 mod scene;
 #[allow(dead_code)]
