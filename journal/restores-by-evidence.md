@@ -64,6 +64,8 @@ With one node in each region the witness is far too, so little of that time was 
 
 A pause, freeze, jump or step makes no replica recover. [restore-tests.md](restore-tests.md) lists each test that went, and the known bugs that ended.
 
+4,500 seeds had no violation. Of 46 older reproductions on real processes, 44 ended well at once. One needs peers to refuse a fork, since it restores a running process with no signal. In the other, two restarted voters beside a lost disk now wait for a write-off, and keep the transfer: `a_voter_that_missed_a_move_and_a_restarted_newcomer_keep_a_transfer_by_a_write_off`.
+
 ## What it costs
 
 - **A false `restores` can lose a transfer,** in runs that the lagging counter used to catch.

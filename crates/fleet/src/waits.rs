@@ -15,10 +15,7 @@ impl Survey<'_> {
     pub fn waits(&self) -> Option<String> {
         let old_files = self.old_files(0..self.cluster.groups);
         let groups = old_files.or_else(|| self.holds()).or_else(|| self.lost_majorities());
-        [groups, self.old_leaders(0..self.cluster.groups), self.clock_waits()]
-            .into_iter()
-            .flatten()
-            .reduce(|all, next| all + "\n" + &next)
+        [groups, self.clock_waits()].into_iter().flatten().reduce(|all, next| all + "\n" + &next)
     }
 
     /// The wait of those groups for a file that only the masters know of. A replica names its own node for that.
@@ -113,50 +110,6 @@ impl Survey<'_> {
                  data. A retired node may be named here only because that command must name it too."
             )
         })
-    }
-
-    /// A former leader on an old disk and the peers that it waits for are all up, so there is nothing to start.
-    pub fn old_leaders(&self, groups: impl Iterator<Item = GroupId>) -> Option<String> {
-        let (mut leaders, mut are_peers_sound) = (BTreeSet::new(), true);
-        for group in groups.filter(|&it| self.leader(it).is_none()) {
-            for (node, held) in self.replicas(group).filter(|it| it.1.role() == Role::Held) {
-                let waits_too = |(peer, it): (NodeId, &GroupStatus)| {
-                    it.role() == Role::CatchingUp
-                        && it.waiting_for.contains(&node.into())
-                        && held.waiting_for.contains(&peer.into())
-                        && (it.last_term, it.last_index) < (held.last_term, held.last_index)
-                };
-                if self.replicas(group).any(waits_too) {
-                    let has_copy = |&voter: &u32| {
-                        self.replica(voter as NodeId, group).is_some_and(|it| it.last_index > 0)
-                    };
-                    leaders.insert(u32::from(node));
-                    are_peers_sound &=
-                        held.voters.iter().all(has_copy) && self.damaged(group).next().is_none();
-                }
-            }
-        }
-        let hears_masters = |&node: &u32| {
-            self.nodes[node as usize].as_ref().is_ok_and(|it| it.error_bound_nanos.is_some())
-        };
-        // A write-off gives up those entries, so it is not advised where they may be the last copy of a transfer.
-        let advice = match leaders.len() {
-            0 => return None,
-            _ if !leaders.iter().all(hears_masters) => {
-                "The wait may be only for the time masters, so first see that those answer. If it lasts,"
-            }
-            1 if are_peers_sound => {
-                "If its time masters answer, no other disk was restored or emptied, and `meridian \
-                 release` is refused, stop that node, run `meridian release --write-off` of it with \
-                 `--group` for the groups that are held there, and start it again. Otherwise"
-            }
-            _ => "They may be confirmed transfers. Before any write-off,",
-        };
-        Some(format!(
-            "The disk of {} may be an old one, and has entries that no peer has. {advice} see the \
-             runbook, under \"Shards have no leader\".",
-            self.names(leaders)
-        ))
     }
 
     /// The end of a replica's description.

@@ -26,7 +26,7 @@ use crate::common::{ClusterArg, Output};
 
 /// For the groups that were released to elect their leaders.
 const ELECTION_WAIT: Duration = Duration::from_secs(10);
-/// A node holds a write-off back for its notice, and then polls.
+/// For a node's round of polls, with room for a slow one.
 const RULING_WAIT: Duration = Duration::from_secs(12);
 /// A replica that has just started refuses a release until it has searched for its group.
 const SEARCH_WAIT: Duration = Duration::from_secs(6);
@@ -332,10 +332,6 @@ fn way_out(survey: &Survey, groups: &BTreeSet<GroupId>, write_off: &[u32]) -> St
     // Those wait for their own nodes, which no write-off can name.
     if let Some(advice) = survey.old_files(groups.iter().copied()) {
         return format!("the time masters do not bear the disks out.\n{advice}");
-    }
-    // Those wait for each other, and the write-off below would name them all.
-    if let Some(advice) = survey.old_leaders(groups.iter().copied()) {
-        return format!("the nodes wait for each other.\n{advice}");
     }
     let is_silent = |&node: &NodeId| survey.nodes[usize::from(node)].is_err();
     let mut lost: BTreeSet<_> = (0..survey.nodes.len() as NodeId).filter(is_silent).collect();

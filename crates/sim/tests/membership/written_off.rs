@@ -184,6 +184,35 @@ fn two_that_were_down_together_wait_for_the_third_or_for_its_write_off() -> Endi
     story.end(&[])
 }
 
+/// One voter missed a move, and the leader's disk is lost. The only copy of a transfer is on the new voter, whose
+/// process restarts just after the first one's. Neither has rejoined, so neither backs the other.
+#[test]
+fn a_voter_that_missed_a_move_and_a_restarted_newcomer_keep_a_transfer_by_a_write_off() -> Ending {
+    let mut story = Story::begin(3, 3, Options::default())?;
+    let [leader, replaced, late] = story.nodes();
+    kill(&mut story, &[late]);
+    let newcomer = story.replace(replaced);
+    assert!(story.wait_until(secs(30), |it| {
+        it.replica(replaced).is_none_or(|it| !it.voters.contains(&replaced))
+    })?);
+    assert!(story.pay(leader, 2, secs(2))?);
+    let lost = [leader, replaced];
+    lost.into_iter().for_each(|node| story.stop(node));
+    kill(&mut story, &[newcomer]);
+    story.start(late);
+    story.wait(secs(7))?;
+    assert!(!story.write_off(&[late], &lost)?, "it has passed over the silent newcomer");
+    story.start(newcomer);
+    story.wait(secs(10))?;
+    assert_eq!(story.world.leader_of(0), None);
+    assert!(story.write_off(&[late, newcomer], &lost)?);
+    story.replace(leader);
+    story.wait(secs(30))?;
+    assert!(story.world.leader_of(0).is_some());
+    assert!(!story.pay(newcomer, 3, secs(2))?, "the money is paid twice");
+    story.end(&lost)
+}
+
 /// Each is backed by the other, however long it was down.
 #[test]
 fn two_that_were_down_in_turn_go_on_without_the_third() -> Ending {
