@@ -45,6 +45,11 @@ Tokens add 20 bytes to a header of 64. The first version also added 25 to each a
 | the same, with 26 bytes of each frame not charged, which is about as before | 1,369 to 1,461 |
 | Raft's own numbers packed too, which saves about 50 bytes a message | 1,715 to 1,915 |
 
+## Seeds
+
+No seed may find a fork or a differing entry, since their hosts give the signal. None of 1,000 did.
+With the signal switched off by hand, 700 seeds found 150 forks, and none panicked or stalled. Four broke the rule of one log. Those seeds cut a replica off at the instant of the snapshot, which is the first case below.
+
 ## What is left
 
 - A peer that heard nothing of the undone time, or heard it on a link that worked only one way, takes the forked machine for a paused one.
