@@ -45,10 +45,13 @@ Tokens add 20 bytes to a header of 64. The first version also added 25 to each a
 | the same, with 26 bytes of each frame not charged, which is about as before | 1,369 to 1,461 |
 | Raft's own numbers packed too, which saves about 50 bytes a message | 1,715 to 1,915 |
 
+`it_is_not_handed_its_group_back` also failed. It required that a starved leader lose its group within 3 s, and its four seeds had met that by luck. Of 40 seeds, 7 missed it before this change and 9 after. The slowest took 4.7 s and 4.2 s.
+The test now allows 5 s for that. It has 16 seeds, and looks ten times a second for a return of the lead, from the moment that it has moved.
+
 ## Seeds
 
 No seed may find a fork or a differing entry, since their hosts give the signal. None of 1,000 did.
-With the signal switched off by hand, 700 seeds found 150 forks, and none panicked or stalled. Four broke the rule of one log. Those seeds cut a replica off at the instant of the snapshot, which is the first case below.
+With the signal switched off by hand, 700 seeds found 150 forks, and none panicked or stalled. Four broke the rule of one log. Three of those cut a replica off at the instant of the snapshot. The fourth undid only 0.1 s of a follower. That is the first case below.
 
 ## What is left
 

@@ -89,19 +89,25 @@ fn as_a_follower_it_does_not_make_the_others_seem_slow() {
     all_is_served_from(3, shape(3, 3, 3), 50, &[]);
 }
 
+/// It loses the group at once if both followers miss it at the same moment. Otherwise that takes two to five seconds.
 #[test]
 fn it_is_not_handed_its_group_back() -> Result<(), Violation> {
-    for (seed, micros) in (1..).zip([190, 210, 230, 250]) {
+    for (seed, micros) in (1..).zip([190, 210, 230, 250].repeat(4)) {
         let shape = Shape { lanes: 2, real_store: false, ..shape(1, 3, 2) };
         let mut world = World::new(shape, seed, Options::default());
         world.run_for(SECOND * 8)?;
         let (node, per_byte) = (world.leader_of(0).unwrap(), Span::from_micros(micros));
         world.inject(Fault::Starve { node, per_byte, length: SECOND * 60 });
-        world.run_for(SECOND * 3)?;
-        for second in 3..20 {
+        let mut has_lost_it = false;
+        for tenth in 0..200 {
             let leader = world.leader_of(0);
-            assert!(leader.is_some_and(|it| it != node), "{leader:?} in second {second}");
-            world.run_for(SECOND)?;
+            let is_elsewhere = leader.is_some_and(|it| it != node);
+            assert!(
+                is_elsewhere || !has_lost_it && tenth < 50,
+                "seed {seed}: {leader:?} at {tenth}"
+            );
+            has_lost_it |= is_elsewhere;
+            world.run_for(Span::from_millis(100))?;
         }
     }
     Ok(())
