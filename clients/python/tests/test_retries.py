@@ -95,6 +95,13 @@ def test_an_invalid_transfer_is_not_retried(node, client):
     assert (raised.value.kind, raised.value.wallet, len(node.arrivals)) == ("UNKNOWN_WALLET", 2, 1)
 
 
+def test_half_applied_is_final_although_an_earlier_try_is_in_doubt(node, client):
+    node.failures = [LOST, pb.Failure(half_applied={"timestamp": 9})]
+    with pytest.raises(meridian.HalfApplied):
+        client.transfer(PAYMENT)
+    assert len(node.arrivals) == 2
+
+
 def test_only_refusals_on_every_try_make_a_refusal(node, client):
     for_ever = pb.Failure(refused={"reason": "REASON_OVERLOADED", "retry_after_nanos": 10**12})
     node.failures = [OVERLOADED, for_ever]

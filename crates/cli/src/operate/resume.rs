@@ -50,8 +50,9 @@ pub fn run(args: Args) -> Result<()> {
     let groups = (0..cluster.groups).filter(|&group| args.group.is_none_or(|it| it == group));
     let replicas = groups.flat_map(|group| survey.replicas(group));
     let mut waiting: Vec<_> = replicas.filter(|(_, replica)| replica.is_read_only()).collect();
-    for (node, replica) in &waiting {
-        eprintln!("group {} on {}: {}", replica.group, survey.name(*node), reason(replica));
+    for alike in waiting.chunk_by(|a, b| (a.1.group, reason(a.1)) == (b.1.group, reason(b.1))) {
+        let nodes: Vec<_> = alike.iter().map(|it| survey.name(it.0)).collect();
+        eprintln!("group {} on {}: {}", alike[0].1.group, nodes.join(", "), reason(alike[0].1));
     }
     // A group that is asking the others goes on by itself, unless it is told by name not to wait.
     waiting.retain(|(_, replica)| !args.all || !replica.breach.is_empty());
