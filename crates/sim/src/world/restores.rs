@@ -3,7 +3,10 @@
 //! A snapshot is a frozen [twin](super::twin). It may hold effects that a turn has decided on and not carried out.
 //! Those passed their check before the snapshot, so the restored process sends them again before it checks anew.
 
+use std::io;
+
 use meridian_model::NodeId;
+use meridian_store::RestoreRecord;
 use meridian_time::{Generation, Span};
 
 use super::{Event, Fault, Loss, Rehearsal, World};
@@ -11,7 +14,7 @@ use crate::dice::millis;
 use crate::{Check, Safeguard};
 
 /// The least time for which a machine stands still while it is restored from a snapshot.
-pub const RESTORING: Span = millis(150);
+const RESTORING: Span = millis(150);
 /// How soon the supervisor starts a node that has exited.
 const RESTARTING: Span = millis(100);
 
@@ -34,8 +37,7 @@ impl World {
             return false;
         }
         // If the disk is full, the mark still has the old generation.
-        let store = self.real_store(node);
-        store.and_then(|it| it.change(None, |it| it.store.restore_record().write_before_exit()));
+        self.change_record(node, RestoreRecord::write_before_exit);
         self.schedule_for(node, self.now, Event::ExitRestored);
         true
     }
@@ -43,8 +45,32 @@ impl World {
     pub(super) fn exit_restored(&mut self, node: NodeId) {
         self.narrate(format_args!("node {node} exits, since its machine was restored"));
         self.count("exits after a restore");
+        self.leave_mark(node);
         self.crash(node, Loss::Unsynced, RESTARTING);
-        self.nodes[usize::from(node)].mark = None;
+    }
+
+    /// The disk in memory has no record, so there only the mark shows a restore.
+    pub fn is_restore_recorded(&self, node: NodeId) -> bool {
+        let running = self.real_store(node).and_then(|it| it.running());
+        running.is_some_and(|it| it.store.restore_record().stands())
+    }
+
+    /// Returns false if the disk has failed it.
+    pub(super) fn change_record(
+        &self,
+        node: NodeId,
+        change: fn(&RestoreRecord) -> io::Result<()>,
+    ) -> bool {
+        let Some(store) = self.real_store(node) else { return true };
+        store.change(None, |it| change(it.store.restore_record()).is_ok()) == Some(true)
+    }
+
+    /// For when the node has saved a proof of what is past.
+    pub(super) fn clear_record_once_caught_up(&mut self, node: NodeId) {
+        if self.is_restore_recorded(node) && self.process(node).remembered.has_caught_up() {
+            self.count("records of a restore cleared");
+            self.change_record(node, RestoreRecord::clear);
+        }
     }
 
     /// Whether a snapshot is to be taken in the middle of the node's next turn.
@@ -73,6 +99,7 @@ impl World {
                 self.rehearsal = unchanged;
                 self.leave_mark(node);
                 self.start_twin(node, Loss::Unsynced);
+                self.nodes[usize::from(node)].twin.iter_mut().for_each(|it| it.is_snapshot = true);
             }
         }
     }
@@ -97,8 +124,8 @@ impl World {
             self.process(node).ambush = None;
         }
         let taken_at = self.frozen_since(node).filter(|_| self.is_up(node))?;
+        self.nodes[usize::from(node)].twin.as_mut()?.is_snapshot = true;
         self.swap_twins(node);
-        self.signal_restore(node, self.generation(node));
         Some(self.now - taken_at)
     }
 }

@@ -2,7 +2,7 @@
 
 use meridian_engine::Role;
 use meridian_model::NodeId;
-use meridian_sim::{Fault, Loss, Options, Safeguard, Violation};
+use meridian_sim::{Fault, Loss, Options, Safeguard, Shape, Violation};
 use meridian_time::Span;
 
 use crate::story::{BRIEFLY, Ending, Story, secs};
@@ -43,7 +43,13 @@ fn with_the_only_copy_at_stake(
     options: Options,
     comeback: impl Fn(&mut Story, NodeId) -> Ending,
 ) -> Result<bool, Violation> {
-    let mut story = Story::begin(3, 3, options)?;
+    put_the_only_copy_at_stake(Story::begin(3, 3, options)?, comeback)
+}
+
+fn put_the_only_copy_at_stake(
+    mut story: Story,
+    comeback: impl Fn(&mut Story, NodeId) -> Ending,
+) -> Result<bool, Violation> {
     let [leader, follower, laggard] = story.nodes();
     story.part(&[laggard], &[leader, follower]);
     story.then(Fault::BackUp { node: follower });
@@ -92,7 +98,9 @@ fn an_old_folder_is_not_proved_within_the_same_boot() {
 #[test]
 fn a_restored_machine_is_not_proved_by_its_old_mark() {
     assert!(with_the_only_copy_at_stake(Options::default(), from_the_snapshot).unwrap());
-    assert!(with_the_only_copy_at_stake(without(Safeguard::MarkTime), from_the_snapshot).is_err());
+    let shape = Shape { groups: 1, signals_restores: false, ..Shape::default() };
+    let unsignalled = Story::begin_in(shape, Options::default()).unwrap();
+    assert!(put_the_only_copy_at_stake(unsignalled, from_the_snapshot).is_err());
 }
 
 #[test]
