@@ -20,6 +20,9 @@ The sums are added at the Commit in the log and not at the posting, since a lead
 **Format 24 and write-offs are one case.** In both, a group's sums are off for a known reason. It logs that they begin again, and each pair logs the first difference that it then sees as its baseline.
 So nothing has to be agreed between two logs.
 
+With 2,000 idle groups on three nodes, the first lap raised the nodes' CPU from 0.36 cores in the last release to 0.51, which includes all other changes since. The start took 3.0 s against 2.8.
+Under `peak`, all of `Ledger::apply`, in which the sums are added, was 2.9% of the nodes' samples, and the comparing 0.01%.
+
 ## What went wrong on the way
 - **A question must not ring the alarm.** At first the receiver of a sum judged it at once. The model found a false alarm: a leader sends its sum and is written off, the participant then aborts
   a Prepare which that leader had committed, and the old sum arrives. Now only an answer rings, since the asker's sum was final before the answer was given. `QUESTION_RINGS` plants the fault.

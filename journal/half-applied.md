@@ -13,7 +13,7 @@ survivor's safe time. Each listed transfer that has no outcome is logged as half
 | The owner refuses only the transfers that have a leg in a group that is yet to answer | No resend pays twice, and no operator is needed beside a dead group. But a lost id could be used again for other legs. It is what `resume --group` now allows. |
 
 So it runs in the leaders, and the only hook in the takeover is the one that `recall.rs` already used: a tenure whose term has skipped may follow a loss. A later takeover need only replace `may_have_lost_entries`.
-The lister keeps no state, so neither side's failover needs code of its own. A resume after a [disagreement](groups-disagree.md) takes the same path.
+The lister keeps nothing between pages, so neither side's failover needs code of its own. A resume after a [disagreement](groups-disagree.md) takes the same path.
 
 **What a caller is told.** No existing answer was true:
 
@@ -29,8 +29,19 @@ So there is a new class of failure, with the timestamp of the legs that were pos
 **The model** is `agreement.pml` with `WRITE_OFF`. It needs both of the lister's rules: a late Resolve from the lost leader can post an open Prepare after the list (`LIST_BESIDE_OPEN_PREPARE`),
 and a deposed leader lacks postings (`DEPOSED_LISTS`).
 
+## What it costs
+Three nodes on four shared cores, in the dev profile. One node falls a second behind under `peak`, and the other two are written off, so every group asks every other.
+
+| lister | 18 groups, 2 million wallets |
+|---|---|
+| The first: every wallet's statement, once for each asker and each repeat of a question | Not done after 120 s, and it starved a node until its clock was refused. |
+| Now: only wallets that have changed, once for all who ask for the same page, and a bounded amount in each tick | `release` took 7 s in all, and no group was still read-only. |
+
+The three changes were made together, and not measured apart. With 2,000 groups on those nodes, which is four million pairs, all were whole 26 s after `release` began.
+After the restore of six folders, `resume --all` took 0.7 s and recorded 328 transfers, just as many as `audit --transfers` called "posted but not in the journal".
+
 ## What is left
-- Each lister reads all its wallets once for each group that asks, unless its sums show that the two have posted nothing together since the loss.
+- A lane reads about 40,000 changed wallets a second. A loss of hours in a large ledger keeps its group read-only for minutes.
 - The identities are kept in the group's state, at 32 bytes each in memory and in every checkpoint. A survivor that was hours behind under a heavy load would have millions. They belong in the book's runs, whose layout this release keeps.
 - A transfer that only a participant has lost stays confirmed, which it was. Only `audit --transfers` shows its missing legs.
 - A transfer that every group has lost is unknown, and a resend posts it once.

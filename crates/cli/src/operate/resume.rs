@@ -93,16 +93,18 @@ pub fn run(args: Args) -> Result<()> {
 /// Waits a while for these groups to take transfers, and tells why any does not.
 pub fn await_reconciliation(surveyor: &Surveyor, groups: &BTreeSet<GroupId>) -> Reopened {
     let deadline = Instant::now() + RECONCILING_WAIT;
-    let mut all_led_at = Instant::now();
+    // By group: when it was last seen to have a leader.
+    let mut led_at = vec![];
     loop {
         let survey = surveyor.survey();
         let waiting = groups.iter().filter_map(|&group| read_only_replica(&survey, group));
         let waiting: Vec<_> = waiting.collect();
         // Nothing can come of waiting for a group that has no leader to answer.
-        if (0..survey.cluster.groups).all(|group| survey.leader(group).is_some()) {
-            all_led_at = Instant::now();
+        led_at.resize(survey.cluster.groups as usize, Instant::now());
+        for (_, since) in (0..).zip(&mut led_at).filter(|it| survey.leader(it.0).is_some()) {
+            *since = Instant::now();
         }
-        let is_hopeless = all_led_at.elapsed() > ELECTION_WAIT;
+        let is_hopeless = led_at.iter().any(|since| since.elapsed() > ELECTION_WAIT);
         if waiting.is_empty() || is_hopeless || Instant::now() > deadline {
             for replica in waiting.iter().take(GROUPS_SHOWN) {
                 eprintln!("group {} takes no transfers yet: {}", replica.group, reason(replica));

@@ -6,6 +6,7 @@ use meridian_time::{Monotonic, Span};
 
 use super::{Group, Groups};
 use crate::lane::Lane;
+use crate::leader::LISTING_PER_TICK;
 use crate::ports::{Book, Disk, Reconciling};
 use crate::timing;
 
@@ -47,6 +48,17 @@ impl<D: Disk> Groups<D> {
             let (place, segment) = if goes_on { (place, segment + 1) } else { (place + 1, 0) };
             self.checking = Checking { place, segment, due_at };
         }
+    }
+
+    /// For other groups that are reconciling. The first leaders finish first.
+    pub(super) fn send_lists(&mut self, lane: &mut Lane) {
+        let mut budget = LISTING_PER_TICK;
+        self.each(|group| {
+            if let Some(mut leader) = group.leader(lane) {
+                leader.send_lists(&mut budget);
+            }
+            false
+        });
     }
 }
 

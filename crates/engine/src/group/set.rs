@@ -319,6 +319,7 @@ impl<D: Disk> Groups<D> {
         lane.links.lags.set_own_backlog(backlog.unwrap_or(Span::ZERO), lane.now);
         self.check_wallets(lane);
         self.each(|group| group.tick(lane, &mut handovers));
+        self.send_lists(lane);
         self.checkpoint(lane);
         self.compact(lane);
         lane.retry_slow_disk(self.iter().next().map(Group::id));

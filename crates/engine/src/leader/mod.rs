@@ -11,6 +11,7 @@ mod coordinator;
 mod escrow;
 mod hashing;
 mod legs;
+mod listing;
 mod opening;
 mod participant;
 mod prefetch;
@@ -39,6 +40,8 @@ use coordinator::Attempt;
 use escrow::{Age, Bid, Claimant, Escrow, Horizon, Place, Ruling, Seniority, Waiter};
 use hashing::{IdentityMap, identity_map};
 use legs::Unfit;
+pub use listing::LISTING_PER_TICK;
+use listing::Listings;
 use opening::Openings;
 use participant::{Aging, Guest};
 use reads::{BlockedReads, Served};
@@ -116,6 +119,7 @@ pub struct Tenure {
     searches: VecDeque<Search>,
     comparisons: Comparisons,
     lists: Lists,
+    listings: Listings,
     spare_transfers: Spares<Underway>,
     spare_attempts: Spares<Attempt>,
     /// The careful guests that were parked, when each is next held to wait-die, and how many times
@@ -188,6 +192,7 @@ impl Tenure {
             searches: VecDeque::new(),
             comparisons: Comparisons::default(),
             lists: Lists::default(),
+            listings: Listings::new(),
             spare_transfers: Spares::default(),
             spare_attempts: Spares::default(),
             patient: VecDeque::new(),

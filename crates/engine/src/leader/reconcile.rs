@@ -5,29 +5,27 @@
 //! loss can have begun. **Each listed transfer that has no outcome here is logged as half applied,
 //! and that is the answer to every later resend or lookup of it.**
 //!
-//! The lister keeps nothing between pages, and the log says which groups have finished. So either
+//! The [lister](super::listing) keeps nothing between pages, and the log says which groups have finished. So either
 //! side may change its leader at any moment.
 
 use std::collections::BTreeMap;
 
-use meridian_model::{Endpoint, GroupId, Identity, Position, Transfer};
-use meridian_time::Timestamp;
+use meridian_model::{GroupId, Identity, Position, Transfer};
 
-use super::agreement::{AgreementStep, PATIENCE};
+use super::agreement::PATIENCE;
 use super::{Leader, Tenure};
 use crate::lane::Sent;
 use crate::ledger::{AgreementRecord, Ledger};
-use crate::ports::{Book, Unreadable};
+use crate::ports::Book;
 use crate::replica::may_have_lost_entries;
-use crate::wire::{AgreementMessage, Answer, Cursor, LISTED_MAX, Listing};
+use crate::wire::{AgreementMessage, Answer, Cursor, Listing};
 
-/// A page reads about this many wallets and postings together, so that it holds up no turn for long.
-const PAGE_WORK: usize = 2_048;
-const ROWS_AT_ONCE: usize = LISTED_MAX / 2;
+/// So many groups are asked at a time. Every asker takes them in the same order, and so shares their pages.
+const ASKING_MAX: usize = 64;
 const FOUND: &str = "another group has posted transfers that this one has lost. They are recorded as \
                      half applied: run `meridian audit --transfers`";
 
-/// The page that each awaited group is being asked for. It is `None` once the last has come.
+/// The page that a group is being asked for. It is `None` from when the last has come until that is logged.
 #[derive(Default)]
 pub struct Lists {
     round: u64,
@@ -80,15 +78,20 @@ impl<B: Book> Leader<'_, B> {
     pub(super) fn ask_for_lists(&mut self) {
         let (agreement, term) = (&self.ledger.state.agreement, self.tenure.term);
         let round = agreement.round;
-        if self.tenure.lists.round != round || agreement.awaited.is_empty() {
-            let first_page = |(&peer, &after)| {
-                let cursor = (0, Position::end_of(after));
-                (peer, Some((Listing { term, round, after, cursor }, None)))
-            };
-            let pages = agreement.awaited.iter().map(first_page).collect();
-            self.tenure.lists = Lists { round, has_noted: false, pages };
+        if self.tenure.lists.round != round {
+            self.tenure.lists = Lists { round, ..Lists::default() };
         }
         let mut pages = std::mem::take(&mut self.tenure.lists.pages);
+        pages.retain(|peer, _| agreement.awaited.contains_key(peer));
+        // A group with no leader takes up no place.
+        let asking = pages.keys().filter(|&&peer| self.lane.routes.leader(peer).is_some()).count();
+        let unasked = agreement.awaited.iter().filter(|it| !pages.contains_key(it.0));
+        let first_page = |(&peer, &after)| {
+            (peer, Some((Listing { term, round, after, cursor: (0, None) }, None)))
+        };
+        let more: Vec<_> =
+            unasked.take(ASKING_MAX.saturating_sub(asking)).map(first_page).collect();
+        pages.extend(more);
         for (&peer, page) in &mut pages {
             if let Some((listing, sent)) = page
                 && self.lane.should_resend(peer, *sent, PATIENCE)
@@ -102,47 +105,6 @@ impl<B: Book> Leader<'_, B> {
     fn ask_for_page(&mut self, peer: GroupId, listing: Listing) -> Option<Sent> {
         let message = self.agreement_message(AgreementMessage::List(listing));
         self.lane.ask_leader(peer, message)
-    }
-
-    /// A leader that has been deposed may lack postings, so it first commits an entry.
-    pub(super) fn list_once_confirmed(&mut self, to: Endpoint, peer: GroupId, listing: Listing) {
-        self.close_then(Timestamp::ZERO, AgreementStep::List(to, peer, listing));
-    }
-
-    pub(super) fn list(&mut self, to: Endpoint, peer: GroupId, asked: Listing) {
-        // A late Resolve from the lost leader may yet post it. The peer asks again.
-        if self.ledger.state.prepared.iter().any(|(_, it)| it.attempt.owner == peer) {
-            return;
-        }
-        // If not, the tenure is about to end.
-        if let Ok((found, next)) = self.read_page(peer, asked) {
-            let message = self.agreement_message(AgreementMessage::Listed { asked, found, next });
-            self.lane.tell(to, peer, message);
-        }
-    }
-
-    fn read_page(
-        &self,
-        peer: GroupId,
-        Listing { after, mut cursor, .. }: Listing,
-    ) -> Result<(Vec<Position>, Option<Cursor>), Unreadable> {
-        let (book, mut found, mut work) = (&self.ledger.book, vec![], 0);
-        let may_have_any = self.ledger.state.agreement.may_have_posted(peer, after);
-        while may_have_any && cursor.0 < book.wallets() {
-            if work >= PAGE_WORK || found.len() + ROWS_AT_ONCE > LISTED_MAX {
-                return Ok((found, Some(cursor)));
-            }
-            let lines = book.statement(cursor.0, cursor.1, Timestamp::MAX, ROWS_AT_ONCE)?;
-            work += 1 + lines.len();
-            cursor = match lines.get(ROWS_AT_ONCE - 1) {
-                Some(last) => (cursor.0, last.position),
-                None => (cursor.0 + 1, Position::end_of(after)),
-            };
-            let is_theirs =
-                |it: &Position| self.ledger.sharding.group_of(it.identity.owner) == peer;
-            found.extend(lines.iter().map(|line| line.position).filter(is_theirs));
-        }
-        Ok((found, None))
     }
 
     pub(super) fn record_list(

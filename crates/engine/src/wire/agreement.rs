@@ -8,7 +8,7 @@ use crate::ledger::Second;
 use crate::ports::Slot;
 
 /// No page of postings is longer.
-pub const LISTED_MAX: usize = 512;
+pub const LISTED_MAX: usize = 1_024;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum AgreementMessage {
@@ -43,8 +43,8 @@ pub struct Listing {
     pub cursor: Cursor,
 }
 
-/// A wallet of the lister's, and the last of its postings that was read. Every replica has the same slots.
-pub type Cursor = (Slot, Position);
+/// A wallet of the lister's, and the last of its postings that was read, if any. Every replica has the same slots.
+pub type Cursor = (Slot, Option<Position>);
 
 impl AgreementMessage {
     /// Whether our own code could have sent it to this group.

@@ -70,6 +70,27 @@ fn the_search_for_lost_transfers_outlives_both_leaders() -> Ending {
 }
 
 #[test]
+fn two_groups_that_fell_behind_at_different_times_each_find_their_own_lost_transfers() -> Ending {
+    let mut story = Story::begin(1)?;
+    let ([alice], payees, [carol]) =
+        (story.open(0, [10_000]), story.open(1, [0; 3]), story.open(2, [10_000]));
+    let ([a1, a2, a3], [c1, c2, c3]) = (story.nodes(0), story.nodes(2));
+    for behind in [a3, c3] {
+        story.wait(SECOND)?;
+        story.stop(&[behind]);
+        let legs = |turn: usize| [([alice, carol][turn % 2], -1), (payees[turn % 3], 1)];
+        let payments: Vec<_> = (0..2_400).map(|turn| story.send(&legs(turn))).collect();
+        payments.iter().for_each(|&call| assert_eq!(story.verdict(call), Verdict::Confirmed));
+    }
+    story.wait(SECOND)?;
+    story.stop(&[a1, a2, c1, c2]);
+    story.write_off(&[a1, a2, c1, c2])?;
+    assert_eq!([0, 2].map(|group| story.status(group).half_applied), [2_400, 1_200]);
+    assert_eq!(story.world.unsettled(), None);
+    Ok(())
+}
+
+#[test]
 fn a_group_that_was_written_off_is_read_only_until_every_other_has_answered() -> Ending {
     let Loss { mut story, wallets: [alice, ada, bob, carol], payments } = lose_payments(1)?;
     let ([a1, a2, _], payment) = (story.nodes(0), payments[0]);
