@@ -7,7 +7,10 @@ mod clones;
 mod disguises;
 mod late_answers;
 mod leaders;
+mod learners;
 mod look_alikes;
+mod old_hosts;
+mod reboots;
 mod recovery;
 mod scene;
 #[allow(dead_code)]
