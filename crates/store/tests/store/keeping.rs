@@ -42,7 +42,7 @@ fn a_folder_of_an_older_format_is_refused_and_left_as_it_is() {
         fs::write(path.join("log/0000000001.raftlog"), "frames").unwrap();
         let before = files(path, "");
         let error = Node::try_open(path).err().unwrap().to_string();
-        assert!(error.contains("another format: it has 18"), "{error}");
+        assert!(error.contains("format 18, which this release cannot read"), "{error}");
         assert!(files(path, "") == before && !path.join("quarantine").exists());
     }
 }
