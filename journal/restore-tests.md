@@ -306,3 +306,4 @@ Three are about progress, and one was the learner's. The other five pass either 
 
 **The six former seeds.** The tests of the two faults of the simulator fail when their mends are taken out. The retired node's story was a known bug before the deletion, and passes unchanged after it. The other three still show their bugs.
 Whether each script has the same cause as its seed was not checked.
+| `cluster/healing.rs: a_write_off_does_not_pass_over_a_stand_in_that_a_parted_file_chose` (changed) | Its scene restarts the nodes in turn, since one is dead. |

@@ -1,5 +1,7 @@
 //! A node is gone, and nobody does anything about it.
 
+use meridian_api::pb::GroupStatus;
+use meridian_api::pb::group_status::Role;
 use meridian_cluster::LocalLayout;
 use meridian_fleet::{Goal, disk};
 
@@ -54,26 +56,34 @@ fn a_write_off_does_not_pass_over_a_stand_in_that_a_parted_file_chose() {
     let unlisted: Vec<_> = (0..7).filter(|&it| placement.holders().all(|on| on != it)).collect();
     let (stand_in, idle) = (unlisted[0], unlisted[1]);
     let [a, b, gone] = [0, 1, 2].map(|at| format!("node{}", placement.wanted[at]));
-    let restart_without = |cluster: &mut Cluster, retired: &[u16], down: Option<&String>| {
-        first.nodes.iter().for_each(|it| cluster.fleet.kill_process(&it.name).unwrap());
+    let save_without = |cluster: &mut Cluster, retired: &[u16]| {
         let mut file = first.clone();
         file.epoch += 1;
         retired.iter().for_each(|&it| file.nodes[usize::from(it)].retired = Some(file.epoch));
         file.save().unwrap();
         cluster.fleet.reload().unwrap();
-        for node in file.nodes.iter().filter(|it| Some(&it.name) != down) {
-            cluster.fleet.start(&node.name).unwrap();
-        }
     };
-    restart_without(&mut cluster, &[&placement.spares[..], &[idle]].concat(), None);
+    first.nodes.iter().for_each(|it| cluster.fleet.kill_process(&it.name).unwrap());
+    save_without(&mut cluster, &[&placement.spares[..], &[idle]].concat());
+    first.nodes.iter().for_each(|it| cluster.fleet.start(&it.name).unwrap());
     cluster.fleet.wait_for(Goal::Whole).unwrap();
     cluster.fleet.kill(&gone).unwrap();
     cluster.fleet.wait_for(Goal::Healed).unwrap();
     cluster.pay(1, &[(1, -10), (2, 10)]);
-    restart_without(&mut cluster, &[idle], Some(&gone));
+    save_without(&mut cluster, &[idle]);
+    let surveyor = cluster.surveyor();
+    // Voters that restarted together would wait for the node that is gone.
+    for (id, node) in (0..).zip(&first.nodes).filter(|it| it.1.name != gone) {
+        cluster.fleet.kill_process(&node.name).unwrap();
+        cluster.fleet.start(&node.name).unwrap();
+        eventually("it has rejoined", || {
+            let survey = surveyor.survey();
+            let is_behind = |it: &GroupStatus| matches!(it.role(), Role::Held | Role::CatchingUp);
+            survey.nodes[usize::from(id)].is_ok() && !survey.replica(id, 0).is_some_and(is_behind)
+        });
+    }
     cluster.fleet.wait_for(Goal::Healed).unwrap();
     cluster.pay(2, &[(1, -10), (2, 10)]);
-    let surveyor = cluster.surveyor();
     let applied = |node| surveyor.survey().replica(node, 0).map(|it| it.applied_index);
     let end =
         placement.wanted.iter().map(|&it| applied(it)).chain([applied(stand_in)]).max().unwrap();
