@@ -74,6 +74,8 @@ fn a_transfer_posted_twice_on_one_replica_is_caught_and_repaired_under_load() {
         });
         cluster.fleet.wait_for(Goal::Settled).unwrap();
         assert_eq!(cluster.balances(&[payer, payee]), [left, got]);
+        let kept = cluster.fleet.data_dir(&name).unwrap().join("quarantine/written-off-1");
+        eventually("its old book is kept", || kept.join("manifest").exists());
     }
     assert!(cluster.fleet.missing().is_empty(), "no process ends");
     assert_sound(traffic);

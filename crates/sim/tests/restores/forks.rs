@@ -148,6 +148,39 @@ fn a_later_leader_does_not_build_on_a_second_entry() -> Ending {
     Ok(())
 }
 
+/// The third replica has heard nothing of the undone time, so it takes the second entry and that is committed too. No
+/// promise holds then, and the world objects. But the replica with the first entry must not go on as if it had the second.
+#[test]
+fn a_replica_gives_way_to_a_leader_that_has_committed_another_entry() -> Ending {
+    let (mut story, leader) = with_a_snapshot(|| {
+        let mut story = begin(silent(stock(3)))?;
+        let [leader, second, third] = story.nodes();
+        story.part(&[third], &[leader, second]);
+        Ok((story, leader))
+    })?;
+    let [_, second, third] = story.nodes();
+    assert!(story.pay(leader, 2, ms(20))?);
+    story.then(Fault::Pause { node: second, length: secs(3) });
+    story.revert_and_set_forward(leader);
+    story.world.remove_safeguard(Safeguard::Tokens);
+    story.then(Fault::Mend);
+    story.part(&[second], &[leader, third]);
+    let _ = story.pay(leader, 3, ms(1));
+    for seconds in [4, 20] {
+        let end = story.world.now() + secs(seconds);
+        while story.wait(end - story.world.now()).is_err() {}
+        story.then(Fault::Mend);
+    }
+    assert!(count(&story, "entries_differed") > 0);
+    let repairs = |node| {
+        let counters = story.world.lanes_of(node).flat_map(|lane| lane.counters);
+        counters.filter(|it| it.0 == "replicas_repaired").map(|it| it.1).sum::<u64>()
+    };
+    assert_eq!([leader, second, third].map(repairs), [0, 1, 0]);
+    assert_eq!(story.world.unsettled(), None);
+    Ok(())
+}
+
 /// In the undone time the leader only serves a read. So no peer has an entry to set against the transfer that it then
 /// logs below that read.
 #[test]
