@@ -32,7 +32,24 @@ To go by the lag alone was not tried, since it would also unseat a leader that i
 
 The seeds' lasting starvations have the whole range, 20 to 1,000 µs a byte, and allow 30 s.
 
-## What is left
+## The word that waited in the queue
+
+A change of frames retold the seeds of `it_is_not_handed_its_group_back`, and 23 of 80 missed its 3 s. The traces showed why. The leader found itself sick after 1.5 s, and its followers measured a lag of 1.5 s after about 2 s.
+But they also wanted its word that it was sick, which lay in the same queue for up to 2 s more.
+
+They can do without that word if they have the evidence that it would go by (`seems_sick` in `lane/health.rs`). Its last frame said that it has little to do, so it is not the leader of a busy group that was feared above.
+Its delay has lasted, so it is not one pause. A third node answers promptly, so the fault is not the follower's, or everyone's.
+
+| what the followers go by | seeds over 3 s | slowest |
+|---|---|---|
+| its word alone | 23 of 80 | 4.3 s |
+| three late windows in a row | 10 of 80 | 4.3 s |
+| its delay averaged over 2 s | 0 of 400 | 2.5 s |
+
+The windows failed because so starved a leader leaves some of them empty. The story below passes too now, in all 520 tellings, as `a_starved_leader_that_has_just_been_paused_loses_its_group`.
+A starved leader that says that it is busy is still believed until its word comes, and round trips of over 20 s are still ignored. No real cluster was tried.
+
+## What was left before that
 
 In seed 16229978 a leader that passed 5 kB/s kept its group, which served nothing for the 30 s that the seed allows. No answer was wrong.
 `is_hopeless` needs the leader's word that it is sick and a lag of over 1.5 s, both at once. This leader took 12 s to find itself sick, for a cause that was not found, and by then its queue was long.
@@ -43,4 +60,4 @@ Killing the node ended the wait in under 3 s, in one replay that is not kept as 
 **The story.** 240 stories of a starved leader did not come to this. What they lacked was the seed's two pauses, one of the leader and one of a peer, which had ended just before the starving began.
 With those, at 400 to 1,000 µs a byte and 850 ms after the leader's pause began, about one seed in twelve keeps its group for 26 to 29 s. In about 3,000 runs none kept it for good, as the seed's leader may have.
 Once frames had become two bytes shorter, it no longer showed at 600 µs and seemed mended. At 450 µs it showed in 41 seeds of 80, so the test now tries many rates.
-So the story shows the slow discovery and the late word, and probably not the last step, in which the lag fades. It is `known_bug_a_starved_leader_that_has_just_been_paused_keeps_its_group` in `sim/tests/late_leader.rs`.
+So the story shows the slow discovery and the late word, and probably not the last step, in which the lag fades. It is in `sim/tests/late_leader.rs`.

@@ -253,7 +253,7 @@ In the list, a number is the known bug's in the design review of b8292828. Paths
 | went | what takes its place |
 |---|---|
 | `a_write_off_ends_the_waits_of_restored_leaders` | Its wait no longer exists. `former_leaders::a_leader_from_a_backup_that_has_the_only_copy_needs_no_operator`, `leaders::a_restored_leader_of_five_and_its_rebooted_peers_need_no_operator`. It was six seed numbers. |
-| `known_bug_a_starved_leader_whose_word_is_over_20_s_late_keeps_its_group` | `late_leader::known_bug_a_starved_leader_that_has_just_been_paused_keeps_its_group`. |
+| `known_bug_a_starved_leader_whose_word_is_over_20_s_late_keeps_its_group` | `late_leader::a_starved_leader_that_has_just_been_paused_loses_its_group`. Since mended. |
 | `known_bug_a_retired_node_tells_the_time_late_after_a_step` | `pauses::a_retired_node_tells_the_time_soon_after_a_step`. Mended by the deletion. |
 | `known_bug_a_seeds_client_that_keeps_asking_a_starved_node_runs_out_of_time` | `clients::a_client_that_reads_pages_stays_away_from_a_starved_node`. Mended. |
 | `known_bug_a_survivor_ignores_a_leader_that_it_had_yet_to_remove` | The same name, in `membership/written_off.rs`. |
@@ -289,6 +289,7 @@ In the list, a number is the known bug's in the design review of b8292828. Paths
 | `known_bug_a_clone_of_a_running_reference_behind_a_partition_makes_a_second_line` | `a_clone_of_a_running_reference_behind_a_partition_makes_no_second_line`, in `sim/src/timekeeping/stories.rs`. |
 | `a_master_takes_the_tallies_over_from_its_last_process` | `a_master_takes_the_counts_over_from_its_last_process`. |
 | `ghosts::machines_whose_restore_a_step_has_hidden…`, `marks::a_restored_machine_is_not_proved_by_its_old_mark` (changed) | Both now have the signal. The second still fails without it. |
+| `cluster/healing.rs: a_write_off_does_not_pass_over_a_stand_in_that_a_parted_file_chose` (changed) | Its scene restarts the nodes in turn, since one is dead. |
 
 ## What a second reader found
 
@@ -310,4 +311,24 @@ Three are about progress, and one was the learner's. The other five pass either 
 
 **The six former seeds.** The tests of the two faults of the simulator fail when their mends are taken out. The retired node's story was a known bug before the deletion, and passes unchanged after it. The other three still show their bugs.
 Whether each script has the same cause as its seed was not checked.
-| `cluster/healing.rs: a_write_off_does_not_pass_over_a_stand_in_that_a_parted_file_chose` (changed) | Its scene restarts the nodes in turn, since one is dead. |
+
+### Tests that stayed and were changed
+
+A second reader then went through the changes since b8292828 to tests, oracles and checkers in files that stayed. These verdicts replace the rows above where they differ.
+
+| what changed | verdict |
+|---|---|
+| `late_leader::it_is_not_handed_its_group_back`, from 3 s to 5 s | Looser. [The system is mended](ever-later-leader.md#the-word-that-waited-in-the-queue), and the limit is 3 s again, over the four old seeds and twelve more. |
+| `slow_links::starved_nodes_far_apart…`, 10 s more for the leads | Looser. The old test is back and passes, since frames became shorter or its seed was retold. Other seeds were not tried. |
+| `old_disks::a_power_cut_during_a_drain…`, from 1 s to 6 s | The old test was wrong: the simulator takes up to 4 s to deliver a file, so the drain had not always begun. It has its 1 s again, and the nodes get the file at once. As it first was, with the file left to chance, the clocks still stop beside the dead node. |
+| Four stories of `frozen.rs` | The assertions that went switched the third clock off to test the holding of late frames, which is deleted. All that was asserted with every safeguard on is kept. Two had also lost their controls, which are back. |
+| The oracle let a forked node forget any commit | Looser. Only its own copy is excused again: the rest of a majority must have had the entry. |
+| `cluster/tests/file.rs` no longer tried a cut or an empty token | Looser. `node/src/service/access.rs` now does. |
+| `terms::a_replica_that_has_applied…`, from 250 to 290 ms | **Not restored.** It fails at 250 ms. That wait only sets the scene, and what the test checks is unchanged. But such a transfer has become slower. |
+| Stories that restarted most voters at once beside a dead node, in `old_disks`, `written_off`, `healing.rs` and `write_off.rs` | **Weaker, and not restored.** The product now waits there by design, as "What got worse" says. |
+| The seeds' client avoids the node that served its last page, and `has_just_passed` in the oracle | Each mends a fault of the simulator, and has a test. The second sends a deposed leader to the ordinary check of elections. |
+| `has_rewound_majority` switches the oracle of logs off | Only the new `commit/disagreements.rs` sets it. |
+| The oracles of declines and stale reads, the seeds' rest and steps, and both operators | Stricter. |
+| The other tests of the command line, the clients and the API | As strict: they follow new names and fields. |
+
+`models/check` and `.ci/run` were not read.

@@ -89,7 +89,7 @@ fn as_a_follower_it_does_not_make_the_others_seem_slow() {
     all_is_served_from(3, shape(3, 3, 3), 50, &[]);
 }
 
-/// It loses the group at once if both followers miss it at the same moment. Otherwise that takes two to five seconds.
+/// It loses the group at once if both followers miss it at the same moment, and otherwise when its lag is hopeless.
 #[test]
 fn it_is_not_handed_its_group_back() -> Result<(), Violation> {
     for (seed, micros) in (1..).zip([190, 210, 230, 250].repeat(4)) {
@@ -103,7 +103,7 @@ fn it_is_not_handed_its_group_back() -> Result<(), Violation> {
             let leader = world.leader_of(0);
             let is_elsewhere = leader.is_some_and(|it| it != node);
             assert!(
-                is_elsewhere || !has_lost_it && tenth < 50,
+                is_elsewhere || !has_lost_it && tenth < 30,
                 "seed {seed}: {leader:?} at {tenth}"
             );
             has_lost_it |= is_elsewhere;
@@ -156,8 +156,7 @@ fn reign_after_a_pause(seed: u64, per_byte: Span) -> Result<Span, Violation> {
 /// It is slow to find itself sick, and its word of that then waits in a long queue. The rates that show it move with
 /// the size of a frame, so many are tried.
 #[test]
-#[should_panic(expected = "the starved leader keeps its group")]
-fn known_bug_a_starved_leader_that_has_just_been_paused_keeps_its_group() {
+fn a_starved_leader_that_has_just_been_paused_loses_its_group() {
     for seed in 1..=20 {
         for per_byte in (350..1_000).step_by(25).map(Span::from_micros) {
             let reign = reign_after_a_pause(seed, per_byte).unwrap();

@@ -351,6 +351,21 @@ impl Lane {
         self.health.sick_nodes.get(usize::from(node)).is_some_and(|&until| self.now < until)
     }
 
+    /// Whether `peer` has little to do by its own word, and yet has long been late, while a third node answers
+    /// us promptly. Its word that it is sick may wait in the same queue for seconds more.
+    pub fn seems_sick(&self, peer: Endpoint) -> bool {
+        let is_late = |(queue, told): (Span, Vitals)| {
+            queue > timing::DELAY_BEARABLE && Percent::from(told.load) < BUSY
+        };
+        let is_prompt = |&other: &Endpoint| {
+            ![peer.node, self.config.me.node].contains(&other.node)
+                && self.links.trips(other, self.now).is_some()
+                && self.links.lasting_queue(other, self.now).is_some_and(|it| it.0 < PEERS_LATE)
+        };
+        self.links.lasting_queue(peer, self.now).is_some_and(is_late)
+            && self.health.fellows.iter().any(is_prompt)
+    }
+
     /// `fellows` are the lanes that it exchanges heartbeats with, and `others` its groups' other voters.
     /// `led` has the groups that it leads, each with its records in this window.
     pub fn end_window(

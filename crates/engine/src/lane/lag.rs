@@ -72,7 +72,7 @@ impl RoundTrips {
         Some(sample)
     }
 
-    fn lasting(&self, now: Monotonic) -> Span {
+    pub fn lasting(&self, now: Monotonic) -> Span {
         let since = self.heard.map_or(LASTING, |(at, _)| now - at).min(LASTING);
         let change = self.faded(self.round_trip + self.backlog, now) - self.lasting;
         self.lasting + Span::from_nanos(change.as_micros() * since.as_nanos() / LASTING.as_micros())

@@ -340,6 +340,12 @@ impl Links {
         self.lags.of(self.round_trips(peer), now)
     }
 
+    /// What the peer's delay has lately been beyond its distance, and what it last said of itself, however long ago.
+    pub fn lasting_queue(&self, peer: Endpoint, now: Monotonic) -> Option<(Span, Vitals)> {
+        let link = self.links.get(&peer)?;
+        Some((link.round_trips.lasting(now) - link.trips.distance()?, link.trips.told))
+    }
+
     /// How long a question, and then a ping, may go unanswered if there is no lag.
     pub fn patience(&self) -> Span {
         Span::from_nanos(self.silence.as_nanos() / 2)

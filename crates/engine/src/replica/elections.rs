@@ -142,9 +142,10 @@ impl Replica {
     /// Fronts send such a leader nothing, and its word to an heir expires on the way. So it counts as
     /// silent. Sickness is judged against the peers, so none is hopeless where all are slow alike.
     fn is_hopeless(&self, lane: &Lane, leader: ReplicaId) -> bool {
-        lane.is_sick(leader.node())
+        self.lag_of(lane, leader) > timing::DELAY_HOPELESS
             && !lane.is_sick(self.id.node())
-            && self.lag_of(lane, leader) > timing::DELAY_HOPELESS
+            && (lane.is_sick(leader.node())
+                || lane.endpoint(leader.node(), self.group).is_some_and(|it| lane.seems_sick(it)))
     }
 
     pub(super) fn patience_left_with(&self, lane: &Lane, peer: ReplicaId) -> Option<Span> {

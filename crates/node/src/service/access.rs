@@ -252,6 +252,7 @@ mod tests {
         let added = founded.with(&Change { tokens, ..Change::default() }).unwrap();
         access.follow(&added);
         assert_eq!([denial(token.expose()), denial("mrd_1_guess")], [None, Some(Denial::Unknown)]);
+        assert_eq!([denial(&token.expose()[1..]), denial("")], [Some(Denial::Unknown); 2]);
         let at = |now| (access.expire(now), denial(token.expose())).1;
         assert_eq!([at(99), at(100), at(99)], [None, Some(Denial::Expired), None]);
         let revoke = vec![Revocation::of_token("shop")];

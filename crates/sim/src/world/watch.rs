@@ -317,14 +317,20 @@ impl Watch<'_> {
     }
 
     /// A log that has become shorter must still have its commits, unless a write-off has given those up. After a fork a
-    /// node counts as an old disk, and drops its own tail.
+    /// node counts as an old disk, and drops its own tail. That excuses its one copy, so the rest of a majority must have it.
     fn shortens(&self, log: &GroupLog, replica: &ReplicaView) -> Judgement {
         let disk = self.world.disk(self.node);
         let had = last_commit_on(disk, replica.group, log);
         let process = self.world.nodes[usize::from(self.node)].process.as_ref();
+        let is_spare = || {
+            let others =
+                log.members.voters.iter().map(|it| it.node()).filter(|&it| it != self.node);
+            let holders = others.filter(|&it| self.ever_had(log, replica.group, it, had));
+            holders.count() >= self.world.shape.replicas as usize / 2
+        };
         require!(
             had <= replica.log_end.index
-                || process.is_some_and(|it| it.has_forked)
+                || process.is_some_and(|it| it.has_forked) && is_spare()
                 || disk.is_unsound(replica.group)
                 || !log.written_off.is_empty(),
             Erasure,

@@ -227,7 +227,7 @@ fn rise_at_a_frozen_front(
 fn a_leader_takes_no_transfer_that_two_frozen_machines_have_stamped() {
     for length in [150, 3_000] {
         let rise = |without| rise_at_a_frozen_front(without, 6, (ms(length), Span::ZERO)).unwrap();
-        assert!(rise(None) > Span::ZERO);
+        assert!(rise(None) > Span::ZERO && rise(Some(ThirdClock)) < Span::ZERO);
     }
 }
 
@@ -235,7 +235,7 @@ fn a_leader_takes_no_transfer_that_two_frozen_machines_have_stamped() {
 #[test]
 fn a_stamp_of_two_frozen_machines_is_not_sent_again_once_they_know_the_time() {
     let rise = |without| rise_at_a_frozen_front(without, 6, (ms(1_000), ms(450))).unwrap();
-    assert!(rise(None) > Span::ZERO);
+    assert!(rise(None) > Span::ZERO && rise(Some(ThirdClock)) < Span::ZERO);
 }
 
 /// Node 7's witness is node 0, which leads the group and logs the transfer at once.

@@ -367,10 +367,11 @@ fn a_power_cut_during_a_drain_stops_only_the_groups_that_are_held() -> Result<()
     let mut bank = Bank::open(Shape { nodes: 4, groups: 12, lanes: 2, ..Shape::default() }, None)?;
     bank.kill([0]);
     bank.world.inject(Fault::AddNode { region: 0 });
-    bank.part(&[4], &[1, 2, 3], ms(6_001));
+    bank.part(&[4], &[1, 2, 3], ms(1_001));
     bank.world.inject(Fault::Retire { node: 0 });
-    // Long enough for every node to get that file, and for every group to log it.
-    bank.world.run_for(ms(6_000))?;
+    // Left to itself, the file takes up to 4 s to reach a node, and the drain might not have begun.
+    (1..4).for_each(|node| bank.world.inject(Fault::CopyFile { node }));
+    bank.world.run_for(ms(1_000))?;
     bank.restart(1..4)?;
     assert!(bank.try_for(ms(30_000), 3, &Request::Now)?.is_some(), "all groups stop");
     bank.world.run_for(ms(10_000))?;

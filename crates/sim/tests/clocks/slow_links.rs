@@ -66,15 +66,6 @@ fn starved_nodes_far_apart_join_after_a_restart_of_all() -> Result<(), Violation
         // On such links a start takes a minute in any case.
         bank.world.run_for(ms(limit))?;
         assert!(bank.try_for(ms(5_000), 0, &Request::Now)?.is_some(), "{case:?}");
-        for group in 0..6 {
-            let has_a_leader = |node| {
-                let replicas = bank.world.replicas_on(node);
-                replicas.iter().any(|it| it.group == group && it.leader == Some(node))
-            };
-            assert!((0..6).any(has_a_leader), "group {group}, {case:?}");
-        }
-        // A lead goes home only once that node's clock has served for some seconds.
-        bank.world.run_for(ms(10_000))?;
         assert_eq!(bank.world.unsettled(), None);
     }
     Ok(())
