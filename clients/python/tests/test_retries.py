@@ -27,16 +27,16 @@ class StandIn(ledger_pb2_grpc.LedgerServicer):
         return ledger.RoutesReply()
 
     def Exchange(self, batches, context):
-        columns = next(batches).transfers
-        self.batches.append(columns)
-        failure = self.judge(context)
-        if failure is LOST:
-            context.abort(grpc.StatusCode.UNAVAILABLE, "failed")
-        elif failure is CONFIRMED:
-            timestamps = [9] * len(columns.tags)
-            yield ledger.Answers(confirmed={"tags": columns.tags, "timestamps": timestamps})
-        else:
-            yield ledger.Answers(failed=[{"tags": columns.tags, "failure": failure}])
+        for columns in (batch.transfers for batch in batches):
+            self.batches.append(columns)
+            failure = self.judge(context)
+            if failure is LOST:
+                context.abort(grpc.StatusCode.UNAVAILABLE, "failed")
+            elif failure is CONFIRMED:
+                timestamps = [9] * len(columns.tags)
+                yield ledger.Answers(confirmed={"tags": columns.tags, "timestamps": timestamps})
+            else:
+                yield ledger.Answers(failed=[{"tags": columns.tags, "failure": failure}])
 
     def judge(self, context):
         self.arrivals.append(time.monotonic())

@@ -125,7 +125,9 @@ class AsyncClient:
     async def close(self) -> None:
         """Requests that are under way may finish."""
         if self._current is not None:
-            self._session().links.close()
+            session = self._session()
+            session.batcher.close()
+            session.links.close()
             self._current = None
             await asyncio.sleep(0)
 
@@ -263,7 +265,7 @@ class AsyncClient:
 
     async def _statement_pages(
         self, wallet: int, after: After, until: ReadAt
-    ) -> AsyncGenerator[list[Posting], None]:
+    ) -> AsyncGenerator[Iterator[Posting], None]:
         request = ledger.StatementRequest(wallet=wallet, period=_wire.encode_period(after, until))
         async with self._parts(
             "Statement", request, ledger.StatementPart, lambda part: len(part.lines)
@@ -271,11 +273,11 @@ class AsyncClient:
             async for part in parts:
                 if part.lines:
                     request.period.after_position.CopyFrom(part.lines[-1].position)
-                    yield [_wire.decode_posting(line) for line in part.lines]
+                    yield map(_wire.decode_posting, part.lines)
 
     async def _journal_pages(
         self, after: After, until: ReadAt
-    ) -> AsyncGenerator[list[Commit], None]:
+    ) -> AsyncGenerator[Iterator[Commit], None]:
         request = ledger.JournalRequest(period=_wire.encode_period(after, until))
         async with self._parts(
             "Journal", request, ledger.JournalPart, lambda part: len(part.commits)
@@ -283,9 +285,9 @@ class AsyncClient:
             async for part in parts:
                 if part.commits:
                     request.period.after_position.CopyFrom(_wire.position_of(part.commits[-1]))
-                    yield [_wire.decode_commit(commit) for commit in part.commits]
+                    yield map(_wire.decode_commit, part.commits)
 
-    async def _balance_pages(self, at: ReadAt) -> AsyncGenerator[list[WalletBalance], None]:
+    async def _balance_pages(self, at: ReadAt) -> AsyncGenerator[Iterator[WalletBalance], None]:
         def count(part: ledger.AuditPart) -> int:
             return sum(len(run.wallets) for run in part.balances)
 
@@ -294,7 +296,7 @@ class AsyncClient:
             async for part in parts:
                 for run in part.balances:
                     currencies = itertools.repeat(run.currency)
-                    yield list(map(WalletBalance, run.wallets, currencies, run.balances))
+                    yield map(WalletBalance, run.wallets, currencies, run.balances)
 
 
 def _openings(wallets: Iterable[int]) -> Iterator[tuple[int, ledger.OpenWalletsRequest]]:
@@ -309,7 +311,7 @@ def _openings(wallets: Iterable[int]) -> Iterator[tuple[int, ledger.OpenWalletsR
             yield chunk[0], ledger.OpenWalletsRequest(wallets=chunk)
 
 
-async def _rows(pages: AsyncGenerator[list[_Row], None]) -> AsyncGenerator[_Row, None]:
+async def _rows(pages: AsyncGenerator[Iterator[_Row], None]) -> AsyncGenerator[_Row, None]:
     async with contextlib.aclosing(pages):
         async for page in pages:
             for row in page:

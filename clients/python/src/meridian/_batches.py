@@ -1,6 +1,6 @@
 """Sends items in batches, and sees each to its end.
 
-Whatever is submitted during one turn of the event loop leaves together, in one `Exchange` call to
+Whatever is submitted during one turn of the event loop leaves together, in one batch to
 each node. A try that is slow is not cancelled when the next is sent. A final answer to any of them
 completes the item, and an item that fails with a try still open is unknown.
 """
@@ -9,19 +9,37 @@ import asyncio
 import time
 from collections import defaultdict
 from collections.abc import Sequence
+from dataclasses import dataclass, field, replace
 from typing import Any
 
 from google.protobuf.message import DecodeError
 
 from meridian._cluster import Node
+from meridian._errors import Denied
 from meridian._items import Item, Results, final_answers, highest_timestamp
 from meridian._links import Links
 from meridian._retry import PATIENCE, SHUN, SILENCE, Budget, TryFailed
-from meridian._transport import CallFailed
+from meridian._transport import Call, CallFailed
 from meridian.v1 import ledger_pb2 as ledger
 
 _WALLETS_PER_BATCH = 8_192
 """With this many a batch stays well below gRPC's 4 MiB."""
+_STREAM_LIFE = 0.25
+"""A new stream costs more than a small batch. But one that is short-lived never has a token that
+was replaced long ago, and is never left idle."""
+
+
+@dataclass
+class _Stream:
+    call: Call
+    waiting: dict[int, Item] = field(default_factory=dict)
+    """By tag."""
+    is_open: bool = True
+
+    def finish_sending(self) -> None:
+        if self.is_open:
+            self.is_open = False
+            self.call.finish_sending()
 
 
 class Batcher:
@@ -30,10 +48,18 @@ class Batcher:
         self._loop = asyncio.get_running_loop()
         self._budget = Budget()
         self._due: list[Item] = []
+        self._streams: dict[tuple[Node, bool], _Stream] = {}
+        self._next_tag = 0
 
     def submit(self, item: Item, results: Results, index: int) -> None:
         item.results, item.index = results, index
         self._enqueue(item)
+
+    def close(self) -> None:
+        for stream in self._streams.values():
+            stream.finish_sending()
+            if not stream.waiting:
+                stream.call.cancel()
 
     def _enqueue(self, item: Item) -> None:
         if not self._due:
@@ -58,46 +84,68 @@ class Batcher:
             for end, item in enumerate(pile, 1):
                 weight += len(item.wallets) + 1
                 if weight >= _WALLETS_PER_BATCH or end == len(pile):
-                    self._links.spawn(self._try(node, pile[start:end]))
+                    if self._links.is_ready(node):
+                        self._send(node, pile[start:end])
+                    else:
+                        self._links.spawn(self._send_once_reached(node, pile[start:end]))
                     start, weight = end, 0
 
-    async def _try(self, node: Node, items: Sequence[Any]) -> None:
-        urgent = min(items, key=lambda item: item.deadline)
+    async def _send_once_reached(self, node: Node, items: Sequence[Item]) -> None:
         try:
-            await self._links.reach(node, urgent)
-            items = [item for item in items if not item.has_ended and not _is_rejected(item)]
-            if not items:
-                return
-            batch = items[0].batch(items, time.monotonic(), self._cluster.seen)
-            call = self._links.call(node, "Exchange", batch.SerializeToString())
-        except (TryFailed, CallFailed) as error:
-            unsent = error if isinstance(error, TryFailed) else TryFailed.of_call(node, error)
+            await self._links.reach(node, min(items, key=lambda item: item.deadline))
+        except TryFailed as unsent:
             for item in items:
                 self._retry(item, node, unsent)
+        else:
+            self._send(node, items)
+
+    def _send(self, node: Node, items: Sequence[Any]) -> None:
+        items = [item for item in items if not item.has_ended and not _is_rejected(item)]
+        if not items:
             return
-        waiting: dict[int, Item] = dict(enumerate(items))
-        for item in items:
+        tags = range(self._next_tag, self._next_tag + len(items))
+        self._next_tag = tags.stop
+        batch = items[0].batch(items, tags, time.monotonic(), self._cluster.seen)
+        try:
+            waiting = self._write(node, items[0].writes, batch.SerializeToString()).waiting
+        except CallFailed as error:
+            for item in items:
+                self._retry(item, node, TryFailed.of_call(node, error))
+            return
+        for tag, item in zip(tags, items, strict=True):
+            waiting[tag], item.current = item, tag
             item.open_tries += 1
-            item.current = waiting
-        overdue = self._loop.call_later(urgent.limit(PATIENCE), self._move_on, node, waiting)
+        urgent = min(items, key=lambda item: item.deadline)
+        self._loop.call_later(urgent.limit(PATIENCE), self._move_on, node, waiting, tags)
+
+    def _write(self, node: Node, writes: bool, batch: bytes) -> _Stream:
+        stream = self._streams.get((node, writes))
+        if stream and stream.is_open and not stream.call.has_ended:
+            stream.call.send(batch)
+            return stream
+        stream = _Stream(self._links.call(node, "Exchange", batch, is_last=False))
+        self._streams[node, writes] = stream
+        self._loop.call_later(_STREAM_LIFE, stream.finish_sending)
+        self._links.spawn(self._listen(node, stream))
+        return stream
+
+    async def _listen(self, node: Node, stream: _Stream) -> None:
         failed = TryFailed(f"{node.name}: it left a request unanswered", shun=SHUN)
         try:
-            with call:
-                async with asyncio.timeout(max(it.deadline for it in items) - time.monotonic()):
-                    while (message := await call.receive()) is not None:
-                        self._take(node, waiting, ledger.Answers.FromString(message))
+            with stream.call as call:
+                while (message := await call.receive()) is not None:
+                    self._take(node, stream.waiting, ledger.Answers.FromString(message))
         except CallFailed as error:
             failed = TryFailed.of_call(node, error)
-            # Of a call's many items, only a denial speaks for each.
-            if error.trailer is not None:
-                failed = TryFailed(failed.message, retry_after=failed.retry_after)
-        except TimeoutError:
-            failed = TryFailed.late(node)
+            # Of a stream's many items, only a denial speaks for each.
+            if not isinstance(failed.permanent, Denied):
+                failed = replace(failed, no_effect=False, permanent=None)
         except (DecodeError, KeyError, ValueError):
             failed = TryFailed(f"{node.name}: its answers are malformed", shun=SHUN)
-        overdue.cancel()
-        for item in waiting.values():
-            self._try_failed(item, waiting, node, failed)
+        stream.is_open = False
+        while stream.waiting:
+            tag, item = stream.waiting.popitem()
+            self._try_failed(item, tag, node, failed)
 
     def _take(self, node: Node, waiting: dict[int, Item], answers: ledger.Answers) -> None:
         self._cluster.seen = max(self._cluster.seen, highest_timestamp(answers))
@@ -111,21 +159,21 @@ class Batcher:
         for alike in answers.failed:
             for tag in alike.tags:
                 failed = TryFailed.of_failure(node, alike.failure)
-                self._try_failed(waiting.pop(tag), waiting, node, failed)
+                self._try_failed(waiting.pop(tag), tag, node, failed)
 
-    def _move_on(self, node: Node, waiting: dict[int, Item]) -> None:
-        for item in waiting.values():
-            if item.current is waiting:
+    def _move_on(self, node: Node, waiting: dict[int, Item], tags: range) -> None:
+        for tag in tags:
+            if (item := waiting.get(tag)) and item.current == tag:
                 self._retry(item, node, TryFailed.late(node))
 
-    def _try_failed(self, item: Item, which: object, node: Node, failed: TryFailed) -> None:
+    def _try_failed(self, item: Item, tag: int, node: Node, failed: TryFailed) -> None:
         item.open_tries -= 1
         item.in_doubt |= not failed.no_effect
         if _is_rejected(item):
             if not item.open_tries:
                 self._give_up(item)
         # A rejection of any try ends the sending, or a newer copy would always be in doubt.
-        elif item.current is which or failed.permanent:
+        elif item.current == tag or failed.permanent:
             self._retry(item, node, failed)
 
     def _retry(self, item: Item, node: Node, failed: TryFailed) -> None:

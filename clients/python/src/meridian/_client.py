@@ -48,10 +48,10 @@ def _run(work: Coroutine[Any, Any, _T]) -> _T:
         future.cancel()
 
 
-def _rows(pages: AsyncGenerator[list[_T], None]) -> Iterator[_T]:
+def _rows(pages: AsyncGenerator[Iterator[_T], None]) -> Iterator[_T]:
     """If it is dropped before its end, the event loop closes `pages`."""
 
-    async def next_page() -> list[_T] | None:
+    async def next_page() -> Iterator[_T] | None:
         return await anext(pages, None)
 
     while (page := _run(next_page())) is not None:

@@ -43,8 +43,8 @@ class Item(Tries):
     has_ended = False
     open_tries = 0
     """Those that may still be answered."""
-    current: object = None
-    """The try whose failure leads to the next."""
+    current: int | None = None
+    """The tag of the try whose failure leads to the next."""
     is_paid = False
 
 
@@ -81,10 +81,10 @@ class Payment(Item):
         super().__init__(owner, deadline, writes=True)
 
     @staticmethod
-    def batch(items: Sequence["Payment"], now: float, seen: int) -> ledger.Batch:
+    def batch(items: Sequence["Payment"], tags: range, now: float, seen: int) -> ledger.Batch:
         batch = ledger.Batch()
         columns = batch.transfers
-        columns.tags.extend(range(len(items)))
+        columns.tags.extend(tags)
         columns.id_high.extend([item.id >> 64 for item in items])
         columns.id_low.extend([item.id & _WORD for item in items])
         columns.owners.extend([item.wallet for item in items])
@@ -106,10 +106,10 @@ class Read(Item):
         super().__init__(self.wallets[0] if self.wallets else 0, deadline)
 
     @staticmethod
-    def batch(items: Sequence["Read"], now: float, seen: int) -> ledger.Batch:
+    def batch(items: Sequence["Read"], tags: range, now: float, seen: int) -> ledger.Batch:
         batch = ledger.Batch()
         columns = batch.reads
-        columns.tags.extend(range(len(items)))
+        columns.tags.extend(tags)
         columns.wallet_counts.extend([len(item.wallets) for item in items])
         columns.wallets.extend(chain.from_iterable([item.wallets for item in items]))
         columns.at_kinds.extend([item.at.kind for item in items])

@@ -58,9 +58,12 @@ class Links:
         for link in self._links.values():
             link.connection.retire()
 
+    def is_ready(self, node: Node) -> bool:
+        return node in self._links and self._links[node].connection.takes_calls
+
     async def reach(self, node: Node, tries: Tries) -> None:
         """Waits until the node is known to answer, so that a dead one leaves no doubt."""
-        if node in self._links and self._links[node].connection.takes_calls:
+        if self.is_ready(node):
             return
         if node not in self._connecting:
             self._connecting[node] = self.spawn(self._connect(node))
@@ -73,10 +76,10 @@ class Links:
             failed.no_effect = True
             raise failed
 
-    def call(self, node: Node, method: str, message: bytes) -> Call:
+    def call(self, node: Node, method: str, message: bytes, is_last: bool = True) -> Call:
         """Only after `reach`."""
         link = self._links[node]
-        call = link.connection.call(method, message)
+        call = link.connection.call(method, message, is_last)
         if not link.is_watched:
             link.is_watched = True
             self.spawn(self._watch(node, link))

@@ -1,4 +1,4 @@
-"""gRPC calls on one HTTP/2 connection: one message out, and any number back.
+"""gRPC calls on one HTTP/2 connection.
 
 It uses `h2` and asyncio in place of `grpcio`, whose threads do not survive a fork. Servers such as
 gunicorn fork their workers after the application has been loaded.
@@ -52,13 +52,19 @@ class CallFailed(Exception):
 class Call:
     def __init__(self, connection: "Connection", stream: int) -> None:
         self.may_be_abandoned = True
+        self.has_ended = False
         self._connection, self._stream = connection, stream
         self._frames: deque[h2.events.DataReceived] = deque()
         self._buffer = bytearray()
         self._headers: dict[bytes, bytes] = {}
-        self._has_ended = False
         self._failure: CallFailed | None = None
         self._changed = asyncio.Event()
+
+    def send(self, message: bytes) -> None:
+        self._connection.send(self._stream, len(message).to_bytes(_PREFIX_BYTES) + message)
+
+    def finish_sending(self) -> None:
+        self._connection.send(self._stream, b"", is_last=True)
 
     async def receive(self) -> bytes | None:
         """The next message, or `None` once the call has ended well."""
@@ -74,7 +80,7 @@ class Call:
                 self._connection.make_room(frame)
             elif self._failure:
                 raise self._failure
-            elif self._has_ended:
+            elif self.has_ended:
                 return None
             else:
                 self._changed.clear()
@@ -86,6 +92,9 @@ class Call:
         if message is None or await self.receive() is not None:
             raise CallFailed("the call did not end with one reply")
         return message
+
+    def cancel(self) -> None:
+        self._end(CallFailed("the call was cancelled"))
 
     def __enter__(self) -> "Call":
         return self
@@ -120,7 +129,7 @@ class Call:
         )
 
     def _end(self, failure: CallFailed | None) -> None:
-        self._has_ended, self._failure = True, failure
+        self.has_ended, self._failure = True, failure
         self._changed.set()
         self._connection.forget(self._stream)
 
@@ -147,7 +156,8 @@ class Connection(asyncio.Protocol):
         self.takes_calls = True
         self.heard_at = time.monotonic()
         self.calls: dict[int, Call] = {}
-        self._unsent: dict[int, memoryview] = {}
+        self._unsent: dict[int, tuple[memoryview, bool]] = {}
+        """What waits for a stream's window, and whether that is the last."""
         self._headers = [
             (b":method", b"POST"),
             (b":scheme", b"https" if credentials else b"http"),
@@ -165,7 +175,7 @@ class Connection(asyncio.Protocol):
         )
         self._h2 = h2.connection.H2Connection(config)
 
-    def call(self, method: str, message: bytes) -> Call:
+    def call(self, method: str, message: bytes, is_last: bool = True) -> Call:
         """Use the call in a `with` block, which cancels it if it has not ended."""
         if not self.takes_calls:
             raise CallFailed("the connection is closed", was_sent=False)
@@ -180,9 +190,14 @@ class Connection(asyncio.Protocol):
             self.retire()
             raise CallFailed(f"no room for a call: {error}", was_sent=False) from None
         call = self.calls[stream] = Call(self, stream)
-        self._unsent[stream] = memoryview(len(message).to_bytes(_PREFIX_BYTES) + message)
-        self._write()
+        self.send(stream, len(message).to_bytes(_PREFIX_BYTES) + message, is_last)
         return call
+
+    def send(self, stream: int, data: bytes, is_last: bool = False) -> None:
+        if stream in self.calls:
+            before = self._unsent[stream][0].tobytes() if stream in self._unsent else b""
+            self._unsent[stream] = memoryview(before + data), is_last
+            self._write()
 
     def retire(self) -> None:
         """It takes no more calls, and closes once those under way have ended."""
@@ -211,12 +226,15 @@ class Connection(asyncio.Protocol):
                 self.retire()
 
     def _write(self) -> None:
-        for stream, rest in list(self._unsent.items()):
-            window = self._h2.local_flow_control_window
-            while size := min(len(rest), max(window(stream), 0), self._h2.max_outbound_frame_size):
-                self._h2.send_data(stream, rest[:size], end_stream=size == len(rest))
-                rest = self._unsent[stream] = rest[size:]
-                if not rest:
+        for stream, (rest, is_last) in list(self._unsent.items()):
+            while True:
+                window = self._h2.local_flow_control_window(stream)
+                size = min(len(rest), window, self._h2.max_outbound_frame_size)
+                if size < 0 or rest and not size:
+                    self._unsent[stream] = rest, is_last
+                    break
+                self._h2.send_data(stream, rest[:size], end_stream=is_last and size == len(rest))
+                if not (rest := rest[size:]):
                     del self._unsent[stream]
                     break
         if data := self._h2.data_to_send():
