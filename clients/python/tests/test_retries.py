@@ -196,9 +196,12 @@ def test_transfers_that_are_awaited_together_share_a_batch(node, tmp_path):
 
 
 def test_a_request_carries_the_highest_timestamp_seen(node, client):
-    client.observe(5)
     assert client.transfer(PAYMENT) and client.transfer(PAYMENT)
-    assert (node.batches[0].seen, node.batches[-1].seen, client.seen) == ([5], [9], 9)
+    assert (node.batches[0].seen, node.batches[-1].seen, client.seen) == ([0], [9], 9)
+    client.observe(2 * 10**18)
+    assert client.transfer(PAYMENT) and node.batches[-1].seen == [2 * 10**18]
+    with pytest.raises(ValueError, match="nanoseconds"):
+        client.observe(int(time.time()))
 
 
 def test_a_retry_is_the_same_transfer_although_its_legs_were_changed_meanwhile(node, client):

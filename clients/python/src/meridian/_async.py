@@ -147,7 +147,12 @@ class AsyncClient:
 
     def observe(self, timestamp: int) -> None:
         """Takes over what another client has `seen`."""
-        self._cluster.seen = max(self._cluster.seen, pb.Interval(earliest=timestamp).earliest)
+        if timestamp and not 10**17 <= timestamp < 2**63:
+            raise ValueError(f"{timestamp} is not a timestamp in nanoseconds")
+        self._note(operator.index(timestamp))
+
+    def _note(self, timestamp: int) -> None:
+        self._cluster.seen = max(self._cluster.seen, timestamp)
 
     async def _exchange(self, item: Item) -> Any:
         results = Results(1)
@@ -161,7 +166,7 @@ class AsyncClient:
         """Contains true time, with `earliest` above every transfer confirmed before the call."""
         tries, request = Tries(random.getrandbits(64), self._deadline()), ledger.NowRequest()
         reply = await _calls.read(self._session().links, tries, "Now", request, pb.Interval)
-        self.observe(reply.earliest)
+        self._note(reply.earliest)
         return Interval(reply.earliest, reply.latest)
 
     async def open_wallets(
@@ -183,7 +188,7 @@ class AsyncClient:
                 if opened.timestamp:
                     raise Unknown(f"only some of the wallets are open: {refused}") from None
                 raise
-            self.observe(reply.timestamp)
+            self._note(reply.timestamp)
             opened = Opened(max(opened.timestamp, reply.timestamp), opened.created + reply.created)
         return opened
 
@@ -225,7 +230,7 @@ class AsyncClient:
         links, tries = self._session().links, Tries(owner, self._deadline())
         reply = await _calls.read(links, tries, "Lookup", request, ledger.LookupReply)
         if reply.state == ledger.LookupReply.STATE_FINAL:
-            self.observe(reply.outcome.timestamp)
+            self._note(reply.outcome.timestamp)
             transfer = _wire.decode_transfer(reply.transfer)
             return Lookup("final", transfer, _wire.decode_outcome(reply.outcome))
         return Lookup("nothing" if reply.state == ledger.LookupReply.STATE_NOTHING else "pending")

@@ -78,6 +78,15 @@ impl Moment {
     }
 }
 
+/// A timestamp, or zero for none.
+pub fn nanoseconds(text: &str) -> anyhow::Result<i64> {
+    let nanos = text.parse()?;
+    if nanos != 0 {
+        meridian_api::check_unit(ReadAt::Timestamp(Timestamp::from_nanos(nanos)))?;
+    }
+    Ok(nanos)
+}
+
 /// A strong read, unless a moment is given.
 pub async fn read_at(moment: Option<Moment>, client: &Client) -> Result<ReadAt, Error> {
     match moment {

@@ -63,6 +63,7 @@ fn a_time_in_seconds_or_milliseconds_or_microseconds_is_refused_by_every_read() 
     let cluster = Cluster::start();
     cluster.open(2, 10);
     let now = block_on(cluster.client.now()).unwrap().earliest.as_nanos();
+    cluster.run(&format!("now --seen {}", now / 1_000_000_000)).fails(2, "give nanoseconds");
     for read in ["audit --at", "balance 1 --at", "journal --after", "statement 1 --until"] {
         for unit in [1_000, 1_000_000, 1_000_000_000] {
             cluster.run(&format!("{read} {}", now / unit)).fails(1, "give nanoseconds");
