@@ -50,8 +50,9 @@ pub fn run(args: Args) -> Result<()> {
     let groups = (0..cluster.groups).filter(|&group| args.group.is_none_or(|it| it == group));
     let replicas = groups.flat_map(|group| survey.replicas(group));
     let mut waiting: Vec<_> = replicas.filter(|(_, replica)| replica.is_read_only()).collect();
-    for (node, replica) in &waiting {
-        eprintln!("group {} on {}: {}", replica.group, survey.name(*node), reason(replica));
+    for alike in waiting.chunk_by(|a, b| (a.1.group, reason(a.1)) == (b.1.group, reason(b.1))) {
+        let nodes: Vec<_> = alike.iter().map(|it| survey.name(it.0)).collect();
+        eprintln!("group {} on {}: {}", alike[0].1.group, nodes.join(", "), reason(alike[0].1));
     }
     // A group that is asking the others goes on by itself, unless it is told by name not to wait.
     waiting.retain(|(_, replica)| !args.all || !replica.breach.is_empty());
@@ -92,16 +93,18 @@ pub fn run(args: Args) -> Result<()> {
 /// Waits a while for these groups to take transfers, and tells why any does not.
 pub fn await_reconciliation(surveyor: &Surveyor, groups: &BTreeSet<GroupId>) -> Reopened {
     let deadline = Instant::now() + RECONCILING_WAIT;
-    let mut all_led_at = Instant::now();
+    // By group: when it was last seen to have a leader.
+    let mut led_at = vec![];
     loop {
         let survey = surveyor.survey();
         let waiting = groups.iter().filter_map(|&group| read_only_replica(&survey, group));
         let waiting: Vec<_> = waiting.collect();
         // Nothing can come of waiting for a group that has no leader to answer.
-        if (0..survey.cluster.groups).all(|group| survey.leader(group).is_some()) {
-            all_led_at = Instant::now();
+        led_at.resize(survey.cluster.groups as usize, Instant::now());
+        for (_, since) in (0..).zip(&mut led_at).filter(|it| survey.leader(it.0).is_some()) {
+            *since = Instant::now();
         }
-        let is_hopeless = all_led_at.elapsed() > ELECTION_WAIT;
+        let is_hopeless = led_at.iter().any(|since| since.elapsed() > ELECTION_WAIT);
         if waiting.is_empty() || is_hopeless || Instant::now() > deadline {
             for replica in waiting.iter().take(GROUPS_SHOWN) {
                 eprintln!("group {} takes no transfers yet: {}", replica.group, reason(replica));
