@@ -7,12 +7,16 @@ Each disguise is told with the machine as a follower and as the leader. So it al
 `leaders.rs` keeps the stories in which the first entries are hard to find, `late_answers.rs` those of messages from the undone time, and `look_alikes.rs` the faults that used to be taken for a restore.
 Stories of a leader's last entries that had no restore in them are in `membership/former_leaders.rs`.
 
+**Without the signal,** each disguise is told again with a laggard that heard the undone time, and ends well. `forks.rs` has the second entries that only a checksum shows. `leaders.rs` and `late_answers.rs` are told only with the signal, since each hides the undone time from some peer.
+As a control, every disguise was once told with no signal and a laggard that heard nothing. 146 of the 162 tellings then ended with a broken promise, so the stories do put a transfer at stake. The other 16 were not traced: in most the laggard has rebooted, or is too late or has no time.
+
 **The oracle** used to excuse a restored leader for leading its term again, for a second entry, and for forgetting or replacing its last entries. With the signal it now excuses none of that. The simulated operator no longer stops and writes off a restored leader, since no group waits for that.
 
 **What got worse.** Two processes that are down at the same moment, beside a dead third voter, now always wait for that voter or for its write-off. Before, they went on if they had been down together for under 5 s, which was a guess from timing. So known bug 16 stays, and is wider than it was.
 
 **What went wrong on the way.** The first 1,200 seeds had one objection, and it was the simulator's. A clone was due to start while its node was down, and so woke later as a plain twin, with no signal. A snapshot is now signalled however it first wakes.
 Then 3,000 seeds with restores drawn far more often had one lost entry, and that was the simulator's too. Between a restore and the exit, the old process looked like a replica that had caught up, so the seed went on to take a second disk of three.
+Once peers looked for forks, one such seed in 2,500 found a fork beside a clone. A seed's second snapshot has a new process play the machine that runs on, and that one lacked a token that the clone's unfinished turn then sent. It is now given it.
 
 In the list, a number is the known bug's in the design review of b8292828. Paths are under `crates/sim/tests`, and a replacement is named by its file and its test.
 
@@ -262,7 +266,7 @@ In the list, a number is the known bug's in the design review of b8292828. Paths
 |---|---|
 | `written_off::brief_restarts_do_not_add_up_to_an_absence…`, `but_those_of_nodes_that_keep_failing_to_start_do` | Absences are no longer timed. Any two that restart together wait: `two_that_were_down_together_wait_for_the_third_or_for_its_write_off`, which now also checks a brief restart. **The first promised more than holds now.** |
 | `written_off::two_that_were_down_in_turn_go_on_without_the_third` (changed) | The two no longer overlap at all. One is down for 600 s. |
-| Eight in `written_off`, from `a_counter_that_is_set_forward_just_after_a_start…` to `nor_if_the_other_node_has_missed_that_step` | Each bent a counter to shorten a timed absence. No counter is asked now: `written_off_nodes_do_not_back_each_other_whatever_their_counters_say`. All eight still passed when they were removed. |
+| In `written_off`: `a_counter_that_is_set_forward_just_after_a_start_does_not_hide_an_absence`, `nor_does_one_that_runs_fast_until_it_has_caught_up`, `nor_does_one_that_jumped_just_before_the_process_ended`, `nor_if_the_masters_have_answered_after_that_jump`, `a_counter_that_ran_ahead_before_the_end_does_not_hide_an_absence`, `nor_do_other_slips_of_one_counter_in_any_cluster`, `nor_does_a_counter_that_hides_a_step_back`, `nor_if_the_other_node_has_missed_that_step` | Each bent a counter to shorten a timed absence. No counter is asked now: `written_off_nodes_do_not_back_each_other_whatever_their_counters_say`. All eight still passed when they were removed. |
 | `written_off::a_learners_takeover_ends_when_the_voter_beside_it_restarts` (changed) | The restarted voter no longer backs the lost. So it asserts that the learner is not elected, and then that the money is paid once. |
 | `voters::that_takes_no_operator_if_the_masters_have_forgotten_the_later_disk` | `one_old_disk_loses_nothing_after_both_followers_were_recovering` now needs no operator in any case. |
 | `old_disks::nodes_that_are_all_doubted_tell_the_time_if_none_was_ever_retired`, `known_bug_a_step_beside_a_lost_disk_stops_the_clocks…` | `a_step_beside_a_lost_disk_stops_neither_the_clocks_nor_the_groups`. A step doubts no disk. |
