@@ -157,7 +157,7 @@ func (f *fleet) rebootMasters() {
 	must(err)
 	f.kill(f.masters...)
 	for _, m := range f.masters {
-		must(os.Remove(fmt.Sprintf("/dev/shm/meridian-%s-%s.tallies", file.ID, m.Name)))
+		must(os.Remove(fmt.Sprintf("/dev/shm/meridian-%s-%s.counts", file.ID, m.Name)))
 	}
 	f.start(f.masters...)
 	f.awaitMasters()
