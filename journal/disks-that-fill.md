@@ -33,6 +33,10 @@ A merge writes its runs again before it frees them, and the largest is most of a
 Disks of 150, 400 and 400 MiB, at 40,000 transfers a second. The small one gave up its leads, and stopped growing at 86% with nothing missed. The others warned from 56%, refused from 63%, and stayed at 64% through 30 s of refused load, while
 every read that was tried succeeded. When all three were grown, payments resumed within a second, the small node caught up, and the history had no violation.
 
+## What an attack found
+`sim/tests/commit/full_disks.rs` fills and empties disks in turn while every frame comes twice, up to 300 ms apart. Transfers held. Openings did not: their refusal was a plain answer,
+and the sixth of 200 was refused and then opened by its copy. They are now logged as rejections too. The seeds still draw no full disk.
+
 ## What is left
 - Another program can fill the disk faster than a node looks, and take the floor too. The node then exits as before.
 - A voter that has fallen behind for want of room is of no use to a majority. With another voter down, the group serves no strong read until there is room.

@@ -14,7 +14,7 @@ use crate::wire::Answer;
 /// Each is searched for every wallet of the next, so there must be few.
 const OPENINGS_MAX: usize = 16;
 
-/// The openings that are proposed but not applied, oldest first, each with its wallets sorted.
+/// The openings that are proposed or rejected, but not applied, oldest first, each with its wallets sorted.
 #[derive(Default)]
 pub struct Openings(VecDeque<(Timestamp, Vec<WalletId>)>);
 
@@ -67,7 +67,10 @@ impl<B: Book> Leader<'_, B> {
         if openings.0.len() >= OPENINGS_MAX || openings.overlap(&wallets) || self.is_full() {
             return self.answer(caller, stamp, Answer::Again);
         }
-        let stamp = self.tenure.stamp_above_floor(stamp);
+        if let Some(answer) = self.ledger.state.rejections.recall(stamp, caller.call) {
+            return self.answer(caller, stamp, answer);
+        }
+        let (asked_at, stamp) = (stamp, self.tenure.stamp_above_floor(stamp));
         let book = &self.ledger.book;
         let mut other_terms = None;
         wallets.retain(|&wallet| {
@@ -81,7 +84,14 @@ impl<B: Book> Leader<'_, B> {
             return self.answer(caller, stamp, Answer::Invalid(invalid));
         }
         if self.tenure.lacks_disk_room && !wallets.is_empty() {
-            return self.answer(caller, stamp, Answer::Invalid(Invalid::DiskFull));
+            // A copy of the request must not open them once there is room. Until the log says
+            // so, it overlaps this one.
+            let (serial, why) = (self.next_serial(), Invalid::DiskFull);
+            let rejection = Record::Reject { serial, stamp: asked_at, call: caller.call, why };
+            self.tenure.openings.0.push_back((stamp, wallets));
+            self.tenure.log_then(&rejection, Rare::Opened);
+            let then = Rare::Answer(caller, stamp, Answer::Invalid(why));
+            return self.tenure.log_then(&Record::Close(stamp), then);
         }
         if let Err(full) = self.check_room_for(wallets.len()) {
             return self.answer(caller, stamp, Answer::Invalid(full));

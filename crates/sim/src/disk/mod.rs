@@ -74,6 +74,7 @@ struct Platter {
     quarantined: BTreeMap<GroupId, Damage>,
     copies: BTreeMap<GroupId, CopyProgress>,
     tries: u64,
+    room: meridian_engine::Room,
 }
 
 impl Platter {
@@ -116,6 +117,10 @@ impl MemoryDisk {
         let mut platter = self.0.lock();
         platter.write_through(serial);
         platter.sync();
+    }
+
+    pub fn set_room(&self, room: meridian_engine::Room) {
+        self.0.lock().room = room;
     }
 
     pub fn batches_at_risk(&self) -> usize {
@@ -302,7 +307,7 @@ impl Disk for MemoryDisk {
     }
 
     fn room(&self) -> meridian_engine::Room {
-        meridian_engine::Room::Ample
+        self.0.lock().room
     }
 
     fn free_bytes(&self) -> u64 {

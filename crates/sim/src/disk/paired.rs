@@ -290,15 +290,16 @@ impl Disk for NodeDisk {
         store.follow_books();
     }
 
-    /// The model's, because it is there that a copy takes time.
     fn room(&self) -> meridian_engine::Room {
-        self.running().map(|(_, it)| it.disk.lock().room()).unwrap_or_default()
+        let real = self.running().map(|(_, it)| it.disk.lock().room());
+        real.unwrap_or_default().max(self.model.room())
     }
 
     fn free_bytes(&self) -> u64 {
         self.running().map_or(u64::MAX, |(_, it)| it.disk.lock().free_bytes())
     }
 
+    /// The model's, because it is there that a copy takes time.
     fn copy_progress(&self, group: GroupId) -> Option<CopyProgress> {
         self.model.copy_progress(group)
     }

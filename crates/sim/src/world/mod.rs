@@ -282,6 +282,11 @@ impl World {
         &self.nodes[usize::from(node)].disk
     }
 
+    /// What the disk says of itself, until the node next crashes. No write fails.
+    pub fn set_disk_room(&mut self, node: NodeId, room: meridian_engine::Room) {
+        self.disk(node).set_room(room);
+    }
+
     pub(crate) fn book(&self, node: NodeId, group: GroupId) -> Option<MemoryBook> {
         self.nodes[usize::from(node)].disk.book(group)
     }

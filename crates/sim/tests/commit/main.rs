@@ -1,6 +1,7 @@
 //! Stories of the commit protocol and of escrow, among three groups that share no node.
 
 mod disagreements;
+mod full_disks;
 mod half_applied;
 mod invalid;
 mod missed_aborts;
