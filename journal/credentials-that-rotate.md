@@ -35,6 +35,15 @@ Each call of one request has its token checked, and a stream only when it opens.
 So a cache for each connection, which was the first plan, was not built. With 200 callers and 20,000 single calls a second, three alternating runs confirmed 11,000 to 12,000 a core-second with an unlimited token,
 and 10,300 to 12,800 with 1,000 ranges. The host's noise hides any difference.
 
+## What an attack found
+The tests are in `cli/tests/cluster/revocations.rs`.
+
+- **A node that could not save the cluster file took a revoked token for ever,** while it reached every peer and passed payments on. It now ends those tokens before it tries to save.
+- **A revoked node that still ran blocked a write-off.** The command saw it up, and the survivor waited for it. The advice then was to write off the survivor too. It now names the cause, and says to stop that node and name it.
+  Lifting the revocation instead needs a majority of the active nodes, which is what has just been lost.
+- These held: a revoked node with the only copy takes over, revoked hosts that are restored get the newest file, and a power cut does not wait for a revoked node.
+- By reading: restored hosts take no file from a node that their own file revokes, and no node reaches hosts that have an old authority. Only the masters' epoch stops those from forming a second group.
+
 ## What is left
 - Limits are for each role, not for each token. A lane's room for transfers is proved from three budgets.
 - Who gave a command is only in the nodes' logs, which can drop lines.

@@ -90,9 +90,14 @@ impl Node {
 
     /// Returns the copy that was offered.
     fn take(&self, text: &str) -> meridian_cluster::Result<ClusterFile> {
+        let known = self.cluster.load_full();
+        let offered = ClusterFile::parse(text, &known.path)?;
+        // A node whose disk is full or hangs cannot save the file, but still passes payments on.
+        if offered.epoch > known.epoch && known.extended_by(&offered).is_ok() {
+            self.access.revoke(&offered);
+        }
         let _turn = self.following.lock();
         let followed = self.cluster.load_full();
-        let offered = ClusterFile::parse(text, &followed.path)?;
         let next = followed.extended_by(&offered).inspect_err(|error| {
             if matches!(error, meridian_cluster::Error::Parted { .. }) {
                 self.transport.editions.give_up_on(offered.epoch);

@@ -338,6 +338,17 @@ fn way_out(survey: &Survey, groups: &BTreeSet<GroupId>, write_off: &[u32]) -> St
         return format!("the nodes wait for each other.\n{advice}");
     }
     let is_silent = |&node: &NodeId| survey.nodes[usize::from(node)].is_err();
+    // It answers us, but not the other nodes. So it and the survivors wait for each other too.
+    let holders = groups.iter().flat_map(|&it| survey.replicas(it));
+    let awaited = holders.flat_map(|it| &it.1.waiting_for).map(|&it| it as NodeId);
+    let revoked = awaited.filter(|it| survey.cluster.is_node_revoked(*it) && !is_silent(it));
+    let revoked = names(survey, BTreeSet::from_iter(revoked));
+    if !revoked.is_empty() {
+        return format!(
+            "the cause is that no node listens to {revoked}, whose certificate is revoked. Unless it \
+             has the best copy, stop it, keep its folder, and name it too in --write-off"
+        );
+    }
     let mut lost: BTreeSet<_> = (0..survey.nodes.len() as NodeId).filter(is_silent).collect();
     let is_active = |&node: &NodeId| survey.cluster.nodes[usize::from(node)].retired.is_none();
     let active = names(survey, lost.iter().copied().filter(is_active));

@@ -38,6 +38,7 @@ mod references;
 mod released;
 mod resizing;
 mod restores;
+mod revocations;
 mod rotation;
 mod searching;
 mod seen;

@@ -101,8 +101,15 @@ impl Permit {
     /// Every request that can move money passes here, whichever way it came.
     #[inline]
     pub fn check_debits(&self, request: &Request) -> Result<(), Invalid> {
-        let (Some(ranges), Request::Transfer(transfer)) = (&self.debits, request) else {
-            return Ok(());
+        let Some(ranges) = &self.debits else { return Ok(()) };
+        // With no wildcard, so that no new kind of request passes by mistake.
+        let transfer = match request {
+            Request::Transfer(transfer) => transfer,
+            Request::Now
+            | Request::Open { .. }
+            | Request::Lookup(_)
+            | Request::Balances { .. }
+            | Request::Scan { .. } => return Ok(()),
         };
         let may_debit = |wallet| {
             let at = ranges.partition_point(|range| *range.end() < wallet);
@@ -160,6 +167,13 @@ impl Access {
         }
         let revoked = cluster.revoked_tokens();
         self.set(cluster.epoch, &cluster.tokens, |name| revoked.contains(name));
+    }
+
+    /// Ends the tokens that a file revokes, before it can be followed.
+    pub fn revoke(&self, cluster: &ClusterFile) {
+        let (table, revoked) = (self.table.load(), cluster.revoked_tokens());
+        let ended = table.permits.values().filter(|it| revoked.contains(it.name.as_str()));
+        ended.for_each(|permit| permit.set_end(Some(Denial::Revoked)));
     }
 
     fn set(&self, epoch: u32, grants: &[Grant], is_revoked: impl Fn(&str) -> bool) {

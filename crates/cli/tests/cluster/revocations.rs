@@ -1,0 +1,96 @@
+//! A revocation must reach a node that is in trouble, and must not stand in the way of a recovery.
+
+use meridian_client::{Cause, Courier, Role};
+use meridian_fleet::{Goal, PATIENCE, block_on, disk};
+
+use crate::harness::eventually;
+use crate::hosts::{Hosts, OPERATOR, layout};
+
+/// By the book, so that `old` is revoked. It goes on running.
+fn replace_and_revoke(hosts: &mut Hosts, old: &str, new: &str) {
+    hosts.replace(old, new);
+    hosts.wait_for(Goal::Settled);
+    hosts.run(OPERATOR, &format!("cert revoke {old}")).succeeds();
+}
+
+fn with_one_payment() -> Hosts {
+    let hosts = Hosts::start(&layout(1));
+    hosts.cluster.open(2, 100);
+    hosts.pay(1);
+    hosts.wait_for(Goal::Whole);
+    hosts
+}
+
+fn write_off(hosts: &Hosts, lost: &str) {
+    let line = format!("release --write-off {lost} --accept-data-loss");
+    eventually("the write-off is taken", || hosts.run(OPERATOR, &line).0.status.success());
+}
+
+#[test]
+fn a_write_off_says_what_to_do_about_a_revoked_node_that_still_runs() {
+    let mut hosts = with_one_payment();
+    replace_and_revoke(&mut hosts, "node2", "node3");
+    ["node0", "node1"].into_iter().for_each(|node| hosts.destroy(node));
+    let line = "release --write-off node0,node1 --accept-data-loss";
+    let refusal = || String::from_utf8(hosts.run(OPERATOR, line).0.stderr).unwrap();
+    eventually("the cause is named", || refusal().contains("no node listens to node2"));
+    hosts.power_off("node2");
+    write_off(&hosts, "node0,node1,node2");
+    hosts.boot("node0");
+    assert_eq!(hosts.balances(OPERATOR), [90, 110]);
+}
+
+#[test]
+fn a_power_cut_does_not_wait_for_a_revoked_node() {
+    let mut hosts = with_one_payment();
+    replace_and_revoke(&mut hosts, "node2", "node3");
+    let nodes = ["node0", "node1", "node2", "node3"];
+    nodes.into_iter().for_each(|node| hosts.power_off(node));
+    nodes.into_iter().for_each(|node| hosts.boot(node));
+    assert_eq!(hosts.balances(OPERATOR), [90, 110]);
+}
+
+#[test]
+fn a_revoked_node_with_the_only_copy_takes_over() {
+    let mut hosts = with_one_payment();
+    let backup = hosts.home("node2").join("backup");
+    hosts.host("node2").pause("node2").unwrap();
+    disk::copy(&hosts.data("node2"), &backup).unwrap();
+    hosts.host("node2").resume("node2").unwrap();
+    replace_and_revoke(&mut hosts, "node2", "node3");
+    let lost = ["node0", "node1", "node3"];
+    lost.into_iter().chain(["node2"]).for_each(|node| hosts.destroy(node));
+    std::fs::rename(backup, hosts.data("node2")).unwrap();
+    lost.into_iter().chain(["node2"]).for_each(|node| hosts.boot(node));
+    write_off(&hosts, "node0,node1,node3");
+    assert_eq!(hosts.balances(OPERATOR), [90, 110]);
+}
+
+#[test]
+fn revoked_hosts_that_are_restored_get_the_newest_file() {
+    let mut hosts = with_one_payment();
+    let founding = hosts.file(OPERATOR);
+    for (old, new) in [("node0", "node3"), ("node1", "node4"), ("node2", "node5")] {
+        replace_and_revoke(&mut hosts, old, new);
+        hosts.destroy(old);
+    }
+    for node in ["node0", "node1", "node2"] {
+        hosts.give(node, &founding);
+        hosts.boot(node);
+        eventually("the revoked node has the newest file", || hosts.file(node).epoch == 6);
+    }
+}
+
+/// As when the disk that holds the file is full. The node goes on serving, so it could go on paying.
+#[test]
+fn a_node_that_cannot_save_the_cluster_file_denies_a_revoked_token_all_the_same() {
+    let hosts = with_one_payment();
+    let founding = hosts.file("node2");
+    let payer = Courier::new(&founding, Role::Payer, PATIENCE).unwrap();
+    block_on(payer.fetch_any(2)).unwrap();
+    std::fs::remove_file(&founding.path).unwrap();
+    std::fs::create_dir(&founding.path).unwrap();
+    hosts.run(OPERATOR, "token revoke payer").succeeds();
+    let is_denied = || matches!(block_on(payer.fetch_any(2)), Err(Cause::Denied(_)));
+    eventually("node2 denies the token", is_denied);
+}
