@@ -59,3 +59,22 @@ The first model fenced first and then froze, and lost a commit in 651 states. A 
 - **An install does not end a restart's wait for backers** (`AN_INSTALL_ENDS_A_RESTART`). A late install from a first command reached a node that a second had fenced, and revived the first's generation.
 
 The freeze is saved, only the newest command may fence, and a replica installs only for the command that froze it last. The rule of backers needs no clock: a majority with voters that have rejoined, or every voter.
+
+## What an attack found
+The first four are planted faults that the models now catch. No run was found in which dropping alone loses a commit.
+
+- **The log's drop is not the clock's** (`THE_COMMIT_IS_THE_DROP`). A and C can commit C's drop while B has not heard of it. B and C then let out a time. After a power cut with B's disk old and C missing, A says that C is dropped, and a line begins too low.
+  So each of A and B must first stop witnessing with C, and only then send its proof. A machine saves "dropped" for the clock only once it has the other's.
+- **One old disk undoes a write-off** (`A_SURVIVOR_IS_REWOUND`). B and C are written off, and A goes on. A's disk is then put back to before its freeze, and B and C return. Every voter of the old generation is there, so it serves again.
+  In the model no replica reads the fence: only commands do. So a start must ask the census and the masters for a newer file, even if it hears every voter. And nothing may be installed until the fence has reached those that the lost would ask.
+- **That a replica has backed a named node must outlast its restart** (`A_MEETING_IS_NOT_SAVED`). The model kept it for free. It is enough that a restart changes the view, and so refuses the freeze.
+- **The census counts in the old file** (`COUNTS_IN_A_GROWN_FILE`). Six nodes grow to 18, so three may be untold. If all three are of the first six, two restored machines fool a census that does without two.
+  So "all but u" must hold among each earlier file's nodes before a group moves, also when one file follows another at once. The bound is then half of *that file's* nodes, and must be counted in machines: two founders of a cluster that has since grown to 600.
+
+By reading:
+
+- **A refusal is not silence.** A newer node turns away hosts whose certificates it has revoked. Today the census then waits. One that does without some nodes would count that node among them, though it is up and knows.
+- **The write-off's number needs a majority** of the active nodes, and with two of three lost there is none. The model's counter is always there. Two commands with one number would each install a log under the same generation.
+- **The model has no timestamps.** The lost leader may have served reads under a lease that no survivor logged, so the new generation must stamp above any such lease. Logs must be ranked by term before length.
+- **"Loses nothing" needs a survivor that has rejoined.** After a drop A has every commit, but not if it has rebooted since B died, for its disk may be old. The command must still ask for `--accept-data-loss` then. The model gives up whatever no survivor has, so it does not check this.
+- **A clean stop can turn a hiccup into a stop.** C is silent for a second just as A is told to stop, and is dropped. The group is then down for as long as A is, where today B and C would serve once C is back.

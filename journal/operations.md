@@ -45,3 +45,17 @@ Two rules were added on paper, before any check ran:
 
 - **A privileged debit that passes the limit waits for undecided debits.** It could otherwise commit below one of them, and overdraw a payment that was promised its money (`PRIVILEGE_DOES_NOT_WAIT`).
 - **A void passes a closed wallet.** Of two held wallets, one may have been captured to zero and closed.
+
+## What an attack found
+Reading the rules found no run that overdraws, or captures or refunds too much. But they leave these to whoever serves them:
+
+- **Anyone could capture a hold into a wallet of their own.** A capture may credit any wallet, and one without legs, like a void, names no debit. So a token's `--debits` must be checked against the *plan*, and a hold should name who may settle it.
+  The held wallet's token is the wrong one for that, since a shop captures its customer's hold. A privileged posting and a change of terms need roles too.
+- **A freeze can wait for ever.** It waits while any claim is open, and `Claims` has only steps that had a yes, so a waiting freeze holds nobody back. A thief who keeps two debits in flight is never frozen.
+  The same goes for a chargeback that passes the limit. Escrow must queue later steps behind them. The model checks no progress.
+- **A chargeback must wait for riders too.** It waits if `Undecided::debits` is above zero, and the engine's escrow counts that less what was drawn from credits. A wallet has 0, a credit of 100 is undecided, and a debit of 100 rides on it.
+  The sum is 0, so a chargeback of 50 passes, may commit first, and overdraws the rider. `Claims::before` counts the whole debit, and must go on doing so. Neither the model nor the races have riders that spend.
+- **Two captures can wait for each other,** one claimed at the wallet and the other at the hold's owner. The order of age must cover draws.
+- **All prepared no longer means committed.** Everything that infers an outcome from Prepares must call `Plan::decide`, also the search for half-applied transfers.
+- **A capture can take a wallet below its limit with no mark,** after a chargeback has spent the held money or the limit was lowered. That is meant, and the promise "no wallet passes its limit" must say so.
+- **An exchange can be refunded or captured in one currency alone,** since each leg has its own tally. A caller that wants both must send both.

@@ -14,6 +14,11 @@
 #define NODES 6
 #endif
 #define max(a, b) ((a) > (b) -> (a) : (b))
+/* NODES is the size of the old file. The share must hold of its nodes, however many the newer file has. */
+#ifdef COUNTS_IN_A_GROWN_FILE
+#define UNTOLD (3 * NODES / 6)
+#define MISSED (NODES / 2 - NODES / 6)
+#endif
 #ifndef UNTOLD
 #define UNTOLD max(1, NODES / 6)
 #endif

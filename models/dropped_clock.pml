@@ -5,7 +5,8 @@
  * stepped back, so a new line must begin above the proofs. One disk may be old, and nobody can tell which,
  * so beside a missing machine no line can begin today. Here it can if the missing one is dropped.
  *
- * A drop and its undoing are each one step of the two machines that stay, as dropping.pml shows them to be.
+ * A drop and its undoing are each one step of the two machines that stay. The log's commit is not such a step,
+ * since the dropped machine may be part of its majority. So the clocks need an exchange of their own.
  * Left out: how a clock joins (joining.pml), and more machines, where `support` must count only voters.
  */
 
@@ -40,6 +41,9 @@ inline change(n, p, to) {
     disk[n].dropped = to; disk[n].changes = changes;
 #ifdef ONE_MACHINE_READMITS
     disk[p].dropped = (to == NOBODY -> disk[p].dropped : to); disk[p].changes = (to == NOBODY -> disk[p].changes : changes)
+#elif defined(THE_COMMIT_IS_THE_DROP)
+    /* The third machine acknowledged its own drop, and p has not heard of it. */
+    disk[p].dropped = (to == NOBODY -> to : disk[p].dropped); disk[p].changes = (to == NOBODY -> changes : disk[p].changes)
 #else
     disk[p].dropped = to; disk[p].changes = changes
 #endif

@@ -9,6 +9,7 @@
  *
  * Raft is one step here: a majority of one generation's voters take their longest log, and commit one more entry.
  * Left out: elections, old disks (rejoin.pml), and the agreement on the cluster file (epoch.pml).
+ * A_SURVIVOR_IS_REWOUND shows that these rules alone do not withstand one old disk.
  */
 
 #ifndef N
@@ -75,6 +76,16 @@ end:
     do
     :: d_step { crashes < CRASHES && !has(down, n) ->
             crashes++; down = down | 1 << n; unbacked = unbacked | 1 << n;
+#ifdef A_MEETING_IS_NOT_SAVED
+            for (i : 1 .. COMMANDS) { has_met[i] = has_met[i] & ~(1 << n) }
+#endif
+#ifdef A_SURVIVOR_IS_REWOUND
+            if
+            :: crashes == CRASHES && generation[n] ->
+                generation[n] = 0; voters[n] = ALL; log[n] = 0; frozen_by[n] = 0; promised[n] = 0
+            :: else
+            fi;
+#endif
 #ifdef FREEZE_IS_NOT_SAVED
             frozen_by[n] = 0
 #endif
