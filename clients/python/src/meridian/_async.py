@@ -125,7 +125,9 @@ class AsyncClient:
     async def close(self) -> None:
         """Requests that are under way may finish."""
         if self._current is not None:
-            self._session().links.close()
+            session = self._session()
+            session.batcher.close()
+            session.links.close()
             self._current = None
             await asyncio.sleep(0)
 
@@ -145,7 +147,12 @@ class AsyncClient:
 
     def observe(self, timestamp: int) -> None:
         """Takes over what another client has `seen`."""
-        self._cluster.seen = max(self._cluster.seen, pb.Interval(earliest=timestamp).earliest)
+        if timestamp and not 10**17 <= timestamp < 2**63:
+            raise ValueError(f"{timestamp} is not a timestamp in nanoseconds")
+        self._note(operator.index(timestamp))
+
+    def _note(self, timestamp: int) -> None:
+        self._cluster.seen = max(self._cluster.seen, timestamp)
 
     async def _exchange(self, item: Item) -> Any:
         results = Results(1)
@@ -159,7 +166,7 @@ class AsyncClient:
         """Contains true time, with `earliest` above every transfer confirmed before the call."""
         tries, request = Tries(random.getrandbits(64), self._deadline()), ledger.NowRequest()
         reply = await _calls.read(self._session().links, tries, "Now", request, pb.Interval)
-        self.observe(reply.earliest)
+        self._note(reply.earliest)
         return Interval(reply.earliest, reply.latest)
 
     async def open_wallets(
@@ -181,7 +188,7 @@ class AsyncClient:
                 if opened.timestamp:
                     raise Unknown(f"only some of the wallets are open: {refused}") from None
                 raise
-            self.observe(reply.timestamp)
+            self._note(reply.timestamp)
             opened = Opened(max(opened.timestamp, reply.timestamp), opened.created + reply.created)
         return opened
 
@@ -223,7 +230,7 @@ class AsyncClient:
         links, tries = self._session().links, Tries(owner, self._deadline())
         reply = await _calls.read(links, tries, "Lookup", request, ledger.LookupReply)
         if reply.state == ledger.LookupReply.STATE_FINAL:
-            self.observe(reply.outcome.timestamp)
+            self._note(reply.outcome.timestamp)
             transfer = _wire.decode_transfer(reply.transfer)
             return Lookup("final", transfer, _wire.decode_outcome(reply.outcome))
         return Lookup("nothing" if reply.state == ledger.LookupReply.STATE_NOTHING else "pending")
@@ -263,7 +270,7 @@ class AsyncClient:
 
     async def _statement_pages(
         self, wallet: int, after: After, until: ReadAt
-    ) -> AsyncGenerator[list[Posting], None]:
+    ) -> AsyncGenerator[Iterator[Posting], None]:
         request = ledger.StatementRequest(wallet=wallet, period=_wire.encode_period(after, until))
         async with self._parts(
             "Statement", request, ledger.StatementPart, lambda part: len(part.lines)
@@ -271,11 +278,11 @@ class AsyncClient:
             async for part in parts:
                 if part.lines:
                     request.period.after_position.CopyFrom(part.lines[-1].position)
-                    yield [_wire.decode_posting(line) for line in part.lines]
+                    yield map(_wire.decode_posting, part.lines)
 
     async def _journal_pages(
         self, after: After, until: ReadAt
-    ) -> AsyncGenerator[list[Commit], None]:
+    ) -> AsyncGenerator[Iterator[Commit], None]:
         request = ledger.JournalRequest(period=_wire.encode_period(after, until))
         async with self._parts(
             "Journal", request, ledger.JournalPart, lambda part: len(part.commits)
@@ -283,9 +290,9 @@ class AsyncClient:
             async for part in parts:
                 if part.commits:
                     request.period.after_position.CopyFrom(_wire.position_of(part.commits[-1]))
-                    yield [_wire.decode_commit(commit) for commit in part.commits]
+                    yield map(_wire.decode_commit, part.commits)
 
-    async def _balance_pages(self, at: ReadAt) -> AsyncGenerator[list[WalletBalance], None]:
+    async def _balance_pages(self, at: ReadAt) -> AsyncGenerator[Iterator[WalletBalance], None]:
         def count(part: ledger.AuditPart) -> int:
             return sum(len(run.wallets) for run in part.balances)
 
@@ -294,7 +301,7 @@ class AsyncClient:
             async for part in parts:
                 for run in part.balances:
                     currencies = itertools.repeat(run.currency)
-                    yield list(map(WalletBalance, run.wallets, currencies, run.balances))
+                    yield map(WalletBalance, run.wallets, currencies, run.balances)
 
 
 def _openings(wallets: Iterable[int]) -> Iterator[tuple[int, ledger.OpenWalletsRequest]]:
@@ -309,7 +316,7 @@ def _openings(wallets: Iterable[int]) -> Iterator[tuple[int, ledger.OpenWalletsR
             yield chunk[0], ledger.OpenWalletsRequest(wallets=chunk)
 
 
-async def _rows(pages: AsyncGenerator[list[_Row], None]) -> AsyncGenerator[_Row, None]:
+async def _rows(pages: AsyncGenerator[Iterator[_Row], None]) -> AsyncGenerator[_Row, None]:
     async with contextlib.aclosing(pages):
         async for page in pages:
             for row in page:
