@@ -49,9 +49,9 @@ Its delay has lasted, so it is not one pause. A third node answers promptly, so 
 The windows failed because so starved a leader leaves some of them empty. The story below passes too now, in all 520 tellings, as `a_starved_leader_that_has_just_been_paused_loses_its_group`.
 A starved leader that says that it is busy is still believed until its word comes, and round trips of over 20 s are still ignored. No real cluster was tried.
 
-## What was left before that
+## What is left
 
-In seed 16229978 a leader that passed 5 kB/s kept its group, which served nothing for the 30 s that the seed allows. No answer was wrong.
+Before that mend, in seed 16229978, a leader that passed 5 kB/s kept its group, which served nothing for the 30 s that the seed allows. No answer was wrong.
 `is_hopeless` needs the leader's word that it is sick and a lag of over 1.5 s, both at once. This leader took 12 s to find itself sick, for a cause that was not found, and by then its queue was long.
 Its word came just after its round trips had passed 20 s. Those are taken for echoes from an earlier boot (`ROUND_TRIP_MS_MAX` in `lane/lag.rs`), so its lag faded to nothing, and its old heartbeats kept its followers loyal.
 
