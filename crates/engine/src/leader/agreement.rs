@@ -213,7 +213,7 @@ impl<B: Book> Leader<'_, B> {
         self.ledger.state.prepared.len() == 0
     }
 
-    fn has_usable_sums(&self) -> bool {
+    pub(super) fn has_usable_sums(&self) -> bool {
         !self.ledger.state.agreement.are_sums_spoiled && !self.tenure.has_unlogged_loss(self.ledger)
     }
 

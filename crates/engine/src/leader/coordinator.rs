@@ -236,6 +236,11 @@ impl<B: Book> Leader<'_, B> {
                 }
             }
             Vote::Fenced if attempt.inherited => self.abort(serial, Ending::Retry),
+            Vote::FencedAfterLoss(until) if attempt.inherited => {
+                let (prepare, has_third_group) = (attempt.prepare, attempt.participants.len() > 1);
+                self.reconcile_if_in_doubt(prepare, until, has_third_group);
+                self.abort(serial, Ending::Retry);
+            }
             // If we have been deposed, a later leader has ended the attempt, and what was found may be
             // a later one's. If we commit another entry and it is still open, its ending was written off.
             Vote::Recalled(found) if attempt.inherited => {
@@ -247,7 +252,7 @@ impl<B: Book> Leader<'_, B> {
             Vote::Recalled(_) | Vote::Outdated(_) => {}
             _ if attempt.inherited => {}
             // What it rode on there was aborted.
-            Vote::Fenced => self.abort(serial, Ending::Lost),
+            Vote::Fenced | Vote::FencedAfterLoss(_) => self.abort(serial, Ending::Lost),
             Vote::Busy => {
                 self.lane.counters.busy_votes += 1;
                 self.abort(serial, Ending::Retry);
@@ -356,7 +361,8 @@ impl<B: Book> Leader<'_, B> {
             // A leader that we cannot hear may have the Prepare, and its readers wait for this.
             if let Some(leader) = self.lane.route(group).or_else(|| self.lane.routes.silent(group))
             {
-                self.lane.tell(leader, group, LedgerMessage::Resolve { attempt: id, committed });
+                let resolution = self.resolution(id, committed);
+                self.lane.tell(leader, group, resolution);
             }
         }
         underway
@@ -388,8 +394,8 @@ impl<B: Book> Leader<'_, B> {
             .map(|decision| decision.outcome.timestamp);
         self.lane.counters.inquiry_commits += u64::from(committed.is_some());
         self.lane.counters.inquiry_aborts += u64::from(committed.is_none());
-        let attempt = self.ledger.own(serial);
-        self.lane.tell(from, participant, LedgerMessage::Resolve { attempt, committed });
+        let resolution = self.resolution(self.ledger.own(serial), committed);
+        self.lane.tell(from, participant, resolution);
     }
 
     pub(super) fn sweep_attempts(&mut self) {

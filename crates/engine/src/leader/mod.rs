@@ -12,6 +12,7 @@ mod escrow;
 mod hashing;
 mod legs;
 mod listing;
+mod lost_votes;
 mod opening;
 mod participant;
 mod prefetch;
@@ -101,6 +102,8 @@ pub struct Tenure {
     lease_asked: Timestamp,
     next_sequence: u64,
     next_prepare: PrepareNumber,
+    /// The Prepares below this are from earlier tenures.
+    inherited_below: PrepareNumber,
     watermark: Serial,
     /// Whether the group has less than its share of what the lane has yet to save. If so, turning
     /// its guests away would not relieve the lane.
@@ -178,6 +181,7 @@ impl Tenure {
                 0
             },
             next_prepare: state.prepared.next_number(),
+            inherited_below: state.prepared.next_number(),
             watermark: ledger.watermark(),
             is_saved_enough: true,
             escrow: Escrow::new(lane.profile.starving, lane.config.seed),
@@ -359,6 +363,9 @@ impl<B: Book> Leader<'_, B> {
             }
             LedgerMessage::Fence { attempt, trace } => self.fence(from, attempt, trace),
             LedgerMessage::Resolve { attempt, committed } => self.resolve(attempt, committed),
+            LedgerMessage::AbortedAfterLoss { attempt, until } => {
+                self.abort_guest_after_loss(attempt, until)
+            }
             LedgerMessage::Vote { vote: Vote::Outdated(term), .. } => self.hear_of_term(term),
             // It may be for another transfer, if that term's leader was restored from a snapshot.
             LedgerMessage::Vote { serial, vote: Vote::Prepared(_), .. }

@@ -87,6 +87,7 @@ fn bid<'a>(prepare: &Prepare, postings: &'a [Posting]) -> Bid<'a> {
 
 impl<B: Book> Leader<'_, B> {
     pub(super) fn vote(&mut self, to: Endpoint, attempt: AttemptId, vote: Vote) {
+        let vote = if matches!(vote, Vote::Fenced) { self.fenced_vote() } else { vote };
         let message =
             LedgerMessage::Vote { serial: attempt.serial, participant: self.group(), vote };
         self.lane.tell(to, attempt.owner, message);

@@ -23,6 +23,7 @@ use crate::ports::{Book, Disagreement, Reconciling};
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub enum AgreementRecord {
     /// The first record since the group gave up committed entries, or may have. It reconciles.
+    /// So it does before an Abort that may be due to another group's loss.
     HistoryLost {
         term: u64,
     },

@@ -66,6 +66,7 @@ impl Recipient {
             LedgerMessage::Resolve { attempt, committed } => {
                 self.is_other(attempt.owner) && committed.is_none_or(is_stamp)
             }
+            LedgerMessage::AbortedAfterLoss { attempt, .. } => self.is_other(attempt.owner),
             LedgerMessage::Vote { participant, vote, .. } => {
                 let stamp = match vote {
                     Vote::Prepared(at) | Vote::Upheld(at) | Vote::Declined { at, .. } => Some(at),

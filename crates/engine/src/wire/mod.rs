@@ -336,6 +336,11 @@ pub enum LedgerMessage {
         participant: GroupId,
         finding: Finding,
     },
+    /// [`Self::Resolve`] for an abort, from a group that may have lost commits from before `until`.
+    AbortedAfterLoss {
+        attempt: AttemptId,
+        until: Timestamp,
+    },
 }
 
 /// Asks whether the wallets of these legs are open at `stamp`, and hold `currency`.
@@ -513,6 +518,8 @@ pub enum Vote {
     Upheld(Timestamp),
     /// The attempt is ignored, since its owner's group has been in this later term.
     Outdated(u64),
+    /// [`Self::Fenced`], from a group that has lost history. It may have voted for an attempt that began before this time.
+    FencedAfterLoss(Timestamp),
 }
 
 impl Message {

@@ -3,6 +3,7 @@
 mod disagreements;
 mod half_applied;
 mod invalid;
+mod lost_votes;
 mod missed_aborts;
 mod overflow;
 mod story;
