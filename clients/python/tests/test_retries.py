@@ -27,16 +27,16 @@ class StandIn(ledger_pb2_grpc.LedgerServicer):
         return ledger.RoutesReply()
 
     def Exchange(self, batches, context):
-        columns = next(batches).transfers
-        self.batches.append(columns)
-        failure = self.judge(context)
-        if failure is LOST:
-            context.abort(grpc.StatusCode.UNAVAILABLE, "failed")
-        elif failure is CONFIRMED:
-            timestamps = [9] * len(columns.tags)
-            yield ledger.Answers(confirmed={"tags": columns.tags, "timestamps": timestamps})
-        else:
-            yield ledger.Answers(failed=[{"tags": columns.tags, "failure": failure}])
+        for columns in (batch.transfers for batch in batches):
+            self.batches.append(columns)
+            failure = self.judge(context)
+            if failure is LOST:
+                context.abort(grpc.StatusCode.UNAVAILABLE, "failed")
+            elif failure is CONFIRMED:
+                timestamps = [9] * len(columns.tags)
+                yield ledger.Answers(confirmed={"tags": columns.tags, "timestamps": timestamps})
+            else:
+                yield ledger.Answers(failed=[{"tags": columns.tags, "failure": failure}])
 
     def judge(self, context):
         self.arrivals.append(time.monotonic())
@@ -203,9 +203,12 @@ def test_transfers_that_are_awaited_together_share_a_batch(node, tmp_path):
 
 
 def test_a_request_carries_the_highest_timestamp_seen(node, client):
-    client.observe(5)
     assert client.transfer(PAYMENT) and client.transfer(PAYMENT)
-    assert (node.batches[0].seen, node.batches[-1].seen, client.seen) == ([5], [9], 9)
+    assert (node.batches[0].seen, node.batches[-1].seen, client.seen) == ([0], [9], 9)
+    client.observe(2 * 10**18)
+    assert client.transfer(PAYMENT) and node.batches[-1].seen == [2 * 10**18]
+    with pytest.raises(ValueError, match="nanoseconds"):
+        client.observe(int(time.time()))
 
 
 def test_a_retry_is_the_same_transfer_although_its_legs_were_changed_meanwhile(node, client):
