@@ -38,3 +38,11 @@ Under `peak`, all of `Ledger::apply`, in which the sums are added, was 2.9% of t
 - A group that begins its sums again forgives all that came before. So a restore is missed if a write-off of either group comes before their first comparison.
   So it is too if a group that has skipped terms before is restored, and skips past a lost term before it has compared.
 - With 2,000 groups a lap takes 250 s. A restored group is found at once only if it has lost something that it shared with its first 64 peers.
+- By argument: if B is written off between A's backup and A's restore, A takes B's new sums as a baseline. Only B stops, and A does not reconcile.
+
+## The attack
+It found one way to stop healthy groups, after the [write-off of a third](half-applied.md#the-attack-groups-that-were-not-written-off), which is mended. These were checked by reading, and gave nothing:
+
+- **Format 24, with checkpoints at different indexes.** The replicas' sums do differ at first. But one that loaded an old checkpoint never compares before it has logged a restart of the sums, which clears them on all, and one with no checkpoint has the true sums.
+- **A deposed leader.** Its safe time is below any later restart of the sums, and its record of a lost term can never commit.
+- **Late commits and riders.** Each holds its group's safe time below it until its Commit is in the log.

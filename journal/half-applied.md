@@ -40,6 +40,26 @@ Three nodes on four shared cores, in the dev profile. One node falls a second be
 The three changes were made together, and not measured apart. With 2,000 groups on those nodes, which is four million pairs, all were whole 26 s after `release` began.
 After the restore of six folders, `resume --all` took 0.7 s and recorded 328 transfers, just as many as `audit --transfers` called "posted but not in the journal".
 
+## The attack: groups that were not written off
+Only the group that lost history reconciled. But a leader posts a commit ahead of its log, so a write-off can also change what *another* group's next leader decides.
+That takes no extra fault if the two dead machines also led that group. `sim/tests/commit/lost_votes.rs` has the stories.
+
+| what the write-off took | what followed |
+|---|---|
+| A participant's vote, in a transfer among three groups | The owner's successor aborted what the third group had posted. Both healthy groups then stopped for a disagreement, and a resend that came first paid twice. |
+| A credit that a confirmed transfer had ridden on | The same, and the resend got a final *decline*, although its payee had been paid. |
+
+The first story paid twice in none of 30 seeds at first: among three idle groups the comparison won the race by some tens of milliseconds. With the first sums lost it did. Under load no such help is needed, as the last paragraph shows.
+
+| mend | |
+|---|---|
+| The successor commits if any participant has posted | It would have to wait for all of them in every failover, and a rider would overdraw. |
+| Every group reconciles at any write-off | No frames change, but the order between that and the abort is a race, and one dead group would stop all. |
+| **The group that lost history says so with its "no"** | Chosen. It adds two kinds of message and no record. Without a write-off or a resume neither is ever sent. |
+
+The price is that a healthy group can turn read-only after another's write-off, until all have answered or it is resumed. It also begins its sums again.
+A story of 180 transfers with riders, one write-off and two lost leaders failed in 20 of 60 seeds without the mend: 19 with stopped groups, and one with a wallet paid twice. With it, 500 seeds pass.
+
 ## What is left
 - A lane reads about 40,000 changed wallets a second. A loss of hours in a large ledger keeps its group read-only for minutes.
 - The identities are kept in the group's state, at 32 bytes each in memory and in every checkpoint. A survivor that was hours behind under a heavy load would have millions. They belong in the book's runs, whose layout this release keeps.

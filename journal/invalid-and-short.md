@@ -27,3 +27,5 @@ If a participant declines while a third group has yet to vote, the attempt is ab
 | 6 nodes in 3 regions, 2,000/s | 62.8 to 62.8 | 64.7 to 64.8 | 3.922 to 3.932 |
 
 A decline also needs more to be up. While no replica of a payee's group answers, the transfer ends `unknown`, as a funded one does.
+
+**The attack** was by reading, and found nothing. A wallet whose opening is under way at the stamp gets "busy", and one that is opened above the stamp a refusal. Neither uses up the id.

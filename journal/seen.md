@@ -25,3 +25,5 @@ A flood of false values can fill those 256 places. That harms only a request whi
 The seeds' copies of the real client do send it, and their plain callers do not.
 
 **The tests** are `sim/tests/clocks/seen.rs` and `cli/tests/cluster/seen.rs`. The two stories stay as `limit_` tests for a second client.
+
+**The attack** was by reading, and found nothing. A false value reaches no log and no other request's stamp, and the Rust client takes its own only from answers that have passed the gate.

@@ -44,3 +44,6 @@ The first ring has a tail that its four seeds do not show, with or without a thi
   That leaves a lane that has never heard a retired node which still serves.
 
 **What is assumed.** The masters' check needs `liars + 1` of them. A master on a frozen machine is a liar, so two such are within the default of 2, and beyond a smaller setting.
+
+**The attack** found nothing. `sim/tests/clocks/hurried.rs` sends transfers and reads to regions of two while all sources step by 3 ms to 2 s either way, and while one front's clock is wrong by 2 ms to 40 s.
+A stamp that one clock raises after the check only lengthens commit-wait, which still takes two. The retired node that a lane has never heard was not tried.

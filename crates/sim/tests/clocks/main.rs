@@ -4,6 +4,7 @@ mod bank;
 mod blind;
 mod far_ahead;
 mod frozen;
+mod hurried;
 mod joining;
 mod known_bugs;
 mod old_disks;

@@ -1,6 +1,6 @@
 //! A group is written off, and forgets a vote or a credit by which another's last leader has committed a transfer.
 
-use meridian_model::{GroupId, Reply, Verdict, WalletId};
+use meridian_model::{Failure, GroupId, Reply, Verdict, WalletId, scatter};
 use meridian_sim::{CallId, Cut, Fault, Violation};
 use meridian_time::Span;
 
@@ -113,5 +113,63 @@ fn a_rider_that_is_aborted_for_a_lost_credit_is_neither_declined_nor_posted_agai
     assert_eq!(story.repeat(rider), story.half_applied(rider));
     assert_eq!(story.balances(&[alice, bob, carol]), [100, 0, 9]);
     assert_eq!((story.count("disagreements"), story.world.unsettled()), (0, None));
+    Ok(())
+}
+
+/// Three wallets pass on money that they barely have, so many ride. Each transfer also pays 1 into a
+/// wallet of its own, which shows how often it was posted.
+fn write_off_under_load(seed: u64) -> Result<usize, Violation> {
+    const EACH: usize = 60;
+    let mut story = Story::begin(seed)?;
+    let wallets = [0, 1, 2].map(|group| {
+        story.open(
+            group,
+            std::array::from_fn::<_, { EACH + 1 }, _>(|it| if it == 0 { 400 } else { 0 }),
+        )
+    });
+    let mut draws = (seed << 32..).map(|it| scatter(it) as usize);
+    let mut draw = |below: usize| draws.next().unwrap() % below;
+    let ([a1, a2, a3], [b1, b2, b3], [c1, c2, c3]) =
+        (story.nodes(0), story.nodes(1), story.nodes(2));
+    let (lag_at, mute_at) = (draw(2 * EACH), [0; 2].map(|_| 3 * EACH - 1 - draw(30)));
+    let mut sent = vec![];
+    for turn in 0..3 * EACH {
+        let (payer, marker) = (draw(3), wallets[turn % 3][1 + turn / 3]);
+        let (payee, amount) = ((payer + 1 + draw(2)) % 3, 100 + draw(200) as i64);
+        let mut legs = [(wallets[payer][0], -amount), (wallets[payee][0], amount - 1), (marker, 1)];
+        legs.swap(0, draw(3));
+        sent.push((story.send_by([b3, c3][draw(2)], &legs), marker));
+        story.wait(Span::from_micros(draw(600) as i64))?;
+        if turn == lag_at {
+            story.stop(&[a3]);
+        }
+        for (at, leader, followers) in [(mute_at[0], b1, [b2, b3]), (mute_at[1], c1, [c2, c3])] {
+            if turn == at {
+                story.mute(leader, &followers);
+            }
+        }
+    }
+    story.stop(&[a1, a2, b1, c1]);
+    story.write_off(&[a1, a2])?;
+    assert_eq!((story.count("disagreements"), story.world.unsettled()), (0, None), "seed {seed}");
+    let mut half_applied = 0;
+    for (call, marker) in sent {
+        let (reply, paid) = (story.repeat(call), story.balances(&[marker])[0]);
+        let is_half_applied = matches!(reply, Reply::Failed(Failure::HalfApplied { .. }));
+        let is_confirmed = matches!(reply, Reply::Transfer(it) if it.verdict == Verdict::Confirmed);
+        assert!(
+            paid <= i64::from(is_confirmed || is_half_applied),
+            "seed {seed}: {paid}, {reply:?}"
+        );
+        half_applied += usize::from(is_half_applied);
+    }
+    Ok(half_applied)
+}
+
+#[test]
+fn a_write_off_beside_two_lost_leaders_under_load_pays_nobody_twice_and_stops_no_group() -> Ending {
+    for seed in 1..=30 {
+        assert!(write_off_under_load(seed)? > 0, "seed {seed} lost nothing");
+    }
     Ok(())
 }
