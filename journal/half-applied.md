@@ -58,7 +58,7 @@ The first story paid twice in none of 30 seeds at first: among three idle groups
 | **The group that lost history says so with its "no"** | Chosen. It adds two kinds of message and no record. Without a write-off or a resume neither is ever sent. |
 
 The price is that a healthy group can turn read-only after another's write-off, until all have answered or it is resumed. It also begins its sums again.
-A story of 180 transfers with riders, one write-off and two lost leaders failed in 20 of 60 seeds without the mend: 19 with stopped groups, and one with a wallet paid twice. With it, 500 seeds pass.
+A story of 180 transfers with riders, one write-off and two lost leaders failed in 20 of 60 seeds without the mend: 19 in which groups stopped or did not settle, and one with a wallet paid twice. With it, 500 seeds pass.
 
 ## What is left
 - A lane reads about 40,000 changed wallets a second. A loss of hours in a large ledger keeps its group read-only for minutes.
