@@ -1,4 +1,4 @@
-//! A time master's answers. All that it keeps for a client is a node's tally (see [`counters`]), so a
+//! A time master's answers. All that it keeps for a client is a node's counts (see [`reminders`]), so a
 //! replayed request costs one more answer, which its receiver drops.
 //!
 //! Invariant, unless it is told to lie: true time was within the stated bound of `receive` when the

@@ -74,7 +74,7 @@ fn remind(state: &State, socket: &StampedSocket, due: &[Reminder], masters: &[St
     }
 }
 
-/// Returns the answers that are for the [`Reminding`].
+/// Returns the answers that are for the [`Reminding`](super::Reminding).
 fn exchange(state: &mut State, socket: &mut StampedSocket) -> Vec<(String, Reminder)> {
     let mut answers = vec![];
     while let Some((source, request)) = state.client.poll_transmit(state.counter()) {
