@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import signal
+import socket
 import subprocess
 import tomllib
 from collections.abc import Iterator
@@ -41,6 +42,9 @@ class Driver:
 class Cluster:
     def __init__(self, folder: Path) -> None:
         self._folder, self._drivers = folder, list[Driver]()
+        # It never listens, so it refuses every connection.
+        self._dead = socket.socket()
+        self._dead.bind(("127.0.0.1", 0))
 
     def run(self, *words: object) -> str:
         environment = {**os.environ, "MERIDIAN_CLUSTER": str(self._folder / "cluster.toml")}
@@ -69,7 +73,8 @@ class Cluster:
         nodes = tomllib.loads((self._folder / "cluster.toml").read_text())["nodes"]
         secrets = self._folder / "secrets"
         token = token or (secrets / "operator.token").read_text().strip()
-        arguments = [f"127.0.0.1:1,{nodes[0]['api']}", str(secrets / "ca.pem"), token]
+        addresses = f"127.0.0.1:{self._dead.getsockname()[1]},{nodes[0]['api']}"
+        arguments = [addresses, str(secrets / "ca.pem"), token]
         self._drivers.append(Driver(name, [*arguments, str(timeout_ms)]))
         return self._drivers[-1]
 
@@ -77,6 +82,7 @@ class Cluster:
         for driver in self._drivers:
             driver.process.send_signal(signal.SIGKILL)
             driver.process.communicate()
+        self._dead.close()
         self.run("down", "--dir", self._folder)
 
 

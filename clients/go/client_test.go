@@ -175,7 +175,12 @@ func TestARequestCarriesTheHighestTimestampSeen(t *testing.T) {
 }
 
 func TestATransferThatNeverLeftIsRefused(t *testing.T) {
-	client, _ := New(Options{Addresses: []string{"127.0.0.1:1"}, Timeout: 300 * time.Millisecond})
+	dead, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	dead.Close()
+	client, _ := New(Options{Addresses: []string{dead.Addr().String()}, Timeout: 300 * time.Millisecond})
 	defer client.Close()
 	if _, err := client.Transfer(t.Context(), payment); !errors.Is(err, ErrRefused) {
 		t.Error(err)

@@ -6,6 +6,7 @@ import multiprocessing
 import os
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import threading
@@ -118,8 +119,10 @@ def test_an_async_client_needs_only_an_address_a_ca_and_a_token(client, cluster)
     secrets, nodes = cluster.parent / "secrets", tomllib.loads(cluster.read_text())["nodes"]
     options = {"ca": secrets / "ca.pem", "token": (secrets / "payer.token").read_text()}
 
+    with socket.create_server(("127.0.0.1", 0)) as dead:
+        addresses = [f"127.0.0.1:{dead.getsockname()[1]}", nodes[1]["api"]]
+
     async def pay():
-        addresses = ["127.0.0.1:1", nodes[1]["api"]]
         async with meridian.AsyncClient(addresses=addresses, timeout=PATIENT, **options) as client:
             transfers = [Transfer(id, {60: -1, 61: 1}) for id in range(100)]
             assert all(await asyncio.gather(*map(client.transfer, transfers)))

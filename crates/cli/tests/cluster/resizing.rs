@@ -4,8 +4,8 @@ use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 
 use meridian_client::{Client, Credentials, Error, Options, Role, SetupError};
-use meridian_cluster::{Change, LocalLayout};
-use meridian_fleet::{Goal, Lifetime, PATIENCE, block_on, disk, spawn};
+use meridian_cluster::{Address, Change, LOOPBACK, LocalLayout};
+use meridian_fleet::{Goal, Lifetime, PATIENCE, Ports, block_on, disk, spawn};
 use meridian_model::ReadAt;
 
 use crate::harness::{BINARY, Cluster, assert_sound, eventually, small, transfer};
@@ -124,7 +124,8 @@ fn a_client_that_was_given_one_address_outlives_every_node_that_it_first_knew() 
     let mut cluster = Cluster::start();
     cluster.open(2, 10);
     let (file, secrets) = (cluster.fleet.cluster(), cluster.fleet.cluster().secrets().unwrap());
-    let addresses = ["127.0.0.1:1".parse().unwrap(), file.nodes[1].api.clone()];
+    let unused = Ports::reserve(1).unwrap();
+    let addresses = [Address::new(LOOPBACK, unused.base), file.nodes[1].api.clone()];
     let connect = |token: &str| {
         let credentials = Credentials { ca_pem: secrets.ca_pem().unwrap(), token: token.into() };
         let options = Options { deadline: PATIENCE, ..Options::default() };
