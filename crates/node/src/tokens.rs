@@ -25,6 +25,7 @@ const COPYING: Duration = Duration::from_secs(1);
 
 pub struct TokenFile {
     file: File,
+    path: PathBuf,
     copy: PathBuf,
     /// With the place and the lane of each.
     found: Vec<(u64, u16, KeptTokens)>,
@@ -50,7 +51,7 @@ impl TokenFile {
             decode(record).map(|(lane, tokens)| (place, lane, tokens))
         });
         let (found, next_place) = (found.collect(), (records.len() as u64).into());
-        Ok(Arc::new(Self { file, copy, found, next_place }))
+        Ok(Arc::new(Self { file, path: path.into(), copy, found, next_place }))
     }
 
     /// In place, since each record has its own checksum.
@@ -101,8 +102,10 @@ impl LaneTokens {
         let Some(kept) = &self.file else { return };
         let next = || kept.next_place.fetch_add(1, Relaxed);
         let offset = *self.places.entry(tokens.peer).or_insert_with(next) * RECORD_BYTES as u64;
-        // Only the first write to a page needs room, so a failure leaves no older record behind.
-        let _ = kept.file.write_all_at(&encode(self.lane, tokens), offset);
+        if kept.file.write_all_at(&encode(self.lane, tokens), offset).is_err() {
+            // The next process would begin this link again in the line of the others, and seem to have forked.
+            let _ = fs::remove_file(&kept.path);
+        }
     }
 }
 
@@ -121,6 +124,22 @@ fn decode(record: &[u8; RECORD_BYTES]) -> Option<(u16, KeptTokens)> {
     let (own_lane, node, lane, mark_id, own, heard) =
         borsh::BorshDeserialize::deserialize(&mut body).ok()?;
     Some((own_lane, KeptTokens { peer: Endpoint { node, lane }, mark_id, own, heard }))
+}
+
+#[test]
+fn a_record_that_cannot_be_written_leaves_the_next_process_no_line_to_go_on_in() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("tokens");
+    let open = || TokenFile::open(&path, folder.path()).unwrap();
+    let own = meridian_engine::Token { line: 1, round: 5, salt: 2 };
+    let of = |node| KeptTokens { peer: Endpoint { node, lane: 0 }, mark_id: 9, own, heard: own };
+    LaneTokens::new(Some(open()), 0, drop).keep(of(1));
+    let file = Arc::into_inner(open()).unwrap();
+    assert_eq!(file.found.len(), 1);
+
+    let unwritable = TokenFile { file: File::open(&path).unwrap(), ..file };
+    LaneTokens::new(Some(unwritable.into()), 0, drop).keep(of(2));
+    assert!(open().found.is_empty());
 }
 
 #[test]

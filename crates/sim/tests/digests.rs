@@ -1,6 +1,9 @@
 //! A replica whose ledger is wrong, although every checksum holds, must be found whether or not its
 //! group has anything to do. Only one that is known to be wrong may be replaced.
 
+#[path = "digests/catching_up.rs"]
+mod catching_up;
+
 use meridian_engine::{GroupStatus, Limits, Role, Rule};
 use meridian_model::*;
 use meridian_sim::{

@@ -92,6 +92,8 @@ pub struct Links {
     links: FxHashMap<Endpoint, Link>,
     /// Those whose tokens have changed in this turn, and are to be kept.
     unkept: Vec<Endpoint>,
+    /// The line of tokens in which each kept link begins.
+    kept_line: u32,
     filling: Vec<Endpoint>,
     /// Those that were promised a sequel, and when we next see to it.
     streams: Vec<Endpoint>,
@@ -112,6 +114,7 @@ impl Links {
             bereft: vec![],
             links: FxHashMap::default(),
             unkept: vec![],
+            kept_line: tokens::new_line(boot, true),
             filling: vec![],
             streams: vec![],
             streams_at: Monotonic::ZERO,
@@ -139,6 +142,9 @@ impl Links {
             link.frame = self.spare.pop().unwrap_or_else(|| Vec::with_capacity(FRAME_BYTES_FIRST));
             link.frame.resize(Header::BYTES, 0);
             self.filling.push(to);
+        }
+        if matches!(message, Message::Replica { .. } | Message::Digests { .. }) {
+            link.tokens.keep();
         }
         link.urgent |= is_urgent;
         link.must_leave |= matches!(message, Message::Replica { .. });

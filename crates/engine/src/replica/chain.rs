@@ -44,6 +44,15 @@ fn chain((term, checksum): (u64, u64), entry: &Entry) -> u64 {
     }
 }
 
+/// Whether these entries, as read from the disk, are those for which their checksums were worked out.
+pub fn are_intact(mut before: (u64, u64), entries: &[Entry]) -> bool {
+    entries.iter().all(|entry| {
+        let (found, saved) = (chain(before, entry), checksum_of(entry));
+        before = (entry.term, saved);
+        found == saved || found == UNCHAINED || saved == UNCHAINED
+    })
+}
+
 /// What a start keeps of its log after a fork. The rest may be second entries that no peer can contradict, such as a
 /// transfer below a read of the undone time. The node counts as an old disk, so it may lose them even if they are not.
 pub fn without_own_tail<'a>(
@@ -124,6 +133,8 @@ impl Replica {
 
     /// Raft skips the entries of an append that we seem to have. Returns the index of the first that is not ours.
     fn first_unlike(&self, append: &Message, before: Option<Checksum>) -> Option<u64> {
+        // A deposed leader's last appends may leave after it has replaced the entry that they follow.
+        let before = before.filter(|it| it.entry.term == append.log_term);
         let mut last = (append.log_term, before.map_or(UNCHAINED, |it| it.value));
         let is_held = |it: &&Entry| self.raft.raft.raft_log.match_term(it.index, it.term);
         let mut checksums = append.entries.iter().take_while(is_held).map(|entry| {

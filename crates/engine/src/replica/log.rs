@@ -9,7 +9,7 @@ use meridian_model::GroupId;
 use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
 
-use super::chain::{UNCHAINED, checksum_of};
+use super::chain::{UNCHAINED, are_intact, checksum_of};
 use crate::ports::{EntryInfo, ReplicaState, Unreadable};
 use crate::wire::{LogEnd, Members};
 
@@ -246,7 +246,13 @@ impl raft::Storage for Log {
             } else {
                 let end = high.min(first_cached);
                 let read = (self.reader)(self.group, next, end, max - bytes, can_wait);
-                let Ok(read) = read else {
+                // A follower that took a wrong entry from us would be a second vote for it.
+                let term = self.term(next - 1)?;
+                let is_sound = |it: &Vec<Entry>| {
+                    let is_to_be_sent = context.can_async() && !it.is_empty();
+                    !is_to_be_sent || are_intact((term, self.checksum(next - 1)), it)
+                };
+                let Some(read) = read.ok().filter(is_sound) else {
                     self.is_damaged.set(true);
                     entries.push(Entry { index: next, term: self.term(next)?, ..Entry::default() });
                     break;

@@ -10,6 +10,7 @@ mod late_answers;
 mod leaders;
 mod learners;
 mod look_alikes;
+mod newcomers;
 mod old_hosts;
 mod reboots;
 mod recovery;

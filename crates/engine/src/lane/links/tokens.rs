@@ -6,6 +6,10 @@
 //!
 //! A token is kept before it is sent, so a crash forgets none. A lost, late or repeated frame brings only an older
 //! one. So nothing but a restore gives an echo that the lane has never sent. `models/tokens.pml` has the argument.
+//!
+//! All of a lane's kept links begin in one line, which lasts as long as the mark. So a peer that first heard the
+//! machine after the snapshot has evidence too: the restored machine begins that link again, in the same line.
+//! Other links have lines of their own, which a restart ends. `models/lines.pml` has this part.
 
 use meridian_model::Endpoint;
 use meridian_time::Monotonic;
@@ -15,6 +19,14 @@ use super::Links;
 use crate::ports::{Effect, KeptTokens, Token};
 use crate::timing;
 use crate::wire::Header;
+
+/// The bit by which a line shows that its link is kept.
+const KEPT: u32 = 1;
+
+/// Never 0, which stands for none.
+pub fn new_line(random: u64, is_kept: bool) -> u32 {
+    ((random >> u32::BITS) as u32 & !KEPT).max(KEPT + 1) | u32::from(is_kept)
+}
 
 #[derive(Default)]
 pub struct Tokens {
@@ -37,15 +49,26 @@ impl Tokens {
         token.line != self.heard.line || token.round > self.heard.round || token == self.heard
     }
 
+    /// Returns whether the link was not kept until now. Its next frame is then in the lane's line.
+    #[inline]
+    pub fn keep(&mut self) -> bool {
+        let is_new = !std::mem::replace(&mut self.is_kept, true);
+        if is_new {
+            self.own = Token::default();
+        }
+        is_new
+    }
+
     /// Returns whether it is a new one.
-    fn draw_if_due(&mut self, now: Monotonic, random: impl FnOnce() -> u64) -> bool {
+    fn draw_if_due(&mut self, now: Monotonic, kept_line: u32, random: impl Fn() -> u64) -> bool {
         if self.own.line != 0 && (!self.is_echoed || now < self.draws_after) {
             return false;
         }
         let (Token { line, round, .. }, random) = (self.own, random());
         let (line, round) = match round.checked_add(1) {
             Some(next) if line != 0 => (line, next),
-            _ => (((random >> u32::BITS) as u32).max(1), 0),
+            Some(_) if self.is_kept => (kept_line, 0),
+            _ => (new_line(random, self.is_kept), 0),
         };
         self.own = Token { line, round, salt: random as u16 };
         (self.is_echoed, self.draws_after) = (false, now + timing::SWEEP);
@@ -57,12 +80,15 @@ impl Links {
     /// Before the first turn.
     pub fn recall_tokens(&mut self, kept: KeptTokens, mark_id: u32) {
         let own = if kept.mark_id == mark_id { kept.own } else { Token::default() };
+        if own.line != 0 {
+            self.kept_line = own.line;
+        }
         let tokens = Tokens { own, heard: kept.heard, is_kept: true, ..Tokens::default() };
         self.links.entry(kept.peer).or_default().tokens = tokens;
     }
 
     pub fn keep_tokens(&mut self, peer: Endpoint) {
-        if !std::mem::replace(&mut self.links.entry(peer).or_default().tokens.is_kept, true) {
+        if self.links.entry(peer).or_default().tokens.keep() {
             self.unkept.push(peer);
         }
     }
@@ -80,8 +106,10 @@ impl Links {
         tokens.is_echoed |= header.echoed_token == tokens.own;
         let (token, heard) = (header.token, tokens.heard);
         let follows = tokens.follows(token);
-        // A late frame from an earlier line must not displace what we know of the present one.
-        if follows && token != heard && (token.line == heard.line || is_fresh) {
+        // A late frame from an earlier line must not displace what we know of the present one. Nor must a
+        // restored machine that has yet to keep this link.
+        let may_begin_line = is_fresh && token.line & KEPT >= heard.line & KEPT;
+        if follows && token != heard && (token.line == heard.line || may_begin_line) {
             tokens.heard = token;
             self.unkept.extend(tokens.is_kept.then_some(from));
         }
@@ -95,7 +123,7 @@ impl Links {
             let tokens = &mut self.links.get_mut(&to).expect("it has a frame").tokens;
             let link = u64::from(to.node) << u16::BITS | u64::from(to.lane);
             let random = || xxh3_64_with_seed(&counter.as_nanos().to_le_bytes(), self.boot ^ link);
-            if tokens.draw_if_due(now, random) && tokens.is_kept {
+            if tokens.draw_if_due(now, self.kept_line, random) && tokens.is_kept {
                 self.unkept.push(to);
             }
         }
@@ -116,15 +144,15 @@ fn a_token_follows_an_echo_and_a_line_ends_before_its_rounds_wrap() {
     let last = Token { line: 7, round: u32::MAX - 1, salt: 1 };
     let (mut tokens, later) =
         (Tokens { own: last, ..Tokens::default() }, Monotonic::ZERO + timing::SWEEP);
-    assert!(!tokens.draw_if_due(later, || 2));
+    assert!(!tokens.draw_if_due(later, 1, || 2));
     tokens.is_echoed = true;
-    assert!(tokens.draw_if_due(Monotonic::ZERO, || 2));
+    assert!(tokens.draw_if_due(Monotonic::ZERO, 1, || 2));
     assert!(!tokens.has_never_sent(last) && !tokens.has_never_sent(tokens.own));
     assert!(tokens.has_never_sent(Token { salt: 3, ..tokens.own }));
 
     let before = tokens.own;
     tokens.is_echoed = true;
-    assert!(tokens.draw_if_due(later, || 8 << u32::BITS));
+    assert!(tokens.draw_if_due(later, 1, || 8 << u32::BITS));
     assert_eq!((tokens.own.line, tokens.own.round), (8, 0));
     assert!(!tokens.has_never_sent(before));
 }
