@@ -22,4 +22,11 @@ The window is from the copy until about 4 s after it has caught up. Beside a dea
 **A breach that the leader missed.** Followers now send their digests as soon as they find a breach. One voter is enough if it has a digest in common with the leader, since the log is then the group's.
 A leader still takes transfers until a follower has applied the entry. To close that, every confirmation would have to wait for a follower's check.
 
+**The attack: a log is copied too.** C is down while A and B commit an entry. It goes wrong in A's log, and A restarts and leads a new term. C catches up from A's log, so it has A's fault and no source.
+The chained checksums do not show that, since they start anew in each term and the append goes past that point. The simulator's check of one log objected when C took the entry (`digests/catching_up.rs`).
+Counting every follower as a copy of its leader would leave no separate votes. So a leader checks each entry that it reads from the disk for a follower against the saved checksum, and a mismatch is damage to its own log.
+That costs one more hash, and only while a follower catches up. It does not cover entries of format 24, which have no checksum, nor an entry that goes wrong while it is still in the leader's memory.
+
+Read, and found sound: a checkpoint of format 24 that names no source, a copy of a copy, a restart just after a copy, and a move with four voters. No ordinary fault was found that makes digests differ, and only that starts a dispute.
+
 **Tests.** In `sim/tests/digests.rs`: `a_copy_of_a_wrong_leader_does_not_outvote_the_right_replica`, `a_confirmed_copy_helps_its_source_to_outvote_a_wrong_replica` and `one_follower_with_the_leaders_digest_stops_it_beside_a_dead_one`.

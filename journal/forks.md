@@ -53,6 +53,28 @@ The test now allows 5 s for that. It has 16 seeds, and looks ten times a second 
 No seed may find a fork or a differing entry, since their hosts give the signal. None of 1,000 did.
 With the signal switched off by hand, 700 seeds found 150 forks, and none panicked or stalled. Four broke the rule of one log. Three of those cut a replica off at the instant of the snapshot. The fourth undid only 0.1 s of a follower. That is the first case below.
 
+## The attack
+
+Someone who had written none of this read it for losses and for false alarms.
+
+**A peer that joined after the snapshot had no evidence.** Each link drew its own line. C replaces a voter after B's snapshot, and hears B for 20 s. The restored B has no link to C, so it draws a new line, which C takes for a reboot.
+B then elects C without a confirmed transfer (`restores/newcomers.rs`; it took a restart of B's process, before or after the restore). The model had begun with the link in place.
+
+| mend | result |
+|---|---|
+| One line for each process. | Misses just the runs with a restart (`LINE_FOR_EACH_PROCESS` in `models/lines.pml`). |
+| The mark's id as the line. | By argument: a token file that is lost beside a sound mark would look like a fork. |
+| One line, and every link kept. | Not built. A large cluster would write and copy a record for every pair of lanes. |
+| One line, and links that are not kept stand still. | Not built. Nodes outside the group would lose their evidence. |
+| **One line for a lane's kept links, recalled from any of their records.** | Chosen. A bit in the line tells it from a passing one, which may not displace it. A failed write removes the file, or the next process would begin that link again. |
+
+A link is now kept from the first replica's message or digest that it *sends*, too.
+
+**One false alarm, by reading alone.** A leader's append takes its checksum when it leaves. If the leader was deposed in that turn and replaced the entry, the checksum is of another term, and the receiver chained from it.
+That needs a receiver which led the earlier term and already has the entries. It now ignores such a checksum.
+
+**Read, and found sound:** old and torn copies of the token file, a token file that is missing or cannot be opened, twins, late and relayed frames, a sole voter's unsaved term, and replicas of format 24 with checkpoints at different indexes.
+
 ## What is left
 
 - A peer that heard nothing of the undone time, or heard it on a link that worked only one way, takes the forked machine for a paused one.
@@ -60,3 +82,4 @@ With the signal switched off by hand, 700 seeds found 150 forks, and none panick
 - A leader that logs a second entry with no first, and reboots before any echo, keeps that entry.
 - If both entries were committed, the side with a leader wins, and the other's book is kept in quarantine.
 - A follower whose memory garbles an entry can make its leader believe in a fork. That costs one restart.
+- A node's record of a fork stands until all its groups have caught up. A restart before that drops its uncommitted entries again, also in a group that had caught up and that it has led since. So it counts as an old disk for all of them until then.

@@ -109,3 +109,12 @@ fn an_append_is_refused_if_the_entry_before_it_or_one_in_it_is_not_ours() {
     }
     assert!(!first.lane.is_forked, "it has not led that term");
 }
+
+/// Its sender was deposed in the turn that made it, and has replaced the entry before it.
+#[test]
+fn a_repeated_append_that_names_an_entry_of_another_term_is_no_fork() {
+    let mut scene = migrated(&[], 0);
+    scene.take(append(BASE.term, entries(3, FIRST, &["", "a"])));
+    let replaced = Checksum { entry: LogEnd { term: 4, index: FIRST }, value: 9 };
+    assert!(!scene.objects_to(append(3, entries(3, FIRST + 1, &["a"])), Some(replaced)));
+}
