@@ -1,5 +1,6 @@
 """What every client must do. Those with faults run all clients at once, on wallets of their own."""
 
+import contextlib
 import os
 import signal
 import time
@@ -17,10 +18,16 @@ def healthy(tmp_path_factory):
         yield cluster
 
 
+@contextlib.contextmanager
+def funded_cluster(folder):
+    with local_cluster(folder, "--shards", 12, "--lanes", 1) as cluster:
+        cluster.run("open", f"1000-{1000 * len(CLIENTS) + 999}", "--balance", BALANCE)
+        yield cluster
+
+
 @pytest.fixture
 def cluster(tmp_path):
-    with local_cluster(tmp_path, "--shards", 12, "--lanes", 1) as cluster:
-        cluster.run("open", f"1000-{1000 * len(CLIENTS) + 999}", "--balance", BALANCE)
+    with funded_cluster(tmp_path) as cluster:
         yield cluster
 
 
@@ -137,7 +144,8 @@ def test_every_retry_has_the_same_id_when_a_node_is_lost(cluster, fault):
             os.kill(pid, signal.SIGCONT)
 
 
-def test_nothing_that_was_called_refused_is_paid_when_all_nodes_are_killed(cluster):
+def kill_all_nodes_and_judge(cluster):
+    """Returns whether the kill met any transfer under way."""
     drivers, pids = connected_to_every_node(cluster, timeout_ms=2_000), cluster.pids()
     send_many_on_slow_disks(cluster, drivers, 16_000)
     for pid in pids:
@@ -151,7 +159,16 @@ def test_nothing_that_was_called_refused_is_paid_when_all_nodes_are_killed(clust
             id: it for id, it in told.items() if it not in ("unknown", truth.get(id, "refused"))
         }
         assert not wrong, driver.name
-    assert any("unknown" in told.values() for told in results)
+    return any("unknown" in told.values() for told in results)
+
+
+def test_nothing_that_was_called_refused_is_paid_when_all_nodes_are_killed(tmp_path):
+    # On a busy host the kill can come after the last answer. Every round is judged all the same.
+    for attempt in range(5):
+        with funded_cluster(tmp_path / str(attempt)) as cluster:
+            if kill_all_nodes_and_judge(cluster):
+                return
+    pytest.fail("no kill met a transfer under way")
 
 
 def test_a_transfer_that_left_stays_unknown_although_no_later_try_can_connect(cluster):
