@@ -4,6 +4,7 @@ mod disagreements;
 mod full_disks;
 mod half_applied;
 mod invalid;
+mod lost_votes;
 mod missed_aborts;
 mod overflow;
 mod story;
