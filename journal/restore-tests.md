@@ -329,6 +329,7 @@ A second reader then went through the changes since b8292828 to tests, oracles a
 | The seeds' client avoids the node that served its last page, and `has_just_passed` in the oracle | Each mends a fault of the simulator, and has a test. The second sends a deposed leader to the ordinary check of elections. |
 | `has_rewound_majority` switches the oracle of logs off | Only the new `commit/disagreements.rs` sets it. |
 | The oracles of declines and stale reads, the seeds' rest and steps, and both operators | Stricter. |
+| The conformance test that kills all nodes plays up to five rounds | As strict. A wrong answer in any round fails it, and it passes only after a round that met a transfer under way. |
 | The other tests of the command line, the clients and the API | As strict: they follow new names and fields. |
 
 `models/check` and `.ci/run` were not read.
