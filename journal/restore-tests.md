@@ -291,6 +291,9 @@ In the list, a number is the known bug's in the design review of b8292828. Paths
 | `ghosts::machines_whose_restore_a_step_has_hidden…`, `marks::a_restored_machine_is_not_proved_by_its_old_mark` (changed) | Both now have the signal. The second still fails without it. |
 | `cluster/healing.rs: a_write_off_does_not_pass_over_a_stand_in_that_a_parted_file_chose` (changed) | Its scene restarts the nodes in turn, since one is dead. |
 
+Four tests of `fleet/tests/survey.rs` went too: `the_way_out_is_named_when_an_old_leader_and_its_peers_wait_for_each_other`, `no_write_off_is_advised_of_a_leader_whose_masters_are_silent`,
+`nor_beside_a_peer_that_has_lost_its_copy` and `nor_of_two_leaders`. They checked the advice for the wait of tails. That wait and its advice no longer exist.
+
 ## What a second reader found
 
 **The list.** The names of the Rust tests at b8292828 were compared with those after the deletion. Every test that went with it is listed, two of them only since this check, and every replacement in the eight removed files' tables exists.

@@ -221,9 +221,12 @@ impl Survey<'_> {
                 && replica.learners.is_empty()
                 && wanted.iter().all(|&node| replica.voters.contains(&node.into()))
         };
+        // A group with no leader cannot answer a comparison, and is then the one that is not whole.
+        let may_disagree =
+            || status.comparing && (0..self.cluster.groups).all(|it| self.leader(it).is_some());
         let whole = || {
             in_step(status)
-                && !status.comparing
+                && !may_disagree()
                 && !status.is_read_only()
                 && !wanted.iter().any(|&node| self.has_hung_disk(node.into()))
                 && self.damaged(group).all(|(node, _)| !wanted.contains(&node))
