@@ -49,6 +49,10 @@ Its delay has lasted, so it is not one pause. A third node answers promptly, so 
 The windows failed because so starved a leader leaves some of them empty. The story below passes too now, in all 520 tellings, as `a_starved_leader_that_has_just_been_paused_loses_its_group`.
 A starved leader that says that it is busy is still believed until its word comes, and round trips of over 20 s are still ignored. No real cluster was tried.
 
+**An attack on that mend.** With five replicas in three regions, a follower has a prompt fellow in its own region. All links between regions were raised over 10 s to 850, 1,000 or 1,300 ms each way, on 6 and 9 idle nodes, with one seed.
+Every leader then seemed sick: the groups' terms rose by 36 to 72 in a minute, and a group had no leader for 30 to 55% of the time. With `seems_sick` off there was no election. Nor was there with three replicas, or at 700 ms.
+The mend is to judge a leader in another region only against a third node that is in another region too.
+
 ## What is left
 
 Before that mend, in seed 16229978, a leader that passed 5 kB/s kept its group, which served nothing for the 30 s that the seed allows. No answer was wrong.

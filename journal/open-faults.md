@@ -5,7 +5,7 @@ The bugs that have been shown, and are not mended, are [the known issues](../doc
 Every area's mends were attacked by someone who had not written them, and most of those attacks found something more. Not all of the mends that came of that have been attacked in turn.
 
 ## Suspected, or seen once, with no test
-- **A stop with no test.** A node is added, a dead one is retired, and both other nodes restart within 2 s. All clocks can then wait: 1 of 12 seeds at `b8292828`, and 2 of 12 after the detection of restores was deleted.
+- **A stop whose cause was not traced** (`known_bug_a_power_cut_before_all_have_heard…`). A node is added, a dead one is retired, and both other nodes restart within 2 s. All clocks can then wait: 1 of 12 seeds at `b8292828`, and 2 of 12 after the detection of restores was deleted.
 - **A learner that stayed behind.** In one seed a replica that was removed and added again stayed at entry 84 of 90. The next change retold the seed, and it was not found again.
 - One undecided credit of over three quarters of a wallet's room can delay other payments, and large credits can delay large ones.
 - With thousands of currencies, audits that wait [keep the totals of their scans](one-line-for-all-audits.md), which are not charged. And by reading, a lane adds up a page in one step, in time that grows with the square of its currencies.

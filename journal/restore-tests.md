@@ -333,6 +333,9 @@ A second reader then went through the changes since b8292828 to tests, oracles a
 | `has_rewound_majority` switches the oracle of logs off | Only the new `commit/disagreements.rs` sets it. |
 | The oracles of declines and stale reads, the seeds' rest and steps, and both operators | Stricter. |
 | The conformance test that kills all nodes plays up to five rounds | As strict. A wrong answer in any round fails it, and it passes only after a round that met a transfer under way. |
+| The new scene of `old_disks::a_power_cut_during_a_drain…`, by a third reader | Its assertions and limits are those of b8292828, but its scene is narrower. The old scene passed there, fails now, and is a real stop. It is kept as `known_bug_a_power_cut_before_all_have_heard…`. |
+| Four tests of `fleet/tests/survey.rs` were removed | As strict. The advice that they checked is gone from the source, and the fifth test is unchanged. |
+| A group that has yet to compare counts as whole while another has no leader | As strict, by reading. `--wait whole` needs every group in the same survey, and the one with no leader fails it. Only the count of groups that fall short changes, and with it the progress that a resize shows. |
 | The other tests of the command line, the clients and the API | As strict: they follow new names and fields. |
 
 `models/check` and `.ci/run` were not read.
