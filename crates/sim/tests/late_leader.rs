@@ -164,3 +164,24 @@ fn a_starved_leader_that_has_just_been_paused_loses_its_group() {
         }
     }
 }
+
+/// With five replicas a follower has a prompt fellow in its own region.
+#[test]
+fn no_leader_is_deserted_when_all_links_between_regions_become_slow() -> Result<(), Violation> {
+    for (nodes, millis) in [6, 9].into_iter().flat_map(|it| [(it, 850), (it, 1_000), (it, 1_300)]) {
+        let groups = u32::from(nodes);
+        let shape = Shape { replicas: 5, real_store: false, ..shape(3, nodes, groups) };
+        let mut world = World::new(shape, 1, Options::default());
+        world.run_for(SECOND * 15)?;
+        for step in 1..=50 {
+            world.set_wan_delay(Span::from_millis(30 + (millis - 30) * step / 50));
+            world.run_for(Span::from_millis(200))?;
+        }
+        for _ in 0..240 {
+            world.run_for(Span::from_millis(250))?;
+            let unled = (0..groups).find(|&group| world.leader_of(group).is_none());
+            assert_eq!(unled, None, "{nodes} nodes, {millis} ms");
+        }
+    }
+    Ok(())
+}

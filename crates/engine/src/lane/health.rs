@@ -357,8 +357,12 @@ impl Lane {
         let is_late = |(queue, told): (Span, Vitals)| {
             queue > timing::DELAY_BEARABLE && Percent::from(told.load) < BUSY
         };
+        let region = |node| self.config.topology.nodes.get(usize::from(node)).map(|it| it.region);
+        let is_far = |node| region(node) != region(self.config.me.node);
         let is_prompt = |&other: &Endpoint| {
             ![peer.node, self.config.me.node].contains(&other.node)
+                // A neighbour says nothing of the links between regions, which may all be slow alike.
+                && (is_far(other.node) || !is_far(peer.node))
                 && self.links.trips(other, self.now).is_some()
                 && self.links.lasting_queue(other, self.now).is_some_and(|it| it.0 < PEERS_LATE)
         };

@@ -402,6 +402,10 @@ impl World {
         self.queue.push(at, (node, Some(self.nodes[usize::from(node)].life), event));
     }
 
+    pub fn set_wan_delay(&mut self, delay: Span) {
+        self.shape.wan_delay = delay;
+    }
+
     fn lan_delay(&mut self) -> Span {
         self.shape.lan_delay + self.dice.up_to(self.shape.lan_delay)
     }
