@@ -51,7 +51,7 @@ A starved leader that says that it is busy is still believed until its word come
 
 **An attack on that mend.** With five replicas in three regions, a follower has a prompt fellow in its own region. All links between regions were raised over 10 s to 850, 1,000 or 1,300 ms each way, on 6 and 9 idle nodes, with one seed.
 Every leader then seemed sick: the groups' terms rose by 36 to 72 in a minute, and a group had no leader for 30 to 55% of the time. With `seems_sick` off there was no election. Nor was there with three replicas, or at 700 ms.
-The mend is to judge a leader in another region only against a third node that is in another region too.
+So a leader in another region is now judged only against a third node that is in another region too. One slow region among prompt ones was not tried.
 
 ## What is left
 
