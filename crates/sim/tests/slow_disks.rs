@@ -476,3 +476,24 @@ fn known_bug_slow_disks_across_regions_keep_a_rejection_from_its_caller() {
         assert!(is_rejected_across_regions(gap).unwrap(), "every try ends unknown, {gap} apart");
     }
 }
+
+/// Each try outlasts its recent timestamp and moves back, and from there it must still come to the present.
+#[test]
+fn a_stale_read_of_a_missing_wallet_is_invalid_on_slow_disks() -> Result<(), Violation> {
+    for age in [SECOND, Span::MAX] {
+        let mut world = World::new(Shape::default(), 1, Options::default());
+        world.run_for(SECOND * 8)?;
+        world.node_ids().for_each(|node| world.inject(slow(node, 600)));
+        world.run_for(SECOND * 5)?;
+        for node in world.node_ids() {
+            let read =
+                Request::Balances { wallets: [7].into_iter().collect(), at: ReadAt::Stale(age) };
+            let call = world.calls().len();
+            world.ask(Endpoint { node, lane: 0 }, read);
+            world.run_for(SECOND * 10)?;
+            let missing = Reply::Failed(Invalid::UnknownWallet { wallet: 7 }.into());
+            assert_eq!(world.calls()[call].reply(), Some(&missing), "node {node}, {age} old");
+        }
+    }
+    Ok(())
+}

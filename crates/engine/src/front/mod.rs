@@ -403,7 +403,7 @@ impl Front {
                     balances: std::mem::take(&mut asking.balances),
                 }
             }
-            Answer::Invalid(_) if stale::may_move_up(&call.request) && !call.has_moved_back => {
+            Answer::Invalid(_) if stale::may_move_up(&call.request) => {
                 let present = stale::move_to_present(lane, call);
                 let id = self.disown_answers(id);
                 return self.start(lane, id, present);

@@ -43,11 +43,13 @@ pub fn may_move_up(request: &Request) -> bool {
     matches!(request, Request::Balances { at: ReadAt::Stale(age), .. } if *age > Span::ZERO)
 }
 
-/// Where a stale read goes if one of its wallets did not exist at its recent timestamp. It stays there.
+/// Where a stale read goes if one of its wallets did not exist at its timestamp. It stays there.
 pub fn move_to_present(lane: &Lane, call: &mut Call) -> Timestamp {
     match &mut call.request {
         Request::Balances { at: ReadAt::Stale(age), .. } => {
-            call.stamp + std::mem::replace(age, Span::ZERO).min(lag(lane))
+            let age = std::mem::replace(age, Span::ZERO);
+            let has_moved_back = std::mem::take(&mut call.has_moved_back);
+            call.stamp + if has_moved_back { age } else { age.min(lag(lane)) }
         }
         _ => call.stamp,
     }
