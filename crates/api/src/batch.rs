@@ -263,7 +263,7 @@ impl AnswersBuilder {
         let (answers, room) = (&mut self.answers, self.room);
         self.bytes += ITEM_BYTES;
         match reply {
-            Reply::Transfer(Outcome { verdict: Verdict::Confirmed, timestamp }) => {
+            Reply::Transfer(Outcome { verdict: Verdict::Confirmed, timestamp, .. }) => {
                 let columns = answers.confirmed.get_or_insert_with(|| pb::ConfirmedColumns {
                     tags: column(room),
                     timestamps: column(room),
@@ -271,7 +271,7 @@ impl AnswersBuilder {
                 columns.tags.push(tag);
                 columns.timestamps.push(timestamp.as_nanos());
             }
-            Reply::Transfer(Outcome { verdict: Verdict::Declined { wallet }, timestamp }) => {
+            Reply::Transfer(Outcome { verdict: Verdict::Declined { wallet }, timestamp, .. }) => {
                 let columns = answers.declined.get_or_insert_default();
                 columns.tags.push(tag);
                 columns.timestamps.push(timestamp.as_nanos());
@@ -333,7 +333,8 @@ impl pb::Answers {
         agree.then_some(()).ok_or(Malformed("the answer columns differ in length"))?;
 
         let outcome = |verdict, nanos| {
-            Reply::Transfer(Outcome { verdict, timestamp: Timestamp::from_nanos(nanos) })
+            let reason = (verdict != Verdict::Confirmed).then_some(meridian_model::Reason::Funds);
+Reply::Transfer(Outcome { verdict, timestamp: Timestamp::from_nanos(nanos), reason })
         };
         for (&tag, &nanos) in confirmed.tags.iter().zip(&confirmed.timestamps) {
             each(tag, outcome(Verdict::Confirmed, nanos));

@@ -81,7 +81,8 @@ impl From<pb::Outcome> for Outcome {
     fn from(wire: pb::Outcome) -> Self {
         let declined = wire.declined_wallet.map(|wallet| Verdict::Declined { wallet });
         let timestamp = Timestamp::from_nanos(wire.timestamp);
-        Self { verdict: declined.unwrap_or(Verdict::Confirmed), timestamp }
+        let reason = declined.map(|_| meridian_model::Reason::Funds);
+Self { verdict: declined.unwrap_or(Verdict::Confirmed), timestamp, reason }
     }
 }
 

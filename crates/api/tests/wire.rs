@@ -85,8 +85,8 @@ fn answers(rng: &mut SmallRng) -> (pb::Answers, Vec<Reply>) {
     let mut reply = |_| {
         let timestamp = Timestamp::from_nanos(rng.random());
         match rng.random_range(0..6) {
-            0 => Reply::Transfer(Outcome { verdict: Verdict::Confirmed, timestamp }),
-            1 => Reply::Transfer(Outcome { verdict: Verdict::Declined { wallet: 0 }, timestamp }),
+            0 => Reply::Transfer(Outcome::confirmed(timestamp)),
+            1 => Reply::Transfer(Outcome::declined(timestamp, 0, meridian_model::Reason::Funds)),
             2 => Reply::Conflict,
             3 => Reply::Balances { timestamp, balances: (-2..rng.random_range(-2..3)).collect() },
             4 => Reply::Failed(Failure::Unknown),

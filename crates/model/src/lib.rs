@@ -4,7 +4,9 @@
 mod currency;
 mod few;
 pub mod limits;
+mod operation;
 pub mod packing;
+mod plan;
 mod prefetch;
 mod request;
 mod settings;
@@ -13,6 +15,8 @@ mod transfer;
 
 pub use currency::Currency;
 pub use few::Few;
+pub use operation::*;
+pub use plan::*;
 pub use prefetch::{prefetch, prefetch_all, prefetch_beyond, prefetch_end, prefetch_whole};
 pub use request::*;
 pub use settings::*;

@@ -193,10 +193,11 @@ impl Request {
             Self::Transfer(transfer) => transfer.legs.len() / 4,
             Self::Balances { .. } if self.asks_every_group() => EVERY_GROUP_WEIGHT - 1,
             Self::Balances { wallets, .. } => wallets.len() / 4,
+            Self::Wallets { wallets, .. } => wallets.len() / 4,
             Self::Open { wallets, .. } => wallets.len() / 64,
             // The page itself is read later, in the time that is set aside for bulk reads.
             Self::Scan { .. } => PAGE_WEIGHT - 1,
-            Self::Now | Self::Lookup(_) => 0,
+            Self::Now | Self::Lookup(_) | Self::Find(_) => 0,
         }
     }
 
@@ -208,8 +209,9 @@ impl Request {
             Self::Balances { wallets, .. } => {
                 wallets.len() > SMALL_READ_WALLETS || self.asks_every_group()
             }
+            Self::Wallets { wallets, .. } => wallets.len() > SMALL_READ_WALLETS,
             Self::Scan { .. } => true,
-            Self::Open { .. } | Self::Now | Self::Lookup(_) => false,
+            Self::Open { .. } | Self::Now | Self::Lookup(_) | Self::Find(_) => false,
         }
     }
 }
@@ -266,14 +268,19 @@ impl Metered {
         Some(match request {
             Request::Transfer(it) if it.legs.len() > SMALL_TRANSFER_LEGS => Self::WideTransfer,
             Request::Transfer(_) | Request::Open { .. } => return None,
-            Request::Now | Request::Lookup(_) => Self::Small,
+            Request::Now | Request::Lookup(_) | Request::Find(_) => Self::Small,
+            &Request::Wallets { at, .. } => match is_ahead(at) {
+                true => Self::Future,
+                false if request.is_bulk() => Self::Wide,
+                false => Self::Past,
+            },
             Request::Balances { at, .. } => match *at {
                 ReadAt::Timestamp(at) if is_ahead(at) => Self::Future,
                 _ if request.is_bulk() => Self::Wide,
                 ReadAt::Strong | ReadAt::Unblocked => Self::Small,
                 ReadAt::Timestamp(_) | ReadAt::Stale(_) => Self::Past,
             },
-            Request::Scan { scan: Scan::Statement { .. }, .. } => Self::Past,
+            Request::Scan { scan: Scan::Statement { .. } | Scan::Holds { .. }, .. } => Self::Past,
             Request::Scan { .. } => Self::Page,
         })
     }

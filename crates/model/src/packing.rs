@@ -6,7 +6,12 @@
 //! The zeros at the bottom of the first byte count the bytes that follow, each of which adds seven
 //! bits. A first byte of zero is followed by all 64. No input makes a reader panic.
 
-use crate::{Currency, Few, Identity, Leg, Transfer, WalletId};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Currency, Few, Identity, Leg, Operation, Plan, Transfer, WalletId};
+
+/// Stands where a plain transfer's reference would begin. No text has this byte.
+const OPERATION_FOLLOWS: u8 = 0xff;
 
 #[inline(always)]
 pub fn put_unsigned(out: &mut Vec<u8>, value: u64) {
@@ -52,16 +57,28 @@ fn put_long_length(out: &mut Vec<u8>, at: usize, length: usize) {
 /// All of a transfer but its identity. It runs to the end of the bytes, so it must come last.
 #[inline]
 pub fn put_content(out: &mut Vec<u8>, transfer: &Transfer) {
-    let Transfer { identity: _, legs, currency, reference } = transfer;
+    let Transfer { identity: _, legs, currency, reference, operation } = transfer;
     put_unsigned(out, (legs.len() as u64) << 1 | u64::from(currency.is_some()));
     for leg in legs.iter() {
         put_unsigned(out, leg.wallet);
         put_signed(out, leg.change);
     }
     currency.inspect(|currency| out.extend_from_slice(&currency.0));
+    operation.as_ref().inspect(|operation| put_marked(out, operation));
     if !reference.is_empty() {
         out.extend_from_slice(reference.as_bytes());
     }
+}
+
+/// What a participant keeps in place of the content. Only [`Unpacker::plan`] can read it.
+pub fn put_plan(out: &mut Vec<u8>, plan: &Plan) {
+    put_unsigned(out, 0);
+    put_marked(out, plan);
+}
+
+#[inline(never)]
+fn put_marked(out: &mut Vec<u8>, value: &impl BorshSerialize) {
+    (OPERATION_FOLLOWS, value).serialize(out).expect("a vector takes any bytes");
 }
 
 /// Bytes not yet read.
@@ -146,7 +163,26 @@ impl<'a> Unpacker<'a> {
             legs.push(self.leg()?);
         }
         let currency = if shape & 1 == 1 { Some(Currency(self.array()?)) } else { None };
-        Some(Transfer { identity, legs, currency, reference: str::from_utf8(self.0).ok()?.into() })
+        let mut operation = None;
+        if let (None, [OPERATION_FOLLOWS, rest @ ..]) = (currency, self.0) {
+            self.0 = rest;
+            operation = Some(Box::new(Operation::deserialize(&mut self.0).ok()?));
+        }
+        let reference = str::from_utf8(self.0).ok()?.into();
+        Some(Transfer { identity, legs, currency, reference, operation })
+    }
+
+    /// The plan, if there is one, in what [`put_content`] or [`put_plan`] wrote.
+    pub fn plan(mut self) -> Option<Plan> {
+        let shape = self.unsigned().filter(|shape| shape & 1 == 0)?;
+        (0..shape >> 1).try_for_each(|_| self.leg().map(drop))?;
+        Plan::deserialize(&mut self.0.strip_prefix(&[OPERATION_FOLLOWS])?).ok()
+    }
+
+    /// Behind the last leg, this rules out nearly every plain transfer at a glance.
+    #[inline(always)]
+    pub fn may_have_plan(self) -> bool {
+        self.0.first() == Some(&OPERATION_FOLLOWS)
     }
 }
 

@@ -5,8 +5,8 @@ use meridian_time::{ClockRefusal, Interval, Span, Timestamp};
 
 use crate::limits::Limit;
 use crate::{
-    Currency, Few, GroupId, Identity, LEGS_MAX, Outcome, Position, REFERENCE_BYTES_MAX, Terms,
-    Transfer, WalletId,
+    Currency, Few, GroupId, Identity, LEGS_MAX, OpenHold, Outcome, Position, REFERENCE_BYTES_MAX, Terms,
+    Transfer, WalletId, WalletState,
 };
 
 /// Bounds the work that one request does in a single turn of a lane.
@@ -26,9 +26,14 @@ pub enum Request {
     Transfer(Transfer),
     /// Answered by [`Reply::Lookup`].
     Lookup(Identity),
+    /// The same, but answered by [`Reply::Find`].
+    Find(Identity),
     /// Answered by [`Reply::Balances`]. With no wallets it only picks a timestamp, which is how a
     /// long read gets the one that all its pages share. Every group must confirm a strong one.
     Balances { wallets: Few<WalletId>, at: ReadAt },
+    /// At most [`READ_WALLETS_MAX`] wallets, of any groups. Answered by [`Reply::Wallets`].
+    /// [`Request::Balances`] of the same wallets picks the timestamp for any other [`ReadAt`].
+    Wallets { wallets: Few<WalletId>, at: Timestamp },
     /// One page of a long read of one group. Answered by [`Reply::Page`].
     Scan { group: GroupId, at: Timestamp, scan: Scan, limit: u32 },
 }
@@ -68,6 +73,8 @@ pub enum Scan {
     Journal { after: Position },
     /// One wallet's postings, likewise.
     Statement { wallet: WalletId, after: Position },
+    /// One wallet's open holds, soonest to expire first. `after` is an expiry and a hold.
+    Holds { wallet: WalletId, after: Position },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -83,6 +90,7 @@ pub enum Rows {
     Totals(Vec<Total>),
     Journal(Vec<Commit>),
     Statement(Vec<StatementLine>),
+    Holds(Vec<OpenHold>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -170,6 +178,13 @@ pub enum Reply {
     /// The identity already has a final outcome, for other content.
     Conflict,
     Lookup(Found),
+    /// If it found nothing, the identity can never commit at or below `timestamp`.
+    Find {
+        timestamp: Timestamp,
+        found: Found,
+    },
+    /// In the order asked.
+    Wallets(Vec<WalletState>),
     /// In the order asked.
     Balances {
         timestamp: Timestamp,
@@ -298,4 +313,18 @@ pub enum Invalid {
     AncientTimestamp { timestamp: Timestamp },
     #[error("this token may not debit wallet {wallet}")]
     DebitDenied { wallet: WalletId },
+    #[error("the legs in {currency} sum to {sum}, not to zero")]
+    UnbalancedCurrency { currency: Currency, sum: i128 },
+    #[error("a hold must last for some time")]
+    Expiry,
+    #[error("the owner of this operation must be wallet {required}")]
+    WrongOwner { required: WalletId },
+    #[error("no such hold has been confirmed")]
+    UnknownHold,
+    #[error("no such transfer has been confirmed")]
+    UnknownTransfer,
+    #[error("the hold or transfer that is named allows no such leg on wallet {wallet}")]
+    LegNotAllowed { wallet: WalletId },
+    #[error("what is left of the hold could be shared out in several ways, so give the legs")]
+    LegsNeeded,
 }

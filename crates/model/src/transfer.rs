@@ -1,9 +1,11 @@
 //! Wallets, transfers and their outcomes.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_time::Timestamp;
 
-use crate::{Currency, Few, Invalid};
+use crate::{Currency, Few, Invalid, Operation};
 
 pub type WalletId = u64;
 /// Chosen by the client, and unique only among the transfers of one owner wallet.
@@ -12,7 +14,7 @@ pub type TransferId = u128;
 pub const LEGS_MAX: usize = 1_000;
 pub const REFERENCE_BYTES_MAX: usize = 140;
 
-/// What a wallet is opened with. Terms never change afterwards.
+/// What a wallet is opened with. An [`Amendment`](crate::Amendment) can set another limit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Terms {
     pub currency: Currency,
@@ -47,20 +49,54 @@ pub struct Identity {
 }
 
 impl BorshSerialize for Identity {
-    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         (self.owner, self.id).serialize(writer)
     }
 }
 
-/// Build one with [`Transfer::new`], which checks it and puts it in canonical form.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// Build one with [`Transfer::new`] or [`Transfer::of_kind`], which check it and put it in canonical form.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Transfer {
     pub identity: Identity,
     /// Sorted by wallet, so that a retry that lists them in another order is the same content.
+    ///
+    /// With an outcome they are what it posts if confirmed: one leg for each wallet that it touches,
+    /// the owner's included. So those of a hold, a void or a change of terms are all zero.
     pub legs: Few<Leg>,
     /// When given, every wallet must hold it. Either way all wallets must hold the same one.
+    /// An operation has none here, but one for each leg.
     pub currency: Option<Currency>,
     pub reference: Box<str>,
+    /// A plain transfer has none.
+    pub operation: Option<Box<Operation>>,
+}
+
+/// What follows a transfer's legs. The first two are spelled as format 24 spells its currency.
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Detail<O> {
+    None,
+    Currency(Currency),
+    Operation(O),
+}
+
+impl BorshSerialize for Transfer {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let plain = self.currency.map_or(Detail::None, Detail::Currency);
+        let detail = self.operation.as_deref().map_or(plain, Detail::Operation);
+        (self.identity, &self.legs, detail, &self.reference).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Transfer {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (identity, legs, detail, reference) = BorshDeserialize::deserialize_reader(reader)?;
+        let (currency, operation) = match detail {
+            Detail::None => (None, None),
+            Detail::Currency(currency) => (Some(currency), None),
+            Detail::Operation(operation) => (None, Some(Box::new(operation))),
+        };
+        Ok(Self { identity, legs, currency, reference, operation })
+    }
 }
 
 impl Transfer {
@@ -95,24 +131,91 @@ impl Transfer {
         if legs.iter().all(|leg| leg.wallet != owner) {
             return Err(Invalid::OwnerNotALeg { owner });
         }
-        Ok(Self { identity: Identity { owner, id }, legs, currency, reference })
+        Ok(Self { identity: Identity { owner, id }, legs, currency, reference, operation: None })
     }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Verdict {
     Confirmed,
-    /// `wallet` lacked the funds at the outcome's timestamp.
+    /// The outcome's reason held for `wallet` at its timestamp. A reason that is about the whole
+    /// operation names the owner.
     Declined {
         wallet: WalletId,
     },
 }
 
+/// The rule that a declined transfer met. If it met several, any one is given. The numbers are on disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+pub enum Reason {
+    Funds = 1,
+    /// Its timestamp would have been above its deadline.
+    Deadline = 2,
+    /// Its timestamp would have been above its hold's expiry.
+    Expired = 3,
+    /// The hold had been voided, or captured for the last time.
+    Settled = 4,
+    /// Less was left of the hold, or of the refunded transfer, than it asked for.
+    Exceeded = 5,
+    Closed = 6,
+    Frozen = 7,
+    /// A wallet cannot be closed with money posted or held.
+    NotEmpty = 8,
+}
+
+impl Reason {
+    pub fn from_code(code: u8) -> Option<Self> {
+        Self::try_from_slice(&[code]).ok()
+    }
+
+    /// Zero stands for none.
+    #[inline]
+    pub fn code(reason: Option<Self>) -> u8 {
+        reason.map_or(0, |reason| reason as u8)
+    }
+}
+
 /// A transfer's one final result.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Outcome {
     pub verdict: Verdict,
     pub timestamp: Timestamp,
+    /// Set exactly if it is declined.
+    pub reason: Option<Reason>,
+}
+
+impl Outcome {
+    #[inline]
+    pub fn confirmed(timestamp: Timestamp) -> Self {
+        Self { verdict: Verdict::Confirmed, timestamp, reason: None }
+    }
+
+    #[inline]
+    pub fn declined(timestamp: Timestamp, wallet: WalletId, reason: Reason) -> Self {
+        Self { verdict: Verdict::Declined { wallet }, timestamp, reason: Some(reason) }
+    }
+}
+
+impl BorshSerialize for Outcome {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let code = Reason::code(self.reason);
+        match self.verdict {
+            Verdict::Confirmed => (code, self.timestamp).serialize(writer),
+            Verdict::Declined { wallet } => (code, wallet, self.timestamp).serialize(writer),
+        }
+    }
+}
+
+impl BorshDeserialize for Outcome {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let reason = match u8::deserialize_reader(reader)? {
+            0 => return Timestamp::deserialize_reader(reader).map(Self::confirmed),
+            code => Reason::try_from_slice(&[code])?,
+        };
+        let (wallet, timestamp) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self::declined(timestamp, wallet, reason))
+    }
 }
 
 /// A commit's place in the one order that everyone sees. Timestamps tie, so the identity is part of it.

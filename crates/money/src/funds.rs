@@ -56,8 +56,8 @@ impl Funds {
         self.balance - self.lowest_balance + self.undecided.credits
     }
 
-    /// The least balance that pays `amount`. This is asked about the past too, so it relies on a
-    /// wallet's terms never changing.
+    /// The least balance that pays `amount`. It may be asked about the past only as far back as
+    /// the lowest balance was no lower.
     pub fn balance_needed_for(self, amount: i128) -> i128 {
         self.lowest_balance + amount
     }

@@ -1,91 +1,73 @@
-//! What is left of a hold or transfer. Its owner's group keeps that, and takes part in each capture,
-//! void and refund. They take turns there, so together they never exceed it.
+//! What is left of a hold or transfer. Its captures, voids and refunds all have its owner, and take
+//! turns in that group, so together they never exceed it.
 
-use meridian_model::{Identity, WalletId};
+use std::collections::BTreeMap;
+
+use meridian_model::{Action, Currency, Kind, Transfer, WalletId};
 use meridian_time::Timestamp;
 
-use crate::{Decline, Posting, Rule, Vote};
+use crate::plan::ResolvedLeg;
 
 /// A confirmed operation that others can draw on.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug)]
 pub struct Original {
-    /// Sorted by wallet. They never change.
-    pub legs: Vec<Posting>,
+    /// Sorted by wallet.
+    pub(crate) legs: Vec<ResolvedLeg>,
     /// Only a hold has one.
-    pub expiry: Option<Timestamp>,
-    /// For each leg, how much of its amount has not been drawn.
-    left: Vec<i64>,
-    is_settled: bool,
-    draws: u64,
+    pub(crate) expiry: Option<Timestamp>,
+    drawn: BTreeMap<WalletId, i64>,
 }
 
-/// The step that an operation takes on its original.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Draw {
-    pub original: Identity,
-    /// How much it takes of each of the original's legs.
-    pub(crate) amounts: Vec<i64>,
-    pub(crate) settles: bool,
-    /// If the plan was made from what was left: how many draws had been applied then.
-    pub(crate) after_draws: Option<u64>,
+/// How much a planned operation takes of each wallet's leg in its original, if it is confirmed.
+pub fn draws(transfer: &Transfer) -> impl Iterator<Item = (WalletId, i64)> {
+    let drawing = transfer.operation.iter().filter(|it| it.kind.original().is_some());
+    let steps = drawing.flat_map(|it| &it.plan.steps).zip(transfer.legs.iter());
+    let amounts = steps.map(|(step, leg)| match step.action {
+        Action::Release(amount) => (leg.wallet, amount),
+        _ => (leg.wallet, leg.change.wrapping_abs()),
+    });
+    amounts.filter(|&(_, amount)| amount != 0)
 }
 
 impl Original {
-    pub(crate) fn new(legs: Vec<Posting>, expiry: Option<Timestamp>) -> Self {
-        let left = legs.iter().map(|leg| leg.change.abs()).collect();
-        Self { legs, expiry, left, is_settled: false, draws: 0 }
+    /// Of an operation that was confirmed at `timestamp`, and whose owner's wallet holds `currency`.
+    /// `drawn` has the wrapping sums of the [`draws`] on it so far.
+    pub fn new(
+        transfer: &Transfer,
+        timestamp: Timestamp,
+        currency: Currency,
+        drawn: BTreeMap<WalletId, i64>,
+    ) -> Option<Self> {
+        let steps = transfer.operation.as_ref().map_or(&[][..], |it| &it.plan.steps);
+        let (held, expiry) = match transfer.kind() {
+            Some(Kind::Void { .. } | Kind::Amend { .. }) => return None,
+            Some(Kind::Hold { legs, expiry }) => (&legs[..], Some(expiry.of_hold_placed_at(timestamp))),
+            Some(Kind::Transfer { .. } | Kind::Capture { .. }) | None => (&[][..], None),
+        };
+        let legs = transfer.legs.iter().enumerate().map(|(at, leg)| ResolvedLeg {
+            wallet: leg.wallet,
+            change: held.get(at).map_or(leg.change, |held| held.change),
+            currency: steps.get(at).map_or(currency, |step| step.currency),
+        });
+        Some(Self { legs: legs.collect(), expiry, drawn })
     }
 
-    pub(crate) fn leg(&self, wallet: WalletId) -> Option<Posting> {
+    pub(crate) fn leg(&self, wallet: WalletId) -> Option<ResolvedLeg> {
         self.legs.binary_search_by_key(&wallet, |leg| leg.wallet).ok().map(|at| self.legs[at])
     }
 
-    pub(crate) fn is_settled(&self) -> bool {
-        self.is_settled
+    pub(crate) fn change_of(&self, wallet: WalletId) -> i64 {
+        self.leg(wallet).map_or(0, |leg| leg.change)
     }
 
-    pub(crate) fn draws(&self) -> u64 {
-        self.draws
+    /// How much of the wallet's leg has not been drawn. Captures may have paid it more than that leg.
+    pub(crate) fn left(&self, wallet: WalletId) -> i64 {
+        let drawn = self.drawn.get(&wallet).map_or(0, |&drawn| drawn as u64);
+        self.change_of(wallet).unsigned_abs().saturating_sub(drawn) as i64
     }
 
-    /// Its legs, less what has been drawn.
-    pub(crate) fn rest(&self) -> impl Iterator<Item = Posting> {
-        let rest =
-            |(leg, left): (&Posting, &i64)| Posting { change: leg.change.signum() * left, ..*leg };
-        self.legs.iter().zip(&self.left).map(rest)
-    }
-
-    /// A hold limits only its debits, since a capture may share the money out anew.
-    fn limits(&self, leg: &Posting) -> bool {
-        self.expiry.is_none() || leg.change < 0
-    }
-
-    /// `is_claimed` if another draw on it has had a yes, and is undecided.
-    pub fn vote(&self, draw: &Draw, is_claimed: bool) -> Vote {
-        let mut legs = self.rest().zip(&self.legs).zip(&draw.amounts);
-        // What is left only ever shrinks, so a no need not wait.
-        if self.is_settled {
-            Vote::No(Decline { rule: Rule::Settled, wallet: None })
-        } else if draw.after_draws.is_some_and(|draws| draws != self.draws || is_claimed) {
-            // A wallet may have applied the other draw already, and would then say that too little is left.
-            Vote::Outdated
-        } else if let Some(((_, leg), _)) =
-            legs.find(|&((rest, leg), &amount)| self.limits(leg) && amount > rest.change.abs())
-        {
-            Rule::Exceeded.on(leg.wallet)
-        } else if is_claimed {
-            Vote::Wait
-        } else {
-            Vote::Yes
-        }
-    }
-
-    pub fn apply(&mut self, draw: &Draw) {
-        for (left, amount) in self.left.iter_mut().zip(&draw.amounts) {
-            *left = (*left - amount).max(0);
-        }
-        let is_spent = self.expiry.is_some() && self.rest().all(|leg| leg.change >= 0);
-        self.is_settled = draw.settles || is_spent;
-        self.draws += 1;
+    /// The debits of which something is left. A hold without any is settled.
+    pub(crate) fn open_debits(&self) -> impl Iterator<Item = &ResolvedLeg> {
+        self.legs.iter().filter(|leg| leg.change < 0 && self.left(leg.wallet) > 0)
     }
 }

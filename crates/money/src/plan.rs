@@ -2,87 +2,154 @@
 
 use std::collections::BTreeMap;
 
-use meridian_model::{Currency, Identity};
-use meridian_time::Timestamp;
+use meridian_model::{
+    Action, AskedLeg, Currency, Expiry, Invalid, Kind, LEGS_MAX, Leg, Plan, Reason, Step, Transfer,
+    TransferId, WalletId,
+};
 
-use crate::operation::Legs;
-use crate::{Action, Draw, Expiry, InvalidOperation, Kind, Operation, Original, Posting, Step};
+use crate::Original;
 
-/// One attempt's work. It is logged with the owner's Prepare, so that a successor decides alike.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Plan {
-    /// At most one for each wallet.
-    pub steps: Vec<Step>,
-    pub draw: Option<Draw>,
-    /// What it posts or, as a hold, would post. They are sorted by wallet, and each currency sums to zero.
-    pub legs: Vec<Posting>,
-    /// It is declined if any stamp is above either of these.
-    pub deadline: Option<Timestamp>,
-    pub expiry: Option<Timestamp>,
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ResolvedLeg {
+    pub wallet: WalletId,
+    pub change: i64,
+    pub currency: Currency,
 }
 
-type Planned = Result<Plan, InvalidOperation>;
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Planned {
+    /// With its plan, and with the legs that it posts.
+    pub transfer: Transfer,
+    /// Set if too little is left of its original. What is left never grows, so that is final.
+    pub decline: Option<(WalletId, Reason)>,
+}
 
-impl Operation {
-    /// `currency` is that of the owner's wallet. `original` is any state of the operation that this
-    /// one [draws on](Self::draws_on), and `None` only if a strong lookup has found none.
-    pub fn plan(&self, currency: Currency, original: Option<&Original>) -> Planned {
-        let as_hold =
-            original.filter(|it| it.expiry.is_some()).ok_or(InvalidOperation::UnknownHold);
-        let resolve = |legs| with_currencies(legs, currency, original);
-        let plan = match self.kind {
-            Kind::Transfer { ref legs, refunds: None, is_privileged } => {
-                transfer(resolve(legs)?, is_privileged)
+#[derive(Default)]
+struct Draft {
+    steps: BTreeMap<WalletId, (i64, Step)>,
+    hold: Option<(TransferId, Expiry)>,
+    decline: Option<(WalletId, Reason)>,
+}
+
+/// `currency` is that of the owner's wallet. `original` is the confirmed operation that the request
+/// [names](Kind::original), if there is one. No other draw on it may be decided before this one is.
+pub fn plan(
+    request: &Transfer,
+    currency: Currency,
+    original: Option<&Original>,
+) -> Result<Planned, Invalid> {
+    let (mut transfer, mut draft) = (request.clone(), Draft::default());
+    let Some(operation) = &mut transfer.operation else {
+        return Ok(Planned { transfer, decline: None });
+    };
+    let owner = ResolvedLeg { wallet: request.identity.owner, change: 0, currency };
+    let resolve = |legs| with_currencies(legs, currency, original);
+    match operation.kind {
+        Kind::Transfer { ref legs, refunds, is_privileged } => {
+            let refunded = original.filter(|it| it.expiry.is_none()).ok_or(Invalid::UnknownTransfer);
+            let refunded = refunds.map(|_| refunded).transpose()?;
+            for leg in resolve(legs)? {
+                draft.add(leg, if is_privileged { Action::PostPrivileged } else { Action::Post });
+                refunded.map_or(Ok(()), |original| draft.refund(leg, original))?;
             }
-            Kind::Transfer { ref legs, refunds: Some(identity), is_privileged } => {
-                let original = original.filter(|it| it.expiry.is_none());
-                let original = original.ok_or(InvalidOperation::UnknownTransfer)?;
-                refund(transfer(resolve(legs)?, is_privileged), identity, original)?
+        }
+        Kind::Hold { ref legs, expiry } => {
+            draft.hold = Some((request.identity.id, expiry));
+            resolve(legs)?.into_iter().for_each(|leg| draft.reserve(leg));
+        }
+        Kind::Capture { hold, .. } | Kind::Void { hold } => {
+            let found = original.and_then(|it| Some((it, it.expiry?)));
+            let (original, expiry) = found.ok_or(Invalid::UnknownHold)?;
+            let (legs, keeps_rest) = match operation.kind {
+                Kind::Capture { ref legs, .. } if legs.is_empty() => (rest_of(original)?, false),
+                Kind::Capture { ref legs, keeps_rest, .. } => (resolve(legs)?, keeps_rest),
+                _ => (vec![], false),
+            };
+            draft.hold = Some((hold.id, Expiry::At(expiry)));
+            if original.open_debits().next().is_none() {
+                draft.decline = Some((hold.owner, Reason::Settled));
             }
-            Kind::Hold { ref legs, expiry } => hold(self.identity, resolve(legs)?, expiry),
-            Kind::Capture { hold, ref legs, .. } if legs.is_empty() => {
-                capture_rest(hold, as_hold?)?
-            }
-            Kind::Capture { hold, ref legs, keeps_rest } => {
-                settle(hold, as_hold?, resolve(legs)?, !keeps_rest)?
-            }
-            Kind::Void { hold } => settle(hold, as_hold?, Vec::new(), true)?,
-            Kind::Amend { wallet, amendment } => {
-                let step = Step { wallet, currency, action: Action::Amend(amendment) };
-                Plan { steps: vec![step], ..Plan::default() }
-            }
-        };
-        Ok(Plan { deadline: self.deadline, ..plan })
+            draft.settle(&legs, keeps_rest, original)?;
+        }
+        Kind::Amend { amendment, .. } => draft.add(owner, Action::Amend(amendment)),
+    }
+    // The owner's group takes part in every attempt, so it needs a step even if that changes nothing.
+    draft.add(owner, Action::Release(0));
+    if draft.steps.len() > LEGS_MAX {
+        return Err(Invalid::LegCount { count: draft.steps.len() as u64 });
+    }
+    operation.plan = Plan { hold: draft.hold, steps: draft.steps.values().map(|it| it.1).collect() };
+    transfer.legs = draft.steps.iter().map(|(&wallet, it)| Leg { wallet, change: it.0 }).collect();
+    Ok(Planned { transfer, decline: draft.decline })
+}
+
+impl Draft {
+    /// A wallet keeps its first step.
+    fn add(&mut self, ResolvedLeg { wallet, change, currency }: ResolvedLeg, action: Action) {
+        self.steps.entry(wallet).or_insert((change, Step { wallet, currency, action }));
     }
 
-    /// What later operations can draw on, once this one is confirmed by `plan`.
-    pub fn leaves(&self, plan: &Plan, timestamp: Timestamp) -> Option<Original> {
-        let expiry = match self.kind {
-            Kind::Hold { expiry, .. } => Some(expiry.of_hold_placed_at(timestamp)),
-            Kind::Transfer { .. } | Kind::Capture { .. } => None,
-            Kind::Void { .. } | Kind::Amend { .. } => return None,
+    fn reserve(&mut self, leg: ResolvedLeg) {
+        let action = match leg.change {
+            ..0 => Action::Reserve(-leg.change),
+            0 => Action::Post,
+            1.. => Action::Expect,
         };
-        Some(Original::new(plan.legs.clone(), expiry))
+        self.add(ResolvedLeg { change: 0, ..leg }, action);
+    }
+
+    fn draw(&mut self, leg: ResolvedLeg, original: &Original) {
+        if leg.change.abs() > original.left(leg.wallet) {
+            self.decline.get_or_insert((leg.wallet, Reason::Exceeded));
+        }
+    }
+
+    fn refund(&mut self, leg: ResolvedLeg, original: &Original) -> Result<(), Invalid> {
+        if leg.change != 0 && original.change_of(leg.wallet).signum() != -leg.change.signum() {
+            return Err(Invalid::LegNotAllowed { wallet: leg.wallet });
+        }
+        self.draw(leg, original);
+        Ok(())
+    }
+
+    /// A capture, or without legs a void. It may debit only the wallets that are held, and credit only
+    /// others. The hold limits only its debits, since a capture may share the money out anew.
+    fn settle(&mut self, legs: &[ResolvedLeg], keeps_rest: bool, hold: &Original) -> Result<(), Invalid> {
+        for &leg in legs {
+            match (hold.change_of(leg.wallet) < 0, leg.change) {
+                (true, ..=0) => {
+                    let released = if keeps_rest { 0 } else { hold.left(leg.wallet) };
+                    self.add(leg, Action::Release(released.max(-leg.change)));
+                    self.draw(leg, hold);
+                }
+                (false, 0..) => self.add(leg, Action::Post),
+                _ => return Err(Invalid::LegNotAllowed { wallet: leg.wallet }),
+            }
+        }
+        for &leg in hold.open_debits().filter(|_| !keeps_rest) {
+            self.add(ResolvedLeg { change: 0, ..leg }, Action::Release(hold.left(leg.wallet)));
+        }
+        Ok(())
     }
 }
 
 fn with_currencies(
-    legs: &Legs,
+    legs: &[AskedLeg],
     default: Currency,
     original: Option<&Original>,
-) -> Result<Vec<Posting>, InvalidOperation> {
-    let resolve = |&Posting { wallet, change, currency }: &Posting<Option<Currency>>| {
+) -> Result<Vec<ResolvedLeg>, Invalid> {
+    let resolve = |&AskedLeg { wallet, change, currency }| {
         let currency = currency.or_else(|| Some(original?.leg(wallet)?.currency));
-        Posting { wallet, change, currency: currency.unwrap_or(default) }
+        ResolvedLeg { wallet, change, currency: currency.unwrap_or(default) }
     };
     let legs: Vec<_> = legs.iter().map(resolve).collect();
     match imbalances(&legs).next() {
-        Some((currency, sum)) => Err(InvalidOperation::UnbalancedCurrency { currency, sum }),
+        Some((currency, sum)) => Err(Invalid::UnbalancedCurrency { currency, sum }),
         None => Ok(legs),
     }
 }
 
-fn imbalances(legs: &[Posting]) -> impl Iterator<Item = (Currency, i128)> + use<> {
+fn imbalances(legs: &[ResolvedLeg]) -> impl Iterator<Item = (Currency, i128)> + use<> {
     let mut sums = BTreeMap::new();
     for leg in legs {
         *sums.entry(leg.currency).or_default() += i128::from(leg.change);
@@ -90,80 +157,19 @@ fn imbalances(legs: &[Posting]) -> impl Iterator<Item = (Currency, i128)> + use<
     sums.into_iter().filter(|&(_, sum)| sum != 0)
 }
 
-fn step(leg: &Posting, action: Action) -> Step {
-    Step { wallet: leg.wallet, currency: leg.currency, action }
-}
-
-fn change_of(wallet_in: &Posting, legs: &[Posting]) -> i64 {
-    let found = legs.binary_search_by_key(&wallet_in.wallet, |leg| leg.wallet);
-    found.map_or(0, |at| legs[at].change)
-}
-
-fn transfer(legs: Vec<Posting>, is_privileged: bool) -> Plan {
-    let post = |leg: &Posting| step(leg, Action::Post { change: leg.change, is_privileged });
-    Plan { steps: legs.iter().map(post).collect(), legs, ..Plan::default() }
-}
-
-fn refund(plan: Plan, identity: Identity, original: &Original) -> Planned {
-    let reverses = |leg: &Posting| change_of(leg, &original.legs).signum() == -leg.change.signum();
-    if let Some(leg) = plan.legs.iter().find(|leg| leg.change != 0 && !reverses(leg)) {
-        return Err(InvalidOperation::LegNotAllowed { wallet: leg.wallet });
-    }
-    let amounts = original.legs.iter().map(|leg| change_of(leg, &plan.legs).abs()).collect();
-    let draw = Draw { original: identity, amounts, settles: false, after_draws: None };
-    Ok(Plan { draw: Some(draw), ..plan })
-}
-
-fn hold(hold: Identity, legs: Vec<Posting>, expiry: Expiry) -> Plan {
-    let reserve = |leg: &Posting| match leg.change {
-        ..0 => step(leg, Action::Reserve { hold, amount: -leg.change, expiry }),
-        0 => step(leg, Action::Post { change: 0, is_privileged: false }),
-        1.. => step(leg, Action::Expect),
-    };
-    let expiry = if let Expiry::At(expiry) = expiry { Some(expiry) } else { None };
-    Plan { steps: legs.iter().map(reserve).collect(), legs, expiry, ..Plan::default() }
-}
-
-/// A capture, or without legs a void. It may debit only the wallets that are held, and credit only others.
-fn settle(hold: Identity, original: &Original, legs: Vec<Posting>, frees_rest: bool) -> Planned {
-    let mut steps = Vec::new();
-    for leg in &legs {
-        let action = match (change_of(leg, &original.legs) < 0, leg.change) {
-            (true, change @ ..=0) => Action::Settle { hold, take: -change, frees_rest },
-            (false, change @ 0..) => Action::Post { change, is_privileged: false },
-            _ => return Err(InvalidOperation::LegNotAllowed { wallet: leg.wallet }),
-        };
-        steps.push(step(leg, action));
-    }
-    if frees_rest {
-        let is_named =
-            |held: &Posting| legs.binary_search_by_key(&held.wallet, |it| it.wallet).is_ok();
-        let others = original.legs.iter().filter(|leg| leg.change < 0 && !is_named(leg));
-        steps.extend(others.map(|leg| step(leg, Action::Settle { hold, take: 0, frees_rest })));
-    }
-    let amounts = original.legs.iter().map(|leg| change_of(leg, &legs).abs()).collect();
-    let draw = Draw { original: hold, amounts, settles: frees_rest, after_draws: None };
-    Ok(Plan { steps, draw: Some(draw), legs, expiry: original.expiry, deadline: None })
-}
-
-/// Earlier captures may have paid other wallets than the hold's. The difference then goes to the
-/// hold's one credit in that currency. With several, only the caller can say who gets it.
-fn capture_rest(hold: Identity, original: &Original) -> Planned {
-    let mut legs: Vec<_> = original.rest().collect();
-    for (currency, sum) in imbalances(&legs) {
-        let mut credits = legs.iter_mut().zip(&original.legs);
-        let mut next = || credits.find(|(_, leg)| leg.currency == currency && leg.change > 0);
-        match (next(), next()) {
-            (Some((rest, _)), None) => {
-                let change = i64::try_from(i128::from(rest.change) - sum);
-                rest.change = change.expect("it is at most the hold's own credit");
-            }
-            _ if original.is_settled() => return settle(hold, original, Vec::new(), true),
-            _ => return Err(InvalidOperation::LegsNeeded),
+/// The legs of a capture that gave none. Earlier captures may have paid other wallets than the hold's.
+/// The hold's one credit in that currency then gets less. With several, only the caller can say which does.
+fn rest_of(hold: &Original) -> Result<Vec<ResolvedLeg>, Invalid> {
+    let rest = |leg: &ResolvedLeg| ResolvedLeg { change: leg.change.signum() * hold.left(leg.wallet), ..*leg };
+    let mut legs: Vec<_> = hold.legs.iter().map(rest).filter(|leg| leg.change != 0).collect();
+    for (currency, excess) in imbalances(&legs) {
+        let has_debit = legs.iter().any(|leg| leg.currency == currency && leg.change < 0);
+        let mut credits = legs.iter_mut().filter(|leg| leg.currency == currency && leg.change > 0);
+        match (credits.next(), credits.next()) {
+            _ if !has_debit => legs.retain(|leg| leg.currency != currency),
+            (Some(credit), None) if excess > 0 => credit.change -= excess as i64,
+            _ => return Err(Invalid::LegsNeeded),
         }
     }
-    legs.retain(|leg| leg.change != 0);
-    let plan = settle(hold, original, legs, true)?;
-    let draw = plan.draw.map(|draw| Draw { after_draws: Some(original.draws()), ..draw });
-    Ok(Plan { draw, ..plan })
+    Ok(legs)
 }

@@ -114,7 +114,7 @@ impl Group {
             for (&slot, change) in changes {
                 self.book.post(slot, Position { timestamp, identity }, change);
             }
-            let outcome = Outcome { verdict: Verdict::Confirmed, timestamp };
+            let outcome = Outcome::confirmed(timestamp);
             self.book.decide(&Decision {
                 transfer,
                 outcome,

@@ -8,13 +8,13 @@ use std::io;
 use meridian_engine::{Decision, PackedDecision, Serial, Slot};
 use meridian_model::packing::Unpacker;
 pub use meridian_model::packing::{put_signed, put_unsigned};
-use meridian_model::{Currency, Outcome, Position, Terms, Verdict, WalletId};
+use meridian_model::{Currency, Outcome, Position, Reason, Terms, Verdict, WalletId};
 use meridian_time::Timestamp;
 
 use crate::failure::{damaged, ensure};
 
+/// A decline has its [`Reason::code`] instead.
 const CONFIRMED: u8 = 0;
-const DECLINED: u8 = 1;
 
 #[inline]
 fn timestamp_key(timestamp: Timestamp) -> [u8; 8] {
@@ -70,7 +70,7 @@ pub fn put_decision(out: &mut Vec<u8>, decision: &PackedDecision) {
     match decision.verdict {
         Verdict::Confirmed => out.push(CONFIRMED),
         Verdict::Declined { wallet } => {
-            out.push(DECLINED);
+            out.push(Reason::code(decision.reason));
             put_unsigned(out, wallet);
         }
     }
@@ -83,13 +83,12 @@ pub fn put_decision(out: &mut Vec<u8>, decision: &PackedDecision) {
 #[inline(always)]
 pub fn packed_decision(position: Position, bytes: &[u8]) -> Option<PackedDecision<'_>> {
     let mut input = Unpacker(bytes);
-    let verdict = match input.array()? {
-        [CONFIRMED] => Verdict::Confirmed,
-        [DECLINED] => Verdict::Declined { wallet: input.unsigned()? },
-        _ => return None,
+    let (verdict, reason) = match input.array()? {
+        [CONFIRMED] => (Verdict::Confirmed, None),
+        [code] => (Verdict::Declined { wallet: input.unsigned()? }, Some(Reason::from_code(code)?)),
     };
     let attempt = Serial { term: input.unsigned()?, sequence: input.unsigned()? };
-    Some(PackedDecision { position, verdict, attempt, content: input.0 })
+    Some(PackedDecision { position, verdict, reason, attempt, content: input.0 })
 }
 
 pub fn decision(position: Position, bytes: &[u8]) -> io::Result<Decision> {
@@ -97,11 +96,11 @@ pub fn decision(position: Position, bytes: &[u8]) -> io::Result<Decision> {
 }
 
 pub fn unpack(decision: &PackedDecision) -> io::Result<Decision> {
-    let PackedDecision { position, verdict, attempt, content } = *decision;
+    let PackedDecision { position, verdict, reason, attempt, content } = *decision;
     let transfer = Unpacker(content).transfer(position.identity);
     Ok(Decision {
         transfer: transfer.ok_or_else(|| damaged("a decision's transfer is malformed"))?,
-        outcome: Outcome { verdict, timestamp: position.timestamp },
+        outcome: Outcome { verdict, timestamp: position.timestamp, reason },
         attempt,
     })
 }
@@ -157,10 +156,7 @@ mod tests {
         let legs = legs.into_iter().map(|(wallet, change)| Leg { wallet, change }).collect();
         let original = Decision {
             transfer: Transfer::new(9, None, legs, Some(EURO), "café".into()).unwrap(),
-            outcome: Outcome {
-                verdict: Verdict::Declined { wallet: 1 },
-                timestamp: Timestamp::MAX,
-            },
+            outcome: Outcome::declined(Timestamp::MAX, 1, Reason::Frozen),
             attempt: Serial { term: u64::MAX, sequence: 3 },
         };
         let (mut content, mut bytes) = (Vec::new(), Vec::new());

@@ -144,7 +144,7 @@ impl Recorder {
 
 pub(super) fn answer_of(Completion { tag, result, .. }: Completion<Sent>) -> (Sent, Answer) {
     let answer = match result {
-        Ok(meridian_client::Answer::Transfer(Outcome { verdict, timestamp })) => match verdict {
+        Ok(meridian_client::Answer::Transfer(Outcome { verdict, timestamp, .. })) => match verdict {
             Verdict::Confirmed => Answer::Confirmed(timestamp),
             Verdict::Declined { .. } => Answer::Declined(timestamp),
         },

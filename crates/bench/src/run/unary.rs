@@ -122,7 +122,7 @@ impl Caller {
                 let reply = self.call(dialer, &dialer.transfer, pb::Transfer::from(&transfer));
                 match reply.await.map(|reply: pb::TransferReply| reply.result) {
                     Ok(Some(Decided(outcome))) => match outcome.into() {
-                        Outcome { verdict: Verdict::Confirmed, timestamp } => {
+                        Outcome { verdict: Verdict::Confirmed, timestamp, .. } => {
                             Answer::Confirmed(timestamp)
                         }
                         Outcome { timestamp, .. } => Answer::Declined(timestamp),

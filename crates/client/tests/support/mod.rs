@@ -79,10 +79,7 @@ pub fn payment(id: u128) -> Transfer {
 }
 
 fn confirmed(transfer: &Transfer) -> Outcome {
-    Outcome {
-        verdict: Verdict::Confirmed,
-        timestamp: Timestamp::from_nanos(transfer.identity.id as i64),
-    }
+    Outcome::confirmed(Timestamp::from_nanos(transfer.identity.id as i64))
 }
 
 fn answer(batch: pb::Batch) -> Result<pb::Answers, Status> {

@@ -1,7 +1,7 @@
 //! The requests under way on a lane, and how each is split into questions for groups.
 
 use meridian_model::{
-    Few, GroupId, ReadAt, Reply, Request, Rows, Scan, Sharding, Transfer, prefetch_whole,
+    Few, GroupId, ReadAt, Reply, Request, Rows, Scan, Sharding, Transfer, WalletId, WalletState, prefetch_whole,
 };
 use meridian_time::{Monotonic, Timestamp};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -90,18 +90,17 @@ impl Call {
             Request::Open { wallets, .. } => {
                 wallets.first().inspect(|&&wallet| asking.add(sharding.group_of(wallet), false));
             }
-            Request::Transfer(Transfer { identity, .. }) | Request::Lookup(identity) => {
+            Request::Transfer(Transfer { identity, .. }) | Request::Lookup(identity) | Request::Find(identity) => {
                 asking.add(sharding.group_of(identity.owner), false);
             }
             Request::Scan { group, .. } => asking.add(*group, true),
             Request::Balances { wallets, at } => {
-                for (&wallet, place) in wallets.iter().zip(0..) {
-                    asking.places.push((sharding.group_of(wallet), place));
-                    asking.balances.push(0);
-                }
-                asking.places.sort_unstable();
                 let nearby = matches!(at, ReadAt::Timestamp(_) | ReadAt::Stale(_));
-                (0..wallets.len()).for_each(|at| asking.add(asking.places[at].0, nearby));
+                asking.add_wallets(wallets, sharding, nearby);
+            }
+            Request::Wallets { wallets, .. } => {
+                asking.add_wallets(wallets, sharding, true);
+                asking.balances.resize(wallets.len() * WalletState::WORDS, 0);
             }
         }
         asking.unanswered
@@ -119,9 +118,9 @@ impl Call {
         match (answer, &self.request) {
             (Answer::Again | Answer::NeedsWitness | Answer::NotLeader | Answer::Invalid(_), _)
             | (Answer::Conflict, Request::Transfer(_))
-            | (Answer::HalfApplied(_), Request::Transfer(_) | Request::Lookup(_))
+            | (Answer::HalfApplied(_), Request::Transfer(_) | Request::Lookup(_) | Request::Find(_))
             | (Answer::Opened { .. }, Request::Open { .. })
-            | (Answer::Found(_), Request::Lookup(_)) => true,
+            | (Answer::Found(_), Request::Lookup(_) | Request::Find(_)) => true,
             (Answer::Newest, request) => request.asks_every_group(),
             (Answer::MovedUp(moved), Request::Balances { .. }) => {
                 self.is_unconfirmed
@@ -131,6 +130,9 @@ impl Call {
             (Answer::Outcome(outcome), Request::Transfer(_)) => outcome.timestamp <= after,
             (Answer::Balances(balances), Request::Balances { .. }) => {
                 balances.len() == asking.places_in(group).len()
+            }
+            (Answer::Balances(words), Request::Wallets { .. }) => {
+                words.len() == asking.places_in(group).len() * WalletState::WORDS
             }
             (Answer::Blocked(stamp), Request::Balances { at: ReadAt::Unblocked, .. }) => {
                 *stamp <= self.stamp
@@ -143,6 +145,7 @@ impl Call {
                             | (Rows::Totals(_), Scan::Totals { .. })
                             | (Rows::Journal(_), Scan::Journal { .. })
                             | (Rows::Statement(_), Scan::Statement { .. })
+ | (Rows::Holds(_), Scan::Holds { .. })
                     )
                 };
                 is_of(scan) && page.next.is_none_or(is_of)
@@ -153,6 +156,16 @@ impl Call {
 }
 
 impl Asking {
+    #[inline(always)]
+    fn add_wallets(&mut self, wallets: &[WalletId], sharding: Sharding, nearby: bool) {
+        for (&wallet, place) in wallets.iter().zip(0..) {
+            self.places.push((sharding.group_of(wallet), place));
+            self.balances.push(0);
+        }
+        self.places.sort_unstable();
+        (0..wallets.len()).for_each(|at| self.add(self.places[at].0, nearby));
+    }
+
     /// Groups come in order, and perhaps several times.
     #[inline]
     fn add(&mut self, group: GroupId, nearby: bool) {
@@ -191,13 +204,14 @@ impl Asking {
             }
             Request::Transfer(transfer) if is_hasty => Query::HastyTransfer(transfer.clone()),
             Request::Transfer(transfer) => Query::Transfer(transfer.clone()),
-            Request::Lookup(identity) => Query::Lookup(*identity),
+            Request::Lookup(identity) | Request::Find(identity) => Query::Lookup(*identity),
             Request::Scan { scan, limit, .. } => Query::Scan { scan: *scan, limit: *limit },
-            Request::Balances { wallets, at } => {
+            Request::Balances { wallets, .. } | Request::Wallets { wallets, .. } => {
                 let places = &self.places[self.places_in(group)];
                 let wallets = places.iter().map(|place| wallets[usize::from(place.1)]).collect();
-                let how = match at {
-                    ReadAt::Unblocked => Reading::Unblocked,
+                let how = match request {
+                    Request::Balances { at: ReadAt::Unblocked, .. } => Reading::Unblocked,
+                    Request::Wallets { .. } => Reading::States,
                     _ if is_strong => Reading::Strong,
                     _ => Reading::Waiting,
                 };
@@ -208,10 +222,20 @@ impl Asking {
 
     pub fn fill(&mut self, group: GroupId, balances: &[i64]) {
         let places = &self.places[self.places_in(group)];
-        assert_eq!(places.len(), balances.len(), "P3: a read came back with wallets missing");
-        for (place, &balance) in places.iter().zip(balances) {
-            self.balances[usize::from(place.1)] = balance;
+        if self.balances.len() == self.places.len() {
+            scatter(places, balances, &mut self.balances);
+        } else {
+            let states = balances.as_chunks::<{ WalletState::WORDS }>().0;
+            scatter(places, states, self.balances.as_chunks_mut().0);
         }
+    }
+}
+
+#[inline]
+fn scatter<T: Copy>(places: &[(GroupId, u16)], answers: &[T], all: &mut [T]) {
+    assert_eq!(places.len(), answers.len(), "P3: a read came back with wallets missing");
+    for (place, &answer) in places.iter().zip(answers) {
+        all[usize::from(place.1)] = answer;
     }
 }
 

@@ -14,7 +14,7 @@ mod sharing;
 mod stale;
 mod witness;
 
-use meridian_model::{
+use meridian_model::{WalletState, 
     CommitWait, Endpoint, Failure, Few, GroupId, Invalid, OPEN_WALLETS_MAX, Overload,
     READ_WALLETS_MAX, ReadAt, Refusal, Reply, Request, Scan, Sharding, Verdict,
 };
@@ -300,6 +300,7 @@ impl Front {
             let reply = match call.request {
                 Request::Now => None,
                 Request::Open { .. } => Some(Reply::Opened { timestamp: stamp, created: 0 }),
+                Request::Wallets { .. } => Some(Reply::Wallets(vec![])),
                 _ => Some(Reply::Balances { timestamp: stamp, balances: Few::default() }),
             };
             call.window.take().inspect(|&window| self.admission.finish(lane.now, window));
@@ -398,9 +399,10 @@ impl Front {
                 if asking.unanswered > 0 {
                     return;
                 }
-                Reply::Balances {
-                    timestamp: call.stamp,
-                    balances: std::mem::take(&mut asking.balances),
+                let balances = std::mem::take(&mut asking.balances);
+                match call.request {
+                    Request::Wallets { .. } => Reply::Wallets(WalletState::all_in(&balances)),
+                    _ => Reply::Balances { timestamp: call.stamp, balances },
                 }
             }
             Answer::Invalid(_) if stale::may_move_up(&call.request) => {
@@ -426,6 +428,10 @@ impl Front {
             Answer::Conflict => Reply::Conflict,
             Answer::HalfApplied(timestamp) => Reply::Failed(Failure::HalfApplied { timestamp }),
             Answer::Opened { created } => Reply::Opened { timestamp: after, created },
+            Answer::Found(found) if matches!(call.request, Request::Find(_)) => {
+                // The log is closed up to the stamp, and `after` may be above that.
+Reply::Find { timestamp: call.stamp, found }
+            }
             Answer::Found(found) => Reply::Lookup(found),
             Answer::Page(page) => Reply::Page(page),
         };
@@ -566,12 +572,12 @@ fn check(request: &Request, sharding: Sharding) -> Result<(), Invalid> {
             let one_group = |pair: &[u64]| sharding.group_of(pair[0]) == sharding.group_of(pair[1]);
             wallets.len() <= OPEN_WALLETS_MAX && wallets.windows(2).all(one_group)
         }
-        Request::Balances { wallets, .. } => wallets.len() <= READ_WALLETS_MAX,
-        Request::Scan { group, scan: Scan::Statement { wallet, .. }, .. } => {
+        Request::Balances { wallets, .. } | Request::Wallets { wallets, .. } => wallets.len() <= READ_WALLETS_MAX,
+        Request::Scan { group, scan: Scan::Statement { wallet, .. } | Scan::Holds { wallet, .. }, .. } => {
             sharding.group_of(*wallet) == *group
         }
         Request::Scan { group, .. } => *group < sharding.groups,
-        Request::Now | Request::Transfer(_) | Request::Lookup(_) => true,
+        Request::Now | Request::Transfer(_) | Request::Lookup(_) | Request::Find(_) => true,
     };
     if fits { Ok(()) } else { Err(Invalid::Oversized) }
 }
@@ -579,7 +585,7 @@ fn check(request: &Request, sharding: Sharding) -> Result<(), Invalid> {
 /// The timestamp that the client chose, if it did.
 fn read_at(request: &Request) -> Option<Timestamp> {
     match request {
-        Request::Balances { at: ReadAt::Timestamp(at), .. } | Request::Scan { at, .. } => Some(*at),
+        Request::Balances { at: ReadAt::Timestamp(at), .. } | Request::Wallets { at, .. } | Request::Scan { at, .. } => Some(*at),
         _ => None,
     }
 }
@@ -636,7 +642,7 @@ fn reply(lane: &mut Lane, ticket: Ticket, reply: Reply) {
         Reply::Conflict => &mut counters.conflicts,
         // The health check asks all the time, which must not look like load.
         Reply::Now(_) => &mut counters.times_told,
-        Reply::Lookup(_) | Reply::Balances { .. } | Reply::Page(_) => &mut counters.reads,
+        Reply::Lookup(_) | Reply::Find { .. } | Reply::Wallets(_) | Reply::Balances { .. } | Reply::Page(_) => &mut counters.reads,
         Reply::Failed(Failure::Invalid(_)) => &mut counters.invalid,
         Reply::Failed(Failure::Refused(refusal)) => {
             counters.refused += 1;

@@ -269,7 +269,7 @@ impl<B: Book> Leader<'_, B> {
             }
             Vote::Declined { wallet, at } => {
                 self.lane.counters.remote_declines += 1;
-                let outcome = Outcome { verdict: Verdict::Declined { wallet }, timestamp: at };
+                let outcome = Outcome::declined(at, wallet, meridian_model::Reason::Funds);
                 self.abort(serial, Ending::Declined(outcome));
             }
             Vote::Invalid(why) => self.abort(serial, Ending::Invalid(why)),
@@ -286,7 +286,7 @@ impl<B: Book> Leader<'_, B> {
         self.reply(
             underway,
             timestamp,
-            Answer::Outcome(Outcome { verdict: Verdict::Confirmed, timestamp }),
+            Answer::Outcome(Outcome::confirmed(timestamp)),
         );
     }
 

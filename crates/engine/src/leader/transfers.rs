@@ -4,7 +4,7 @@
 //! wallets allow is ruled by [`escrow`](super::escrow), and an attempt is the coordinator's.
 
 use meridian_model::{
-    Currency, Endpoint, Few, GroupId, Identity, Invalid, Outcome, Transfer, Verdict,
+    Currency, Endpoint, Few, GroupId, Identity, Invalid, Outcome, Reason, Transfer,
 };
 use meridian_time::{Span, Timestamp};
 
@@ -323,9 +323,9 @@ impl<B: Book> Leader<'_, B> {
     }
 
     fn decline(&mut self, underway: &Underway, slot: Slot, timestamp: Timestamp) {
-        let verdict = Verdict::Declined { wallet: self.ledger.book.account(slot).wallet };
+        let outcome = Outcome::declined(timestamp, self.ledger.book.account(slot).wallet, Reason::Funds);
         let (transfer, attempt) = (underway.transfer.clone(), self.next_serial());
-        let decision = Decision { transfer, outcome: Outcome { verdict, timestamp }, attempt };
+        let decision = Decision { transfer, outcome, attempt };
         self.tenure
             .log_then(&Record::Decline(decision), Rare::Declined(underway.transfer.identity));
     }

@@ -68,6 +68,7 @@ impl<B: Book> Ledger<B> {
                 let next = full_at.map(|after| Scan::Journal { after });
                 Page { rows: Rows::Journal(rows), next }
             }
+            Scan::Holds { .. } => Page { rows: Rows::Holds(vec![]), next: None },
             Scan::Statement { wallet, after } => {
                 let slot = match self.find_at(wallet, at) {
                     Ok((slot, _)) => slot,

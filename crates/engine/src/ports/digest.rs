@@ -4,7 +4,7 @@
 //! work it out again from the rows that it saves, and replicas whose runs differ still agree.
 //! It finds accidents, and is no defence against forgery. It is on disk: a change needs a new `FORMAT`.
 
-use meridian_model::{Position, Verdict};
+use meridian_model::{Position, Reason, Verdict};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::{PackedDecision, Slot};
@@ -24,15 +24,15 @@ pub fn posting_digest(slot: Slot, position: Position, change: i64) -> u64 {
 impl PackedDecision<'_> {
     #[inline]
     pub fn digest(&self) -> u64 {
-        let Self { position: Position { timestamp, identity }, verdict, attempt, content } = *self;
-        let (is_declined, wallet) = match verdict {
+        let Self { position: Position { timestamp, identity }, verdict, reason, attempt, content } = *self;
+        let (reason, wallet) = match verdict {
             Verdict::Confirmed => (0, 0),
-            Verdict::Declined { wallet } => (1, wallet),
+            Verdict::Declined { wallet } => (Reason::code(reason).into(), wallet),
         };
         let (at, high, low) =
             (timestamp.as_nanos() as u64, (identity.id >> 64) as u64, identity.id as u64);
         let (term, sequence) = (attempt.term, attempt.sequence);
-        let head = hash_words([at, identity.owner, high, low, term, sequence, is_declined, wallet]);
+        let head = hash_words([at, identity.owner, high, low, term, sequence, reason, wallet]);
         xxh3_64_with_seed(content, head)
     }
 }

@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_model::limits::journal_rows;
 use meridian_model::packing::put_content;
 use meridian_model::{
-    Commit, GroupId, Identity, NodeId, Outcome, Position, Scan, StatementLine, Terms, Total,
+    Commit, GroupId, Identity, NodeId, Outcome, Position, Reason, Scan, StatementLine, Terms, Total,
     Transfer, Verdict, WalletId,
 };
 use meridian_time::Timestamp;
@@ -64,9 +64,9 @@ impl Decision {
     pub fn pack<'a>(&self, content: &'a mut Vec<u8>) -> PackedDecision<'a> {
         content.clear();
         put_content(content, &self.transfer);
-        let Outcome { verdict, timestamp } = self.outcome;
+        let Outcome { verdict, timestamp, reason } = self.outcome;
         let position = Position { timestamp, identity: self.transfer.identity };
-        PackedDecision { position, verdict, attempt: self.attempt, content }
+        PackedDecision { position, verdict, reason, attempt: self.attempt, content }
     }
 }
 
@@ -74,6 +74,7 @@ impl Decision {
 pub struct PackedDecision<'a> {
     pub position: Position,
     pub verdict: Verdict,
+    pub reason: Option<Reason>,
     pub attempt: Serial,
     /// As [`put_content`] writes it.
     pub content: &'a [u8],
@@ -82,7 +83,7 @@ pub struct PackedDecision<'a> {
 impl<'a> PackedDecision<'a> {
     #[inline(always)]
     pub fn confirmed(position: Position, attempt: Serial, content: &'a [u8]) -> Self {
-        Self { position, verdict: Verdict::Confirmed, attempt, content }
+        Self { position, verdict: Verdict::Confirmed, reason: None, attempt, content }
     }
 }
 

@@ -400,6 +400,16 @@ pub enum Reading {
     Waiting,
     /// It waits too. If a confirmed transfer may lie above it, it is answered [`Answer::MovedUp`].
     Strong,
+    /// It waits, and each wallet is answered by [`meridian_model::WalletState::to_words`].
+    States,
+}
+
+impl Reading {
+    /// How many numbers answer it for each wallet.
+    #[inline]
+    pub fn width(self) -> usize {
+        if self == Self::States { meridian_model::WalletState::WORDS } else { 1 }
+    }
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

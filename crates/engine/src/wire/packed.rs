@@ -8,7 +8,7 @@
 
 use borsh::BorshDeserialize;
 use meridian_model::packing::{Unpacker, put_content, put_sized};
-use meridian_model::{Currency, Few, GroupId, Identity, Leg, Outcome, Verdict};
+use meridian_model::{Currency, Few, GroupId, Identity, Leg, Outcome};
 use meridian_time::Timestamp;
 
 use super::{
@@ -59,7 +59,7 @@ macro_rules! put {
     }};
 }
 
-const READINGS: [Reading; 3] = [Reading::Unblocked, Reading::Waiting, Reading::Strong];
+const READINGS: [Reading; 4] = [Reading::Unblocked, Reading::Waiting, Reading::Strong, Reading::States];
 
 macro_rules! take {
     ($input:expr, $number:ty) => {
@@ -152,7 +152,7 @@ fn put_answer(
     answer: &Answer,
 ) -> bool {
     match answer {
-        Answer::Outcome(outcome) if *outcome == confirmed(after) => {
+        Answer::Outcome(outcome) if *outcome == Outcome::confirmed(after) => {
             put!(out, CONFIRMED, group, after.as_nanos(), call);
         }
         Answer::Balances(balances) => {
@@ -167,10 +167,6 @@ fn put_answer(
 #[inline(always)]
 fn count<T>(list: &[T]) -> u16 {
     list.len().try_into().expect("every list that is encoded has a checked length")
-}
-
-fn confirmed(timestamp: Timestamp) -> Outcome {
-    Outcome { verdict: Verdict::Confirmed, timestamp }
 }
 
 /// Reads the next message into `place`. None if it is malformed, and no input makes it panic.
@@ -214,7 +210,7 @@ pub fn take(input: &mut Unpacker, place: &mut Message) -> Option<()> {
             let attempt = AttemptId { owner: take!(input, u32), serial: take_serial(input)? };
             *place = tell(LedgerMessage::Resolve { attempt, committed: Some(time) });
         }
-        CONFIRMED => *place = answer(take!(input, u64), Answer::Outcome(confirmed(time))),
+        CONFIRMED => *place = answer(take!(input, u64), Answer::Outcome(Outcome::confirmed(time))),
         BALANCES => {
             let call = take!(input, u64);
             let balances = take_list(input, |input| Some(take!(input, i64)))?;
@@ -318,13 +314,13 @@ mod tests {
             tell(LedgerMessage::Prepare(prepare)),
             vote(Vote::Prepared(other)),
             tell(LedgerMessage::Resolve { attempt, committed: Some(time) }),
-            answer(Answer::Outcome(confirmed(time))),
+            answer(Answer::Outcome(Outcome::confirmed(time))),
             ask(Query::Balances {
                 wallets: (0..5).map(|at| n >> at).collect(),
                 how: READINGS[n as usize % 3],
             }),
             answer(Answer::Balances([i64::MIN, n as i64].into_iter().collect())),
-            answer(Answer::Outcome(confirmed(other))),
+            answer(Answer::Outcome(Outcome::confirmed(other))),
             tell(LedgerMessage::Resolve { attempt, committed: None }),
             vote(Vote::Fenced),
         ]

@@ -107,7 +107,7 @@ impl Permit {
             Request::Transfer(transfer) => transfer,
             Request::Now
             | Request::Open { .. }
-            | Request::Lookup(_)
+            | Request::Lookup(_) | Request::Find(_) | Request::Wallets { .. }
             | Request::Balances { .. }
             | Request::Scan { .. } => return Ok(()),
         };
@@ -115,8 +115,8 @@ impl Permit {
             let at = ranges.partition_point(|range| *range.end() < wallet);
             ranges.get(at).is_some_and(|range| range.contains(&wallet))
         };
-        let denied = transfer.legs.iter().find(|leg| leg.change < 0 && !may_debit(leg.wallet));
-        denied.map_or(Ok(()), |leg| Err(Invalid::DebitDenied { wallet: leg.wallet }))
+        let denied = transfer.authorising_wallets().find(|&wallet| !may_debit(wallet));
+        denied.map_or(Ok(()), |wallet| Err(Invalid::DebitDenied { wallet }))
     }
 }
 

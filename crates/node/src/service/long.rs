@@ -270,7 +270,7 @@ impl LongRead {
             Scan::Journal { .. } => Some(limit as usize),
             Scan::Balances { .. } => Some(journal_rows(limit as usize)),
             // Totals are a few rows, and a statement has one page under way.
-            Scan::Totals { .. } | Scan::Statement { .. } => None,
+            Scan::Totals { .. } | Scan::Statement { .. } | Scan::Holds { .. } => None,
         };
         let had = match self.caller.as_ref().zip(most) {
             Some((caller, most)) => Some(caller.wait_for_rows(most, self.nodes).await),
@@ -287,7 +287,7 @@ impl LongRead {
                     all.iter().map(|it| journal_rows(it.transfer.legs.len())).sum()
                 }
                 Rows::Balances(all) => journal_rows(all.len()),
-                Rows::Totals(_) | Rows::Statement(_) => 0,
+                Rows::Totals(_) | Rows::Statement(_) | Rows::Holds(_) => 0,
             });
         }
         Ok(page)

@@ -320,9 +320,9 @@ impl Book for MemoryBook {
     }
 
     fn decide_packed(&mut self, packed: &PackedDecision) {
-        let PackedDecision { position, verdict, attempt, content } = *packed;
+        let PackedDecision { position, verdict, reason, attempt, content } = *packed;
         let transfer = Unpacker(content).transfer(position.identity).expect("it is well formed");
-        let outcome = Outcome { verdict, timestamp: position.timestamp };
+        let outcome = Outcome { verdict, timestamp: position.timestamp, reason };
         let decision = Decision { transfer, outcome, attempt };
         let decisions = &mut self.0.lock().live.decisions;
         let earlier = decisions.insert(decision.transfer.identity, Arc::new(decision.clone()));

@@ -144,7 +144,7 @@ pub fn check(world: &World, ledger: &Ledger) -> Judgement {
                 let told: Vec<_> = match &page.rows {
                     Rows::Journal(rows) => rows.iter().map(|it| it.transfer.identity).collect(),
                     Rows::Statement(rows) => rows.iter().map(|it| it.position.identity).collect(),
-                    Rows::Balances(_) | Rows::Totals(_) => continue,
+                    Rows::Balances(_) | Rows::Totals(_) | Rows::Holds(_) => continue,
                 };
                 told.into_iter().for_each(|identity| lower(&mut judge.known, identity, end));
             }

@@ -10,11 +10,12 @@ use std::io;
 
 use meridian_engine::{PackedDecision, Serial, Slot};
 use meridian_model::packing::Unpacker;
-use meridian_model::{Identity, Leg, Position, Verdict, WalletId};
+use meridian_model::{Identity, Leg, Position, Reason, Verdict, WalletId};
 use meridian_time::Timestamp;
 
 use super::block::Columns;
 use crate::codec::{Input, put_signed, put_unsigned};
+use crate::failure::ensure;
 
 /// It keeps the order, and numbers that are near each other stay so on either side of zero.
 #[inline]
@@ -101,6 +102,8 @@ const HAS_NAMELESS_POSTING: u64 = 2;
 const IS_DECLINED: u64 = 4;
 const IS_NO_PAYMENT: u64 = 8;
 const HAS_CURRENCY: u64 = 16;
+/// Above those is a decline's [`Reason::code`] less one, so that a lack of funds sets no bit.
+const REASON_SHIFT: u32 = 5;
 
 /// The bits of the form that a payment's content sets, the other leg, and what follows the legs.
 #[inline(always)]
@@ -127,7 +130,7 @@ impl DecisionRow {
         form |= u64::from(has_nameless_posting) * HAS_NAMELESS_POSTING;
         tail.clear();
         if let Verdict::Declined { wallet } = decision.verdict {
-            form |= IS_DECLINED;
+            form |= IS_DECLINED | u64::from(Reason::code(decision.reason) - 1) << REASON_SHIFT;
             put_unsigned(tail, wallet);
         }
         if !rest.is_empty() {
@@ -163,10 +166,12 @@ impl DecisionRow {
     ) -> io::Result<PackedDecision<'a>> {
         let ([_, owner, _, _, term, sequence, form, wallet, change], mut rest) =
             (self.0, Input(tail));
-        let verdict = match form & IS_DECLINED {
-            0 => Verdict::Confirmed,
-            _ => Verdict::Declined { wallet: rest.unsigned()? },
-        };
+        let (mut verdict, mut reason) = (Verdict::Confirmed, None);
+        if form & IS_DECLINED != 0 {
+            verdict = Verdict::Declined { wallet: rest.unsigned()? };
+            reason = Reason::from_code(((form >> REASON_SHIFT) + 1) as u8);
+            ensure(reason.is_some(), "a decline has an unknown reason")?;
+        }
         let mut content = rest.0;
         if form & IS_NO_PAYMENT == 0 {
             let (own, other) = ((owner, change.wrapping_neg()), (wallet, change));
@@ -184,7 +189,7 @@ impl DecisionRow {
             content = scratch;
         }
         let attempt = Serial { term, sequence };
-        Ok(PackedDecision { position: self.position(), verdict, attempt, content })
+        Ok(PackedDecision { position: self.position(), verdict, reason, attempt, content })
     }
 
     /// What it posted to its owner's wallet.
@@ -222,9 +227,11 @@ mod tests {
         {
             let legs = shape.iter().map(|&(wallet, change)| Leg { wallet, change }).collect();
             let identity = Identity { owner, id: u128::MAX - 1 };
+            let reason = if owner == 0 { Reason::Funds } else { Reason::NotEmpty };
+            let reason = (verdict != Verdict::Confirmed).then_some(reason);
             let original = Decision {
-                transfer: Transfer { identity, legs, currency, reference: reference.into() },
-                outcome: Outcome { verdict, timestamp: Timestamp::MAX },
+                transfer: Transfer { identity, legs, currency, reference: reference.into(), operation: None },
+                outcome: Outcome { verdict, timestamp: Timestamp::MAX, reason },
                 attempt: Serial { term: u64::MAX, sequence: 3 },
             };
             let (mut tail, mut scratch) = (vec![], vec![]);

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meridian_engine::{Book as _, Decision, LogBatch, LogWrite, ReplicaState, Serial, Stored};
-use meridian_model::{GroupId, Leg, Outcome, Transfer, Verdict};
+use meridian_model::{GroupId, Leg, Outcome, Transfer, Reason};
 use meridian_time::Timestamp;
 use parking_lot::Mutex;
 
@@ -57,10 +57,7 @@ pub fn decision(id: u128, nanos: i64, legs: u64) -> Decision {
     let legs = (0..legs).map(|n| Leg { wallet: u64::MAX - n, change: change(n) });
     Decision {
         transfer: Transfer::new(id, None, legs.collect(), None, "".into()).unwrap(),
-        outcome: Outcome {
-            verdict: Verdict::Declined { wallet: u64::MAX },
-            timestamp: Timestamp::from_nanos(nanos),
-        },
+        outcome: Outcome::declined(Timestamp::from_nanos(nanos), u64::MAX, Reason::Funds),
         attempt: Serial { term: 1, sequence: id as u64 },
     }
 }

@@ -70,7 +70,7 @@ impl Nodes {
                 (_, Request::Balances { wallets, .. }) => {
                     Reply::Balances { timestamp, balances: wallets.iter().map(|_| 0).collect() }
                 }
-                _ => Reply::Transfer(Outcome { verdict: Verdict::Confirmed, timestamp }),
+                _ => Reply::Transfer(Outcome::confirmed(timestamp)),
             };
             answers.push(tag, reply);
         }
@@ -511,7 +511,7 @@ fn a_transfer_is_unknown_just_when_a_copy_has_not_been_ruled_out() {
         Reply::Failed(Overload::Lasting.refusal().into()),
         Reply::Failed(Refusal::NoWitness.into()),
         Reply::Failed(Failure::Unknown),
-        Reply::Transfer(Outcome { verdict: Verdict::Confirmed, timestamp }),
+        Reply::Transfer(Outcome::confirmed(timestamp)),
         Reply::Conflict,
     ];
     let mut rejected_after_copies = 0;

@@ -1,0 +1,275 @@
+//! What a [`Transfer`] can be besides a plain payment: a hold, a capture, a void, a refund, an
+//! exchange, a privileged posting or a change of terms, each with or without a deadline.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use meridian_time::{Span, Timestamp};
+
+use crate::{
+    Currency, Few, Identity, Invalid, Leg, Outcome, Plan, REFERENCE_BYTES_MAX, Reason, Transfer,
+    TransferId, WalletId,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Operation {
+    /// Empty in a request. The owner's group fills it in, and it is kept with the outcome.
+    /// It comes first, so that it can be read without the rest.
+    pub plan: Plan,
+    pub kind: Kind,
+    /// It never commits above this.
+    pub deadline: Option<Timestamp>,
+}
+
+/// A leg as a caller gives it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AskedLeg {
+    pub wallet: WalletId,
+    /// Negative for a debit.
+    pub change: i64,
+    /// Without one, it is that of the same wallet's leg in the hold or refunded transfer, and
+    /// otherwise that of the owner's wallet.
+    pub currency: Option<Currency>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Kind {
+    Transfer {
+        legs: Vec<AskedLeg>,
+        /// Each leg then reverses part of that transfer's leg on the same wallet.
+        refunds: Option<Identity>,
+        /// It may pass a limit or a freeze, as a chargeback must.
+        is_privileged: bool,
+    },
+    /// Reserves the debits, and moves nothing.
+    Hold {
+        legs: Vec<AskedLeg>,
+        expiry: Expiry,
+    },
+    /// Posts money that a hold has reserved. Without legs, it takes all that is left.
+    Capture {
+        hold: Identity,
+        legs: Vec<AskedLeg>,
+        keeps_rest: bool,
+    },
+    /// Frees all that is left of a hold.
+    Void {
+        hold: Identity,
+    },
+    Amend {
+        wallet: WalletId,
+        amendment: Amendment,
+    },
+}
+
+impl Kind {
+    /// Sorted by wallet.
+    pub fn legs(&self) -> &[AskedLeg] {
+        match self {
+            Self::Transfer { legs, .. } | Self::Hold { legs, .. } | Self::Capture { legs, .. } => legs,
+            Self::Void { .. } | Self::Amend { .. } => &[],
+        }
+    }
+
+    /// The hold that it settles, or the transfer that it refunds.
+    pub fn original(&self) -> Option<Identity> {
+        match *self {
+            Self::Transfer { refunds, .. } => refunds,
+            Self::Capture { hold, .. } | Self::Void { hold } => Some(hold),
+            Self::Hold { .. } | Self::Amend { .. } => None,
+        }
+    }
+}
+
+/// The last timestamp at which a hold reserves its money and can be captured.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Expiry {
+    At(Timestamp),
+    /// Counted from the hold's own timestamp, so that every try of it has the same content.
+    After(Span),
+}
+
+impl Expiry {
+    pub fn of_hold_placed_at(self, timestamp: Timestamp) -> Timestamp {
+        match self {
+            Self::At(expiry) => expiry,
+            Self::After(span) => {
+                Timestamp::from_nanos(timestamp.as_nanos().saturating_add(span.as_nanos()))
+            }
+        }
+    }
+}
+
+/// A change to a wallet's terms.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Amendment {
+    /// A limit below what the wallet owes is taken, and blocks further debits.
+    OverdraftLimit(i64),
+    Status(WalletStatus),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum WalletStatus {
+    #[default]
+    Open,
+    DebitsFrozen,
+    Frozen,
+    /// For good. A wallet closes only with nothing posted or held.
+    Closed,
+}
+
+impl WalletStatus {
+    /// In the order of their discriminants, which are on disk.
+    pub const ALL: [Self; 4] = [Self::Open, Self::DebitsFrozen, Self::Frozen, Self::Closed];
+}
+
+/// A wallet as of some timestamp. It can spend `posted - held + overdraft_limit`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct WalletState {
+    pub currency: Currency,
+    pub posted: i64,
+    pub held: i64,
+    pub overdraft_limit: i64,
+    pub status: WalletStatus,
+}
+
+impl WalletState {
+    pub const WORDS: usize = 4;
+
+    /// In this form it travels between nodes as balances do.
+    pub fn to_words(self) -> [i64; Self::WORDS] {
+        let Self { currency: Currency([a, b, c]), posted, held, overdraft_limit, status } = self;
+        [posted, held, overdraft_limit, u32::from_le_bytes([a, b, c, status as u8]).into()]
+    }
+
+    pub fn all_in(words: &[i64]) -> Vec<Self> {
+        words.as_chunks().0.iter().map(Self::from_words).collect()
+    }
+
+    fn from_words(&[posted, held, overdraft_limit, rest]: &[i64; Self::WORDS]) -> Self {
+        let [a, b, c, status, ..] = rest.to_le_bytes();
+        let status = WalletStatus::ALL[usize::from(status) % WalletStatus::ALL.len()];
+        Self { currency: Currency([a, b, c]), posted, held, overdraft_limit, status }
+    }
+}
+
+/// What one hold still reserves of one wallet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OpenHold {
+    pub hold: Identity,
+    pub amount: i64,
+    pub expiry: Timestamp,
+}
+
+impl Transfer {
+    /// Checks all that can be checked without the ledger, and puts it in canonical form. What
+    /// [`Transfer::new`] could have made comes out the same.
+    ///
+    /// A capture, void or refund has the owner of its original, and a change of terms its wallet.
+    /// Any other has `owner`, or without one its lowest-numbered debited wallet.
+    pub fn of_kind(
+        id: TransferId,
+        owner: Option<WalletId>,
+        mut kind: Kind,
+        deadline: Option<Timestamp>,
+        reference: Box<str>,
+    ) -> Result<Self, Invalid> {
+        let required = match kind {
+            _ if reference.len() > REFERENCE_BYTES_MAX => return Err(Invalid::ReferenceTooLong),
+            Kind::Hold { expiry: Expiry::After(span), .. } if span <= Span::ZERO => {
+                return Err(Invalid::Expiry);
+            }
+            Kind::Amend { amendment: Amendment::OverdraftLimit(..0), .. } => {
+                return Err(Invalid::Terms);
+            }
+            Kind::Amend { wallet, .. } => Some(wallet),
+            _ => kind.original().map(|original| original.owner),
+        };
+        if let Some(required) = required.filter(|&it| owner.is_some_and(|owner| owner != it)) {
+            return Err(Invalid::WrongOwner { required });
+        }
+        let leg = |it: &AskedLeg| Leg { wallet: it.wallet, change: it.change };
+        let legs: Few<Leg> = kind.legs().iter().map(leg).collect();
+        let mut transfer = match required {
+            Some(owner) if legs.is_empty() && !matches!(kind, Kind::Transfer { .. }) => {
+                let identity = Identity { owner, id };
+                Self { identity, legs, currency: None, reference, operation: None }
+            }
+            Some(owner) => {
+                Self { identity: Identity { owner, id }, ..Self::new(id, None, legs, None, reference)? }
+            }
+            None => Self::new(id, owner, legs, None, reference)?,
+        };
+        if let Kind::Transfer { legs, .. } | Kind::Hold { legs, .. } | Kind::Capture { legs, .. } =
+            &mut kind
+        {
+            legs.sort_unstable_by_key(|leg| leg.wallet);
+        }
+        match &kind {
+            Kind::Transfer { legs, refunds: None, is_privileged: false }
+                if deadline.is_none() && legs.iter().all(|it| it.currency == legs[0].currency) =>
+            {
+                return Ok(Self { currency: legs[0].currency, ..transfer });
+            }
+            Kind::Hold { .. } => transfer.legs.iter_mut().for_each(|leg| leg.change = 0),
+            _ => {}
+        }
+        transfer.operation = Some(Box::new(Operation { plan: Plan::default(), kind, deadline }));
+        Ok(transfer)
+    }
+
+    /// `None` for a plain transfer.
+    #[inline]
+    pub fn kind(&self) -> Option<&Kind> {
+        self.operation.as_ref().map(|operation| &operation.kind)
+    }
+
+    /// Whether callers asked for the same, whatever has been planned for either since.
+    #[inline]
+    pub fn is_same_request(&self, other: &Self) -> bool {
+        match (&self.operation, &other.operation) {
+            (Some(one), Some(two)) => {
+                (self.identity, &self.reference, &one.kind, one.deadline)
+                    == (other.identity, &other.reference, &two.kind, two.deadline)
+            }
+            _ => self == other,
+        }
+    }
+
+    /// The wallets that a token must be allowed to debit in order to send this.
+    ///
+    /// For a capture or a void that is the hold's owner alone. Whoever placed the hold was allowed
+    /// to debit the held wallets, and by choosing the owner said who may settle it.
+    pub fn authorising_wallets(&self) -> impl Iterator<Item = WalletId> {
+        let (plain, asked, owner): (&[Leg], &[AskedLeg], _) = match self.kind() {
+            None => (&self.legs, &[], None),
+            Some(Kind::Transfer { legs, .. } | Kind::Hold { legs, .. }) => (&[], legs, None),
+            Some(_) => (&[], &[], Some(self.identity.owner)),
+        };
+        let plain = plain.iter().filter(|leg| leg.change < 0).map(|leg| leg.wallet);
+        plain.chain(asked.iter().filter(|leg| leg.change < 0).map(|leg| leg.wallet)).chain(owner)
+    }
+
+    /// Whether it passes or changes a wallet's terms. Like opening a wallet, that can create money.
+    pub fn overrides_terms(&self) -> bool {
+        matches!(self.kind(), Some(Kind::Amend { .. } | Kind::Transfer { is_privileged: true, .. }))
+    }
+
+    /// Why it cannot commit at this timestamp or any later one, if it has been planned.
+    #[inline]
+    pub fn too_late_at(&self, timestamp: Timestamp) -> Option<Reason> {
+        let Operation { plan, deadline, .. } = self.operation.as_deref()?;
+        match (*deadline, plan.hold) {
+            (Some(deadline), _) if timestamp > deadline => Some(Reason::Deadline),
+            (_, Some((_, Expiry::At(expiry)))) if timestamp > expiry => Some(Reason::Expired),
+            _ => None,
+        }
+    }
+
+    /// Its outcome if every group has prepared it, and this is the highest of their stamps.
+    #[inline]
+    pub fn outcome_at(&self, timestamp: Timestamp) -> Outcome {
+        match self.too_late_at(timestamp) {
+            None => Outcome::confirmed(timestamp),
+            Some(reason) => Outcome::declined(timestamp, self.identity.owner, reason),
+        }
+    }
+}

@@ -1,0 +1,49 @@
+//! What an operation does to each of its wallets, as its owner's group has worked it out.
+//!
+//! Every kind of operation becomes the same few actions. With the legs and the timestamp they say all
+//! that a commit changes, so no group needs to know anything else to apply one.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Amendment, Currency, Expiry, GroupId, Sharding, Transfer, TransferId, WalletId};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Plan {
+    /// The hold that it places or settles, which has the same owner.
+    pub hold: Option<(TransferId, Expiry)>,
+    /// One for each leg, in their order.
+    pub steps: Vec<Step>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Step {
+    pub wallet: WalletId,
+    /// The wallet must hold it.
+    pub currency: Currency,
+    pub action: Action,
+}
+
+/// What happens to a wallet besides the posting of its leg.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Action {
+    Post,
+    /// The leg may pass a limit or a freeze.
+    PostPrivileged,
+    /// A hold's debit: so much more is held.
+    Reserve(i64),
+    /// A hold's credit. The wallet must be able to take money.
+    Expect,
+    /// So much less is held. The leg's debit comes out of that, and the rest is freed.
+    Release(i64),
+    Amend(Amendment),
+}
+
+impl Transfer {
+    /// The part of its plan that goes with one group's legs.
+    #[inline]
+    pub fn plan_for(&self, group: GroupId, sharding: Sharding) -> Option<Box<Plan>> {
+        let Plan { hold, steps } = &self.operation.as_ref()?.plan;
+        let steps = steps.iter().filter(|step| sharding.group_of(step.wallet) == group);
+        Some(Box::new(Plan { hold: *hold, steps: steps.copied().collect() }))
+    }
+}
