@@ -2,9 +2,9 @@
 
 **The problem.** About 190 stories of the simulator tested rules that inferred a restore from clocks, or the waits that those rules caused. The rules are gone. Each story had to be told again with the host's signal, or be shown to have lost its fault.
 
-**What was chosen.** To port them one by one would have kept near copies that differ only in how they fool a clock, and no clock is asked any more. So `sim/tests/restores` has one story with the only copy of a transfer at stake, and `disguises.rs` lists the ways of hiding it.
+**What was chosen.** To port them one by one would have kept near copies that differ only in how they fool a clock, and no clock is asked any more. So `sim/tests/restores` has one story with the only copy of a transfer at stake, and `hidden_from_clocks.rs` lists the ways of hiding it.
 Each disguise is told with the machine as a follower and as the leader. So it also takes the place of the stories in which a leader logged a second entry behind the same disguise. They are not the same runs to the millisecond: a replacement has the old story's faults, and often other lengths.
-`leaders.rs` keeps the stories in which the first entries are hard to find, `late_answers.rs` those of messages from the undone time, and `look_alikes.rs` the faults that used to be taken for a restore.
+`leaders.rs` keeps the stories in which the first entries are hard to find, `late_answers.rs` those of messages from the undone time, and `false_alarms.rs` the faults that used to be taken for a restore.
 Stories of a leader's last entries that had no restore in them are in `membership/former_leaders.rs`.
 
 **Without the signal,** each disguise is told again with a laggard that heard the undone time, and ends well. `forks.rs` has the second entries that only a checksum shows. `leaders.rs` and `late_answers.rs` are told only with the signal, since each hides the undone time from some peer.
@@ -26,54 +26,54 @@ In the list, a number is the known bug's in the design review of b8292828. Paths
 
 | went | what takes its place |
 |---|---|
-| `a_step_back_that_is_too_small_to_be_a_break_hides_no_restore` | `disguises::a_step_of_the_sources_does_not_hide_a_restore`. |
-| `nor_do_small_steps_forward_that_a_peer_has_missed` | `disguises::steps_that_the_laggard_has_missed_do_not_hide_a_restore`. |
-| `nor_does_a_machine_that_has_long_had_no_time` | `disguises::a_machine_that_has_long_had_no_time_does_not_hide_a_restore`. |
-| `known_bug_a_peer_that_is_slow_by_the_undone_time_hides_a_restore_in_its_vague_dates` (5) | `disguises::a_machine_that_has_long_had_no_time_does_not_hide_a_restore`. |
-| `one_prompt_and_steady_peer_shows_a_restore_of_a_fifth_of_a_second` | `disguises::steps_that_the_laggard_has_missed_do_not_hide_a_restore`. |
-| `known_bug_a_peer_that_is_slow_by_the_undone_time_hides_a_restore_in_a_step` (6) | `disguises::steps_that_the_laggard_has_missed_do_not_hide_a_restore`. |
-| `a_peer_that_has_drifted_while_it_was_cut_off_hides_no_restore` | `disguises::steps_that_the_laggard_has_missed_do_not_hide_a_restore`. |
-| `masters_that_were_long_silent_show_a_restore` | `disguises::a_counter_that_has_gained_the_undone_time_does_not_hide_a_restore`. |
-| `known_bug_a_counter_that_has_gained_the_undone_time_without_masters_hides_a_restore` (7) | `disguises::a_counter_that_has_gained_the_undone_time_does_not_hide_a_restore`. |
+| `a_step_back_that_is_too_small_to_be_a_break_hides_no_restore` | `hidden_from_clocks::a_step_of_the_sources_does_not_hide_a_restore`. |
+| `nor_do_small_steps_forward_that_a_peer_has_missed` | `hidden_from_clocks::steps_that_the_laggard_has_missed_do_not_hide_a_restore`. |
+| `nor_does_a_machine_that_has_long_had_no_time` | `hidden_from_clocks::a_machine_that_has_long_had_no_time_does_not_hide_a_restore`. |
+| `known_bug_a_peer_that_is_slow_by_the_undone_time_hides_a_restore_in_its_vague_dates` (5) | `hidden_from_clocks::a_machine_that_has_long_had_no_time_does_not_hide_a_restore`. |
+| `one_prompt_and_steady_peer_shows_a_restore_of_a_fifth_of_a_second` | `hidden_from_clocks::steps_that_the_laggard_has_missed_do_not_hide_a_restore`. |
+| `known_bug_a_peer_that_is_slow_by_the_undone_time_hides_a_restore_in_a_step` (6) | `hidden_from_clocks::steps_that_the_laggard_has_missed_do_not_hide_a_restore`. |
+| `a_peer_that_has_drifted_while_it_was_cut_off_hides_no_restore` | `hidden_from_clocks::steps_that_the_laggard_has_missed_do_not_hide_a_restore`. |
+| `masters_that_were_long_silent_show_a_restore` | `hidden_from_clocks::a_counter_that_has_gained_the_undone_time_does_not_hide_a_restore`. |
+| `known_bug_a_counter_that_has_gained_the_undone_time_without_masters_hides_a_restore` (7) | `hidden_from_clocks::a_counter_that_has_gained_the_undone_time_does_not_hide_a_restore`. |
 
 ### `membership/meetings.rs`
 
 | went | what takes its place |
 |---|---|
-| `a_peer_whose_old_line_has_expired_gets_no_vote_from_a_restored_machine` | `disguises::an_old_step_back_does_not_hide_a_restore`. |
-| `masters_that_have_rebooted_do_not_pass_a_restore_off_as_a_step` | `disguises::a_reboot_in_the_undone_time_does_not_hide_a_restore`, `disguises::masters_that_are_silent_or_have_forgotten_do_not_hide_a_restore`. |
-| `nor_does_a_peer_that_has_lost_its_old_line_and_kept_its_mark` | `disguises::a_laggard_that_has_lost_its_memory_of_the_time_does_not_hide_a_restore`. |
-| `nor_under_stock_servers_does_a_peer_that_has_rebooted` | `disguises::a_laggard_that_has_lost_its_memory_of_the_time_does_not_hide_a_restore`. |
-| `nor_does_a_rebooted_peer_whose_earlier_mark_it_never_knew` | `disguises::a_laggard_that_has_lost_its_memory_of_the_time_does_not_hide_a_restore`. |
-| `nor_does_a_peer_that_has_long_been_on_another_line` | `disguises::steps_that_the_laggard_has_missed_do_not_hide_a_restore`. |
-| `a_restart_out_of_reach_of_all_referees_hides_no_restore` | `disguises::a_restart_of_the_process_does_not_hide_a_restore`, `disguises::steps_that_the_laggard_has_missed_do_not_hide_a_restore`. |
-| `a_node_meets_its_peers_after_all_its_masters_have_rebooted` | `look_alikes::a_restart_is_proved_although_all_masters_reboot_with_it`. |
-| `under_stock_servers_a_peer_that_was_long_cut_off_may_need_a_release` | `look_alikes::a_restart_is_proved_to_a_peer_that_was_long_cut_off`. |
-| `a_peer_that_has_restarted_speaks_for_masters_that_have_rebooted` | `look_alikes::a_restart_is_proved_although_all_masters_reboot_with_it`. |
-| `known_bug_a_referee_that_reboots_during_a_cut_stops_a_group_beside_a_dead_node` (19) | `look_alikes::a_reboot_of_another_machine_during_a_cut_makes_no_replica_recover`. |
-| `a_release_ends_the_stop_after_a_referees_reboot` | Its wait no longer exists. `look_alikes::a_reboot_of_another_machine_during_a_cut_makes_no_replica_recover`. |
-| `under_stock_servers_a_process_may_be_down_for_eight_minutes_beside_a_dead_node` | `look_alikes::a_restart_is_proved_however_long_the_process_was_down`. |
-| `a_peer_that_is_borne_out_a_moment_sooner_costs_no_proof` | `look_alikes::a_restart_is_proved_although_the_sources_step_while_it_is_down`. |
+| `a_peer_whose_old_line_has_expired_gets_no_vote_from_a_restored_machine` | `hidden_from_clocks::an_old_step_back_does_not_hide_a_restore`. |
+| `masters_that_have_rebooted_do_not_pass_a_restore_off_as_a_step` | `hidden_from_clocks::a_reboot_in_the_undone_time_does_not_hide_a_restore`, `hidden_from_clocks::masters_that_are_silent_or_have_forgotten_do_not_hide_a_restore`. |
+| `nor_does_a_peer_that_has_lost_its_old_line_and_kept_its_mark` | `hidden_from_clocks::a_laggard_that_has_lost_its_memory_of_the_time_does_not_hide_a_restore`. |
+| `nor_under_stock_servers_does_a_peer_that_has_rebooted` | `hidden_from_clocks::a_laggard_that_has_lost_its_memory_of_the_time_does_not_hide_a_restore`. |
+| `nor_does_a_rebooted_peer_whose_earlier_mark_it_never_knew` | `hidden_from_clocks::a_laggard_that_has_lost_its_memory_of_the_time_does_not_hide_a_restore`. |
+| `nor_does_a_peer_that_has_long_been_on_another_line` | `hidden_from_clocks::steps_that_the_laggard_has_missed_do_not_hide_a_restore`. |
+| `a_restart_out_of_reach_of_all_referees_hides_no_restore` | `hidden_from_clocks::a_restart_of_the_process_does_not_hide_a_restore`, `hidden_from_clocks::steps_that_the_laggard_has_missed_do_not_hide_a_restore`. |
+| `a_node_meets_its_peers_after_all_its_masters_have_rebooted` | `false_alarms::a_restart_is_proved_although_all_masters_reboot_with_it`. |
+| `under_stock_servers_a_peer_that_was_long_cut_off_may_need_a_release` | `false_alarms::a_restart_is_proved_to_a_peer_that_was_long_cut_off`. |
+| `a_peer_that_has_restarted_speaks_for_masters_that_have_rebooted` | `false_alarms::a_restart_is_proved_although_all_masters_reboot_with_it`. |
+| `known_bug_a_referee_that_reboots_during_a_cut_stops_a_group_beside_a_dead_node` (19) | `false_alarms::a_reboot_of_another_machine_during_a_cut_makes_no_replica_recover`. |
+| `a_release_ends_the_stop_after_a_referees_reboot` | Its wait no longer exists. `false_alarms::a_reboot_of_another_machine_during_a_cut_makes_no_replica_recover`. |
+| `under_stock_servers_a_process_may_be_down_for_eight_minutes_beside_a_dead_node` | `false_alarms::a_restart_is_proved_however_long_the_process_was_down`. |
+| `a_peer_that_is_borne_out_a_moment_sooner_costs_no_proof` | `false_alarms::a_restart_is_proved_although_the_sources_step_while_it_is_down`. |
 
 ### `membership/old_marks.rs`
 
 | went | what takes its place |
 |---|---|
-| `a_counter_that_is_set_forward_just_after_a_start_does_not_keep_a_mark_alive` | Marks no longer expire, so no counter can keep one alive. `look_alikes::a_restart_is_proved_however_long_the_process_was_down`. |
-| `a_mark_does_not_expire_once_a_process_has_heard_the_time` | `look_alikes::a_restart_is_proved_however_long_it_hears_no_master`. |
-| `a_start_that_waits_for_the_time_keeps_its_proof_for_just_the_life_of_its_mark` | Marks no longer expire, so no counter can keep one alive. `look_alikes::a_restart_is_proved_however_long_it_hears_no_master`. |
-| `a_counter_that_runs_fast_after_a_start_does_not_keep_a_mark_alive` | Marks no longer expire, so no counter can keep one alive. `look_alikes::a_restart_is_proved_however_long_the_process_was_down`. |
-| `nor_if_the_start_has_heard_the_time_first` | Marks no longer expire, so no counter can keep one alive. `look_alikes::a_restart_is_proved_however_long_the_process_was_down`. |
+| `a_counter_that_is_set_forward_just_after_a_start_does_not_keep_a_mark_alive` | Marks no longer expire, so no counter can keep one alive. `false_alarms::a_restart_is_proved_however_long_the_process_was_down`. |
+| `a_mark_does_not_expire_once_a_process_has_heard_the_time` | `false_alarms::a_restart_is_proved_however_long_it_hears_no_master`. |
+| `a_start_that_waits_for_the_time_keeps_its_proof_for_just_the_life_of_its_mark` | Marks no longer expire, so no counter can keep one alive. `false_alarms::a_restart_is_proved_however_long_it_hears_no_master`. |
+| `a_counter_that_runs_fast_after_a_start_does_not_keep_a_mark_alive` | Marks no longer expire, so no counter can keep one alive. `false_alarms::a_restart_is_proved_however_long_the_process_was_down`. |
+| `nor_if_the_start_has_heard_the_time_first` | Marks no longer expire, so no counter can keep one alive. `false_alarms::a_restart_is_proved_however_long_the_process_was_down`. |
 | `the_machine_that_a_released_folder_has_left_loses_no_transfer` | That machine was not restored, so it gets no signal. The daemon now refuses the release: `old_hosts.rs` shows why, and `cluster/faults.rs` that it does. If the machine is restored, `recovery::a_machine_that_is_restored_after_its_folder_was_released_elsewhere_loses_no_transfer`. |
-| `a_start_that_hears_no_time_rejoins_again_when_its_mark_expires` | Marks no longer expire, so no counter can keep one alive. `look_alikes::a_restart_is_proved_however_long_it_hears_no_master`. |
-| `long_absences_that_are_over_do_not_stop_later_restarts_beside_a_dead_node` | `look_alikes::a_restart_is_proved_however_long_the_process_was_down`, `look_alikes::known_bug_a_peer_that_returns_during_a_restart_stops_a_group_beside_a_dead_node`. Its restarts one at a time still need no operator. Its last one, of both processes at once, now waits. |
-| `known_bug_a_restart_that_hears_no_master_for_long_waits_for_a_dead_voter` (13) | `look_alikes::a_restart_is_proved_however_long_it_hears_no_master`. |
-| `a_release_or_that_voter_ends_the_wait_and_a_shorter_silence_needs_neither` | Its wait no longer exists. `look_alikes::a_restart_is_proved_however_long_it_hears_no_master`. |
-| `known_bug_a_restart_after_minutes_of_drift_waits_for_a_dead_voter` (14) | `look_alikes::a_restart_is_proved_however_long_the_process_was_down`. |
-| `a_release_ends_that_wait_too_and_less_drift_needs_none` | Its wait no longer exists. `look_alikes::a_restart_is_proved_however_long_the_process_was_down`. |
-| `known_bug_a_short_freeze_and_some_drift_wait_for_a_dead_voter` (12) | `look_alikes::a_freeze_makes_no_replica_recover`. |
-| `a_release_or_that_voter_ends_the_wait_after_a_short_freeze` | Its wait no longer exists. `look_alikes::a_freeze_makes_no_replica_recover`. |
-| `a_short_freeze_costs_no_proof_unless_the_rest_is_soon_made_up` | `look_alikes::a_freeze_makes_no_replica_recover`. |
+| `a_start_that_hears_no_time_rejoins_again_when_its_mark_expires` | Marks no longer expire, so no counter can keep one alive. `false_alarms::a_restart_is_proved_however_long_it_hears_no_master`. |
+| `long_absences_that_are_over_do_not_stop_later_restarts_beside_a_dead_node` | `false_alarms::a_restart_is_proved_however_long_the_process_was_down`, `false_alarms::known_bug_a_peer_that_returns_during_a_restart_stops_a_group_beside_a_dead_node`. Its restarts one at a time still need no operator. Its last one, of both processes at once, now waits. |
+| `known_bug_a_restart_that_hears_no_master_for_long_waits_for_a_dead_voter` (13) | `false_alarms::a_restart_is_proved_however_long_it_hears_no_master`. |
+| `a_release_or_that_voter_ends_the_wait_and_a_shorter_silence_needs_neither` | Its wait no longer exists. `false_alarms::a_restart_is_proved_however_long_it_hears_no_master`. |
+| `known_bug_a_restart_after_minutes_of_drift_waits_for_a_dead_voter` (14) | `false_alarms::a_restart_is_proved_however_long_the_process_was_down`. |
+| `a_release_ends_that_wait_too_and_less_drift_needs_none` | Its wait no longer exists. `false_alarms::a_restart_is_proved_however_long_the_process_was_down`. |
+| `known_bug_a_short_freeze_and_some_drift_wait_for_a_dead_voter` (12) | `false_alarms::a_freeze_makes_no_replica_recover`. |
+| `a_release_or_that_voter_ends_the_wait_after_a_short_freeze` | Its wait no longer exists. `false_alarms::a_freeze_makes_no_replica_recover`. |
+| `a_short_freeze_costs_no_proof_unless_the_rest_is_soon_made_up` | `false_alarms::a_freeze_makes_no_replica_recover`. |
 
 ### `membership/second_entries.rs`
 
@@ -81,16 +81,16 @@ In the list, a number is the known bug's in the design review of b8292828. Paths
 |---|---|
 | `the_frame_that_ends_a_stream_lets_no_second_entry_pass` | `leaders::a_follower_that_missed_the_first_entry_gets_no_second_one`. |
 | `a_leader_whose_counter_was_set_forward_sends_no_entry_until_its_peers_have_answered` | `leaders::a_follower_that_missed_the_first_entry_gets_no_second_one`. |
-| `known_bug_a_follower_takes_the_second_entry_of_a_restore_that_no_machine_remembers` (2) | `leaders::a_follower_that_missed_the_first_entry_gets_no_second_one`, `disguises::a_counter_that_is_set_forward_does_not_hide_a_restore`. |
-| `a_step_back_by_as_much_lets_no_second_entry_pass` | `disguises::a_step_of_the_sources_does_not_hide_a_restore`. |
-| `nor_if_the_follower_has_missed_the_step` | `disguises::a_step_of_the_sources_does_not_hide_a_restore`. |
-| `nor_if_that_follower_is_unheard_too` | `disguises::a_step_of_the_sources_does_not_hide_a_restore`. |
-| `nor_if_the_followers_servers_take_the_step_later` | `disguises::a_step_that_only_the_restored_machines_servers_have_taken_does_not_hide_a_restore`. |
-| `nor_if_the_counter_of_that_follower_jumps_back` | `disguises::a_laggard_that_has_lost_its_memory_of_the_time_does_not_hide_a_restore`. |
-| `nor_if_the_followers_frames_take_as_long_as_was_undone` | `disguises::a_laggard_whose_frames_are_slow_does_not_hide_a_restore`. |
-| `nor_if_the_follower_has_rebooted_since_an_earlier_step` | `disguises::a_laggard_that_has_lost_its_memory_of_the_time_does_not_hide_a_restore`. |
-| `nor_if_it_has_rebooted_and_then_restarted` | `disguises::a_laggard_that_has_lost_its_memory_of_the_time_does_not_hide_a_restore`. |
-| `nor_if_very_little_was_undone` | `disguises::a_step_of_the_sources_does_not_hide_a_restore`. |
+| `known_bug_a_follower_takes_the_second_entry_of_a_restore_that_no_machine_remembers` (2) | `leaders::a_follower_that_missed_the_first_entry_gets_no_second_one`, `hidden_from_clocks::a_counter_that_is_set_forward_does_not_hide_a_restore`. |
+| `a_step_back_by_as_much_lets_no_second_entry_pass` | `hidden_from_clocks::a_step_of_the_sources_does_not_hide_a_restore`. |
+| `nor_if_the_follower_has_missed_the_step` | `hidden_from_clocks::a_step_of_the_sources_does_not_hide_a_restore`. |
+| `nor_if_that_follower_is_unheard_too` | `hidden_from_clocks::a_step_of_the_sources_does_not_hide_a_restore`. |
+| `nor_if_the_followers_servers_take_the_step_later` | `hidden_from_clocks::a_step_that_only_the_restored_machines_servers_have_taken_does_not_hide_a_restore`. |
+| `nor_if_the_counter_of_that_follower_jumps_back` | `hidden_from_clocks::a_laggard_that_has_lost_its_memory_of_the_time_does_not_hide_a_restore`. |
+| `nor_if_the_followers_frames_take_as_long_as_was_undone` | `hidden_from_clocks::a_laggard_whose_frames_are_slow_does_not_hide_a_restore`. |
+| `nor_if_the_follower_has_rebooted_since_an_earlier_step` | `hidden_from_clocks::a_laggard_that_has_lost_its_memory_of_the_time_does_not_hide_a_restore`. |
+| `nor_if_it_has_rebooted_and_then_restarted` | `hidden_from_clocks::a_laggard_that_has_lost_its_memory_of_the_time_does_not_hide_a_restore`. |
+| `nor_if_very_little_was_undone` | `hidden_from_clocks::a_step_of_the_sources_does_not_hide_a_restore`. |
 | `a_restored_leader_must_compare_its_tail` | `leaders::a_restored_leader_whose_peers_all_reboot_gets_the_first_entries_back`. The safeguard `own-tail`, which it also switched off, is gone. |
 | `a_restored_leader_drops_a_tail_that_its_peers_can_no_longer_compare` | `leaders::a_restored_leader_whose_peers_all_reboot_gets_the_first_entries_back`. |
 | `a_former_leader_keeps_its_tail_while_only_one_peer_has_it` | The same name, in `membership/former_leaders.rs`. |
@@ -99,13 +99,13 @@ In the list, a number is the known bug's in the design review of b8292828. Paths
 | `a_restored_leader_is_not_released_while_its_masters_remember_more_than_its_disk` | `recovery::a_restored_machine_is_not_released_before_it_has_caught_up`. |
 | `known_bug_a_release_of_a_restored_leader_that_no_master_remembers_keeps_its_second_entry` (8) | `recovery::a_restored_machine_is_not_released_before_it_has_caught_up`. |
 | `a_disk_from_a_backup_is_not_released_and_a_write_off_ends_its_wait` | The same name, in `membership/former_leaders.rs`. |
-| `under_stock_servers_slow_links_still_carry_transfers` | `look_alikes::a_step_beside_a_dead_node_stops_no_group_on_slow_links`. |
+| `under_stock_servers_slow_links_still_carry_transfers` | `false_alarms::a_step_beside_a_dead_node_stops_no_group_on_slow_links`. |
 | `a_restored_leader_waits_to_compare_its_tail_with_a_learner` | `learners::a_restored_leader_logs_no_second_entry_where_only_a_learner_has_the_first`. |
 | `a_former_leader_keeps_its_tail_until_the_others_have_saved_it` | The same name, in `membership/former_leaders.rs`. |
 | `a_restored_leader_drops_a_tail_that_a_peer_has_left_far_behind` | `leaders::a_restored_leader_catches_up_with_peers_that_it_meets_one_at_a_time`. |
 | `a_restored_leader_keeps_no_second_entry_at_a_write_off` | `leaders::a_write_off_of_the_peer_that_lacked_the_first_entries_keeps_them`. |
 | `a_tail_in_a_checkpoint_needs_no_operator_after_a_power_cut` | The same name, in `membership/former_leaders.rs`. |
-| `a_tail_in_a_checkpoint_serves_again_when_that_peer_is_emptied` | The same name, in `membership/former_leaders.rs`. |
+| `a_tail_in_a_checkpoint_serves_again_when_that_peer_is_emptied` | `a_tail_in_a_checkpoint_serves_again_when_the_only_peer_with_it_is_emptied`, in `membership/former_leaders.rs`. |
 | `of_five_a_former_leader_keeps_its_tail_while_two_peers_lack_it` | The same name, in `membership/former_leaders.rs`. |
 | `so_it_does_when_one_of_five_is_written_off` | `former_leaders::of_five_a_former_leader_keeps_its_tail_when_a_peer_is_written_off`. |
 | `and_when_that_one_is_emptied_after_it_has_reported` | `former_leaders::of_five_a_former_leader_keeps_its_tail_when_a_peer_is_emptied_after_its_report`. |
@@ -154,79 +154,79 @@ In the list, a number is the known bug's in the design review of b8292828. Paths
 | `a_restored_node_is_heard_again_although_it_had_skipped_far_ahead` | `recovery::a_restored_machine_rejoins_however_much_it_had_sent`. |
 | `no_follower_takes_a_restored_leaders_second_entry` | `leaders::a_follower_that_missed_the_first_entry_gets_no_second_one`. |
 | `a_restored_leader_drops_its_second_entry_before_it_is_elected_again` | `leaders::a_restored_leader_whose_peers_all_reboot_gets_the_first_entries_back`. |
-| `a_restored_machines_vote_does_not_count_although_frames_and_masters_are_both_late` | `disguises::a_laggard_whose_frames_are_slow_does_not_hide_a_restore`. |
-| `a_machine_that_had_never_told_the_time_does_not_miss_its_restore` | `disguises::a_snapshot_from_before_the_machine_could_tell_the_time_does_not_hide_a_restore`. |
+| `a_restored_machines_vote_does_not_count_although_frames_and_masters_are_both_late` | `hidden_from_clocks::a_laggard_whose_frames_are_slow_does_not_hide_a_restore`. |
+| `a_machine_that_had_never_told_the_time_does_not_miss_its_restore` | `hidden_from_clocks::a_snapshot_from_before_the_machine_could_tell_the_time_does_not_hide_a_restore`. |
 | `a_leader_that_is_vouched_for_may_install_a_copy_from_within_its_tail` | `reboots::a_former_leader_that_is_vouched_for_catches_up_from_a_checkpoint_within_its_log`. |
 
 ### `membership/snapshots.rs`
 
 | went | what takes its place |
 |---|---|
-| `a_node_that_finds_that_it_has_lost_time_recovers_and_voids_its_mark` | `disguises::a_restored_machine_waits_for_the_replica_that_has_the_transfer`, `disguises::a_restart_of_the_process_does_not_hide_a_restore`. |
-| `it_gives_no_vote_before_its_masters_have_told_it` | `disguises::masters_that_are_silent_or_have_forgotten_do_not_hide_a_restore`. |
-| `nor_to_a_peer_that_can_only_reckon_the_time` | `disguises::a_machine_that_has_long_had_no_time_does_not_hide_a_restore`. |
-| `a_step_back_of_the_sources_does_not_hide_a_restore` | `disguises::a_step_of_the_sources_does_not_hide_a_restore`. |
-| `a_frozen_machine_waits_for_an_absent_voter_or_for_a_release` | Its wait no longer exists. `look_alikes::a_freeze_makes_no_replica_recover`. |
-| `a_proof_is_kept_until_the_node_can_tell_the_time` | `look_alikes::a_restart_is_proved_however_long_it_hears_no_master`. |
-| `a_node_that_cannot_judge_its_mark_still_rejoins_a_whole_group` | `look_alikes::a_node_rejoins_a_whole_group_while_its_masters_are_silent`. |
-| `a_freeze_of_its_peer_for_as_long_does_not_pass_a_restore_off_as_a_step` | `disguises::a_laggard_that_is_frozen_for_the_undone_time_does_not_hide_a_restore`. |
+| `a_node_that_finds_that_it_has_lost_time_recovers_and_voids_its_mark` | `hidden_from_clocks::a_restored_machine_waits_for_the_replica_that_has_the_transfer`, `hidden_from_clocks::a_restart_of_the_process_does_not_hide_a_restore`. |
+| `it_gives_no_vote_before_its_masters_have_told_it` | `hidden_from_clocks::masters_that_are_silent_or_have_forgotten_do_not_hide_a_restore`. |
+| `nor_to_a_peer_that_can_only_reckon_the_time` | `hidden_from_clocks::a_machine_that_has_long_had_no_time_does_not_hide_a_restore`. |
+| `a_step_back_of_the_sources_does_not_hide_a_restore` | `hidden_from_clocks::a_step_of_the_sources_does_not_hide_a_restore`. |
+| `a_frozen_machine_waits_for_an_absent_voter_or_for_a_release` | Its wait no longer exists. `false_alarms::a_freeze_makes_no_replica_recover`. |
+| `a_proof_is_kept_until_the_node_can_tell_the_time` | `false_alarms::a_restart_is_proved_however_long_it_hears_no_master`. |
+| `a_node_that_cannot_judge_its_mark_still_rejoins_a_whole_group` | `false_alarms::a_node_rejoins_a_whole_group_while_its_masters_are_silent`. |
+| `a_freeze_of_its_peer_for_as_long_does_not_pass_a_restore_off_as_a_step` | `hidden_from_clocks::a_laggard_that_is_frozen_for_the_undone_time_does_not_hide_a_restore`. |
 
 ### `membership/steps_or_restores.rs`
 
 | went | what takes its place |
 |---|---|
-| `a_step_of_the_sources_does_not_stop_a_group_that_has_a_voter_down` | `look_alikes::a_step_of_the_sources_makes_no_replica_recover`. |
-| `nor_one_that_has_lost_a_region` | `look_alikes::a_step_stops_no_group_that_has_lost_a_region`. |
-| `a_proof_outlasts_a_step_of_the_sources` | `look_alikes::a_freeze_or_a_restart_beside_a_lost_disk_stops_no_group`. |
-| `masters_may_step_in_turn_and_twice_and_die_while_a_process_restarts` | `look_alikes::a_restart_is_proved_although_the_masters_step_in_turn_and_die`. |
-| `a_doubt_that_no_referee_can_settle_does_not_spoil_the_next_step` | `look_alikes::a_restart_is_proved_although_the_sources_step_while_it_is_down`, `look_alikes::a_jump_of_a_counter_makes_no_replica_recover`. |
-| `two_machines_under_stock_servers_wait_after_a_step_for_the_third_or_a_release` | Its wait no longer exists. `look_alikes::a_step_of_the_sources_makes_no_replica_recover`. |
-| `no_step_hides_a_restore` | `disguises::a_step_of_the_sources_does_not_hide_a_restore`. |
-| `a_host_that_sets_the_counter_forward_does_not_hide_a_restore` | `disguises::a_counter_that_is_set_forward_does_not_hide_a_restore`, `disguises::a_restart_of_the_process_does_not_hide_a_restore`, `disguises::masters_that_are_silent_or_have_forgotten_do_not_hide_a_restore`. |
-| `nor_under_stock_servers` | `disguises::a_counter_that_is_set_forward_does_not_hide_a_restore`, `disguises::a_restart_of_the_process_does_not_hide_a_restore`. |
-| `under_stock_servers_a_pause_or_a_restart_beside_a_dead_node_is_brief` | `look_alikes::a_pause_or_a_restart_beside_a_dead_node_costs_two_seconds`. |
-| `one_master_that_remembers_nothing_does_not_hide_a_restore` | `disguises::masters_that_are_silent_or_have_forgotten_do_not_hide_a_restore`. |
-| `a_pause_beside_a_dead_node_ends_unaided_once_most_masters_answer` | `look_alikes::a_pause_makes_no_replica_recover_whatever_the_masters_do`. |
-| `known_bug_a_restore_that_no_machine_remembers_is_hidden_by_a_counter_set_forward` (1) | `disguises::a_counter_that_is_set_forward_does_not_hide_a_restore`. |
-| `a_reboot_in_the_undone_time_does_not_hide_a_restore` | The same name, in `restores/disguises.rs`. |
-| `masters_that_have_rebooted_do_not_hide_a_counter_set_forward` | `disguises::masters_that_are_silent_or_have_forgotten_do_not_hide_a_restore`. |
-| `a_pause_beside_a_dead_node_ends_unaided_although_masters_have_rebooted` | `look_alikes::a_pause_makes_no_replica_recover_whatever_the_masters_do`. |
-| `masters_whose_processes_have_restarted_do_not_outvote_those_that_remember` | `disguises::masters_that_are_silent_or_have_forgotten_do_not_hide_a_restore`. |
-| `a_restart_of_every_master_does_not_hide_a_counter_set_forward` | `disguises::masters_that_are_silent_or_have_forgotten_do_not_hide_a_restore`. |
-| `nor_does_the_word_of_one_that_missed_the_undone_time` | `disguises::masters_that_are_silent_or_have_forgotten_do_not_hide_a_restore`. |
-| `a_pause_in_which_most_masters_forget_waits_for_an_absent_voter_or_for_a_release` | Its wait no longer exists. `look_alikes::a_pause_makes_no_replica_recover_whatever_the_masters_do`. |
-| `a_restart_of_every_peer_does_not_hide_a_counter_set_forward` | `disguises::a_laggard_that_has_lost_its_memory_of_the_time_does_not_hide_a_restore`. |
+| `a_step_of_the_sources_does_not_stop_a_group_that_has_a_voter_down` | `false_alarms::a_step_of_the_sources_makes_no_replica_recover`. |
+| `nor_one_that_has_lost_a_region` | `false_alarms::a_step_stops_no_group_that_has_lost_a_region`. |
+| `a_proof_outlasts_a_step_of_the_sources` | `false_alarms::a_freeze_or_a_restart_beside_a_lost_disk_stops_no_group`. |
+| `masters_may_step_in_turn_and_twice_and_die_while_a_process_restarts` | `false_alarms::a_restart_is_proved_although_the_masters_step_in_turn_and_die`. |
+| `a_doubt_that_no_referee_can_settle_does_not_spoil_the_next_step` | `false_alarms::a_restart_is_proved_although_the_sources_step_while_it_is_down`, `false_alarms::a_jump_of_a_counter_makes_no_replica_recover`. |
+| `two_machines_under_stock_servers_wait_after_a_step_for_the_third_or_a_release` | Its wait no longer exists. `false_alarms::a_step_of_the_sources_makes_no_replica_recover`. |
+| `no_step_hides_a_restore` | `hidden_from_clocks::a_step_of_the_sources_does_not_hide_a_restore`. |
+| `a_host_that_sets_the_counter_forward_does_not_hide_a_restore` | `hidden_from_clocks::a_counter_that_is_set_forward_does_not_hide_a_restore`, `hidden_from_clocks::a_restart_of_the_process_does_not_hide_a_restore`, `hidden_from_clocks::masters_that_are_silent_or_have_forgotten_do_not_hide_a_restore`. |
+| `nor_under_stock_servers` | `hidden_from_clocks::a_counter_that_is_set_forward_does_not_hide_a_restore`, `hidden_from_clocks::a_restart_of_the_process_does_not_hide_a_restore`. |
+| `under_stock_servers_a_pause_or_a_restart_beside_a_dead_node_is_brief` | `false_alarms::a_pause_or_a_restart_beside_a_dead_node_costs_two_seconds`. |
+| `one_master_that_remembers_nothing_does_not_hide_a_restore` | `hidden_from_clocks::masters_that_are_silent_or_have_forgotten_do_not_hide_a_restore`. |
+| `a_pause_beside_a_dead_node_ends_unaided_once_most_masters_answer` | `false_alarms::a_pause_makes_no_replica_recover_whatever_the_masters_do`. |
+| `known_bug_a_restore_that_no_machine_remembers_is_hidden_by_a_counter_set_forward` (1) | `hidden_from_clocks::a_counter_that_is_set_forward_does_not_hide_a_restore`. |
+| `a_reboot_in_the_undone_time_does_not_hide_a_restore` | The same name, in `restores/hidden_from_clocks.rs`. |
+| `masters_that_have_rebooted_do_not_hide_a_counter_set_forward` | `hidden_from_clocks::masters_that_are_silent_or_have_forgotten_do_not_hide_a_restore`. |
+| `a_pause_beside_a_dead_node_ends_unaided_although_masters_have_rebooted` | `false_alarms::a_pause_makes_no_replica_recover_whatever_the_masters_do`. |
+| `masters_whose_processes_have_restarted_do_not_outvote_those_that_remember` | `hidden_from_clocks::masters_that_are_silent_or_have_forgotten_do_not_hide_a_restore`. |
+| `a_restart_of_every_master_does_not_hide_a_counter_set_forward` | `hidden_from_clocks::masters_that_are_silent_or_have_forgotten_do_not_hide_a_restore`. |
+| `nor_does_the_word_of_one_that_missed_the_undone_time` | `hidden_from_clocks::masters_that_are_silent_or_have_forgotten_do_not_hide_a_restore`. |
+| `a_pause_in_which_most_masters_forget_waits_for_an_absent_voter_or_for_a_release` | Its wait no longer exists. `false_alarms::a_pause_makes_no_replica_recover_whatever_the_masters_do`. |
+| `a_restart_of_every_peer_does_not_hide_a_counter_set_forward` | `hidden_from_clocks::a_laggard_that_has_lost_its_memory_of_the_time_does_not_hide_a_restore`. |
 | `a_peer_that_has_forgotten_is_not_outvoted_by_one_that_missed_the_undone_time` | `leaders::a_former_leader_keeps_a_transfer_that_a_restored_follower_has_forgotten`. |
-| `nor_does_a_reboot_of_the_peer_that_remembered` | `disguises::a_laggard_that_has_lost_its_memory_of_the_time_does_not_hide_a_restore`. |
-| `nor_does_a_peer_that_has_long_been_out_of_touch` | `disguises::a_counter_that_is_set_forward_does_not_hide_a_restore`. |
-| `under_stock_servers_two_nodes_may_restart_together_beside_a_dead_one` | `look_alikes::known_bug_a_peer_that_returns_during_a_restart_stops_a_group_beside_a_dead_node`, `look_alikes::the_dead_voter_or_its_write_off_ends_the_wait_of_two_restarts_that_overlap`. **This got worse:** the two now wait. |
-| `known_bug_a_peer_that_returns_during_a_restart_stops_a_group_beside_a_dead_node` | The same name, in `restores/look_alikes.rs`. |
-| `a_release_ends_that_stop_unless_the_two_were_long_down_together` | `look_alikes::the_dead_voter_or_its_write_off_ends_the_wait_of_two_restarts_that_overlap`. **This got worse:** it takes a write-off, where a release did after under 5 s. |
-| `known_bug_masters_that_return_during_a_pause_stop_a_group_beside_a_dead_node` (17) | `look_alikes::a_pause_makes_no_replica_recover_whatever_the_masters_do`. |
-| `a_release_ends_that_stop_too` | Its wait no longer exists. `look_alikes::a_pause_makes_no_replica_recover_whatever_the_masters_do`. |
-| `stale_files_of_the_masters_do_not_hide_a_counter_set_forward` | `disguises::masters_that_are_silent_or_have_forgotten_do_not_hide_a_restore`. Masters keep no tallies, so none can be stale. |
-| `a_node_may_restart_with_all_its_masters_beside_a_dead_node` | `look_alikes::a_restart_is_proved_although_all_masters_reboot_with_it`. |
-| `a_step_back_that_its_peer_has_missed_hides_no_restore_from_a_deaf_machine` | `disguises::steps_that_the_laggard_has_missed_do_not_hide_a_restore`. |
-| `nor_long_after_the_step_forward` | `disguises::steps_that_the_laggard_has_missed_do_not_hide_a_restore`. |
-| `nor_if_its_process_has_restarted_since_the_step_forward` | `disguises::steps_that_the_laggard_has_missed_do_not_hide_a_restore`, `disguises::a_restart_of_the_process_does_not_hide_a_restore`. |
-| `nor_if_the_servers_are_stock_ones` | `disguises::steps_that_the_laggard_has_missed_do_not_hide_a_restore`. |
-| `nor_if_the_peer_is_behind_a_slow_link` | `disguises::steps_that_the_laggard_has_missed_do_not_hide_a_restore`. |
-| `nor_if_the_lead_on_that_peer_has_expired` | `disguises::steps_that_the_laggard_has_missed_do_not_hide_a_restore`. |
-| `nor_if_the_peer_has_rebooted_since_the_step_back` | `disguises::a_laggard_that_has_lost_its_memory_of_the_time_does_not_hide_a_restore`. |
-| `masters_that_fall_silent_just_after_a_step_forward_stop_no_group` | `look_alikes::a_step_after_which_the_masters_fall_silent_makes_no_replica_recover`. |
-| `nor_if_an_emptied_node_returns_while_they_are_silent` | `look_alikes::a_node_rejoins_a_whole_group_while_its_masters_are_silent`. |
+| `nor_does_a_reboot_of_the_peer_that_remembered` | `hidden_from_clocks::a_laggard_that_has_lost_its_memory_of_the_time_does_not_hide_a_restore`. |
+| `nor_does_a_peer_that_has_long_been_out_of_touch` | `hidden_from_clocks::a_counter_that_is_set_forward_does_not_hide_a_restore`. |
+| `under_stock_servers_two_nodes_may_restart_together_beside_a_dead_one` | `false_alarms::known_bug_a_peer_that_returns_during_a_restart_stops_a_group_beside_a_dead_node`, `false_alarms::the_dead_voter_or_its_write_off_ends_the_wait_of_two_restarts_that_overlap`. **This got worse:** the two now wait. |
+| `known_bug_a_peer_that_returns_during_a_restart_stops_a_group_beside_a_dead_node` | The same name, in `restores/false_alarms.rs`. |
+| `a_release_ends_that_stop_unless_the_two_were_long_down_together` | `false_alarms::the_dead_voter_or_its_write_off_ends_the_wait_of_two_restarts_that_overlap`. **This got worse:** it takes a write-off, where a release did after under 5 s. |
+| `known_bug_masters_that_return_during_a_pause_stop_a_group_beside_a_dead_node` (17) | `false_alarms::a_pause_makes_no_replica_recover_whatever_the_masters_do`. |
+| `a_release_ends_that_stop_too` | Its wait no longer exists. `false_alarms::a_pause_makes_no_replica_recover_whatever_the_masters_do`. |
+| `stale_files_of_the_masters_do_not_hide_a_counter_set_forward` | `hidden_from_clocks::masters_that_are_silent_or_have_forgotten_do_not_hide_a_restore`. Masters keep no tallies, so none can be stale. |
+| `a_node_may_restart_with_all_its_masters_beside_a_dead_node` | `false_alarms::a_restart_is_proved_although_all_masters_reboot_with_it`. |
+| `a_step_back_that_its_peer_has_missed_hides_no_restore_from_a_deaf_machine` | `hidden_from_clocks::steps_that_the_laggard_has_missed_do_not_hide_a_restore`. |
+| `nor_long_after_the_step_forward` | `hidden_from_clocks::steps_that_the_laggard_has_missed_do_not_hide_a_restore`. |
+| `nor_if_its_process_has_restarted_since_the_step_forward` | `hidden_from_clocks::steps_that_the_laggard_has_missed_do_not_hide_a_restore`, `hidden_from_clocks::a_restart_of_the_process_does_not_hide_a_restore`. |
+| `nor_if_the_servers_are_stock_ones` | `hidden_from_clocks::steps_that_the_laggard_has_missed_do_not_hide_a_restore`. |
+| `nor_if_the_peer_is_behind_a_slow_link` | `hidden_from_clocks::steps_that_the_laggard_has_missed_do_not_hide_a_restore`. |
+| `nor_if_the_lead_on_that_peer_has_expired` | `hidden_from_clocks::steps_that_the_laggard_has_missed_do_not_hide_a_restore`. |
+| `nor_if_the_peer_has_rebooted_since_the_step_back` | `hidden_from_clocks::a_laggard_that_has_lost_its_memory_of_the_time_does_not_hide_a_restore`. |
+| `masters_that_fall_silent_just_after_a_step_forward_stop_no_group` | `false_alarms::a_step_after_which_the_masters_fall_silent_makes_no_replica_recover`. |
+| `nor_if_an_emptied_node_returns_while_they_are_silent` | `false_alarms::a_node_rejoins_a_whole_group_while_its_masters_are_silent`. |
 | `a_rebooted_node_is_met_although_masters_are_dead_or_slow` | `reboots::a_rebooted_node_rejoins_in_two_seconds_although_masters_are_dead_or_slow`. |
-| `under_stock_servers_a_peer_whose_counter_has_jumped_is_met_beside_a_dead_node` | `look_alikes::a_jump_of_a_counter_makes_no_replica_recover`, `look_alikes::a_restart_is_proved_however_long_the_process_was_down`. |
-| `under_stock_servers_a_restart_beside_a_dead_node_costs_two_seconds_across_regions` | `look_alikes::a_pause_or_a_restart_beside_a_dead_node_costs_two_seconds`. |
-| `known_bug_a_freeze_beside_a_lost_disk_stops_the_group` (11) | `look_alikes::a_freeze_or_a_restart_beside_a_lost_disk_stops_no_group`. |
-| `a_node_that_was_borne_out_against_an_old_line_stays_so_after_a_pause` | `look_alikes::a_pause_makes_no_replica_recover_whatever_the_masters_do`, `look_alikes::a_step_of_the_sources_makes_no_replica_recover`. |
-| `known_bug_a_step_beside_a_dead_node_on_slow_links_holds_its_groups` (15) | `look_alikes::a_step_beside_a_dead_node_stops_no_group_on_slow_links`. |
-| `peers_that_answer_within_a_quarter_of_a_second_bear_out_a_step` | `look_alikes::a_step_beside_a_dead_node_stops_no_group_on_slow_links`. |
-| `known_bug_a_peer_whose_process_was_down_during_a_step_cannot_bear_it_out` (18) | `look_alikes::a_restart_is_proved_although_the_sources_step_while_it_is_down`. |
-| `a_counter_that_catches_up_does_not_pass_a_restore_off_as_a_step` | `disguises::a_counter_that_catches_up_does_not_hide_a_restore`. |
-| `known_bug_a_counter_that_catches_up_at_once_hides_a_restore` (3) | `disguises::a_counter_that_catches_up_does_not_hide_a_restore`. |
-| `a_gain_that_passes_for_drift_does_not_pass_a_restore_off_as_a_step` | `disguises::a_counter_that_drifts_back_into_line_does_not_hide_a_restore`. |
-| `a_release_ends_the_wait_of_the_clocks_after_a_step_beside_a_peer_that_was_down` | Its wait no longer exists. `look_alikes::a_restart_is_proved_although_the_sources_step_while_it_is_down`. |
+| `under_stock_servers_a_peer_whose_counter_has_jumped_is_met_beside_a_dead_node` | `false_alarms::a_jump_of_a_counter_makes_no_replica_recover`, `false_alarms::a_restart_is_proved_however_long_the_process_was_down`. |
+| `under_stock_servers_a_restart_beside_a_dead_node_costs_two_seconds_across_regions` | `false_alarms::a_pause_or_a_restart_beside_a_dead_node_costs_two_seconds`. |
+| `known_bug_a_freeze_beside_a_lost_disk_stops_the_group` (11) | `false_alarms::a_freeze_or_a_restart_beside_a_lost_disk_stops_no_group`. |
+| `a_node_that_was_borne_out_against_an_old_line_stays_so_after_a_pause` | `false_alarms::a_pause_makes_no_replica_recover_whatever_the_masters_do`, `false_alarms::a_step_of_the_sources_makes_no_replica_recover`. |
+| `known_bug_a_step_beside_a_dead_node_on_slow_links_holds_its_groups` (15) | `false_alarms::a_step_beside_a_dead_node_stops_no_group_on_slow_links`. |
+| `peers_that_answer_within_a_quarter_of_a_second_bear_out_a_step` | `false_alarms::a_step_beside_a_dead_node_stops_no_group_on_slow_links`. |
+| `known_bug_a_peer_whose_process_was_down_during_a_step_cannot_bear_it_out` (18) | `false_alarms::a_restart_is_proved_although_the_sources_step_while_it_is_down`. |
+| `a_counter_that_catches_up_does_not_pass_a_restore_off_as_a_step` | `hidden_from_clocks::a_counter_that_catches_up_does_not_hide_a_restore`. |
+| `known_bug_a_counter_that_catches_up_at_once_hides_a_restore` (3) | `hidden_from_clocks::a_counter_that_catches_up_does_not_hide_a_restore`. |
+| `a_gain_that_passes_for_drift_does_not_pass_a_restore_off_as_a_step` | `hidden_from_clocks::a_counter_that_drifts_back_into_line_does_not_hide_a_restore`. |
+| `a_release_ends_the_wait_of_the_clocks_after_a_step_beside_a_peer_that_was_down` | Its wait no longer exists. `false_alarms::a_restart_is_proved_although_the_sources_step_while_it_is_down`. |
 
 ### `membership/undone_answers.rs`
 
@@ -236,7 +236,7 @@ In the list, a number is the known bug's in the design review of b8292828. Paths
 | `a_reading_from_the_undone_time_is_no_second_clock` | The same name, in `restores/late_answers.rs`. |
 | `an_acknowledgement_from_the_undone_time_commits_no_second_entry` | The same name, in `restores/late_answers.rs`. |
 | `an_acknowledgement_from_the_undone_time_confirms_no_read` | The same name, in `restores/late_answers.rs`. |
-| `known_bug_a_follower_that_was_frozen_for_the_undone_time_takes_a_second_entry` (4) | `late_answers::a_follower_that_was_frozen_for_the_undone_time_takes_no_second_entry`, `disguises::a_laggard_that_is_frozen_for_the_undone_time_does_not_hide_a_restore`. |
+| `known_bug_a_follower_that_was_frozen_for_the_undone_time_takes_a_second_entry` (4) | `late_answers::a_follower_that_was_frozen_for_the_undone_time_takes_no_second_entry`, `hidden_from_clocks::a_laggard_that_is_frozen_for_the_undone_time_does_not_hide_a_restore`. |
 | `a_restored_leader_drops_entries_that_nobody_can_have_counted` | `late_answers::a_prepare_from_the_undone_time_is_no_vote_for_another_transfer`. |
 | `a_prepare_from_the_undone_time_is_no_vote_for_another_transfer` | The same name, in `restores/late_answers.rs`. |
 | `nor_is_it_when_the_masters_have_forgotten_that_time` | `late_answers::a_prepare_from_the_undone_time_is_no_vote_for_another_transfer`. |
@@ -246,15 +246,15 @@ In the list, a number is the known bug's in the design review of b8292828. Paths
 
 | went | what takes its place |
 |---|---|
-| `known_bug_restored_hosts_that_no_machine_remembers_serve_an_old_ledger` | `ghosts::limit_a_former_cluster_restored_with_its_old_file_serves_an_old_ledger`. |
+| `known_bug_restored_hosts_that_no_machine_remembers_serve_an_old_ledger` | `replaced_replicas::limit_a_former_cluster_restored_with_its_old_file_serves_an_old_ledger`. |
 
 ### `seeds.rs`
 
 | went | what takes its place |
 |---|---|
 | `a_write_off_ends_the_waits_of_restored_leaders` | Its wait no longer exists. `former_leaders::a_leader_from_a_backup_that_has_the_only_copy_needs_no_operator`, `leaders::a_restored_leader_of_five_and_its_rebooted_peers_need_no_operator`. It was six seed numbers. |
-| `known_bug_a_starved_leader_whose_word_is_over_20_s_late_keeps_its_group` | `late_leader::a_starved_leader_that_has_just_been_paused_loses_its_group`. Since mended. |
-| `known_bug_a_retired_node_tells_the_time_late_after_a_step` | `pauses::a_retired_node_tells_the_time_soon_after_a_step`. Mended by the deletion. |
+| `known_bug_a_starved_leader_whose_word_is_over_20_s_late_keeps_its_group` | `low_bandwidth::a_starved_leader_that_has_just_been_paused_loses_its_group`. Since mended. |
+| `known_bug_a_retired_node_tells_the_time_late_after_a_step` | `step_downtime::a_retired_node_tells_the_time_soon_after_a_step`. Mended by the deletion. |
 | `known_bug_a_seeds_client_that_keeps_asking_a_starved_node_runs_out_of_time` | `clients::a_client_that_reads_pages_stays_away_from_a_starved_node`. Mended. |
 | `known_bug_a_survivor_ignores_a_leader_that_it_had_yet_to_remove` | The same name, in `membership/written_off.rs`. |
 | `known_bug_slow_disks_across_regions_keep_a_rejection_from_its_caller` | The same name, in `slow_disks.rs`. |
@@ -264,14 +264,14 @@ In the list, a number is the known bug's in the design review of b8292828. Paths
 
 | went | what takes its place |
 |---|---|
-| `written_off::brief_restarts_do_not_add_up_to_an_absence…`, `but_those_of_nodes_that_keep_failing_to_start_do` | Absences are no longer timed. Any two that restart together wait: `two_that_were_down_together_wait_for_the_third_or_for_its_write_off`, which now also checks a brief restart. **The first promised more than holds now.** |
-| `written_off::two_that_were_down_in_turn_go_on_without_the_third` (changed) | The two no longer overlap at all. One is down for 600 s. |
+| `written_off::brief_restarts_do_not_add_up_to_an_absence…`, `but_those_of_nodes_that_keep_failing_to_start_do` | Absences are no longer timed. Any two that restart together wait: `two_voters_that_were_down_together_wait_for_the_third_or_for_its_write_off`, which now also checks a brief restart. **The first promised more than holds now.** |
+| `written_off::two_voters_that_were_down_in_turn_go_on_without_the_third` (changed) | The two no longer overlap at all. One is down for 600 s. |
 | In `written_off`: `a_counter_that_is_set_forward_just_after_a_start_does_not_hide_an_absence`, `nor_does_one_that_runs_fast_until_it_has_caught_up`, `nor_does_one_that_jumped_just_before_the_process_ended`, `nor_if_the_masters_have_answered_after_that_jump`, `a_counter_that_ran_ahead_before_the_end_does_not_hide_an_absence`, `nor_do_other_slips_of_one_counter_in_any_cluster`, `nor_does_a_counter_that_hides_a_step_back`, `nor_if_the_other_node_has_missed_that_step` | Each bent a counter to shorten a timed absence. No counter is asked now: `written_off_nodes_do_not_back_each_other_whatever_their_counters_say`. All eight still passed when they were removed. |
 | `written_off::a_learners_takeover_ends_when_the_voter_beside_it_restarts` (changed) | The restarted voter no longer backs the lost. So it asserts that the learner is not elected, and then that the money is paid once. |
-| `voters::that_takes_no_operator_if_the_masters_have_forgotten_the_later_disk` | `one_old_disk_loses_nothing_after_both_followers_were_recovering` now needs no operator in any case. |
+| `recovering_voters::that_takes_no_operator_if_the_masters_have_forgotten_the_later_disk` | `one_old_disk_loses_nothing_after_both_followers_were_recovering` now needs no operator in any case. |
 | `old_disks::nodes_that_are_all_doubted_tell_the_time_if_none_was_ever_retired`, `known_bug_a_step_beside_a_lost_disk_stops_the_clocks…` | `a_step_beside_a_lost_disk_stops_neither_the_clocks_nor_the_groups`. A step doubts no disk. |
-| `pauses::a_step_that_all_missed_does_not_lengthen_the_next_pause_if…`, `known_bug_a_step_beside_a_lost_disk_and_a_pause…` | `a_step_that_all_missed_does_not_lengthen_the_next_pause`, with and without a retired node. |
-| `known_bug_a_step_under_stock_servers_holds_payments_for_over_a_second` | `pauses::a_step_under_stock_servers_holds_payments_for_at_most_a_second`. |
+| `step_downtime::a_step_that_all_missed_does_not_lengthen_the_next_pause_if…`, `known_bug_a_step_beside_a_lost_disk_and_a_pause…` | `a_step_that_all_missed_does_not_lengthen_the_next_pause`, with and without a retired node. |
+| `known_bug_a_step_under_stock_servers_holds_payments_for_over_a_second` | `step_downtime::a_step_under_stock_servers_holds_payments_for_at_most_a_second`. |
 | `old_disks::restarts_around_the_replacement_of_the_dead_need_no_operator` | `the_clocks_need_no_operator_after_restarts_around_the_replacement_of_the_dead`. **Weaker:** the groups now take a write-off. |
 | `old_disks::a_group_that_has_stopped_does_not_stop_the_others…`, `a_release_lets_a_node_without_replicas_count…`, and `cluster/write_off.rs: a_release_ends_the_wait_of_the_clocks…` (changed) | They restarted most voters at once beside a dead node. The first and the third now restart them in turn, and the second writes the dead node off. |
 | `old_disks::a_retired_founder_on_an_old_or_empty_disk…`, `a_power_cut_during_a_drain_stops_only…` (changed) | Their scenes hung on the seed. The first now lets frames in flight arrive before the start. The second waits 6 s for the cluster file to spread, where 1 s failed in 3 of 12 seeds of the old code too. |
@@ -288,7 +288,7 @@ In the list, a number is the known bug's in the design review of b8292828. Paths
 | `frozen::a_frozen_machine_and_one_that_missed_a_step…` (changed) | It is told without an operator, since a step makes no replica recover. |
 | `known_bug_a_clone_of_a_running_reference_behind_a_partition_makes_a_second_line` | `a_clone_of_a_running_reference_behind_a_partition_makes_no_second_line`, in `sim/src/timekeeping/stories.rs`. |
 | `a_master_takes_the_tallies_over_from_its_last_process` | `a_master_takes_the_counts_over_from_its_last_process`. |
-| `ghosts::machines_whose_restore_a_step_has_hidden…`, `marks::a_restored_machine_is_not_proved_by_its_old_mark` (changed) | Both now have the signal. The second still fails without it. |
+| `replaced_replicas::machines_whose_restore_a_step_has_hidden…`, `process_restarts::a_restored_machine_is_not_proved_by_its_old_mark` (changed) | Both now have the signal. The second still fails without it. |
 | `cluster/healing.rs: a_write_off_does_not_pass_over_a_stand_in_that_a_parted_file_chose` (changed) | Its scene restarts the nodes in turn, since one is dead. |
 
 Four tests of `fleet/tests/survey.rs` went too: `the_way_out_is_named_when_an_old_leader_and_its_peers_wait_for_each_other`, `no_write_off_is_advised_of_a_leader_whose_masters_are_silent`,
@@ -321,7 +321,7 @@ A second reader then went through the changes since b8292828 to tests, oracles a
 
 | what changed | verdict |
 |---|---|
-| `late_leader::it_is_not_handed_its_group_back`, from 3 s to 5 s | Looser. [The system is mended](ever-later-leader.md#the-word-that-waited-in-the-queue), and the limit is 3 s again, over the four old seeds and twelve more. |
+| `low_bandwidth::a_lagging_node_is_not_handed_its_group_back`, from 3 s to 5 s | Looser. [The system is mended](ever-later-leader.md#the-word-that-waited-in-the-queue), and the limit is 3 s again, over the four old seeds and twelve more. |
 | `slow_links::starved_nodes_far_apart…`, 10 s more for the leads | Looser. The old test is back and passes, since frames became shorter or its seed was retold. Other seeds were not tried. |
 | `old_disks::a_power_cut_during_a_drain…`, from 1 s to 6 s | The old test was wrong: the simulator takes up to 4 s to deliver a file, so the drain had not always begun. It has its 1 s again, and the nodes get the file at once. As it first was, with the file left to chance, the clocks still stop beside the dead node. |
 | Four stories of `frozen.rs` | The assertions that went switched the third clock off to test the holding of late frames, which is deleted. All that was asserted with every safeguard on is kept. Two had also lost their controls, which are back. |

@@ -86,12 +86,12 @@ fn an_old_disk_does_not_outvote_the_only_other_copy_of_a_commit() {
 }
 
 #[test]
-fn nor_does_it_within_the_same_boot() {
+fn an_old_disk_put_back_within_one_boot_does_not_outvote_the_only_other_copy() {
     put_back_an_old_disk(|_, _| {});
 }
 
 #[test]
-fn nor_does_it_with_the_mark_of_its_time() {
+fn an_old_disk_put_back_with_its_old_mark_does_not_outvote_the_only_other_copy() {
     put_back_an_old_disk(|mark, old| std::fs::write(mark, old).unwrap());
 }
 

@@ -100,7 +100,7 @@ fn short_calls_are_charged_less_but_until_their_answers_are_read_or_cancelled() 
 
 /// Of calls that begin together, a client sends all the headers first.
 #[test]
-fn so_are_short_calls_that_begin_together() {
+fn short_calls_that_begin_together_are_charged_as_short_calls() {
     assert_charged_as_short(true);
 }
 

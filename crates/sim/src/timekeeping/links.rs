@@ -148,7 +148,7 @@ fn a_drift_behind_a_slow_path_stops_no_node() {
 
 /// A counter that is slow hides behind a slow path to its host, as one that is fast does behind a path from it.
 #[test]
-fn nor_does_a_standbys_drift_behind_a_slow_path() {
+fn a_standbys_drift_behind_a_slow_path_stops_no_node() {
     for sign in [1, -1] {
         tell(2, |run| {
             let ([active, victim, near], raw) = (run.cast(), run.hosts.raw());

@@ -117,7 +117,7 @@ fn a_restart_after_a_brief_step_forward_confirms_no_transfer_below_an_earlier_on
 /// Nodes 0 and 3 were down, and know of no step. Node 0 is a replica, and the question to it is late.
 /// It arrives while node 0 follows, or else when it leads again.
 #[test]
-fn one_blind_replica_serves_no_stale_strong_read() -> Result<(), Violation> {
+fn a_replica_that_missed_a_step_serves_no_stale_strong_read() -> Result<(), Violation> {
     for late in [ms(3_500), ms(4_700)] {
         let mut bank = Bank::with_two_spare_nodes(None)?;
         assert_eq!(bank.world.topology().placement[0].wanted, [0, 1, 2]);

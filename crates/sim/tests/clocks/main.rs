@@ -1,32 +1,34 @@
 //! What a lane may keep of the clocks, whom it finds to witness, and how far ahead it stamps.
 
 mod bank;
-mod blind;
+mod client_timestamps;
 mod far_ahead;
 mod frozen;
-mod hurried;
+mod isolated_minority;
 mod joining;
 mod known_bugs;
+mod missed_step;
 mod old_disks;
-mod old_lines;
-mod pauses;
+mod partial_steps;
 mod retiring;
-mod seen;
+mod second_clock;
 mod slow_links;
 mod small_steps;
-mod support;
+mod step_downtime;
+mod time_sources;
+mod two_node_region;
 
 /// Their stories are played twice, since the bar must also hold by itself.
 #[path = "."]
 mod with_joining {
     const WITHOUT: Option<meridian_engine::Safeguard> = None;
-    mod bar;
+    mod step_back;
 }
 #[path = "."]
 #[expect(clippy::duplicate_mod)]
 mod without_joining {
     const WITHOUT: Option<meridian_engine::Safeguard> = Some(meridian_engine::Safeguard::Joining);
-    mod bar;
+    mod step_back;
 }
 
 use bank::{Bank, ms, read};

@@ -7,7 +7,7 @@ use meridian_sim::{Fault, Loss, Shape, Violation};
 use meridian_time::Timestamp;
 
 use crate::bank::{Bank, ms};
-use crate::support::{before_the_successors, last_time_told, outlasts_its_sponsor};
+use crate::isolated_minority::{before_the_successors, last_time_told, outlasts_its_sponsor};
 
 /// No lane of `node` tells the time while `missing` are down, and it says that it waits for them.
 /// Once they are back, its time is above what was said.
@@ -326,7 +326,7 @@ fn no_restart_waits_for_drained_machines_that_were_written_off() -> Result<(), V
 }
 
 #[test]
-fn nor_for_those_that_have_heard_of_their_drain_since() -> Result<(), Violation> {
+fn no_restart_waits_for_machines_that_have_since_heard_of_their_drain() -> Result<(), Violation> {
     let mut bank = with_two_cut_off(&[0, 1])?;
     bank.world.run_for(ms(90_000))?;
     bank.kill(0..2);

@@ -52,7 +52,7 @@ fn open(regions: u16, nodes: u16) -> Result<Bank, Violation> {
 }
 
 #[test]
-fn all_nodes_are_replaced() -> Result<(), Violation> {
+fn clocks_wait_for_no_retired_node_after_all_nodes_are_replaced() -> Result<(), Violation> {
     for at_once in 1..=3 {
         let mut bank = open(1, 3)?;
         [0, 1, 2].chunks(at_once).try_for_each(|nodes| retire(&mut bank, nodes, true))?;
@@ -62,14 +62,15 @@ fn all_nodes_are_replaced() -> Result<(), Violation> {
 }
 
 #[test]
-fn half_of_the_nodes_are_drained() -> Result<(), Violation> {
+fn clocks_wait_for_no_retired_node_after_half_of_the_nodes_are_drained() -> Result<(), Violation> {
     let mut bank = open(1, 6)?;
     retire(&mut bank, &[0, 1, 2], false)?;
     needs_no_operator(bank)
 }
 
 #[test]
-fn dead_nodes_are_replaced_in_turn() -> Result<(), Violation> {
+fn clocks_wait_for_no_retired_node_after_dead_nodes_are_replaced_in_turn() -> Result<(), Violation>
+{
     for restarts in [false, true] {
         let mut bank = open(1, 3)?;
         for node in 0..3 {
@@ -85,7 +86,8 @@ fn dead_nodes_are_replaced_in_turn() -> Result<(), Violation> {
 }
 
 #[test]
-fn a_node_is_replaced_while_another_is_down() -> Result<(), Violation> {
+fn clocks_do_not_wait_for_a_node_that_was_replaced_while_another_was_down() -> Result<(), Violation>
+{
     for (is_dead, loss) in
         [(false, Loss::Unsynced), (true, Loss::Unsynced), (true, Loss::Everything)]
     {
@@ -109,7 +111,7 @@ fn a_node_is_replaced_while_another_is_down() -> Result<(), Violation> {
 }
 
 #[test]
-fn a_lost_region_is_drained() -> Result<(), Violation> {
+fn clocks_do_not_wait_for_a_lost_region_that_was_drained() -> Result<(), Violation> {
     for (regions, lost) in [(3, &[2, 5][..]), (2, &[1, 3, 5])] {
         let mut bank = open(regions, 6)?;
         bank.kill(lost.iter().copied());
@@ -142,7 +144,7 @@ fn empty_and_old_disks_learn_which_files_are_closed() -> Result<(), Violation> {
 }
 
 #[test]
-fn the_anchors_of_a_large_cluster_are_drained() -> Result<(), Violation> {
+fn clocks_do_not_wait_for_the_drained_anchors_of_a_large_cluster() -> Result<(), Violation> {
     let mut bank = Bank::open(Shape { nodes: 68, groups: 2, ..Shape::default() }, None)?;
     for _ in 0..2 {
         let first = bank.world.topology().placement[0].wanted.to_vec();

@@ -20,7 +20,7 @@ fn pays_within(bank: &mut Bank, millis: i64) -> Result<bool, Violation> {
 }
 
 #[test]
-fn payments_go_on_after_a_step_back() -> Result<(), Violation> {
+fn payments_between_far_regions_go_on_after_a_step_back() -> Result<(), Violation> {
     for stock_masters in [false, true] {
         let mut bank = far_apart(stock_masters)?;
         assert!(pays_within(&mut bank, 5_000)?);

@@ -98,7 +98,8 @@ fn known_bug_a_step_that_is_undone_stops_wide_clocks_for_six_seconds() {
 }
 
 #[test]
-fn that_pause_ends_by_itself_and_narrow_clocks_have_none() -> Result<(), Violation> {
+fn the_pause_after_an_undone_step_ends_unaided_and_is_short_for_narrow_clocks()
+-> Result<(), Violation> {
     assert!(pause_after_a_step_is_undone(ms(19))? < ms(7_100));
     assert!(pause_after_a_step_is_undone(ms(10))? < ms(1_000));
     Ok(())

@@ -1,11 +1,15 @@
 //! Stories of the commit protocol and of escrow, among three groups that share no node.
 
+mod deadlines;
+mod dependency_cycles;
 mod disagreements;
+mod far_participant;
 mod full_disks;
 mod half_applied;
 mod invalid;
 mod lost_votes;
 mod missed_aborts;
+mod orphaned_prepare;
 mod overflow;
 mod story;
 mod write_offs;

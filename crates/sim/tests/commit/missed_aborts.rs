@@ -62,7 +62,8 @@ fn an_attempt_whose_abort_was_missed_is_not_posted_beside_its_successor() -> End
 }
 
 #[test]
-fn nor_if_the_participants_leader_is_lost_as_it_learns_of_that() -> Ending {
+fn an_attempt_whose_abort_was_missed_is_not_posted_after_the_participants_leader_is_lost() -> Ending
+{
     let mut story = Story::begin(1)?;
     let (payment, [a1, a2, _]) = (miss_an_abort(&mut story, false)?, story.nodes(0));
     let [b1, b2, b3] = story.nodes(1);

@@ -80,7 +80,7 @@ fn a_new_learner_that_has_had_no_entry_can_be_the_next_survivor() -> Ending {
 
 /// Each would wait for the other's former id, and neither can be named as lost while it shows a copy.
 #[test]
-fn so_can_one_of_two() -> Ending {
+fn one_of_two_new_learners_that_have_had_no_entry_can_be_the_next_survivor() -> Ending {
     for count in [1, 2] {
         let (mut story, [first, second, third]) = left_under_new_ids(count)?;
         story.start(third);
@@ -93,7 +93,7 @@ fn so_can_one_of_two() -> Ending {
 }
 
 #[test]
-fn it_follows_the_lost_if_they_return_before_the_second_write_off() -> Ending {
+fn a_new_learner_follows_lost_voters_that_return_before_the_second_write_off() -> Ending {
     for is_restarted in [false, true] {
         let (mut story, [first, second, third]) = left_under_new_ids(1)?;
         story.write_off(&[second], &[first, third])?;
@@ -130,7 +130,7 @@ fn former_ids_form_no_group_by_a_restart_or_a_release() -> Ending {
 }
 
 #[test]
-fn the_first_survivor_may_return_with_its_data_after_that_takeover() -> Ending {
+fn the_first_survivor_may_return_with_its_data_after_a_takeover_under_a_former_id() -> Ending {
     let (mut story, [first, second, third]) = left_under_new_ids(1)?;
     take_over(&mut story, &[second], &[first, third])?;
     story.start(third);
@@ -145,7 +145,7 @@ fn the_first_survivor_may_return_with_its_data_after_that_takeover() -> Ending {
 
 /// They start at each stage of the takeover under the former id.
 #[test]
-fn so_may_the_others_while_it_is_under_way() -> Ending {
+fn lost_voters_may_return_with_their_data_during_a_takeover_under_a_former_id() -> Ending {
     for step in [None, Some(Step::Elected), Some(Step::CommitsChange)] {
         for loss in [Loss::Everything, Loss::Unsynced] {
             let (mut story, [first, second, third]) = left_under_new_ids(1)?;
@@ -191,7 +191,7 @@ fn an_old_disk_with_the_new_id_changes_nothing() -> Ending {
 
 /// The word is for the other survivor too, whose log has the new id.
 #[test]
-fn it_keeps_its_new_id_beside_a_survivor_that_knows_it() -> Ending {
+fn a_new_learner_keeps_its_new_id_beside_a_survivor_that_knows_it() -> Ending {
     let mut story = Story::begin(5, 5, Options::default())?;
     let [first, second, gone @ ..] = story.nodes::<5>();
     assert!(story.pay(first, 2, secs(1))?);
@@ -218,7 +218,7 @@ fn it_keeps_its_new_id_beside_a_survivor_that_knows_it() -> Ending {
 
 /// The third remembers the former id's starts, and must not make the sole voter recover and wait for the first.
 #[test]
-fn it_is_not_taken_for_a_twin_of_its_former_self() -> Ending {
+fn a_survivor_under_its_former_id_is_not_taken_for_a_duplicate_process() -> Ending {
     let (mut story, [first, second, third]) = left_under_new_ids(1)?;
     take_over(&mut story, &[second], &[first, third])?;
     story.start(third);
@@ -363,7 +363,7 @@ fn known_bug_a_survivor_that_was_written_off_in_turn_keeps_an_empty_node_from_be
 
 /// The wait is the same if the second had never taken its new id.
 #[test]
-fn to_empty_that_survivors_folder_makes_the_group_whole() -> Ending {
+fn emptying_the_folder_of_a_written_off_survivor_makes_the_group_whole() -> Ending {
     for has_new_id in [false, true] {
         let (mut story, [first, second, _]) = beside_the_first_survivor(has_new_id)?;
         story.restart(first, Loss::Everything);

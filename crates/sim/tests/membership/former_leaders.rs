@@ -159,7 +159,7 @@ fn a_tail_in_a_checkpoint_needs_no_operator_after_a_power_cut() -> Ending {
 
 /// The leader then has the only copy, and must not wait for the third node to get one.
 #[test]
-fn a_tail_in_a_checkpoint_serves_again_when_that_peer_is_emptied() -> Ending {
+fn a_tail_in_a_checkpoint_serves_again_when_the_only_peer_with_it_is_emptied() -> Ending {
     let mut story = with_a_tail_in_a_checkpoint()?;
     let [_, second, third] = story.nodes();
     story.restart(second, Loss::Everything);

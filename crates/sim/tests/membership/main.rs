@@ -3,19 +3,20 @@
 //! A story goes on when a step that it waits for does not come, since a sound design may refuse that
 //! step. The world judges every turn of it, and the books and replies at its end.
 
-mod filling;
+mod diverged_cluster_files;
+mod forgotten_votes;
 mod former_ids;
 mod former_leaders;
-mod ghosts;
 mod healing;
-mod in_turn;
-mod leaders;
-mod marks;
+mod missed_moves;
+mod new_replicas;
 mod old_copies;
 mod operator;
-mod parted;
-mod searches;
+mod process_restarts;
+mod recovering_voters;
+mod removed_voter;
+mod replaced_replicas;
 mod story;
+mod successive_old_disks;
 mod terms;
-mod voters;
 mod written_off;

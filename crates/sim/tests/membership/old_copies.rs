@@ -284,7 +284,7 @@ fn a_late_write_off_does_not_end_a_search() -> Ending {
 
 /// Here the round lasts as long as the move, and the founders' counters do not show it.
 #[test]
-fn nor_does_one_whose_round_is_frozen() -> Ending {
+fn a_write_off_whose_round_is_frozen_does_not_end_a_search() -> Ending {
     the_group_moves_to_nodes_that_were_written_off(|node| {
         let fault = Box::new(Fault::Freeze { node, length: secs(20) });
         Some(Fault::Later { after: BRIEFLY, fault })

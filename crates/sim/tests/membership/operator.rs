@@ -139,7 +139,7 @@ fn a_checkpoint_from_a_source_that_was_written_off_is_not_installed() -> Ending 
 
 /// The learner has told the survivor that it has no copy, and the survivor has gone by that.
 #[test]
-fn nor_is_it_by_a_replica_that_has_not_heard_of_the_takeover() -> Ending {
+fn a_replica_that_missed_the_takeover_installs_no_checkpoint_of_a_written_off_source() -> Ending {
     a_copy_outlives_its_source(false)
 }
 

@@ -58,7 +58,7 @@ fn a_survivor_that_has_forgotten_its_takeover_takes_a_higher_term() -> Ending {
 
 /// It had saved the term that it skipped to, and not the next. Then the others return.
 #[test]
-fn nor_does_an_ordinary_election_use_the_term_of_a_forgotten_takeover() -> Ending {
+fn an_ordinary_election_does_not_reuse_the_term_of_a_forgotten_takeover() -> Ending {
     let mut story = Story::begin(3, 3, Options::default())?;
     let [survivor, second, third] = story.nodes();
     [second, third].into_iter().for_each(|node| story.stop(node));
@@ -219,7 +219,7 @@ fn open_prepares(story: &Story, node: NodeId) -> usize {
 
 /// Nobody pays, so only group 1's inquiry tells of the higher term.
 #[test]
-fn and_ends_the_attempts_that_the_first_survivor_left_open_there() -> Ending {
+fn a_group_whose_terms_have_gone_back_ends_the_first_survivors_open_attempts() -> Ending {
     let (story, _) = written_off_in_turn(2, Some(2), true)?;
     assert_eq!(open_prepares(&story, story.world.leader_of(1).unwrap()), 0);
     Ok(())
@@ -247,7 +247,7 @@ fn the_first_survivor_does_not_lead_once_its_terms_have_been_passed() -> Ending 
 
 /// The group has moved on to replicas that the first survivor never wrote off, and no member changes after the skip.
 #[test]
-fn nor_does_it_once_the_group_has_moved_to_other_nodes() -> Ending {
+fn the_first_survivor_does_not_lead_once_the_group_has_moved_to_other_nodes() -> Ending {
     for skips in [false, true] {
         let (mut story, pair) = written_off_in_turn(2, Some(2), false)?;
         let old @ [survivor, ..] = story.nodes::<3>();

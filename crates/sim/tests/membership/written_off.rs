@@ -49,7 +49,7 @@ fn written_off_nodes_that_prove_their_disks_form_no_second_group() -> Ending {
 
 /// The survivor has taken over, and is yet to stand. Its report would let them rejoin, even after a reboot.
 #[test]
-fn nor_do_they_while_the_survivor_has_yet_to_remove_them() -> Ending {
+fn written_off_nodes_form_no_second_group_before_the_survivor_removes_them() -> Ending {
     let mut story = Story::begin(3, 3, Options::default())?;
     let [survivor, second, third] = story.nodes();
     let gone = [second, third];
@@ -72,7 +72,7 @@ fn nor_do_they_while_the_survivor_has_yet_to_remove_them() -> Ending {
 
 /// One's node is still wanted, and the other's has been replaced.
 #[test]
-fn those_that_had_more_than_the_survivor_keep_it_in_quarantine_and_are_refilled() -> Ending {
+fn written_off_nodes_with_longer_logs_quarantine_them_and_are_refilled() -> Ending {
     let mut story = Story::begin(3, 3, Options::default())?;
     let [first, second, survivor] = story.nodes();
     let gone = [first, second];
@@ -166,7 +166,7 @@ fn written_off_nodes_do_not_back_each_other_whatever_their_counters_say() -> End
 
 /// To the two, a third that is down looks just like one that has written them off and is cut off.
 #[test]
-fn two_that_were_down_together_wait_for_the_third_or_for_its_write_off() -> Ending {
+fn two_voters_that_were_down_together_wait_for_the_third_or_for_its_write_off() -> Ending {
     let mut story = Story::begin(3, 3, Options::default())?;
     let [absent, second, third] = story.nodes();
     assert!(story.pay(absent, 2, secs(1))?);
@@ -215,7 +215,7 @@ fn a_voter_that_missed_a_move_and_a_restarted_newcomer_keep_a_transfer_by_a_writ
 
 /// Each is backed by the other, however long it was down.
 #[test]
-fn two_that_were_down_in_turn_go_on_without_the_third() -> Ending {
+fn two_voters_that_were_down_in_turn_go_on_without_the_third() -> Ending {
     let mut story = Story::begin(3, 3, Options::default())?;
     let [absent, second, third] = story.nodes();
     story.stop(absent);
@@ -322,7 +322,7 @@ fn a_release_does_not_let_the_written_off_form_a_second_group() -> Ending {
 /// One's machine stands still while they are written off, and the sources step back by as much. So by its mark
 /// it was down only for a moment.
 #[test]
-fn nor_if_a_step_back_has_hidden_a_freeze() -> Ending {
+fn released_written_off_nodes_form_no_second_group_when_a_step_back_hides_a_freeze() -> Ending {
     for (stock_masters, have_masters_rebooted) in [(false, false), (false, true), (true, false)] {
         let shape = Shape { groups: 1, stock_masters, ..Shape::default() };
         let mut story = Story::begin_in(shape, Options::default())?;
@@ -478,20 +478,21 @@ fn a_step_back_between_two_write_offs_does_not_let_the_first_survivor_lead() -> 
 
 /// Its log ends in the higher term, and does not yet say that anyone was written off.
 #[test]
-fn nor_a_survivor_that_went_down_in_the_middle_of_its_takeover() -> Ending {
+fn a_survivor_that_went_down_during_its_takeover_does_not_lead_after_a_second_write_off() -> Ending
+{
     let led_for = Span::from_millis(1);
     (0..=2).try_for_each(|restarts| meets_those_that_went_on(secs(-30), led_for, restarts))
 }
 
 /// Its log says that they were removed, and is the only one with a change of members.
 #[test]
-fn those_that_went_on_do_not_give_way_to_a_survivor_that_they_wrote_off() -> Ending {
+fn serving_replicas_do_not_give_way_to_a_survivor_that_they_wrote_off() -> Ending {
     (1..=2).try_for_each(|restarts| meets_those_that_went_on(Span::ZERO, secs(3), restarts))
 }
 
 /// The group has since left every node that the survivor wrote off, by changes from a lower term than its own.
 #[test]
-fn nor_does_the_first_survivor_lead_beside_replicas_that_it_has_never_heard_of() -> Ending {
+fn the_first_survivor_does_not_lead_beside_replicas_that_it_has_never_heard_of() -> Ending {
     let (mut story, survivor, gone) = written_off_in_turn(secs(-30), secs(3))?;
     let mut heirs = vec![];
     for node in [survivor, gone[0], gone[1]] {
@@ -684,7 +685,7 @@ fn a_replica_that_has_applied_its_own_write_off_goes_on_as_a_learner() -> Ending
 
 /// It has the entry, and misses the one message that tells of the commit.
 #[test]
-fn so_does_one_that_has_only_logged_it() -> Ending {
+fn a_replica_that_has_only_logged_its_own_write_off_goes_on_as_a_learner() -> Ending {
     let (mut story, takeover) = sent_its_own_write_off()?;
     let [_, second, gone @ .., back] = story.nodes::<5>();
     let has_logged = |it: &Story| {
@@ -831,7 +832,7 @@ fn known_bug_a_survivor_that_reboots_waits_for_a_replica_that_has_applied_its_ow
 }
 
 #[test]
-fn to_stop_that_replica_and_write_it_off_again_ends_the_wait() -> Ending {
+fn a_second_write_off_ends_a_rebooted_survivors_wait_for_a_written_off_replica() -> Ending {
     with_a_reboot_after_an_own_write_off(|story, second, back| {
         story.stop(back);
         story.wait(secs(10))?;
@@ -877,7 +878,7 @@ fn known_bug_a_voter_that_a_write_off_frees_for_a_learner_shows_the_same_wait() 
 
 /// The check objects on the way, as above.
 #[test]
-fn the_learner_takes_over_from_there_with_that_vote() -> Ending {
+fn a_learner_takes_over_with_the_vote_of_a_voter_that_a_write_off_has_freed() -> Ending {
     let (mut story, [lost, voter, learner]) = behind_a_learner_that_is_behind_the_lost()?;
     let before = story.replica(voter).unwrap().ruling;
     let objection = story.write_off(&[voter], &[lost]).unwrap_err();

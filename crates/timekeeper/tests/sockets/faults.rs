@@ -21,7 +21,7 @@ fn fault(kind: &str, amount: &str) -> Fault {
 }
 
 #[test]
-fn it_stays_true_through_two_liars_an_unlocked_master_a_queue_and_drift() {
+fn the_clock_stays_true_through_two_liars_an_unlocked_master_a_queue_and_drift() {
     let (local, clock) = masters_and_clock();
     clock.inject(fault("drift", "-200ppm"));
     local.masters[2].inject(fault("lose-reference", "3ms"));
@@ -60,7 +60,7 @@ fn a_request_that_queues_at_the_master_is_stamped_when_it_arrived() {
 }
 
 #[test]
-fn it_finds_a_jump_by_itself_and_recovers() {
+fn the_clock_finds_a_jump_by_itself_and_recovers() {
     let (local, clock) = masters_and_clock();
     for amount in ["3s", "-3s", "100ms", "-1h"] {
         let resyncs = clock.diagnostics().resyncs;
@@ -80,7 +80,7 @@ fn a_jump_is_not_announced_to_the_clock() {
 }
 
 #[test]
-fn it_refuses_through_a_stall_and_recovers_after_it() {
+fn the_clock_refuses_through_a_stall_and_recovers_after_it() {
     let (local, clock) = masters_and_clock();
     clock.inject(fault("stall", "1h"));
     let stalled = clock.read().counter;

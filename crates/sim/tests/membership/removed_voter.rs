@@ -59,7 +59,7 @@ fn world() -> World {
 }
 
 #[test]
-fn the_leader_may_then_come_back_on_an_old_disk() -> Result<(), Violation> {
+fn a_leaders_old_disk_beside_a_long_recovering_voter_loses_nothing() -> Result<(), Violation> {
     let mut world = world();
     let (leader, _) = hold_back_the_second_copy(&mut world)?;
     world.inject(Fault::Crash { node: leader, loss: Loss::SinceBackup, length: BRIEFLY });
@@ -69,7 +69,7 @@ fn the_leader_may_then_come_back_on_an_old_disk() -> Result<(), Violation> {
 }
 
 #[test]
-fn the_leader_may_then_lose_its_disk() -> Result<(), Violation> {
+fn a_leaders_lost_disk_beside_a_long_recovering_voter_loses_nothing() -> Result<(), Violation> {
     let mut world = world();
     let (leader, leaving) = hold_back_the_second_copy(&mut world)?;
     world.inject(Fault::Crash { node: leader, loss: Loss::Everything, length: BRIEFLY });

@@ -61,7 +61,7 @@ impl Story {
 }
 
 #[test]
-fn a_strong_statement_journal_and_audit_have_every_confirmed_transfer() {
+fn strong_reads_through_nodes_that_missed_a_step_have_every_confirmed_transfer() {
     let transfers_seen = |without, at| {
         let mut story = Story::begin(without)?;
         let pick = Request::Balances { wallets: Default::default(), at };
@@ -90,7 +90,7 @@ fn a_strong_statement_journal_and_audit_have_every_confirmed_transfer() {
 }
 
 #[test]
-fn a_wallet_that_is_open_can_be_paid() {
+fn an_open_wallet_can_be_paid_through_nodes_that_missed_a_step() {
     let is_stamped_too_early = |without| {
         let mut story = Story::begin(without)?;
         let sharding = story.bank.world.topology().sharding;
@@ -108,7 +108,7 @@ fn a_wallet_that_is_open_can_be_paid() {
 
 /// Its owner is the payee, in the group of the earlier payments. The payer's group has seen none.
 #[test]
-fn a_transfer_is_not_declined_below_an_earlier_one() {
+fn nodes_that_missed_a_step_decline_no_transfer_below_an_earlier_one() {
     let is_in_order = |without| {
         let mut story = Story::begin(without)?;
         let sharding = story.bank.world.topology().sharding;

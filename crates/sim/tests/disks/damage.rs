@@ -170,8 +170,8 @@ fn an_outcome_that_cannot_be_read_is_not_denied() -> Result<(), Violation> {
 }
 
 #[test]
-fn an_entry_that_cannot_be_read_stops_its_replica_without_the_stores_word() -> Result<(), Violation>
-{
+fn an_unreadable_entry_stops_its_replica_although_the_store_reports_no_damage()
+-> Result<(), Violation> {
     let mut scene = Scene::new()?;
     let [leader, second, lagging] = scene.nodes(0);
     let cut = Cut { from: vec![leader], to: vec![lagging], delays: false };

@@ -62,12 +62,13 @@ fn story(shape: Shape, begins: Span) -> Result<(), Violation> {
 }
 
 #[test]
-fn in_one_region() -> Result<(), Violation> {
+fn a_prepare_whose_coordinator_died_is_resolved_by_one_search() -> Result<(), Violation> {
     story(Shape { nodes: 12, groups: 12, ..Shape::default() }, Span::from_secs(5))
 }
 
 #[test]
-fn across_regions() -> Result<(), Violation> {
+fn a_prepare_whose_coordinator_died_is_resolved_by_one_search_across_regions()
+-> Result<(), Violation> {
     // Until then the clocks of a new cluster across regions have a doubt, which holds each request.
     story(Shape { regions: 3, nodes: 12, groups: 12, ..Shape::default() }, Span::from_secs(7))
 }

@@ -202,7 +202,7 @@ fn a_sleeper_does_not_take_the_word_of_a_machine_that_was_frozen_for_as_long_as_
 
 /// Node 3 sees its time step back. Node 4, the payee's leader, stood still for as long and sees nothing.
 #[test]
-fn a_hasty_stamp_does_not_rest_on_a_blind_participant_alone() -> Result<(), Violation> {
+fn a_stamp_does_not_rest_only_on_a_participant_that_missed_a_step() -> Result<(), Violation> {
     [false, true].into_iter().try_for_each(pay_a_blind_participant)
 }
 
@@ -286,7 +286,7 @@ fn a_request_waits_for_the_second_vote_on_a_counter_that_has_jumped() -> Result<
 /// Nodes 4 and 5 have long been down, and are blind. Node 3 knows how far time had come shortly before
 /// the step, and sees its clock below that. It meets the two when their clocks have passed its proof.
 #[test]
-fn blind_machines_do_not_outvote_one_that_has_seen_the_step() {
+fn machines_that_missed_a_step_do_not_outvote_one_that_saw_it() {
     let rise = |away: Fault, after: Span| {
         let mut bank = Bank::open(Shape { nodes: 6, groups: 1, ..Shape::default() }, WITHOUT)?;
         for node in [4, 5] {
@@ -341,7 +341,8 @@ fn a_node_that_was_outvoted_and_then_sees_the_step_is_not_outvoted_again() {
 
 /// Node 3 sees the step. Blind node 4 stops its wait at an old proof, and node 2 then brings a newer one.
 #[test]
-fn a_newer_proof_prolongs_a_wait_that_a_blind_vote_has_stopped() -> Result<(), Violation> {
+fn a_newer_proof_prolongs_a_wait_cut_short_by_a_node_that_missed_the_step() -> Result<(), Violation>
+{
     let mut bank = Bank::open(Shape { nodes: 6, groups: 1, ..Shape::default() }, WITHOUT)?;
     for node in [4, 5] {
         bank.world.inject(Fault::Crash { node, loss: Loss::Unsynced, length: ms(7_500) });
@@ -464,7 +465,7 @@ fn a_step_forward_does_not_make_a_node_forget_that_it_saw_a_step_back() -> Resul
 
 /// Node 3 has been away, and sees its clock below a recent proof. The step is long enough for both blind nodes to serve by then.
 #[test]
-fn blind_machines_that_both_serve_do_not_outvote_one_that_has_seen_the_step() {
+fn serving_machines_that_missed_a_step_do_not_outvote_one_that_saw_it() {
     let rise = |away: Fault, after: Span| {
         let mut bank = with_two_blind_nodes()?;
         bank.world.inject(Fault::Later { after, fault: Box::new(away) });

@@ -120,7 +120,8 @@ fn a_rolling_restart_costs_a_request_under_four_round_trips() -> Result<(), Viol
 }
 
 #[test]
-fn so_it_does_across_regions() -> Result<(), Violation> {
+fn a_rolling_restart_across_regions_costs_a_request_under_four_round_trips() -> Result<(), Violation>
+{
     rolling_restart(Shape { regions: 3, nodes: 6, groups: 12, ..quick() }, 1)
 }
 
@@ -163,7 +164,7 @@ fn a_node_that_returns_is_handed_nothing_until_it_has_been_level_for_a_while()
 }
 
 #[test]
-fn an_heir_that_was_paused_does_not_unseat_the_leader_when_it_wakes() -> Result<(), Violation> {
+fn a_paused_handover_target_does_not_unseat_the_leader_when_it_wakes() -> Result<(), Violation> {
     let mut stage = Stage::new(quick(), 1)?;
     stage.world.inject(Fault::Crash { node: 0, loss: Loss::Unsynced, length: Span::from_secs(1) });
     stage.world.run_for(Span::from_secs(2))?;
@@ -180,7 +181,7 @@ fn an_heir_that_was_paused_does_not_unseat_the_leader_when_it_wakes() -> Result<
 }
 
 #[test]
-fn what_an_heir_kept_is_served_elsewhere_if_it_dies() -> Result<(), Violation> {
+fn requests_queued_at_a_handover_target_that_dies_are_served_elsewhere() -> Result<(), Violation> {
     let mut stage = Stage::new(quick(), 1)?;
     stage.world.inject(Fault::Crash { node: 0, loss: Loss::Unsynced, length: Span::from_secs(1) });
     stage.world.run_for(Span::from_secs(2))?;
@@ -198,7 +199,7 @@ fn what_an_heir_kept_is_served_elsewhere_if_it_dies() -> Result<(), Violation> {
 /// The leader ceases to hear its heir, and then everyone, at each step of a handover. It calls that off
 /// and leads on in its own eyes, while the heir may have won. Both are asked throughout.
 #[test]
-fn a_leader_that_calls_off_a_handover_serves_nothing_beside_its_heir() -> Result<(), Violation> {
+fn a_leader_that_calls_off_a_handover_never_serves_beside_its_target() -> Result<(), Violation> {
     let mut rivalries = 0;
     for step in 0..24 {
         let shape = Shape { nodes: 3, groups: 1, real_store: false, ..quick() };

@@ -50,7 +50,7 @@ fn one_cut_link_costs_a_pause_and_no_election() {
 }
 
 #[test]
-fn nor_does_a_link_of_the_grid() {
+fn a_cut_link_of_the_relay_grid_costs_only_a_pause() {
     under_load(cluster(9, 1, 2), &[(0, 1)], true);
     under_load(cluster(12, 3, 2), &[(0, 3), (3, 0)], false);
     under_load(cluster(12, 3, 2), &[(0, 1)], true);
@@ -63,7 +63,7 @@ fn all_but_a_ring(nodes: NodeId) -> Vec<(NodeId, NodeId)> {
 }
 
 #[test]
-fn nor_a_ring_in_which_each_node_reaches_only_two() {
+fn links_cut_down_to_a_ring_cost_only_a_pause() {
     for nodes in [5, 6] {
         under_load(cluster(nodes, 1, 63), &all_but_a_ring(nodes), true);
     }
@@ -71,7 +71,7 @@ fn nor_a_ring_in_which_each_node_reaches_only_two() {
 
 /// In several seeds, so that it does not hang on the luck of one.
 #[test]
-fn nor_a_ring_in_which_every_link_crosses_between_regions() {
+fn links_cut_down_to_a_ring_across_regions_cost_only_a_pause() {
     let (shape, links) = (cluster(6, 3, 63), all_but_a_ring(6));
     for seed in 1..=4 {
         let wait = run(shape, &links, true, seed).longest_gap_ms;
@@ -82,7 +82,7 @@ fn nor_a_ring_in_which_every_link_crosses_between_regions() {
 
 /// Leaders then lose both their followers, so there are elections too.
 #[test]
-fn nor_one_in_which_the_nodes_of_each_region_are_neighbours() {
+fn a_ring_that_cuts_leaders_off_from_both_followers_costs_only_a_pause() {
     let in_place = |at: NodeId| [0, 3, 1, 4, 2, 5][usize::from(at)];
     let links = all_but_a_ring(6).into_iter().map(|(from, to)| (in_place(from), in_place(to)));
     let links = Vec::from_iter(links);
@@ -109,7 +109,7 @@ fn ring_of_many_groups(seed: u64, gap_ms: i64, rate: f64) -> Report {
 /// In some groups no voter reaches another. The followers' detour can then come just before the leader's,
 /// between a candidate's pre-votes and its votes.
 #[test]
-fn nor_one_whose_detours_come_in_the_middle_of_an_election() {
+fn a_ring_whose_detours_come_during_an_election_costs_only_a_pause() {
     for seed in 1..=24 {
         let report = ring_of_many_groups(seed, 1, 400.0);
         assert!(report.longest_gap_ms < 1_180.0 && report.missed == 0, "seed {seed}: {report}");
@@ -121,7 +121,7 @@ fn nor_one_whose_detours_come_in_the_middle_of_an_election() {
 /// It waits for the results of Prepares. To withhold those from a leader that was not heard cost too much
 /// in one run of two hundred, so there are enough for a change of timing not to hide that.
 #[test]
-fn nor_does_a_strong_read_outwait_such_a_ring() {
+fn links_cut_down_to_a_ring_do_not_block_strong_reads() {
     let play = |seed| {
         let wait = ring_of_many_groups(seed, 4, 400.0).read_ms.max.unwrap();
         assert!(wait < 1_180.0, "a strong read in a ring waits over 1.18 s: {wait} ms");

@@ -111,7 +111,7 @@ fn replicas_that_are_wanted_again_wait_for_the_nodes_that_had_the_group() -> End
 
 /// The founder that was dropped last makes it look as if the group had never left before.
 #[test]
-fn so_they_do_if_the_file_has_then_sent_the_group_elsewhere() -> Ending {
+fn replicas_that_are_wanted_again_and_then_moved_wait_for_the_nodes_that_had_the_group() -> Ending {
     the_file_wants_the_founders_again(true)
 }
 
@@ -228,7 +228,7 @@ fn power_cut_during_a_drain(drained: usize, for_a_while: Span) -> Result<bool, V
     story.end(&[retired]).map(|()| is_led)
 }
 
-/// The file does not have that node as a survivor, so it cannot have taken over: see `ghosts`.
+/// The file does not have that node as a survivor, so it cannot have taken over: see `replaced_replicas`.
 #[test]
 fn a_power_cut_during_a_drain_of_most_voters_does_not_wait_for_a_node_that_was_retired_before() {
     for (drained, for_a_while) in [(2, Span::ZERO), (2, secs(5)), (3, Span::ZERO), (3, secs(5))] {
@@ -238,7 +238,7 @@ fn a_power_cut_during_a_drain_of_most_voters_does_not_wait_for_a_node_that_was_r
 
 /// The voters are replaced while they are down, so they never log that epoch.
 #[test]
-fn nor_does_a_drain_that_begins_during_the_power_cut() -> Ending {
+fn a_drain_during_a_power_cut_does_not_wait_for_a_node_that_was_retired_before() -> Ending {
     let mut story = Story::begin(3, 3, Options::default())?;
     let [retired, ..] = story.nodes::<3>();
     story.replace(retired);
@@ -287,9 +287,9 @@ fn a_power_cut_does_not_wait_for_a_node_that_the_group_had_left_before_it_was_re
     Ok(())
 }
 
-/// To the voters it may have taken over before it was retired: see `ghosts`.
+/// To the voters it may have taken over before it was retired: see `replaced_replicas`.
 #[test]
-fn a_write_off_ends_the_wait_for_one_that_was_retired_after_the_power_cut() -> Ending {
+fn a_write_off_ends_the_wait_for_a_node_that_was_retired_after_a_power_cut() -> Ending {
     let (mut story, former) = with_a_former_holder()?;
     let voters = story.nodes::<3>();
     assert!(story.pay(voters[0], 2, secs(1))?);

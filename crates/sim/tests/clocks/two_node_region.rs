@@ -29,7 +29,7 @@ fn keeps_the_order(fault: &Fault, phase: i64) -> Result<(), Violation> {
 }
 
 #[test]
-fn hurried_masters_keep_the_order_while_all_sources_step() {
+fn a_region_of_two_keeps_the_order_while_all_sources_step() {
     for offset in [-2_000, -300, -30, -8, -3, 3, 8, 30, 2_000] {
         for (within, phase) in [(0, 0), (5, 37), (100, 71)] {
             let step = Fault::StepSources { offset: ms(offset), within: ms(within) };

@@ -47,7 +47,7 @@ fn nobody_waits_over_a_quarter_of_a_second_for_a_node_that_is_killed_or_paused()
 }
 
 #[test]
-fn across_regions_or_as_a_relay_it_costs_the_longer_pause_that_is_promised() {
+fn a_failed_relay_or_node_across_regions_costs_at_most_the_promised_pause() {
     let paused = || vec![(ms(1_200), Fault::Pause { node: 1, length: SECOND * 60 })];
     let report = under_load(Shape { regions: 3, ..cluster(6) }, 5_000.0, 2.0, paused());
     assert!(report.longest_gap_ms <= 600.0, "{report}");

@@ -51,7 +51,8 @@ fn assert_paid(world: &mut World) -> Result<(), Violation> {
 }
 
 #[test]
-fn it_outlives_a_leader_that_never_knew_of_it() -> Result<(), Violation> {
+fn a_transfer_confirmed_by_a_followers_vote_outlives_that_followers_leader() -> Result<(), Violation>
+{
     for loss in [Loss::Unsynced, Loss::SinceBackup, Loss::Everything] {
         let mut world = opened(3)?;
         let node = leader(&world, PAYEE).node;
@@ -65,8 +66,8 @@ fn it_outlives_a_leader_that_never_knew_of_it() -> Result<(), Violation> {
 
 /// Two machines beside the payee's leader are frozen from before the transfer, so they stamp the read below it.
 #[test]
-fn a_strong_read_has_it_although_the_leader_has_yet_to_apply_its_prepare() -> Result<(), Violation>
-{
+fn a_strong_read_has_a_confirmed_transfer_whose_prepare_the_leader_has_yet_to_apply()
+-> Result<(), Violation> {
     let (mut world, ms) = (opened(3)?, Span::from_millis);
     let (node, nodes) = (leader(&world, PAYEE).node, &world.topology().nodes);
     let is_near = |it: &NodeId| nodes[usize::from(*it)].region == nodes[usize::from(node)].region;
@@ -89,7 +90,7 @@ fn a_strong_read_has_it_although_the_leader_has_yet_to_apply_its_prepare() -> Re
 }
 
 #[test]
-fn one_copy_on_disk_is_not_enough() -> Result<(), Violation> {
+fn a_prepare_on_only_one_disk_confirms_no_transfer() -> Result<(), Violation> {
     let mut world = opened(3)?;
     let node = leader(&world, PAYEE).node;
     world.inject(Fault::SlowDisk { node, length: Span::from_millis(200) });
@@ -98,7 +99,7 @@ fn one_copy_on_disk_is_not_enough() -> Result<(), Violation> {
 }
 
 #[test]
-fn two_copies_of_five_are_not_enough() -> Result<(), Violation> {
+fn a_prepare_on_two_disks_of_five_confirms_no_transfer() -> Result<(), Violation> {
     let mut world = opened(5)?;
     assert!(!is_confirmed_soon(&mut world)?);
     assert_paid(&mut world)

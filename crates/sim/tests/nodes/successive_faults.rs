@@ -57,7 +57,7 @@ fn a_node_that_is_killed_soon_after_a_pause_costs_a_quarter_of_a_second() {
 }
 
 #[test]
-fn so_does_one_that_was_paused_twice() {
+fn a_node_that_is_killed_after_two_pauses_costs_a_quarter_of_a_second() {
     for (seed, after) in [(5, 5_400), (6, 6_000)] {
         let pause = |at| (ms(at), Fault::Pause { node: 0, length: ms(600) });
         let faults = vec![pause(200), pause(1_400), (ms(after), killed(Span::MAX, 0))];
@@ -69,7 +69,7 @@ fn so_does_one_that_was_paused_twice() {
 
 /// It is the followers that wait longer for a leader whose link has stalled, and a pause of their own looks like that.
 #[test]
-fn so_does_a_leader_that_is_killed_soon_after_a_pause_of_its_follower() {
+fn a_leader_that_is_killed_soon_after_its_followers_pause_costs_a_quarter_of_a_second() {
     for node in 1..6 {
         let pause = Fault::Pause { node, length: ms(200) * node.into() };
         let faults = vec![(ms(500), pause), (ms(3_100), killed(Span::MAX, 0))];
@@ -81,7 +81,7 @@ fn so_does_a_leader_that_is_killed_soon_after_a_pause_of_its_follower() {
 
 /// Before it has the word, as a candidate, and as a leader of which nobody has heard.
 #[test]
-fn so_does_an_heir_that_dies_at_any_step_of_a_handover() -> Result<(), Violation> {
+fn a_handover_target_that_dies_at_any_step_costs_a_quarter_of_a_second() -> Result<(), Violation> {
     let step = Span::from_micros(100);
     for steps in 0..30 {
         let shape = Shape { groups: 1, real_store: false, ..Shape::default() };
@@ -119,7 +119,7 @@ fn a_node_that_is_killed_soon_after_it_lost_packets_costs_a_quarter_of_a_second(
 }
 
 #[test]
-fn so_does_one_that_is_killed_soon_after_all_lost_packets() {
+fn a_node_that_is_killed_soon_after_all_lost_packets_costs_a_quarter_of_a_second() {
     for (seed, rate) in (1..=8).flat_map(|seed| [(seed, 100.0), (seed, 2_000.0)]) {
         let lossy = |node| Fault::Sick { node, sickness: Sickness::Lossy(5), length: ms(500) };
         let mut faults = Vec::from_iter((0..6).map(|node| (ms(1_000), lossy(node))));
@@ -154,7 +154,7 @@ fn a_restart_beside_a_dead_node_costs_two_seconds() {
 /// A heavy load needs it for its backlog. The restarted node has led some of the groups, and may have
 /// the longer log. In others the survivor has stood in vain, or has stepped down.
 #[test]
-fn under_a_light_load_that_restart_leaves_a_second_to_spare() {
+fn a_restart_beside_a_dead_node_costs_1200_ms_under_a_light_load() {
     for seed in 1..=8 {
         let down = ms(200 + 100 * seed as i64);
         let faults = vec![(ms(500), killed(Span::MAX, 0)), (ms(2_500), killed(down, 1))];

@@ -30,7 +30,7 @@ fn a_half_filled_learner_is_added_again_after_a_write_off() {
 
 /// It was down for the write-off, and the survivor has never heard of it.
 #[test]
-fn so_is_one_that_had_more_than_the_survivor() -> Ending {
+fn a_learner_that_had_more_than_the_survivor_is_added_again_after_a_write_off() -> Ending {
     let (mut story, [leader, second, survivor, learner]) = learner_with_a_checkpoint()?;
     let last_index = |story: &Story, node| story.replica(node).unwrap().last_index;
     let has_saved = |it: &Story| it.replica(learner).unwrap().saved_index == last_index(it, leader);
@@ -191,7 +191,7 @@ fn a_replica_is_repaired_while_its_link_to_the_leader_is_cut() {
 }
 
 #[test]
-fn so_is_an_emptied_node_filled() -> Ending {
+fn an_emptied_node_is_filled_while_its_link_to_the_leader_is_cut() -> Ending {
     [false, true].into_iter().try_for_each(|it| repair_beside_a_cut_link(it, Loss::Everything))
 }
 

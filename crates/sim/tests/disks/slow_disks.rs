@@ -69,7 +69,7 @@ fn payments_go_on_while_all_disks_stay_slow() -> Result<(), Violation> {
 }
 
 #[test]
-fn also_if_two_syncs_hold_more_than_a_stalled_disk_may() -> Result<(), Violation> {
+fn payments_go_on_when_two_slow_syncs_hold_more_than_a_stalled_disk_may() -> Result<(), Violation> {
     let limits = Limits { unsaved_bytes: 500, ..Limits::default() };
     for (seed, millis) in (1..).zip([300, 600, 800]) {
         payments_go_on_within(limits, seed, &[0, 1, 2].map(|node| slow(node, millis)))?;
@@ -86,7 +86,7 @@ fn known_bug_syncs_of_seconds_that_hold_more_than_the_limit_stop_payments() {
 }
 
 #[test]
-fn and_while_one_stays_slow_beside_a_dead_node() -> Result<(), Violation> {
+fn payments_go_on_while_one_disk_stays_slow_beside_a_dead_node() -> Result<(), Violation> {
     for (seed, millis) in (1..).zip([300, 500, 800, 1_000]) {
         let dead = Fault::Crash { node: 0, loss: Loss::Unsynced, length: FOR_GOOD };
         payments_go_on(seed, &[slow(1, millis), dead])?;

@@ -79,7 +79,7 @@ fn a_node_that_loses_packets_costs_little_after_five_seconds() {
 
 /// Its links stall one at a time, and each only once in a few seconds.
 #[test]
-fn nor_does_one_whose_stalls_are_spread_over_its_links() {
+fn a_node_whose_links_stall_in_turn_costs_little_after_five_seconds() {
     is_done_without(
         Shape { lanes: 3, groups: 18, lan_delay: Span::from_millis(1), ..shape(6, 1) },
         Lossy(2),
@@ -87,26 +87,26 @@ fn nor_does_one_whose_stalls_are_spread_over_its_links() {
 }
 
 #[test]
-fn nor_does_one_whose_frames_are_late() {
+fn a_node_whose_frames_are_late_costs_little_after_five_seconds() {
     is_done_without(shape(3, 1), LATE);
     is_done_without(Shape { groups: 1, ..shape(3, 1) }, LATE);
 }
 
 #[test]
-fn nor_does_one_that_is_starved() {
+fn a_starved_node_costs_little_after_five_seconds() {
     is_done_without(shape(3, 1), Crowded(5));
     is_done_without(Shape { lanes: 2, ..shape(6, 1) }, Crowded(5));
 }
 
 /// Its round trips stay far under 10 ms, since it sends nothing while it waits for the core.
 #[test]
-fn nor_one_that_is_starved_only_mildly() {
+fn a_mildly_starved_node_costs_little_after_five_seconds() {
     is_done_without(shape(3, 1), Crowded(2));
 }
 
 /// Three round trips are what the promise allows for a lead that has to go abroad.
 #[test]
-fn across_regions_it_costs_three_round_trips_at_most() {
+fn a_sick_node_costs_at_most_three_round_trips_across_regions() {
     let shape = Shape { wan_delay: Span::from_millis(30), ..shape(6, 3) };
     for sickness in [LATE, Late(Span::from_millis(120)), Lossy(5), Crowded(5)] {
         let report = under_load(shape, peak(11.0), [sick(0, sickness, 100)]);
@@ -139,7 +139,7 @@ fn a_node_that_is_too_starved_to_catch_up_says_that_it_is_sick() {
 
 /// Its turns are seconds apart, so it cannot wait for four windows of its own time.
 #[test]
-fn and_it_says_so_within_five_seconds() {
+fn a_badly_starved_node_says_that_it_is_sick_within_five_seconds() {
     let shape = Shape { wan_delay: Span::from_millis(30), ..shape(6, 3) };
     for (seed, loops) in (1..).zip([40, 50, 60]) {
         let report = from_seed(seed, 10, shape, peak(7.0), [sick(0, Crowded(loops), 100)]);
@@ -160,7 +160,7 @@ fn a_badly_starved_node_is_avoided_within_five_seconds() {
 
 /// These nodes reach most others through the grid.
 #[test]
-fn nor_is_it_a_relay() {
+fn a_node_whose_frames_are_late_is_avoided_as_a_relay() {
     is_done_without(shape(16, 1), LATE);
 }
 
@@ -176,7 +176,7 @@ fn no_lead_moves_when_all_are_slow_alike() {
 /// The first stall of a leader's links looks just like a pause, which must end in an election. So a
 /// lead may be handed back after that, but none may be handed over for any other reason.
 #[test]
-fn nor_is_one_given_up_when_all_lose_packets_alike() {
+fn no_lead_is_given_up_when_all_nodes_lose_packets_alike() {
     for seed in 1..=4 {
         let faults = (0..4).map(|node| sick(node, Lossy(5), 4));
         let report = from_seed(seed, 10, shape(4, 1), peak(12.0), faults);
@@ -218,7 +218,7 @@ fn a_lane_that_is_late_by_its_load_lends_as_much_as_it_must_and_no_more() {
 
 /// On three nodes of one lane, the hot group's fellows are a quarter of its lane's records.
 #[test]
-fn nor_do_three_equals_lend_anything_for_their_load() {
+fn three_equal_nodes_hand_over_no_lead_because_of_load() {
     for (workload, rate) in [(Workload::HotDebit, 8_000.0), (Workload::Peak, 7_000.0)] {
         let mix = Mix::new(workload, 20_000, rate, 4.0);
         let report = at_a_price(40, Shape { groups: 18, ..shape(3, 1) }, mix, []);
@@ -229,7 +229,7 @@ fn nor_do_three_equals_lend_anything_for_their_load() {
 
 /// The run outlasts a probation, and the machine is still slow.
 #[test]
-fn what_it_has_lent_for_its_load_stays_away_while_it_has_no_room() {
+fn leads_that_an_overloaded_lane_handed_over_stay_away_while_it_has_no_room() {
     let mix = Mix::new(Workload::Peak, 20_000, 6_000.0, 20.0);
     let shape = Shape { groups: 36, ..shape(6, 1) };
     let report = at_a_price(40, shape, mix, [sick(1, Slow(300), 100)]);

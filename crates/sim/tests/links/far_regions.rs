@@ -90,7 +90,7 @@ fn a_starved_cluster_carries_what_it_can_across_far_regions() -> Result<(), Viol
 
 /// The trip to the leader is as quick as ever, and only its commits are late.
 #[test]
-fn so_does_a_leader_whose_far_followers_are_starved() -> Result<(), Violation> {
+fn a_leader_whose_far_followers_are_starved_carries_what_it_can() -> Result<(), Violation> {
     let world = far_apart(250, 2)?;
     let followers = world.topology().placement[0].wanted[1..].to_vec();
     let fronts = Vec::from_iter(world.node_ids().filter(|it| !followers.contains(it)));

@@ -1,7 +1,6 @@
 //! A replica whose ledger is wrong, although every checksum holds, must be found whether or not its
 //! group has anything to do. Only one that is known to be wrong may be replaced.
 
-#[path = "digests/catching_up.rs"]
 mod catching_up;
 
 use meridian_engine::{GroupStatus, Limits, Role, Rule};
@@ -152,7 +151,8 @@ fn a_replica_with_another_history_is_outvoted_even_if_it_leads() -> Result<(), V
 }
 
 #[test]
-fn one_against_one_neither_serves_until_the_third_decides() -> Result<(), Violation> {
+fn two_replicas_whose_digests_differ_do_not_serve_until_the_third_decides() -> Result<(), Violation>
+{
     for seed in SEEDS {
         let mut scene = Scene::new(seed, Limits::default())?;
         let ([first, second, third], is_first_wrong) = (scene.nodes, seed % 2 == 0);
@@ -279,7 +279,8 @@ fn a_leader_that_missed_a_breach_hears_of_it_before_the_next_digests_are_due() {
 }
 
 #[test]
-fn one_follower_with_the_leaders_digest_stops_it_beside_a_dead_one() -> Result<(), Violation> {
+fn a_breach_that_the_only_live_follower_finds_stops_a_leader_with_the_same_digest()
+-> Result<(), Violation> {
     let mut scene = Scene::new(1, Limits::default())?;
     let [leader, _, dead] = scene.nodes;
     scene.world.inject(Fault::Crash { node: dead, loss: Loss::Unsynced, length: Span::MAX });

@@ -246,7 +246,7 @@ fn written_off_voters_wait_for_a_survivor_that_was_retired_after_it_took_over() 
 }
 
 #[test]
-fn so_they_do_if_they_have_not_been_retired_themselves() -> Ending {
+fn written_off_voters_that_are_still_active_wait_for_a_retired_survivor() -> Ending {
     survivor_is_retired_after_its_takeover(false)
 }
 

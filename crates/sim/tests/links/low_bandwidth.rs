@@ -62,20 +62,20 @@ fn all_is_served_from(second: i64, shape: Shape, micros: i64, faults: &[Fault]) 
 }
 
 #[test]
-fn followers_desert_a_sick_leader_whose_word_to_its_heir_comes_too_late() {
+fn followers_replace_a_sick_leader_whose_handover_arrives_too_late() {
     all_is_served_from(5, shape(3, 3, 3), 100, &[]);
     all_is_served_from(10, shape(3, 3, 6), 62, &[]);
 }
 
 #[test]
-fn its_late_claim_to_lead_misleads_no_front() {
+fn a_lagging_nodes_old_claim_to_lead_misleads_no_front() {
     all_is_served_from(3, shape(1, 3, 2), 400, &[]);
     all_is_served_from(3, Shape { replicas: 5, ..shape(1, 6, 3) }, 400, &[]);
 }
 
 /// Node 3 has no replica, and misses the new leader's announcement.
 #[test]
-fn a_front_that_still_takes_it_for_the_leader_asks_the_others() {
+fn a_front_that_takes_a_lagging_node_for_the_leader_asks_the_others() {
     let cut = Cut { from: vec![1, 2], to: vec![3], delays: false };
     for micros in [100, 240] {
         let cut = Fault::Cut { cut: cut.clone(), length: SECOND * 2 };
@@ -84,14 +84,14 @@ fn a_front_that_still_takes_it_for_the_leader_asks_the_others() {
 }
 
 #[test]
-fn as_a_follower_it_does_not_make_the_others_seem_slow() {
+fn a_lagging_follower_does_not_make_the_others_seem_slow() {
     all_is_served_from(3, shape(1, 3, 2), 75, &[]);
     all_is_served_from(3, shape(3, 3, 3), 50, &[]);
 }
 
 /// It loses the group at once if both followers miss it at the same moment, and otherwise when its lag is hopeless.
 #[test]
-fn it_is_not_handed_its_group_back() -> Result<(), Violation> {
+fn a_lagging_node_is_not_handed_its_group_back() -> Result<(), Violation> {
     for (seed, micros) in (1..).zip([190, 210, 230, 250].repeat(4)) {
         let shape = Shape { lanes: 2, real_store: false, ..shape(1, 3, 2) };
         let mut world = World::new(shape, seed, Options::default());
@@ -116,7 +116,7 @@ fn it_is_not_handed_its_group_back() -> Result<(), Violation> {
 /// Its followers go by its own word that it is sick, which waits in the same queue. So they give it up at
 /// different times, and split the vote.
 #[test]
-fn a_leader_whose_word_of_sickness_is_late_too_loses_its_group_within_five_seconds() {
+fn a_leader_whose_health_report_lags_loses_its_group_within_five_seconds() {
     for micros in [150, 180, 240] {
         all_is_served_from(5, shape(3, 5, 3), micros, &[]);
     }
@@ -124,7 +124,7 @@ fn a_leader_whose_word_of_sickness_is_late_too_loses_its_group_within_five_secon
 
 /// The follower with the better log comes into the next term as an heir, or by the other's candidacy.
 #[test]
-fn its_lag_holds_up_no_election_in_a_later_term() {
+fn a_lagging_former_leader_holds_up_no_election_in_a_later_term() {
     for micros in [100, 112, 125] {
         all_is_served_from(5, shape(3, 6, 6), micros, &[]);
     }

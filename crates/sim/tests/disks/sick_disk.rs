@@ -34,13 +34,13 @@ fn under_load(regions: u16, fault: Fault) {
 }
 
 #[test]
-fn a_hung_disk_costs_no_second_much_of_its_p99() {
+fn a_hung_disk_barely_raises_the_p99_of_any_second() {
     under_load(1, hung(0, 4));
     under_load(3, hung(0, 4));
 }
 
 #[test]
-fn nor_does_a_slow_disk() {
+fn a_slow_disk_barely_raises_the_p99_of_any_second() {
     under_load(1, slow(0, 100, 4));
     under_load(3, slow(0, 100, 4));
 }
@@ -143,7 +143,8 @@ fn all_is_served_and_no_lead_moves_when_all_disks_are_slow_alike() -> Result<(),
 
 /// Its peers cannot save their books, so none is fit to be its heir.
 #[test]
-fn a_leader_with_no_heir_steps_down_when_too_much_waits_for_its_disk() -> Result<(), Violation> {
+fn a_leader_with_no_handover_target_steps_down_when_too_much_waits_for_its_disk()
+-> Result<(), Violation> {
     let limits = Limits { unsaved_bytes: 400_000, ..Limits::default() };
     let mut stage = Stage::new(Shape { nodes: 3, groups: 3, limits, ..quick() }, 1)?;
     (1..3).for_each(|node| stage.0.inject(Fault::StuckBooks { node, length: SECOND * 7 }));

@@ -39,7 +39,7 @@ fn the_lead_goes_to_the_node_that_both_files_have_and_stays_there() -> Ending {
 }
 
 #[test]
-fn a_leader_without_a_clock_hands_over_to_such_a_node() -> Ending {
+fn a_leader_without_a_clock_hands_over_to_a_node_that_one_cluster_file_lacks() -> Ending {
     for unknown in [&[1, 2][..], &[0, 1, 2]] {
         let (mut story, [leader, second, _]) = with_unknown(unknown)?;
         story.then(Fault::SlowTime { node: leader, lag: secs(5), length: secs(75) });
@@ -52,7 +52,7 @@ fn a_leader_without_a_clock_hands_over_to_such_a_node() -> Ending {
 }
 
 #[test]
-fn such_a_node_replaces_a_leader_that_stops_or_dies_as_soon_as_any() -> Ending {
+fn a_node_that_one_cluster_file_lacks_replaces_a_lost_leader_without_delay() -> Ending {
     for is_told in [true, false] {
         let (mut story, [node, second, _]) = with_unknown(&[1, 2])?;
         story.then(match is_told {

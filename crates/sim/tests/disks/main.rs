@@ -1,0 +1,7 @@
+//! Disks that are slow, hung or damaged, and replicas whose stored state has diverged.
+
+mod damage;
+mod divergence;
+mod sick_disk;
+mod slow_copies;
+mod slow_disks;

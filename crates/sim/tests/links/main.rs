@@ -1,0 +1,5 @@
+//! Links between nodes that are cut, long or short of bandwidth.
+
+mod cut_links;
+mod far_regions;
+mod low_bandwidth;

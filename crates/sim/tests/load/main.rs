@@ -1,0 +1,7 @@
+//! Overload, contended wallets and wide transfers, and the real client under faults.
+
+mod bench;
+mod contention;
+mod overload;
+mod real_clients;
+mod wide_transfers;
