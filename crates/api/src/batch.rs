@@ -271,7 +271,9 @@ impl AnswersBuilder {
                 columns.tags.push(tag);
                 columns.timestamps.push(timestamp.as_nanos());
             }
-            Reply::Transfer(Outcome { verdict: Verdict::Declined { wallet }, timestamp, .. }) => {
+            Reply::Transfer(Outcome {
+                verdict: Verdict::Declined { wallet }, timestamp, ..
+            }) => {
                 let columns = answers.declined.get_or_insert_default();
                 columns.tags.push(tag);
                 columns.timestamps.push(timestamp.as_nanos());
@@ -334,7 +336,7 @@ impl pb::Answers {
 
         let outcome = |verdict, nanos| {
             let reason = (verdict != Verdict::Confirmed).then_some(meridian_model::Reason::Funds);
-Reply::Transfer(Outcome { verdict, timestamp: Timestamp::from_nanos(nanos), reason })
+            Reply::Transfer(Outcome { verdict, timestamp: Timestamp::from_nanos(nanos), reason })
         };
         for (&tag, &nanos) in confirmed.tags.iter().zip(&confirmed.timestamps) {
             each(tag, outcome(Verdict::Confirmed, nanos));

@@ -82,7 +82,7 @@ impl From<pb::Outcome> for Outcome {
         let declined = wire.declined_wallet.map(|wallet| Verdict::Declined { wallet });
         let timestamp = Timestamp::from_nanos(wire.timestamp);
         let reason = declined.map(|_| meridian_model::Reason::Funds);
-Self { verdict: declined.unwrap_or(Verdict::Confirmed), timestamp, reason }
+        Self { verdict: declined.unwrap_or(Verdict::Confirmed), timestamp, reason }
     }
 }
 

@@ -189,7 +189,14 @@ fn encode_invalid(invalid: Invalid) -> pb::Invalid {
         }
         Invalid::Oversized => plain(Kind::Oversized),
         Invalid::DebitDenied { wallet } => naming(Kind::DebitDenied, wallet),
-        Invalid::UnbalancedCurrency { .. } | Invalid::Expiry | Invalid::WrongOwner { .. } | Invalid::UnknownHold | Invalid::UnknownTransfer | Invalid::LegNotAllowed { .. } | Invalid::LegsNeeded | Invalid::DiskFull => plain(Kind::Unspecified),
+        Invalid::UnbalancedCurrency { .. }
+        | Invalid::Expiry
+        | Invalid::WrongOwner { .. }
+        | Invalid::UnknownHold
+        | Invalid::UnknownTransfer
+        | Invalid::LegNotAllowed { .. }
+        | Invalid::LegsNeeded
+        | Invalid::DiskFull => plain(Kind::Unspecified),
         Invalid::LedgerFull { wallets_max } => {
             pb::Invalid { count: wallets_max, ..plain(Kind::LedgerFull) }
         }

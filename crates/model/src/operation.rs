@@ -64,7 +64,9 @@ impl Kind {
     /// Sorted by wallet.
     pub fn legs(&self) -> &[AskedLeg] {
         match self {
-            Self::Transfer { legs, .. } | Self::Hold { legs, .. } | Self::Capture { legs, .. } => legs,
+            Self::Transfer { legs, .. } | Self::Hold { legs, .. } | Self::Capture { legs, .. } => {
+                legs
+            }
             Self::Void { .. } | Self::Amend { .. } => &[],
         }
     }
@@ -193,9 +195,10 @@ impl Transfer {
                 let identity = Identity { owner, id };
                 Self { identity, legs, currency: None, reference, operation: None }
             }
-            Some(owner) => {
-                Self { identity: Identity { owner, id }, ..Self::new(id, None, legs, None, reference)? }
-            }
+            Some(owner) => Self {
+                identity: Identity { owner, id },
+                ..Self::new(id, None, legs, None, reference)?
+            },
             None => Self::new(id, owner, legs, None, reference)?,
         };
         if let Kind::Transfer { legs, .. } | Kind::Hold { legs, .. } | Kind::Capture { legs, .. } =

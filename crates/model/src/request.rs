@@ -5,8 +5,8 @@ use meridian_time::{ClockRefusal, Interval, Span, Timestamp};
 
 use crate::limits::Limit;
 use crate::{
-    Currency, Few, GroupId, Identity, LEGS_MAX, OpenHold, Outcome, Position, REFERENCE_BYTES_MAX, Terms,
-    Transfer, WalletId, WalletState,
+    Currency, Few, GroupId, Identity, LEGS_MAX, OpenHold, Outcome, Position, REFERENCE_BYTES_MAX,
+    Terms, Transfer, WalletId, WalletState,
 };
 
 /// Bounds the work that one request does in a single turn of a lane.

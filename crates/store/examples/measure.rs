@@ -110,7 +110,8 @@ impl Group {
             let changes = slots.iter().zip([-amount - fee, amount, fee]);
             let leg = |(&slot, change)| Leg { wallet: u64::from(slot) * 24, change };
             let legs = changes.clone().map(leg).collect();
-            let transfer = Transfer { identity, legs, currency: None, reference: "".into() };
+            let transfer =
+                Transfer { identity, legs, currency: None, reference: "".into(), operation: None };
             for (&slot, change) in changes {
                 self.book.post(slot, Position { timestamp, identity }, change);
             }

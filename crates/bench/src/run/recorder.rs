@@ -144,10 +144,12 @@ impl Recorder {
 
 pub(super) fn answer_of(Completion { tag, result, .. }: Completion<Sent>) -> (Sent, Answer) {
     let answer = match result {
-        Ok(meridian_client::Answer::Transfer(Outcome { verdict, timestamp, .. })) => match verdict {
-            Verdict::Confirmed => Answer::Confirmed(timestamp),
-            Verdict::Declined { .. } => Answer::Declined(timestamp),
-        },
+        Ok(meridian_client::Answer::Transfer(Outcome { verdict, timestamp, .. })) => {
+            match verdict {
+                Verdict::Confirmed => Answer::Confirmed(timestamp),
+                Verdict::Declined { .. } => Answer::Declined(timestamp),
+            }
+        }
         Ok(meridian_client::Answer::Read(read)) => Answer::Balances(read.timestamp, read.balances),
         Err(Error::Conflict) => Answer::Conflict,
         Err(Error::Unknown(_) | Error::HalfApplied { .. }) => Answer::Unknown,

@@ -8,9 +8,7 @@ use std::time::Duration;
 use futures_util::{FutureExt, Stream, StreamExt, stream};
 use meridian_api::{AnswersBuilder, Cursors, journal_parts, pb};
 use meridian_cluster::{ClusterFile, LocalLayout};
-use meridian_model::{
-    self as model, Commit, Leg, Outcome, Position, ReadAt, Reply, Transfer, Verdict,
-};
+use meridian_model::{self as model, Commit, Leg, Outcome, Position, ReadAt, Reply, Transfer};
 use meridian_time::Timestamp;
 use tonic::transport::server::{Server, TcpIncoming};
 use tonic::{Request, Response, Status, Streaming};

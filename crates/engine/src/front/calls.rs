@@ -1,7 +1,8 @@
 //! The requests under way on a lane, and how each is split into questions for groups.
 
 use meridian_model::{
-    Few, GroupId, ReadAt, Reply, Request, Rows, Scan, Sharding, Transfer, WalletId, WalletState, prefetch_whole,
+    Few, GroupId, ReadAt, Reply, Request, Rows, Scan, Sharding, Transfer, WalletId, WalletState,
+    prefetch_whole,
 };
 use meridian_time::{Monotonic, Timestamp};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -90,7 +91,9 @@ impl Call {
             Request::Open { wallets, .. } => {
                 wallets.first().inspect(|&&wallet| asking.add(sharding.group_of(wallet), false));
             }
-            Request::Transfer(Transfer { identity, .. }) | Request::Lookup(identity) | Request::Find(identity) => {
+            Request::Transfer(Transfer { identity, .. })
+            | Request::Lookup(identity)
+            | Request::Find(identity) => {
                 asking.add(sharding.group_of(identity.owner), false);
             }
             Request::Scan { group, .. } => asking.add(*group, true),
@@ -100,7 +103,7 @@ impl Call {
             }
             Request::Wallets { wallets, .. } => {
                 asking.add_wallets(wallets, sharding, true);
-                asking.balances.resize(wallets.len() * WalletState::WORDS, 0);
+                asking.balances.resize(wallets.len() * Reading::States.width(), 0);
             }
         }
         asking.unanswered
@@ -118,7 +121,10 @@ impl Call {
         match (answer, &self.request) {
             (Answer::Again | Answer::NeedsWitness | Answer::NotLeader | Answer::Invalid(_), _)
             | (Answer::Conflict, Request::Transfer(_))
-            | (Answer::HalfApplied(_), Request::Transfer(_) | Request::Lookup(_) | Request::Find(_))
+            | (
+                Answer::HalfApplied(_),
+                Request::Transfer(_) | Request::Lookup(_) | Request::Find(_),
+            )
             | (Answer::Opened { .. }, Request::Open { .. })
             | (Answer::Found(_), Request::Lookup(_) | Request::Find(_)) => true,
             (Answer::Newest, request) => request.asks_every_group(),
@@ -132,7 +138,7 @@ impl Call {
                 balances.len() == asking.places_in(group).len()
             }
             (Answer::Balances(words), Request::Wallets { .. }) => {
-                words.len() == asking.places_in(group).len() * WalletState::WORDS
+                words.len() == asking.places_in(group).len() * Reading::States.width()
             }
             (Answer::Blocked(stamp), Request::Balances { at: ReadAt::Unblocked, .. }) => {
                 *stamp <= self.stamp
@@ -145,7 +151,7 @@ impl Call {
                             | (Rows::Totals(_), Scan::Totals { .. })
                             | (Rows::Journal(_), Scan::Journal { .. })
                             | (Rows::Statement(_), Scan::Statement { .. })
- | (Rows::Holds(_), Scan::Holds { .. })
+                            | (Rows::Holds(_), Scan::Holds { .. })
                     )
                 };
                 is_of(scan) && page.next.is_none_or(is_of)

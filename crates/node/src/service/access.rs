@@ -107,7 +107,9 @@ impl Permit {
             Request::Transfer(transfer) => transfer,
             Request::Now
             | Request::Open { .. }
-            | Request::Lookup(_) | Request::Find(_) | Request::Wallets { .. }
+            | Request::Lookup(_)
+            | Request::Find(_)
+            | Request::Wallets { .. }
             | Request::Balances { .. }
             | Request::Scan { .. } => return Ok(()),
         };

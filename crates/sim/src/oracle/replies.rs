@@ -361,6 +361,7 @@ impl Judge<'_> {
                     });
                 Rows::Journal(commits.collect())
             }
+            Scan::Holds { .. } => Rows::Holds(vec![]),
             Scan::Statement { wallet, after } => {
                 let lines = self.ledger.wallets.get(&wallet).into_iter().flat_map(|it| &it.lines);
                 let lines = lines.filter(|it| it.position > after && it.position.timestamp <= at);
