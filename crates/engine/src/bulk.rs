@@ -10,14 +10,14 @@ use meridian_model::limits::{
     BULK_AGE, BULK_DISK_READS, BULK_WAITING_WALLETS, BULK_WALLETS, SMALL_READ_WALLETS,
 };
 use meridian_model::{Few, GroupId};
+use meridian_protocol::ports::{Disk, PagingIn, Read};
+use meridian_protocol::wire::{Answer, LedgerMessage, Query};
+use meridian_protocol::{Caller, timing};
 use meridian_time::{Monotonic, Span, Timestamp};
 
 use crate::group::Groups;
-use crate::lane::{Caller, Lane};
+use crate::lane::Lane;
 use crate::paging::{Letter, POLL};
-use crate::ports::{Disk, PagingIn, Read};
-use crate::timing;
-use crate::wire::{Answer, LedgerMessage, Query};
 
 /// Few, because a wallet with a long history costs hundreds of times what one without does.
 const STEP_WALLETS: usize = 4;
@@ -103,12 +103,12 @@ impl BulkReads {
         let queue = queue_of(&query);
         if self.known.contains(&(caller, group)) {
         } else if self.sizes[queue] >= BULK_WAITING_WALLETS {
-            lane.answer(caller, group, at, Answer::Again);
+            lane.order.answer(&mut lane.peers, caller, group, at, Answer::Again);
         } else {
-            lane.counters.bulk_reads += 1;
+            lane.turn.counters.bulk_reads += 1;
             self.known.insert((caller, group));
             self.sizes[queue] += size(&query);
-            let (since, balances) = (lane.now, Few::default());
+            let (since, balances) = (lane.turn.now, Few::default());
             let job = Job { caller, group, at, query, since, balances, is_paged_in: false };
             self.queues[queue].push_back(job);
         }
@@ -129,7 +129,7 @@ impl BulkReads {
             |&queue: &usize| self.queues[queue].front().is_some_and(|it| self.may_start(it));
         self.last = (1..=QUEUES).map(|later| (self.last + later) % QUEUES).find(is_ready)?;
         let mut job = self.queues[self.last].pop_front()?;
-        if lane.now - job.since > timing::REQUEST_DEADLINE {
+        if lane.turn.now - job.since > timing::REQUEST_DEADLINE {
             return self.finish(job, Some(Answer::Again));
         }
         let Some(group) = groups.get(job.group) else { return self.finish(job, None) };
@@ -147,7 +147,7 @@ impl BulkReads {
             && job.balances.len().is_multiple_of(DISK_WALLETS)
             && let Some(paging_in) = group.page_in(read(DISK_WALLETS))
         {
-            lane.counters.paged_in += 1;
+            lane.turn.counters.paged_in += 1;
             self.at_disk.push((paging_in, job));
             return Some(Span::ZERO);
         }
@@ -169,7 +169,7 @@ impl BulkReads {
             // The replica is about to go out of service, and the front then finds another.
             Err(_damaged) => Answer::Again,
         };
-        lane.counters.reads_from_followers += u64::from(!group.replica.leads());
+        lane.turn.counters.reads_from_followers += u64::from(!group.replica.leads());
         self.finish(job, Some(answer))
     }
 
@@ -189,7 +189,7 @@ impl BulkReads {
         for (Job { caller, group, at, query, .. }, answer) in self.finished.drain(..) {
             self.known.remove(&(caller, group));
             match answer {
-                Some(answer) => lane.answer(caller, group, at, answer),
+                Some(answer) => lane.order.answer(&mut lane.peers, caller, group, at, answer),
                 None => {
                     let message = LedgerMessage::Ask {
                         call: caller.call,

@@ -4,18 +4,18 @@ mod frames;
 
 use meridian_model::limits::PAGE_WEIGHT;
 use meridian_model::{Endpoint, GroupId, NodeId, Topology};
+use meridian_protocol::batching::Period;
+use meridian_protocol::ports::*;
+use meridian_protocol::wire::{Answer, LedgerMessage, Message, ReplicaId};
+use meridian_protocol::{Caller, timing};
+use meridian_replication::replica::FOUNDING;
 use meridian_time::{Monotonic, Span, Timestamp};
 
-use crate::batching::Period;
 use crate::bulk::BulkReads;
 use crate::front::Front;
 use crate::group::{self, Groups};
-use crate::lane::{Caller, Lane};
+use crate::lane::Lane;
 use crate::paging::{Letter, Paging};
-use crate::ports::*;
-use crate::replica::FOUNDING;
-use crate::timing;
-use crate::wire::{Answer, LedgerMessage, Message, ReplicaId};
 
 const PREFETCH_BATCH: usize = 32;
 
@@ -72,7 +72,7 @@ impl<D: Disk> Engine<D> {
 
     #[cfg(feature = "sabotage")]
     pub fn remove_safeguard(&mut self, safeguard: Safeguard) {
-        self.lane.removed.push(safeguard);
+        self.lane.turn.removed.push(safeguard);
     }
 
     #[cfg(feature = "sabotage")]
@@ -83,7 +83,7 @@ impl<D: Disk> Engine<D> {
     /// How many messages of the commit protocol it has handled. The simulator charges for each.
     #[cfg(feature = "sabotage")]
     pub fn messages(&self) -> u64 {
-        self.lane.counters.messages
+        self.lane.turn.counters.messages
     }
 
     /// Takes in a batch of inputs and gives out what follows from them. Returns how long the driver
@@ -113,22 +113,28 @@ impl<D: Disk> Engine<D> {
             self.bulk.add(&mut self.lane, caller, group, at, query);
         }
         let front_wait = self.front.consult_witnesses(&mut self.lane);
-        let joining_wait = self.lane.ask_to_join();
+        let joining_wait = self.lane.order.ask_to_join(&self.lane.turn, &mut self.lane.peers);
         self.groups.note_writers(&self.lane);
         self.lane.end_turn(effects);
 
         self.busy |= self.front.under_way() > 0;
-        if self.groups.any_stirred() || !self.lane.inbox.is_empty() || self.lane.routes.found {
+        if self.groups.any_stirred()
+            || !self.lane.peers.inbox.is_empty()
+            || self.lane.peers.routes.found
+        {
             return Span::ZERO;
         }
-        let timer =
-            if self.busy { self.sweep_at.min(self.lane.tick_at) } else { self.lane.tick_at };
+        let timer = if self.busy {
+            self.sweep_at.min(self.lane.turn.tick_at)
+        } else {
+            self.lane.turn.tick_at
+        };
         front_wait
             .min(joining_wait)
-            .min(self.lane.batching.wait())
+            .min(self.lane.turn.batching.wait())
             .min(self.paging.wait())
             .min(self.bulk.wait())
-            .min(timer.min(self.lane.links.turn_by()) - self.lane.now)
+            .min(timer.min(self.lane.peers.links.turn_by()) - self.lane.turn.now)
             .max(Span::ZERO)
     }
 
@@ -146,104 +152,112 @@ impl<D: Disk> Engine<D> {
     /// [`PROVED_SAVING`](crate::PROVED_SAVING), and given to [`Self::recall_past`] at the next start.
     pub fn proved_past(&self) -> Proof {
         let is_whole = self.groups.iter().all(|it| it.replica.has_saved_its_rejoining());
-        let whole_at = if is_whole { self.lane.proved_past() } else { Timestamp::ZERO };
-        Proof { whole_at, ..self.lane.proof_to_save() }
+        let whole_at =
+            if is_whole { self.lane.order.proved_past(&self.lane.turn) } else { Timestamp::ZERO };
+        Proof { whole_at, ..self.lane.order.proof_to_save(&self.lane.turn) }
     }
 
     /// Before the first turn. `counter` is what the counter reads now.
     pub fn recall_past(&mut self, saved: Proof, counter: Monotonic) {
-        self.lane.recall_past(saved, counter);
+        self.lane.order.recall_past(saved, counter);
     }
 
     /// Before the first turn, with the last [`Effect::Keep`] for each peer.
     pub fn recall_tokens(&mut self, kept: KeptTokens) {
-        self.lane.links.recall_tokens(kept, self.lane.config.mark_id);
+        self.lane.peers.links.recall_tokens(kept, self.lane.turn.config.mark_id);
     }
 
     /// Before each turn: the time of the newest proof that is on the node's disk. One that is
     /// [`SAVING_LATE`](crate::SAVING_LATE) beyond that is to be saved at once, since stamps wait for it.
     #[inline]
     pub fn note_saved_past(&mut self, saved: Timestamp) {
-        self.lane.note_saved_past(saved);
+        self.lane.order.note_saved_past(&self.lane.turn, saved);
     }
 
     #[inline]
     pub fn caught_up(&self) -> Option<CaughtUp> {
-        self.lane.caught_up()
+        self.lane.order.caught_up()
     }
 
     #[inline]
     pub fn is_caught_up(&self) -> bool {
-        self.lane.is_caught_up()
+        self.lane.order.is_caught_up(&self.lane.turn)
     }
 
     /// Before each reading until [`Self::is_caught_up`]: the [`Self::caught_up`] of each lane of the node.
     pub fn note_caught_up(&mut self, sibling: CaughtUp) {
-        self.lane.note_caught_up(sibling);
+        self.lane.order.note_caught_up(&self.lane.turn, sibling);
     }
 
     /// With no time saved, only the replicas tell a founder's first start from one on an empty disk.
     fn watch_memory(&mut self) {
-        let Config { me, topology, .. } = &self.lane.config;
+        let Config { me, topology, .. } = &self.lane.turn.config;
         let is_wanted = topology.placement.iter().any(|it| it.wanted.contains(&me.node));
         let is_formatted = is_wanted && !self.groups.lack_any(&self.lane);
         let has_recovered = self.groups.iter().any(|it| !it.replica.is_recovering());
-        self.lane.watch_memory(is_formatted, has_recovered);
+        for node in std::mem::take(&mut self.lane.replication.recovered_with) {
+            self.lane.order.note_told_by(node);
+        }
+        self.lane.order.watch_memory(&self.lane.turn, is_formatted, has_recovered);
     }
 
     /// Before the first turn, and whenever it has changed.
     #[inline]
     pub fn stand(&mut self, standing: Standing) {
-        self.lane.standing = standing;
+        self.lane.turn.standing = standing;
     }
 
     /// As of the last turn.
     pub fn period(&self) -> Period {
-        self.lane.batching.period
+        self.lane.turn.batching.period
     }
 
     pub fn is_sick(&self) -> bool {
-        self.lane.health.sickness.is_some()
+        self.lane.peers.health.sickness.is_some()
     }
 
     /// Whether callers had better ask another node: the lane is sick or some peer does not know it, and it has
     /// given up its leads.
     pub fn is_best_avoided(&self) -> bool {
-        (self.is_sick() || self.lane.is_unknown_to_a_peer()) && !self.groups.leads_any()
+        (self.is_sick() || self.lane.replication.is_unknown_to_a_peer(&self.lane.turn))
+            && !self.groups.leads_any()
     }
 
     /// Until this many more requests have come, a driver need not wake the lane for them: they would
     /// only join a batch whose start the last turn's wait allows for.
     pub fn room_in_batch(&self) -> usize {
-        self.lane.batching.room(self.next_batch.len())
+        self.lane.turn.batching.room(self.next_batch.len())
     }
 
     /// Takes back the buffer of an [`Effect::Send`], for a later frame. This is optional.
     pub fn recycle(&mut self, frame: Vec<u8>) {
-        self.lane.links.recycle(frame);
+        self.lane.peers.links.recycle(frame);
     }
 
     pub fn status(&self) -> Status {
         Status {
             groups: self.groups.iter().map(|group| group.status(&self.lane)).collect(),
             quarantined: self.lane.quarantined.iter().map(|(&id, it)| (id, it.damage)).collect(),
-            could_hand_over: self.groups.iter().any(|it| it.replica.could_hand_over(&self.lane)),
-            disk_wait: self.lane.disk_wait().to_duration(),
+            could_hand_over: self
+                .groups
+                .iter()
+                .any(|it| it.replica.could_hand_over(self.lane.view())),
+            disk_wait: self.lane.replication.disk_wait(&self.lane.turn).to_duration(),
             requests_under_way: self.front.under_way() + self.next_batch.len(),
-            load: self.lane.load.wanted,
-            sickness: self.lane.health.sickness,
-            clock_waits_for: self.lane.clock_waits_for(),
-            standing: self.lane.standing,
-            memory: self.lane.memory(),
-            mark_id: self.lane.config.mark_id,
-            leaders: self.lane.routes.announced.clone(),
-            counters: self.lane.counters.list(),
+            load: self.lane.turn.load.wanted,
+            sickness: self.lane.peers.health.sickness,
+            clock_waits_for: self.lane.order.clock_waits_for(&self.lane.turn),
+            standing: self.lane.turn.standing,
+            memory: self.lane.order.memory(&self.lane.turn),
+            mark_id: self.lane.turn.config.mark_id,
+            leaders: self.lane.peers.routes.announced.clone(),
+            counters: self.lane.turn.counters.list(),
         }
     }
 
     /// A request that is as much work as a page is a batch in itself, and does not wait for one.
     fn take_all(&mut self, inputs: impl IntoIterator<Item = Input<D::Book>>) {
-        let starts = self.lane.batching.starts(self.front.under_way(), self.next_batch.len());
+        let starts = self.lane.turn.batching.starts(self.front.under_way(), self.next_batch.len());
         if starts {
             self.start_batch();
         }
@@ -256,14 +270,16 @@ impl<D: Disk> Engine<D> {
                 _ => self.take(input),
             }
         }
-        if !self.next_batch.is_empty() && !self.lane.batching.requests_wait(self.next_batch.len()) {
+        if !self.next_batch.is_empty()
+            && !self.lane.turn.batching.requests_wait(self.next_batch.len())
+        {
             self.start_batch();
         }
     }
 
     fn start_batch(&mut self) {
         let mut batch = std::mem::take(&mut self.next_batch);
-        self.lane.counters.batches += u64::from(!batch.is_empty());
+        self.lane.turn.counters.batches += u64::from(!batch.is_empty());
         batch.drain(..).for_each(|request| self.take(request));
         self.next_batch = batch;
     }
@@ -277,21 +293,28 @@ impl<D: Disk> Engine<D> {
             Input::Frame { from, frame } => self.take_frame(from, &frame),
             Input::Persisted { batch } => self.groups.persisted(lane, batch),
             Input::Fetched { group, book } => self.groups.fetched(lane, group, book),
-            Input::Topology(topology) if topology.epoch > lane.config.topology.epoch => {
-                assert_eq!(topology.sharding, lane.config.topology.sharding, "sharding is fixed");
-                lane.profile = timing::Profile::of(&topology);
-                lane.config.topology = topology;
+            Input::Topology(topology) if topology.epoch > lane.turn.config.topology.epoch => {
+                assert_eq!(
+                    topology.sharding, lane.turn.config.topology.sharding,
+                    "sharding is fixed"
+                );
+                lane.turn.profile = timing::Profile::of(&topology);
+                lane.turn.config.topology = topology;
                 self.front.topology_changed(lane);
             }
             Input::Topology(_) => {}
-            Input::Leave => lane.is_leaving = true,
-            Input::UnknownToPeer => lane.unknown_until = lane.now + timing::UNKNOWN_TO_PEER,
+            Input::Leave => lane.replication.is_leaving = true,
+            Input::UnknownToPeer => {
+                lane.replication.unknown_until = lane.turn.now + timing::UNKNOWN_TO_PEER
+            }
             Input::Word { group, word } => {
                 if let Some(group) = self.groups.stir(group) {
-                    group.replica.take_word(lane, word);
+                    group.replica.take_word(&mut lane.for_replica(), word);
                 }
             }
-            Input::ClockWord { mark_id, lost } => lane.take_clock_word(mark_id, lost),
+            Input::ClockWord { mark_id, lost } => {
+                lane.order.take_clock_word(&lane.turn, mark_id, lost)
+            }
             Input::Resume { group } => {
                 if let Some(group) = self.groups.stir(group) {
                     group.resume(lane);
@@ -310,19 +333,32 @@ impl<D: Disk> Engine<D> {
             }
             // This turn's reading was taken after the question arrived.
             Message::Witness { round, asker } => {
-                lane.send(
+                lane.peers.send(
                     from,
-                    Message::Witnessed { round, asker, reading: lane.second_reading() },
+                    Message::Witnessed {
+                        round,
+                        asker,
+                        reading: lane.order.second_reading(&lane.turn),
+                    },
                 );
             }
-            Message::ClockQuestion(question) => lane.answer_clock_question(from, question),
-            Message::ClockAnswer(ref answer) => lane.hear_clock_answer(from.node, answer),
+            Message::ClockQuestion(question) => {
+                lane.order.answer_clock_question(&lane.turn, &mut lane.peers, from, question)
+            }
+            Message::ClockAnswer(ref answer) => {
+                lane.order.hear_clock_answer(&mut lane.turn, &lane.peers, from.node, answer)
+            }
             Message::Census => {
                 let groups = self.groups.iter().map(|it| it.replica.group).collect();
-                lane.send(from, Message::Counted { epoch: lane.config.topology.epoch, groups });
+                lane.peers.send(
+                    from,
+                    Message::Counted { epoch: lane.turn.config.topology.epoch, groups },
+                );
             }
-            Message::Counted { epoch, ref groups } => lane.count_in(from, epoch, groups),
-            Message::Ping => lane.send(from, Message::Alive),
+            Message::Counted { epoch, ref groups } => {
+                lane.replication.count_in(&lane.turn, from, epoch, groups)
+            }
+            Message::Ping => lane.peers.send(from, Message::Alive),
             Message::Alive | Message::Witnessed { reading: None, .. } => {}
             Message::Witnessed { round, asker, reading: Some(reading) } => {
                 self.front.witnessed(lane, from, round, asker, reading);
@@ -332,8 +368,10 @@ impl<D: Disk> Engine<D> {
                     group.hear_digests(lane, digests);
                 }
             }
-            Message::Leading { group, term } => lane.hear_announcement(group, from, term),
-            Message::NotLeading { group, heir } => lane.redirect(group, from, heir),
+            Message::Leading { group, term } => lane.peers.hear_announcement(group, from, term),
+            Message::NotLeading { group, heir } => {
+                lane.peers.redirect(&mut lane.turn, group, from, heir)
+            }
             Message::Answer { group, call, after, ref mut answer } => {
                 let answer = std::mem::replace(answer, Answer::Again);
                 self.front.answered(lane, from, group, call, after, answer);
@@ -342,15 +380,29 @@ impl<D: Disk> Engine<D> {
             Message::Ledger {
                 group,
                 message: LedgerMessage::Ask { call, stamp, deadline, .. },
-            } if deadline < lane.proved_past() => {
-                lane.counters.expired_at_leader += 1;
-                lane.answer(Caller { front: from, call }, group, stamp, Answer::Again);
+            } if deadline < lane.order.proved_past(&lane.turn) => {
+                lane.turn.counters.expired_at_leader += 1;
+                lane.order.answer(
+                    &mut lane.peers,
+                    Caller { front: from, call },
+                    group,
+                    stamp,
+                    Answer::Again,
+                );
             }
             Message::Ledger { group, message: LedgerMessage::Ask { call, stamp, .. } }
-                if lane.past.must_wait(stamp) && lane.needs_second_clock() =>
+                if lane.order.past.must_wait(stamp)
+                    && lane.order.needs_second_clock(&lane.turn) =>
             {
-                let answer = if lane.clock.is_ok() { Answer::Again } else { Answer::NotLeader };
-                lane.answer(Caller { front: from, call }, group, stamp, answer);
+                let answer =
+                    if lane.order.clock.is_ok() { Answer::Again } else { Answer::NotLeader };
+                lane.order.answer(
+                    &mut lane.peers,
+                    Caller { front: from, call },
+                    group,
+                    stamp,
+                    answer,
+                );
             }
             Message::Ledger {
                 group,
@@ -382,21 +434,23 @@ impl<D: Disk> Engine<D> {
 
     fn run_timers(&mut self) {
         let lane = &mut self.lane;
-        let ticks = lane.now >= lane.tick_at;
+        let ticks = lane.turn.now >= lane.turn.tick_at;
         if ticks {
-            lane.tick_at = lane.now + timing::TICK;
+            lane.turn.tick_at = lane.turn.now + timing::TICK;
             self.groups.tick(lane);
-            for peer in std::mem::take(&mut lane.links.bereft) {
+            for peer in std::mem::take(&mut lane.peers.links.bereft) {
                 self.groups.iter().for_each(|group| group.announce_again(lane, peer));
             }
             self.front.keep_in_touch(lane);
             let reads = self.paging.oldest().into_iter().chain(self.bulk.oldest_at_disk());
-            reads.for_each(|(since, group)| lane.probe_disk(since, group));
+            reads.for_each(|(since, group)| {
+                lane.replication.probe_disk(&mut lane.turn, since, group)
+            });
         }
-        let is_rerouted = std::mem::take(&mut lane.routes.found);
+        let is_rerouted = std::mem::take(&mut lane.peers.routes.found);
         let thorough = is_rerouted || ticks;
-        if thorough || lane.now >= self.sweep_at {
-            self.sweep_at = lane.now + timing::SWEEP;
+        if thorough || lane.turn.now >= self.sweep_at {
+            self.sweep_at = lane.turn.now + timing::SWEEP;
             self.front.sweep(lane, is_rerouted);
             let mut busy = false;
             self.groups.each(|group| {
@@ -420,15 +474,15 @@ impl<D: Disk> Engine<D> {
             self.front.open_gate(&mut self.lane);
             self.front.admit_queued(&mut self.lane);
             self.groups.each_stirred(|group| group.wake(&mut self.lane));
-            if self.lane.inbox.is_empty() {
+            if self.lane.peers.inbox.is_empty() {
                 break;
             }
         }
         let lane = &mut self.lane;
-        if lane.batching.declines() {
+        if lane.turn.batching.declines() {
             self.groups.each(|group| group.give_up_hopes(lane));
         }
-        let proposes = lane.batching.proposes();
+        let proposes = lane.turn.batching.proposes();
         if proposes {
             self.groups.stir_lingering();
             self.groups.each_stirred(|group| group.propose(lane));
@@ -442,7 +496,7 @@ impl<D: Disk> Engine<D> {
             }
         });
         if self.groups.calm() {
-            lane.batching.records_wait();
+            lane.turn.batching.records_wait();
         }
     }
 
@@ -450,9 +504,9 @@ impl<D: Disk> Engine<D> {
     /// taken a few at a time, and their cache misses overlap.
     fn empty_inbox(&mut self) {
         let mut taken = std::mem::take(&mut self.taken);
-        while !self.lane.inbox.is_empty() {
-            std::mem::swap(&mut taken, &mut self.lane.inbox);
-            self.lane.counters.messages += taken.len() as u64;
+        while !self.lane.peers.inbox.is_empty() {
+            std::mem::swap(&mut taken, &mut self.lane.peers.inbox);
+            self.lane.turn.counters.messages += taken.len() as u64;
             for batch in taken.chunks_mut(PREFETCH_BATCH) {
                 for step in 0..2 {
                     batch.iter().for_each(|(_, message)| self.prefetch(message, step));

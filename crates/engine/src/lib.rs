@@ -1,56 +1,50 @@
 //! A node's logic, free of I/O: readings of the clock, requests and frames go into an [`Engine`],
 //! and effects come out. The daemon and the simulator drive this same code.
 //!
-//! From the top down, each part using only those below it:
+//! From the top down, each module using only those below it:
 //!
-//! | part | its job |
+//! | module | its job |
 //! |---|---|
-//! | `batching` | when requests start and groups propose |
 //! | `engine` | one turn: hands each input to its part and gathers the effects |
 //! | `front` | a client's request: stamp it, ask the groups, hold the reply at the gate |
 //! | `bulk`, `paging` | reads that wait: for spare time between turns, and for the disk |
 //! | `group` | one group's replica, ledger and leader, kept in step |
-//! | `leader` | escrow, one-round commit and its recovery, leases and reads |
-//! | `replica` | Raft: the log, elections, membership, and rejoining after a restart |
-//! | `ledger` | the state machine that every replica runs |
-//! | `money` | the rules of money: whether a wallet can take a change |
-//! | `lane` | what all of these share: time, links, routes, the gate |
-//! | `wire`, `ports` | what peers and the driver see |
+//! | `lane` | owns the state of the crates below, and lends each what it may use |
 //!
-//! Beside them, `relay` chooses the link by which a driver sends a frame.
+//! | crate | its job | it uses |
+//! |---|---|---|
+//! | [`meridian_commit`] | the ledger, escrow, one-round commit, leases and reads | ordering, links, money |
+//! | [`meridian_replication`] | Raft: the log, elections, membership and recovery | links |
+//! | [`meridian_ordering`] | which times a clock may give, and commit-wait | links |
+//! | [`meridian_links`] | frames, routes to leaders, the health of peers | |
+//! | [`meridian_protocol`] | what peers and the driver see. All the others use it | |
 
-mod batching;
 mod bulk;
 mod engine;
 mod front;
 mod group;
 mod lane;
-mod leader;
-mod ledger;
-mod money;
 mod paging;
-pub mod ports;
 #[cfg(feature = "sabotage")]
 pub mod probe;
-pub mod relay;
-mod replica;
-mod sizes;
-mod timing;
-mod wire;
 
-pub use batching::Period;
-pub use engine::Engine;
-pub use ports::*;
-pub use sizes::FRAME_BYTES_MAX;
-pub use timing::{
+pub use meridian_links::relay;
+pub use meridian_protocol::batching::Period;
+pub use meridian_protocol::ports::{self, *};
+pub use meridian_protocol::sizes::FRAME_BYTES_MAX;
+pub use meridian_protocol::timing::{
     LEADERLESS, LOGGED_AHEAD_MAX, PROVED_SAVING, SAVING_LATE, STAMP_AHEAD_MAX, WRITE_OFF,
 };
+#[cfg(feature = "sabotage")]
+use meridian_protocol::wire;
+
+pub use engine::Engine;
 
 /// Runs every decoder of peers' and disks' bytes over `bytes`, for fuzzing. None may panic.
 #[cfg(feature = "sabotage")]
 pub fn decode_all(bytes: &[u8]) {
     wire::messages_of(bytes);
-    ledger::decode_all(bytes);
+    meridian_commit::ledger::decode_all(bytes);
     drop(group::decode_checkpoint(bytes));
 }
 

@@ -6,12 +6,13 @@
 use std::collections::VecDeque;
 
 use meridian_model::{Endpoint, GroupId};
+use meridian_protocol::Caller;
+use meridian_protocol::ports::{Disk, PagingIn, Read};
+use meridian_protocol::wire::{Answer, LedgerMessage, Query};
 use meridian_time::{Monotonic, Span};
 
 use crate::group::Groups;
-use crate::lane::{Caller, Lane};
-use crate::ports::{Disk, PagingIn, Read};
-use crate::wire::{Answer, LedgerMessage, Query};
+use crate::lane::Lane;
 
 /// About as long as a few reads of a solid-state disk take.
 pub const POLL: Span = Span::from_micros(500);
@@ -63,7 +64,7 @@ impl Paging {
         message: &LedgerMessage,
     ) -> Option<Deferral> {
         let (read, group) = (read_of(message)?, groups.get(group)?);
-        if self.waiting.len() >= lane.config.limits.requests {
+        if self.waiting.len() >= lane.turn.config.limits.requests {
             return Some(Deferral::Refused);
         }
         group.page_in(read).map(Deferral::Until)
@@ -73,11 +74,12 @@ impl Paging {
     pub fn set_aside(&mut self, lane: &mut Lane, deferral: Deferral, letter: Letter) {
         match (deferral, &letter.message) {
             (Deferral::Until(paging_in), _) => {
-                lane.counters.paged_in += 1;
-                self.waiting.push_back((paging_in, lane.now, letter));
+                lane.turn.counters.paged_in += 1;
+                self.waiting.push_back((paging_in, lane.turn.now, letter));
             }
             (Deferral::Refused, &LedgerMessage::Ask { call, stamp, .. }) => {
-                lane.answer(
+                lane.order.answer(
+                    &mut lane.peers,
                     Caller { front: letter.from, call },
                     letter.group,
                     stamp,

@@ -2,9 +2,8 @@
 
 use borsh::BorshDeserialize;
 use meridian_model::GroupId;
-
-use crate::replica::{Base, Replica};
-pub use crate::wire::{LogEnd, Members, ReplicaId};
+pub use meridian_protocol::wire::{LogEnd, Members, ReplicaId};
+use meridian_replication::replica::{Base, Replica};
 
 #[derive(Clone, Copy, Debug)]
 pub struct ReplicaView<'a> {

@@ -5,10 +5,10 @@
 //! above them all, and no read of a popular wallet waits for its own batch. A higher stamp is always
 //! safe, and costs nothing if it has passed by the time that the commit is done.
 
+use meridian_protocol::timing;
 use meridian_time::Span;
 
 use crate::lane::Lane;
-use crate::timing;
 
 /// A commit counts as taking at most this many times the lane's linger. It is the spread of one
 /// batch's stamps that must be cleared, and a failure does not widen that.
@@ -24,14 +24,15 @@ pub struct Advance {
 impl Advance {
     #[inline]
     pub fn commit_took(&mut self, lane: &Lane, took: Span) {
-        let (old, new) = (self.commit, took.min(lane.batching.period.linger() * LINGERS_MAX));
+        let (old, new) = (self.commit, took.min(lane.turn.batching.period.linger() * LINGERS_MAX));
         self.commit = Span::from_nanos(old.as_nanos() + (new.as_nanos() - old.as_nanos()) / MEMORY);
     }
 
     /// Half of the usual commit, so that the quickest do not wait either.
     #[inline]
     pub fn span(&self, lane: &Lane) -> Span {
-        let Some(own) = lane.clock.ok().filter(|_| lane.batching.period.0 > Span::ZERO) else {
+        let Some(own) = lane.order.clock.ok().filter(|_| lane.turn.batching.period.0 > Span::ZERO)
+        else {
             return Span::ZERO;
         };
         let advance = Span::from_nanos(self.commit.as_nanos() / 2 - own.width().as_nanos());

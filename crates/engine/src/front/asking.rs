@@ -2,13 +2,13 @@
 
 use meridian_model::Request;
 use meridian_model::limits::PAGE_WEIGHT;
+use meridian_protocol::timing;
+use meridian_protocol::wire::{LedgerMessage, Query};
 use meridian_time::Span;
 
 use super::calls::{Call, Stage};
 use super::sharing::{Question, Sharing};
 use crate::lane::Lane;
-use crate::timing;
-use crate::wire::{LedgerMessage, Query};
 
 /// A transfer that lost to an older one soon wins, so it backs off only after this many tries.
 const PROMPT_TRIES: u8 = 8;
@@ -17,20 +17,26 @@ const PROMPT_TRIES: u8 = 8;
 pub fn send(lane: &mut Lane, sharing: Option<&mut Sharing>, call: &mut Call, at: usize) {
     let Stage::Asking(asking) = &mut call.stage else { return };
     let group = asking.parts[at].group;
-    let nearby = if asking.parts[at].nearby { lane.nearby_replica(group) } else { None };
-    let sent = nearby.or_else(|| lane.route(group)).map(|to| {
+    let nearby =
+        if asking.parts[at].nearby { lane.peers.nearby_replica(&lane.turn, group) } else { None };
+    let sent = nearby.or_else(|| lane.peers.route(&lane.turn, group)).map(|to| {
         let query = asking.query(&call.request, call.is_hasty, call.is_unconfirmed, group);
         if let (Query::Balances { wallets, how }, Some(sharing), None) = (&query, sharing, nearby)
             && let [wallet] = wallets[..]
             && let question =
-                (Question { wallet, at: call.stamp, how: *how, turn: lane.counters.turns })
-            && sharing.joins(question, (call.id, group), lane.now)
+                (Question { wallet, at: call.stamp, how: *how, turn: lane.turn.counters.turns })
+            && sharing.joins(question, (call.id, group), lane.turn.now)
         {
-            lane.counters.reads_shared += 1;
-            return lane.sent_now(group);
+            lane.turn.counters.reads_shared += 1;
+            return lane.peers.sent_now(&lane.turn, group);
         }
         let (stamp, deadline) = (call.stamp, call.deadline);
-        lane.ask(to, group, LedgerMessage::Ask { call: call.id, stamp, deadline, query })
+        lane.peers.ask(
+            &lane.turn,
+            to,
+            group,
+            LedgerMessage::Ask { call: call.id, stamp, deadline, query },
+        )
     });
     let part = &mut asking.parts[at];
     (part.sent, part.nearby) = (sent, nearby.is_some());
@@ -44,8 +50,8 @@ pub fn resend_if_due(lane: &mut Lane, call: &mut Call, at: usize) -> bool {
     let waited = part.sent.map_or(Span::ZERO, |sent| sent.at() - call.arrived);
     // A large read may be waiting its turn at a live replica, and the leader would do it all again.
     let is_queued = is_large && part.nearby && !part.answered && {
-        let age = part.sent.map_or(Span::ZERO, |sent| lane.now - sent.at());
-        age > timing::SILENCE && lane.watch_nearby_replica(part.group)
+        let age = part.sent.map_or(Span::ZERO, |sent| lane.turn.now - sent.at());
+        age > timing::SILENCE && lane.peers.watch_nearby_replica(&lane.turn, part.group)
     };
     let patience = match part.nearby {
         true if is_queued => timing::BULK_PATIENCE,
@@ -53,12 +59,12 @@ pub fn resend_if_due(lane: &mut Lane, call: &mut Call, at: usize) -> bool {
         false => timing::RESEND.max(waited),
     };
     let due = !part.answered
-        && lane.now >= part.not_before
-        && lane.should_resend(part.group, part.sent, patience);
+        && lane.turn.now >= part.not_before
+        && lane.peers.should_resend(&mut lane.turn, part.group, part.sent, patience);
     if due {
-        lane.counters.resends += 1;
+        lane.turn.counters.resends += 1;
         if std::mem::take(&mut part.nearby) {
-            lane.watch_nearby_replica(part.group);
+            lane.peers.watch_nearby_replica(&lane.turn, part.group);
         }
         send(lane, None, call, at);
     }

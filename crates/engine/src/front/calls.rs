@@ -1,14 +1,13 @@
 //! The requests under way on a lane, and how each is split into questions for groups.
 
+use meridian_links::Sent;
 use meridian_model::{
     Few, GroupId, ReadAt, Reply, Request, Rows, Scan, Sharding, Transfer, prefetch_whole,
 };
+use meridian_protocol::ports::Ticket;
+use meridian_protocol::wire::{Answer, CallId, MovedUp, Query, Reading, Sequence};
 use meridian_time::{Monotonic, Timestamp};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
-
-use crate::lane::Sent;
-use crate::ports::Ticket;
-use crate::wire::{Answer, CallId, MovedUp, Query, Reading, Sequence};
 
 /// A call's id is its slot and, above that, a count, so that a late answer finds no new call.
 const SLOT_BITS: u32 = 20;

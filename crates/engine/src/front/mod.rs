@@ -18,13 +18,13 @@ use meridian_model::{
     CommitWait, Endpoint, Failure, Few, GroupId, Invalid, OPEN_WALLETS_MAX, Overload,
     READ_WALLETS_MAX, ReadAt, Refusal, Reply, Request, Scan, Sharding, Verdict,
 };
+use meridian_protocol::ports::{Effect, RequestTime, Safeguard, Ticket};
+use meridian_protocol::timing;
+use meridian_protocol::wire::{Answer, CallId};
 use meridian_time::{ERROR_BOUND_MAX, Interval, Monotonic, Span, Timestamp};
 use rand::Rng;
 
 use crate::lane::Lane;
-use crate::ports::{Effect, RequestTime, Safeguard, Ticket};
-use crate::timing;
-use crate::wire::{Answer, CallId};
 use admission::{Admission, Decision, leaders};
 use advance::Advance;
 use asking::{backoff, resend_if_due, send};
@@ -56,14 +56,14 @@ pub struct Front {
 
 impl Front {
     pub fn new(lane: &mut Lane) -> Self {
-        assert!(lane.config.limits.requests <= CALLS_MAX);
+        assert!(lane.turn.config.limits.requests <= CALLS_MAX);
         Self {
-            calls: Calls::new(lane.rng.random()),
+            calls: Calls::new(lane.turn.rng.random()),
             sharing: Sharing::new(),
             admission: Admission::new(
-                lane.profile,
-                lane.config.limits.requests,
-                lane.config.topology.sharding.groups + 1,
+                lane.turn.profile,
+                lane.turn.config.limits.requests,
+                lane.turn.config.topology.sharding.groups + 1,
             ),
             seen: Seen::default(),
             witnesses: Witnesses::new(lane),
@@ -98,13 +98,13 @@ impl Front {
 
     #[inline]
     pub fn accept(&mut self, lane: &mut Lane, ticket: Ticket, request: Request, time: RequestTime) {
-        if let Err(invalid) = check(&request, lane.config.topology.sharding) {
+        if let Err(invalid) = check(&request, lane.turn.config.topology.sharding) {
             return reply(lane, ticket, Reply::Failed(invalid.into()));
         }
-        match lane.clock {
+        match lane.order.clock {
             Ok(own) if own.latest <= time.seen => {
-                if self.seen.hold(lane.now, own, Ahead { ticket, request, time }) {
-                    lane.counters.waited_for_caller += 1;
+                if self.seen.hold(lane.turn.now, own, Ahead { ticket, request, time }) {
+                    lane.turn.counters.waited_for_caller += 1;
                 } else {
                     refuse(lane, ticket, Refusal::BehindCaller { by: time.seen - own.latest });
                 }
@@ -121,30 +121,30 @@ impl Front {
         request: Request,
         time: RequestTime,
     ) {
-        let counter = lane.counter();
-        let deadline = match lane.clock {
+        let counter = lane.turn.counter();
+        let deadline = match lane.order.clock {
             Err(why) => return refuse(lane, ticket, why.into()),
             Ok(_) if time.deadline < counter => return refuse(lane, ticket, Refusal::Expired),
             Ok(own) => own.latest + (time.deadline - counter),
         };
-        let (now, window) = (lane.now, leaders::window_for(lane, &request));
+        let (now, window) = (lane.turn.now, leaders::window_for(lane, &request));
         if leaders::are_too_slow(lane, &request, || self.admission.is_full(now, window)) {
             return refuse(lane, ticket, Overload::SlowLeader.refusal());
         }
         let waited = (counter - time.sent).max(Span::ZERO);
         let arrival = Arrival { ticket, request, deadline, seen: time.seen };
-        match self.admission.decide(lane.now, window, waited, self.calls.len()) {
+        match self.admission.decide(lane.turn.now, window, waited, self.calls.len()) {
             Decision::Start => self.admit(lane, window, arrival),
             Decision::Queue => {
-                lane.counters.queued += 1;
-                self.admission.queue(lane.now, window, waited, arrival);
+                lane.turn.counters.queued += 1;
+                self.admission.queue(lane.turn.now, window, waited, arrival);
             }
             Decision::Refuse(cause) => refuse(lane, ticket, cause.refusal()),
         }
     }
 
     pub fn admit_queued(&mut self, lane: &mut Lane) {
-        for Ahead { ticket, request, time } in self.seen.take_due(lane.now) {
+        for Ahead { ticket, request, time } in self.seen.take_due(lane.turn.now) {
             // That wait was no sign of overload.
             self.seek_admission(
                 lane,
@@ -153,7 +153,7 @@ impl Front {
                 RequestTime { sent: Monotonic::MAX, ..time },
             );
         }
-        while let Some((window, arrival)) = self.admission.next(lane.now) {
+        while let Some((window, arrival)) = self.admission.next(lane.turn.now) {
             self.admit(lane, window, arrival);
         }
     }
@@ -161,7 +161,7 @@ impl Front {
     #[inline(always)]
     fn admit(&mut self, lane: &mut Lane, window: GroupId, arrival: Arrival) {
         let Arrival { ticket, request, deadline, seen } = arrival;
-        let own = match lane.clock {
+        let own = match lane.order.clock {
             Err(why) => return refuse(lane, ticket, why.into()),
             Ok(own) if deadline < own.earliest => return refuse(lane, ticket, Refusal::Expired),
             Ok(own) if own.latest <= seen => {
@@ -169,13 +169,13 @@ impl Front {
             }
             Ok(own) => own,
         };
-        self.admission.start(lane.now, window);
-        let past = read_at(&request).filter(|&at| at < lane.proved_past());
-        let (arrived, stamp, stage) = (lane.now, Timestamp::ZERO, Stage::Stamping);
+        self.admission.start(lane.turn.now, window);
+        let past = read_at(&request).filter(|&at| at < lane.order.proved_past(&lane.turn));
+        let (arrived, stamp, stage) = (lane.turn.now, Timestamp::ZERO, Stage::Stamping);
         let is_hasty = self.may_hasten(lane, &request);
-        let is_unconfirmed = request.is_strong_read() && lane.keeps(Safeguard::ReadRound);
+        let is_unconfirmed = request.is_strong_read() && lane.turn.keeps(Safeguard::ReadRound);
         let is_transfer = matches!(request, Request::Transfer(_));
-        let since = lane.links.next_sequence();
+        let since = lane.peers.links.next_sequence();
         let call = |id| Call {
             id,
             ticket,
@@ -193,14 +193,14 @@ impl Front {
             stage,
         };
         let id = self.calls.insert(arrived + timing::YOUNG, call);
-        lane.counters.hasty += u64::from(is_hasty);
+        lane.turn.counters.hasty += u64::from(is_hasty);
         if let Some(at) = past {
             self.start(lane, id, at);
         } else if is_hasty {
-            self.stamp(lane, id, lane.first_stamp(own));
-        } else if lane.needs_second_clock() && is_transfer {
+            self.stamp(lane, id, lane.order.first_stamp(&lane.turn, own));
+        } else if lane.order.needs_second_clock(&lane.turn) && is_transfer {
             self.witnesses.enqueue_transfer(lane, id);
-        } else if lane.needs_second_clock() {
+        } else if lane.order.needs_second_clock(&lane.turn) {
             self.witnesses.enqueue(lane, id);
         } else {
             self.stamp(lane, id, own.latest);
@@ -209,11 +209,11 @@ impl Front {
 
     fn may_hasten(&self, lane: &Lane, request: &Request) -> bool {
         let Request::Transfer(transfer) = request else { return false };
-        let owner = lane.config.topology.sharding.group_of(transfer.identity.owner);
-        lane.may_hasten()
-            && lane.needs_second_clock()
-            && lane.routes.leader(owner).is_some_and(|it| it.node == lane.config.me.node)
-            && lane.second_clock_for(transfer).is_some()
+        let owner = lane.turn.config.topology.sharding.group_of(transfer.identity.owner);
+        lane.order.may_hasten(&lane.turn)
+            && lane.order.needs_second_clock(&lane.turn)
+            && lane.peers.routes.leader(owner).is_some_and(|it| it.node == lane.turn.config.me.node)
+            && lane.order.second_clock_for(&lane.turn, &lane.peers, transfer).is_some()
     }
 
     pub fn witnessed(
@@ -231,7 +231,9 @@ impl Front {
             while let Some((first, id)) = self.witnesses.next_stamped(round) {
                 self.witnesses.soon_stamped().inspect(|&later| self.calls.prefetch(later));
                 let is_transfer = |it: &mut Call| matches!(it.request, Request::Transfer(_));
-                if lane.needs_third_clock() && self.calls.get(id).is_some_and(is_transfer) {
+                if lane.order.needs_third_clock(&lane.turn)
+                    && self.calls.get(id).is_some_and(is_transfer)
+                {
                     self.witnesses.await_third(lane, from, (first, id), stamp);
                 } else {
                     self.stamp(lane, id, stamp);
@@ -244,14 +246,14 @@ impl Front {
     /// the transfer came. If that is far above its stamp, one clock is not enough to say so.
     #[inline]
     pub fn stamp_checked(&mut self, lane: &mut Lane) {
-        let Some(own) = lane.second_reading() else { return };
+        let Some(own) = lane.order.second_reading(&lane.turn) else { return };
         while let Some((id, stamp)) = self.witnesses.take_checked(lane) {
             let Some(call) = self.calls.get(id) else { continue };
-            let came_by = own.latest - (lane.now - call.arrived);
+            let came_by = own.latest - (lane.turn.now - call.arrived);
             if came_by - stamp > ERROR_BOUND_MAX {
                 self.witnesses.enqueue_transfer(lane, id);
             } else {
-                lane.counters.stamped_alone += 1;
+                lane.turn.counters.stamped_alone += 1;
                 self.stamp(lane, id, stamp.max(came_by));
             }
         }
@@ -265,7 +267,7 @@ impl Front {
             return self.fail(lane, id, Refusal::BehindCaller { by }.into());
         }
         if matches!(call.request, Request::Transfer(_)) {
-            lane.counters.stamp_wait_nanos += (lane.now - call.arrived).as_nanos() as u64;
+            lane.turn.counters.stamp_wait_nanos += (lane.turn.now - call.arrived).as_nanos() as u64;
             // Not below a hasty stamp, so that what is invalid now is so for a late hasty copy too.
             let stamp = call.stamp.max(stamp + self.advance.span(lane));
             return self.start(lane, id, stamp);
@@ -289,20 +291,20 @@ impl Front {
     fn start_once_past(&mut self, lane: &mut Lane, id: CallId, at: Timestamp) {
         let Some(call) = self.calls.get(id) else { return };
         (call.stamp, call.stage) = (at, Stage::Early);
-        call.window.take().inspect(|&window| self.admission.finish(lane.now, window));
-        lane.gate.enqueue(at, call.since, id);
+        call.window.take().inspect(|&window| self.admission.finish(lane.turn.now, window));
+        lane.order.gate.enqueue(at, call.since, id);
     }
 
     fn start(&mut self, lane: &mut Lane, id: CallId, stamp: Timestamp) {
         let Some(call) = self.calls.get(id) else { return };
-        let parts = call.begin_asking(stamp, lane.config.topology.sharding);
+        let parts = call.begin_asking(stamp, lane.turn.config.topology.sharding);
         if parts == 0 {
             let reply = match call.request {
                 Request::Now => None,
                 Request::Open { .. } => Some(Reply::Opened { timestamp: stamp, created: 0 }),
                 _ => Some(Reply::Balances { timestamp: stamp, balances: Few::default() }),
             };
-            call.window.take().inspect(|&window| self.admission.finish(lane.now, window));
+            call.window.take().inspect(|&window| self.admission.finish(lane.turn.now, window));
             return to_gate(lane, call, stamp, reply);
         }
         let known = call.highest.take().filter(|(_, moved)| moved.at == stamp);
@@ -311,7 +313,14 @@ impl Front {
             send(lane, Some(&mut self.sharing), call, part);
         }
         if let Some((group, moved)) = known {
-            self.answered(lane, lane.config.me, group, id, stamp, Answer::Balances(moved.balances));
+            self.answered(
+                lane,
+                lane.turn.config.me,
+                group,
+                id,
+                stamp,
+                Answer::Balances(moved.balances),
+            );
         }
     }
 
@@ -333,7 +342,7 @@ impl Front {
         }
         let Some(call) = self.calls.get(id) else { return };
         if !call.could_get(group, after, &answer) {
-            lane.counters.frames_malformed += 1;
+            lane.turn.counters.frames_malformed += 1;
             return;
         }
         let Stage::Asking(asking) = &mut call.stage else { return };
@@ -342,7 +351,7 @@ impl Front {
         let reply = match answer {
             _ if part.answered => return,
             Answer::NotLeader => {
-                lane.doubt(group, from);
+                lane.peers.doubt(&mut lane.turn, group, from);
                 // Otherwise the route has changed, and the next sweep sends it to the new leader.
                 if std::mem::take(&mut part.nearby) {
                     send(lane, None, call, at);
@@ -351,21 +360,25 @@ impl Front {
             }
             Answer::Again | Answer::NeedsWitness if call.is_hasty => {
                 if matches!(answer, Answer::Again) {
-                    lane.pause_haste(timing::HASTE_PAUSE);
+                    lane.order.pause_haste(&lane.turn, timing::HASTE_PAUSE);
                 }
-                lane.counters.hasty_returned += 1;
+                lane.turn.counters.hasty_returned += 1;
                 (call.is_hasty, call.stage) = (false, Stage::Restamping);
                 return self.witnesses.enqueue(lane, id);
             }
             Answer::Again | Answer::NeedsWitness => {
                 part.tries = part.tries.saturating_add(1);
-                part.not_before = lane.now
-                    + lane.jitter(backoff(&call.request, part.tries, lane.now - call.arrived));
+                part.not_before = lane.turn.now
+                    + lane.turn.jitter(backoff(
+                        &call.request,
+                        part.tries,
+                        lane.turn.now - call.arrived,
+                    ));
                 part.sent = None;
                 return self.calls.watch(id);
             }
             Answer::Blocked(stamp) => {
-                lane.counters.reads_moved_back += 1;
+                lane.turn.counters.reads_moved_back += 1;
                 call.has_moved_back = true;
                 let id = self.disown_answers(id);
                 return self.start(lane, id, stamp - Span::NANOSECOND);
@@ -387,7 +400,7 @@ impl Front {
                 if after > call.stamp
                     && matches!(call.request, Request::Balances { at: ReadAt::Strong, .. }) =>
             {
-                lane.counters.reads_moved_up += 1;
+                lane.turn.counters.reads_moved_up += 1;
                 let id = self.disown_answers(id);
                 return self.start(lane, id, after);
             }
@@ -419,7 +432,7 @@ impl Front {
             Answer::Outcome(outcome) => {
                 // One that was decided before it was asked tells nothing of how long commits take.
                 if let Some(sent) = part.sent.filter(|_| after >= call.stamp) {
-                    self.advance.commit_took(lane, lane.now - sent.at());
+                    self.advance.commit_took(lane, lane.turn.now - sent.at());
                 }
                 Reply::Transfer(outcome)
             }
@@ -429,10 +442,10 @@ impl Front {
             Answer::Found(found) => Reply::Lookup(found),
             Answer::Page(page) => Reply::Page(page),
         };
-        call.window.take().inspect(|&window| self.admission.finish(lane.now, window));
+        call.window.take().inspect(|&window| self.admission.finish(lane.turn.now, window));
         // Commit-wait is usually over by now, and then the queue at the gate is a detour.
-        let frontier = lane.frontier(call.since);
-        if lane.clock.is_ok() && wait_ends(lane, after) < frontier {
+        let frontier = lane.order.frontier(&lane.turn, call.since);
+        if lane.order.clock.is_ok() && wait_ends(lane, after) < frontier {
             self.send_off(lane, id, reply, frontier);
         } else {
             to_gate(lane, call, after, Some(reply));
@@ -448,7 +461,7 @@ impl Front {
         (asking.parts[part].answered, asking.newest) = (true, Some(at));
         asking.unanswered -= 1;
         if asking.unanswered == 0 {
-            lane.counters.reads_moved_up += u64::from(at > call.stamp);
+            lane.turn.counters.reads_moved_up += u64::from(at > call.stamp);
             call.is_unconfirmed = false;
             let id = self.disown_answers(id);
             self.start_once_past(lane, id, at);
@@ -463,9 +476,11 @@ impl Front {
 
     /// Lets out all that has waited long enough.
     pub fn open_gate(&mut self, lane: &mut Lane) {
-        let Ok(own) = lane.clock else { return };
-        let passed = own.earliest - lane.clock_doubt();
-        for (id, earliest) in lane.gate.release(passed, lane.needs_second_clock()) {
+        let Ok(own) = lane.order.clock else { return };
+        let passed = own.earliest - lane.order.clock_doubt();
+        for (id, earliest) in
+            lane.order.gate.release(passed, lane.order.needs_second_clock(&lane.turn))
+        {
             self.leave(lane, id, Interval { earliest, ..own });
         }
     }
@@ -475,8 +490,8 @@ impl Front {
         let Stage::Leaving { reply: answer, since } = &mut call.stage else {
             let at = call.stamp;
             // Two clocks that are wrong in turn can open the gate, but must put nothing in a log.
-            if at >= lane.proved_past() {
-                return lane.gate.enqueue(at, lane.links.next_sequence(), id);
+            if at >= lane.order.proved_past(&lane.turn) {
+                return lane.order.gate.enqueue(at, lane.peers.links.next_sequence(), id);
             }
             return self.start(lane, id, at);
         };
@@ -484,7 +499,7 @@ impl Front {
         let earliest = now.earliest.min(call.stamp + timing::ADVANCE_MAX);
         let answer = answer.take().unwrap_or(Reply::Now(Interval { earliest, ..now }));
         if matches!(answer, Reply::Transfer(_)) {
-            lane.counters.commit_wait_nanos += (lane.now - *since).as_nanos() as u64;
+            lane.turn.counters.commit_wait_nanos += (lane.turn.now - *since).as_nanos() as u64;
         }
         self.send_off(lane, id, answer, now.earliest);
     }
@@ -493,37 +508,38 @@ impl Front {
     fn send_off(&mut self, lane: &mut Lane, id: CallId, answer: Reply, frontier: Timestamp) {
         let (ticket, arrived) = self.calls.finish(id);
         if let Reply::Transfer(outcome) = &answer {
-            let waited = outcome.timestamp < frontier || !lane.keeps(Safeguard::CommitWait);
+            let waited = outcome.timestamp < frontier || !lane.turn.keeps(Safeguard::CommitWait);
             assert!(waited, "P2: {outcome:?} left during commit-wait");
-            lane.counters.transfer_nanos += (lane.now - arrived).as_nanos() as u64;
+            lane.turn.counters.transfer_nanos += (lane.turn.now - arrived).as_nanos() as u64;
         }
         reply(lane, ticket, answer);
     }
 
     /// Asks for the readings that stamps and the gate lack. Returns how long the lane may sleep.
     pub fn consult_witnesses(&mut self, lane: &mut Lane) -> Span {
-        let Ok(own) = lane.clock else { return Span::MAX };
-        let passed = own.earliest - lane.clock_doubt();
-        let own_wait = lane.gate.next().map_or(Span::MAX, |next| next - passed + Span::NANOSECOND);
+        let Ok(own) = lane.order.clock else { return Span::MAX };
+        let passed = own.earliest - lane.order.clock_doubt();
+        let own_wait =
+            lane.order.gate.next().map_or(Span::MAX, |next| next - passed + Span::NANOSECOND);
         let own_wait = own_wait.min(self.witnesses.seek_third(lane));
         let own_wait = own_wait.min(self.witnesses.release_held(lane));
-        let own_wait = own_wait.min(self.seen.wait(lane.now));
-        if !lane.needs_second_clock() {
+        let own_wait = own_wait.min(self.seen.wait(lane.turn.now));
+        if !lane.order.needs_second_clock(&lane.turn) {
             return own_wait;
         }
-        self.witnesses.ask(lane, own, lane.gate.lacks_second_reading()).min(own_wait)
+        self.witnesses.ask(lane, own, lane.order.gate.lacks_second_reading()).min(own_wait)
     }
 
     /// Sends again what is due, and fails what has taken too long.
     pub fn sweep(&mut self, lane: &mut Lane, is_rerouted: bool) {
-        let groups = lane.config.topology.sharding.groups;
-        let is_leaderless = |group| group < groups && lane.routes.leader(group).is_none();
-        self.admission.expect_backlog(lane.now, is_leaderless);
+        let groups = lane.turn.config.topology.sharding.groups;
+        let is_leaderless = |group| group < groups && lane.peers.routes.leader(group).is_none();
+        self.admission.expect_backlog(lane.turn.now, is_leaderless);
         self.admission
-            .sweep(lane.now, |arrival, cause| refuse(lane, arrival.ticket, cause.refusal()));
+            .sweep(lane.turn.now, |arrival, cause| refuse(lane, arrival.ticket, cause.refusal()));
         let (mut failed, mut moved, mut resent) = (vec![], vec![], 0);
-        let concerns_all = is_rerouted || self.has_more_to_resend || lane.clock.is_err();
-        for call in self.calls.due_by(if concerns_all { Monotonic::MAX } else { lane.now }) {
+        let concerns_all = is_rerouted || self.has_more_to_resend || lane.order.clock.is_err();
+        for call in self.calls.due_by(if concerns_all { Monotonic::MAX } else { lane.turn.now }) {
             if let Some(failure) = overdue(lane, call) {
                 failed.push((call.id, failure));
             } else if let Some(oldest) = stale::move_back(lane, call) {
@@ -545,10 +561,10 @@ impl Front {
         }
         if !failed.is_empty() {
             self.witnesses.retain(|id| self.calls.get(id).is_some());
-            lane.gate.retain(|id| self.calls.get(id).is_some());
+            lane.order.gate.retain(|id| self.calls.get(id).is_some());
         }
         self.calls.tidy();
-        self.sharing.sweep(lane.now);
+        self.sharing.sweep(lane.turn.now);
     }
 
     fn fail(&mut self, lane: &mut Lane, id: CallId, failure: Failure) {
@@ -585,10 +601,11 @@ fn read_at(request: &Request) -> Option<Timestamp> {
 }
 
 fn overdue(lane: &Lane, call: &Call) -> Option<Failure> {
-    let age = lane.now - call.arrived;
-    let has_expired = lane.clock.is_ok_and(|own| call.deadline < own.earliest);
-    let patience = timing::STAMP_DEADLINE + lane.links.lags.usual() * 2 + lane.clock_doubt();
-    match (&call.stage, lane.clock) {
+    let age = lane.turn.now - call.arrived;
+    let has_expired = lane.order.clock.is_ok_and(|own| call.deadline < own.earliest);
+    let patience =
+        timing::STAMP_DEADLINE + lane.peers.links.lags.usual() * 2 + lane.order.clock_doubt();
+    match (&call.stage, lane.order.clock) {
         (Stage::Stamping, Err(refusal)) => Some(Refusal::Clock(refusal).into()),
         (Stage::Stamping, _) if age > patience => Some(Refusal::NoWitness.into()),
         (Stage::Stamping, _) if has_expired => Some(Refusal::Expired.into()),
@@ -596,7 +613,7 @@ fn overdue(lane: &Lane, call: &Call) -> Option<Failure> {
         // With our gate shut, the client does better to ask another node.
         _ if has_expired
             || age > timing::REQUEST_DEADLINE
-            || lane.now - lane.clock_well_at > timing::CLOCK_GRACE =>
+            || lane.turn.now - lane.order.clock_well_at > timing::CLOCK_GRACE =>
         {
             let writes = matches!(call.request, Request::Transfer(_) | Request::Open { .. });
             Some(if writes { Failure::Unknown } else { Refusal::Unavailable.into() })
@@ -608,16 +625,16 @@ fn overdue(lane: &Lane, call: &Call) -> Option<Failure> {
 /// When a reply that depends on `after` may leave.
 #[inline]
 fn wait_ends(lane: &Lane, after: Timestamp) -> Timestamp {
-    match lane.config.commit_wait {
-        _ if !lane.keeps(Safeguard::CommitWait) => Timestamp::ZERO,
+    match lane.turn.config.commit_wait {
+        _ if !lane.turn.keeps(Safeguard::CommitWait) => Timestamp::ZERO,
         CommitWait::TwoClocks => after,
         CommitWait::EveryNode => after + ERROR_BOUND_MAX * 2,
     }
 }
 
 fn to_gate(lane: &mut Lane, call: &mut Call, after: Timestamp, reply: Option<Reply>) {
-    call.stage = Stage::Leaving { reply, since: lane.now };
-    lane.gate.enqueue(wait_ends(lane, after), call.since, call.id);
+    call.stage = Stage::Leaving { reply, since: lane.turn.now };
+    lane.order.gate.enqueue(wait_ends(lane, after), call.since, call.id);
 }
 
 fn refuse(lane: &mut Lane, ticket: Ticket, refusal: Refusal) {
@@ -626,7 +643,7 @@ fn refuse(lane: &mut Lane, ticket: Ticket, refusal: Refusal) {
 
 #[inline(always)]
 fn reply(lane: &mut Lane, ticket: Ticket, reply: Reply) {
-    let counters = &mut lane.counters;
+    let counters = &mut lane.turn.counters;
     *match &reply {
         Reply::Transfer(outcome) if outcome.verdict == Verdict::Confirmed => {
             &mut counters.confirmed
@@ -645,6 +662,6 @@ fn reply(lane: &mut Lane, ticket: Ticket, reply: Reply) {
         Reply::Failed(Failure::HalfApplied { .. }) => &mut counters.half_applied,
         Reply::Failed(Failure::Unknown) => &mut counters.unknown,
     } += 1;
-    meridian_model::prefetch_end(&lane.effects);
-    lane.effects.push(Effect::Reply { ticket, reply });
+    meridian_model::prefetch_end(&lane.turn.effects);
+    lane.turn.effects.push(Effect::Reply { ticket, reply });
 }

@@ -7,9 +7,8 @@
 //! They wait before admission, where they hold no place that another request could want.
 
 use meridian_model::Request;
+use meridian_protocol::ports::{RequestTime, Ticket};
 use meridian_time::{Interval, Monotonic, Span};
-
-use crate::ports::{RequestTime, Ticket};
 
 /// One that is further ahead is refused at once, since its caller does better to ask another node.
 const WAIT_MAX: Span = Span::from_millis(100);

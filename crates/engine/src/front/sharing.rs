@@ -7,11 +7,10 @@
 //! comes. So nothing here can do worse than lose a message.
 
 use meridian_model::{GroupId, WalletId};
+use meridian_protocol::timing;
+use meridian_protocol::wire::{CallId, Reading};
 use meridian_time::{Monotonic, Timestamp};
 use rustc_hash::FxHashMap;
-
-use crate::timing;
-use crate::wire::{CallId, Reading};
 
 /// A wallet that comes up again within about so many others is worth sharing.
 const RECENT: usize = 128;

@@ -12,13 +12,13 @@ use crate::lane::Lane;
 
 /// How far a healthy replica is behind at most, as a rule.
 fn lag(lane: &Lane) -> Span {
-    lane.profile.silence
+    lane.turn.profile.silence
 }
 
 /// The first timestamp to try, for a read that may be `age` older than `stamp`.
 pub fn first(lane: &Lane, call: &mut Call, stamp: Timestamp, age: Span) -> Timestamp {
-    let sharding = lane.config.topology.sharding;
-    let is_leaderless = |group| lane.routes.leader(group).is_none();
+    let sharding = lane.turn.config.topology.sharding;
+    let is_leaderless = |group| lane.peers.routes.leader(group).is_none();
     call.has_moved_back = age > lag(lane)
         && match &call.request {
             Request::Balances { wallets, .. } if !wallets.is_empty() => {
@@ -32,7 +32,8 @@ pub fn first(lane: &Lane, call: &mut Call, stamp: Timestamp, age: Span) -> Times
 /// Where a stale read goes if it has had no answer at its recent timestamp.
 pub fn move_back(lane: &Lane, call: &mut Call) -> Option<Timestamp> {
     let Request::Balances { at: ReadAt::Stale(age), .. } = call.request else { return None };
-    let is_stuck = matches!(call.stage, Stage::Asking(_)) && lane.now - call.arrived > lag(lane);
+    let is_stuck =
+        matches!(call.stage, Stage::Asking(_)) && lane.turn.now - call.arrived > lag(lane);
     (is_stuck && age > lag(lane) && !call.has_moved_back).then(|| {
         call.has_moved_back = true;
         call.stamp + lag(lane) - age

@@ -4,20 +4,20 @@
 //! round of asking serves every request that arrived before it. Rounds overlap, and a slow witness
 //! is hedged by asking the next. The same question gets the gate its second `earliest`.
 //!
-//! A transfer may [need a third clock](Lane::needs_third_clock). The same round then goes to a *deputy* too.
+//! A transfer may [need a third clock](meridian_ordering::TimeOrder::needs_third_clock). The same round then goes to a *deputy* too.
 //! If no near one serves, the masters are asked to check our clock, and whichever comes first will do.
 
 use std::collections::VecDeque;
 
 use meridian_model::{Endpoint, NodeId};
+use meridian_protocol::ports::Effect;
+use meridian_protocol::timing;
+use meridian_protocol::wire::{CallId, Fitness, Message};
 use meridian_time::{Interval, Monotonic, Span, Timestamp};
 use rand::Rng;
 
 use super::candidates::Candidates;
 use crate::lane::Lane;
-use crate::ports::Effect;
-use crate::timing;
-use crate::wire::{CallId, Fitness, Message};
 
 const HEDGE_MIN: Span = Span::from_millis(3);
 const HEDGE_MAX: Span = Span::from_millis(25);
@@ -59,7 +59,7 @@ pub struct Witnesses {
     questions: VecDeque<Timestamp>,
     /// Each call, with the first round that began after it arrived.
     waiting: VecDeque<(u64, CallId)>,
-    /// Those that first wait out the [doubt](Lane::clock_doubt), each with when it came.
+    /// Those that first wait out the [doubt](meridian_ordering::TimeOrder::clock_doubt), each with when it came.
     held: VecDeque<(Monotonic, CallId)>,
     halfway: VecDeque<Halfway>,
     /// The last that was a third clock. Without a near one, all the usual witnesses are asked.
@@ -86,10 +86,10 @@ pub struct Witnesses {
 
 impl Witnesses {
     pub fn new(lane: &mut Lane) -> Self {
-        let round = lane.rng.random::<u64>() >> 1;
+        let round = lane.turn.rng.random::<u64>() >> 1;
         let mut witnesses = Self {
-            candidates: Candidates::new(&lane.config.topology, lane.config.me),
-            favourite: lane.config.me,
+            candidates: Candidates::new(&lane.turn.config.topology, lane.turn.config.me),
+            favourite: lane.turn.config.me,
             has_hedged: false,
             first_round: round,
             corrections: 0,
@@ -117,68 +117,69 @@ impl Witnesses {
     }
 
     pub fn choose(&mut self, lane: &mut Lane) {
-        self.candidates = Candidates::new(&lane.config.topology, lane.config.me);
-        self.favourite = self.candidates.first().unwrap_or(lane.config.me);
-        lane.has_other_machines = self.candidates.first().is_some();
-        lane.company.count_machines(&lane.config.topology, lane.config.me.node);
-        lane.joining.witnesses = self.candidates.usual().to_vec();
+        self.candidates = Candidates::new(&lane.turn.config.topology, lane.turn.config.me);
+        self.favourite = self.candidates.first().unwrap_or(lane.turn.config.me);
+        lane.order.has_other_machines = self.candidates.first().is_some();
+        lane.order.company.count_machines(&lane.turn.config.topology, lane.turn.config.me.node);
+        lane.order.joining.witnesses = self.candidates.usual().to_vec();
     }
 
     /// A lane with no replica hears nothing while it is idle, and would not know how far time had
     /// come if all clocks then stepped back.
     pub fn keep_in_touch(&mut self, lane: &mut Lane) {
         self.leave_sick_favourite(lane);
-        let age = lane.past.silence();
+        let age = lane.order.past.silence();
         // A question does as well as a ping, and a lane that is short of CPU has enough of those out.
-        let is_due = lane.now >= self.ping_after.max(self.asked_at + timing::PROOF);
-        if age < timing::PROOF || !is_due || !lane.needs_second_clock() {
+        let is_due = lane.turn.now >= self.ping_after.max(self.asked_at + timing::PROOF);
+        if age < timing::PROOF || !is_due || !lane.order.needs_second_clock(&lane.turn) {
             return;
         }
-        self.ping_after = lane.now + timing::PROOF;
-        lane.send(self.favourite, Message::Ping);
+        self.ping_after = lane.turn.now + timing::PROOF;
+        lane.peers.send(self.favourite, Message::Ping);
         if age > timing::PROOF * 2 {
             let mut others = (0..2).map(|_| self.candidates.next(self.favourite, false, None));
             if let Some(other) = others.find(|&it| it != self.favourite) {
-                lane.send(other, Message::Ping);
+                lane.peers.send(other, Message::Ping);
             }
         }
-        if age == Span::MAX && lane.clock.is_err() {
+        if age == Span::MAX && lane.order.clock.is_err() {
             // Our witnesses may all wait too, while other lanes of theirs serve and keep the proof rising.
             let node = self.candidates.next(self.favourite, false, None).node;
-            let lanes = lane.config.topology.nodes[usize::from(node)].lanes;
+            let lanes = lane.turn.config.topology.nodes[usize::from(node)].lanes;
             if lanes > 1 {
-                let any = Endpoint { node, lane: lane.rng.random_range(0..lanes) };
-                lane.send(any, Message::Ping);
+                let any = Endpoint { node, lane: lane.turn.rng.random_range(0..lanes) };
+                lane.peers.send(any, Message::Ping);
             }
         }
     }
 
     /// Only for a near one that is known to be there. The others are pinged, to find that out.
     fn leave_sick_favourite(&mut self, lane: &mut Lane) {
-        if !lane.is_sick(self.favourite.node) {
+        if !lane.peers.is_sick(&lane.turn, self.favourite.node) {
             return;
         }
         for &other in self.candidates.usual() {
-            if !lane.is_in_our_region(other.node) || lane.is_sick(other.node) {
+            if !lane.turn.is_in_our_region(other.node) || lane.peers.is_sick(&lane.turn, other.node)
+            {
                 continue;
-            } else if lane.links.fitness(other, lane.now).0 == Fitness::Fit {
+            } else if lane.peers.links.fitness(other, lane.turn.now).0 == Fitness::Fit {
                 self.favourite = other;
                 return;
             }
-            lane.send(other, Message::Ping);
+            lane.peers.send(other, Message::Ping);
         }
     }
 
     pub fn enqueue(&mut self, lane: &Lane, call: CallId) {
-        if lane.clock_doubt() > Span::ZERO {
-            self.held.push_back((lane.now, call));
+        if lane.order.clock_doubt() > Span::ZERO {
+            self.held.push_back((lane.turn.now, call));
         } else {
             self.waiting.push_back((self.round + 1, call));
         }
     }
 
     pub fn enqueue_transfer(&mut self, lane: &Lane, call: CallId) {
-        if lane.needs_third_clock() {
+        if lane.order.needs_third_clock(&lane.turn) {
             self.third_wanted_in = self.round + 1;
         }
         self.enqueue(lane, call);
@@ -192,15 +193,15 @@ impl Witnesses {
         (round, call): (u64, CallId),
         stamp: Timestamp,
     ) {
-        let machine = lane.other_machine(from.node);
+        let machine = lane.turn.other_machine(from.node);
         self.lacks_check = true;
         self.halfway.push_back(Halfway {
             round,
             call,
             machine,
             stamp,
-            since: lane.now,
-            counter: lane.counter(),
+            since: lane.turn.now,
+            counter: lane.turn.counter(),
         });
     }
 
@@ -212,14 +213,14 @@ impl Witnesses {
         round: u64,
         stamp: Timestamp,
     ) -> Vec<(CallId, Timestamp)> {
-        let (machine, mut done) = (lane.other_machine(from.node), vec![]);
+        let (machine, mut done) = (lane.turn.other_machine(from.node), vec![]);
         self.halfway.retain(|it| {
             let is_third = it.round <= round && it.machine != machine;
             if is_third && from != self.favourite {
                 self.deputy = Some(from);
             }
             if is_third {
-                self.was_third_near = lane.is_in_our_region(from.node);
+                self.was_third_near = lane.turn.is_in_our_region(from.node);
             }
             done.extend(is_third.then_some((it.call, it.stamp.max(stamp))));
             !is_third
@@ -230,7 +231,8 @@ impl Witnesses {
     /// The next transfer for which the masters have taken the place of a third clock, with its stamp so far.
     #[inline]
     pub fn take_checked(&mut self, lane: &Lane) -> Option<(CallId, Timestamp)> {
-        let checked = self.halfway.pop_front_if(|it| lane.company.is_checked_after(it.counter))?;
+        let checked =
+            self.halfway.pop_front_if(|it| lane.order.company.is_checked_after(it.counter))?;
         self.was_third_near = false;
         Some((checked.call, checked.stamp))
     }
@@ -240,19 +242,20 @@ impl Witnesses {
     pub fn seek_third(&mut self, lane: &mut Lane) -> Span {
         let Some(oldest) = self.halfway.front() else { return Span::MAX };
         let due = oldest.since + self.patience(lane);
-        if lane.now >= self.seek_third_at.max(due) {
-            self.seek_third_at = lane.now + timing::TICK;
+        if lane.turn.now >= self.seek_third_at.max(due) {
+            self.seek_third_at = lane.turn.now + timing::TICK;
             let first = oldest.machine;
-            let widely = lane.now - oldest.since > timing::SILENCE + lane.links.lags.usual() * 2;
+            let widely =
+                lane.turn.now - oldest.since > timing::SILENCE + lane.peers.links.lags.usual() * 2;
             let rare = widely.then(|| self.candidates.next_of_the_rest()).flatten();
             for &other in self.candidates.usual().iter().chain(&rare) {
-                if lane.other_machine(other.node) != first {
+                if lane.turn.other_machine(other.node) != first {
                     self.ask_again(lane, other);
                 }
             }
         }
-        let wait = self.seek_third_at.max(due) - lane.now;
-        let is_near = lane.company.has_two_near() && self.was_third_near;
+        let wait = self.seek_third_at.max(due) - lane.turn.now;
+        let is_near = lane.order.company.has_two_near() && self.was_third_near;
         if is_near { wait } else { wait.min(self.hurry_masters(lane)) }
     }
 
@@ -260,25 +263,25 @@ impl Witnesses {
     fn hurry_masters(&mut self, lane: &mut Lane) -> Span {
         let Some(newest) = self.halfway.back() else { return Span::MAX };
         if std::mem::take(&mut self.lacks_check) {
-            lane.effects.push(Effect::CheckClock);
+            lane.turn.effects.push(Effect::CheckClock);
         }
-        CHECK_GAP.max(Span::from_nanos((lane.now - newest.since).as_nanos() / 2))
+        CHECK_GAP.max(Span::from_nanos((lane.turn.now - newest.since).as_nanos() / 2))
     }
 
     fn ask_again(&self, lane: &mut Lane, witness: Endpoint) {
         if let Some(asker) = self.last_question {
-            lane.send(witness, Message::Witness { round: self.round, asker });
+            lane.peers.send(witness, Message::Witness { round: self.round, asker });
         }
     }
 
     fn patience(&self, lane: &Lane) -> Span {
-        (self.round_trip * 3).clamp(HEDGE_MIN, HEDGE_MAX) + lane.links.lags.usual()
+        (self.round_trip * 3).clamp(HEDGE_MIN, HEDGE_MAX) + lane.peers.links.lags.usual()
     }
 
     /// By then our clock has passed what any other line had told when they came. Returns when the next is due.
     #[inline]
     pub fn release_held(&mut self, lane: &Lane) -> Span {
-        let came_by = lane.now - lane.clock_doubt();
+        let came_by = lane.turn.now - lane.order.clock_doubt();
         while let Some((_, call)) = self.held.pop_front_if(|(came, _)| *came <= came_by) {
             self.waiting.push_back((self.round + 1, call));
         }
@@ -300,32 +303,32 @@ impl Witnesses {
         let patience = self.patience(lane);
         let new_calls = self.waiting.back().is_some_and(|&(round, _)| round > self.round);
         match self.waiting_since {
-            Some(since) if lane.now - since >= patience => {
-                lane.counters.witness_hedges += 1;
+            Some(since) if lane.turn.now - since >= patience => {
+                lane.turn.counters.witness_hedges += 1;
                 (self.has_hedged, self.waiting_since) = (true, None);
-                let silence = lane.now - self.unanswered_since.unwrap_or(lane.now);
-                let widely = silence > timing::SILENCE + lane.links.lags.usual() * 2;
-                let next = self.candidates.next(self.favourite, widely, lane.last_told_time);
+                let silence = lane.turn.now - self.unanswered_since.unwrap_or(lane.turn.now);
+                let widely = silence > timing::SILENCE + lane.peers.links.lags.usual() * 2;
+                let next = self.candidates.next(self.favourite, widely, lane.order.last_told_time);
                 self.start_round(lane, own, next);
             }
             _ if new_calls => self.start_round(lane, own, self.favourite),
-            None if lane.now - self.asked_at < PING_GAP => {
-                return self.asked_at + PING_GAP - lane.now;
+            None if lane.turn.now - self.asked_at < PING_GAP => {
+                return self.asked_at + PING_GAP - lane.turn.now;
             }
             None => {
-                lane.counters.gate_pings += 1;
+                lane.turn.counters.gate_pings += 1;
                 self.start_round(lane, own, self.favourite);
             }
             Some(_) => {}
         }
-        *self.waiting_since.get_or_insert(lane.now) + patience - lane.now
+        *self.waiting_since.get_or_insert(lane.turn.now) + patience - lane.turn.now
     }
 
     /// A clock that is far ahead when it asks and when it hears may have been right in between,
     /// while its witness was ahead alike.
     fn drop_rounds_if_corrected(&mut self, lane: &Lane) {
-        if self.corrections != lane.past.corrections() {
-            (self.corrections, self.first_round) = (lane.past.corrections(), self.round);
+        if self.corrections != lane.order.past.corrections() {
+            (self.corrections, self.first_round) = (lane.order.past.corrections(), self.round);
         }
     }
 
@@ -336,25 +339,26 @@ impl Witnesses {
             self.questions.pop_front();
         }
         self.questions.push_back(own.latest);
-        self.asked_at = lane.now;
-        self.unanswered_since.get_or_insert(lane.now);
-        lane.counters.witness_rounds += 1;
-        lane.send(witness, Message::Witness { round: self.round, asker: own });
+        self.asked_at = lane.turn.now;
+        self.unanswered_since.get_or_insert(lane.turn.now);
+        lane.turn.counters.witness_rounds += 1;
+        lane.peers.send(witness, Message::Witness { round: self.round, asker: own });
         self.last_question = Some(own);
         // The masters are nearer than any deputy then, which is left to `seek_third`.
-        let is_last_near = !lane.company.has_two_near() && lane.is_in_our_region(witness.node);
+        let is_last_near =
+            !lane.order.company.has_two_near() && lane.turn.is_in_our_region(witness.node);
         // Not with each hedge too, which would flood a witness that is merely slow.
         if self.third_wanted_in == self.round && !is_last_near {
-            let machine = lane.other_machine(witness.node);
+            let machine = lane.turn.other_machine(witness.node);
             // One that is sick has too much to do already, and is left to `seek_third`.
             // So is the one near machine, which has been too slow if the witness is far.
             let suits = |lane: &Lane, it: Endpoint| {
-                lane.other_machine(it.node) != machine
-                    && !lane.is_sick(it.node)
-                    && (lane.company.has_two_near() || !lane.is_in_our_region(it.node))
+                lane.turn.other_machine(it.node) != machine
+                    && !lane.peers.is_sick(&lane.turn, it.node)
+                    && (lane.order.company.has_two_near() || !lane.turn.is_in_our_region(it.node))
             };
             let deputy =
-                self.deputy.filter(|&it| suits(lane, it) && lane.is_in_our_region(it.node));
+                self.deputy.filter(|&it| suits(lane, it) && lane.turn.is_in_our_region(it.node));
             for &other in if deputy.is_some() { deputy.as_slice() } else { self.candidates.usual() }
             {
                 if suits(lane, other) {
@@ -374,9 +378,10 @@ impl Witnesses {
         asked: Interval,
         theirs: Interval,
     ) -> Option<Timestamp> {
-        let own = lane.clock.ok()?;
+        let own = lane.order.clock.ok()?;
         self.drop_rounds_if_corrected(lane);
-        if round <= self.first_round || round > self.round || !lane.is_other_machine(from.node) {
+        if round <= self.first_round || round > self.round || !lane.turn.is_other_machine(from.node)
+        {
             return None;
         }
         let place =
@@ -390,29 +395,33 @@ impl Witnesses {
         }
         self.unanswered_since = None;
         // Its calls have failed by now, unless both clocks have leapt ahead, one after the other.
-        if theirs.earliest - asked.latest > timing::STAMP_DEADLINE + lane.links.lags.usual() * 2 {
+        if theirs.earliest - asked.latest
+            > timing::STAMP_DEADLINE + lane.peers.links.lags.usual() * 2
+        {
             return None;
         }
         let stamp = asked.latest.max(theirs.latest);
-        if lane.is_used_time(stamp, own) || !lane.is_remembered(own) {
+        if lane.order.is_used_time(&lane.turn, stamp, own)
+            || !lane.order.is_remembered(&lane.turn, own)
+        {
             return None;
         }
         let needed = self.halfway.front().map_or(0, |it| round.saturating_sub(it.round) as usize);
         self.questions.drain(..place.saturating_sub(QUESTIONS_BEHIND.max(needed)));
         // The deputy's answer to the same round says nothing of which witness is best.
-        let is_second = round <= self.answered && lane.needs_third_clock();
+        let is_second = round <= self.answered && lane.order.needs_third_clock(&lane.turn);
         self.answered = self.answered.max(round);
         if self.waiting.front().is_some_and(|&(first, _)| first <= round)
             || round == self.round && !is_second
         {
             if let Some(since) = self.waiting_since.filter(|_| !self.has_hedged) {
-                let (old, new) = (self.round_trip.as_nanos(), (lane.now - since).as_nanos());
+                let (old, new) = (self.round_trip.as_nanos(), (lane.turn.now - since).as_nanos());
                 self.round_trip = Span::from_nanos(old + (new - old) / 8);
             }
             // One that is catching up may win a race, and then stall for its next long turn.
-            let fitness = |witness| lane.links.fitness(witness, lane.now).0;
-            let is_worse = lane.is_sick(from.node)
-                && lane.is_in_our_region(self.favourite.node)
+            let fitness = |witness| lane.peers.links.fitness(witness, lane.turn.now).0;
+            let is_worse = lane.peers.is_sick(&lane.turn, from.node)
+                && lane.turn.is_in_our_region(self.favourite.node)
                 && fitness(self.favourite) == Fitness::Fit;
             if fitness(from) >= fitness(self.favourite) && !is_worse {
                 if self.deputy == Some(from) && self.favourite != from && !self.has_hedged {
@@ -420,11 +429,11 @@ impl Witnesses {
                 }
                 self.favourite = from;
             }
-            if lane.is_in_our_region(from.node) {
+            if lane.turn.is_in_our_region(from.node) {
                 self.candidates.start_over();
             }
             self.has_hedged = false;
-            self.waiting_since = (round < self.round).then_some(lane.now);
+            self.waiting_since = (round < self.round).then_some(lane.turn.now);
         }
         Some(stamp)
     }
@@ -440,15 +449,15 @@ impl Witnesses {
 
     /// One machine that disagrees with us may be the wrong one. Two cannot both be.
     fn contradict(&mut self, lane: &mut Lane, node: NodeId) {
-        lane.counters.contradictions += 1;
-        let machine = lane.config.topology.nodes[usize::from(node)].machine;
-        let earlier = self.contradicted_by.replace((machine, lane.now));
-        if earlier
-            .is_some_and(|(other, at)| other != machine && lane.now - at < CONTRADICTION_MEMORY)
-        {
+        lane.turn.counters.contradictions += 1;
+        let machine = lane.turn.config.topology.nodes[usize::from(node)].machine;
+        let earlier = self.contradicted_by.replace((machine, lane.turn.now));
+        if earlier.is_some_and(|(other, at)| {
+            other != machine && lane.turn.now - at < CONTRADICTION_MEMORY
+        }) {
             self.contradicted_by = None;
-            lane.counters.resyncs += 1;
-            lane.effects.push(Effect::Resync);
+            lane.turn.counters.resyncs += 1;
+            lane.turn.effects.push(Effect::Resync);
         }
     }
 }
@@ -461,7 +470,7 @@ mod tests {
     use meridian_model::{CommitWait, GroupPlacement, NodeInfo, Sharding, Topology};
 
     use super::*;
-    use crate::ports::{Config, Limits};
+    use meridian_protocol::ports::{Config, Limits};
 
     /// Its usual witnesses are one lane of each node, and those may all be waiting too.
     #[test]
@@ -494,9 +503,9 @@ mod tests {
             has_forked: false,
         });
         let (mut witnesses, mut effects) = (Witnesses::new(&mut lane), vec![]);
-        assert!(lane.clock.is_err() && lane.past.silence() == Span::MAX);
+        assert!(lane.order.clock.is_err() && lane.order.past.silence() == Span::MAX);
         for _ in 0..200 {
-            lane.now += timing::PROOF;
+            lane.turn.now += timing::PROOF;
             witnesses.keep_in_touch(&mut lane);
             lane.end_turn(&mut effects);
         }

@@ -2,13 +2,13 @@
 //! digests. What it finds is acted on in [`quarantine`](super::quarantine), except for a breach.
 //! That stops the group until an operator resumes it, and so does a disagreement with another group.
 
+use meridian_commit::leader::LISTING_PER_TICK;
+use meridian_protocol::ports::{Book, Disk, Reconciling};
+use meridian_protocol::timing;
 use meridian_time::{Monotonic, Span};
 
 use super::{Group, Groups};
 use crate::lane::Lane;
-use crate::leader::LISTING_PER_TICK;
-use crate::ports::{Book, Disk, Reconciling};
-use crate::timing;
 
 /// A lane with few wallets goes round sooner than it must, at this pace, which costs 0.05% of a core.
 const WALLET_GAP_MAX: Span = Span::from_micros(10);
@@ -32,15 +32,15 @@ impl<D: Disk> Groups<D> {
                 + STEP_WALLETS * it.ledger.state.digests.segments() as i64
         };
         let Some(gap) = timing::CHECKING.as_nanos().checked_div(self.iter().map(work).sum()) else {
-            self.checking.due_at = lane.now;
+            self.checking.due_at = lane.turn.now;
             return;
         };
         let gap = Span::from_nanos(gap).clamp(Span::NANOSECOND, WALLET_GAP_MAX);
-        while self.checking.due_at <= lane.now {
+        while self.checking.due_at <= lane.turn.now {
             let Checking { place, segment, due_at } = self.checking;
             let place = place % self.hosted.len();
             let ledger = &mut self.get_mut(self.hosted[place]).expect("it is hosted").ledger;
-            lane.counters.segments_checked += 1;
+            lane.turn.counters.segments_checked += 1;
             ledger.check_segment(segment);
             let digests = &ledger.state.digests;
             let due_at = due_at + gap * (STEP_WALLETS + digests.slots(segment).len() as i64);
@@ -66,10 +66,10 @@ impl<B: Book> Group<B> {
     pub(super) fn report_breach(&mut self, lane: &mut Lane) {
         let has_breach = self.ledger.state.breach.is_some();
         if !std::mem::replace(&mut self.has_reported_breach, has_breach) && has_breach {
-            lane.counters.breaches += 1;
+            lane.turn.counters.breaches += 1;
             let what =
                 "taking no transfers: one has broken a rule, and `meridian resume` says which";
-            lane.note(self.id(), self.replica.term(), what);
+            lane.turn.note(self.id(), self.replica.term(), what);
         }
     }
 
@@ -87,10 +87,10 @@ impl<B: Book> Group<B> {
     pub(super) fn check_agreement(&mut self, lane: &mut Lane) -> bool {
         let disagrees = self.ledger.state.agreement.disagreement.is_some();
         if !std::mem::replace(&mut self.has_reported_disagreement, disagrees) && disagrees {
-            lane.counters.disagreements += 1;
+            lane.turn.counters.disagreements += 1;
             let what = "taking no transfers: it disagrees with another group about the transfers \
                         that they share, and `meridian resume` says with which";
-            lane.note(self.id(), self.replica.term(), what);
+            lane.turn.note(self.id(), self.replica.term(), what);
         }
         self.leader(lane).is_some_and(|mut leader| {
             leader.check_agreement();
@@ -101,7 +101,11 @@ impl<B: Book> Group<B> {
     pub fn resume(&mut self, lane: &mut Lane) {
         if let Some(breach) = self.ledger.state.breach.take() {
             self.comparison.resumed_from = Some(breach);
-            lane.note(self.id(), self.replica.term(), "the operator lets it take transfers again");
+            lane.turn.note(
+                self.id(),
+                self.replica.term(),
+                "the operator lets it take transfers again",
+            );
             // Or else the next start would replay that transfer, and stop again.
             self.checkpoints.is_due = true;
         } else if let Some(mut leader) = self.leader(lane) {

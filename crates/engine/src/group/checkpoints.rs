@@ -4,16 +4,18 @@
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
+use meridian_commit::ledger::{Ledger, State, check_saved_history};
 use meridian_model::{GroupId, NodeId};
+use meridian_protocol::ports::{
+    Book, CopyProgress, Damage, Effect, LogWrite, ReplicaState, Stored,
+};
+use meridian_protocol::timing;
+use meridian_protocol::wire::{Members, ReplicaId, ReplicaMessage};
+use meridian_replication::replica::{Base, EntryReader, FOUNDING, Replica};
 use meridian_time::{Monotonic, Span};
 
 use super::{Comparison, Copying, Group};
 use crate::lane::Lane;
-use crate::ledger::{Ledger, State, check_saved_history};
-use crate::ports::{Book, CopyProgress, Damage, Effect, LogWrite, ReplicaState, Stored};
-use crate::replica::{Base, EntryReader, FOUNDING, Replica};
-use crate::timing;
-use crate::wire::{Members, ReplicaId, ReplicaMessage};
 
 #[derive(Default)]
 pub struct Checkpoints {
@@ -66,16 +68,17 @@ impl<B: Book> Group<B> {
             return None;
         }
         let entries = if is_apart { vec![] } else { entries };
-        let mut replica = Replica::new(lane, group, reader, state, base, &entries);
+        let mut replica =
+            Replica::new(&mut lane.for_replica(), group, reader, state, base, &entries);
         replica.log_mut().has_checkpoint = has_checkpoint;
-        let mut ledger = Ledger::new(group, lane.config.topology.sharding, book, ledger_state);
+        let mut ledger = Ledger::new(group, lane.turn.config.topology.sharding, book, ledger_state);
         ledger.note(ledger.state.check_whole(&ledger.book));
         replica.log().is_damaged.set(is_apart || damage == Some(Damage::Log));
         let loaded = entries.last().map_or(index, |it| it.index);
         let mut group = Self {
             replica,
             ledger,
-            comparison: Comparison::new(loaded, lane.config.me.node, sources),
+            comparison: Comparison::new(loaded, lane.turn.config.me.node, sources),
             has_reported_breach: false,
             has_reported_disagreement: false,
             loaded_until: Some(loaded),
@@ -162,19 +165,20 @@ impl<B: Book> Group<B> {
     pub fn compact(&mut self, lane: &mut Lane, bytes: u64) {
         let keep_from = self.checkpoints.saved_index + 1;
         if let Some(below) = self.replica.log_mut().compact(bytes, keep_from) {
-            lane.counters.compactions += 1;
-            lane.write(self.id(), LogWrite::Compact(below));
+            lane.turn.counters.compactions += 1;
+            lane.turn.write(self.id(), LogWrite::Compact(below));
         }
     }
 
     /// The leader has offered a copy, because its log starts after `offered_index`.
     pub(super) fn fetch(&mut self, lane: &mut Lane, leader: NodeId, offered_index: u64) {
-        if let Some(from) = self.copying.offered(lane.now, leader, offered_index) {
-            lane.counters.fetches += 1;
-            lane.note(self.id(), self.replica.term(), "copying a checkpoint from a peer");
-            lane.effects.push(Effect::Fetch { group: self.id(), from });
-            if from == leader && self.copying.has_failed && self.copying.has_stalled(lane.now) {
-                self.replica.seek_copy(lane, leader);
+        if let Some(from) = self.copying.offered(lane.turn.now, leader, offered_index) {
+            lane.turn.counters.fetches += 1;
+            lane.turn.note(self.id(), self.replica.term(), "copying a checkpoint from a peer");
+            lane.turn.effects.push(Effect::Fetch { group: self.id(), from });
+            if from == leader && self.copying.has_failed && self.copying.has_stalled(lane.turn.now)
+            {
+                self.replica.seek_copy(&mut lane.for_replica(), leader);
             }
         }
     }
@@ -186,7 +190,14 @@ impl<B: Book> Group<B> {
             && self.comparison.is_borne_out
             && self.replica.has_rejoined();
         if is_sound && self.replica.log().has_checkpoint {
-            lane.send_to_replica(to, self.id(), ReplicaMessage::HasCopy, Default::default());
+            lane.replication.send_to_replica(
+                &lane.turn,
+                &mut lane.peers,
+                to,
+                self.id(),
+                ReplicaMessage::HasCopy,
+                Default::default(),
+            );
         } else if is_sound {
             self.replica.log().checkpoint_wanted.set(true);
         }
@@ -204,9 +215,10 @@ impl<B: Book> Group<B> {
     ) {
         let leader = self.replica.leader().map(ReplicaId::node);
         let is_from_leader = leader.is_some() && self.copying.asked == leader;
-        let may_be_lost = self.copying.asked.is_some_and(|it| self.replica.may_be_lost(lane, it));
+        let may_be_lost =
+            self.copying.asked.is_some_and(|it| self.replica.may_be_lost(lane.view(), it));
         let source = self.copying.asked;
-        self.copying.end_round(lane.now, progress, book.is_some() && !is_from_leader);
+        self.copying.end_round(lane.turn.now, progress, book.is_some() && !is_from_leader);
         self.copying.has_failed = book.is_none();
         let Some(mut book) = book else { return };
         let Some((base, state, mut sources)) = read_checkpoint(&book) else { return };
@@ -218,26 +230,26 @@ impl<B: Book> Group<B> {
         // But we may not have heard of the write-off, which went by what we had without this copy.
         let is_ours = (is_from_leader || base.applied.term == self.replica.term()) && !may_be_lost;
         if !self.copying.is_recent_enough(base.applied.index) || !is_ours {
-            lane.counters.fetches_outdated += 1;
+            lane.turn.counters.fetches_outdated += 1;
             return;
         }
         if state.check_whole(&book).is_err() {
-            lane.counters.wrong_copies += 1;
+            lane.turn.counters.wrong_copies += 1;
             let what = "refusing a copied checkpoint that does not match its own digests";
-            return lane.note(self.id(), self.replica.term(), what);
+            return lane.turn.note(self.id(), self.replica.term(), what);
         }
         install(&mut book);
-        lane.await_book(self.id());
+        lane.replication.await_book(&mut lane.turn, self.id());
         self.copying = Copying::default();
-        lane.counters.installs += 1;
-        lane.note(self.id(), self.replica.term(), "installed a copied checkpoint");
+        lane.turn.counters.installs += 1;
+        lane.turn.note(self.id(), self.replica.term(), "installed a copied checkpoint");
         // Only a checkpoint of our own can name the source of one that names none.
         let (saved_index, is_due) = (base.applied.index, sources.is_empty());
         self.checkpoints = Checkpoints { saved_index, is_due, ..Checkpoints::default() };
         sources.extend(source);
-        self.comparison.load(saved_index, lane.config.me.node, sources);
+        self.comparison.load(saved_index, lane.turn.config.me.node, sources);
         self.ledger = Ledger::new(self.id(), self.ledger.sharding, book, state);
-        self.replica.jump_to(lane, reader, base);
+        self.replica.jump_to(&mut lane.for_replica(), reader, base);
         self.replica.log_mut().has_checkpoint = true;
     }
 }
@@ -248,7 +260,7 @@ fn first_base(lane: &Lane, group: GroupId, state: &ReplicaState) -> Base {
     if state.commit < FOUNDING.index {
         return Base::default();
     }
-    let founders = &lane.config.topology.placement[group as usize].founders;
+    let founders = &lane.turn.config.topology.placement[group as usize].founders;
     let voters = founders.iter().map(|&node| ReplicaId::new(FOUNDING.index, node)).collect();
     Base {
         applied: FOUNDING,

@@ -12,14 +12,14 @@
 use std::collections::VecDeque;
 
 use meridian_model::NodeId;
+use meridian_protocol::ports::{Book, Breach};
+use meridian_protocol::timing;
+use meridian_protocol::wire::{Checksum, Digest, Digests, Message, ReplicaId, ReplicaMessage};
+use meridian_replication::replica::Likeness;
 use meridian_time::{Monotonic, Timestamp};
 
 use super::Group;
 use crate::lane::Lane;
-use crate::ports::{Book, Breach};
-use crate::replica::Likeness;
-use crate::timing;
-use crate::wire::{Checksum, Digest, Digests, Message, ReplicaId, ReplicaMessage};
 
 /// Replicas that are further apart than this many have nothing to compare until they are closer.
 const DIGESTS_KEPT: usize = 8;
@@ -172,9 +172,9 @@ impl<B: Book> Group<B> {
 
     /// Returns whether it did anything.
     pub(super) fn compare(&mut self, lane: &mut Lane) -> bool {
-        let is_due = lane.now >= self.comparison.due_at;
+        let is_due = lane.turn.now >= self.comparison.due_at;
         if is_due {
-            self.rest(lane.now);
+            self.rest(lane.turn.now);
         }
         self.take_breach_from_peers(lane);
         if is_due {
@@ -222,11 +222,11 @@ impl<B: Book> Group<B> {
             self.take_digest();
         }
         for member in self.replica.members.all().filter(|member| member.node() != from.node()) {
-            if let Some(to) = lane.endpoint(member.node(), group) {
+            if let Some(to) = lane.turn.endpoint(member.node(), group) {
                 let list = self.comparison.own.iter().copied().collect();
                 let copied_from = self.comparison.copied_from.clone();
                 let digests = Box::new(Digests { from, term, list, copied_from, breach });
-                lane.send(to, Message::Digests { group, digests });
+                lane.peers.send(to, Message::Digests { group, digests });
             }
         }
     }
@@ -240,7 +240,7 @@ impl<B: Book> Group<B> {
         message: &ReplicaMessage,
         theirs: Option<Checksum>,
     ) -> bool {
-        let likeness = self.replica.compare_log(lane, node, message, theirs);
+        let likeness = self.replica.compare_log(&mut lane.for_replica(), node, message, theirs);
         if likeness == Likeness::Overruled && self.comparison.outvoted_at.is_none() {
             self.outvote(lane);
         }
@@ -257,7 +257,7 @@ impl<B: Book> Group<B> {
     /// The quarantine keeps only the last checkpoint, so one is saved first. Returns whether it was outvoted.
     fn give_up_if_outvoted(&mut self, lane: &mut Lane) -> bool {
         let Some(index) = self.comparison.outvoted_at else { return false };
-        self.replica.step_down(lane);
+        self.replica.step_down(&mut lane.for_replica());
         if self.checkpoints.has_saved(index) {
             self.ledger.note(Err("its history differs from that of a majority of its group"));
         }
@@ -276,21 +276,25 @@ impl<B: Book> Group<B> {
         match finding.map(|it| it.1) {
             None => {}
             Some(Finding::Agreed) => {
-                lane.counters.digests_agreed += 1;
+                lane.turn.counters.digests_agreed += 1;
                 comparison.tied_since = None;
                 if std::mem::take(&mut comparison.is_disputed) {
-                    lane.note(group, term, "a majority has the same digest, so it serves again");
+                    lane.turn.note(
+                        group,
+                        term,
+                        "a majority has the same digest, so it serves again",
+                    );
                 }
             }
             Some(Finding::Outvoted) => self.outvote(lane),
             Some(Finding::Tied) => {
                 // The deciding digest may be on its way.
-                let since = *comparison.tied_since.get_or_insert(lane.now);
-                if lane.now - since > timing::COMPARING && !comparison.is_disputed {
+                let since = *comparison.tied_since.get_or_insert(lane.turn.now);
+                if lane.turn.now - since > timing::COMPARING && !comparison.is_disputed {
                     comparison.is_disputed = true;
-                    lane.counters.disputes += 1;
+                    lane.turn.counters.disputes += 1;
                     let what = "not serving: its digest differs from a voter's, with no majority";
-                    lane.note(group, term, what);
+                    lane.turn.note(group, term, what);
                     self.stop_serving(lane, None);
                 }
             }

@@ -6,10 +6,9 @@
 //! leader sends nothing either, its link to us may be cut, and a follower that offers is tried in turn with it.
 
 use meridian_model::NodeId;
+use meridian_protocol::ports::{COPY_BYTES_PER_SECOND, CopyProgress};
+use meridian_protocol::timing;
 use meridian_time::{Monotonic, Span};
-
-use crate::ports::{COPY_BYTES_PER_SECOND, CopyProgress};
-use crate::timing;
 
 /// A follower may for ever save further back than its leader's log reaches. So many rounds are enough
 /// for millions of checkpoints, if a copy is four times as fast as history grows.

@@ -12,17 +12,20 @@ mod quarantine;
 mod room;
 mod set;
 
+use meridian_commit::leader::{Leader, Tenure};
+use meridian_commit::ledger::{Draft, Ledger, Memory, PrepareNumber, Prepared};
 use meridian_model::limits::BULK_WALLETS;
 use meridian_model::{Endpoint, GroupId, NodeId, WalletId};
+use meridian_protocol::ports::{
+    Book, BookSize, Damage, GroupStatus, PagingIn, Read, Role, Safeguard,
+};
+use meridian_protocol::wire::{Answer, Finding, LedgerMessage, Message, Query, ReplicaId, Vote};
+use meridian_protocol::{Caller, timing};
+use meridian_replication::Books;
+use meridian_replication::replica::{self, Replica};
 use meridian_time::{ERROR_BOUND_MAX, Timestamp};
 
-use crate::lane::{Books, Caller, Lane};
-use crate::leader::{Leader, Tenure};
-use crate::ledger::{Draft, Ledger, Memory, PrepareNumber, Prepared};
-use crate::ports::{Book, BookSize, Damage, GroupStatus, PagingIn, Read, Role, Safeguard};
-use crate::replica::{self, Replica};
-use crate::timing;
-use crate::wire::{Answer, Finding, LedgerMessage, Message, Query, ReplicaId, Vote};
+use crate::lane::Lane;
 use checkpoints::Checkpoints;
 #[cfg(feature = "sabotage")]
 pub use checkpoints::decode_checkpoint;
@@ -74,7 +77,7 @@ impl<B: Book> Group<B> {
     fn leader<'a>(&'a mut self, lane: &'a mut Lane) -> Option<Leader<'a, B>> {
         let tenure = self.tenure.as_mut().filter(|_| self.ledger.flaw.is_none())?;
         tenure.announced_ahead = self.replica.announced_ahead();
-        Some(Leader { tenure, ledger: &mut self.ledger, lane })
+        Some(Leader { tenure, ledger: &mut self.ledger, lane: lane.for_leader() })
     }
 
     /// Whether anything may be answered from its ledger.
@@ -88,33 +91,40 @@ impl<B: Book> Group<B> {
         if let LedgerMessage::Ask { call, stamp, query, .. } = message
             && let Some(answer) = self.read_safe(lane, *stamp, query)
         {
-            return lane.answer(Caller { front: from, call: *call }, self.id(), *stamp, answer);
+            return lane.order.answer(
+                &mut lane.peers,
+                Caller { front: from, call: *call },
+                self.id(),
+                *stamp,
+                answer,
+            );
         }
         let group = self.id();
         if let (LedgerMessage::Vet(vet), None) = (message, &self.tenure) {
-            if self.is_sound() && vet.passes(&self.ledger) {
-                return vet.answer(lane, from, group, Finding::Valid);
+            if self.is_sound() && self.ledger.passes(vet) {
+                return lane.for_leader().answer_vet(vet, from, group, Finding::Valid);
             }
-            vet.answer(lane, from, group, Finding::Unsure);
+            lane.for_leader().answer_vet(vet, from, group, Finding::Unsure);
         }
         // P4: without a clock we start nothing. Finishing what others decided needs none.
         let starts_work = matches!(message, LedgerMessage::Ask { .. } | LedgerMessage::Prepare(_));
         self.has_far_guest |=
-            matches!(message, LedgerMessage::Prepare(_)) && !lane.is_in_our_region(from.node);
+            matches!(message, LedgerMessage::Prepare(_)) && !lane.turn.is_in_our_region(from.node);
         if matches!(message, LedgerMessage::WhoLeads) {
             if self.askers.len() < ASKERS_MAX && !self.askers.contains(&from) {
                 self.askers.push(from);
             }
-        } else if starts_work && lane.clock.is_err() {
+        } else if starts_work && lane.order.clock.is_err() {
             turn_away(lane, from, group, None, message);
         } else if let Some(mut leader) = self.leader(lane) {
             leader.receive(from, message);
             if self.tenure.as_ref().is_some_and(|tenure| tenure.batch_is_full()) {
                 self.propose(lane);
             }
-        } else if self.replica.is_taking_over(lane) && self.kept.len() < lane.config.limits.requests
+        } else if self.replica.is_taking_over(lane.view())
+            && self.kept.len() < lane.turn.config.limits.requests
         {
-            lane.counters.messages_kept += 1;
+            lane.turn.counters.messages_kept += 1;
             self.kept.push((from, message.clone()));
         } else {
             turn_away(lane, from, group, self.replica.heir(), message);
@@ -201,7 +211,7 @@ impl<B: Book> Group<B> {
     fn read_safe(&mut self, lane: &mut Lane, at: Timestamp, query: &Query) -> Option<Answer> {
         let (None, Query::Balances { wallets, .. }) = (&self.tenure, query) else { return None };
         let answer = self.safe_at(at).filter(|_| !query.is_strong())?.balances(wallets, at).ok()?;
-        lane.counters.reads_from_followers += 1;
+        lane.turn.counters.reads_from_followers += 1;
         Some(answer)
     }
 
@@ -211,8 +221,8 @@ impl<B: Book> Group<B> {
         }
         // To the leader this is a lost append: it goes on with the others, and sends it again.
         // Heartbeats and votes still pass, so a stuck store causes no election.
-        if !message.entries.is_empty() && lane.books == Books::Stuck {
-            lane.counters.appends_refused += 1;
+        if !message.entries.is_empty() && lane.replication.books == Books::Stuck {
+            lane.turn.counters.appends_refused += 1;
             return;
         }
         if self.replica.is_overruled_by(&message) {
@@ -221,7 +231,7 @@ impl<B: Book> Group<B> {
             return;
         }
         let offered_index = message.index;
-        if let Some(leader) = self.replica.step(lane, message) {
+        if let Some(leader) = self.replica.step(&mut lane.for_replica(), message) {
             self.fetch(lane, leader, offered_index);
         }
         self.end_lost_tenure(lane);
@@ -230,15 +240,18 @@ impl<B: Book> Group<B> {
     pub fn peer_restarted(&mut self, lane: &mut Lane, node: NodeId) {
         self.replica.peer_restarted(node);
         // It takes every group to be led by the first in line, and for some that is the node itself.
-        if self.tenure.is_some() && lane.clock.is_ok() {
-            lane.announce_to(node, self.id(), self.replica.term());
+        if self.tenure.is_some() && lane.order.clock.is_ok() {
+            lane.peers.announce_to(&lane.turn, node, self.id(), self.replica.term());
         }
     }
 
     /// For a lane that has missed some of our frames. Its next question would go to the old leader.
     pub fn announce_again(&self, lane: &mut Lane, to: Endpoint) {
-        if self.tenure.is_some() && lane.clock.is_ok() && self.replica.is_newly_elected(lane) {
-            lane.send(to, Message::Leading { group: self.id(), term: self.replica.term() });
+        if self.tenure.is_some()
+            && lane.order.clock.is_ok()
+            && self.replica.is_newly_elected(lane.view())
+        {
+            lane.peers.send(to, Message::Leading { group: self.id(), term: self.replica.term() });
         }
     }
 
@@ -257,14 +270,14 @@ impl<B: Book> Group<B> {
     /// Ends the tenure if there is one, and returns its last records.
     fn resign(&mut self, lane: &mut Lane, heir: Option<NodeId>) -> Option<Draft> {
         let tenure = &mut self.tenure.take()?;
-        Some(Leader { tenure, ledger: &mut self.ledger, lane }.resign(heir))
+        Some(Leader { tenure, ledger: &mut self.ledger, lane: lane.for_leader() }.resign(heir))
     }
 
     /// Ends the tenure if there is one, although the replica still leads.
     fn stop_serving(&mut self, lane: &mut Lane, heir: Option<NodeId>) {
         let mut last_records = self.resign(lane, heir).unwrap_or_default();
-        while last_records.len() > 0 {
-            self.replica.propose(lane, last_records.take());
+        while !last_records.is_empty() {
+            self.replica.propose(&mut lane.for_replica(), last_records.take());
         }
     }
 
@@ -277,41 +290,45 @@ impl<B: Book> Group<B> {
     fn receive_kept_again(&mut self, lane: &mut Lane) {
         let group = self.id();
         let kept = std::mem::take(&mut self.kept).into_iter();
-        lane.inbox.extend(kept.map(|(from, message)| (from, Message::Ledger { group, message })));
+        lane.peers
+            .inbox
+            .extend(kept.map(|(from, message)| (from, Message::Ledger { group, message })));
     }
 
     fn begin_tenure_if_due(&mut self, lane: &mut Lane) {
         // Waiting out the old lease is not what makes it safe: the floor does. But stamps far ahead
         // of the clock would hold up every reply that depends on them, in every group they reach.
         let waited = |latest| {
-            self.ledger.state.lease_end < latest + ERROR_BOUND_MAX || !lane.keeps(Safeguard::Lease)
+            self.ledger.state.lease_end < latest + ERROR_BOUND_MAX
+                || !lane.turn.keeps(Safeguard::Lease)
         };
         if self.tenure.is_none()
             && self.replica.is_established()
             && !self.replica.is_removing_the_lost()
             && self.is_trusted()
-            && lane.clock.map_or(true, |own| waited(own.latest))
+            && lane.order.clock.map_or(true, |own| waited(own.latest))
         {
-            lane.counters.tenures += 1;
-            lane.routes.learn(self.id(), lane.config.me);
-            if lane.clock.is_ok() {
-                lane.announce(self.id(), self.replica.term());
+            lane.turn.counters.tenures += 1;
+            lane.peers.routes.learn(self.id(), lane.turn.config.me);
+            if lane.order.clock.is_ok() {
+                lane.peers.announce(&lane.turn, self.id(), self.replica.term());
             }
-            let mut tenure = Tenure::begin(self.replica.term(), &mut self.ledger, lane);
+            let mut tenure =
+                Tenure::begin(self.replica.term(), &mut self.ledger, lane.for_leader());
             if self.loaded_until.take().is_some() {
                 tenure.compare_urgently();
             }
-            self.tenure.insert(tenure).lacks_disk_room = self.replica.lacks_disk_room(lane);
+            self.tenure.insert(tenure).lacks_disk_room = self.replica.lacks_disk_room(lane.view());
         }
     }
 
     /// Applies what is committed, and sends and writes what Raft has ready.
     pub fn advance(&mut self, lane: &mut Lane) {
         if !self.check_for_damage(lane) {
-            return self.replica.advance_withdrawn(lane);
+            return self.replica.advance_withdrawn(&mut lane.for_replica());
         }
         if self.replica.has_ready() {
-            for entry in self.replica.advance(lane) {
+            for entry in self.replica.advance(&mut lane.for_replica()) {
                 self.checkpoints.unsaved_bytes += replica::cost(entry.data.len());
                 if self.replica.apply(&entry) && self.ledger.flaw.is_none() {
                     let closed = self.ledger.state.closed;
@@ -330,19 +347,21 @@ impl<B: Book> Group<B> {
                 }
             }
             self.replica.evict();
-            lane.past.raise(self.ledger.state.closed - timing::LOGGED_AHEAD_MAX);
+            lane.order.past.raise(self.ledger.state.closed - timing::LOGGED_AHEAD_MAX);
             if self.check_for_damage(lane) {
                 self.tell_of_breach(lane);
             }
         }
         self.begin_tenure_if_due(lane);
-        if !self.kept.is_empty() && (self.tenure.is_some() || !self.replica.is_taking_over(lane)) {
+        if !self.kept.is_empty()
+            && (self.tenure.is_some() || !self.replica.is_taking_over(lane.view()))
+        {
             self.receive_kept_again(lane);
         }
-        if self.tenure.is_some() && lane.clock.is_ok() {
+        if self.tenure.is_some() && lane.order.clock.is_ok() {
             let (group, term) = (self.id(), self.replica.term());
             for asker in self.askers.drain(..) {
-                lane.send(asker, Message::Leading { group, term });
+                lane.peers.send(asker, Message::Leading { group, term });
             }
         }
     }
@@ -353,13 +372,17 @@ impl<B: Book> Group<B> {
         let (participant, prepared) = (self.id(), &self.ledger.state.prepared);
         let open = (first..prepared.next_number()).filter_map(|number| prepared.get(number));
         for &Prepared { attempt, .. } in open.filter(|it| it.attempt.owner != participant) {
-            let coordinator = lane.routes.leader(attempt.owner);
-            if let Some(to) = coordinator.filter(|to| lane.is_in_our_region(to.node))
+            let coordinator = lane.peers.routes.leader(attempt.owner);
+            if let Some(to) = coordinator.filter(|to| lane.turn.is_in_our_region(to.node))
                 && let Memory::Prepared(stamp) = self.ledger.state.visitors.recall(attempt)
             {
-                lane.counters.votes_from_followers += 1;
+                lane.turn.counters.votes_from_followers += 1;
                 let (serial, vote) = (attempt.serial, Vote::Prepared(stamp));
-                lane.tell(to, attempt.owner, LedgerMessage::Vote { serial, participant, vote });
+                lane.peers.tell(
+                    to,
+                    attempt.owner,
+                    LedgerMessage::Vote { serial, participant, vote },
+                );
             }
         }
     }
@@ -376,8 +399,8 @@ impl<B: Book> Group<B> {
     }
 
     pub fn propose(&mut self, lane: &mut Lane) {
-        while let Some(entry) = self.tenure.as_mut().and_then(|it| it.take_batch(lane.now)) {
-            self.replica.propose(lane, entry);
+        while let Some(entry) = self.tenure.as_mut().and_then(|it| it.take_batch(lane.turn.now)) {
+            self.replica.propose(&mut lane.for_replica(), entry);
             let is_last = !self.tenure.as_ref().is_some_and(|it| it.has_proposal());
             if is_last && std::mem::take(&mut self.has_far_guest) {
                 self.replica.announce_when_saved();
@@ -400,41 +423,41 @@ impl<B: Book> Group<B> {
 
     /// Returns whether it did anything. `handovers` is how many more the lane allows in this tick.
     pub fn tick(&mut self, lane: &mut Lane, handovers: &mut usize) -> bool {
-        self.is_disk_stalled = lane.is_disk_stalled();
+        self.is_disk_stalled = lane.replication.is_disk_stalled(&lane.turn);
         if let Some(tenure) = &mut self.tenure {
-            tenure.lacks_disk_room = self.replica.lacks_disk_room(lane);
+            tenure.lacks_disk_room = self.replica.lacks_disk_room(lane.view());
         }
         let mut has_compared = false;
         if self.check_for_damage(lane) {
-            self.follow_checkpoint(lane.now);
+            self.follow_checkpoint(lane.turn.now);
             self.report_breach(lane);
             has_compared = self.compare(lane) | self.check_agreement(lane);
         }
-        if !self.replica.tick(lane) {
+        if !self.replica.tick(&mut lane.for_replica()) {
             return has_compared;
         }
         if let Some(term) = self.tenure.as_ref().and_then(|it| it.term_to_pass) {
-            self.replica.pass_given_up_term(lane, term);
+            self.replica.pass_given_up_term(&mut lane.for_replica(), term);
         }
         self.end_lost_tenure(lane);
         if self.tenure.is_none() {
             if self.is_trusted() {
-                self.replica.remove_the_lost(lane);
+                self.replica.remove_the_lost(&mut lane.for_replica());
             }
             return true;
         }
         let book = &self.ledger.book;
         let size = || BookSize { wallets: book.wallets(), bytes: book.saved_bytes() };
-        self.replica.prepare_relief(lane, size);
-        if let Some((change, replica)) = self.replica.next_change(lane) {
-            self.replica.propose_change(lane, change, replica);
+        self.replica.prepare_relief(&mut lane.for_replica(), size);
+        if let Some((change, replica)) = self.replica.next_change(&mut lane.for_replica()) {
+            self.replica.propose_change(&mut lane.for_replica(), change, replica);
         } else if *handovers > 0
-            && self.replica.may_hand_over(lane)
-            && let Some(successor) = self.replica.successor(lane)
+            && self.replica.may_hand_over(lane.view())
+            && let Some(successor) = self.replica.successor(lane.view())
         {
             *handovers -= 1;
             self.stop_serving(lane, Some(successor.node()));
-            self.replica.hand_over(lane, successor);
+            self.replica.hand_over(&mut lane.for_replica(), successor);
         }
         true
     }
@@ -443,8 +466,10 @@ impl<B: Book> Group<B> {
         let replica = &self.replica;
         let role = match () {
             // An operator may write off a damaged replica, so it must stay damaged across a crash.
-            () if self.damage.is_some() && !lane.awaits_book(self.id()) => Role::Damaged,
-            () if self.tenure.is_some() && lane.clock.is_ok() => Role::Leader,
+            () if self.damage.is_some() && !lane.replication.awaits_book(self.id()) => {
+                Role::Damaged
+            }
+            () if self.tenure.is_some() && lane.order.clock.is_ok() => Role::Leader,
             () if replica.leads() => Role::Elected,
             () if replica.is_recovering() => Role::Recovering,
             () if !replica.has_rejoined() || self.copying.asked.is_some() => Role::CatchingUp,
@@ -464,19 +489,19 @@ impl<B: Book> Group<B> {
             saved_index: replica.saved_index(),
             voters: nodes(&replica.members.voters),
             learners: nodes(&replica.members.learners),
-            stand_ins: replica.stand_ins(lane).map(|it| it.replica.node()).collect(),
+            stand_ins: replica.stand_ins(lane.view()).map(|it| it.replica.node()).collect(),
             written_off: replica.members.written_off.iter().map(|it| it.0.node()).collect(),
-            unheard_voters: replica.unheard_voters(lane),
-            lost_voter: replica.lost_voter(lane).map(ReplicaId::node),
+            unheard_voters: replica.unheard_voters(lane.view()),
+            lost_voter: replica.lost_voter(lane.view()).map(ReplicaId::node),
             logged_epoch: replica.members.epoch,
-            waiting_for: replica.waiting_for(lane),
+            waiting_for: replica.waiting_for(lane.view()),
             view: replica.view(),
             ruling: replica.ruling(),
             wallets: self.ledger.book.wallets(),
             saved_bytes: self.ledger.book.saved_bytes(),
             open_prepares: self.ledger.state.prepared.len(),
             records: self.ledger.records_applied,
-            on_loan: role == Role::Leader && replica.is_on_loan(lane),
+            on_loan: role == Role::Leader && replica.is_on_loan(lane.view()),
             is_disputed: self.comparison.is_disputed,
             lacks_disk_room: self.tenure.as_ref().is_some_and(|it| it.lacks_disk_room),
             breach: self.ledger.state.breach,
@@ -485,8 +510,8 @@ impl<B: Book> Group<B> {
             half_applied: self.ledger.state.agreement.half_applied.len(),
             is_comparing: self.tenure.as_ref().is_some_and(|it| it.is_comparing()),
             is_stalled: match &self.tenure {
-                Some(tenure) => tenure.backlog(lane.now) > timing::COMMIT_OVERDUE,
-                None => replica.is_unled(lane),
+                Some(tenure) => tenure.backlog(lane.turn.now) > timing::COMMIT_OVERDUE,
+                None => replica.is_unled(lane.view()),
             },
         }
     }
@@ -504,10 +529,16 @@ pub fn turn_away(
         LedgerMessage::WhoLeads | LedgerMessage::Vetted { .. } | LedgerMessage::Vote { .. } => {}
         LedgerMessage::Ask { call, stamp, .. } => {
             if heir.is_some() {
-                lane.send(from, Message::NotLeading { group, heir });
+                lane.peers.send(from, Message::NotLeading { group, heir });
             }
-            lane.answer(Caller { front: from, call }, group, stamp, Answer::NotLeader);
+            lane.order.answer(
+                &mut lane.peers,
+                Caller { front: from, call },
+                group,
+                stamp,
+                Answer::NotLeader,
+            );
         }
-        _ => lane.send(from, Message::NotLeading { group, heir }),
+        _ => lane.peers.send(from, Message::NotLeading { group, heir }),
     }
 }

@@ -7,12 +7,12 @@
 //! kept for good, since it may have been the right one.
 
 use meridian_model::GroupId;
+use meridian_protocol::ports::{Book, Damage, Disk, Effect};
+use meridian_protocol::timing;
+use meridian_protocol::wire::{Members, Poll, ReplicaId, ReplicaMessage};
 
 use super::{Group, Groups};
 use crate::lane::{Lane, Quarantined};
-use crate::ports::{Book, Damage, Disk, Effect};
-use crate::timing;
-use crate::wire::{Members, Poll, ReplicaId, ReplicaMessage};
 
 impl<B: Book> Group<B> {
     /// It is durable before any peer is told, so a restart does not bring back a replica that was given up.
@@ -23,13 +23,13 @@ impl<B: Book> Group<B> {
         }
         self.damage = Some(damage);
         self.ledger.book.quarantine(damage);
-        lane.await_book(self.id());
-        self.replica.withdraw(lane);
+        lane.replication.await_book(&mut lane.turn, self.id());
+        self.replica.withdraw(&mut lane.for_replica());
         self.dissolve(lane);
         self.checkpoints = Default::default();
         await_repair(lane, self.id(), damage);
-        lane.counters.replicas_damaged += 1;
-        lane.effects.push(Effect::Quarantined { group: self.id(), damage });
+        lane.turn.counters.replicas_damaged += 1;
+        lane.turn.effects.push(Effect::Quarantined { group: self.id(), damage });
     }
 
     /// Acts on what a read, the store's threads or the ledger have found. Returns whether it is sound.
@@ -39,8 +39,8 @@ impl<B: Book> Group<B> {
         if let Some(damage) = self.ledger.book.damage().or_else(in_log) {
             self.quarantine(lane, damage);
         } else if let Some(flaw) = self.ledger.flaw.filter(|_| self.damage.is_none()) {
-            lane.counters.flawed_ledgers += 1;
-            lane.note(self.id(), self.replica.term(), flaw);
+            lane.turn.counters.flawed_ledgers += 1;
+            lane.turn.note(self.id(), self.replica.term(), flaw);
             self.quarantine(lane, Damage::Diverged);
         }
         self.damage.is_none()
@@ -50,7 +50,7 @@ impl<B: Book> Group<B> {
 impl<D: Disk> Groups<D> {
     /// What an earlier life of the node put in quarantine.
     pub(super) fn recall_quarantined(&self, lane: &mut Lane) {
-        let (me, topology) = (lane.config.me, &lane.config.topology);
+        let (me, topology) = (lane.turn.config.me, &lane.turn.config.topology);
         let ours = (0..topology.sharding.groups).filter(|&id| topology.endpoint(me.node, id) == me);
         let found: Vec<_> =
             ours.filter_map(|id| Some((id, self.disk().quarantined(id)?))).collect();
@@ -70,10 +70,12 @@ impl<D: Disk> Groups<D> {
                 }
                 // No replica will come here to tell, so the others are asked.
                 None if !is_wanted(lane, id) => {
-                    let from = ReplicaId::new(0, lane.config.me.node);
+                    let from = ReplicaId::new(0, lane.turn.config.me.node);
                     let poll = Poll { from, is_recovering: false, round: 0, claim: None };
-                    for node in lane.config.topology.placement[id as usize].wanted.clone() {
-                        lane.send_to_replica(
+                    for node in lane.turn.config.topology.placement[id as usize].wanted.clone() {
+                        lane.replication.send_to_replica(
+                            &lane.turn,
+                            &mut lane.peers,
                             node,
                             id,
                             ReplicaMessage::Poll(poll),
@@ -98,29 +100,33 @@ impl<D: Disk> Groups<D> {
     fn end_quarantine(&mut self, lane: &mut Lane, id: GroupId, keeps_files: bool) {
         let has_diverged =
             lane.quarantined.remove(&id).is_some_and(|it| it.damage == Damage::Diverged);
-        lane.counters.replicas_repaired += 1;
+        lane.turn.counters.replicas_repaired += 1;
         if keeps_files || has_diverged {
             let what = match keeps_files {
                 true => "the damaged replica is repaired; its files stay, because of a write-off",
                 false => "the replica that differed is repaired; its files stay",
             };
-            lane.note(id, 0, what);
+            lane.turn.note(id, 0, what);
             return self.disk().preserve_quarantined(id);
         }
-        lane.note(id, 0, "the damaged replica is repaired, so its old files go");
+        lane.turn.note(id, 0, "the damaged replica is repaired, so its old files go");
         self.disk().discard_quarantined(id);
     }
 }
 
 fn await_repair(lane: &mut Lane, id: GroupId, damage: Damage) {
-    let overdue_at = Some(lane.now + timing::REPAIR_OVERDUE);
+    let overdue_at = Some(lane.turn.now + timing::REPAIR_OVERDUE);
     lane.quarantined.insert(id, Quarantined { damage, overdue_at });
 }
 
 fn note_if_overdue(lane: &mut Lane, id: GroupId) {
-    let is_due = |it: &mut Quarantined| it.overdue_at.take_if(|at| *at <= lane.now).is_some();
+    let is_due = |it: &mut Quarantined| it.overdue_at.take_if(|at| *at <= lane.turn.now).is_some();
     if lane.quarantined.get_mut(&id).is_some_and(is_due) {
-        lane.note(id, 0, "no repair has begun: no sound majority of the group is within reach");
+        lane.turn.note(
+            id,
+            0,
+            "no repair has begun: no sound majority of the group is within reach",
+        );
     }
 }
 
@@ -131,10 +137,10 @@ fn may_hold_what_was_given_up(members: &Members) -> bool {
 }
 
 fn is_wanted(lane: &Lane, id: GroupId) -> bool {
-    lane.config.topology.placement[id as usize].wanted.contains(&lane.config.me.node)
+    lane.turn.config.topology.placement[id as usize].wanted.contains(&lane.turn.config.me.node)
 }
 
 fn is_whole(lane: &Lane, id: GroupId, members: &Members) -> bool {
-    let wanted = &lane.config.topology.placement[id as usize].wanted;
+    let wanted = &lane.turn.config.topology.placement[id as usize].wanted;
     wanted.iter().all(|&node| members.voters.iter().any(|voter| voter.node() == node))
 }

@@ -4,17 +4,19 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
 
+use meridian_links::Examination;
 use meridian_model::{Endpoint, GroupId};
+use meridian_protocol::ports::{Damage, Disk, Incarnations, LogWrite, ReplicaState, Stored};
+use meridian_protocol::timing;
+use meridian_protocol::wire::{Checksum, ReplicaId, ReplicaMessage};
+use meridian_replication::Books;
+use meridian_replication::replica::{EntryReader, vetting};
 use meridian_time::{Monotonic, Span};
 use raft::eraftpb::MessageType;
 
 use super::checking::Checking;
 use super::{Copying, Group};
-use crate::lane::{Books, Examination, Lane};
-use crate::ports::{Damage, Disk, Incarnations, LogWrite, ReplicaState, Stored};
-use crate::replica::{EntryReader, vetting};
-use crate::timing;
-use crate::wire::{Checksum, ReplicaId, ReplicaMessage};
+use crate::lane::Lane;
 
 /// In times the limit: what a slow store has yet to save. Leaders refuse work at three.
 const BACKLOGS: [(u64, Books); 3] =
@@ -46,7 +48,7 @@ impl<D: Disk> Groups<D> {
                 let read = if at_hand { D::entries_at_hand } else { D::entries };
                 read(&lock(&shared), group, low, high, max)
             }),
-            groups: (0..lane.config.topology.sharding.groups).map(|_| None).collect(),
+            groups: (0..lane.turn.config.topology.sharding.groups).map(|_| None).collect(),
             hosted: vec![],
             stirred: vec![],
             lingering: vec![],
@@ -74,7 +76,7 @@ impl<D: Disk> Groups<D> {
 
     fn drop_replica(&mut self, lane: &mut Lane, id: GroupId, why: &'static str) {
         // It would not get done, and whatever called for it will come again.
-        if lane.may_disk_hang() {
+        if lane.replication.may_disk_hang(&lane.turn) {
             return;
         }
         let Some(mut group) = self.groups[id as usize].take() else { return };
@@ -85,12 +87,12 @@ impl<D: Disk> Groups<D> {
     }
 
     fn erase(&mut self, lane: &mut Lane, id: GroupId, why: &'static str) {
-        lane.counters.replicas_destroyed += 1;
-        lane.end_life_of(id);
-        lane.note(id, 0, why);
+        lane.turn.counters.replicas_destroyed += 1;
+        lane.replication.end_life_of(id);
+        lane.turn.note(id, 0, why);
         lock(&self.disk).reset(id);
-        lane.await_book(id);
-        lane.write(id, LogWrite::Clear);
+        lane.replication.await_book(&mut lane.turn, id);
+        lane.turn.write(id, LogWrite::Clear);
     }
 
     pub(super) fn disk(&self) -> std::sync::MutexGuard<'_, D> {
@@ -123,7 +125,7 @@ impl<D: Disk> Groups<D> {
 
     /// Whether the cluster file wants a replica on this lane that is not here.
     pub fn lack_any(&self, lane: &Lane) -> bool {
-        let (me, topology) = (lane.config.me, &lane.config.topology);
+        let (me, topology) = (lane.turn.config.me, &lane.turn.config.topology);
         (0..).zip(&topology.placement).any(|(id, it)| {
             it.wanted.contains(&me.node)
                 && topology.endpoint(me.node, id) == me
@@ -180,15 +182,15 @@ impl<D: Disk> Groups<D> {
 
     pub fn note_writers(&mut self, lane: &Lane) {
         let states =
-            lane.batch.writes.iter().filter(|(_, write)| matches!(write, LogWrite::State(_)));
-        self.writing.extend(states.map(|&(id, _)| (lane.batch.number, id)));
+            lane.turn.batch.writes.iter().filter(|(_, write)| matches!(write, LogWrite::State(_)));
+        self.writing.extend(states.map(|&(id, _)| (lane.turn.batch.number, id)));
     }
 
     pub fn persisted(&mut self, lane: &mut Lane, batch: u64) {
-        lane.unsynced.confirm(batch, lane.now);
+        lane.replication.unsynced.confirm(batch, lane.turn.now);
         while let Some((_, id)) = self.writing.pop_front_if(|(number, _)| *number <= batch) {
             if let Some(group) = self.stir(id) {
-                group.replica.persisted(lane, batch);
+                group.replica.persisted(&mut lane.for_replica(), batch);
             }
         }
     }
@@ -197,7 +199,7 @@ impl<D: Disk> Groups<D> {
         let (reader, disk) = (self.reader.clone(), self.disk.clone());
         if let Some(group) = self.stir(id) {
             // To install it would only silence the replica. It stays staged for the next round.
-            let book = book.filter(|_| !lane.may_disk_hang());
+            let book = book.filter(|_| !lane.replication.may_disk_hang(&lane.turn));
             let progress = lock(&disk).copy_progress(id);
             group.fetched(lane, reader, book, progress, |book| lock(&disk).install(id, book));
         }
@@ -211,21 +213,28 @@ impl<D: Disk> Groups<D> {
         message: ReplicaMessage,
         (theirs, checksum): (&Incarnations, Option<Checksum>),
     ) {
-        if !vetting::is_well_formed(&message, from.node, lane.config.me.node) {
-            return vetting::refuse(lane, id);
+        if !vetting::is_well_formed(&message, from.node, lane.turn.config.me.node) {
+            return vetting::refuse(&mut lane.for_replica(), id);
         }
-        if lane.awaits_book(id) {
+        if lane.replication.awaits_book(id) {
             return;
         }
         if let ReplicaMessage::SeekRoom(size) = message
             && self.offer_room(lane, id, size)
         {
-            lane.send_to_replica(from.node, id, ReplicaMessage::HasRoom, Incarnations::default());
+            lane.replication.send_to_replica(
+                &lane.turn,
+                &mut lane.peers,
+                from.node,
+                id,
+                ReplicaMessage::HasRoom,
+                Incarnations::default(),
+            );
         }
         let Some(group) = self.stir(id) else {
             return self.receive_vacant(lane, from, id, message);
         };
-        let is_accepted = group.replica.accepts(lane, from.node, theirs)
+        let is_accepted = group.replica.accepts(&mut lane.for_replica(), from.node, theirs)
             && group.has_same_log(lane, from.node, &message, checksum);
         group.end_lost_tenure(lane);
         let (me, replica) = (group.replica.id, &mut group.replica);
@@ -245,19 +254,23 @@ impl<D: Disk> Groups<D> {
                 );
             }
             ReplicaMessage::Saved { to, end } if to == me => replica.leader_saved(end),
-            ReplicaMessage::Poll(poll) => replica.polled(lane, poll),
+            ReplicaMessage::Poll(poll) => replica.polled(&mut lane.for_replica(), poll),
             ReplicaMessage::Report(report) => {
-                replica.reported(lane, *report, theirs);
-                if replica.may_be_erased(lane) {
+                replica.reported(&mut lane.for_replica(), *report, theirs);
+                if replica.may_be_erased(lane.view()) {
                     self.drop_replica(lane, id, "dropping a replica that its group has removed");
-                } else if replica.is_in_the_way(lane) {
+                } else if replica.is_in_the_way(lane.view()) {
                     group.quarantine(lane, Damage::Diverged);
                 }
             }
-            ReplicaMessage::NoCopy(answer) => replica.has_no_copy(lane, from.node, answer),
-            ReplicaMessage::Vouch { to, entry } if replica.is_vouched_for(lane, to, theirs) => {
+            ReplicaMessage::NoCopy(answer) => {
+                replica.has_no_copy(&mut lane.for_replica(), from.node, answer)
+            }
+            ReplicaMessage::Vouch { to, entry }
+                if replica.is_vouched_for(lane.view(), to, theirs) =>
+            {
                 if group.damage.is_none() {
-                    replica.vouched(lane, entry);
+                    replica.vouched(&mut lane.for_replica(), entry);
                 } else {
                     // A majority have all that it ever acknowledged, and the leader will fill it anew.
                     self.drop_replica(lane, id, "dropping a replica that is damaged");
@@ -266,7 +279,7 @@ impl<D: Disk> Groups<D> {
             ReplicaMessage::Vacant { member, disk_room } => {
                 group.fill_vacancy(lane, member, disk_room)
             }
-            ReplicaMessage::HasRoom => replica.has_room(lane, from.node),
+            ReplicaMessage::HasRoom => replica.has_room(lane.view(), from.node),
             ReplicaMessage::SeekCopy => group.offer_copy(lane, from.node),
             ReplicaMessage::HasCopy => group.copying.other_source = Some(from.node),
             ReplicaMessage::Raft(_)
@@ -291,53 +304,65 @@ impl<D: Disk> Groups<D> {
                 member: ReplicaId(raft.0.to),
                 disk_room: self.disk_room(lane),
             },
-            ReplicaMessage::Poll(poll) => ReplicaMessage::NoCopy(lane.no_copy(id, poll.round)),
-            ReplicaMessage::Create(_) if lane.may_disk_hang() => return,
+            ReplicaMessage::Poll(poll) => ReplicaMessage::NoCopy(lane.replication.no_copy(
+                &lane.turn,
+                &lane.peers,
+                id,
+                poll.round,
+            )),
+            ReplicaMessage::Create(_) if lane.replication.may_disk_hang(&lane.turn) => return,
             ReplicaMessage::Create(replica) => return self.start_blank(lane, id, replica),
             ReplicaMessage::Report(report) => {
                 return self.hear_of_repair(lane, id, &report.members);
             }
             _ => return,
         };
-        lane.send_to_replica(from.node, id, answer, Incarnations::default());
+        lane.replication.send_to_replica(
+            &lane.turn,
+            &mut lane.peers,
+            from.node,
+            id,
+            answer,
+            Incarnations::default(),
+        );
     }
 
     fn start_blank(&mut self, lane: &mut Lane, id: GroupId, replica: ReplicaId) {
-        lane.counters.replicas_created += 1;
-        lane.note(id, 0, "starting a blank replica");
+        lane.turn.counters.replicas_created += 1;
+        lane.turn.note(id, 0, "starting a blank replica");
         let state = ReplicaState { replica: replica.0, ..ReplicaState::default() };
         let book = lock(&self.disk).reset(id);
         self.load(lane, Stored { group: id, state, entries: vec![], book });
     }
 
     pub fn tick(&mut self, lane: &mut Lane) {
-        lane.health.vitals.room = self.disk().room();
+        lane.peers.health.vitals.room = self.disk().room();
         self.examine(lane);
         // A handover disturbs the group's transfers for a moment, so they are spread out.
-        let can_wait = lane.clock.is_ok() && lane.health.sickness.is_none();
+        let can_wait = lane.order.clock.is_ok() && lane.peers.health.sickness.is_none();
         let mut handovers = if can_wait { 1 + self.hosted.len() / 32 } else { usize::MAX };
         let tenures = self.iter().filter_map(|group| group.tenure.as_ref());
-        let backlog = tenures.map(|tenure| tenure.backlog(lane.now)).max();
-        lane.links.lags.set_own_backlog(backlog.unwrap_or(Span::ZERO), lane.now);
+        let backlog = tenures.map(|tenure| tenure.backlog(lane.turn.now)).max();
+        lane.peers.links.lags.set_own_backlog(backlog.unwrap_or(Span::ZERO), lane.turn.now);
         self.check_wallets(lane);
         self.each(|group| group.tick(lane, &mut handovers));
         self.send_lists(lane);
         self.checkpoint(lane);
         self.compact(lane);
-        lane.retry_slow_disk(self.iter().next().map(Group::id));
-        if !lane.may_disk_hang() {
+        lane.replication.retry_slow_disk(&mut lane.turn, self.iter().next().map(Group::id));
+        if !lane.replication.may_disk_hang(&lane.turn) {
             self.follow_repairs(lane);
         }
     }
 
     fn examine(&mut self, lane: &mut Lane) {
-        if lane.health.is_window_over(lane.now) {
+        if lane.peers.health.is_window_over(lane.turn.now) {
             let (mut fellows, mut others) = (vec![], vec![]);
             for Group { replica, .. } in self.iter() {
                 for &voter in replica.members.voters.iter().filter(|&&it| it != replica.id) {
                     let beats = replica.leads() || replica.leader() == Some(voter);
                     let list = if beats { &mut fellows } else { &mut others };
-                    list.extend(lane.endpoint(voter.node(), replica.group));
+                    list.extend(lane.turn.endpoint(voter.node(), replica.group));
                 }
             }
             let mut led = vec![];
@@ -348,30 +373,33 @@ impl<D: Disk> Groups<D> {
                 led.extend(group.tenure.as_ref().map(|_| (records, group.id())));
                 false
             });
-            lane.end_window(fellows, others, &led);
+            lane.peers.end_window(&lane.turn, fellows, others, &led);
         }
-        let saving = self.iter().map(|group| group.saving_for(lane.now)).max();
-        let holds_up_a_move = self.iter().any(|group| group.keeps_a_learner_waiting(lane.now));
-        let is_behind = lane.books > Books::Current || holds_up_a_move;
+        let saving = self.iter().map(|group| group.saving_for(lane.turn.now)).max();
+        let holds_up_a_move = self.iter().any(|group| group.keeps_a_learner_waiting(lane.turn.now));
+        let is_behind = lane.replication.books > Books::Current || holds_up_a_move;
         let books = saving.filter(|_| is_behind).unwrap_or(Span::ZERO);
-        lane.examine(Examination {
-            writes: books.max(lane.disk_wait()),
-            is_store_stalled: lane.books >= Books::Overflowing || holds_up_a_move,
-            is_returning: lane.is_catching_up() && !self.leads_any(),
-        });
+        let examination = Examination {
+            writes: books.max(lane.replication.disk_wait(&lane.turn)),
+            is_store_stalled: lane.replication.books >= Books::Overflowing || holds_up_a_move,
+            is_returning: lane.replication.is_catching_up(&lane.turn) && !self.leads_any(),
+        };
+        lane.peers.examine(&mut lane.turn, examination);
     }
 
     /// Saves the fullest books first. That gives the largest runs, and staggers the work.
     fn checkpoint(&mut self, lane: &mut Lane) {
-        let limit = lane.config.limits.unsaved_bytes;
+        let limit = lane.turn.config.limits.unsaved_bytes;
         let sum = |(a, b), (c, d)| (a + c, b + d);
         let (mut waiting, saving) = self.iter().map(Group::unsaved_bytes).fold((0, 0), sum);
         lane.unsaved_bytes = waiting + saving;
         // Quick checkpoints bound the backlog by themselves. Refusing entries then would only delay
         // commits, whose retries would feed the backlog.
-        let is_slow = self.iter().any(|group| group.saving_for(lane.now) > timing::SAVING_SLOW);
+        let is_slow =
+            self.iter().any(|group| group.saving_for(lane.turn.now) > timing::SAVING_SLOW);
         let passed = BACKLOGS.iter().find(|it| is_slow && lane.unsaved_bytes > it.0 * limit);
-        lane.books = passed.map_or(Books::Current, |it| it.1).max(lane.log_backlog());
+        lane.replication.books =
+            passed.map_or(Books::Current, |it| it.1).max(lane.replication.log_backlog(&lane.turn));
         let share = (waiting + saving) / self.hosted.len().max(1) as u64;
         self.each(|group| {
             let (waiting, saving) = group.unsaved_bytes();
@@ -389,8 +417,8 @@ impl<D: Disk> Groups<D> {
         while waiting > limit / 2
             && let Some((bytes, id)) = fullest.pop()
         {
-            lane.counters.checkpoints += 1;
-            self.groups[id as usize].as_mut().expect("it is hosted").checkpoint(lane.now);
+            lane.turn.counters.checkpoints += 1;
+            self.groups[id as usize].as_mut().expect("it is hosted").checkpoint(lane.turn.now);
             waiting -= bytes;
         }
     }
@@ -398,7 +426,7 @@ impl<D: Disk> Groups<D> {
     /// Every log gives up the same share, so each reaches about equally far back in time.
     fn compact(&mut self, lane: &mut Lane) {
         let bytes: u64 = self.iter().map(|group| group.replica.log().bytes).sum();
-        if bytes > lane.config.limits.retained_bytes {
+        if bytes > lane.turn.config.limits.retained_bytes {
             self.each(|group| {
                 group.compact(lane, group.replica.log().bytes.div_ceil(64));
                 false

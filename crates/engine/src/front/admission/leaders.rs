@@ -7,20 +7,20 @@
 //! none: each of its Prepares would block the readers of another group's wallet for seconds.
 
 use meridian_model::{GroupId, ReadAt, Request, WalletId};
+use meridian_protocol::timing;
 use meridian_time::Span;
 
 use crate::lane::Lane;
-use crate::timing;
 
 /// Of the groups that a request needs, the one that is likeliest to hold it up: one with no known
 /// leader, or else one that another lane leads. Were it counted against a healthy group too, a dead
 /// one would fill that group's window.
 #[inline]
 pub fn window_for(lane: &Lane, request: &Request) -> GroupId {
-    let sharding = lane.config.topology.sharding;
-    let risk = |&group: &GroupId| match lane.routes.leader(group) {
+    let sharding = lane.turn.config.topology.sharding;
+    let risk = |&group: &GroupId| match lane.peers.routes.leader(group) {
         None => 2,
-        Some(leader) => u8::from(leader != lane.config.me),
+        Some(leader) => u8::from(leader != lane.turn.config.me),
     };
     let group = match request {
         Request::Transfer(transfer) => {
@@ -41,15 +41,18 @@ pub fn window_for(lane: &Lane, request: &Request) -> GroupId {
 /// `is_full` tells whether the request's window is.
 #[inline]
 pub fn are_too_slow(lane: &mut Lane, request: &Request, is_full: impl FnOnce() -> bool) -> bool {
-    lane.links.lags.any_unbearable(lane.now) && draw(lane, request, is_full())
+    lane.peers.links.lags.any_unbearable(lane.turn.now) && draw(lane, request, is_full())
 }
 
 #[cold]
 fn draw(lane: &mut Lane, request: &Request, is_full: bool) -> bool {
     let mut delay_of = |wallet: WalletId| {
-        let group = lane.config.topology.sharding.group_of(wallet);
-        lane.check_route(group);
-        lane.routes.leader(group).map_or(Span::ZERO, |leader| lane.delay_beyond_distance(leader))
+        let group = lane.turn.config.topology.sharding.group_of(wallet);
+        lane.peers.check_route(&lane.turn, group);
+        lane.peers
+            .routes
+            .leader(group)
+            .map_or(Span::ZERO, |leader| lane.peers.delay_beyond_distance(&lane.turn, leader))
     };
     let worst = match request {
         Request::Transfer(transfer) => transfer.legs.iter().map(|leg| delay_of(leg.wallet)).max(),
@@ -60,11 +63,13 @@ fn draw(lane: &mut Lane, request: &Request, is_full: bool) -> bool {
         _ => None,
     };
     // Where all disks are slow, a leader is late by a sync however little it is asked.
-    let delay = (worst.unwrap_or(Span::ZERO) - lane.disk_wait()).max(Span::ZERO);
+    let delay =
+        (worst.unwrap_or(Span::ZERO) - lane.replication.disk_wait(&lane.turn)).max(Span::ZERO);
     // A share alone swings: the delay is old news by the time that it is heard.
     if is_full && delay > timing::DELAY_BEARABLE {
         return true;
     }
     // Both draws fall within what is bearable with the square of that chance.
-    delay > timing::DELAY_HOPELESS || (0..2).any(|_| lane.jitter(delay) > timing::DELAY_BEARABLE)
+    delay > timing::DELAY_HOPELESS
+        || (0..2).any(|_| lane.turn.jitter(delay) > timing::DELAY_BEARABLE)
 }

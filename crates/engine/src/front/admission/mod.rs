@@ -13,9 +13,9 @@ mod window;
 use std::collections::VecDeque;
 
 use meridian_model::{GroupId, Overload};
+use meridian_protocol::timing::Profile;
 use meridian_time::{Monotonic, Span};
 
-use crate::timing::Profile;
 use window::Window;
 
 /// A lane with fewer than this under way starts a request whatever its window says, because a

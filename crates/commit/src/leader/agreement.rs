@@ -1,0 +1,348 @@
+//! Leaders compare the sums of what their groups have posted together, and stop if those differ.
+//!
+//! **A sum is sent or judged only for a second at or below the group's safe time.** A commit is at or
+//! above each of its Prepares, so two logs that are both safe at a second hold the same commits up to
+//! it. No clock, delay or change of leader can make their sums differ: only lost history can. A group
+//! that cannot judge a sum says nothing, and silence stops nobody.
+//!
+//! A group that knows why its sums are off, as after a write-off, begins them again. Each side then
+//! logs the next difference that it sees as its baseline, and expects that one from then on.
+//!
+//! A leader goes round all the groups at a fixed pace, and skips those with which nothing has been
+//! posted since they last agreed. The first leader after a start may be on a restored disk. So it
+//! asks its first few peers at once, and until they answer.
+
+use std::collections::VecDeque;
+
+use meridian_links::Sent;
+use meridian_model::{Endpoint, GroupId};
+use meridian_protocol::ports::Book;
+use meridian_protocol::terms::may_have_gone_back;
+use meridian_protocol::wire::{AgreementMessage, LedgerMessage, Listing, Sum};
+use meridian_time::{Monotonic, Span, Timestamp};
+use rustc_hash::FxHashMap;
+
+use super::{Leader, Rare, Tenure};
+use crate::ledger::{
+    AgreementRecord, Baseline, Record, Second, second_at_or_above, second_at_or_below, timestamp_of,
+};
+
+/// So many peers are asked at a time, and an urgent round begins with as many.
+const ASKING_MAX: usize = 64;
+/// So many groups are looked at in each step.
+const GROUPS_PER_STEP: u32 = 8;
+const STEP: Span = Span::from_secs(1);
+/// A peer that had a Prepare open is asked again after this.
+pub(super) const PATIENCE: Span = Span::from_millis(300);
+/// A second is compared once it is this far past, when few of its Prepares are still open.
+const SETTLING: Span = Span::from_millis(250);
+/// A pair that agrees logs a new baseline after this many seconds, or two for each group if that is
+/// more. It only bounds how much history is read after a disagreement.
+const BASELINE_GAP: Second = 60;
+
+/// What to do once a record is committed.
+pub enum AgreementStep {
+    CompareAfresh,
+    Answer(Endpoint, GroupId, Sum),
+    List(Endpoint, GroupId, Listing),
+    Nothing,
+}
+
+#[derive(Default)]
+pub struct Comparisons {
+    /// The second at which this tenure began to compare.
+    began: Option<Second>,
+    begins_urgently: bool,
+    is_restarting_sums: bool,
+    has_heard_of_lost_term: bool,
+    /// The newest second at which each peer has agreed.
+    agreed: FxHashMap<GroupId, Second>,
+    /// Oldest first.
+    asking: VecDeque<Question>,
+    /// The last group that was looked at, and when the next are.
+    last: GroupId,
+    step_at: Monotonic,
+}
+
+struct Question {
+    peer: GroupId,
+    /// It is asked once the safe time has reached this.
+    at_least: Second,
+    sent: Option<Sent>,
+    /// It is repeated, and the group is not whole until it has the answer. Others wait for the next lap.
+    is_urgent: bool,
+}
+
+impl Comparisons {
+    /// A peer that never answers gives up its place to the others.
+    fn ask(&mut self, peer: GroupId, at_least: Second, is_urgent: bool) {
+        if let Some(question) = self.asking.iter_mut().find(|it| it.peer == peer) {
+            question.is_urgent |= is_urgent;
+        } else {
+            if self.asking.len() == ASKING_MAX {
+                self.asking.pop_front();
+            }
+            self.asking.push_back(Question { peer, at_least, sent: None, is_urgent });
+        }
+    }
+}
+
+impl Tenure {
+    pub fn compare_urgently(&mut self) {
+        self.comparisons = Comparisons { begins_urgently: true, ..Comparisons::default() };
+    }
+
+    /// Whether an urgent question is yet to be asked or answered.
+    pub fn is_comparing(&self) -> bool {
+        let Comparisons { began, begins_urgently, asking, .. } = &self.comparisons;
+        *begins_urgently && began.is_none() || asking.iter().any(|it| it.is_urgent)
+    }
+
+    pub(super) fn log_agreement(&mut self, record: AgreementRecord) {
+        self.log_agreement_then(record, AgreementStep::Nothing);
+    }
+
+    fn log_agreement_then(&mut self, record: AgreementRecord, then: AgreementStep) {
+        self.log_then(&Record::Agreement(record), Rare::Agreement(Box::new(then)));
+    }
+}
+
+impl<B: Book> Leader<'_, B> {
+    /// At every tick.
+    pub fn check_agreement(&mut self) {
+        if self.ledger.state.agreement.must_skip_terms {
+            let has_skipped = self.tenure.has_unlogged_loss(self.ledger);
+            self.tenure.term_to_pass = (!has_skipped).then_some(self.tenure.term);
+            return;
+        }
+        self.ask_for_lists();
+        if self.has_usable_sums() {
+            let present =
+                second_at_or_below(self.lane.order.proved_past(self.lane.turn) - SETTLING);
+            if present > 0 && present >= self.ledger.state.agreement.valid_from {
+                self.choose_peers(present);
+                self.send_sums(present);
+            }
+        } else if !self.tenure.comparisons.is_restarting_sums
+            && let Some(start) = self.second_above_all_postings()
+        {
+            self.tenure.comparisons.is_restarting_sums = true;
+            let record = AgreementRecord::SumsRestarted { start };
+            self.tenure.log_agreement_then(record, AgreementStep::CompareAfresh);
+        }
+    }
+
+    pub(super) fn hear_of_agreement(
+        &mut self,
+        from: Endpoint,
+        peer: GroupId,
+        message: &AgreementMessage,
+    ) {
+        match *message {
+            AgreementMessage::Compare(theirs) => {
+                let at = timestamp_of(theirs.at);
+                if at <= self.ledger.safe_time() {
+                    self.answer_sum(from, peer, theirs);
+                } else if self.is_idle() && at <= self.lane.order.proved_past(self.lane.turn) {
+                    self.close_then(at, AgreementStep::Answer(from, peer, theirs));
+                }
+            }
+            AgreementMessage::Compared(theirs) => self.judge_answer(peer, theirs),
+            AgreementMessage::List(listing) => self.list_once_confirmed(from, peer, listing),
+            AgreementMessage::Listed { asked, ref found, next } => {
+                self.record_list(peer, asked, found, next)
+            }
+        }
+    }
+
+    pub(super) fn follow_up_agreement(&mut self, step: AgreementStep) {
+        match step {
+            AgreementStep::CompareAfresh => self.tenure.compare_urgently(),
+            AgreementStep::Answer(to, peer, theirs) => self.answer_sum(to, peer, theirs),
+            AgreementStep::List(to, peer, listing) => self.list(to, peer, listing),
+            AgreementStep::Nothing => {}
+        }
+    }
+
+    /// `peer` holds a Prepare of ours from a later term. If we have merely been deposed, this record
+    /// is never committed. If it is, our group has lost that term, and the Prepare would stay open
+    /// for ever and keep both groups' sums from being compared.
+    #[cold]
+    pub(super) fn hear_of_lost_term(&mut self, peer: GroupId, term: u64) {
+        let agreement = &self.ledger.state.agreement;
+        let is_explained = agreement.disagreement.is_some()
+            || agreement.must_skip_terms
+            || may_have_gone_back(self.tenure.term, term);
+        if !is_explained
+            && !std::mem::replace(&mut self.tenure.comparisons.has_heard_of_lost_term, true)
+        {
+            let at = second_at_or_above(self.tenure.floor).max(agreement.valid_from);
+            self.tenure.log_agreement(AgreementRecord::Disagreed { peer, at });
+        }
+    }
+
+    /// The operator's word: it ends a disagreement, or else a wait for groups that are silent.
+    pub fn resume(&mut self) {
+        let agreement = &self.ledger.state.agreement;
+        if agreement.disagreement.is_none() {
+            if agreement.is_read_only() {
+                self.tenure.log_agreement(AgreementRecord::Waived);
+            }
+        } else if let Some(until) = self.second_above_all_postings() {
+            self.tenure.log_agreement(AgreementRecord::Accepted { until });
+        }
+    }
+
+    /// Before a record that posts a guest otherwise than its owner did.
+    pub(super) fn spoil_sums(&mut self) {
+        self.tenure.log_agreement(AgreementRecord::SumsSpoiled);
+    }
+
+    /// It is dropped if too much waits already. Its sender asks again.
+    pub(super) fn close_then(&mut self, at: Timestamp, then: AgreementStep) {
+        if self.tenure.then.len() < self.lane.turn.config.limits.requests {
+            self.tenure.log_then(&Record::Close(at), Rare::Agreement(Box::new(then)));
+        }
+    }
+
+    pub(super) fn agreement_message(&self, message: AgreementMessage) -> LedgerMessage {
+        LedgerMessage::Agreement { peer: self.group(), message: Box::new(message) }
+    }
+
+    /// Whether its safe time stands still only for want of a record. An open Prepare would hold it anyway.
+    fn is_idle(&self) -> bool {
+        self.ledger.state.prepared.len() == 0
+    }
+
+    pub(super) fn has_usable_sums(&self) -> bool {
+        !self.ledger.state.agreement.are_sums_spoiled && !self.tenure.has_unlogged_loss(self.ledger)
+    }
+
+    /// Also above those that the group has lost, so the log cannot tell. That takes a recent proof.
+    fn second_above_all_postings(&self) -> Option<Second> {
+        let (own, proved) =
+            (self.lane.order.clock.ok()?, self.lane.order.proved_past(self.lane.turn));
+        let second = second_at_or_above(proved.max(self.tenure.floor)).saturating_add(1);
+        (own.earliest - proved < STEP).then_some(second.max(self.ledger.state.agreement.start + 1))
+    }
+
+    fn choose_peers(&mut self, present: Second) {
+        let (group, groups) = (self.group(), self.ledger.sharding.groups);
+        let (agreement, comparisons) = (&self.ledger.state.agreement, &mut self.tenure.comparisons);
+        let is_first = comparisons.began.is_none();
+        if is_first {
+            comparisons.last = group;
+        } else if self.lane.turn.now < comparisons.step_at {
+            return;
+        }
+        let began = *comparisons.began.get_or_insert(present);
+        comparisons.step_at = self.lane.turn.now + STEP;
+        let count = match is_first {
+            true if comparisons.begins_urgently => ASKING_MAX as u32,
+            // A change of leader is no time for more work.
+            true => 0,
+            false => GROUPS_PER_STEP,
+        };
+        for _ in 0..groups.min(count) {
+            comparisons.last = (comparisons.last + 1) % groups;
+            let peer = comparisons.last;
+            let newest = agreement.pair(peer).newest().max(began);
+            if peer != group && comparisons.agreed.get(&peer).is_none_or(|&at| at < newest) {
+                comparisons.ask(peer, newest.min(present), is_first);
+            }
+        }
+    }
+
+    fn send_sums(&mut self, present: Second) {
+        if self.tenure.comparisons.asking.is_empty() {
+            return;
+        }
+        let at = second_at_or_below(self.ledger.safe_time()).min(present);
+        let mut asking = std::mem::take(&mut self.tenure.comparisons.asking);
+        asking.retain_mut(|question| {
+            let peer = question.peer;
+            if question.sent.is_some() {
+                if !self.lane.peers.should_resend(self.lane.turn, peer, question.sent, PATIENCE) {
+                    return true;
+                }
+                // The peer may be unable to judge so early a second.
+                (question.sent, question.at_least) = (None, present);
+            }
+            if at < question.at_least {
+                if self.is_idle()
+                    && self.tenure.closing < timestamp_of(question.at_least.min(present))
+                {
+                    self.close_then(timestamp_of(present), AgreementStep::Nothing);
+                }
+                return true;
+            }
+            if let Some(ours) = self.sum_at(peer, at) {
+                let message = self.agreement_message(AgreementMessage::Compare(ours));
+                if question.is_urgent {
+                    question.sent = self.lane.peers.ask_leader(self.lane.turn, peer, message);
+                } else if let Some(leader) = self.lane.peers.routes.leader(peer) {
+                    self.lane.peers.tell(leader, peer, message);
+                }
+            }
+            question.is_urgent
+        });
+        self.tenure.comparisons.asking = asking;
+    }
+
+    /// None unless it is final, and may be compared.
+    fn sum_at(&self, peer: GroupId, at: Second) -> Option<Sum> {
+        let agreement = &self.ledger.state.agreement;
+        let pair = agreement.pair(peer);
+        let is_valid = self.has_usable_sums()
+            && at >= agreement.valid_from.max(pair.baseline.at)
+            && timestamp_of(at) <= self.ledger.safe_time();
+        Some(Sum { at, start: agreement.start, value: pair.sum_at(at).filter(|_| is_valid)? })
+    }
+
+    fn answer_sum(&mut self, to: Endpoint, peer: GroupId, theirs: Sum) {
+        let Some(ours) = self.sum_at(peer, theirs.at) else { return };
+        // It may be from a leader that has been written off since, with commits that we have then aborted.
+        if !self.agree(peer, ours, theirs) && self.ledger.state.agreement.disagreement.is_none() {
+            self.tenure.comparisons.ask(peer, theirs.at, true);
+        }
+        let message = self.agreement_message(AgreementMessage::Compared(ours));
+        self.lane.peers.tell(to, peer, message);
+    }
+
+    /// Our own sum was final before the peer gave this one, so nothing that it has lost since can explain a difference.
+    fn judge_answer(&mut self, peer: GroupId, theirs: Sum) {
+        let Some(ours) = self.sum_at(peer, theirs.at) else { return };
+        if self.agree(peer, ours, theirs) {
+            return;
+        }
+        // The question stays until the record is applied, so that the group does not pass for whole.
+        match self.ledger.state.agreement.disagreement {
+            None => {
+                self.tenure.comparisons.ask(peer, theirs.at, true);
+                self.tenure.log_agreement(AgreementRecord::Disagreed { peer, at: theirs.at });
+            }
+            Some(_) => self.tenure.comparisons.asking.retain(|it| it.peer != peer),
+        }
+    }
+
+    /// Returns whether the two differ by just what is expected, and if so takes note of it.
+    fn agree(&mut self, peer: GroupId, ours: Sum, theirs: Sum) -> bool {
+        let (agreement, at) = (&self.ledger.state.agreement, ours.at);
+        let (pair, offset) = (agreement.pair(peer), theirs.value.wrapping_sub(ours.value));
+        let known = pair.baseline;
+        let is_new = known.at < agreement.valid_from || theirs.start > known.their_start;
+        if !is_new && (theirs.start, offset) != (known.their_start, known.offset) {
+            return false;
+        }
+        let gap = BASELINE_GAP.max(2 * self.ledger.sharding.groups);
+        if is_new || pair.newest() > known.at && at - known.at >= gap {
+            let baseline = Baseline { at, their_start: theirs.start, offset };
+            self.tenure.log_agreement(AgreementRecord::Baseline { peer, baseline });
+        }
+        self.lane.turn.counters.sums_agreed += 1;
+        let Comparisons { agreed, asking, .. } = &mut self.tenure.comparisons;
+        agreed.entry(peer).and_modify(|it| *it = at.max(*it)).or_insert(at);
+        asking.retain(|it| it.peer != peer || it.at_least > at);
+        true
+    }
+}

@@ -1,0 +1,200 @@
+//! One wallet's claims and waiters, when it has more than a lone claim.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use meridian_model::{prefetch_beyond, prefetch_whole};
+use meridian_protocol::ports::Slot;
+use meridian_time::Timestamp;
+
+use super::lows::Lows;
+use super::queue::Queue;
+use super::{Age, Draw, Place};
+use crate::ledger::PrepareNumber;
+use crate::money::Undecided;
+
+#[derive(Clone, Copy)]
+pub struct Claim {
+    pub stamp: Timestamp,
+    pub age: Age,
+    pub is_open: bool,
+    pub change: i64,
+    pub prepare: PrepareNumber,
+    /// What riders may still take of a credit.
+    pub spare: i64,
+    pub depth: u32,
+}
+
+#[derive(Clone, Copy)]
+pub struct Drain {
+    /// The age of the waiter that starved. Younger credits yield.
+    pub since: Timestamp,
+    /// It ends when no waiter is older than this.
+    pub began: Timestamp,
+    /// Set once it has dragged on. Then no debit passes an older one.
+    pub is_strict: bool,
+}
+
+#[derive(Default)]
+pub struct Crowd {
+    debits: i128,
+    credits: i128,
+    /// Of those credits, what riders may still take and what they have taken.
+    pub spare: i128,
+    drawn: i128,
+    /// In order of stamp. The first is never a released one.
+    pub claims: VecDeque<Claim>,
+    live_claims: usize,
+    /// The greatest depth of any claim, and of any that has ended. The gap between them is about how
+    /// many riders must yet be decided one after another.
+    deepest: u32,
+    deepest_decided: u32,
+    /// How many have left the front of `claims`.
+    passed: u32,
+    /// `drawn`, by the credit's stamp.
+    draws: BTreeMap<Timestamp, i64>,
+    /// No claim below this has anything spare.
+    spare_from: Timestamp,
+    pub queue: Queue,
+    /// Whether it is among [`Escrow::woken`](super::Escrow::woken).
+    pub is_woken: bool,
+    pub drain: Option<Drain>,
+    /// Kept from when a debit has to wait, until they have gone unused for long.
+    pub lows: Option<Box<Lows>>,
+}
+
+impl Crowd {
+    #[inline]
+    pub fn add(&mut self, mut claim: Claim) -> Place {
+        claim.depth = claim.depth.max(self.deepest_decided);
+        self.deepest = self.deepest.max(claim.depth);
+        *self.side(claim.change) += i128::from(claim.change).abs();
+        self.spare += i128::from(claim.spare);
+        prefetch_beyond(self.claims.push_back_mut(claim), 2 * size_of::<Claim>());
+        self.live_claims += 1;
+        Place(self.passed.wrapping_add(self.claims.len() as u32 - 1))
+    }
+
+    #[inline]
+    pub fn prefetch(&self, place: Place) {
+        self.claims
+            .get(place.0.wrapping_sub(self.passed) as usize)
+            .inspect(|&it| prefetch_whole(it));
+    }
+
+    #[inline]
+    pub fn remove(&mut self, stamp: Timestamp, place: Place, committed: Option<Timestamp>) {
+        let mut at = place.0.wrapping_sub(self.passed) as usize;
+        if self.claims.get(at).is_none_or(|claim| claim.stamp != stamp) {
+            at = self.claims.binary_search_by_key(&stamp, |it| it.stamp).expect("it was claimed");
+        }
+        let claim = &mut self.claims[at];
+        assert!(std::mem::take(&mut claim.is_open), "a claim is released once");
+        self.deepest_decided = self.deepest_decided.max(claim.depth);
+        let (change, spare) = (claim.change, std::mem::take(&mut claim.spare));
+        *self.side(change) -= i128::from(change).abs();
+        self.spare -= i128::from(spare);
+        self.live_claims -= 1;
+        if self.drawn > 0 {
+            self.drawn -= i128::from(self.draws.remove(&stamp).unwrap_or(0));
+        }
+        if let (Some(lows), Some(timestamp)) = (&mut self.lows, committed) {
+            lows.posted(timestamp, change);
+            self.lows.take_if(|lows| lows.is_full());
+        }
+        while self.claims.pop_front_if(|claim| !claim.is_open).is_some() {
+            self.passed = self.passed.wrapping_add(1);
+        }
+        // One claim that is stuck at the front must not keep all the later ones in memory.
+        if self.claims.len() > 4 * self.live_claims + 1_024 {
+            self.claims.retain(|claim| claim.is_open);
+        }
+    }
+
+    pub fn forgo(&mut self, stamp: Timestamp) {
+        let at = self.claims.binary_search_by_key(&stamp, |it| it.stamp).expect("it was claimed");
+        let claim = &mut self.claims[at];
+        let (change, spare) = (std::mem::take(&mut claim.change), std::mem::take(&mut claim.spare));
+        *self.side(change) -= i128::from(change).abs();
+        self.spare -= i128::from(spare);
+        self.drawn -= i128::from(self.draws.remove(&stamp).unwrap_or(0));
+    }
+
+    /// Takes `amount`, which must be spare, from the credits that will be decided soonest.
+    pub(super) fn draw(&mut self, slot: Slot, mut amount: i128, draws: &mut Vec<Draw>) {
+        (self.spare, self.drawn) = (self.spare - amount, self.drawn + amount);
+        let first = self.claims.partition_point(|claim| claim.stamp < self.spare_from);
+        let mut credits = self.claims.range_mut(first..).filter(|claim| claim.spare > 0);
+        while amount > 0 {
+            let credit = credits.next().expect("P5: a rider takes only what is spare");
+            let taken = amount.min(credit.spare.into()) as i64;
+            (credit.spare, amount) = (credit.spare - taken, amount - i128::from(taken));
+            *self.draws.entry(credit.stamp).or_default() += taken;
+            self.spare_from = credit.stamp;
+            let Claim { stamp, prepare, depth, .. } = *credit;
+            draws.push(Draw { slot, stamp, credit: prepare, amount: taken, depth });
+        }
+    }
+
+    /// The money is not drawn on again, so it can be spent once its credit is decided.
+    pub(super) fn call_off(&mut self, draw: &Draw) {
+        if let Some(drawn) = self.draws.get_mut(&draw.stamp) {
+            *drawn -= draw.amount;
+            self.drawn -= i128::from(draw.amount);
+            if *drawn == 0 {
+                self.draws.remove(&draw.stamp);
+            }
+        }
+    }
+
+    /// Makes an empty one fit for another wallet.
+    pub fn reset(&mut self) {
+        (self.spare_from, self.is_woken) = (Timestamp::ZERO, false);
+        (self.deepest, self.deepest_decided) = (0, 0);
+    }
+
+    #[inline]
+    pub fn chain(&self) -> u32 {
+        self.deepest - self.deepest_decided
+    }
+
+    fn side(&mut self, change: i64) -> &mut i128 {
+        if change < 0 { &mut self.debits } else { &mut self.credits }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.live_claims == 0 && self.queue.is_empty() && self.lows.is_none()
+    }
+
+    #[inline]
+    pub fn undecided(&self) -> Undecided {
+        Undecided { debits: self.debits - self.drawn, credits: self.credits }
+    }
+
+    #[inline]
+    pub fn wake(&mut self, slot: Slot, woken: &mut Vec<Slot>) {
+        if !self.queue.is_empty() && !std::mem::replace(&mut self.is_woken, true) {
+            woken.push(slot);
+        }
+    }
+
+    /// Whether waiters go strictly by age.
+    #[inline]
+    pub fn is_in_order(&self) -> bool {
+        self.drain.is_some_and(|drain| drain.is_strict)
+    }
+
+    #[inline]
+    pub fn is_behind_older(&self, age: Age) -> bool {
+        self.is_in_order() && self.queue.has_older_than(age)
+    }
+
+    pub fn pauses_credits_of(&self, age: Age) -> bool {
+        self.drain.is_some_and(|drain| drain.since < age.since || self.queue.has_older_than(age))
+    }
+
+    /// Tells the ages that would wait only for younger attempts.
+    pub fn lets_wait(&self) -> impl Fn(Age) -> bool {
+        let oldest = self.claims.iter().filter(|claim| claim.is_open).map(|claim| claim.age).min();
+        move |age| !self.is_behind_older(age) && oldest.is_none_or(|oldest| age < oldest)
+    }
+}

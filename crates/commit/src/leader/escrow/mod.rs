@@ -1,0 +1,396 @@
+//! Escrow: what undecided attempts have claimed of each wallet, and who waits for them.
+//!
+//! [`money`](crate::money) says whether a leg fits, cannot fit, or depends on what is undecided. This
+//! is the scheduling around that rule. A credit never waits. A debit that depends on undecided credits
+//! may *ride*: it draws what it lacks from particular ones, and commits only if they do, and later.
+//! **No unit of money is given to two debits**, so none overdraws at its timestamp.
+//!
+//! A credit that may overflow tries again later. So that an empty wallet cannot bring that about, a
+//! large credit is claimed only once it is *backed*: its payers have been seen to hold the money.
+//!
+//! Only what is left waits, on every wallet that could hold it up: see [`waiting`]. Deadlock is
+//! avoided by wait-die: see [`Escrow::may_park`].
+
+mod age;
+mod crowd;
+mod lows;
+mod queue;
+mod waiting;
+
+use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
+
+use meridian_model::Identity;
+use meridian_protocol::ports::{Book, Slot};
+use meridian_protocol::wire::AttemptId;
+use meridian_time::{Span, Timestamp};
+use rustc_hash::FxHashMap;
+
+use super::hashing::{SmallKeyMap, small_key_map};
+use super::tables::{Spares, shrink_after_burst};
+use crate::ledger::{Posting, PrepareNumber};
+use crate::money::{Fit, Funds, Undecided, funds_of};
+pub use age::{Age, Seniority};
+use crowd::{Claim, Crowd};
+
+/// How many riders may wait to be decided one after another. A chain grows at the pace of its
+/// quickest links and is decided at that of its slowest, and meanwhile nobody can be declined.
+const CHAIN_MAX: u32 = 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Waiter {
+    /// One of our own transfers. It has prepared nothing anywhere, so it may always wait.
+    Own(Identity),
+    Guest(AttemptId),
+}
+
+/// The part of a transfer that wants to claim its legs here.
+#[derive(Clone, Copy)]
+pub struct Bid<'a> {
+    pub postings: &'a [Posting],
+    pub age: Age,
+    /// Its request's stamp, below which it cannot be declined.
+    pub stamp: Timestamp,
+    pub may_ride: bool,
+    /// Whether its debits in other groups have been claimed, or have passed a trial.
+    pub is_backed: bool,
+    /// Whether it must leave its queues as soon as wait-die is against it.
+    pub is_watched: bool,
+}
+
+/// What counts as old at this moment.
+#[derive(Clone, Copy)]
+pub struct Horizon {
+    /// Nothing rides on a wallet with an older claim. If that claim is stuck, it would hold up its
+    /// riders, and theirs, in wallet after wallet.
+    pub lately: Timestamp,
+    /// No later request is declined in the past yet, since its money may be on the way.
+    pub overdue: Timestamp,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Ruling {
+    Claim,
+    /// It is covered once it has [drawn on credits](Escrow::draw).
+    Ride,
+    /// It has a large credit, and is not backed.
+    Unbacked,
+    Wait,
+    /// It pays a wallet that is being drained or may be full, so it must try again later.
+    Yield,
+    Decline(Slot),
+    /// The wallet could not have paid at this timestamp.
+    DeclineAt(Slot, Timestamp),
+    Overflow(Slot),
+}
+
+/// The Prepare that makes a claim.
+#[derive(Clone, Copy)]
+pub struct Claimant {
+    pub prepare: PrepareNumber,
+    pub stamp: Timestamp,
+    pub age: Age,
+    /// Whether debits may ride on its credits. All its own debits must have been claimed already.
+    /// Then it is all but certain, and it can wait for no rider.
+    pub is_funded: bool,
+    /// One more than that of the deepest credit that those debits ride on, or 0 if they do not.
+    pub depth: u32,
+}
+
+/// Money that a rider has taken from an undecided credit.
+struct Draw {
+    credit: PrepareNumber,
+    slot: Slot,
+    stamp: Timestamp,
+    amount: i64,
+    depth: u32,
+}
+
+/// Where a claim is likely to be among its wallet's, which spares a hot wallet the search.
+#[derive(Clone, Copy, Default)]
+pub struct Place(u32);
+
+/// Most wallets have one claim and no waiter, which needs no memory beyond the table's.
+enum Claims {
+    Lone(Claim),
+    Crowded(Box<Crowd>),
+}
+
+pub struct Escrow {
+    starving: Span,
+    wallets: SmallKeyMap<Slot, Claims>,
+    /// Emptied ones. A popular wallet's crowd comes and goes with every batch.
+    spare_crowds: Spares<Crowd>,
+    /// By the rider's stamp.
+    draws: FxHashMap<Timestamp, Vec<Draw>>,
+    /// Wallets with a queue, whose claims or waiters have changed.
+    pub woken: Vec<Slot>,
+    /// The stamps and wallets of new waiters. Some have no claim to wait for, but only the time.
+    alarms: VecDeque<(Timestamp, Slot)>,
+    /// The highest that has rung. None rings twice, so it stays overdue even if the clock goes back.
+    pub rung: Timestamp,
+}
+
+impl Escrow {
+    pub fn new(starving: Span, seed: u64) -> Self {
+        let wallets = small_key_map(seed);
+        Self {
+            starving,
+            wallets,
+            spare_crowds: Spares::default(),
+            draws: FxHashMap::default(),
+            woken: vec![],
+            alarms: VecDeque::new(),
+            rung: Timestamp::ZERO,
+        }
+    }
+
+    /// `needed` is about the most claims that there have lately been.
+    pub fn shrink(&mut self, needed: usize) {
+        self.forget_unwanted_lows();
+        shrink_after_burst(&mut self.wallets, needed);
+        shrink_after_burst(&mut self.draws, needed);
+        self.spare_crowds.retain(|crowd| crowd.claims.capacity() <= 8 * needed.max(16));
+        self.spare_crowds.shrink(needed);
+    }
+
+    #[inline]
+    pub fn prefetch(&self, slot: Slot) {
+        self.wallets.get(&slot).inspect(|&claims| meridian_model::prefetch_whole(claims));
+    }
+
+    /// For a claim that is about to be released.
+    #[inline]
+    pub fn prefetch_claim(&self, slot: Slot, place: Place) {
+        match self.wallets.get(&slot) {
+            Some(Claims::Crowded(crowd)) => crowd.prefetch(place),
+            Some(lone) => meridian_model::prefetch_whole(lone),
+            None => {}
+        }
+    }
+
+    fn crowd(&self, slot: Slot) -> Option<&Crowd> {
+        self.wallets.get(&slot)?.crowd()
+    }
+
+    pub fn rule(&self, book: &impl Book, bid: Bid, horizon: impl Fn() -> Horizon) -> Ruling {
+        let mut ruling = Ruling::Claim;
+        for &Posting { slot, change } in bid.postings {
+            let claims = self.wallets.get(&slot);
+            let crowd = claims.and_then(Claims::crowd);
+            let funds = funds(book, slot, claims);
+            let is_next = || !crowd.is_some_and(|it| it.is_behind_older(bid.age));
+            let can_ride = |lacking| {
+                bid.may_ride
+                    && claims.is_some_and(|it| lacking <= it.spare() && it.is_moving(horizon()))
+            };
+            ruling = ruling.max(match funds.fit(change) {
+                Fit::Overflows => return Ruling::Overflow(slot),
+                Fit::Short => return Ruling::Decline(slot),
+                Fit::Fits | Fit::MayOverflow if !bid.is_backed && funds.is_large(change) => {
+                    Ruling::Unbacked
+                }
+                Fit::MayOverflow => Ruling::Yield,
+                Fit::Fits if funds.crowds_out_small(change) => Ruling::Yield,
+                Fit::Fits
+                    if change > 0 && crowd.is_some_and(|it| it.pauses_credits_of(bid.age)) =>
+                {
+                    Ruling::Yield
+                }
+                Fit::Fits if change >= 0 || is_next() => Ruling::Claim,
+                Fit::Undecided { lacking } if is_next() && can_ride(lacking) => Ruling::Ride,
+                _ if bid.stamp > horizon().overdue => Ruling::Wait,
+                _ => {
+                    let needed = funds.balance_needed_for(-i128::from(change));
+                    let low = crowd.and_then(|it| it.lows.as_ref()?.short_of(needed, bid.stamp));
+                    low.map_or(Ruling::Wait, |at| Ruling::DeclineAt(slot, at))
+                }
+            });
+        }
+        ruling
+    }
+
+    #[inline]
+    pub fn is_short(&self, book: &impl Book, Posting { slot, change }: Posting) -> bool {
+        funds(book, slot, self.wallets.get(&slot)).fit(change) == Fit::Short
+    }
+
+    /// Covers a bid that was just ruled [`Ruling::Ride`]. Its claim, with this stamp, must follow
+    /// at once. Returns the credits that it rides on, and its depth.
+    pub fn draw(
+        &mut self,
+        book: &impl Book,
+        postings: &[Posting],
+        stamp: Timestamp,
+    ) -> (Vec<PrepareNumber>, u32) {
+        let mut draws = vec![];
+        for &Posting { slot, change } in postings.iter().filter(|posting| posting.change < 0) {
+            let Some(claims) = self.wallets.get_mut(&slot) else { continue };
+            // Riders that are void or inherited can take more than there is. Drawing for them too
+            // would leave that money looking free once they are gone.
+            let lacking = -i128::from(change) - funds(book, slot, Some(claims)).least().max(0);
+            if lacking > 0 {
+                claims.crowded(&mut self.spare_crowds).draw(slot, lacking, &mut draws);
+            }
+        }
+        // One credit may pay many of the wallets, and the record must not grow with both.
+        let mut credits: Vec<_> = draws.iter().map(|draw| draw.credit).collect();
+        credits.sort_unstable();
+        credits.dedup();
+        let depth = draws.iter().map(|draw| draw.depth.saturating_add(1)).max().unwrap_or(0);
+        self.draws.insert(stamp, draws);
+        (credits, depth)
+    }
+
+    /// Only a rider that was aborted has any still open.
+    fn end_draws(&mut self, stamp: Timestamp) {
+        for draw in &self.draws.remove(&stamp).unwrap_or_default() {
+            let claims = self.wallets.get_mut(&draw.slot).expect("the rider has a claim on it");
+            claims.crowded(&mut self.spare_crowds).call_off(draw);
+        }
+    }
+
+    /// Its stamp is above that of every earlier claim.
+    pub fn claim(&mut self, postings: &[Posting], by: Claimant) -> Place {
+        let (mut place, Claimant { prepare, stamp, age, is_funded, depth }) =
+            (Place::default(), by);
+        for &Posting { slot, change } in postings {
+            let spare = if is_funded { change.max(0) } else { 0 };
+            let claim = Claim { stamp, age, is_open: true, change, prepare, spare, depth };
+            match self.wallets.entry(slot) {
+                Entry::Vacant(entry) => {
+                    entry.insert(Claims::Lone(claim));
+                }
+                Entry::Occupied(entry) => {
+                    let crowd = entry.into_mut().crowded(&mut self.spare_crowds);
+                    place = crowd.add(claim);
+                    if spare > 0 || crowd.queue.watched > 0 {
+                        crowd.wake(slot, &mut self.woken);
+                    }
+                }
+            }
+        }
+        place
+    }
+
+    /// Frees the money of a claim whose Abort is in the batch. Whatever is ruled from now on is logged
+    /// behind that, and stands or falls with it. Reads are not logged, so for them the claim stays.
+    pub fn forgo(&mut self, postings: &[Posting], stamp: Timestamp) {
+        self.end_draws(stamp);
+        for &Posting { slot, .. } in postings {
+            let crowd = self
+                .wallets
+                .get_mut(&slot)
+                .expect("it was claimed")
+                .crowded(&mut self.spare_crowds);
+            crowd.forgo(stamp);
+            crowd.wake(slot, &mut self.woken);
+        }
+    }
+
+    /// A commit must have been posted to the book.
+    #[inline]
+    pub fn release(
+        &mut self,
+        postings: &[Posting],
+        stamp: Timestamp,
+        place: Place,
+        committed: Option<Timestamp>,
+    ) {
+        if !self.draws.is_empty() {
+            self.end_draws(stamp);
+        }
+        for &Posting { slot, .. } in postings {
+            let Entry::Occupied(mut entry) = self.wallets.entry(slot) else {
+                panic!("released a claim that was never made");
+            };
+            let is_free = match entry.get_mut() {
+                Claims::Lone(claim) => {
+                    assert_eq!(claim.stamp, stamp, "released another attempt's claim");
+                    true
+                }
+                Claims::Crowded(crowd) => {
+                    crowd.remove(stamp, place, committed);
+                    crowd.wake(slot, &mut self.woken);
+                    crowd.is_empty()
+                }
+            };
+            if is_free && let Claims::Crowded(mut crowd) = entry.remove() {
+                crowd.reset();
+                self.spare_crowds.give_back(crowd);
+            }
+        }
+    }
+
+    /// The stamp of the oldest undecided Prepare on this wallet.
+    #[inline]
+    pub fn oldest_claim(&self, slot: Slot) -> Option<Timestamp> {
+        self.wallets.get(&slot)?.oldest()
+    }
+}
+
+#[inline(always)]
+fn funds(book: &impl Book, slot: Slot, claims: Option<&Claims>) -> Funds {
+    funds_of(book.account(slot), claims.map_or_else(Undecided::default, Claims::undecided))
+}
+
+impl Claims {
+    #[inline]
+    fn crowd(&self) -> Option<&Crowd> {
+        if let Self::Crowded(crowd) = self { Some(crowd) } else { None }
+    }
+
+    #[inline]
+    fn crowded(&mut self, spares: &mut Spares<Crowd>) -> &mut Crowd {
+        if let Self::Lone(claim) = *self {
+            let mut crowd = spares.reused();
+            crowd.add(claim);
+            *self = Self::Crowded(crowd);
+        }
+        let Self::Crowded(crowd) = self else { unreachable!("it was just made so") };
+        crowd
+    }
+
+    #[inline]
+    fn undecided(&self) -> Undecided {
+        match self {
+            &Self::Lone(Claim { change, .. }) => {
+                Undecided { debits: -i128::from(change.min(0)), credits: change.max(0).into() }
+            }
+            Self::Crowded(crowd) => crowd.undecided(),
+        }
+    }
+
+    /// What riders may still take of the credits.
+    #[inline]
+    fn spare(&self) -> i128 {
+        match self {
+            Self::Lone(claim) => claim.spare.into(),
+            Self::Crowded(crowd) => crowd.spare,
+        }
+    }
+
+    #[inline]
+    fn oldest(&self) -> Option<Timestamp> {
+        match self {
+            Self::Lone(claim) => Some(claim.stamp),
+            Self::Crowded(crowd) => crowd.claims.front().map(|claim| claim.stamp),
+        }
+    }
+
+    #[inline]
+    fn is_moving(&self, horizon: Horizon) -> bool {
+        let chain = match self {
+            Self::Lone(claim) => claim.depth,
+            Self::Crowded(crowd) => crowd.chain(),
+        };
+        chain < CHAIN_MAX && self.oldest().is_some_and(|oldest| oldest >= horizon.lately)
+    }
+
+    fn lets_wait(&self, age: Age) -> bool {
+        match self {
+            Self::Lone(claim) => age < claim.age,
+            Self::Crowded(crowd) => crowd.lets_wait()(age),
+        }
+    }
+}

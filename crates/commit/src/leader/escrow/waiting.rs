@@ -1,0 +1,216 @@
+//! What becomes of the debits that can be neither paid nor declined yet.
+//!
+//! Money goes to the oldest waiter that it covers, and is not saved up for an older one that wants
+//! more. Money that is saved up stops moving, and while it lies there nobody can be declined.
+//!
+//! While credits keep coming, a waiter cannot be declined in the present. Mostly it can be in the
+//! recent past: see [`lows`](super::lows). Failing that, a wallet whose first waiter starves is
+//! *drained*: younger credits yield until all who were queued then are decided. A drain that drags
+//! on becomes strict, and lets nobody pass. **So the oldest transfer is always decided in the end.**
+
+use std::collections::BTreeSet;
+
+use meridian_protocol::Counters;
+use meridian_protocol::ports::{Book, Slot};
+use meridian_protocol::wire::AttemptId;
+use meridian_time::{Monotonic, Timestamp};
+
+use super::crowd::Drain;
+use super::lows::Lows;
+use super::queue::{Queued, Turn};
+use super::{Age, Bid, CHAIN_MAX, Claims, Escrow, Horizon, Waiter};
+use crate::ledger::Posting;
+use crate::money::funds_of;
+
+/// A wait has dragged on once it is this many times as long as starving takes.
+const DRAGGING: i64 = 4;
+
+/// Only these can be made to wait.
+fn debits(postings: &[Posting]) -> impl Iterator<Item = Posting> {
+    postings.iter().copied().filter(|posting| posting.change < 0)
+}
+
+impl Escrow {
+    /// Wait-die. A guest has claims in other groups, so it may wait only for younger attempts.
+    pub fn may_park(&self, bid: Bid) -> bool {
+        let lets_wait =
+            |slot| self.wallets.get(&slot).is_none_or(|claims| claims.lets_wait(bid.age));
+        debits(bid.postings).all(|posting| lets_wait(posting.slot))
+    }
+
+    pub fn park(&mut self, bid: Bid, waiter: Waiter, came: Monotonic, floor: Timestamp) {
+        let Bid { age, stamp, may_ride, is_watched, .. } = bid;
+        for Posting { slot, change } in debits(bid.postings) {
+            let empty = || Claims::Crowded(self.spare_crowds.reused());
+            let claims = self.wallets.entry(slot).or_insert_with(empty);
+            let crowd = claims.crowded(&mut self.spare_crowds);
+            let queued = Queued { came, stamp, amount: -i128::from(change), may_ride, is_watched };
+            crowd.queue.insert((age, waiter), queued);
+            crowd.lows.get_or_insert_with(|| Box::new(Lows::new(floor))).is_wanted = true;
+            crowd.wake(slot, &mut self.woken);
+            if self.alarms.back() != Some(&(stamp, slot)) {
+                self.alarms.push_back((stamp, slot));
+            }
+        }
+    }
+
+    pub fn has_alarms(&self) -> bool {
+        !self.alarms.is_empty()
+    }
+
+    /// Wakes the wallets whose waiters have become overdue.
+    pub fn ring_alarms(&mut self, horizon: Horizon) {
+        while let Some((stamp, slot)) = self.alarms.pop_front_if(|it| it.0 <= horizon.overdue) {
+            self.rung = self.rung.max(stamp);
+            if let Some(Claims::Crowded(crowd)) = self.wallets.get_mut(&slot) {
+                crowd.wake(slot, &mut self.woken);
+            }
+        }
+    }
+
+    pub fn unpark(&mut self, postings: &[Posting], age: Age, waiter: Waiter) {
+        for Posting { slot, .. } in debits(postings) {
+            let claims = self.wallets.get_mut(&slot).expect("it was parked");
+            let crowd = claims.crowded(&mut self.spare_crowds);
+            crowd.queue.remove((age, waiter));
+            crowd.wake(slot, &mut self.woken);
+            if crowd.is_empty() {
+                self.wallets.remove(&slot);
+            } else if crowd.queue.is_empty() {
+                crowd.drain = None;
+            }
+        }
+    }
+
+    /// Takes a wallet that was woken, and starts or ends its drain. What counts is the wait in this
+    /// queue and for this wallet's money. Otherwise a transfer that is held up elsewhere would
+    /// spread the drain to each wallet that it names.
+    pub fn review(
+        &mut self,
+        book: &impl Book,
+        slot: Slot,
+        (now, time): (Monotonic, Timestamp),
+        counters: &mut Counters,
+    ) {
+        let Some(Claims::Crowded(crowd)) = self.wallets.get_mut(&slot) else { return };
+        crowd.is_woken = false;
+        let Some(((age, _), first)) = crowd.queue.oldest_first().next() else { return };
+        counters.chains_cut += u64::from(crowd.chain() >= CHAIN_MAX);
+        let lacks_money = first.amount > funds_of(book.account(slot), crowd.undecided()).least();
+        let patience = if lacks_money { self.starving } else { self.starving * DRAGGING };
+        let starves = now - first.came > patience;
+        crowd.drain.take_if(|drain| age.since > drain.began);
+        if starves && crowd.drain.is_none() {
+            counters.drains += 1;
+            crowd.drain = Some(Drain { since: age.since, began: time, is_strict: false });
+        }
+        if let Some(drain) = crowd.drain.as_mut().filter(|drain| !drain.is_strict) {
+            drain.is_strict = time - drain.began > self.starving * DRAGGING;
+            counters.strict_drains += u64::from(drain.is_strict);
+        }
+    }
+
+    /// The next waiter after `after` that this wallet may have the money for.
+    pub fn next_affordable(
+        &self,
+        book: &impl Book,
+        slot: Slot,
+        horizon: Horizon,
+        after: Option<Turn>,
+    ) -> Option<Turn> {
+        let claims = self.wallets.get(&slot)?;
+        let crowd = claims.crowd().filter(|crowd| !crowd.is_in_order())?;
+        let spare = if claims.is_moving(horizon) { crowd.spare } else { 0 };
+        crowd.queue.next_within(
+            funds_of(book.account(slot), crowd.undecided()).least(),
+            spare,
+            after,
+        )
+    }
+
+    /// Finds the wallet's lows, and returns the waiters that it cannot pay or at some time could not.
+    pub fn survey(
+        &mut self,
+        book: &impl Book,
+        slot: Slot,
+        floor: Timestamp,
+        horizon: Horizon,
+    ) -> Vec<Waiter> {
+        let Some(Claims::Crowded(crowd)) = self.wallets.get_mut(&slot) else { return vec![] };
+        let account = book.account(slot);
+        let funds = funds_of(account, crowd.undecided());
+        let most = funds.most();
+        let mut short: Vec<_> = crowd.queue.wanting_more_than(most).map(|turn| turn.1).collect();
+        let is_any_overdue = crowd
+            .queue
+            .oldest_first()
+            .next()
+            .is_some_and(|((age, _), _)| age.since <= horizon.overdue);
+        let Some(lows) = crowd.lows.as_mut().filter(|_| is_any_overdue) else { return short };
+        if lows.is_stale {
+            let open = crowd.claims.iter().filter(|claim| claim.is_open);
+            lows.survey(account.balance, open.map(|claim| (claim.stamp, claim.change)));
+            let undecided = crowd.claims.front().map_or(floor, |claim| claim.stamp);
+            lows.forget_below(undecided.max(floor - self.starving * 2));
+        }
+        let low_for = |amount, stamp| lows.short_of(funds.balance_needed_for(amount), stamp);
+        let was_short =
+            |it: &Queued| (1..=most).contains(&it.amount) && low_for(it.amount, it.stamp).is_some();
+        // A long queue is searched only as far as a low can be of use.
+        if let Some(low) = low_for(crowd.queue.largest(), Timestamp::ZERO) {
+            let latest = low.min(horizon.overdue);
+            let asked = crowd.queue.oldest_first().take_while(|((age, _), _)| age.since <= latest);
+            short.extend(asked.filter(|(_, queued)| was_short(queued)).map(|(turn, _)| turn.1));
+        }
+        short
+    }
+
+    /// Lows outlast their queue for a while, since those who lost may be on their way back to it.
+    pub(super) fn forget_unwanted_lows(&mut self) {
+        self.wallets.retain(|_, claims| {
+            let Claims::Crowded(crowd) = claims else { return true };
+            if crowd.queue.is_empty() {
+                crowd.lows.take_if(|lows| !std::mem::take(&mut lows.is_wanted));
+            }
+            !crowd.is_empty()
+        });
+    }
+
+    /// All who have been parked since before `moment`.
+    pub fn parked_before(&self, moment: Monotonic) -> BTreeSet<Waiter> {
+        let crowds = self.wallets.values().filter_map(Claims::crowd);
+        let parked = crowds.flat_map(|crowd| crowd.queue.oldest_first());
+        parked.filter(|(_, queued)| queued.came < moment).map(|(turn, _)| turn.1).collect()
+    }
+
+    /// Whether a debit has lately had to wait for any of these wallets.
+    pub fn is_sought(&self, postings: &[Posting]) -> bool {
+        let mut crowds = postings.iter().filter_map(|it| self.crowd(it.slot));
+        crowds.any(|crowd| crowd.lows.is_some() || !crowd.queue.is_empty())
+    }
+
+    /// The age that a debit takes from the drains that it is part of. With it the oldest drain's
+    /// payments pass every other drain. Otherwise two could each wait for the other to end.
+    pub fn inherited_age(&self, postings: &[Posting], since: Timestamp) -> Timestamp {
+        let drains = debits(postings).filter_map(|it| self.crowd(it.slot)?.drain);
+        drains.fold(since, |since, drain| since.min(drain.since))
+    }
+
+    pub fn first_waiter(&self, slot: Slot) -> Option<Waiter> {
+        self.crowd(slot)?.queue.oldest_first().next().map(|(turn, _)| turn.1)
+    }
+
+    /// The watched guests that an older attempt has since got in front of.
+    pub fn overtaken_guests(&self, slot: Slot) -> Vec<AttemptId> {
+        let Some(crowd) = self.crowd(slot).filter(|crowd| crowd.queue.watched > 0) else {
+            return vec![];
+        };
+        let lets_wait = crowd.lets_wait();
+        let watched = crowd.queue.oldest_first().filter_map(|(turn, queued)| match turn {
+            (age, Waiter::Guest(attempt)) if queued.is_watched => Some((age, attempt)),
+            _ => None,
+        });
+        let watched = watched.take(crowd.queue.watched);
+        watched.filter(|guest| !lets_wait(guest.0)).map(|guest| guest.1).collect()
+    }
+}

@@ -1,0 +1,68 @@
+//! Turning a transfer's legs into postings, for the owner's group and a participant alike.
+
+use meridian_model::{Currency, Few, Invalid, Leg, WalletId};
+use meridian_protocol::ports::{Book, Safeguard, Slot};
+use meridian_time::Timestamp;
+
+use super::Leader;
+use crate::ledger::Posting;
+
+/// Why a transfer's legs cannot be looked up.
+pub enum Unfit {
+    /// A wallet may be among those being opened.
+    NotYet,
+    Invalid(Invalid),
+}
+
+impl<B: Book> Leader<'_, B> {
+    /// Looks the legs up as of the request's stamp, so that every try of it gets the same verdict.
+    /// With no `currency`, the first wallet sets it.
+    #[inline(always)]
+    pub(super) fn look_up<'l>(
+        &self,
+        legs: impl Iterator<Item = &'l Leg>,
+        stamp: Timestamp,
+        currency: &mut Option<Currency>,
+    ) -> Result<Few<Posting>, Unfit> {
+        let mut unfit = None;
+        // Collecting a `Result` is not inlined, and costs more than the look-up.
+        let postings = legs.map_while(|&Leg { wallet, change }| {
+            let slot =
+                self.slot_of(wallet, stamp, currency).map_err(|why| unfit = Some(why)).ok()?;
+            Some(Posting { slot, change })
+        });
+        let postings = postings.collect();
+        unfit.map_or(Ok(postings), Err)
+    }
+
+    #[inline]
+    fn slot_of(
+        &self,
+        wallet: WalletId,
+        stamp: Timestamp,
+        currency: &mut Option<Currency>,
+    ) -> Result<Slot, Unfit> {
+        let (slot, account) = match self.ledger.find_at(wallet, stamp) {
+            Ok(found) => found,
+            Err(_) if self.tenure.openings.any_by(stamp) => return Err(Unfit::NotYet),
+            Err(unknown) => {
+                return Err(Unfit::Invalid(self.opened_later(wallet).unwrap_or(unknown)));
+            }
+        };
+        let holds = account.terms.currency;
+        let expected = *currency.get_or_insert(holds);
+        if holds != expected {
+            return Err(Unfit::Invalid(Invalid::WrongCurrency { wallet, holds, expected }));
+        }
+        Ok(slot)
+    }
+
+    /// If the stamp is from clocks that stood still, the opening may have been confirmed before the
+    /// request began. So the wallet is not denied, and the front makes a refusal of this verdict.
+    #[cold]
+    fn opened_later(&self, wallet: WalletId) -> Option<Invalid> {
+        let book = &self.ledger.book;
+        let slot = book.find(wallet).filter(|_| self.lane.turn.keeps(Safeguard::ReadRound))?;
+        Some(Invalid::FutureTimestamp { timestamp: book.account(slot).opened_at })
+    }
+}

@@ -1,0 +1,109 @@
+//! A group lists the legs that it has posted for another, which is [reconciling](super::reconcile).
+//!
+//! Postings are filed by wallet, so that means reading every wallet that has changed since the loss.
+//! A write-off usually hits many groups at once. So one reading serves all that ask for the same
+//! page, and the one that is furthest behind goes first, until it has caught up with the rest.
+
+use std::collections::BTreeMap;
+
+use meridian_model::{Endpoint, GroupId, Position};
+use meridian_protocol::ports::{Book, Unreadable};
+use meridian_protocol::wire::{AgreementMessage, Cursor, LISTED_MAX, Listing};
+use meridian_time::Timestamp;
+
+use super::Leader;
+use super::agreement::AgreementStep;
+
+/// What a lane may read in one tick, over all its groups. It is about 2,000 wallets that have changed.
+pub const LISTING_PER_TICK: usize = 1 << 18;
+/// A wallet that has not changed is passed over in memory, and any other may need the disk.
+const UNCHANGED_WALLET: usize = 1;
+const CHANGED_WALLET: usize = 128;
+const POSTING: usize = 8;
+const ROWS_AT_ONCE: usize = LISTED_MAX / 2;
+
+/// The questions that may be answered, by the group that has asked.
+pub type Listings = BTreeMap<GroupId, (Endpoint, Listing)>;
+type Pages = BTreeMap<GroupId, (Endpoint, Listing, Vec<Position>)>;
+
+impl<B: Book> Leader<'_, B> {
+    /// A leader that has been deposed may lack postings, so it first commits an entry.
+    pub(super) fn list_once_confirmed(&mut self, to: Endpoint, peer: GroupId, listing: Listing) {
+        if self.tenure.listings.get(&peer) != Some(&(to, listing)) {
+            self.close_then(Timestamp::ZERO, AgreementStep::List(to, peer, listing));
+        }
+    }
+
+    pub(super) fn list(&mut self, to: Endpoint, peer: GroupId, asked: Listing) {
+        // A late Resolve from the lost leader may yet post it. The peer asks again.
+        if self.ledger.state.prepared.iter().any(|(_, it)| it.attempt.owner == peer) {
+            return;
+        }
+        if self.ledger.state.agreement.may_have_posted(peer, asked.after) {
+            self.tenure.listings.insert(peer, (to, asked));
+        } else {
+            self.send_page(peer, (to, asked, vec![]), None);
+        }
+    }
+
+    /// At every tick. It takes what it reads from the lane's `budget`.
+    pub fn send_lists(&mut self, budget: &mut usize) {
+        let cursors = self.tenure.listings.values().map(|it| it.1.cursor);
+        let Some(cursor) = cursors.min().filter(|_| *budget > 0) else { return };
+        let due = self.tenure.listings.extract_if(.., |_, it| it.1.cursor == cursor);
+        let mut pages: Pages = due.map(|(peer, (to, asked))| (peer, (to, asked, vec![]))).collect();
+        // If not, the tenure is about to end.
+        if let Ok(next) = self.fill_pages(&mut pages, cursor, budget) {
+            pages.into_iter().for_each(|(peer, page)| self.send_page(peer, page, next));
+        }
+    }
+
+    /// Returns where the next pages begin, unless these are the last.
+    fn fill_pages(
+        &self,
+        pages: &mut Pages,
+        mut cursor: Cursor,
+        budget: &mut usize,
+    ) -> Result<Option<Cursor>, Unreadable> {
+        let (book, mut longest) = (&self.ledger.book, 0);
+        let after = pages.values().map(|it| it.1.after).min().unwrap_or(Timestamp::MAX);
+        while let (slot, read) = cursor
+            && slot < book.wallets()
+        {
+            if *budget == 0 || longest + ROWS_AT_ONCE > LISTED_MAX {
+                return Ok(Some(cursor));
+            }
+            cursor = (slot + 1, None);
+            if book.ceiling(slot) <= after {
+                *budget = budget.saturating_sub(UNCHANGED_WALLET);
+                continue;
+            }
+            let from = read.map_or(Position::end_of(after), |it| it.max(Position::end_of(after)));
+            let lines = book.statement(slot, from, Timestamp::MAX, ROWS_AT_ONCE)?;
+            *budget = budget.saturating_sub(CHANGED_WALLET + POSTING * lines.len());
+            if let Some(last) = lines.get(ROWS_AT_ONCE - 1) {
+                cursor = (slot, Some(last.position));
+            }
+            for position in lines.iter().map(|line| line.position) {
+                let owner = self.ledger.sharding.group_of(position.identity.owner);
+                if let Some((_, asked, found)) = pages.get_mut(&owner)
+                    && position.timestamp > asked.after
+                {
+                    found.push(position);
+                    longest = longest.max(found.len());
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    fn send_page(
+        &mut self,
+        peer: GroupId,
+        (to, asked, found): (Endpoint, Listing, Vec<Position>),
+        next: Option<Cursor>,
+    ) {
+        let message = self.agreement_message(AgreementMessage::Listed { asked, found, next });
+        self.lane.peers.tell(to, peer, message);
+    }
+}

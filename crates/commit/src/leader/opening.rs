@@ -1,0 +1,107 @@
+//! Opening wallets. An opening has a timestamp like any commit, so that audits stay whole.
+
+use std::collections::VecDeque;
+
+use meridian_model::{Invalid, Terms, WalletId};
+use meridian_protocol::Caller;
+use meridian_protocol::ports::{Book, Config};
+use meridian_protocol::wire::Answer;
+use meridian_time::Timestamp;
+
+use super::{Leader, Rare};
+use crate::ledger::Record;
+
+/// Each is searched for every wallet of the next, so there must be few.
+const OPENINGS_MAX: usize = 16;
+
+/// The openings that are proposed or rejected, but not applied, oldest first, each with its wallets sorted.
+#[derive(Default)]
+pub struct Openings(VecDeque<(Timestamp, Vec<WalletId>)>);
+
+impl Openings {
+    pub fn any_by(&self, timestamp: Timestamp) -> bool {
+        self.0.front().is_some_and(|oldest| oldest.0 <= timestamp)
+    }
+
+    pub fn finish_oldest(&mut self) {
+        self.0.pop_front();
+    }
+
+    fn overlap(&self, sorted: &[WalletId]) -> bool {
+        self.0.iter().any(|(_, opening)| {
+            let apart = opening.last() < sorted.first() || sorted.last() < opening.first();
+            !apart && sorted.iter().any(|wallet| opening.binary_search(wallet).is_ok())
+        })
+    }
+}
+
+impl<B: Book> Leader<'_, B> {
+    /// An opening is replayed at every start, so one that a replica has no memory for would stop its
+    /// node for good. Each group keeps to its shards' part of the smallest node that should hold it.
+    fn check_room_for(&self, new: usize) -> Result<(), Invalid> {
+        let (Config { me, topology, limits, .. }, group) =
+            (&self.lane.turn.config, self.ledger.group);
+        let wanted = topology.placement[group as usize].wanted.iter();
+        let peers = wanted.filter_map(|node| Some((*node, *self.lane.peers.wallets_of.get(node)?)));
+        let wallets_max = peers
+            .fold(topology.wallets_max(me.node, limits.wallets), |least, peer| {
+                least.min(topology.wallets_max(peer.0, peer.1))
+            });
+        let share = topology.share_of(group, wallets_max);
+        let proposed: usize = self.tenure.openings.0.iter().map(|it| it.1.len()).sum();
+        let total = u64::from(self.ledger.book.wallets()) + (proposed + new) as u64;
+        // Slots have 32 bits.
+        let fits = new == 0 || total <= share.min(u64::from(u32::MAX / 2));
+        if fits { Ok(()) } else { Err(Invalid::LedgerFull { wallets_max }) }
+    }
+
+    pub(super) fn open(
+        &mut self,
+        caller: Caller,
+        stamp: Timestamp,
+        terms: Terms,
+        mut wallets: Vec<WalletId>,
+    ) {
+        wallets.sort_unstable();
+        wallets.dedup();
+        let openings = &self.tenure.openings;
+        if openings.0.len() >= OPENINGS_MAX || openings.overlap(&wallets) || self.is_full() {
+            return self.answer(caller, stamp, Answer::Again);
+        }
+        if let Some(answer) = self.ledger.state.rejections.recall(stamp, caller.call) {
+            return self.answer(caller, stamp, answer);
+        }
+        let (asked_at, stamp) = (stamp, self.tenure.stamp_above_floor(stamp));
+        let book = &self.ledger.book;
+        let mut other_terms = None;
+        wallets.retain(|&wallet| {
+            let slot = book.find(wallet);
+            if slot.is_some_and(|slot| book.account(slot).terms != terms) {
+                other_terms = Some(Invalid::OtherTerms { wallet });
+            }
+            slot.is_none()
+        });
+        if let Some(invalid) = other_terms {
+            return self.answer(caller, stamp, Answer::Invalid(invalid));
+        }
+        if self.tenure.lacks_disk_room && !wallets.is_empty() {
+            // A copy of the request must not open them once there is room. Until the log says
+            // so, it overlaps this one.
+            let (serial, why) = (self.next_serial(), Invalid::DiskFull);
+            let rejection = Record::Reject { serial, stamp: asked_at, call: caller.call, why };
+            self.tenure.openings.0.push_back((stamp, wallets));
+            self.tenure.log_then(&rejection, Rare::Opened);
+            let then = Rare::Answer(caller, stamp, Answer::Invalid(why));
+            return self.tenure.log_then(&Record::Close(stamp), then);
+        }
+        if let Err(full) = self.check_room_for(wallets.len()) {
+            return self.answer(caller, stamp, Answer::Invalid(full));
+        }
+        let opened = Answer::Opened { created: wallets.len() as u32 };
+        if !wallets.is_empty() {
+            self.tenure.openings.0.push_back((stamp, wallets.clone()));
+            self.tenure.log_then(&Record::Open { stamp, terms, wallets }, Rare::Opened);
+        }
+        self.tenure.log_then(&Record::Close(stamp), Rare::Answer(caller, stamp, opened));
+    }
+}

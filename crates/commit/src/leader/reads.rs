@@ -1,0 +1,358 @@
+//! Reads at the leader (rule 3). It raises its floor to t, so that nothing new lands at or below t,
+//! and answers once it holds a lease that reaches t and no Prepare at or below t is open on the
+//! wallets read. The lease is a range of timestamps in the log: no clock is asked whether it holds.
+//! A strong read must also be confirmed: see [`strong`](super::strong).
+//!
+//! One open Prepare on a popular wallet can hold up tens of thousands of reads. They wait in order
+//! of timestamp behind their obstacle, and cost nothing until it moves.
+
+use std::collections::BTreeMap;
+use std::collections::hash_map::Entry;
+
+use meridian_model::{Endpoint, Few, Found, WalletId};
+use meridian_protocol::ports::{Book, Safeguard, Slot, Unreadable};
+use meridian_protocol::wire::{Answer, MovedUp, Query, Reading};
+use meridian_protocol::{Caller, timing};
+use meridian_time::{Monotonic, Timestamp};
+
+use super::hashing::{SmallKeyMap, small_key_map};
+use super::strong::Confirmation;
+use super::{Leader, Rare, Tenure};
+use crate::ledger::Record;
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Obstacle {
+    Lease,
+    Claim(Slot),
+    /// Something rare, which is tried again after every event.
+    Other,
+    /// None at all, but it is a page, which waits with the bulk reads and not here.
+    Bulk,
+}
+
+/// The stamp up to which a read waits, and its caller. A read that is sent again takes no second place.
+type Place = (Timestamp, Caller);
+
+struct BlockedRead {
+    query: Kept,
+    read: Read,
+    since: Monotonic,
+}
+
+#[derive(Clone, Copy)]
+struct Read {
+    at: Timestamp,
+    confirmation: Option<Confirmation>,
+}
+
+impl Read {
+    fn waits_for(&self) -> Timestamp {
+        self.confirmation.and_then(|it| it.voted).unwrap_or(self.at)
+    }
+}
+
+/// Under a heavy load half of all reads wait, nearly all for one popular wallet. Those need no box.
+enum Kept {
+    Balance(WalletId),
+    Other(Box<Query>),
+}
+
+impl Kept {
+    fn new(query: &Query) -> Self {
+        match query {
+            Query::Balances { wallets, how }
+                if wallets.len() == 1 && *how != Reading::Unblocked =>
+            {
+                Self::Balance(wallets[0])
+            }
+            _ => Self::Other(Box::new(query.clone())),
+        }
+    }
+}
+
+pub struct BlockedReads {
+    queues: SmallKeyMap<Obstacle, BTreeMap<Place, BlockedRead>>,
+    len: usize,
+    /// A strong read that is sent again would wait for later Prepares, and so get another place.
+    strong: SmallKeyMap<Caller, ()>,
+    /// The obstacles that may have moved. A busy group has hundreds that have not.
+    stirred: Vec<Obstacle>,
+}
+
+impl BlockedReads {
+    pub fn new(seed: u64) -> Self {
+        Self { queues: small_key_map(seed), len: 0, strong: small_key_map(seed), stirred: vec![] }
+    }
+
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    pub fn fronts(&self) -> impl Iterator<Item = Endpoint> {
+        self.queues.values().flat_map(BTreeMap::keys).map(|(_, caller)| caller.front)
+    }
+
+    /// Whether any is held up by a claim on this wallet.
+    pub fn wait_for(&self, slot: Slot) -> bool {
+        self.queues.contains_key(&Obstacle::Claim(slot))
+    }
+
+    /// Returns whether it is new.
+    fn insert(&mut self, obstacle: Obstacle, caller: Caller, blocked: BlockedRead) -> bool {
+        if blocked.read.confirmation.is_some() {
+            self.strong.insert(caller, ());
+        }
+        let place = (blocked.read.waits_for(), caller);
+        let is_new = self.queues.entry(obstacle).or_default().insert(place, blocked).is_none();
+        self.len += usize::from(is_new);
+        is_new
+    }
+
+    /// A claim on this wallet has ended.
+    #[inline]
+    pub fn stir_wallet(&mut self, slot: Slot) {
+        self.stir(Obstacle::Claim(slot));
+    }
+
+    /// For those that wait for the log and not for a wallet.
+    fn stir_others(&mut self) {
+        self.stir(Obstacle::Lease);
+        self.stir(Obstacle::Other);
+    }
+
+    pub fn stir_all(&mut self) {
+        super::tables::shrink_after_burst(&mut self.queues, 0);
+        super::tables::shrink_after_burst(&mut self.strong, self.len);
+        self.stirred.extend(self.queues.keys());
+    }
+
+    #[inline]
+    fn stir(&mut self, obstacle: Obstacle) {
+        if self.stirred.last() != Some(&obstacle) && self.queues.contains_key(&obstacle) {
+            self.stirred.push(obstacle);
+        }
+    }
+
+    /// Takes reads from the front of each stirred queue for as long as they are `due`.
+    fn take_due(
+        &mut self,
+        due: impl Fn(Obstacle, Timestamp, &BlockedRead) -> bool,
+    ) -> Vec<(Place, BlockedRead)> {
+        let mut taken = vec![];
+        for obstacle in self.stirred.drain(..) {
+            let Entry::Occupied(mut queue) = self.queues.entry(obstacle) else { continue };
+            while let Some(first) = queue.get_mut().first_entry()
+                && due(obstacle, first.key().0, first.get())
+            {
+                if first.get().read.confirmation.is_some() {
+                    self.strong.remove(&first.key().1);
+                }
+                taken.push(first.remove_entry());
+            }
+            if queue.get().is_empty() {
+                queue.remove();
+            }
+        }
+        self.len -= taken.len();
+        taken
+    }
+}
+
+/// The tenure is about to end, and then sends every blocked read to the next leader.
+impl From<Unreadable> for Obstacle {
+    fn from(_: Unreadable) -> Self {
+        Self::Other
+    }
+}
+
+/// Balances that were lately read, and so can never change. The reads of a batch share a few
+/// timestamps, and a popular wallet has postings above them that are dear to sum again and again.
+#[derive(Default)]
+pub struct Served([Option<(Slot, Timestamp, i64)>; 8]);
+
+impl Served {
+    #[inline]
+    fn balance(&mut self, book: &impl Book, slot: Slot, at: Timestamp) -> Result<i64, Unreadable> {
+        let place = &mut self.0[slot as usize % 8];
+        match *place {
+            Some((served, then, balance)) if (served, then) == (slot, at) => Ok(balance),
+            _ => Ok(place.insert((slot, at, book.balance_at(slot, at)?)).2),
+        }
+    }
+}
+
+impl<B: Book> Leader<'_, B> {
+    pub(super) fn read(&mut self, caller: Caller, at: Timestamp, query: &Query) {
+        if query.is_strong() && self.tenure.reads.strong.contains_key(&caller) {
+            return;
+        }
+        self.tenure.floor = self.tenure.floor.max(at);
+        // The scans that follow a strong timestamp would each need an entry for this.
+        if matches!(query, Query::Scan { .. } | Query::Newest) {
+            self.close(at);
+        } else if at + self.lane.turn.profile.lease_renewal > self.tenure.lease_asked {
+            self.renew_lease(at);
+        }
+        let mut read = Read { at, confirmation: query.is_strong().then(|| self.ask_majority()) };
+        match self.try_read(&mut read, query) {
+            Ok((after, answer)) => self.answer_read(caller, read, after, answer),
+            Err(Obstacle::Bulk) => self.read_later(caller, at, query),
+            Err(_) if self.tenure.reads.len() >= self.lane.turn.config.limits.requests => {
+                self.answer(caller, at, Answer::Again);
+            }
+            Err(obstacle) => {
+                let blocked =
+                    BlockedRead { query: Kept::new(query), read, since: self.lane.turn.now };
+                let is_new = self.tenure.reads.insert(obstacle, caller, blocked);
+                self.lane.turn.counters.reads_blocked += u64::from(is_new);
+            }
+        }
+    }
+
+    /// A lease keeps successors from stamping below it, but not from deciding there: they finish our
+    /// attempts, and a participant declines at a timestamp of its own. So to say that a transfer has
+    /// no outcome, we first commit an entry, which proves that we still led when we looked.
+    #[inline]
+    fn answer_read(&mut self, caller: Caller, read: Read, after: Timestamp, answer: Answer) {
+        let denies = matches!(answer, Answer::Found(Found::Nothing | Found::Pending));
+        if let Some(confirmation) = read.confirmation {
+            let answer = match answer {
+                Answer::Balances(balances) if confirmation.has_moved_up => {
+                    Answer::MovedUp(Box::new(MovedUp { at: read.at, balances }))
+                }
+                answer => answer,
+            };
+            self.answer_once_confirmed(confirmation, caller, after, answer);
+        } else if !denies || !self.lane.turn.keeps(Safeguard::LookupRound) {
+            self.answer(caller, after, answer);
+        } else if self.tenure.then.len() >= self.lane.turn.config.limits.requests {
+            self.answer(caller, after, Answer::Again);
+        } else {
+            self.tenure.log_then(&Record::Close(after), Rare::Answer(caller, after, answer));
+        }
+    }
+
+    fn read_later(&mut self, caller: Caller, at: Timestamp, query: &Query) {
+        self.lane.safe_scans.push((caller, self.ledger.group, at, query.clone()));
+    }
+
+    /// Closes the log up to the present, which lets followers serve the reads that come next.
+    /// Returns that stamp, which two clocks vouch for.
+    fn close(&mut self, at: Timestamp) -> Timestamp {
+        let stamp = at.max(self.lane.order.proved_past(self.lane.turn));
+        if at > self.tenure.closing {
+            self.tenure.log(&Record::Close(stamp));
+            self.tenure.batch_awaited = true;
+        }
+        stamp
+    }
+
+    fn renew_lease(&mut self, at: Timestamp) {
+        let end = self.close(at) + self.lane.turn.profile.lease;
+        self.tenure.lease_asked = end;
+        self.tenure.log_then(&Record::Lease { end }, Rare::Leased(end));
+        self.lane.turn.counters.leases += 1;
+    }
+
+    /// No successor stamps at or below this. A read that moves up asks for no lease, since its
+    /// timestamp may be ahead of the clocks, but the log is about to reach it.
+    #[inline]
+    fn readable(&self) -> Timestamp {
+        self.tenure.lease_end.max(self.ledger.state.closed)
+    }
+
+    pub(super) fn retry_reads(&mut self) {
+        let (now, readable) = (self.lane.turn.now, self.readable());
+        let Tenure { reads, escrow, .. } = &mut *self.tenure;
+        reads.stir_others();
+        let expired = |it: &BlockedRead| now - it.since > timing::REQUEST_DEADLINE;
+        let due = reads.take_due(|obstacle, at, blocked| match obstacle {
+            _ if expired(blocked) => true,
+            Obstacle::Lease => at <= readable,
+            Obstacle::Claim(slot) => escrow.oldest_claim(slot).is_none_or(|stamp| stamp > at),
+            Obstacle::Other | Obstacle::Bulk => true,
+        });
+        for ((_, caller), mut blocked) in due {
+            let query = match blocked.query {
+                Kept::Balance(wallet) => &Query::Balances {
+                    wallets: [wallet].into_iter().collect(),
+                    how: Reading::Waiting,
+                },
+                Kept::Other(ref query) => query,
+            };
+            let (result, read) = (self.try_read(&mut blocked.read, query), blocked.read);
+            match result {
+                Ok((after, answer)) => self.answer_read(caller, read, after, answer),
+                Err(Obstacle::Bulk) => self.read_later(caller, read.at, query),
+                Err(_) if expired(&blocked) => self.answer(caller, read.at, Answer::Again),
+                Err(obstacle) => {
+                    self.tenure.reads.insert(obstacle, caller, blocked);
+                }
+            }
+        }
+    }
+
+    /// The answer, and the timestamp that it depends on.
+    fn try_read(
+        &mut self,
+        read: &mut Read,
+        query: &Query,
+    ) -> Result<(Timestamp, Answer), Obstacle> {
+        if let Some(confirmation) = &mut read.confirmation
+            && let Some(voted) = confirmation.voted
+        {
+            let Query::Balances { wallets, .. } = query else {
+                return Ok((self.newest_of_all(voted)?, Answer::Newest));
+            };
+            let newest = self.newest_of(wallets, voted)?;
+            (confirmation.voted, confirmation.has_moved_up) = (None, newest > read.at);
+            read.at = read.at.max(newest);
+        }
+        let at = read.at;
+        let leased = at <= self.readable() || !self.lane.turn.keeps(Safeguard::Lease);
+        match query {
+            // A scan reads every wallet, so it waits for the safe time.
+            Query::Scan { .. } if at <= self.ledger.safe_time() => Err(Obstacle::Bulk),
+            Query::Balances { wallets, how } if leased => {
+                Ok((at, self.balances(wallets, at, *how != Reading::Unblocked)?))
+            }
+            Query::Balances { .. } => Err(Obstacle::Lease),
+            Query::Lookup(_) if !leased && !self.lane.turn.keeps(Safeguard::LookupRound) => {
+                Err(Obstacle::Lease)
+            }
+            Query::Lookup(identity) => match self.tenure.transfers.get(identity) {
+                None => Ok(self
+                    .ledger
+                    .final_outcome(*identity)?
+                    .or_else(|| Some((at, self.doubt_about(*identity)?)))
+                    .unwrap_or((at, Answer::Found(Found::Nothing)))),
+                // An earlier leader may have confirmed it, so "pending" could be stale.
+                Some(underway) if underway.is_inherited() => Err(Obstacle::Other),
+                Some(_) => Ok((at, Answer::Found(Found::Pending))),
+            },
+            _ => Err(Obstacle::Other),
+        }
+    }
+
+    fn balances(
+        &mut self,
+        wallets: &[WalletId],
+        at: Timestamp,
+        wait: bool,
+    ) -> Result<Answer, Obstacle> {
+        let mut balances = Few::default();
+        for &wallet in wallets {
+            let slot = match self.ledger.find_at(wallet, at) {
+                Ok((slot, _)) => slot,
+                Err(_) if self.tenure.openings.any_by(at) => return Err(Obstacle::Other),
+                Err(unknown) => return Ok(Answer::Invalid(unknown)),
+            };
+            match self.tenure.escrow.oldest_claim(slot) {
+                Some(stamp) if stamp <= at && wait => return Err(Obstacle::Claim(slot)),
+                Some(stamp) if stamp <= at => return Ok(Answer::Blocked(stamp)),
+                _ => balances.push(self.tenure.served.balance(&self.ledger.book, slot, at)?),
+            }
+        }
+        Ok(Answer::Balances(balances))
+    }
+}

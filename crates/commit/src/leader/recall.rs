@@ -1,0 +1,111 @@
+//! What a participant says of an attempt that it has forgotten.
+//!
+//! It forgets an attempt once the owner's committed log has ended it. A write-off can take that
+//! ending away and leave the Begin, and the owner then asks. To say "never prepared" would abort a
+//! transfer that was confirmed and is posted here. **So the answer comes from the wallet's history.**
+//! After a write-off it always does, since a later attempt may have posted the transfer.
+//!
+//! A wallet may have a long one, and an attempt that aborted is nowhere in it. So it is read a few
+//! pages in each sweep, and each page serves every question about that wallet.
+
+use std::collections::VecDeque;
+
+use meridian_model::{Endpoint, Position};
+use meridian_protocol::ports::{Book, Slot};
+use meridian_protocol::wire::{AttemptId, Trace, Vote};
+use meridian_time::{Span, Timestamp};
+
+use super::{Guest, Leader, Rare};
+use crate::ledger::{PrepareNumber, Record, Standing};
+
+const PAGE_ROWS: usize = 256;
+const PAGES_PER_SWEEP: usize = 8;
+/// An owner repeats its question until it is answered, so the others lose only time.
+const SEARCHES_MAX: usize = 1_024;
+
+pub struct Search {
+    to: Endpoint,
+    attempt: AttemptId,
+    trace: Trace,
+    slot: Slot,
+    after: Position,
+    /// The floor when it began, and the attempt's Prepare if that was open. None is made again.
+    until: Timestamp,
+    open: Option<PrepareNumber>,
+}
+
+impl<B: Book> Leader<'_, B> {
+    pub(super) fn recall(&mut self, to: Endpoint, attempt: AttemptId, trace: Trace) {
+        self.unpark_guest(attempt);
+        let Some(slot) = self.ledger.book.find(trace.leg.wallet) else {
+            return self.vote(to, attempt, Vote::Recalled(None));
+        };
+        let open = self.tenure.guests.get(&attempt).and_then(Guest::prepare);
+        let (searches, until) = (&mut self.tenure.searches, self.tenure.floor);
+        if let Some(search) = searches.iter_mut().find(|it| it.attempt == attempt) {
+            search.to = to;
+        } else if searches.len() < SEARCHES_MAX {
+            let after = Position::end_of(trace.stamp - Span::NANOSECOND);
+            searches.push_back(Search { to, attempt, trace, slot, after, until, open });
+        }
+    }
+
+    pub(super) fn search_history(&mut self) {
+        for _ in 0..PAGES_PER_SWEEP {
+            let Some(&Search { slot, mut after, mut until, .. }) = self.tenure.searches.front()
+            else {
+                return;
+            };
+            let all = std::mem::take(&mut self.tenure.searches).into_iter();
+            let (of_wallet, others): (VecDeque<_>, _) = all.partition(|it| it.slot == slot);
+            self.tenure.searches = others;
+            for search in &of_wallet {
+                (after, until) = (after.min(search.after), until.max(search.until));
+            }
+            // If not, the tenure is about to end, and the owner asks the next leader.
+            let Ok(page) = self.ledger.book.statement(slot, after, until, PAGE_ROWS) else {
+                return;
+            };
+            for search @ Search { trace, after, .. } in of_wallet {
+                let found = page.iter().find(|line| {
+                    line.position.identity == trace.identity
+                        && line.change == trace.leg.change
+                        && line.position > after
+                });
+                match (found, page.get(PAGE_ROWS - 1)) {
+                    (None, Some(last)) => {
+                        let after = after.max(last.position);
+                        self.tenure.searches.push_back(Search { after, ..search });
+                    }
+                    _ => self.end_search(search, found.map(|it| it.position.timestamp)),
+                }
+            }
+        }
+    }
+
+    fn end_search(&mut self, search: Search, posted: Option<Timestamp>) {
+        let Search { to, attempt, open, trace, .. } = search;
+        let found = match (posted, open) {
+            (_, None) => posted,
+            // A later attempt has posted the transfer, so this one was aborted, and we missed that.
+            (Some(_), Some(_)) => {
+                self.resolve(attempt, None);
+                posted
+            }
+            (None, Some(prepare)) => {
+                let is_open = self.tenure.guests.contains_key(&attempt)
+                    && self.ledger.state.prepared.get(prepare).is_some();
+                // The owner will ask again.
+                if !is_open || self.ledger.state.rides.standing(prepare) == Standing::Waiting {
+                    return;
+                }
+                self.ledger
+                    .earliest_commit(prepare)
+                    .filter(|_| self.is_meant(prepare, trace.digest))
+            }
+        };
+        // Were an Abort of ours lost with this tenure, the next would post the attempt on this vote.
+        let vote = Rare::Vote(to, attempt, Vote::Recalled(found));
+        self.tenure.log_then(&Record::Close(Timestamp::ZERO), vote);
+    }
+}

@@ -1,0 +1,145 @@
+//! After a group has lost history, it finds the transfers that it owns and no longer knows.
+//!
+//! Other groups may have posted their legs of those, and would post them again for a resend. So the
+//! group starts nothing until every other has listed the legs that it has posted for ours since the
+//! loss can have begun. **Each listed transfer that has no outcome here is logged as half applied,
+//! and that is the answer to every later resend or lookup of it.**
+//!
+//! The [lister](super::listing) keeps nothing between pages, and the log says which groups have finished. So either
+//! side may change its leader at any moment.
+
+use std::collections::BTreeMap;
+
+use meridian_links::Sent;
+use meridian_model::{GroupId, Identity, Position, Transfer};
+use meridian_protocol::ports::Book;
+use meridian_protocol::terms::may_have_lost_entries;
+use meridian_protocol::wire::{AgreementMessage, Answer, Cursor, Listing};
+
+use super::agreement::PATIENCE;
+use super::{Leader, Tenure};
+use crate::ledger::{AgreementRecord, Ledger};
+
+/// So many groups are asked at a time. Every asker takes them in the same order, and so shares their pages.
+const ASKING_MAX: usize = 64;
+const FOUND: &str = "another group has posted transfers that this one has lost. They are recorded as \
+                     half applied: run `meridian audit --transfers`";
+
+/// The page that a group is being asked for. It is `None` from when the last has come until that is logged.
+#[derive(Default)]
+pub struct Lists {
+    round: u64,
+    has_noted: bool,
+    pages: BTreeMap<GroupId, Option<(Listing, Option<Sent>)>>,
+}
+
+impl Tenure {
+    /// Whether it follows a write-off that the ledger has yet to hear of. A lone group has nobody to ask.
+    #[inline]
+    pub fn has_unlogged_loss<B>(&self, ledger: &Ledger<B>) -> bool {
+        may_have_lost_entries(ledger.state.agreement.term, self.term) && ledger.sharding.groups > 1
+    }
+}
+
+impl<B: Book> Leader<'_, B> {
+    /// Before any other record of the tenure, since those would move the safe time.
+    pub(super) fn log_any_loss(&mut self) {
+        if self.tenure.has_unlogged_loss(self.ledger) {
+            self.tenure.compare_urgently();
+            self.tenure.log_agreement(AgreementRecord::HistoryLost { term: self.tenure.term });
+        }
+    }
+
+    #[inline]
+    pub(super) fn is_read_only(&self) -> bool {
+        self.ledger.state.agreement.is_read_only() || self.tenure.has_unlogged_loss(self.ledger)
+    }
+
+    /// For a transfer with no outcome: the answer, if it must not be attempted.
+    #[inline]
+    pub(super) fn bar_to(&self, transfer: &Transfer) -> Option<Answer> {
+        let (agreement, sharding) = (&self.ledger.state.agreement, self.ledger.sharding);
+        if let Some(&at) = agreement.half_applied.get(&transfer.identity) {
+            return Some(Answer::HalfApplied(at));
+        }
+        let mut groups = transfer.legs.iter().map(|leg| sharding.group_of(leg.wallet));
+        let awaited = &agreement.awaited;
+        (!awaited.is_empty() && groups.any(|it| awaited.contains_key(&it))).then_some(Answer::Again)
+    }
+
+    /// For a lookup that has found no outcome: the answer, unless "nothing" is sure to be true.
+    pub(super) fn doubt_about(&self, identity: Identity) -> Option<Answer> {
+        let agreement = &self.ledger.state.agreement;
+        let may_be_lost = self.is_read_only() || !agreement.awaited.is_empty();
+        let known = agreement.half_applied.get(&identity).map(|&at| Answer::HalfApplied(at));
+        known.or(may_be_lost.then_some(Answer::Again))
+    }
+
+    pub(super) fn ask_for_lists(&mut self) {
+        let (agreement, term) = (&self.ledger.state.agreement, self.tenure.term);
+        let round = agreement.round;
+        if self.tenure.lists.round != round {
+            self.tenure.lists = Lists { round, ..Lists::default() };
+        }
+        let mut pages = std::mem::take(&mut self.tenure.lists.pages);
+        pages.retain(|peer, _| agreement.awaited.contains_key(peer));
+        // A group with no leader takes up no place.
+        let asking =
+            pages.keys().filter(|&&peer| self.lane.peers.routes.leader(peer).is_some()).count();
+        let unasked = agreement.awaited.iter().filter(|it| !pages.contains_key(it.0));
+        let first_page = |(&peer, &after)| {
+            (peer, Some((Listing { term, round, after, cursor: (0, None) }, None)))
+        };
+        let more: Vec<_> =
+            unasked.take(ASKING_MAX.saturating_sub(asking)).map(first_page).collect();
+        pages.extend(more);
+        for (&peer, page) in &mut pages {
+            if let Some((listing, sent)) = page
+                && self.lane.peers.should_resend(self.lane.turn, peer, *sent, PATIENCE)
+            {
+                *sent = self.ask_for_page(peer, *listing);
+            }
+        }
+        self.tenure.lists.pages = pages;
+    }
+
+    fn ask_for_page(&mut self, peer: GroupId, listing: Listing) -> Option<Sent> {
+        let message = self.agreement_message(AgreementMessage::List(listing));
+        self.lane.peers.ask_leader(self.lane.turn, peer, message)
+    }
+
+    pub(super) fn record_list(
+        &mut self,
+        peer: GroupId,
+        asked: Listing,
+        found: &[Position],
+        next: Option<Cursor>,
+    ) {
+        let is_awaited =
+            matches!(self.tenure.lists.pages.get(&peer), Some(Some(it)) if it.0 == asked);
+        // An attempt that we have inherited may yet give it an outcome. We ask again.
+        if !is_awaited || found.iter().any(|it| self.tenure.transfers.contains_key(&it.identity)) {
+            return;
+        }
+        let mut lost = vec![];
+        for &position in found {
+            let Ok(decision) = self.ledger.book.decision(position.identity) else { return };
+            let is_known =
+                self.ledger.state.agreement.half_applied.contains_key(&position.identity);
+            lost.extend((decision.is_none() && !is_known).then_some(position));
+        }
+        if !lost.is_empty() {
+            self.lane.turn.counters.half_applied_legs += lost.len() as u64;
+            if !std::mem::replace(&mut self.tenure.lists.has_noted, true) {
+                self.lane.turn.note(self.ledger.group, self.tenure.term, FOUND);
+            }
+            self.tenure.log_agreement(AgreementRecord::HalfApplied(lost));
+        }
+        let page = next.map(|cursor| Listing { cursor, ..asked });
+        let page = page.map(|listing| (listing, self.ask_for_page(peer, listing)));
+        if page.is_none() {
+            self.tenure.log_agreement(AgreementRecord::Reconciled { peer, round: asked.round });
+        }
+        self.tenure.lists.pages.insert(peer, page);
+    }
+}

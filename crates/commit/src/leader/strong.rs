@@ -1,0 +1,182 @@
+//! A strong read includes every confirmed transfer, whatever the clocks say (rule 5).
+//!
+//! Its timestamp comes from two clocks, and both may have stood still. So the leader notes two things
+//! when the read arrives, and neither is a time of day:
+//!
+//! - Its next entry. Once that is committed, a majority have followed it since the read began, so no
+//!   later leader had confirmed anything by then. All the reads that wait share the entry.
+//! - Which Prepares anyone can have voted for. Only those can belong to a confirmed transfer. Their
+//!   owners choose the timestamps, so the read waits until those on its wallets are decided.
+//!
+//! If one of its wallets then has a commit above the read's timestamp, it is read there, and the front
+//! brings its other groups up to that.
+//! `models/strong.pml` has the rules.
+
+use std::collections::VecDeque;
+
+use meridian_model::{Endpoint, WalletId};
+use meridian_protocol::Caller;
+use meridian_protocol::ports::Book;
+use meridian_protocol::wire::Answer;
+use meridian_time::{Span, Timestamp};
+
+use super::Leader;
+use super::reads::Obstacle;
+use crate::ledger::Record;
+
+/// The places that an empty queue keeps of those that a burst gave it.
+const QUEUE_KEPT: usize = 512;
+/// They gather for as long as one Prepare stays open.
+const STEPS_MAX: usize = 4_096;
+
+/// What a strong read must still wait for.
+#[derive(Clone, Copy)]
+pub struct Confirmation {
+    /// The first batch that is proposed after it arrived.
+    batch: u64,
+    pub has_moved_up: bool,
+    /// No Prepare above this had a vote when it arrived. None once those on its wallets are decided.
+    pub voted: Option<Timestamp>,
+}
+
+/// How high the commits have come that were prepared up to any stamp. Without that, a read that waits
+/// for a busy wallet would move up over all that came meanwhile.
+#[derive(Default)]
+pub struct Overshoots {
+    /// The stamp and the timestamp of each commit that is above its own stamp and all with lower ones.
+    steps: VecDeque<(Timestamp, Timestamp)>,
+    /// The highest timestamp that has left `steps` by its front.
+    forgotten: Timestamp,
+}
+
+impl Overshoots {
+    #[inline]
+    pub fn add(&mut self, stamp: Timestamp, timestamp: Timestamp) {
+        if timestamp > stamp && timestamp > self.prepared_by(stamp) {
+            let from = self.steps.partition_point(|it| it.0 < stamp);
+            self.steps.drain(from..self.steps.partition_point(|it| it.1 <= timestamp).max(from));
+            self.steps.insert(from, (stamp, timestamp));
+        }
+        if self.steps.len() > STEPS_MAX {
+            self.forget(self.steps[0].1);
+        }
+    }
+
+    /// No read waits for a Prepare below the safe time, so none loses by it up to there.
+    pub fn forget(&mut self, up_to: Timestamp) {
+        while let Some((_, timestamp)) = self.steps.pop_front_if(|first| first.1 <= up_to) {
+            self.forgotten = timestamp;
+        }
+    }
+
+    /// For the commits whose Prepares are at or below `stamp`.
+    fn prepared_by(&self, stamp: Timestamp) -> Timestamp {
+        let last = self.steps.partition_point(|it| it.0 <= stamp).checked_sub(1);
+        last.map_or(self.forgotten, |at| self.steps[at].1).max(stamp)
+    }
+}
+
+/// Answers that wait for their batch. One that was long blocked may wait behind a later batch's.
+#[derive(Default)]
+pub struct Unconfirmed(VecDeque<(u64, Caller, Timestamp, Answer)>);
+
+impl Unconfirmed {
+    pub fn fronts(&self) -> impl Iterator<Item = Endpoint> {
+        self.0.iter().map(|it| it.1.front)
+    }
+
+    pub fn shrink(&mut self) {
+        self.0.shrink_to(2 * self.0.len().max(QUEUE_KEPT));
+    }
+}
+
+impl<B: Book> Leader<'_, B> {
+    /// For a strong read that has just arrived.
+    #[inline]
+    pub(super) fn ask_majority(&mut self) -> Confirmation {
+        let tenure = &mut *self.tenure;
+        if tenure.batch.len() == 0 {
+            tenure.log(&Record::Close(Timestamp::ZERO));
+        }
+        // A group that is busy will soon propose anyway, and a sweep does if it does not. Entries
+        // for reads alone would add a third to those of a loaded cluster.
+        let is_busy = self.lane.turn.batching.period.0 > Span::ZERO && !tenure.unapplied.is_empty();
+        tenure.batch_awaited |= !is_busy;
+        // Stamps rise along the log. We vote for what we have applied, and followers for what we have announced.
+        let announced = tenure.unapplied.iter().take(tenure.announced_ahead).next_back();
+        let voted = announced.map_or(self.ledger.state.closed, |it| it.2);
+        Confirmation { batch: tenure.batches_proposed + 1, has_moved_up: false, voted: Some(voted) }
+    }
+
+    /// At or above the wallets' openings, and their commits that were prepared up to `voted`.
+    #[inline]
+    pub(super) fn newest_of(
+        &self,
+        wallets: &[WalletId],
+        voted: Timestamp,
+    ) -> Result<Timestamp, Obstacle> {
+        let book = &self.ledger.book;
+        let (mut posted, mut opened) = (Timestamp::ZERO, Timestamp::ZERO);
+        for slot in wallets.iter().filter_map(|&wallet| book.find(wallet)) {
+            if self.tenure.escrow.oldest_claim(slot).is_some_and(|stamp| stamp <= voted) {
+                return Err(Obstacle::Claim(slot));
+            }
+            posted = posted.max(book.ceiling(slot));
+            opened = opened.max(book.account(slot).opened_at);
+        }
+        Ok(posted.min(self.tenure.overshoots.prepared_by(voted)).max(opened))
+    }
+
+    /// The same for all the group's wallets.
+    pub(super) fn newest_of_all(&self, voted: Timestamp) -> Result<Timestamp, Obstacle> {
+        let is_decided = voted <= self.ledger.safe_time();
+        is_decided.then_some(self.ledger.state.closed).ok_or(Obstacle::Other)
+    }
+
+    #[inline]
+    pub(super) fn answer_once_confirmed(
+        &mut self,
+        Confirmation { batch, .. }: Confirmation,
+        caller: Caller,
+        after: Timestamp,
+        answer: Answer,
+    ) {
+        if batch <= self.tenure.batches_applied {
+            self.answer(caller, after, answer);
+        } else if self.tenure.unconfirmed.0.len() >= self.lane.turn.config.limits.requests {
+            self.answer(caller, after, Answer::Again);
+        } else {
+            self.tenure.unconfirmed.0.push_back((batch, caller, after, answer));
+        }
+    }
+
+    pub(super) fn answer_confirmed(&mut self) {
+        let applied = self.tenure.batches_applied;
+        while let Some((_, caller, after, answer)) =
+            self.tenure.unconfirmed.0.pop_front_if(|first| first.0 <= applied)
+        {
+            self.answer(caller, after, answer);
+        }
+    }
+}
+
+#[test]
+fn no_commit_is_above_the_bound_for_its_stamp_in_whatever_order_they_come() {
+    use rand::{Rng, SeedableRng};
+    let (mut rng, at) = (rand::rngs::SmallRng::seed_from_u64(1), Timestamp::from_nanos);
+    for forgets in [false, true].repeat(100) {
+        let (mut overshoots, mut posted) = (Overshoots::default(), vec![]);
+        for _ in 0..30 {
+            let stamp = rng.random_range(1..100);
+            let commit = (at(stamp), at(stamp + rng.random_range(1..30)));
+            overshoots.add(commit.0, commit.1);
+            posted.push(commit);
+            overshoots.forget(at(if forgets { rng.random_range(0..60) } else { 0 }));
+            for stamp in (0..100).map(at) {
+                let due = posted.iter().filter(|it| it.0 <= stamp).fold(stamp, |a, b| a.max(b.1));
+                let bound = overshoots.prepared_by(stamp);
+                assert!(bound == due || forgets && bound > due);
+            }
+        }
+    }
+}

@@ -1,0 +1,454 @@
+//! A transfer at its owner's leader, from its request until it has an attempt or an answer.
+//!
+//! An identity has one transfer under way at a time, and none once it has an outcome. What the
+//! wallets allow is ruled by [`escrow`](super::escrow), and an attempt is the coordinator's.
+
+use meridian_model::{
+    Currency, Endpoint, Few, GroupId, Identity, Invalid, Outcome, Transfer, Verdict,
+};
+use meridian_protocol::ports::{Book, Decision, Serial, Slot};
+use meridian_protocol::wire::Answer;
+use meridian_protocol::{Caller, timing};
+use meridian_time::{Span, Timestamp};
+
+use super::escrow::{Age, Bid, Place, Ruling, Waiter};
+use super::{Leader, Rare, Unfit};
+use crate::ledger::{Posting, Record};
+
+/// Further requests for an identity that is under way are told to come back.
+const JOINERS_MAX: usize = 16;
+/// A transfer that loses to an older one is tried again here. After this many losses it goes
+/// back to its front, which knows whether anyone still waits for it.
+const LOSSES_MAX: u8 = 16;
+/// A rider can lose even if it is the oldest, so after this many losses it waits for sure money.
+const RIDING_LOSSES_MAX: u8 = 2;
+
+/// Whether a transfer's payers in other groups have been seen to hold the money.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Backing {
+    Unknown,
+    /// A participant wants to know, so the next attempt is a trial.
+    Wanted,
+    /// They have, or there are none.
+    Shown,
+}
+
+/// A transfer that is parked or being attempted. There is one at a time for an identity.
+pub struct Underway {
+    /// None if an earlier tenure began it.
+    caller: Option<Caller>,
+    pub stamp: Timestamp,
+    /// The stamp of the first request for this identity, which gives it its age.
+    pub since: Timestamp,
+    /// Set if `stamp` is from one clock: the participant that adds the second.
+    pub second_clock: Option<GroupId>,
+    pub backing: Backing,
+    /// Whether all its wallets are known to exist, in one currency. See [`vetting`](super::vetting).
+    pub is_vetted: bool,
+    losses: u8,
+    /// Whether it is yet to be found unaffordable for the first time.
+    may_hope: bool,
+    pub transfer: Transfer,
+    pub currency: Option<Currency>,
+    pub postings: Few<Posting>,
+    pub place: Place,
+    /// Other requests with this identity. Their content conflicts only with a final outcome.
+    joiners: Vec<(Caller, Timestamp, Transfer)>,
+    /// How many of those, from the first, were here before it was looked at.
+    early_joiners: usize,
+}
+
+impl Underway {
+    pub fn inherited(stamp: Timestamp, transfer: Transfer, postings: Few<Posting>) -> Box<Self> {
+        Box::new(Self::new(None, stamp, transfer, postings))
+    }
+
+    #[inline(always)]
+    fn new(
+        caller: Option<Caller>,
+        stamp: Timestamp,
+        transfer: Transfer,
+        postings: Few<Posting>,
+    ) -> Self {
+        let debits = transfer.legs.iter().filter(|leg| leg.change < 0).count();
+        let pays_here = debits == postings.iter().filter(|it| it.change < 0).count();
+        Self {
+            caller,
+            stamp,
+            since: stamp,
+            second_clock: None,
+            backing: if pays_here { Backing::Shown } else { Backing::Unknown },
+            is_vetted: postings.len() == transfer.legs.len(),
+            losses: 0,
+            may_hope: true,
+            transfer,
+            currency: None,
+            postings,
+            place: Place::default(),
+            joiners: vec![],
+            early_joiners: 0,
+        }
+    }
+
+    #[inline]
+    pub fn bid(&self) -> Bid<'_> {
+        let (age, may_ride) = (Age::new(self.since, self.transfer.identity), self.may_ride());
+        let (postings, is_backed) = (&self.postings, self.backing == Backing::Shown);
+        Bid { postings, age, stamp: self.stamp, may_ride, is_backed, is_watched: false }
+    }
+
+    #[inline]
+    pub fn may_ride(&self) -> bool {
+        self.losses < RIDING_LOSSES_MAX
+    }
+
+    pub fn has_lost(&self) -> bool {
+        self.losses > 0
+    }
+
+    pub fn is_inherited(&self) -> bool {
+        self.caller.is_none()
+    }
+
+    /// Whether a rejection holds for the joiner at this place too. One that came later, or has a later
+    /// stamp, may have been sent after the missing wallet was opened.
+    fn speaks_for(&self, place: usize) -> bool {
+        let (_, stamp, transfer) = &self.joiners[place];
+        place < self.early_joiners && *stamp <= self.stamp && *transfer == self.transfer
+    }
+
+    /// One for each request that will be told so, since a late copy of any must not take effect.
+    pub fn rejections(&self, serial: Serial, why: Invalid) -> Vec<Record> {
+        let caller = self.caller.expect("only the tenure that began a transfer finds it invalid");
+        let joiners = self.joiners.iter().enumerate().filter(|it| self.speaks_for(it.0));
+        let requests = joiners.map(|(_, it)| (it.0, it.1)).chain([(caller, self.stamp)]);
+        requests.map(|(it, stamp)| Record::Reject { serial, stamp, call: it.call, why }).collect()
+    }
+
+    pub fn fronts(&self) -> impl Iterator<Item = Endpoint> {
+        let callers = self.caller.iter().chain(self.joiners.iter().map(|joiner| &joiner.0));
+        callers.map(|caller| caller.front)
+    }
+}
+
+impl<B: Book> Leader<'_, B> {
+    pub(super) fn transfer(&mut self, caller: Caller, stamp: Timestamp, transfer: &Transfer) {
+        if let Some(underway) = self.take_transfer(caller, stamp, None, transfer) {
+            self.rule_on_own(underway);
+        }
+    }
+
+    /// This may be a late copy of a request that has since been rejected, under a later stamp.
+    pub(super) fn hasty_transfer(&mut self, caller: Caller, stamp: Timestamp, transfer: &Transfer) {
+        let is_sound = caller.front.node == self.lane.turn.config.me.node
+            && !self.ledger.state.rejections.any_since(stamp);
+        match self
+            .lane
+            .order
+            .second_clock_for(self.lane.turn, self.lane.peers, transfer)
+            .filter(|_| is_sound)
+        {
+            None => self.answer(caller, stamp, Answer::NeedsWitness),
+            second_clock => {
+                if let Some(underway) = self.take_transfer(caller, stamp, second_clock, transfer) {
+                    self.rule_on_own(underway);
+                }
+            }
+        }
+    }
+
+    /// Returns it if it needs a try of its own.
+    #[inline]
+    fn take_transfer(
+        &mut self,
+        caller: Caller,
+        stamp: Timestamp,
+        second_clock: Option<GroupId>,
+        transfer: &Transfer,
+    ) -> Option<Box<Underway>> {
+        let (identity, is_hasty) = (transfer.identity, second_clock.is_some());
+        if let Some(underway) = self.tenure.transfers.get_mut(&identity) {
+            if underway.caller == Some(caller) || underway.joiners.iter().any(|j| j.0 == caller) {
+                return None;
+            } else if is_hasty {
+                self.answer(caller, stamp, Answer::NeedsWitness);
+            } else if underway.joiners.len() >= JOINERS_MAX {
+                self.answer(caller, stamp, Answer::Again);
+            } else {
+                self.lane.turn.counters.joins += 1;
+                underway.joiners.push((caller, stamp, transfer.clone()));
+            }
+            return None;
+        }
+        let Ok(decided) = self.ledger.book.decision(identity) else {
+            self.answer(caller, stamp, Answer::NotLeader);
+            return None;
+        };
+        if let Some(decision) = decided {
+            self.lane.turn.counters.replays += 1;
+            let same = decision.transfer == *transfer;
+            let answer = if same { Answer::Outcome(decision.outcome) } else { Answer::Conflict };
+            self.answer(caller, decision.outcome.timestamp, answer);
+            return None;
+        }
+        if let Some(answer) = self.bar_to(transfer) {
+            self.answer(caller, stamp, answer);
+            return None;
+        }
+        if let Some(answer) = self.ledger.state.rejections.recall(stamp, caller.call) {
+            self.lane.turn.counters.rejections_repeated += 1;
+            self.answer(caller, stamp, answer);
+            return None;
+        }
+        if self.is_full() {
+            self.answer(caller, stamp, Answer::Again);
+            return None;
+        }
+        let (sharding, group) = (self.lane.turn.config.topology.sharding, self.group());
+        let own_legs = transfer.legs.iter().filter(|leg| sharding.group_of(leg.wallet) == group);
+        let mut currency = transfer.currency;
+        match self.look_up(own_legs, stamp, &mut currency) {
+            Ok(postings) => {
+                let underway = Underway::new(Some(caller), stamp, transfer.clone(), postings);
+                let mut underway = self.tenure.spare_transfers.boxed(underway);
+                underway.since = self.tenure.seniority.since(identity, stamp);
+                self.lane.turn.counters.ages_kept += u64::from(underway.since < stamp);
+                (underway.currency, underway.second_clock) = (currency, second_clock);
+                return Some(underway);
+            }
+            Err(_) if is_hasty => self.answer(caller, stamp, Answer::NeedsWitness),
+            Err(Unfit::NotYet) => self.answer(caller, stamp, Answer::Again),
+            // Committing the stamp proves that no newer leader has opened the wallet.
+            Err(Unfit::Invalid(why)) => {
+                let then = Rare::Answer(caller, stamp, Answer::Invalid(why));
+                self.tenure.log_then(&Record::Close(stamp), then);
+            }
+        }
+        None
+    }
+
+    pub(super) fn retry_own(&mut self, identity: Identity) {
+        if self.rule(self.tenure.transfers[&identity].bid()) != Ruling::Wait {
+            let underway = self.unpark_own(identity);
+            self.rule_on_own(underway);
+        }
+    }
+
+    fn unpark_own(&mut self, identity: Identity) -> Box<Underway> {
+        let mut underway = self.tenure.transfers.remove(&identity).expect("it was parked");
+        let age = underway.bid().age;
+        underway.since = self.inherited_age(&underway.postings, underway.since);
+        self.tenure.escrow.unpark(&underway.postings, age, Waiter::Own(identity));
+        underway
+    }
+
+    /// A wallet can be undecided for as long as another group is out of reach. What waits for it goes
+    /// back to its front, which knows whether anyone still wants it.
+    pub(super) fn expire_parked(&mut self) {
+        if self.lane.turn.now < self.tenure.expire_at {
+            return;
+        }
+        self.tenure.expire_at = self.lane.turn.now + timing::EXPIRY;
+        for waiter in
+            self.tenure.escrow.parked_before(self.lane.turn.now - timing::REQUEST_DEADLINE)
+        {
+            self.lane.turn.counters.parked_expired += 1;
+            match waiter {
+                Waiter::Guest(attempt) => self.evict_guest(attempt),
+                Waiter::Own(identity) => {
+                    let mut underway = self.unpark_own(identity);
+                    // Starting afresh here would park them for as long again.
+                    for (caller, stamp, _) in std::mem::take(&mut underway.joiners) {
+                        self.answer(caller, stamp, Answer::Again);
+                    }
+                    let stamp = underway.stamp;
+                    self.reply(underway, stamp, Answer::Again);
+                }
+            }
+        }
+    }
+
+    pub(super) fn rule_on_own(&mut self, mut underway: Box<Underway>) {
+        let identity = underway.transfer.identity;
+        let stamp = self.tenure.stamp_above_floor(underway.stamp);
+        // Thousands that were parked can have their turn at once.
+        if self.has_too_much_unfinished(1) {
+            return self.reply(underway, stamp, Answer::Again);
+        }
+        let may_hope = std::mem::take(&mut underway.may_hope);
+        match self.rule(underway.bid()) {
+            _ if self.tenure.lacks_disk_room && underway.second_clock.is_some() => {
+                return self.reply(underway, stamp, Answer::NeedsWitness);
+            }
+            _ if self.tenure.lacks_disk_room => self.reject(&underway, stamp, Invalid::DiskFull),
+            ruling if ruling > Ruling::Ride && underway.second_clock.is_some() => {
+                return self.reply(underway, stamp, Answer::NeedsWitness);
+            }
+            ruling @ (Ruling::Claim | Ruling::Ride | Ruling::Unbacked) => {
+                if !self.begin(&mut underway, stamp, ruling) {
+                    return self.reply(underway, stamp, Answer::Again);
+                }
+            }
+            Ruling::Wait => {
+                self.lane.turn.counters.debits_parked += 1;
+                self.park(underway.bid(), Waiter::Own(identity));
+            }
+            Ruling::Yield => {
+                self.lane.turn.counters.credits_yielded += 1;
+                return self.step_aside(underway);
+            }
+            Ruling::Decline(_) | Ruling::DeclineAt(..) if !underway.is_vetted => {
+                underway.may_hope = may_hope;
+                return self.begin_vetting(underway);
+            }
+            Ruling::Decline(slot) if may_hope => {
+                let debit = underway.postings.iter().find(|posting| posting.slot == slot);
+                self.tenure.hopes.push((identity, *debit.expect("the ruling names one")));
+                self.lane.turn.batching.decline_waits();
+            }
+            Ruling::Decline(slot) => self.decline(&underway, slot, stamp),
+            Ruling::DeclineAt(slot, at) => {
+                self.lane.turn.counters.past_declines += 1;
+                self.decline(&underway, slot, at);
+            }
+            Ruling::Overflow(slot) => {
+                let wallet = self.ledger.book.account(slot).wallet;
+                // Like a decline it is a read at `stamp`, below which no debit may now make room.
+                self.reject(&underway, stamp, Invalid::Overflow { wallet });
+            }
+        }
+        self.tenure.transfers.insert(identity, underway);
+    }
+
+    /// The answer waits until the log keeps a late copy of the request from taking effect.
+    pub(super) fn reject(&mut self, underway: &Underway, stamp: Timestamp, why: Invalid) {
+        let records = underway.rejections(self.next_serial(), why);
+        let then = Rare::Rejected(underway.transfer.identity, why);
+        self.tenure.log_then(&Record::Close(stamp), then);
+        records.iter().for_each(|record| self.tenure.attach(record));
+    }
+
+    fn decline(&mut self, underway: &Underway, slot: Slot, timestamp: Timestamp) {
+        let verdict = Verdict::Declined { wallet: self.ledger.book.account(slot).wallet };
+        let (transfer, attempt) = (underway.transfer.clone(), self.next_serial());
+        let decision = Decision { transfer, outcome: Outcome { verdict, timestamp }, attempt };
+        self.tenure
+            .log_then(&Record::Decline(decision), Rare::Declined(underway.transfer.identity));
+    }
+
+    /// The money for a payment may have come in the same batch, and be a hop behind it. A decline
+    /// would wait for the lane's linger anyway, so until then its transfer hopes for that money.
+    /// Returns whether any has come.
+    pub(super) fn review_hopes(&mut self) -> bool {
+        let (escrow, book) = (&self.tenure.escrow, &self.ledger.book);
+        let met: Vec<_> =
+            self.tenure.hopes.extract_if(.., |it| !escrow.is_short(book, it.1)).collect();
+        self.lane.turn.counters.hopes_met += met.len() as u64;
+        met.iter().for_each(|&(identity, _)| self.stop_hoping(identity));
+        !met.is_empty()
+    }
+
+    /// Returns whether it had any.
+    pub fn give_up_hopes(&mut self) -> bool {
+        let hopes = std::mem::take(&mut self.tenure.hopes);
+        hopes.iter().for_each(|&(identity, _)| self.stop_hoping(identity));
+        !hopes.is_empty()
+    }
+
+    fn stop_hoping(&mut self, identity: Identity) {
+        let underway = self.tenure.transfers.remove(&identity).expect("it stays while it hopes");
+        self.rule_on_own(underway);
+    }
+
+    /// Waits for a round of replication with nothing claimed. If it took its money back at once,
+    /// those queued behind it would starve, and drain this wallet too.
+    pub(super) fn step_aside(&mut self, underway: Box<Underway>) {
+        let identity = underway.transfer.identity;
+        self.lane.turn.counters.steps_aside += 1;
+        self.tenure.log_then(&Record::Close(underway.stamp), Rare::SteppedAside(identity));
+        self.tenure.transfers.insert(identity, underway);
+    }
+
+    /// What it lost to lasts a few rounds, and under overload rounds are long. Trying again at once
+    /// would then multiply the load on all its participants, which keeps the rounds long. So a
+    /// transfer that is late already rests for half as long as it has been under way.
+    pub(super) fn stepped_aside(&mut self, identity: Identity) {
+        let stamp = self.tenure.transfers[&identity].stamp;
+        let age = self.lane.order.clock.map_or(Span::ZERO, |own| own.earliest - stamp);
+        if age <= self.lane.turn.profile.starving * 2 {
+            return self.try_again(identity);
+        }
+        let rest = Span::from_nanos(age.as_nanos() / 2).min(timing::REST_MAX);
+        self.lane.turn.counters.rests += 1;
+        self.tenure.resting.insert((self.lane.turn.now + rest, identity));
+    }
+
+    pub(super) fn end_rests(&mut self) {
+        while let Some(&(until, identity)) = self.tenure.resting.first()
+            && until <= self.lane.turn.now
+        {
+            self.tenure.resting.pop_first();
+            self.try_again(identity);
+        }
+    }
+
+    fn try_again(&mut self, identity: Identity) {
+        let mut underway = self.tenure.transfers.remove(&identity).expect("it stepped aside");
+        underway.losses += 1;
+        self.lane.turn.counters.rides_given_up += u64::from(underway.losses == RIDING_LOSSES_MAX);
+        underway.since = self.inherited_age(&underway.postings, underway.since);
+        if underway.losses > LOSSES_MAX || self.lane.order.clock.is_err() || self.is_full() {
+            let stamp = underway.stamp;
+            return self.reply(underway, stamp, Answer::Again);
+        }
+        self.rule_on_own(underway);
+    }
+
+    pub(super) fn declined(&mut self, identity: Identity) {
+        // If not, the tenure is about to end, and the caller is sent to the next leader.
+        let Ok(decided) = self.ledger.book.decision(identity) else { return };
+        let outcome = decided.expect("it was just applied").outcome;
+        let underway =
+            self.tenure.transfers.remove(&identity).expect("it stays until it is decided");
+        self.reply(underway, outcome.timestamp, Answer::Outcome(outcome));
+    }
+
+    pub(super) fn rejected(&mut self, identity: Identity, why: Invalid) {
+        let underway = self.tenure.transfers.remove(&identity).expect("it stays until then");
+        let stamp = underway.stamp;
+        self.reply(underway, stamp, Answer::Invalid(why));
+    }
+
+    /// Answers the first caller, and the joiners that were rejected with it. The others start afresh:
+    /// they find the outcome, or one makes a try and the rest join that.
+    pub(super) fn reply(&mut self, mut underway: Box<Underway>, after: Timestamp, answer: Answer) {
+        if matches!(answer, Answer::Again) {
+            self.tenure.seniority.keep(
+                underway.transfer.identity,
+                underway.since,
+                self.lane.turn.now,
+            );
+        }
+        if let Answer::Invalid(why) = answer {
+            for place in (0..underway.joiners.len()).rev() {
+                if underway.speaks_for(place) {
+                    let (caller, ..) = underway.joiners.remove(place);
+                    self.answer(caller, after, Answer::Invalid(why));
+                }
+            }
+            // Only the try of the newest can answer them all.
+            underway.joiners.sort_by_key(|it| std::cmp::Reverse(it.1));
+        }
+        let mut joiners = std::mem::take(&mut underway.joiners).into_iter();
+        if let Some(caller) = underway.caller {
+            self.answer(caller, after, answer);
+        }
+        self.tenure.spare_transfers.give_back(underway);
+        while let Some((caller, stamp, transfer)) = joiners.next() {
+            if let Some(mut next) = self.take_transfer(caller, stamp, None, &transfer) {
+                (next.early_joiners, next.joiners) = (joiners.len(), joiners.collect());
+                return self.rule_on_own(next);
+            }
+        }
+    }
+}

@@ -1,0 +1,164 @@
+//! A decline is final, so it is given only to a transfer that is valid.
+//!
+//! A payer can be found short before the other groups have looked at their wallets. So the owner's leader
+//! first has those *vet* them: each must be open at the request's stamp, and hold the right currency.
+//!
+//! An opening is never undone and terms never change. So any replica may say yes, with no lease and no
+//! entry in its log. Only a leader says no, as it does to a Prepare. `models/decline.pml` has the argument.
+
+use meridian_links::Sent;
+use meridian_model::{Endpoint, Few, GroupId, Identity, Invalid};
+use meridian_protocol::ports::Book;
+use meridian_protocol::timing;
+use meridian_protocol::wire::{Answer, Finding, LedgerMessage, Vet};
+use meridian_time::Monotonic;
+use rand::Rng;
+
+use super::transfers::Underway;
+use super::{Leader, Rare, Unfit};
+use crate::Context;
+use crate::ledger::{Ledger, Record};
+
+/// A transfer that waits for other groups' findings, with nothing claimed.
+pub struct Vetting {
+    identity: Identity,
+    began: Monotonic,
+    /// Those that are yet to answer.
+    groups: Vec<Asked>,
+}
+
+struct Asked {
+    group: GroupId,
+    sent: Option<Sent>,
+    /// It was sent to a nearby replica, and not to the leader.
+    is_nearby: bool,
+}
+
+impl Asked {
+    fn send(&mut self, lane: &mut Context, (owner, id): (GroupId, u64), underway: &Underway) {
+        let (sharding, group) = (lane.turn.config.topology.sharding, self.group);
+        let legs = underway.transfer.legs.iter().filter(|it| sharding.group_of(it.wallet) == group);
+        let currency = underway.currency.expect("the owner's own leg has set it");
+        let vet =
+            Vet { owner, id, stamp: underway.stamp, currency, legs: Few::from_iter(legs.copied()) };
+        // A near leader has its transfers' Prepares to answer anyway, so we hear soonest if it is gone.
+        let has_near_leader =
+            lane.peers.routes.leader(group).is_some_and(|it| lane.turn.is_in_our_region(it.node));
+        let nearby =
+            if self.is_nearby { lane.peers.nearby_replica(lane.turn, group) } else { None };
+        let nearby = nearby.filter(|it| it.node == lane.turn.config.me.node || !has_near_leader);
+        self.is_nearby = nearby.is_some();
+        let to = nearby.or_else(|| lane.peers.route(lane.turn, group));
+        self.sent = to.map(|to| lane.peers.ask(lane.turn, to, group, LedgerMessage::Vet(vet)));
+    }
+}
+
+impl<B: Book> Ledger<B> {
+    pub fn passes(&self, vet: &Vet) -> bool {
+        let mut found = vet.legs.iter().map(|leg| self.find_at(leg.wallet, vet.stamp));
+        found.all(|it| it.is_ok_and(|(_, account)| account.terms.currency == vet.currency))
+    }
+}
+
+impl Context<'_> {
+    pub fn answer_vet(&mut self, vet: &Vet, to: Endpoint, participant: GroupId, finding: Finding) {
+        self.peers.tell(to, vet.owner, LedgerMessage::Vetted { id: vet.id, participant, finding });
+    }
+}
+
+impl<B: Book> Leader<'_, B> {
+    /// It is ruled on again once all have answered.
+    pub(super) fn begin_vetting(&mut self, underway: Box<Underway>) {
+        let (sharding, owner) = (self.lane.turn.config.topology.sharding, self.group());
+        let mut others =
+            Vec::from_iter(underway.transfer.legs.iter().map(|it| sharding.group_of(it.wallet)));
+        others.retain(|&group| group != owner);
+        others.sort_unstable();
+        others.dedup();
+        // Not a serial, which is unique only once it has been logged.
+        let id = self.lane.turn.rng.random();
+        let mut groups = Vec::from_iter(others.into_iter().map(|group| Asked {
+            group,
+            sent: None,
+            is_nearby: true,
+        }));
+        groups.iter_mut().for_each(|it| it.send(&mut self.lane, (owner, id), &underway));
+        self.lane.turn.counters.vettings += 1;
+        let identity = underway.transfer.identity;
+        self.tenure.vettings.insert(id, Vetting { identity, began: self.lane.turn.now, groups });
+        self.tenure.transfers.insert(identity, underway);
+    }
+
+    /// As the leader of another group.
+    pub(super) fn vet(&mut self, from: Endpoint, vet: &Vet) {
+        let finding = match self.look_up(vet.legs.iter(), vet.stamp, &mut Some(vet.currency)) {
+            Ok(_) => Finding::Valid,
+            Err(Unfit::NotYet) => Finding::Busy,
+            // Committing the stamp proves that no newer leader has opened the wallet.
+            Err(Unfit::Invalid(why)) => {
+                let then = Rare::Denied(from, vet.clone(), why);
+                return self.tenure.log_then(&Record::Close(vet.stamp), then);
+            }
+        };
+        self.lane.answer_vet(vet, from, self.ledger.group, finding);
+    }
+
+    pub(super) fn deny(&mut self, to: Endpoint, vet: &Vet, why: Invalid) {
+        self.lane.answer_vet(vet, to, self.ledger.group, Finding::Invalid(why));
+    }
+
+    pub(super) fn vetted(&mut self, id: u64, participant: GroupId, finding: Finding) {
+        let Some(Vetting { identity, groups, .. }) = self.tenure.vettings.get_mut(&id) else {
+            return;
+        };
+        let Some(at) = groups.iter().position(|it| it.group == participant) else { return };
+        match finding {
+            Finding::Valid if groups.len() > 1 => drop(groups.swap_remove(at)),
+            Finding::Unsure => {
+                if std::mem::take(&mut groups[at].is_nearby) {
+                    groups[at].send(
+                        &mut self.lane,
+                        (self.ledger.group, id),
+                        &self.tenure.transfers[identity],
+                    );
+                }
+            }
+            Finding::Valid | Finding::Busy | Finding::Invalid(_) => self.end_vetting(id, finding),
+        }
+    }
+
+    fn end_vetting(&mut self, id: u64, finding: Finding) {
+        let identity = self.tenure.vettings.remove(&id).expect("it ends once").identity;
+        let mut underway = self.tenure.transfers.remove(&identity).expect("it stays meanwhile");
+        let stamp = underway.stamp;
+        match finding {
+            Finding::Valid if self.lane.order.clock.is_ok() && !self.is_full() => {
+                underway.is_vetted = true;
+                self.rule_on_own(underway);
+            }
+            Finding::Invalid(why) => {
+                self.reject(&underway, stamp, why);
+                self.tenure.transfers.insert(identity, underway);
+            }
+            _ => self.reply(underway, stamp, Answer::Again),
+        }
+    }
+
+    /// One that waits for long goes back to its front, which knows whether anyone still wants it.
+    pub(super) fn sweep_vettings(&mut self) {
+        let (lane, mut expired) = (&mut self.lane, vec![]);
+        for (&id, Vetting { identity, began, groups }) in &mut self.tenure.vettings {
+            expired.extend((lane.turn.now - *began > timing::REQUEST_DEADLINE).then_some(id));
+            for asked in groups {
+                let patience = if asked.is_nearby { timing::SILENCE } else { timing::RESEND };
+                if lane.peers.should_resend(lane.turn, asked.group, asked.sent, patience) {
+                    if std::mem::take(&mut asked.is_nearby) {
+                        lane.peers.watch_nearby_replica(lane.turn, asked.group);
+                    }
+                    asked.send(lane, (self.ledger.group, id), &self.tenure.transfers[identity]);
+                }
+            }
+        }
+        expired.into_iter().for_each(|id| self.end_vetting(id, Finding::Busy));
+    }
+}

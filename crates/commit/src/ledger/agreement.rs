@@ -1,0 +1,208 @@
+//! Whether this group agrees with the others about the transfers that they share.
+//!
+//! Within the assumptions it always does. It may not after a write-off, or after most of its disks
+//! were put back. Leaders find that out by [comparing sums](crate::leader), and mend what can be
+//! mended by *reconciling*: the group asks every other for the legs that it has posted for ours, and
+//! records each transfer that we have lost as *half applied*, so that no resend posts those legs again.
+//!
+//! This file is the part that is in the log and the checkpoints, and so outlives any leader.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use meridian_model::{GroupId, Identity, Position};
+use meridian_protocol::ports::{Book, Disagreement, Reconciling};
+use meridian_time::Timestamp;
+use rustc_hash::FxHashMap;
+
+use super::checks::Legs;
+use super::pairs::{Baseline, Pair, Second, leg_hasher, second_at_or_above, timestamp_of};
+use super::{Ledger, PrepareNumber, Prepared};
+
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub enum AgreementRecord {
+    /// The first record since the group gave up committed entries, or may have. It reconciles.
+    /// So it does before an Abort that may be due to another group's loss.
+    HistoryLost {
+        term: u64,
+    },
+    /// The sums no longer follow the other groups', for a reason that is known.
+    SumsSpoiled,
+    /// The sums begin again, and are compared from this second on.
+    SumsRestarted {
+        start: Second,
+    },
+    Baseline {
+        peer: GroupId,
+        baseline: Baseline,
+    },
+    Disagreed {
+        peer: GroupId,
+        at: Second,
+    },
+    /// An operator accepts all differences up to this second. The group reconciles.
+    Accepted {
+        until: Second,
+    },
+    HalfApplied(Vec<Position>),
+    /// All that this peer had to list is recorded.
+    Reconciled {
+        peer: GroupId,
+        round: u64,
+    },
+    /// An operator lets the group take the transfers that have no leg in a group that it still awaits.
+    Waived,
+}
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub struct Agreement {
+    pairs: FxHashMap<GroupId, Pair>,
+    /// The pairs know of every posting above this second. Format 24 had none.
+    known_from: Second,
+    /// The sums must begin again before they are compared.
+    pub are_sums_spoiled: bool,
+    /// When they last did, or zero.
+    pub start: Second,
+    /// Comparisons below this second mean nothing, and nor do baselines.
+    pub valid_from: Second,
+    /// The first that an operator has yet to accept.
+    pub disagreement: Option<Disagreement>,
+    /// Of the last [`AgreementRecord::HistoryLost`].
+    pub term: u64,
+    /// A disagreement has been accepted, and the group has yet to skip terms as a write-off does.
+    /// Other groups may know attempts by the terms that it has lost, and would take new ones for those.
+    pub must_skip_terms: bool,
+    /// How many times the group has begun to reconcile.
+    pub round: u64,
+    /// The groups that have yet to list what they posted for us, each with the time to list from.
+    pub awaited: BTreeMap<GroupId, Timestamp>,
+    is_waived: bool,
+    /// With the timestamp of the legs that were posted. They are kept for ever.
+    pub half_applied: BTreeMap<Identity, Timestamp>,
+}
+
+impl Agreement {
+    /// A checkpoint of format 24 ends before it. So it is written as an `Option`, which may be missing.
+    pub fn read(reader: &mut impl io::Read) -> io::Result<Self> {
+        if reader.read(&mut [0])? == 0 {
+            return Ok(Self { known_from: Second::MAX, are_sums_spoiled: true, ..Self::default() });
+        }
+        Self::deserialize_reader(reader)
+    }
+
+    pub fn write(&self, writer: &mut impl io::Write) -> io::Result<()> {
+        Some(self).serialize(writer)
+    }
+
+    pub fn pair(&self, peer: GroupId) -> Pair {
+        self.pairs.get(&peer).copied().unwrap_or_default()
+    }
+
+    /// False only if nothing above this time was posted together with `peer`.
+    pub fn may_have_posted(&self, peer: GroupId, after: Timestamp) -> bool {
+        timestamp_of(self.pair(peer).newest().max(self.known_from)) > after
+    }
+
+    /// Whether the group starts nothing new.
+    #[inline]
+    pub fn is_read_only(&self) -> bool {
+        self.disagreement.is_some() || !self.awaited.is_empty() && !self.is_waived
+    }
+
+    pub fn reconciling(&self) -> Option<Reconciling> {
+        let (&first, _) = self.awaited.first_key_value()?;
+        Some(Reconciling { first, groups: self.awaited.len(), is_waived: self.is_waived })
+    }
+
+    /// A round that is cut short by another leaves its earlier times in place.
+    fn begin_round(&mut self, peers: impl Iterator<Item = (GroupId, Timestamp)>) {
+        for (peer, after) in peers {
+            self.awaited.entry(peer).and_modify(|it| *it = after.min(*it)).or_insert(after);
+        }
+        (self.round, self.is_waived) = (self.round + 1, false);
+    }
+}
+
+impl<B: Book> Ledger<B> {
+    /// For a Commit in the log, and not a posting ahead of it, so that every replica has the same sums.
+    #[inline]
+    pub(super) fn add_to_sums(&mut self, number: PrepareNumber, timestamp: Timestamp) {
+        let Some(Prepared { attempt, body, .. }) = self.state.prepared.get(number) else { return };
+        let (pairs, second) = (&mut self.state.agreement.pairs, second_at_or_above(timestamp));
+        let (identity, content) = body.unpack(|_, _| ());
+        let hash = leg_hasher(Position { timestamp, identity });
+        if attempt.owner != self.group {
+            let pair = pairs.entry(attempt.owner).or_default();
+            return body.for_each_posting(|posting| pair.add(second, hash(posting.change)));
+        }
+        let mut legs = Legs::of(content);
+        while let Some(leg) = legs.next() {
+            let peer = self.sharding.group_of(leg.wallet);
+            if peer != self.group {
+                pairs.entry(peer).or_default().add(second, hash(leg.change));
+            }
+        }
+    }
+
+    pub(super) fn apply_agreement(&mut self, record: AgreementRecord) {
+        let (group, safe_time) = (self.group, self.safe_time());
+        let peers = (0..self.sharding.groups).filter(|&peer| peer != group);
+        let agreement = &mut self.state.agreement;
+        match record {
+            // Stamps rise along the log, so all that was lost is above the safe time of what is left.
+            AgreementRecord::HistoryLost { term } => {
+                // After a disagreement the sums stay, so that a peer which has yet to notice it still does.
+                agreement.are_sums_spoiled |= !std::mem::take(&mut agreement.must_skip_terms);
+                agreement.term = term;
+                agreement.begin_round(peers.map(|peer| (peer, safe_time)));
+            }
+            AgreementRecord::SumsSpoiled => agreement.are_sums_spoiled = true,
+            AgreementRecord::SumsRestarted { start } => {
+                agreement.pairs.values_mut().for_each(Pair::clear_sums);
+                agreement.known_from = agreement.known_from.min(start);
+                agreement.valid_from = agreement.valid_from.max(start);
+                (agreement.start, agreement.are_sums_spoiled) = (start, false);
+            }
+            AgreementRecord::Baseline { peer, baseline } => {
+                let kept = &mut agreement.pairs.entry(peer).or_default().baseline;
+                if baseline.at >= kept.at.max(agreement.valid_from) {
+                    *kept = baseline;
+                }
+            }
+            AgreementRecord::Disagreed { peer, at } if at >= agreement.valid_from => {
+                agreement.disagreement.get_or_insert(Disagreement { peer, at: timestamp_of(at) });
+            }
+            AgreementRecord::Accepted { until } => {
+                let agreed = |peer| (peer, timestamp_of(agreement.pair(peer).baseline.at));
+                let peers: Vec<_> = peers.map(agreed).collect();
+                agreement.begin_round(peers.into_iter());
+                agreement.valid_from = agreement.valid_from.max(until);
+                (agreement.disagreement, agreement.must_skip_terms) = (None, true);
+            }
+            AgreementRecord::HalfApplied(found) => {
+                for Position { timestamp, identity } in found {
+                    agreement.half_applied.entry(identity).or_insert(timestamp);
+                }
+            }
+            AgreementRecord::Reconciled { peer, round } if round == agreement.round => {
+                agreement.awaited.remove(&peer);
+            }
+            AgreementRecord::Waived => agreement.is_waived = true,
+            // It was on its way when a later record made it void.
+            AgreementRecord::Disagreed { .. } | AgreementRecord::Reconciled { .. } => {}
+        }
+    }
+}
+
+#[test]
+fn a_state_of_format_24_loads_with_sums_that_must_begin_again() {
+    let state = super::State { closed: Timestamp::from_nanos(7), ..Default::default() };
+    let (whole, mut tail) = (borsh::to_vec(&state).unwrap(), vec![]);
+    state.agreement.write(&mut tail).unwrap();
+    let load = |bytes| super::State::try_from_slice(bytes).unwrap();
+    let (old, new) = (load(whole.strip_suffix(&tail[..]).unwrap()), load(&whole));
+    assert_eq!(old.closed, state.closed);
+    assert!(old.agreement.are_sums_spoiled && old.agreement.may_have_posted(1, old.closed));
+    assert!(!new.agreement.are_sums_spoiled && !new.agreement.may_have_posted(1, new.closed));
+}

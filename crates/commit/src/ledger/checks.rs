@@ -1,0 +1,82 @@
+//! What every replica checks as it applies its log, and the two ways in which a check can fail.
+//!
+//! Neither is a panic. A committed entry is applied again at every start, on every replica, so a
+//! panic would keep those nodes down for good, with all their other groups.
+
+use meridian_model::Leg;
+use meridian_model::packing::Unpacker;
+use meridian_protocol::ports::{Account, Rule};
+
+use crate::money::{self, Fit, Undecided, funds_of};
+
+/// Why this replica cannot be trusted. Its peers may be sound, so it is replaced from them.
+pub type Flaw = &'static str;
+
+#[inline(always)]
+pub(super) fn require(is_true: bool, otherwise: Flaw) -> Result<(), Flaw> {
+    if is_true { Ok(()) } else { Err(otherwise) }
+}
+
+/// The rule that a posting would break. Postings come out of the order of their timestamps, but
+/// each is prepared only if it fits whichever undecided ones come before it, and a rider comes after
+/// its credits. So the balance is in range after every one.
+#[inline(always)]
+pub(super) fn broken_by_posting(
+    balance: i64,
+    change: i64,
+    account: impl Fn() -> Account,
+) -> Option<Rule> {
+    if money::fits_any_terms(balance, change) {
+        return None;
+    }
+    match funds_of(account(), Undecided::default()).fit(change) {
+        Fit::Fits => None,
+        Fit::Overflows | Fit::MayOverflow => Some(Rule::NoOverflow),
+        Fit::Short | Fit::Undecided { .. } => Some(Rule::NoOverdraft),
+    }
+}
+
+/// The legs of an owner's record, which are read in step with its postings: both are by wallet.
+pub(super) struct Legs<'a> {
+    input: Unpacker<'a>,
+    left: u64,
+    sum: i128,
+}
+
+impl<'a> Legs<'a> {
+    #[inline(always)]
+    pub fn of(content: &'a [u8]) -> Self {
+        let mut input = Unpacker(content);
+        Self { left: input.leg_count().unwrap_or(0), input, sum: 0 }
+    }
+
+    #[inline(always)]
+    pub fn next(&mut self) -> Option<Leg> {
+        self.left = self.left.checked_sub(1)?;
+        self.input.leg().inspect(|leg| self.sum += i128::from(leg.change))
+    }
+
+    /// Whether this is among the legs that are left.
+    #[inline(always)]
+    pub fn skip_to(&mut self, wanted: Leg) -> bool {
+        std::iter::from_fn(|| self.next()).any(|leg| leg == wanted)
+    }
+
+    #[inline(always)]
+    pub fn sum_to_zero(mut self) -> bool {
+        while self.next().is_some() {}
+        self.sum == 0
+    }
+}
+
+#[test]
+fn a_posting_may_reach_either_limit_and_not_pass_it() {
+    use meridian_model::{Currency, Terms};
+    let terms = Terms { currency: Currency(*b"EUR"), opening_balance: 0, overdraft_limit: 5 };
+    let account =
+        |balance| Account { wallet: 1, terms, opened_at: meridian_time::Timestamp::ZERO, balance };
+    let broken = |balance, change| broken_by_posting(balance, change, || account(balance));
+    assert_eq!([broken(1, -6), broken(1, -7)], [None, Some(Rule::NoOverdraft)]);
+    assert_eq!([broken(1, i64::MAX - 1), broken(1, i64::MAX)], [None, Some(Rule::NoOverflow)]);
+    assert_eq!(broken(-9, 1), None, "an overdrawn wallet may be paid");
+}

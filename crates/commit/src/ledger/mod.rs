@@ -1,0 +1,320 @@
+//! The state machine that every replica of a group runs over its log.
+//!
+//! Stamps rise strictly along the log. So below the log's newest timestamp and its oldest open
+//! Prepare, history can no longer change, and *any* replica may serve it: see [`Ledger::safe_time`].
+//!
+//! One thing happens ahead of the log. A commit is a fact once all its Prepares are committed, so
+//! a leader posts it on hearing of it. The Prepare stays, marked, until its Commit is in the log:
+//! that makes the record harmless when it comes, and tells a later tenure to log it if it never did.
+
+mod agreement;
+mod body;
+mod checks;
+mod digest;
+mod entry;
+mod pairs;
+mod reads;
+mod record;
+mod rejections;
+mod rides;
+mod ring;
+mod visitors;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use meridian_model::{GroupId, Leg, Position, Sharding};
+use meridian_protocol::ports::{Account, Book, Breach, PackedDecision, Rule, Serial};
+use meridian_protocol::wire::AttemptId;
+use meridian_time::{Span, Timestamp};
+
+use agreement::Agreement;
+pub use agreement::AgreementRecord;
+pub use body::{Body, Posting};
+pub use checks::Flaw;
+use checks::{Legs, require};
+use digest::Digests;
+pub use digest::check_saved_history;
+pub use entry::Draft;
+#[cfg(feature = "sabotage")]
+pub use entry::decode_all;
+use entry::{Item, Items};
+pub use pairs::{Baseline, Second, second_at_or_above, second_at_or_below, timestamp_of};
+pub use record::{PrepareNumber, Record};
+use rejections::Rejections;
+use rides::Rides;
+pub use rides::Standing;
+use ring::Ring;
+pub use visitors::Memory;
+use visitors::Visitors;
+
+const COMMITS_AT_ONCE: usize = 64;
+const NOT_OPEN: Flaw = "its log names a Prepare that is not open";
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Prepared {
+    pub attempt: AttemptId,
+    pub stamp: Timestamp,
+    pub body: Body,
+    /// Set if it has been posted ahead of the log.
+    pub committed: Option<Timestamp>,
+}
+
+/// All of the ledger that is not in the book. It is saved with each checkpoint.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub struct State {
+    /// The highest timestamp in the log.
+    pub closed: Timestamp,
+    pub lease_end: Timestamp,
+    /// Above every attempt that this group has logged.
+    pub next_serial: Serial,
+    /// By [`PrepareNumber`], which is also the order of their stamps.
+    pub prepared: Ring<Prepared>,
+    pub visitors: Visitors,
+    pub rejections: Rejections,
+    pub rides: Rides,
+    pub digests: Digests,
+    /// The first since an operator last let the replica resume.
+    pub breach: Option<Breach>,
+    #[borsh(serialize_with = "Agreement::write", deserialize_with = "Agreement::read")]
+    pub agreement: Agreement,
+}
+
+pub struct Ledger<B> {
+    pub group: GroupId,
+    pub sharding: Sharding,
+    pub book: B,
+    pub state: State,
+    pub records_applied: u64,
+    /// Of the bodies of the open Prepares.
+    pub prepared_bytes: usize,
+    /// Once it is set, nothing more may be applied to the ledger, read from it or saved of it.
+    pub flaw: Option<Flaw>,
+    /// Empty between entries.
+    commits: Vec<(PrepareNumber, Timestamp)>,
+}
+
+impl<B: Book> Ledger<B> {
+    pub fn new(group: GroupId, sharding: Sharding, book: B, state: State) -> Self {
+        let prepared_bytes = state.prepared.iter().map(|(_, it)| it.body.bytes()).sum();
+        Self {
+            group,
+            sharding,
+            book,
+            state,
+            records_applied: 0,
+            prepared_bytes,
+            flaw: None,
+            commits: vec![],
+        }
+    }
+
+    pub fn own(&self, serial: Serial) -> AttemptId {
+        AttemptId { owner: self.group, serial }
+    }
+
+    /// Keeps the first flaw that is found.
+    #[inline]
+    pub fn note(&mut self, check: Result<(), Flaw>) {
+        if let Err(flaw) = check {
+            self.flaw.get_or_insert(flaw);
+        }
+    }
+
+    /// Returns how many records the entry held. It may end half-way, with [`Ledger::flaw`].
+    pub fn apply(&mut self, entry: &[u8]) -> u64 {
+        let before = self.records_applied;
+        let applied = self.apply_items(Items::of(entry));
+        self.note(applied);
+        self.records_applied - before
+    }
+
+    fn apply_items(&mut self, mut items: Items) -> Result<(), Flaw> {
+        const MALFORMED: Flaw = "an entry of its log cannot be decoded";
+        let mut commits = std::mem::take(&mut self.commits);
+        while items.are_left() {
+            let closes = match items.next().ok_or(MALFORMED)? {
+                Item::Begin { serial, stamp, body } => {
+                    require(serial >= self.state.next_serial, "its log begins an attempt twice")?;
+                    self.pass(serial);
+                    self.prepare(self.own(serial), stamp, body)?
+                }
+                Item::Prepare { attempt, watermark, stamp, body } => {
+                    self.state.visitors.remember(attempt, Memory::Prepared(stamp), watermark)?;
+                    self.prepare(attempt, stamp, body)?
+                }
+                Item::Commit { prepare, timestamp } => {
+                    commits.push((prepare, timestamp));
+                    timestamp
+                }
+                Item::Other(bytes) => {
+                    let record = entry::other_record(bytes).ok_or(MALFORMED)?;
+                    let closes = record.closes();
+                    self.apply_record(record)?;
+                    closes
+                }
+            };
+            self.state.closed = self.state.closed.max(closes);
+            self.records_applied += 1;
+        }
+        commits.chunks(COMMITS_AT_ONCE).try_for_each(|commits| self.commit(commits))?;
+        commits.clear();
+        self.commits = commits;
+        self.state.prepared.tidy();
+        Ok(())
+    }
+
+    /// No other record reads what a Commit writes. So an entry's Commits are left until its end,
+    /// and then wait for memory side by side: first for their Prepares, and then for their wallets.
+    fn commit(&mut self, commits: &[(PrepareNumber, Timestamp)]) -> Result<(), Flaw> {
+        for &(prepare, _) in commits {
+            if let Some(Prepared { body, committed: None, .. }) = self.state.prepared.get(prepare) {
+                body.for_each_posting(|posting| self.book.prefetch(posting.slot));
+            }
+        }
+        for &(prepare, timestamp) in commits {
+            self.try_post(prepare, timestamp)?;
+            self.add_to_sums(prepare, timestamp);
+            self.forget(prepare);
+        }
+        Ok(())
+    }
+
+    fn apply_record(&mut self, record: Record) -> Result<(), Flaw> {
+        match record {
+            Record::Abort { prepare } => {
+                let &Prepared { attempt, committed, .. } =
+                    self.state.prepared.get(prepare).ok_or(NOT_OPEN)?;
+                require(committed.is_none(), "an attempt is both committed and aborted")?;
+                // A write-off may make its owner ask again. Our vote would then commit it there alone.
+                if attempt.owner != self.group {
+                    self.state.visitors.revise(attempt, Memory::Past);
+                }
+                self.forget(prepare);
+                self.state.decided(self.group, prepare, None)?;
+            }
+            Record::Ride { rider, credits } => {
+                self.state.prepared.get(rider).ok_or(NOT_OPEN)?;
+                self.state.ride(self.group, rider, &credits);
+            }
+            Record::Decline(decision) => {
+                self.pass(decision.attempt);
+                let mut content = Vec::with_capacity(64);
+                let decision = decision.pack(&mut content);
+                self.state.digests.decide(&decision);
+                self.book.decide_packed(&decision);
+            }
+            Record::Reject { serial, stamp, call, why } => {
+                self.pass(serial);
+                self.state.rejections.remember(stamp, call, why);
+            }
+            Record::Fence { attempt } => {
+                self.state.visitors.remember(attempt, Memory::Fenced, Serial::default())?;
+            }
+            Record::Open { stamp, terms, wallets } => {
+                require(stamp > self.state.closed, "its log opens wallets in the closed past")?;
+                self.state.digests.open(stamp, terms, &wallets);
+                self.book.open(stamp, terms, &wallets);
+            }
+            Record::Agreement(record) => self.apply_agreement(record),
+            Record::Close(_) => {}
+            Record::Lease { end } => self.state.lease_end = self.state.lease_end.max(end),
+            Record::CutLease { end } => self.state.lease_end = end,
+        }
+        Ok(())
+    }
+
+    fn pass(&mut self, serial: Serial) {
+        let next = Serial { sequence: serial.sequence + 1, ..serial };
+        self.state.next_serial = self.state.next_serial.max(next);
+    }
+
+    #[inline]
+    fn prepare(
+        &mut self,
+        attempt: AttemptId,
+        stamp: Timestamp,
+        body: &[u8],
+    ) -> Result<Timestamp, Flaw> {
+        require(stamp > self.state.closed, "its log stamps a Prepare in the closed past")?;
+        let prepared = Prepared { attempt, stamp, body: Body::default(), committed: None };
+        self.state.prepared.push(prepared).body.fill(body);
+        self.prepared_bytes += body.len();
+        Ok(stamp)
+    }
+
+    #[inline]
+    fn forget(&mut self, number: PrepareNumber) {
+        self.prepared_bytes -= self.prepared(number).body.bytes();
+        self.state.prepared.remove(number);
+    }
+
+    #[inline]
+    pub fn prepared(&self, number: PrepareNumber) -> &Prepared {
+        self.state.prepared.get(number).expect("the Prepare is committed and open")
+    }
+
+    /// The lowest timestamp at which an open Prepare may be posted, if its credits have committed.
+    #[inline]
+    pub fn earliest_commit(&self, number: PrepareNumber) -> Option<Timestamp> {
+        let Standing::Covered(earliest) = self.state.rides.standing(number) else { return None };
+        Some(earliest.max(self.prepared(number).stamp))
+    }
+
+    /// Posts an attempt that is known to be committed, although the log does not say so yet.
+    pub fn post(&mut self, number: PrepareNumber, timestamp: Timestamp) {
+        let posted = self.try_post(number, timestamp);
+        self.note(posted);
+    }
+
+    fn try_post(&mut self, number: PrepareNumber, timestamp: Timestamp) -> Result<(), Flaw> {
+        let prepared = self.state.prepared.get_mut(number).ok_or(NOT_OPEN)?;
+        let attempt = prepared.attempt;
+        if let Some(earlier) = prepared.committed.replace(timestamp) {
+            return require(earlier == timestamp, "an attempt commits at two timestamps");
+        }
+        require(timestamp >= prepared.stamp, "an attempt commits below its Prepare")?;
+        let (book, digests) = (&mut self.book, &mut self.state.digests);
+        let mut are_open = true;
+        let (identity, content) = prepared.body.unpack(|_, it| are_open &= digests.has(it.slot));
+        require(are_open, "its log posts to a wallet that it never opened")?;
+        let (position, mut broken) = (Position { timestamp, identity }, None);
+        let mut legs = (attempt.owner == self.group).then(|| Legs::of(content));
+        prepared.body.for_each_posting(|posting @ Posting { slot, change }| {
+            let Account { wallet, balance, .. } = book.account(slot);
+            let account = || book.account(slot);
+            let is_stray = legs.as_mut().is_some_and(|legs| !legs.skip_to(Leg { wallet, change }));
+            let rule = is_stray.then_some(Rule::BalancedLegs);
+            if let Some(rule) = rule.or(checks::broken_by_posting(balance, change, account)) {
+                broken.get_or_insert((rule, wallet, slot));
+            }
+            digests.post(wallet, balance, position, posting);
+            book.post(slot, position, change);
+        });
+        if let Some(legs) = legs {
+            if !legs.sum_to_zero() {
+                broken.get_or_insert((Rule::BalancedLegs, identity.owner, 0));
+            }
+            let decision = PackedDecision::confirmed(position, attempt.serial, content);
+            digests.decide(&decision);
+            book.decide_packed(&decision);
+        }
+        if let Some((rule, wallet, slot)) = broken.filter(|_| self.state.breach.is_none()) {
+            // A wrong balance in this book would look the same, and is this replica's fault alone.
+            digests.check_segment(book, digest::segment_of(slot))?;
+            self.state.breach = Some(Breach { rule, wallet, timestamp });
+        }
+        self.state.decided(self.group, number, Some(timestamp))
+    }
+
+    /// The newest timestamp whose snapshot this replica holds whole, and which can never change.
+    pub fn safe_time(&self) -> Timestamp {
+        let oldest = self.state.prepared.iter().next();
+        oldest.map_or(self.state.closed, |(_, prepared)| prepared.stamp - Span::NANOSECOND)
+    }
+
+    /// All of this group's attempts below this one are resolved in its committed log.
+    pub fn watermark(&self) -> Serial {
+        let mut open = self.state.prepared.iter().map(|(_, prepared)| prepared.attempt);
+        let oldest = open.find(|attempt| attempt.owner == self.group);
+        oldest.map_or(self.state.next_serial, |attempt| attempt.serial)
+    }
+}

@@ -1,0 +1,97 @@
+//! Answers from the book. The caller has made sure that nothing can change at or below `at`.
+
+use meridian_model::{Few, Found, Identity, Invalid, Page, Rows, Scan, WalletBalance, WalletId};
+use meridian_protocol::ports::{Account, Book, JournalPage, Slot, Unreadable};
+use meridian_protocol::wire::Answer;
+use meridian_time::Timestamp;
+
+use super::Ledger;
+
+impl<B: Book> Ledger<B> {
+    /// A wallet does not exist before its opening, so this verdict holds for good.
+    #[inline]
+    pub fn find_at(&self, wallet: WalletId, at: Timestamp) -> Result<(Slot, Account), Invalid> {
+        let found = self.book.find(wallet).map(|slot| (slot, self.book.account(slot)));
+        found
+            .filter(|(_, account)| account.opened_at <= at)
+            .ok_or(Invalid::UnknownWallet { wallet })
+    }
+
+    pub fn balances(&self, wallets: &[WalletId], at: Timestamp) -> Result<Answer, Unreadable> {
+        let mut balances = Few::default();
+        for &wallet in wallets {
+            match self.find_at(wallet, at) {
+                Ok((slot, _)) => balances.push(self.book.balance_at(slot, at)?),
+                Err(unknown) => return Ok(Answer::Invalid(unknown)),
+            }
+        }
+        Ok(Answer::Balances(balances))
+    }
+
+    /// A final outcome, which any replica may tell, with the timestamp that it names.
+    pub fn final_outcome(
+        &self,
+        identity: Identity,
+    ) -> Result<Option<(Timestamp, Answer)>, Unreadable> {
+        let Some(decision) = self.book.decision(identity)? else { return Ok(None) };
+        let found = Found::Final(Box::new((decision.transfer, decision.outcome)));
+        Ok(Some((decision.outcome.timestamp, Answer::Found(found))))
+    }
+
+    pub fn scan(&self, scan: Scan, at: Timestamp, limit: u32) -> Result<Answer, Unreadable> {
+        let limit = scan.rows(limit);
+        let full = |rows: usize| rows == limit as usize;
+        let page = match scan {
+            Scan::Balances { from } => {
+                let row = |(account, balance): (Account, i64)| WalletBalance {
+                    wallet: account.wallet,
+                    currency: account.terms.currency,
+                    opening_balance: account.terms.opening_balance,
+                    balance,
+                };
+                let rows = self.accounts(from, limit, at).map(|found| found.map(row));
+                let rows: Vec<_> = rows.collect::<Result<_, _>>()?;
+                let next = full(rows.len()).then(|| Scan::Balances { from: from + limit });
+                Page { rows: Rows::Balances(rows), next }
+            }
+            Scan::Totals { from } => {
+                let (wallets, mut totals) = (self.book.wallets(), vec![]);
+                let slots = from.min(wallets)..wallets.min(from.saturating_add(limit));
+                let end = self.book.add_up(slots, at, &mut totals)?;
+                let goes_on = end < wallets && self.book.account(end).opened_at <= at;
+                let next = goes_on.then_some(Scan::Totals { from: end });
+                Page { rows: Rows::Totals(totals), next }
+            }
+            Scan::Journal { after } => {
+                let JournalPage { commits: rows, full_at } =
+                    self.book.journal(after, at, limit as usize)?;
+                let next = full_at.map(|after| Scan::Journal { after });
+                Page { rows: Rows::Journal(rows), next }
+            }
+            Scan::Statement { wallet, after } => {
+                let slot = match self.find_at(wallet, at) {
+                    Ok((slot, _)) => slot,
+                    Err(unknown) => return Ok(Answer::Invalid(unknown)),
+                };
+                let rows = self.book.statement(slot, after, at, limit as usize)?;
+                let last = rows.last().filter(|_| full(rows.len()));
+                let next = last.map(|last| Scan::Statement { wallet, after: last.position });
+                Page { rows: Rows::Statement(rows), next }
+            }
+        };
+        Ok(Answer::Page(Box::new(page)))
+    }
+
+    /// Slots are in the order of opening, so the wallets open at `at` are a prefix.
+    fn accounts(
+        &self,
+        from: Slot,
+        limit: u32,
+        at: Timestamp,
+    ) -> impl Iterator<Item = Result<(Account, i64), Unreadable>> {
+        (from..self.book.wallets().min(from.saturating_add(limit))).map_while(move |slot| {
+            let account = self.book.account(slot);
+            (account.opened_at <= at).then(|| Ok((account, self.book.balance_at(slot, at)?)))
+        })
+    }
+}

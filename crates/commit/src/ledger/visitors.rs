@@ -1,0 +1,177 @@
+//! What a participant remembers of other groups' attempts, so that it never says "not prepared" of
+//! one that it prepared, and never prepares one twice. It forgets only what has been aborted or is below
+//! the owner's watermark, and refuses all of that.
+//!
+//! Nearly every attempt is above all its owner's earlier ones, and is never asked about again. So
+//! attempts are only noted in a list, and are filed under their owners when a question needs it.
+
+use std::collections::VecDeque;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use meridian_model::{GroupId, prefetch_end, prefetch_whole};
+use meridian_protocol::ports::Serial;
+use meridian_protocol::wire::AttemptId;
+use meridian_time::Timestamp;
+use rustc_hash::FxHashMap;
+
+use super::Flaw;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Memory {
+    Unseen,
+    /// Prepared, but with no vote until the credits that it rides on are decided.
+    Riding,
+    Prepared(Timestamp),
+    /// It never has had a vote for it, and never will.
+    Fenced,
+    /// Its owner has finished with it.
+    Past,
+}
+
+/// The list is pruned when it has doubled, and this much more.
+const PRUNING_SLACK: usize = 64;
+
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+struct Range {
+    watermark: Serial,
+    /// No attempt is above this.
+    newest: Serial,
+}
+
+/// One owner's attempts, sorted.
+type File = VecDeque<(Serial, Memory)>;
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub struct Visitors {
+    ranges: FxHashMap<GroupId, Range>,
+    /// Each is above all that its owner has earlier in this list, or filed.
+    noted: Vec<(AttemptId, Memory)>,
+    filed: FxHashMap<GroupId, File>,
+    /// How many more may be remembered before the next pruning.
+    room: usize,
+}
+
+fn position(file: &File, serial: Serial) -> Result<usize, usize> {
+    file.binary_search_by_key(&serial, |attempt| attempt.0)
+}
+
+impl Visitors {
+    #[inline]
+    pub fn recall(&mut self, attempt: AttemptId) -> Memory {
+        match self.ranges.get(&attempt.owner) {
+            Some(range) if attempt.serial < range.watermark => Memory::Past,
+            Some(range) if attempt.serial <= range.newest => {
+                self.find(attempt).map_or(Memory::Unseen, |memory| *memory)
+            }
+            _ => Memory::Unseen,
+        }
+    }
+
+    pub fn watermark(&self, owner: GroupId) -> Serial {
+        self.ranges.get(&owner).map(|it| it.watermark).unwrap_or_default()
+    }
+
+    /// Hints that this owner's attempt is about to be recalled.
+    #[inline]
+    pub fn prefetch(&self, owner: GroupId) {
+        self.ranges.get(&owner).inspect(|&range| prefetch_whole(range));
+    }
+
+    /// Only for a rider before its vote has been given, or for an attempt that has been aborted.
+    pub fn revise(&mut self, attempt: AttemptId, memory: Memory) {
+        if let Some(kept) = self.find(attempt) {
+            *kept = memory;
+        }
+    }
+
+    #[inline]
+    pub fn remember(
+        &mut self,
+        attempt: AttemptId,
+        memory: Memory,
+        watermark: Serial,
+    ) -> Result<(), Flaw> {
+        let range = self.ranges.entry(attempt.owner).or_default();
+        range.watermark = range.watermark.max(watermark);
+        if attempt.serial > range.newest {
+            range.newest = attempt.serial;
+            prefetch_end(&self.noted);
+            self.noted.push((attempt, memory));
+        } else {
+            let file = self.file_of(attempt.owner);
+            let Err(at) = position(file, attempt.serial) else {
+                return Err("its log prepares or fences an attempt twice");
+            };
+            file.insert(at, (attempt.serial, memory));
+        }
+        self.room = self.room.checked_sub(1).unwrap_or_else(|| self.prune() + PRUNING_SLACK);
+        Ok(())
+    }
+
+    fn find(&mut self, attempt: AttemptId) -> Option<&mut Memory> {
+        let file = self.file_of(attempt.owner);
+        position(file, attempt.serial).ok().map(|at| &mut file[at].1)
+    }
+
+    fn file_of(&mut self, owner: GroupId) -> &mut File {
+        for (AttemptId { owner, serial }, memory) in self.noted.drain(..) {
+            self.filed.entry(owner).or_default().push_back((serial, memory));
+        }
+        self.filed.entry(owner).or_default()
+    }
+
+    /// Forgets what is below the watermarks, and returns how many are left.
+    #[cold]
+    fn prune(&mut self) -> usize {
+        let Self { ranges, noted, filed, .. } = self;
+        noted.retain(|(attempt, _)| attempt.serial >= ranges[&attempt.owner].watermark);
+        noted.shrink_to(4 * (noted.len() + PRUNING_SLACK));
+        filed.retain(|owner, file| {
+            let watermark = ranges[owner].watermark;
+            file.drain(..file.partition_point(|attempt| attempt.0 < watermark));
+            !file.is_empty()
+        });
+        noted.len() + filed.values().map(File::len).sum::<usize>()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn all_above_the_watermarks_is_recalled_and_little_else_is_kept() {
+        let mut random = SmallRng::seed_from_u64(1);
+        let (mut visitors, mut twin, mut watermarks) =
+            (Visitors::default(), BTreeMap::new(), [0; 5]);
+        let serial = |sequence| Serial { term: 2, sequence };
+        for step in 300..100_000 {
+            // Long stretches ask nothing, so that the list is pruned unfiled too.
+            let asks = step % 2_000 < 500;
+            let behind =
+                if asks && random.random_ratio(1, 9) { random.random_range(0..300) } else { 0 };
+            let (owner, sequence) = (random.random_range(0..5), step - behind);
+            let attempt = AttemptId { owner: owner as GroupId, serial: serial(sequence) };
+            let (is_past, known) = (sequence < watermarks[owner], twin.get(&attempt).copied());
+            let expected = if is_past { Memory::Past } else { known.unwrap_or(Memory::Unseen) };
+            assert_eq!(visitors.recall(attempt), expected);
+            if expected == Memory::Unseen {
+                let memory = Memory::Prepared(Timestamp::from_nanos(step as i64));
+                let watermark = sequence.saturating_sub(random.random_range(200..400));
+                visitors.remember(attempt, memory, serial(watermark)).unwrap();
+                twin.insert(attempt, memory);
+                watermarks[owner] = watermarks[owner].max(watermark);
+            } else if !is_past {
+                visitors.revise(attempt, Memory::Fenced);
+                twin.insert(attempt, Memory::Fenced);
+            }
+            let filed: usize = visitors.filed.values().map(File::len).sum();
+            assert!(visitors.noted.len() + filed < 700);
+        }
+    }
+}

@@ -1,0 +1,26 @@
+//! Commit: the [`ledger`] that every replica of a group runs, and what its [`leader`] does to decide
+//! transfers and serve reads. It takes committed entries and proposes new ones, and knows nothing of Raft.
+
+pub mod leader;
+pub mod ledger;
+mod money;
+
+use meridian_links::Peers;
+use meridian_model::GroupId;
+use meridian_ordering::TimeOrder;
+use meridian_protocol::wire::Query;
+use meridian_protocol::{Caller, Turn};
+use meridian_time::{Span, Timestamp};
+
+/// The parts of its lane that a leader may use.
+pub struct Context<'a> {
+    pub turn: &'a mut Turn,
+    pub peers: &'a mut Peers,
+    pub order: &'a TimeOrder,
+    /// What the lane's books have yet to save.
+    pub unsaved_bytes: u64,
+    /// How long the lane's oldest write has waited for the disk.
+    pub disk_wait: Span,
+    /// Where a page goes once the safe time has reached it.
+    pub safe_scans: &'a mut Vec<(Caller, GroupId, Timestamp, Query)>,
+}

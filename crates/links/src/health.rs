@@ -1,0 +1,551 @@
+//! The one measure of health: how *late* a lane is, beside the lanes that it shares groups with.
+//!
+//! Lost packets, a slow link, a stolen core and a hung disk all end in the same symptom, so we look
+//! for no causes. A round trip is late by the fault of both its ends. But a lane that is late even to
+//! the better half of its peers is itself to blame, and each frame says how late its sender is by that
+//! rule. One that is far later than its peers is *sick*: it gives up its leads, and others do without
+//! it where they can. If all are slow alike, none is sick.
+//!
+//! Round trips miss most of a wait for a core, since a lane sends and echoes only while it has one. So
+//! that wait is taken from the kernel, and judged in the same way.
+//!
+//! A lane that is flat out may be late only by its load, which would go along with the lead. So it keeps
+//! its busiest group, and lends others one by one, to peers with far less to do, until it is prompt.
+//!
+//! A lane that has been relieved may look well just for that. So it stays sick for a *probation*,
+//! which is longer after each relapse. Only cost depends on any of this. See docs/policy.md.
+
+use std::collections::BTreeMap;
+
+use meridian_model::{Endpoint, GroupId, NodeId};
+use meridian_protocol::ports::{Percent, Sickness, Symptom};
+use meridian_protocol::wire::{Brief, Message, Vitals};
+use meridian_protocol::{Turn, timing};
+use meridian_time::{Monotonic, Span};
+
+use super::Peers;
+use crate::relay::DIRECT_PEERS_MAX;
+
+/// Round trips are averaged over this long.
+const WINDOW: Span = Span::from_millis(250);
+const WINDOWS: usize = 20;
+/// A link is late if it was in so many windows in a row.
+const LATE_WINDOWS: usize = 3;
+/// A busy host makes healthy threads wait for less than this, and TCP waits longer to send again.
+const STALL: Span = Span::from_millis(150);
+/// A sick lane is this many times as late as its peers...
+const RATIO: i64 = 4;
+/// ...and its answers are at least this late, or its writes [`timing::DISK_STALLED`]. Its turns are
+/// as late as twice this much of its work waits for a core, so a third of its time must be waiting.
+const LATE: Span = Span::from_millis(10);
+/// If its peers are this late too, all are short of something, and it may only have the most to do.
+const PEERS_LATE: Span = Span::from_millis(50);
+/// A lane that wants less of a core than this is neither starved nor overloaded.
+const BUSY: Percent = 33;
+/// Beside a hot group, the others cost a lane about what its peers' groups cost them. They are worth
+/// lending only if that is this much of its own load. Under one hot payer it was 30% at most.
+const SPARE: u32 = 40;
+/// It triples with each relapse. One that has been well for the longest starts afresh.
+const PROBATION: Span = Span::from_secs(10);
+const PROBATION_MAX: Span = Span::from_secs(60);
+/// How quickly another region is believed to have moved further away, in each window.
+const DISTANCE_CREEP: Span = Span::from_micros(25);
+
+/// The round trips to one peer, and what it last said of itself.
+#[derive(Default)]
+pub struct Trips {
+    pub told: Vitals,
+    /// Of this window's samples.
+    sum: Span,
+    count: i64,
+    longest: Span,
+    /// What a round trip usually takes if the peer is in another region, or else zero.
+    distance: Option<Span>,
+    /// Each window's mean, or its longest stall, newest first.
+    /// A stall shows only at the end that it kept waiting, so
+    /// each end tells the other.
+    ours: [Brief; WINDOWS],
+    theirs: [Brief; WINDOWS],
+    /// A bit for each window in which either end said that it had lately stood still itself.
+    pauses: u32,
+    /// Whether it has lately stalled in a way that no such pause explains.
+    pub is_unsteady: bool,
+}
+
+impl Trips {
+    #[inline]
+    pub fn hear(&mut self, sample: Option<Span>, told: Vitals) {
+        self.told = told;
+        self.sum += sample.unwrap_or(Span::ZERO);
+        self.longest = self.longest.max(sample.unwrap_or(Span::ZERO));
+        self.count += i64::from(sample.is_some());
+    }
+
+    fn newest(&self) -> Brief {
+        self.ours[0]
+    }
+
+    /// Adds what concerns this peer alone.
+    #[inline]
+    pub fn tell(&self, vitals: Vitals) -> Vitals {
+        Vitals {
+            round_trip: self.newest(),
+            distance: self.distance.unwrap_or(Span::ZERO).into(),
+            ..vitals
+        }
+    }
+
+    /// The longer of the two ends' figures. One whose counter has lost time takes it for too short.
+    pub fn distance(&self) -> Option<Span> {
+        self.distance.map(|it| it.max(self.told.distance.into()))
+    }
+
+    pub fn end_window(&mut self, is_far: bool, own: Vitals) {
+        let has_paused = Span::from(own.turns.max(self.told.turns)) > STALL;
+        self.pauses = self.pauses << 1 | u32::from(has_paused);
+        let (sum, count) = (std::mem::take(&mut self.sum), std::mem::take(&mut self.count));
+        self.ours.rotate_right(1);
+        self.theirs.rotate_right(1);
+        let longest = std::mem::take(&mut self.longest).into();
+        let mean = Span::from_nanos(sum.as_nanos() / count.max(1)).into();
+        self.ours[0] = if self.excess(longest) > STALL { longest } else { mean };
+        self.theirs[0] = std::mem::take(&mut self.told.round_trip);
+        if !is_far {
+            self.distance = Some(Span::ZERO);
+        } else if count > 0 {
+            // Not the least, since a counter that stalls or leaps makes round trips look short.
+            let means = self.ours.iter().filter(|&&it| it > Brief::ZERO).map(|&it| it.into());
+            let means = Vec::from_iter(means);
+            if means.len() > 2 * LATE_WINDOWS {
+                let crept = self.distance.map_or(Span::MAX, |it| it + DISTANCE_CREEP);
+                self.distance = middle(means, true).min(Some(crept));
+            }
+        }
+        self.is_unsteady = self.stalls() & !self.pauses != 0;
+    }
+
+    /// Zero unless the link has lately stood still for about as long as TCP waits to send again.
+    pub fn longest_stall(&self) -> Span {
+        let worst = self.ours.iter().chain(&self.theirs).max().map(|&it| self.excess(it));
+        worst.filter(|&it| it > STALL).unwrap_or(Span::ZERO)
+    }
+
+    fn excess(&self, trip: Brief) -> Span {
+        self.distance().map_or(Span::ZERO, |it| (Span::from(trip) - it).max(Span::ZERO))
+    }
+
+    /// The most windows that one pause makes look late. Its end echoes old frames for a round trip,
+    /// and the peer's word of what that showed takes another.
+    fn late_windows(&self) -> usize {
+        let distance = self.distance().unwrap_or(Span::ZERO);
+        (LATE_WINDOWS + (2 * distance.as_nanos() / WINDOW.as_nanos()) as usize).min(WINDOWS)
+    }
+
+    /// `excused` has a bit for each window that is not to count.
+    fn lateness(&self, excused: u32) -> Span {
+        let of = |windows: &[Brief]| windows[..self.late_windows()].iter().copied().min();
+        let least = of(&self.ours).max(of(&self.theirs));
+        least
+            .filter(|_| excused.trailing_zeros() as usize >= LATE_WINDOWS)
+            .map_or(Span::ZERO, |it| self.excess(it))
+    }
+
+    /// A bit for each window in which the link stalled.
+    fn stalls(&self) -> u32 {
+        let is_stall = |at: usize| self.excess(self.ours[at].max(self.theirs[at])) > STALL;
+        (0..WINDOWS).map(|at| u32::from(is_stall(at)) << at).sum()
+    }
+}
+
+/// By peer node: the windows in which a link to it stalled, and the longest stall. Lost packets stall
+/// one link at a time, each too seldom to tell by itself, so all are taken together.
+#[derive(Default)]
+struct Stalls {
+    by_peer: BTreeMap<NodeId, (u32, Span)>,
+    /// The most [`Trips::late_windows`] of those links.
+    late_windows: usize,
+}
+
+impl Stalls {
+    fn add(&mut self, peer: NodeId, trips: &Trips) {
+        let longest = trips.longest_stall();
+        if longest > Span::ZERO {
+            let known = self.by_peer.entry(peer).or_default();
+            self.late_windows = self.late_windows.max(trips.late_windows());
+            *known = (known.0 | trips.stalls(), known.1.max(longest));
+        }
+    }
+
+    /// Zero unless there were stalls on so many `occasions`, whichever one peer is left out.
+    fn lateness(&self, occasions: usize, excused: u32) -> Span {
+        let without = |peer: &NodeId| {
+            let rest = self.by_peer.iter().filter(|it| it.0 != peer).map(|it| it.1);
+            let (windows, longest) = rest.fold((0, Span::ZERO), |a, b| (a.0 | b.0, a.1.max(b.1)));
+            // The news of one pause takes a few windows to come in.
+            let after_one =
+                |it: u32, _| it.unbounded_shr(it.trailing_zeros() + self.late_windows as u32);
+            if (1..occasions).fold(windows & !excused, after_one) > 0 {
+                longest
+            } else {
+                Span::ZERO
+            }
+        };
+        self.by_peer.keys().map(without).min().unwrap_or(Span::ZERO)
+    }
+}
+
+/// What the lane's groups tell of it at each tick.
+pub struct Examination {
+    /// The age of the oldest write that the store is behind with.
+    pub writes: Span,
+    /// Whether that will soon keep callers waiting.
+    pub is_store_stalled: bool,
+    /// Being late is to be expected of a lane that has just come back.
+    pub is_returning: bool,
+}
+
+/// What the gauge showed at the ticks of one window, added up.
+#[derive(Default)]
+struct Ticks {
+    count: i64,
+    flat_out: i64,
+    wanted: i64,
+    withheld: i64,
+}
+
+#[derive(Default)]
+pub struct Health {
+    /// What it tells its peers.
+    pub vitals: Vitals,
+    pub sickness: Option<Sickness>,
+    /// The usual round trip to the nearest other region, or zero.
+    pub nearest_region: Span,
+    window_ends: Monotonic,
+    ticks: Ticks,
+    /// A bit for each window in which it was flat out, with the newest lowest.
+    flat_out: u32,
+    /// The same for those in which late answers were to be expected: also while it caught up.
+    excused: u32,
+    /// The same for the windows in which its peers were late too.
+    shared: u32,
+    /// Whether another lane of the node is sick by stalls of the connections that they share.
+    has_stalling_sibling: bool,
+    /// The lanes that it exchanges heartbeats with.
+    fellows: Vec<Endpoint>,
+    /// How late its answers were at the ends of the last windows: in all, and with no excuse.
+    answers: [Span; 3],
+    unexcused: [Span; 2],
+    /// The same, excused or not, of those windows alone.
+    newest: [Span; LATE_WINDOWS],
+    /// How late its turns were in the last windows.
+    turns: [Span; LATE_WINDOWS + 1],
+    /// For how long it stood still in this window and the last ones, if that was a stall.
+    stood_still: [Span; LATE_WINDOWS + 1],
+    /// By the counter: the last tick that did not find its turns late by a stall.
+    fed_at: Option<Monotonic>,
+    /// Those of each group that it leads. Each window counts for a quarter less than the next.
+    records: BTreeMap<GroupId, u64>,
+    /// The busiest group, if it leads several, and whether that has twice the records of all the others.
+    busiest: Option<GroupId>,
+    has_hot_group: bool,
+    /// Whether its load is making it late, and whether it has lent a group in this window.
+    is_overloaded: bool,
+    pub has_lent: bool,
+    load_when_late: u8,
+    sick_until: Option<Monotonic>,
+    probation: Span,
+    /// By node: until when to go by its word that a lane there is sick.
+    sick_nodes: Vec<Monotonic>,
+}
+
+impl Health {
+    #[inline]
+    pub fn hear(&mut self, from: NodeId, told: Vitals, now: Monotonic) {
+        if told.sick_by > Brief::ZERO {
+            let nodes = self.sick_nodes.len().max(usize::from(from) + 1);
+            self.sick_nodes.resize(nodes, Monotonic::ZERO);
+            self.sick_nodes[usize::from(from)] = now + timing::STEADY;
+        }
+    }
+
+    /// `passed` is the time since the last turn. A lane that has stood still says so even if no round trip
+    /// shows it. Otherwise a host that stops them all would get the blame put on the one that had just spoken.
+    #[inline]
+    pub fn begin_turn(&mut self, passed: Span) {
+        if passed > STALL {
+            self.answers[2] = self.answers[2].max(passed);
+            self.vitals.answers = self.vitals.answers.max(passed.into());
+            self.stood_still[0] = passed;
+            self.vitals.turns = self.vitals.turns.max(passed.into());
+        }
+    }
+
+    /// Windows are in the lane's own time, of which a badly starved one has little: its turns may be
+    /// seconds apart. So a wait that has lasted for as long by the counter stands for them all.
+    fn watch_core(&mut self, withheld: Percent, counter: Monotonic) {
+        let by = wait_for_a_core(withheld.into(), 1);
+        let fed_at = *self.fed_at.insert(self.fed_at.filter(|_| by > STALL).unwrap_or(counter));
+        if counter - fed_at >= WINDOW * self.turns.len() as i64 {
+            self.turns.iter_mut().for_each(|it| *it = by.max(*it));
+        }
+    }
+
+    pub fn is_window_over(&self, now: Monotonic) -> bool {
+        now >= self.window_ends
+    }
+
+    /// Whether `group` should go to a peer that is well, and tells this of itself.
+    pub fn would_lend(&self, group: GroupId, peer: Vitals) -> bool {
+        let is_spare = self.is_overloaded && !self.has_lent && self.busiest != Some(group);
+        self.sickness.is_some() && (!self.is_sick_by_load() || is_spare && self.finds_room_at(peer))
+    }
+
+    fn is_sick_by_load(&self) -> bool {
+        self.sickness.is_some_and(|it| it.symptom == Symptom::Load)
+    }
+
+    /// Whether turns that are late `by` so much count against a node that wants so much of a core.
+    /// Idle neighbours that wake together wait for each other, each for up to half of its time. So
+    /// it takes more than that to keep one sick that has been relieved.
+    fn is_starved(&self, by: Span, wanted: Percent) -> bool {
+        wanted > BUSY || self.sickness.is_some() && by > LATE * 2
+    }
+
+    /// Lending begins only between unequal loads. But a peer's load leaps with a shorter period, however much
+    /// room it has, so from then on it is enough that the peer is prompt.
+    fn finds_room_at(&self, peer: Vitals) -> bool {
+        Percent::from(self.vitals.load) > BUSY.max(Percent::from(peer.load) * 3 / 2)
+            || self.is_sick_by_load() && Span::from(peer.answers) < LATE
+    }
+
+    /// Returns whether it has just fallen sick.
+    fn judge(&mut self, found: Option<Sickness>, now: Monotonic) -> bool {
+        let was_well = self.sickness.is_none();
+        if let Some(found) = found {
+            if was_well {
+                let is_relapse = self.sick_until.is_some_and(|it| now - it < PROBATION_MAX);
+                self.probation = match found.symptom {
+                    _ if is_relapse => (self.probation * 3).clamp(PROBATION, PROBATION_MAX),
+                    // A follower writes as much as a leader, so relief hides nothing.
+                    Symptom::Writes => Span::ZERO,
+                    _ => PROBATION,
+                };
+            }
+            // The worst counts, since it may well be less late once it leads nothing.
+            let gravity = |it: &Sickness| (it.symptom != Symptom::Load, it.by);
+            self.sickness =
+                self.sickness.filter(|it| gravity(it) > gravity(&found)).or(Some(found));
+            self.sick_until = Some(now + self.probation);
+        } else if Some(now) >= self.sick_until {
+            self.sickness = None;
+        }
+        self.vitals.sick_by = self.sickness.map_or(Span::ZERO, |it| it.by).into();
+        was_well && found.is_some()
+    }
+}
+
+impl Peers {
+    /// Whether to do without `node` where another would serve.
+    #[inline]
+    pub fn is_sick(&self, turn: &Turn, node: NodeId) -> bool {
+        self.health.sick_nodes.get(usize::from(node)).is_some_and(|&until| turn.now < until)
+    }
+
+    /// Whether `peer` has little to do by its own word, and yet has long been late, while a third node answers
+    /// us promptly. Its word that it is sick may wait in the same queue for seconds more.
+    pub fn seems_sick(&self, turn: &Turn, peer: Endpoint) -> bool {
+        let is_late = |(queue, told): (Span, Vitals)| {
+            queue > timing::DELAY_BEARABLE && Percent::from(told.load) < BUSY
+        };
+        let region = |node| turn.config.topology.nodes.get(usize::from(node)).map(|it| it.region);
+        let is_far = |node| region(node) != region(turn.config.me.node);
+        let is_prompt = |&other: &Endpoint| {
+            ![peer.node, turn.config.me.node].contains(&other.node)
+                // A neighbour says nothing of the links between regions, which may all be slow alike.
+                && (is_far(other.node) || !is_far(peer.node))
+                && self.links.trips(other, turn.now).is_some()
+                && self.links.lasting_queue(other, turn.now).is_some_and(|it| it.0 < PEERS_LATE)
+        };
+        self.links.lasting_queue(peer, turn.now).is_some_and(is_late)
+            && self.health.fellows.iter().any(is_prompt)
+    }
+
+    /// `fellows` are the lanes that it exchanges heartbeats with, and `others` its groups' other voters.
+    /// `led` has the groups that it leads, each with its records in this window.
+    pub fn end_window(
+        &mut self,
+        turn: &Turn,
+        mut fellows: Vec<Endpoint>,
+        others: Vec<Endpoint>,
+        led: &[(u64, GroupId)],
+    ) {
+        fellows.sort_unstable();
+        fellows.dedup();
+        // With one peer alone, neither could tell which of them is late.
+        if fellows.len() == 1
+            && let Some(&other) = others.iter().find(|&&it| it != fellows[0])
+        {
+            self.send(other, Message::Ping);
+            fellows.push(other);
+        }
+        self.consult_siblings(turn);
+        let (topology, me) = (&turn.config.topology, turn.config.me.node);
+        let region = |node: NodeId| topology.nodes.get(usize::from(node)).map(|it| it.region);
+        self.links.end_window(|peer| region(peer) != region(me), self.health.vitals);
+
+        let health = &mut self.health;
+        let distances = self.links.all_trips().filter_map(|it| it.1.distance());
+        health.nearest_region = distances.filter(|&it| it > Span::ZERO).min().unwrap_or(Span::ZERO);
+        // Early by half a tick, so that it is always as many ticks.
+        health.window_ends = turn.now + WINDOW - Span::from_nanos(timing::TICK.as_nanos() / 2);
+        let ticks = std::mem::take(&mut health.ticks);
+        health.flat_out = health.flat_out << 1 | u32::from(ticks.flat_out * 2 > ticks.count);
+        health.excused = health.excused << 1 | health.flat_out & 1;
+        health.vitals.load = (ticks.wanted / ticks.count.max(1)).min(u8::MAX.into()) as u8;
+        health.turns.rotate_right(1);
+        health.turns[0] = wait_for_a_core(ticks.withheld, ticks.count);
+        let turns = health.turns.into_iter().chain(health.stood_still);
+        health.vitals.turns = turns.fold(Span::ZERO, Span::max).into();
+        health.stood_still.rotate_right(1);
+        health.stood_still[0] = Span::ZERO;
+
+        // A hot group that is shedding its backlog may apply next to nothing for a whole window.
+        let earlier = |group| health.records.get(&group).map_or(0, |it| it * 3 / 4);
+        let led = Vec::from_iter(led.iter().map(|&(new, group)| (new + earlier(group), group)));
+        health.records = led.iter().map(|it| (it.1, it.0)).collect();
+        let (all, busiest) = (led.iter().map(|it| it.0).sum::<u64>(), led.iter().max());
+        health.busiest = busiest.filter(|_| led.len() > 1).map(|it| it.1);
+        health.has_hot_group = busiest.is_some_and(|it| it.0 > 2 * (all - it.0));
+        health.has_lent = false;
+
+        // The gauge tells of a window in the next, and so do the peers.
+        let excused = health.excused | health.excused >> 1 | health.excused << 1;
+        let median = |of: &dyn Fn(&Trips) -> Span| {
+            let heard = fellows.iter().filter_map(|&it| self.links.trips(it, turn.now));
+            middle(heard.map(of).collect(), false).unwrap_or(Span::ZERO)
+        };
+        // A relay's stalls would look like those of many peers.
+        let is_direct =
+            |peer| topology.nodes.len() <= DIRECT_PEERS_MAX + 1 || fellows.contains(&peer);
+        let mut stalls = Stalls::default();
+        let links = self.links.all_trips().filter(|it| it.0.node != me && is_direct(it.0));
+        links.for_each(|(peer, trips)| stalls.add(peer.node, trips));
+        // Otherwise whoever was last to recover from a common overload would fall sick seconds
+        // later, when its peers have forgotten their stalls and it has not.
+        let is_shared = median(&|it| it.told.answers.into()) >= PEERS_LATE;
+        health.shared = health.shared << 1 | u32::from(is_shared);
+        let excused = excused | health.shared | health.shared << 1;
+        // Peers end their windows at other moments, and what slows us all slows the news of it. So
+        // what we tell them rises early and falls late, and what we compare with theirs rises late.
+        let told =
+            median(&|it| it.lateness(0).max(it.excess(it.newest()))).max(stalls.lateness(1, 0));
+        health.answers = [health.answers[1], health.answers[2], told];
+        health.vitals.answers = health.answers.into_iter().fold(Span::ZERO, Span::max).into();
+        // One that leads nothing sends fewer packets, and so stalls less often.
+        let occasions =
+            if health.sickness.is_some() || health.has_stalling_sibling { 1 } else { 2 };
+        let unexcused = median(&|it| it.lateness(excused)).max(stalls.lateness(occasions, excused));
+        health.unexcused = [health.unexcused[1], unexcused];
+        health.newest.rotate_right(1);
+        health.newest[0] = median(&|it| it.excess(it.newest()));
+        health.fellows = fellows;
+    }
+
+    /// A stall can cost a lane its lead. It then catches up, which excuses the stalls so far, and sees few
+    /// more, so it would get the lead back. But the node's other lanes use the same connections.
+    fn consult_siblings(&mut self, turn: &Turn) {
+        let me = turn.config.me;
+        let lanes = turn.config.topology.nodes[usize::from(me.node)].lanes;
+        let siblings = (0..lanes).map(|lane| Endpoint { lane, ..me }).filter(|&it| it != me);
+        // A lane that has stood still itself says nothing of the connections.
+        let stalls = |it: Vitals| {
+            let has_paused = Span::from(it.turns) > STALL;
+            it.sick_by > Brief::ZERO && Span::from(it.answers) > STALL && !has_paused
+        };
+        let mut heard = siblings.clone().filter_map(|it| self.links.trips(it, turn.now));
+        self.health.has_stalling_sibling = heard.any(|it| stalls(it.told));
+        if self.health.has_stalling_sibling {
+            self.health.excused = self.health.flat_out;
+        }
+        // Lanes that lead nothing have nothing else to say to each other.
+        if stalls(self.health.vitals) {
+            siblings.for_each(|it| self.send(it, Message::Ping));
+        }
+    }
+
+    pub fn examine(&mut self, turn: &mut Turn, examination: Examination) {
+        let Examination { writes, is_store_stalled, is_returning } = examination;
+        let (counter, health) = (turn.counter(), &mut self.health);
+        health.watch_core(turn.load.withheld, counter);
+        health.ticks.count += 1;
+        health.ticks.flat_out += i64::from(turn.load.is_flat_out);
+        health.ticks.wanted += i64::from(turn.load.wanted);
+        health.ticks.withheld += i64::from(turn.load.withheld);
+        // It fades, since a disk that is as slow as ours may just have finished a write.
+        let faded = Span::from(health.vitals.writes) - timing::TICK;
+        health.vitals.writes = writes.max(faded).into();
+        if is_returning && health.sickness.is_none() && !health.has_stalling_sibling {
+            (health.excused, health.unexcused, health.busiest) = (u32::MAX, [Span::ZERO; 2], None);
+        }
+        let heard = health.fellows.iter().filter_map(|&it| self.links.trips(it, turn.now));
+        let told = Vec::from_iter(heard.map(|it| it.told));
+        let compare = |symptom, by: Span, theirs: fn(&Vitals) -> Brief| {
+            let peers = middle(told.iter().map(|it| theirs(it).into()).collect(), true)?;
+            (by > peers * RATIO).then_some(Sickness { symptom, by, peers })
+        };
+        let if_late = |symptom, windows: &[Span], theirs| {
+            let by = windows.iter().copied().min().filter(|&by| by > LATE)?;
+            compare(symptom, by, theirs).filter(|it| it.peers < PEERS_LATE)
+        };
+        let of_writes =
+            compare(Symptom::Writes, writes, |it| it.writes).filter(|_| is_store_stalled);
+        let of_answers = if_late(Symptom::Answers, &health.unexcused, |it| it.answers);
+        // Catching up is no excuse for the rest, since a starved lane never does catch up.
+        let was_flat_out = health.flat_out.trailing_zeros() as usize <= LATE_WINDOWS;
+        let of_turns = if_late(Symptom::Turns, &health.turns, |it| it.turns)
+            .filter(|it| !was_flat_out && health.is_starved(it.by, turn.load.node));
+        let loads = Vec::from_iter(told.iter().map(|it| it.load));
+        // Of two followers, one with room is enough to lend to.
+        let with_room = told.iter().filter(|&&it| health.finds_room_at(it)).count();
+        let has_room = 2 * with_room >= told.len().max(1);
+        let peers_load = middle(loads, true).unwrap_or(u8::MAX);
+        let is_worth_it = !health.has_hot_group
+            || 100 * u32::from(peers_load) > SPARE * u32::from(health.vitals.load);
+        let of_load = if_late(Symptom::Load, &health.newest, |it| it.answers)
+            .filter(|_| was_flat_out && has_room && is_worth_it && health.busiest.is_some());
+        health.is_overloaded = of_load.is_some();
+        if health.is_overloaded {
+            health.load_when_late = health.vitals.load;
+        }
+        // It would be late again if it had back what it has lent. Its peers' load is no guide, since
+        // that doubles with a shorter period.
+        let is_full = was_flat_out || health.vitals.load > health.load_when_late / 2;
+        let lacks_room = health.sickness.filter(|_| health.is_sick_by_load() && is_full);
+        // A starved lane shows both. The worse must count, since it decides whether a lead goes abroad.
+        let of_delay = of_answers.into_iter().chain(of_turns).max_by_key(|it| it.by);
+        let found = of_writes.or(of_delay).or(of_load).or(lacks_room);
+        turn.counters.fell_sick += u64::from(health.judge(found, turn.now));
+        health.hear(turn.config.me.node, health.vitals, turn.now);
+    }
+}
+
+/// How long twice [`LATE`] of work waits, if so many gauges add up to this many percent.
+fn wait_for_a_core(withheld: i64, count: i64) -> Span {
+    Span::from_nanos(2 * LATE.as_nanos() * withheld / (100 * count - withheld).max(1))
+}
+
+/// The median. Of an even number, callers take the one that gives the lane the benefit of the doubt.
+fn middle<T: Copy + Ord>(mut all: Vec<T>, is_upper: bool) -> Option<T> {
+    all.sort_unstable();
+    all.get((all.len() + usize::from(is_upper)).checked_sub(1)? / 2).copied()
+}
+
+/// Seed 77157: two idle nodes on one core, whose ticks fall together.
+#[test]
+fn an_idle_neighbour_does_not_keep_a_lane_sick() {
+    let (mut health, ms) = (Health::default(), Span::from_millis);
+    assert!(health.is_starved(ms(12), 60) && !health.is_starved(ms(40), 5));
+    let found = Sickness { symptom: Symptom::Turns, by: ms(27), peers: ms(6) };
+    health.judge(Some(found), Monotonic::ZERO);
+    assert!(health.is_starved(ms(40), 5) && !health.is_starved(ms(12), 5));
+}

@@ -1,0 +1,339 @@
+//! Which link a frame takes. The daemon's transport and the simulator's both ask a [`Router`].
+//!
+//! There is one rule, at any size and for any frame: **it takes its usual link unless that is late,
+//! and leaves a late link only for a way that is known to work.** The usual link is the one to its
+//! receiver, or in a large cluster that to a relay of the [grid](relays).
+//!
+//! A link is *late* when what we sent has had no receipt for a while, which shows a cut either way.
+//! We then *seek* the peer through our other neighbours, and the one by which its answer first
+//! comes back is the *detour*. A neighbour passes a seek on as it would any frame, by a detour of its
+//! own if need be, so longer ways come about by themselves. A peer that is dead, paused or merely
+//! slow answers no sooner by another way, so nobody's traffic goes round in search of it.
+//!
+//! When a way changes, frames may be lost or overtaken. Their receivers allow for both.
+
+mod grid;
+#[cfg(test)]
+mod tests;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use meridian_model::NodeId;
+use meridian_time::Span;
+
+pub use grid::{Relays, relays};
+
+/// With more other nodes than this, most are reached through the grid.
+pub const DIRECT_PEERS_MAX: usize = 63;
+/// The times below are counted in these, so that a pause of our own is not blamed on a peer.
+pub const LINK_TICK: Span = Span::from_millis(50);
+/// A receipt waits this long for a frame to go with. That is longer than between two heartbeats.
+const RECEIPT_TICKS: u32 = 3;
+/// It leaves time for a receipt to cross between regions. Frames that were lost meanwhile are sent
+/// again only later, and so by the detour.
+const LATE_TICKS: u32 = 6;
+const _: () = assert!(
+    LINK_TICK.as_nanos() * (LATE_TICKS as i64 + 2) < meridian_protocol::timing::RESEND.as_nanos()
+);
+/// TCP alone would retry into a cut ever more rarely, and so outlast it by minutes.
+const HANG_UP_TICKS: u32 = 50;
+/// Between two tries of a late link that frames avoid, and between seeks that go on failing.
+const RETRY_TICKS: u32 = 10;
+/// Between two knocks on a relay, so that the grid is connected before a load needs it.
+const RELAY_CHECK_TICKS: u32 = 100;
+/// For this long after an urgent frame between two nodes, theirs is the usual link for all frames.
+const DIRECT_TICKS: u32 = 200;
+/// How many neighbours are tried at once.
+const SEEKS: usize = 4;
+/// The longest way through the grid has two relays, and each end may need a detour.
+const RELAYS_MAX: u8 = 4;
+
+/// What a frame carries for the nodes that pass it on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Way {
+    /// It waits for no company, and its sender does not use the grid.
+    pub is_urgent: bool,
+    pub relays_left: u8,
+}
+
+impl Way {
+    pub fn new(is_urgent: bool) -> Self {
+        Self { is_urgent, relays_left: RELAYS_MAX }
+    }
+}
+
+/// What routers say to each other. It travels as a frame does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Signal {
+    /// Only earns a receipt, and makes the connection if there is none.
+    Knock,
+    /// Its sender handed it to the neighbour `through`.
+    Seek {
+        through: NodeId,
+    },
+    Found {
+        through: NodeId,
+    },
+    /// Its sender is [sick](meridian_protocol::ports::Sickness), and had better not relay.
+    Sick,
+}
+
+impl Signal {
+    pub fn encode(self) -> Vec<u8> {
+        borsh::to_vec(&self).expect("it has no lists")
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        borsh::from_slice(bytes).ok()
+    }
+}
+
+/// What a router wants done on the link to one neighbour.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Errand {
+    /// Write to it even if no frame is waiting, since a receipt is due.
+    Write,
+    Signal {
+        to: NodeId,
+        way: Way,
+        signal: Signal,
+    },
+    /// Give up the connection, and what waits for it.
+    HangUp,
+}
+
+#[derive(Clone, Default)]
+struct Link {
+    is_connected: bool,
+    /// A receipt was overdue, or a connection failed, and none has come since.
+    is_late: bool,
+    /// The ticks since we began to wait for a receipt, and to owe one.
+    awaited: Option<u32>,
+    owed: Option<u32>,
+    direct_until: u32,
+    is_relay: bool,
+    sick_until: u32,
+    detour: Option<NodeId>,
+    /// The most relays that were left to a frame which wanted the link since the last seek. A seek
+    /// gets no more, so those that seeks give rise to die out.
+    wanted: u8,
+    unanswered_seeks: u32,
+    seek_at: u32,
+}
+
+impl Link {
+    fn works(&self) -> bool {
+        self.is_connected && !self.is_late
+    }
+}
+
+/// One node's knowledge of its links.
+#[derive(Default)]
+pub struct Router {
+    me: NodeId,
+    /// By node, as are `links`.
+    relays: Vec<Relays>,
+    links: Vec<Option<Link>>,
+    /// The nodes that have a link.
+    neighbours: Vec<NodeId>,
+    ticks: u32,
+    /// How many neighbours have been tried, so that each has its turn.
+    tried: usize,
+    /// For the driver to set before each tick.
+    pub is_sick: bool,
+}
+
+impl Router {
+    /// At the start, and whenever the cluster changes.
+    pub fn lay_out(&mut self, me: NodeId, relays: Vec<Relays>) {
+        self.links.iter_mut().flatten().for_each(|link| link.is_relay = false);
+        relays.iter().flatten().flatten().for_each(|&relay| self.link(relay).is_relay = true);
+        (self.me, self.relays) = (me, relays);
+    }
+
+    /// The neighbour to hand a frame to. `last` is the one that it came from, or we if it is new.
+    /// It counts the step.
+    #[inline]
+    pub fn route(&mut self, last: NodeId, to: NodeId, way: &mut Way) -> NodeId {
+        let is_direct = way.is_urgent && last == self.me;
+        if is_direct {
+            self.link(to).direct_until = self.ticks + DIRECT_TICKS;
+        }
+        let usual = if is_direct || way.relays_left == 0 { to } else { self.usual(last, to) };
+        let link = self.link(usual);
+        link.wanted = link.wanted.max(way.relays_left);
+        let next = link.detour.filter(|_| way.relays_left > 0).unwrap_or(usual);
+        way.relays_left = way.relays_left.saturating_sub(1);
+        self.link(next).awaited.get_or_insert(0);
+        next
+    }
+
+    /// A node that is short of CPU is slow to take calls, and each one makes it slower. So frames do
+    /// not leave the grid, however late it is, for a link that has yet to be made.
+    fn usual(&self, last: NodeId, to: NodeId) -> NodeId {
+        let relays = self.relays.get(usize::from(to)).copied().unwrap_or_default();
+        // A relay that gives us its frames cannot pass them on itself.
+        let relays = relays.map(|relay| relay.filter(|&relay| relay != last));
+        let first = |suits: &dyn Fn(&Link) -> bool| {
+            relays.into_iter().flatten().find(|&relay| self.known(relay).is_some_and(suits))
+        };
+        let own_works = self.known(to).is_some_and(Link::works);
+        let well = first(&|link| !link.is_late && link.sick_until <= self.ticks);
+        match well.or_else(|| first(&|link| !link.is_late)) {
+            _ if own_works && self.is_direct(to) => to,
+            Some(relay) => relay,
+            None if own_works || relays.contains(&None) => to,
+            None => first(&|link| link.detour.is_some())
+                .or_else(|| first(&|link| link.is_connected))
+                .unwrap_or(to),
+        }
+    }
+
+    /// Whether an urgent frame has lately gone between us and `peer`. Such a link does not wait for company.
+    pub fn is_direct(&self, peer: NodeId) -> bool {
+        self.known(peer).is_some_and(|link| link.direct_until > self.ticks)
+    }
+
+    pub fn connected(&mut self, peer: NodeId) {
+        let link = self.link(peer);
+        link.is_connected = true;
+        link.awaited = link.awaited.map(|ticks| ticks.min(LATE_TICKS));
+    }
+
+    /// A connection, or a call, has failed.
+    pub fn broke(&mut self, peer: NodeId) {
+        let link = self.link(peer);
+        (link.is_connected, link.is_late, link.awaited, link.owed) = (false, true, None, None);
+    }
+
+    /// Before each write: whether it is to carry a receipt.
+    pub fn take_receipt(&mut self, peer: NodeId) -> bool {
+        self.link(peer).owed.take().is_some()
+    }
+
+    /// After each read. Part of a long frame counts as `has_frames`, and so does a signal.
+    pub fn read(&mut self, peer: NodeId, has_receipt: bool, has_frames: bool) {
+        let link = self.link(peer);
+        if has_receipt {
+            (link.is_late, link.awaited, link.detour) = (false, None, None);
+            (link.wanted, link.unanswered_seeks, link.seek_at) = (0, 0, 0);
+        }
+        if has_frames {
+            link.owed.get_or_insert(0);
+        }
+    }
+
+    /// An urgent frame for us has come straight from its sender.
+    pub fn heard_directly(&mut self, peer: NodeId) {
+        self.link(peer).direct_until = self.ticks + DIRECT_TICKS;
+    }
+
+    /// Takes a signal for us, which came by the link to `neighbour`. Returns what to do on that link.
+    pub fn hear(&mut self, neighbour: NodeId, from: NodeId, signal: Signal) -> Option<Errand> {
+        match signal {
+            Signal::Knock => None,
+            Signal::Sick => {
+                self.link(from).sick_until = self.ticks + HANG_UP_TICKS;
+                None
+            }
+            Signal::Seek { through } => {
+                Some(self.signal(neighbour, from, RELAYS_MAX, Signal::Found { through }))
+            }
+            Signal::Found { through } => {
+                let works = self.known(through).is_some_and(Link::works);
+                let link = self.link(from);
+                if works && link.is_late && *link.detour.get_or_insert(through) == through {
+                    (link.unanswered_seeks, link.seek_at) = (0, 0);
+                }
+                None
+            }
+        }
+    }
+
+    /// Every [`LINK_TICK`]. Returns what to do, and on the link to which neighbour.
+    pub fn tick(&mut self) -> Vec<(NodeId, Errand)> {
+        let mut errands = vec![];
+        self.ticks += 1;
+        for at in 0..self.neighbours.len() {
+            let (peer, now) = (self.neighbours[at], self.ticks);
+            let link = self.link(peer);
+            [&mut link.awaited, &mut link.owed].into_iter().flatten().for_each(|it| *it += 1);
+            link.is_late |= link.awaited >= Some(LATE_TICKS);
+            if link.is_connected && link.awaited >= Some(HANG_UP_TICKS) {
+                errands.push((peer, Errand::HangUp));
+                self.broke(peer);
+                continue;
+            }
+            if link.owed >= Some(RECEIPT_TICKS) {
+                errands.push((peer, Errand::Write));
+            }
+            let every = if link.is_late { RETRY_TICKS } else { RELAY_CHECK_TICKS };
+            if (link.is_relay || link.detour.is_some()) && now % every == 1 {
+                link.wanted = RELAYS_MAX;
+                errands.push((peer, self.signal(peer, peer, 1, Signal::Knock)));
+            }
+            // A node is a relay for those that are its own relays, and for few others.
+            if self.is_sick && self.link(peer).is_relay && now % RETRY_TICKS == 0 {
+                errands.push((peer, self.signal(peer, peer, 1, Signal::Sick)));
+            }
+            let link = self.link(peer);
+            if link.is_late && link.wanted > 0 && now >= link.seek_at {
+                self.seek(peer, &mut errands);
+            }
+        }
+        errands
+    }
+
+    /// A detour is kept only for as long as seeks come back by it.
+    fn seek(&mut self, peer: NodeId, errands: &mut Vec<(NodeId, Errand)>) {
+        let works = |node: &NodeId| self.known(*node).is_some_and(Link::works);
+        let mut ways: Vec<_> = self.neighbours.iter().copied().filter(works).collect();
+        let (now, tried) = (self.ticks, self.tried);
+        let link = self.link(peer);
+        let is_stale = link.unanswered_seeks >= LATE_TICKS;
+        if link.detour.take_if(|through| is_stale || !ways.contains(through)).is_some() {
+            link.unanswered_seeks = 0;
+        }
+        link.unanswered_seeks += 1;
+        link.seek_at = now + if link.unanswered_seeks < RETRY_TICKS { 1 } else { RETRY_TICKS };
+        let relays = std::mem::take(&mut link.wanted);
+        if let Some(through) = link.detour {
+            ways = vec![through];
+        } else if ways.len() > SEEKS {
+            ways = ways.iter().cycle().skip(tried % ways.len()).take(SEEKS).copied().collect();
+            self.tried += SEEKS;
+        }
+        for through in ways {
+            errands.push((through, self.signal(through, peer, relays, Signal::Seek { through })));
+        }
+    }
+
+    fn signal(&mut self, neighbour: NodeId, to: NodeId, relays: u8, signal: Signal) -> Errand {
+        self.link(neighbour).awaited.get_or_insert(0);
+        Errand::Signal { to, way: Way { is_urgent: false, relays_left: relays - 1 }, signal }
+    }
+
+    /// The peers that are alive but out of reach by their own link, each with its detour.
+    pub fn detours(&self) -> impl Iterator<Item = (NodeId, NodeId)> {
+        self.neighbours.iter().filter_map(|&peer| Some((peer, self.known(peer)?.detour?)))
+    }
+
+    pub fn connected_peers(&self) -> usize {
+        self.links.iter().flatten().filter(|link| link.is_connected).count()
+    }
+
+    fn known(&self, peer: NodeId) -> Option<&Link> {
+        self.links.get(usize::from(peer))?.as_ref()
+    }
+
+    #[inline]
+    fn link(&mut self, peer: NodeId) -> &mut Link {
+        let at = usize::from(peer);
+        if self.links.len() <= at {
+            self.links.resize(at + 1, None);
+        }
+        self.links[at].get_or_insert_with(|| {
+            self.neighbours.push(peer);
+            Link::default()
+        })
+    }
+}

@@ -1,0 +1,103 @@
+//! Rule 1 without a trip to a witness, for a transfer that must visit another machine anyway.
+//!
+//! A *hasty* transfer is stamped by its front's clock alone. One participant, on another machine,
+//! prepares it at or above its own `latest`. The attempt cannot commit without that Prepare, nor
+//! below it. So a hasty transfer may end as a commit and in no other way: for a decline, a wait or
+//! an error it goes back to its front, to be stamped with a witness after all.
+//!
+//! Each of the two clocks counts only if it is near another's, so one that is far ahead does not
+//! get into a log. The front has only older readings to compare with, but no answer rests on that.
+
+use meridian_links::Peers;
+use meridian_model::{GroupId, NodeId, Transfer};
+use meridian_protocol::{Turn, timing};
+use meridian_time::{Interval, Span, Timestamp};
+
+use super::TimeOrder;
+
+/// How far a reading may be above another machine's, which is a hop old and may be narrower.
+const AHEAD_MAX: Span = Span::from_millis(25);
+const _: () = assert!(AHEAD_MAX.as_nanos() <= timing::WITNESSED_AHEAD_MAX.as_nanos());
+/// A frame that took this long shows that a hasty Prepare might come too late.
+const SLOW_HOP: Span = Span::from_millis(15);
+
+impl TimeOrder {
+    /// Whether hops have been quick, and another machine has told of a time not far below ours.
+    #[inline]
+    pub fn may_hasten(&self, turn: &Turn) -> bool {
+        turn.now >= self.haste_after
+            && !self.needs_third_clock(turn)
+            && self.clock_doubt() == Span::ZERO
+            && self.clock.is_ok_and(|own| self.is_remembered(turn, own))
+            && self
+                .clock
+                .is_ok_and(|own| self.first_stamp(turn, own) <= self.proved_past(turn) + AHEAD_MAX)
+    }
+
+    /// As the front. The participant may be blind to a step back, so our own bar counts too.
+    #[inline]
+    pub fn first_stamp(&self, turn: &Turn, own: Interval) -> Timestamp {
+        if self.keeps_floor(turn) { own.latest.max(self.past.bar()) } else { own.latest }
+    }
+
+    pub fn pause_haste(&mut self, turn: &Turn, pause: Span) {
+        self.haste_after = self.haste_after.max(turn.now + pause);
+    }
+
+    /// `sent` is the `earliest` in a frame. A refusal costs a round, and this warning nothing.
+    #[inline]
+    pub fn time_hop(
+        &mut self,
+        turn: &Turn,
+        peers: &Peers,
+        from: NodeId,
+        sent: Timestamp,
+        own: Interval,
+    ) {
+        if own.earliest - sent > SLOW_HOP
+            && turn.is_in_our_region(from)
+            && !peers.is_sick(turn, from)
+        {
+            self.pause_haste(turn, timing::HASTE_WARY);
+        }
+    }
+
+    /// The participant that would give the second reading. A far one would find the first too old.
+    #[inline]
+    pub fn second_clock_for(
+        &self,
+        turn: &Turn,
+        peers: &Peers,
+        transfer: &Transfer,
+    ) -> Option<GroupId> {
+        let sharding = turn.config.topology.sharding;
+        let owner = sharding.group_of(transfer.identity.owner);
+        let mut found = None;
+        for leg in transfer.legs.iter().filter(|leg| leg.wallet != transfer.identity.owner) {
+            // It could be declined there, and a round of replication would be lost.
+            if leg.change < 0 {
+                return None;
+            }
+            let group = sharding.group_of(leg.wallet);
+            let suits = |node| {
+                turn.is_other_machine(node)
+                    && turn.is_in_our_region(node)
+                    && !peers.is_sick(turn, node)
+            };
+            if group != owner && peers.routes.leader(group).is_some_and(|it| suits(it.node)) {
+                found = found.or(Some(group));
+            }
+        }
+        found
+    }
+
+    /// As that participant: the stamp that both clocks vouch for.
+    #[inline]
+    pub fn second_stamp(&self, turn: &Turn, first: Timestamp) -> Option<Timestamp> {
+        let latest = self.second_reading(turn)?.latest;
+        // A Prepare that has waited for a new leader is old, and then our proof shows that we are not ahead.
+        let other = first.max(self.proved_past(turn));
+        let are_near = latest <= other + AHEAD_MAX && first <= latest + timing::STAMP_AHEAD_MAX;
+        are_near.then(|| first.max(latest))
+    }
+}

@@ -1,0 +1,14 @@
+//! What every part of the engine builds on: what drivers see ([`ports`]), what peers see ([`wire`]),
+//! the limits of time and size, and the [`Turn`] that is under way.
+
+pub mod batching;
+mod counters;
+pub mod ports;
+pub mod sizes;
+pub mod terms;
+pub mod timing;
+mod turn;
+pub mod wire;
+
+pub use counters::Counters;
+pub use turn::{Caller, Turn};

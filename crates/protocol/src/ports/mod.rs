@@ -1,0 +1,347 @@
+//! Everything that passes between an `Engine` and the world that drives it.
+//!
+//! The driver's duties:
+//! 1. Take the [`Reading`] for a turn *after* receiving that turn's inputs, and never reuse one.
+//! 2. Carry out [`Effect::Persist`] in order, and report each batch once it is as durable as asked.
+//! 3. Answer every [`Effect::Fetch`], with a failure if need be.
+//! 4. Call `Engine::read_in_bulk` between turns, as time allows.
+//! 5. Stop the process when a write fails. Frames, by contrast, may be lost, delayed or repeated.
+//! 6. Pass on each new [`Standing`] with `Engine::stand`.
+
+mod digest;
+mod disk;
+mod incarnations;
+mod status;
+mod tokens;
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use meridian_model::{CommitWait, Endpoint, GroupId, NodeId, Reply, Request, Topology};
+use meridian_time::{ClockRefusal, Interval, Monotonic, Run, Span, Timestamp};
+
+pub use digest::{hash_words, posting_digest};
+pub use disk::*;
+pub use incarnations::*;
+pub use status::*;
+pub use tokens::*;
+
+/// Chosen by the driver to match a reply with its request. Each request gets exactly one reply.
+pub type Ticket = u64;
+
+/// Of one core's time.
+pub type Percent = u16;
+
+/// One look at the machine's clock, and at how busy it is.
+#[derive(Clone, Copy, Debug)]
+pub struct Reading {
+    /// Drives timeouts only. It may jump or stall without harm to any promise.
+    pub counter: Monotonic,
+    pub interval: Result<Interval, ClockRefusal>,
+    /// False while the clock gives readings in the pause of a new run, for which it blames no source.
+    pub may_witness: bool,
+    pub run: Run,
+    pub load: Load,
+}
+
+/// A time that two machines have proved past, and what the counter read when that was learned.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+pub struct Proof {
+    pub time: Timestamp,
+    pub counter: Monotonic,
+    /// The last [mark](Config::mark_id) under which the clock had joined or was released, or 0. While that lasts, the disk is no old one.
+    pub mark_id: u32,
+    /// Of a cluster file with which it had joined. No drained node can still be serving by an older one.
+    pub epoch: u32,
+    /// A time at which all its replicas had rejoined. So an old disk keeps an old one until it has caught up.
+    pub whole_at: Timestamp,
+}
+
+impl Proof {
+    /// The higher of the two times, with the mark of `newer`.
+    #[inline]
+    pub fn followed_by(self, newer: Self) -> Self {
+        let (epoch, whole_at) = (self.epoch.max(newer.epoch), self.whole_at.max(newer.whole_at));
+        Self { mark_id: newer.mark_id, epoch, whole_at, ..self.max(newer) }
+    }
+
+    /// For two lanes of one node. A mark counts only if both name it.
+    pub fn beside(self, other: Self) -> Self {
+        let mark_id = if self.mark_id == other.mark_id { self.mark_id } else { 0 };
+        Self { mark_id, whole_at: self.whole_at.min(other.whole_at), ..self.followed_by(other) }
+    }
+}
+
+/// It bears only on who leads, and on the [`Period`](crate::batching::Period).
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Load {
+    /// How much of the recent past the lane has spent running, or waiting for a core to run on.
+    pub wanted: Percent,
+    /// How much of that was waiting.
+    pub withheld: Percent,
+    /// The same for all the threads that turn the node's lanes or serve its peers, added up.
+    pub node: Percent,
+    /// What has lately come to each of the node's lanes, on average, in ordinary transfers.
+    pub requests_per_s: u32,
+    /// Whether the lane's own work fills a core, or the node's all of its cores.
+    pub is_flat_out: bool,
+}
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub me: Endpoint,
+    pub topology: Arc<Topology>,
+    pub commit_wait: CommitWait,
+    pub limits: Limits,
+    /// Must differ at every start: the boot id that fences off earlier lives comes from it.
+    pub seed: u64,
+    /// The id of the node's mark. It is the same as at the last start only if the disk is proved to have
+    /// all that was reported as persisted since. Otherwise it is random. Never 0.
+    pub mark_id: u32,
+    /// An [`Effect::Forked`] has been recorded, and the replicas have not caught up since.
+    pub has_forked: bool,
+}
+
+/// Whether a node's saved proof is known to be the last that it saved. The worst of its lanes counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Memory {
+    /// By its mark, or by an operator's word.
+    Sound,
+    /// The disk may be an old one, but every node of its cluster file has since told it their proof.
+    Refreshed,
+    /// The disk may be an old one.
+    Doubted,
+    /// The disk is new or has been emptied, so no operator can vouch for it.
+    Blank,
+}
+
+/// What a lane has learned of the time since its node started. The node's other lanes may go by it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CaughtUp {
+    /// It is at least what some group remembered.
+    pub proved: Timestamp,
+    /// And what all nodes did, by the cluster file of this epoch.
+    pub with_all: Option<u32>,
+}
+
+/// What shows that a node's disk or its cluster file is an old one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Standing {
+    /// Of the cluster file, as far as its masters have heard. None until enough have answered.
+    pub newest_epoch: Option<u32>,
+    /// Its masters have heard of a later [`Proof::whole_at`] than the disk has, or are yet to say.
+    pub may_be_rewound: bool,
+    /// Its host has reported a restore, and its replicas have not all caught up since.
+    pub is_restored: bool,
+}
+
+impl Standing {
+    /// Why an operator's word that the disk is good is not taken, if it is not.
+    pub fn bars_release(self) -> Option<&'static str> {
+        if self.is_restored {
+            Some("not released: its machine was restored, and its replicas have yet to catch up")
+        } else if self.may_be_rewound {
+            Some(
+                "not released: the time masters have heard from a later state of this disk, or do not answer",
+            )
+        } else {
+            None
+        }
+    }
+}
+
+/// Sizes for one lane. The simulator shrinks them to reach the rare paths.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// Client requests under way. More are refused with a hint of when to retry.
+    pub requests: usize,
+    /// Bytes, over all the lane's groups, applied since their checkpoints. Bounds memory and
+    /// the time to restart. As many again may wait for a log that has stalled.
+    pub unsaved_bytes: u64,
+    /// Log bytes, over all the lane's groups, kept so that a replica can catch up without a copy.
+    pub retained_bytes: u64,
+    /// The wallets that the whole node has memory for. Leaders open no more than any replica has.
+    pub wallets: u64,
+    /// A voter that is silent for longer gets a stand-in. `None` is never.
+    pub heal_after: Option<Span>,
+}
+
+// Whatever reads the three tokens send, a lane has a quarter of its places left for transfers.
+const _: () =
+    assert!(meridian_model::limits::LIMITED_REQUESTS <= crate::sizes::REQUESTS_MAX / 4 * 3);
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            requests: crate::sizes::REQUESTS_MAX,
+            unsaved_bytes: 128 << 20,
+            retained_bytes: 1 << 30,
+            wallets: u64::MAX,
+            heal_after: Some(Span::from_secs(300)),
+        }
+    }
+}
+
+/// Moments in the life of a request. The first two are by the counter of [`Reading`].
+#[derive(Clone, Copy, Debug)]
+pub struct RequestTime {
+    /// When its client sent it, as near as the node can tell.
+    pub sent: Monotonic,
+    /// It is not started after this.
+    pub deadline: Monotonic,
+    /// The highest timestamp that its caller has seen, which it is not started before. It may be false.
+    pub seen: Timestamp,
+}
+
+impl Default for RequestTime {
+    /// It has not waited, and has no deadline.
+    fn default() -> Self {
+        Self { sent: Monotonic::MAX, deadline: Monotonic::MAX, seen: Timestamp::ZERO }
+    }
+}
+
+/// An operator's word to one replica of a group that has no leader. It may be late or repeated.
+#[derive(Clone, Debug)]
+pub struct Word {
+    /// Chosen by the driver, to match the ruling with.
+    pub id: u64,
+    /// The [`GroupStatus::view`] that the operator had read when the word was true.
+    pub view: u64,
+    /// A *write-off*: these nodes have no copy, or have no process.
+    /// Commits that only they held are given up. With none it is a
+    /// *release*: this replica's disk is not an old one, so it may do without a minority of the voters.
+    pub lost: Vec<NodeId>,
+    /// Of the operator's cluster file. A lane with an older one may not know of a better copy.
+    pub epoch: u32,
+}
+
+pub enum Input<B> {
+    /// Any lane serves any request. It is cheapest on the lane that leads the owner's group.
+    Request {
+        ticket: Ticket,
+        request: Request,
+        time: RequestTime,
+    },
+    Frame {
+        from: Endpoint,
+        frame: Bytes,
+    },
+    /// Every [`LogBatch`] up to this number is written.
+    Persisted {
+        batch: u64,
+    },
+    /// The end of an [`Effect::Fetch`]: a staged book for [`Disk::install`], or `None` on failure.
+    Fetched {
+        group: GroupId,
+        book: Option<B>,
+    },
+    /// The cluster file changed. One with an older epoch is ignored.
+    Topology(Arc<Topology>),
+    /// The node is about to stop. The lane hands over the groups that it leads, and takes no more.
+    Leave,
+    /// A peer's cluster file has parted from ours and lacks this node, so no frame passes between the two.
+    /// For a while the lane hands over the groups that it leads, and takes no more.
+    UnknownToPeer,
+    /// The replica's [`GroupStatus::ruling`] says what came of it.
+    Word {
+        group: GroupId,
+        word: Word,
+    },
+    /// An operator's [`Word`] to the node's clock, for each lane. It holds only under the mark that the operator had read.
+    /// A release is not for a node of which any lane is [blank](Memory::Blank), and is ignored while the [standing bars it](Standing::bars_release).
+    ClockWord {
+        mark_id: u32,
+        lost: Vec<NodeId>,
+    },
+    /// The operator's word that a replica may take transfers again after a [`Breach`].
+    Resume {
+        group: GroupId,
+    },
+}
+
+#[derive(Debug)]
+pub enum Effect {
+    Reply {
+        ticket: Ticket,
+        reply: Reply,
+    },
+    /// `to` may be another lane of this node.
+    Send {
+        to: Endpoint,
+        frame: Vec<u8>,
+        /// It should go at once and by the shortest way. Others may wait for company, or be relayed.
+        direct: bool,
+    },
+    Persist(LogBatch),
+    /// To be given to `Engine::recall_tokens` at the next start, unless the machine
+    /// reboots. It replaces the last for that peer, and must be kept before any later frame leaves.
+    Keep(KeptTokens),
+    /// A peer has proved that this machine was put back to a snapshot. No lane may put out anything more: the node
+    /// must record that on its disk, and start again.
+    Forked,
+    /// Copy the newest checkpoint of `group` from that node into a staging place, and open it. What is
+    /// staged stays until a book is installed, so that the next fetch brings only what is missing.
+    Fetch {
+        group: GroupId,
+        from: NodeId,
+    },
+    /// Two other machines contradict this one's clock: drop its samples and synchronise again.
+    Resync,
+    /// A transfer waits for the masters to check this machine's clock: ask them now, if they allow it.
+    CheckClock,
+    /// A replica has been taken out of service, which an operator must be told.
+    Quarantined {
+        group: GroupId,
+        damage: Damage,
+    },
+    /// Something an operator may want to find in the log.
+    Note(Note),
+}
+
+/// A defence that the simulator can remove, to show that its checks notice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Safeguard {
+    CommitWait,
+    SecondClock,
+    /// Without it two clocks stamp a transfer in a cluster of any size.
+    ThirdClock,
+    /// Without it another machine's reading counts however old it is.
+    FreshReading,
+    /// Without it a lane answers from below a time that was proved past.
+    Floor,
+    /// Without it a clock that has started or stepped serves after its pause, with any one witness.
+    Joining,
+    /// Without it a leader's lease is enough to say that a transfer has no outcome.
+    LookupRound,
+    /// Without it two clocks and a lease are enough for a strong read, and a stamp to deny a wallet.
+    ReadRound,
+    Lease,
+    Rejoin,
+    /// Without it a start voids nothing, and a learner may stand once its log holds its promotion.
+    CrashVectors,
+    /// Without it a voter that stays recovering is removed, however few that leaves.
+    VoterFloor,
+    /// Without it a start asks only the voters that it hears of.
+    AskWanted,
+    /// Without it a replica is erased as soon as it hears of its removal.
+    KeepCopies,
+    /// Without it a write-off waits only for the members that the survivor knows of.
+    BestCopy,
+    /// Without it a leader moves its group by its own cluster file alone.
+    AgreedMoves,
+    /// Without it any number of a group's voters may be stand-ins.
+    FewStandIns,
+    /// Without it neither a search nor a write-off asks the spares.
+    AskSpares,
+    /// Without it a start that proves its disk asks nobody.
+    Backers,
+    /// Without it two write-offs that skip from the same term often land near each other.
+    FarSkips,
+    /// Without it nobody looks at the tokens in frames.
+    Tokens,
+    /// Without it entries are compared by their terms and indexes alone.
+    Chain,
+}

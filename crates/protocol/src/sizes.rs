@@ -1,0 +1,60 @@
+//! Every limit on what goes into a log entry or a frame, and why each fits inside the next.
+//!
+//! A frame that is too long can never be delivered, and an entry that no frame can carry stops its
+//! group for good. So no size is left to the load: a leader cuts its records into entries, and a
+//! lane cuts its messages into frames. The compiler checks the sums.
+
+use meridian_model::{
+    LEGS_MAX, Leg, OPEN_WALLETS_MAX, PAGE_ROWS_MAX, READ_WALLETS_MAX, REFERENCE_BYTES_MAX,
+    TOTALS_ROWS_MAX,
+};
+
+/// More than the fixed fields of any record, row or message take.
+const FIXED: usize = 256;
+/// A number of 64 bits, packed at its worst.
+const NUMBER: usize = 10;
+
+/// The most that [`Limits::requests`](crate::ports::Limits::requests) may be.
+pub const REQUESTS_MAX: usize = 32_768;
+/// A leader takes no guest once it has four times its lane's requests under way.
+pub const OPEN_PREPARES_MAX: usize = 4 * REQUESTS_MAX;
+
+/// The legs, and beside them the group's own postings.
+const TRANSFER_BYTES_MAX: usize = FIXED + REFERENCE_BYTES_MAX + LEGS_MAX * 4 * NUMBER;
+/// A Ride names each open Prepare at most once.
+const RIDE_BYTES_MAX: usize = FIXED + OPEN_PREPARES_MAX * size_of::<u64>();
+/// Of the records that must share an entry: a Prepare and its Ride, or an Abort and its verdict.
+const RECORDS_BYTES_MAX: usize = TRANSFER_BYTES_MAX + RIDE_BYTES_MAX;
+const _: () = assert!(FIXED + OPEN_WALLETS_MAX * NUMBER <= RECORDS_BYTES_MAX);
+
+/// An entry this long takes no more records, and is proposed without waiting for the end of the turn.
+pub const ENTRY_BYTES_FULL: usize = 256 << 10;
+pub const ENTRY_BYTES_MAX: usize = ENTRY_BYTES_FULL + RECORDS_BYTES_MAX;
+
+/// A leader starts no transfer while its open Prepares and the entries that it has yet to apply
+/// take this much, and takes no guest at twice this. That bounds what a burst puts on the links,
+/// and the Prepares that a checkpoint carries.
+pub const UNFINISHED_BYTES_MAX: usize = 16 << 20;
+
+/// Raft puts entries in one append up to this size, but always at least one.
+pub const APPEND_BYTES: usize = 256 << 10;
+/// Raft counts 4 bytes or more for an entry besides its data, and a frame spends 21.
+const APPEND_BYTES_MAX: usize = FIXED + 6 * APPEND_BYTES + ENTRY_BYTES_MAX;
+
+/// A page of the journal has ended by the transfer that brings its legs to this many.
+const PAGE_LEGS_FULL: usize = 8 * PAGE_ROWS_MAX as usize;
+const _: () = assert!(meridian_model::limits::journal_rows(8) > 1);
+const PAGE_BYTES_MAX: usize = PAGE_ROWS_MAX as usize * (FIXED + REFERENCE_BYTES_MAX)
+    + (PAGE_LEGS_FULL + LEGS_MAX) * size_of::<Leg>();
+
+const MESSAGE_BYTES_MAX: usize = 6 << 20;
+const _: () = assert!(APPEND_BYTES_MAX <= MESSAGE_BYTES_MAX);
+const _: () = assert!(PAGE_BYTES_MAX <= MESSAGE_BYTES_MAX);
+const _: () = assert!(TOTALS_ROWS_MAX as usize * FIXED <= MESSAGE_BYTES_MAX);
+const _: () = assert!(FIXED + READ_WALLETS_MAX * NUMBER <= MESSAGE_BYTES_MAX);
+
+/// A frame this long takes no more messages.
+pub const FRAME_BYTES_FULL: usize = 1 << 20;
+/// No [`Effect::Send`](crate::ports::Effect::Send) is longer, and a driver must carry any that is not.
+pub const FRAME_BYTES_MAX: usize = 8 << 20;
+const _: () = assert!(FRAME_BYTES_FULL + MESSAGE_BYTES_MAX <= FRAME_BYTES_MAX);

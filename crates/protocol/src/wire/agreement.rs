@@ -1,0 +1,61 @@
+//! What two groups' leaders say to check that they agree about the transfers that they share.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use meridian_model::{GroupId, Position, Sharding};
+use meridian_time::Timestamp;
+
+use crate::ports::Slot;
+
+/// Since the epoch. A posting belongs to the first whole second at or above its timestamp.
+pub type Second = u32;
+
+/// No page of postings is longer.
+pub const LISTED_MAX: usize = 1_024;
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum AgreementMessage {
+    /// The sender's sum. The receiver answers with its own for that second, if it can.
+    Compare(Sum),
+    Compared(Sum),
+    /// "Which of our transfers have you posted a leg of?"
+    List(Listing),
+    Listed {
+        asked: Listing,
+        found: Vec<Position>,
+        next: Option<Cursor>,
+    },
+}
+
+/// Of all that the sender has posted together with the receiver, up to a second that is safe in its log.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Sum {
+    pub at: Second,
+    /// When the sender last began its sums again, or zero.
+    pub start: Second,
+    pub value: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Listing {
+    /// The asker's term and round. An answer to an earlier one may lack later postings.
+    pub term: u64,
+    pub round: u64,
+    /// Only postings above this are wanted.
+    pub after: Timestamp,
+    pub cursor: Cursor,
+}
+
+/// A wallet of the lister's, and the last of its postings that was read, if any. Every replica has the same slots.
+pub type Cursor = (Slot, Option<Position>);
+
+impl AgreementMessage {
+    /// Whether our own code could have sent it to this group.
+    pub(super) fn fits(&self, sharding: Sharding, recipient: GroupId) -> bool {
+        let Self::Listed { found, .. } = self else { return true };
+        let is_ours = |it: &Position| {
+            sharding.group_of(it.identity.owner) == recipient
+                && super::fitting::is_stamp(it.timestamp)
+        };
+        found.len() <= LISTED_MAX && found.iter().all(is_ours)
+    }
+}

@@ -1,0 +1,577 @@
+//! What lanes say to each other. A frame is a [`Header`] and then messages, back to back.
+//!
+//! Frames may be lost, repeated or late. Messages about the ledger state facts or are safe to act
+//! on twice, so they need no more. Those between replicas are fenced by the header (see `Links`).
+
+mod agreement;
+mod fitting;
+mod header;
+mod packed;
+mod replication;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use meridian_model::{
+    Currency, Few, Found, GroupId, Identity, Invalid, Leg, NodeId, Outcome, Page, Scan, Terms,
+    Transfer, WalletId,
+};
+use meridian_time::{Interval, Monotonic, Span, Timestamp};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::ports::{Incarnations, Memory, Serial, Token};
+use crate::timing;
+pub use agreement::*;
+pub use packed::{put, take};
+pub use replication::*;
+
+/// Random, and new each time a lane starts. Never zero.
+pub type BootId = u64;
+/// Names a request at its front.
+pub type CallId = u64;
+/// Numbers a lane's frames, to whomever they go. It starts at random in each boot, and above zero.
+pub type Sequence = u64;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Header {
+    pub from_boot: BootId,
+    pub sequence: Sequence,
+    /// The receiver's newest frame that the sender had when it read its clock. Or zero.
+    pub heard: Sequence,
+    /// Whether the sender believes the boot that sent `heard`. Each boot numbers its frames from
+    /// a random start, so the two name the receiver's boot.
+    pub knows_boot: bool,
+    pub time: Time,
+    pub fitness: Fitness,
+    pub vitals: Vitals,
+    pub echo: Echo,
+    /// How much longer than usual the sender's entries take to commit.
+    pub backlog_ms: u16,
+    /// Another frame will follow within `timing::SEQUEL`.
+    pub has_sequel: bool,
+    /// How many frames the sender has sent to this receiver, and how many gaps it has seen in those
+    /// that came the other way. Both wrap, and only decide when to send a question again.
+    pub count: u16,
+    pub gaps: u8,
+    /// The sender's for this link, and the newest that it has had of the receiver's.
+    pub token: Token,
+    pub echoed_token: Token,
+}
+
+/// What a frame says of the time.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Time {
+    /// The sender's own, for the receiver's gate. Zero if its clock refuses or is too low.
+    pub earliest: Timestamp,
+    /// The sender knows that two machines have proved this past.
+    pub proved: Timestamp,
+}
+
+/// For timing the round trip: see `RoundTrips`. Each is in wrapping milliseconds of one lane's time.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Echo {
+    pub sent: u16,
+    /// When the receiver sent its last frame, plus the time since that arrived.
+    pub yours: u16,
+}
+
+impl Echo {
+    /// For `yours`. A real time that happens to be this only costs a sample.
+    pub const NONE: u16 = 0;
+}
+
+/// How late a lane is: see `Health`.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Vitals {
+    /// To the receiver, as the sender has lately measured it.
+    pub round_trip: Brief,
+    /// What it takes that to be usually, between regions.
+    pub distance: Brief,
+    pub answers: Brief,
+    pub writes: Brief,
+    pub turns: Brief,
+    /// The percent of a core that it wants.
+    pub load: u8,
+    /// The latest that it has been since it fell sick. Zero if it is well.
+    pub sick_by: Brief,
+    pub room: crate::ports::Room,
+}
+
+/// A span from zero to eight seconds, in eighths of a millisecond.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+pub struct Brief(u16);
+
+impl Brief {
+    pub const ZERO: Self = Self(0);
+    const MICROS: i64 = 125;
+}
+
+impl From<Span> for Brief {
+    fn from(span: Span) -> Self {
+        Self((span.as_micros() / Self::MICROS).clamp(0, u16::MAX.into()) as u16)
+    }
+}
+
+impl From<Brief> for Span {
+    fn from(brief: Brief) -> Self {
+        Self::from_micros(i64::from(brief.0) * Brief::MICROS)
+    }
+}
+
+/// Whether a lane should be handed a group to lead.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+pub enum Fitness {
+    /// It cannot tell the time, or is about to stop.
+    #[default]
+    Unfit,
+    /// A peer's cluster file lacks it, so it could serve all but the transfers with that peer's groups.
+    Unknown,
+    /// It is behind with its own work, and only better than a leader that is unfit or unknown.
+    Strained,
+    Fit,
+}
+
+impl Header {
+    pub const BYTES: usize = 84;
+
+    pub fn split(mut frame: &[u8]) -> Option<(Header, &[u8])> {
+        Header::deserialize(&mut frame).ok().map(|header| (header, frame))
+    }
+}
+
+#[inline]
+pub fn encode(value: &impl BorshSerialize, into: &mut Vec<u8>) {
+    value.serialize(into).expect("every list that is encoded has a checked length");
+}
+
+/// A frame's messages, up to the first that is malformed.
+#[cfg(any(test, feature = "sabotage"))]
+pub fn messages_of(frame: &[u8]) -> Vec<Message> {
+    let bytes = Header::split(frame).map_or(&[][..], |(_, messages)| messages);
+    let mut input = meridian_model::packing::Unpacker(bytes);
+    let next = || {
+        let mut message = Message::Alive;
+        take(&mut input, &mut message).map(|()| message)
+    };
+    std::iter::from_fn(next).collect()
+}
+
+/// One try at committing a transfer, named by the group that coordinates it.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub struct AttemptId {
+    pub owner: GroupId,
+    pub serial: Serial,
+}
+
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub enum Message {
+    /// Asks for proof of which boot is alive at the other end.
+    Hello {
+        challenge: u64,
+        /// Whether the two will have enough to say for a direct link. The answer goes the same way.
+        is_urgent: bool,
+    },
+    Welcome {
+        challenge: u64,
+        is_urgent: bool,
+        /// The sender's [`Limits::wallets`](crate::ports::Limits::wallets).
+        wallets: u64,
+    },
+    /// Asks for a first-hand reading. `asker` is the asker's own, and comes back unchanged.
+    Witness {
+        round: u64,
+        asker: Interval,
+    },
+    Witnessed {
+        round: u64,
+        asker: Interval,
+        reading: Option<Interval>,
+    },
+    /// The sender serves as the leader of this group.
+    Leading {
+        group: GroupId,
+        term: u64,
+    },
+    /// `heir` is the node that the sender handed the group to.
+    NotLeading {
+        group: GroupId,
+        heir: Option<NodeId>,
+    },
+    /// `after` is the timestamp that the answer names or depends on: what the gate must wait for.
+    Answer {
+        group: GroupId,
+        call: CallId,
+        after: Timestamp,
+        answer: Answer,
+    },
+    Ledger {
+        group: GroupId,
+        message: LedgerMessage,
+    },
+    Replica {
+        group: GroupId,
+        message: ReplicaMessage,
+        incarnations: Incarnations,
+        checksum: Option<Checksum>,
+    },
+    /// Answers a ping, and says nothing. Its frame shows that the sender is there.
+    Alive,
+    Ping,
+    /// They are facts, so unlike a replica's other messages they need no fence.
+    Digests {
+        group: GroupId,
+        digests: Box<Digests>,
+    },
+    ClockQuestion(ClockQuestion),
+    ClockAnswer(Box<ClockAnswer>),
+    /// From a lane that may have been restored with an old cluster file: see `Census`.
+    Census,
+    /// The answer: the epoch of the sender's file, and the groups that its lane has replicas of.
+    Counted {
+        epoch: u32,
+        groups: Vec<GroupId>,
+    },
+}
+
+/// From a lane whose clock has yet to be borne out, or whose proof is not being saved: see `Joining`.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ClockQuestion {
+    pub run: u64,
+    /// The asker's counter and its reading.
+    pub asked_at: Monotonic,
+    pub asker: Interval,
+    /// The answer goes the same way.
+    pub is_urgent: bool,
+}
+
+/// How far along a line the nodes have come without which no other line can begin.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Support {
+    pub agreed: Timestamp,
+    /// The proof that is on their disks.
+    pub saved: Timestamp,
+}
+
+impl Support {
+    pub fn higher(self, other: Self) -> Self {
+        Self { agreed: self.agreed.max(other.agreed), saved: self.saved.max(other.saved) }
+    }
+
+    pub fn lower(self, other: Self) -> Self {
+        Self { agreed: self.agreed.min(other.agreed), saved: self.saved.min(other.saved) }
+    }
+
+    pub fn up_to(self, time: Timestamp) -> Self {
+        Self { agreed: self.agreed.min(time), saved: self.saved.min(time) }
+    }
+
+    pub fn keeps_joined(self, own: Interval) -> bool {
+        own.latest <= self.agreed + timing::UNSUPPORTED_MAX
+    }
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ClockAnswer {
+    /// It comes back unchanged.
+    pub question: ClockQuestion,
+    /// None in the sender's pause, or below its bar.
+    pub reading: Option<Interval>,
+    pub has_joined: bool,
+    /// It has joined without doubt in its present run, though it may have lost support since.
+    pub has_kept_line: bool,
+    pub memory: Memory,
+    pub is_sponsor: bool,
+    /// It has kept its line, and has heard its masters without a break since that had support.
+    pub has_seen_no_step: bool,
+    /// Of the last cluster file with which it had joined.
+    pub joined_with: u32,
+    /// By an operator's word to its sender. The asker may have started since.
+    pub written_off: Vec<NodeId>,
+    pub is_fresh: bool,
+    /// How far other lines that serve may be from its own.
+    pub doubt: Span,
+    pub support: Support,
+    /// Since it was first past its pause and above its bar in its present run.
+    pub settled_for: Span,
+    /// Of its cluster file.
+    pub epoch: u32,
+    /// No line can begin by a file that is older than this.
+    pub established: u32,
+    /// From a first lane, to a retired node or while an earlier file is open: the added nodes that it has never answered.
+    pub unmet: Option<Vec<NodeId>>,
+    /// The proof that is on its node's disk.
+    pub saved: Timestamp,
+}
+
+impl ClockAnswer {
+    /// Its reading, if that passes a witness's check.
+    pub fn reading_if_alike(&self, own: Interval) -> Option<Interval> {
+        let asked = self.question.asker;
+        self.reading.filter(|it| it.earliest <= own.latest && asked.earliest <= it.latest)
+    }
+}
+
+/// For a group's leader, though any replica may answer a read at or below its safe time.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum LedgerMessage {
+    WhoLeads,
+    /// For a write, `stamp` is at or a little above a witnessed stamp. For a read it is the
+    /// timestamp to read at, and at or below one.
+    Ask {
+        call: CallId,
+        stamp: Timestamp,
+        /// A leader that knows this to be past starts nothing.
+        deadline: Timestamp,
+        query: Query,
+    },
+    Prepare(Prepare),
+    /// From an owner's successor: "did you prepare this? If not, make sure that you never do."
+    Fence {
+        attempt: AttemptId,
+        /// What to look for if the attempt has been forgotten.
+        trace: Trace,
+    },
+    Vote {
+        serial: Serial,
+        participant: GroupId,
+        vote: Vote,
+    },
+    /// A fact: committed at this timestamp, or aborted.
+    Resolve {
+        attempt: AttemptId,
+        committed: Option<Timestamp>,
+    },
+    /// From a participant that has waited long for a Resolve.
+    Inquire {
+        serial: Serial,
+        participant: GroupId,
+        identity: Identity,
+    },
+    /// From the leader of `peer`.
+    Agreement {
+        peer: GroupId,
+        message: Box<AgreementMessage>,
+    },
+    /// From an owner that is about to decline a transfer.
+    Vet(Vet),
+    Vetted {
+        id: u64,
+        participant: GroupId,
+        finding: Finding,
+    },
+    /// [`Self::Resolve`] for an abort, from a group that may have lost commits from before `until`.
+    AbortedAfterLoss {
+        attempt: AttemptId,
+        until: Timestamp,
+    },
+}
+
+/// Asks whether the wallets of these legs are open at `stamp`, and hold `currency`.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Vet {
+    pub owner: GroupId,
+    pub id: u64,
+    pub stamp: Timestamp,
+    pub currency: Currency,
+    pub legs: Few<Leg>,
+}
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Finding {
+    Valid,
+    Invalid(Invalid),
+    /// A wallet may be among those being opened.
+    Busy,
+    /// Only the leader can say.
+    Unsure,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Query {
+    Transfer(Transfer),
+    /// Its stamp is from the front's clock alone, and a participant is to add the second.
+    HastyTransfer(Transfer),
+    Open {
+        terms: Terms,
+        wallets: Vec<WalletId>,
+    },
+    Lookup(Identity),
+    Balances {
+        wallets: Few<WalletId>,
+        how: Reading,
+    },
+    Scan {
+        scan: Scan,
+        limit: u32,
+    },
+    /// A strong read of all the group's wallets, which asks only for [`Answer::Newest`].
+    Newest,
+}
+
+impl Query {
+    /// Whether only a leader may answer it, once a majority has confirmed that it still leads.
+    #[inline]
+    pub fn is_strong(&self) -> bool {
+        matches!(self, Self::Balances { how: Reading::Strong, .. } | Self::Newest)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Reading {
+    /// A read that would wait for a Prepare is answered [`Answer::Blocked`].
+    Unblocked,
+    Waiting,
+    /// It waits too. If a confirmed transfer may lie above it, it is answered [`Answer::MovedUp`].
+    Strong,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Answer {
+    /// Nothing is decided. Ask again shortly.
+    Again,
+    /// The same for a hasty transfer, which is to come back at once with a witnessed stamp.
+    NeedsWitness,
+    NotLeader,
+    Invalid(Invalid),
+    Outcome(Outcome),
+    Conflict,
+    Opened {
+        created: u32,
+    },
+    Found(Found),
+    Balances(Few<i64>),
+    /// A Prepare with this stamp is undecided.
+    Blocked(Timestamp),
+    Page(Box<Page>),
+    MovedUp(Box<MovedUp>),
+    /// All that the group had confirmed when the question came is at or below `after`.
+    Newest,
+    /// The group has lost this transfer, and another has posted a leg of it at this timestamp.
+    HalfApplied(Timestamp),
+}
+
+/// The balances of a strong read, at a higher timestamp than was asked for.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct MovedUp {
+    pub at: Timestamp,
+    pub balances: Few<i64>,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Prepare {
+    pub attempt: AttemptId,
+    /// The owner's committed log has resolved all its attempts below this one.
+    pub watermark: Serial,
+    pub identity: Identity,
+    /// The request's witnessed stamp, and that of the transfer's first request, which is its age.
+    pub stamp: Timestamp,
+    pub since: Timestamp,
+    pub currency: Currency,
+    /// Whether the transfer's debits in all other groups have been claimed.
+    pub is_funded: bool,
+    /// One more than that of the deepest credit that those debits ride on, or 0 if they do not.
+    pub depth: u32,
+    /// Whether `stamp` lacks its second clock, which this participant must add.
+    pub needs_clock: bool,
+    /// Its credits are not sent until [`Vote::Claimed`] comes.
+    pub is_careful: bool,
+    pub may_ride: bool,
+    /// If it is careful, the newest term that the participant's group is known to have begun.
+    pub term: u64,
+    /// Whether nobody is likely to be waiting for what it has claimed elsewhere.
+    pub is_harmless: bool,
+    /// Whether the transfer's debits in all other groups have passed a trial.
+    pub is_backed: bool,
+    /// It must not be prepared. [`Vote::Claimed`] then says only that it could have been.
+    pub is_trial: bool,
+    /// The participant's legs only.
+    pub legs: Few<Leg>,
+}
+
+/// What an attempt has left in a participant's history, if it committed.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Trace {
+    pub identity: Identity,
+    /// One of the participant's legs.
+    pub leg: Leg,
+    /// The owner's stamp, which no commit of it is below.
+    pub stamp: Timestamp,
+    /// The owner's log may have lost entries since its Begin, such as its Abort and a later attempt.
+    pub may_have_ended: bool,
+    /// The [`digest`] of the participant's part. A leader that is restored from a snapshot gives out a serial twice.
+    pub digest: u64,
+}
+
+/// Tells apart two attempts of one serial. The order of the legs does not matter.
+pub fn digest(identity: Identity, legs: impl Iterator<Item = Leg>) -> u64 {
+    let seed = xxh3_64_with_seed(&{ identity.id }.to_le_bytes(), identity.owner);
+    let hash = |leg: Leg| xxh3_64_with_seed(&leg.change.to_le_bytes(), seed ^ leg.wallet);
+    legs.map(hash).fold(0, u64::wrapping_add)
+}
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Vote {
+    /// Durable: the Prepare is committed with this stamp.
+    Prepared(Timestamp),
+    /// Durable: the attempt will never get our vote.
+    Fenced,
+    /// The owner had finished with the attempt. Its transfer is posted here at this timestamp or
+    /// prepared at this stamp, or it is neither. See `leader::recall`.
+    Recalled(Option<Timestamp>),
+    /// The rest bind no one, so only the leader that opened the attempt may act on them.
+    Busy,
+    /// The Prepare has been proposed. The transfer now has this age, which it may have inherited from a drain.
+    Claimed {
+        since: Timestamp,
+        /// As in [`Prepare::depth`].
+        depth: u32,
+        /// The voter's, for [`Prepare::term`].
+        term: u64,
+    },
+    /// An older transfer needs the wallet first. Unlike overload, that is over in a round or two.
+    Contended,
+    /// It has a large credit here, so it must first pass a trial.
+    Unbacked,
+    Declined {
+        wallet: WalletId,
+        at: Timestamp,
+    },
+    Invalid(Invalid),
+    /// [`Self::Prepared`] for a successor, which counts no other: the Prepare is the one in its [`Trace`].
+    Upheld(Timestamp),
+    /// The attempt is ignored, since its owner's group has been in this later term.
+    Outdated(u64),
+    /// [`Self::Fenced`], from a group that has lost history. It may have voted for an attempt that began before this time.
+    FencedAfterLoss(Timestamp),
+}
+
+impl Message {
+    /// Replicas and witnesses are few and every request waits on them, so they get the direct link.
+    /// The rest may go to any node.
+    #[inline]
+    pub fn is_urgent(&self) -> bool {
+        !matches!(
+            self,
+            Self::Leading { .. }
+                | Self::Hello { is_urgent: false, .. }
+                | Self::Welcome { is_urgent: false, .. }
+                | Self::NotLeading { .. }
+                | Self::Answer { .. }
+                | Self::Ledger { .. }
+                | Self::Replica {
+                    message: ReplicaMessage::Saved { .. } | ReplicaMessage::NoCopy(_),
+                    ..
+                }
+                | Self::Digests { .. }
+                | Self::Ping
+                | Self::Alive
+                | Self::Census
+                | Self::Counted { .. }
+                | Self::ClockQuestion(ClockQuestion { is_urgent: false, .. })
+        ) && !matches!(self, Self::ClockAnswer(answer) if !answer.question.is_urgent)
+    }
+}

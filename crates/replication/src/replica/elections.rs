@@ -1,0 +1,484 @@
+//! Raft's timers. The library is never ticked: it would count time by calls, wake every idle group,
+//! and draw its timeouts from a generator that a seed cannot replay.
+//!
+//! A leader that has died is missed by the silence of its whole lane, which any frame breaks. That
+//! can be judged soon. The group's own timer is slower, and is for a lane that has ceased to lead.
+//! A follower that is wrong costs nothing, since it needs a majority's pre-votes.
+
+use std::cmp::Reverse;
+
+use meridian_model::{Few, NodeId};
+use meridian_protocol::ports::Safeguard;
+use meridian_protocol::timing;
+use meridian_protocol::wire::{self, Fitness, LogEnd, ReplicaId};
+use meridian_time::Span;
+use raft::eraftpb::{ConfChange, ConfChangeType, Message, MessageType};
+use raft::{INVALID_ID, Progress, ProgressState, SnapshotStatus, StateRole};
+
+use super::{IN_FLIGHT, IN_FLIGHT_CATCHING_UP, Replica};
+use crate::{Context, View};
+
+/// Of the time that a candidate waits for its votes. They take two syncs, its own and a voter's, and
+/// disks that are idle between elections do not show how slow they are.
+const DOUBLINGS_MAX: u8 = 4;
+/// Appends that may be on their way to a follower with a lag. The entries then gather, and it pays
+/// for a few packets and syncs in each round trip instead of one for every entry.
+const IN_FLIGHT_SLOW: usize = 8;
+const IN_FLIGHT_DOUBLING: Span = Span::from_secs(1);
+
+impl Replica {
+    /// Returns whether it did anything.
+    pub fn tick(&mut self, lane: &mut Context) -> bool {
+        let beat = lane.turn.now >= self.beat_at;
+        if beat {
+            // Early by half a tick, so that it is every second tick and not sometimes the third.
+            self.beat_at =
+                lane.turn.now + timing::HEARTBEAT - Span::from_nanos(timing::TICK.as_nanos() / 2);
+        }
+        if self.leads() {
+            self.failed_candidacies = 0;
+            let has_abandoned = self.abandon_overdue_handover(lane);
+            if beat {
+                self.beat(lane);
+            }
+            return beat || has_abandoned;
+        }
+        if beat {
+            self.meet_voters(lane);
+            self.excuse_vote(lane);
+        }
+        let orphaned = self.is_orphaned(lane.view());
+        let polls = self.is_recovering() || beat && (!self.has_rejoined() || orphaned);
+        if polls && lane.turn.now - self.polled_at >= lane.peers.links.lags.backoff() {
+            self.polled_at = lane.turn.now;
+            self.poll(lane);
+        }
+        // A node that is unfit would only hand the group on, so it lets others try first.
+        let fit = lane.view().fitness() > Fitness::Unfit
+            && !lane.replication.is_disk_stalled(lane.turn)
+            || orphaned;
+        let log = &self.raft.raft.raft_log;
+        // A sole voter is elected at once, and Raft takes a new leader's log to be on its disk.
+        // Nor could a request leave before an earlier vote is there.
+        let is_saved = log.persisted == log.last_index() && self.unsaved_vote.is_none();
+        let current = self.has_rejoined() && self.applied.index == log.committed && is_saved;
+        let misses_leader = self.misses_leader(lane);
+        let expects_voter =
+            lane.turn.now < self.voter_due_until && fit && current && self.may_stand(lane.view());
+        let is_due = misses_leader
+            || lane.turn.now >= self.election_at && !self.awaits_votes(lane.view())
+            || expects_voter && self.has_stepped_down();
+        let campaigns = is_due && fit && current && self.may_stand(lane.view());
+        if campaigns {
+            lane.turn.counters.elections += 1;
+            if self.raft.raft.state == StateRole::Candidate {
+                self.failed_candidacies = (self.failed_candidacies + 1).min(DOUBLINGS_MAX);
+            }
+            self.stood_at = lane.turn.now;
+            self.election_at = lane.turn.now + timing::LOYALTY + lane.turn.jitter(timing::LOYALTY);
+            if misses_leader {
+                self.insists_until = lane.turn.now + timing::HEARTBEAT + timing::TICK;
+            }
+        }
+        // A voter that was promised no sequel stays loyal for up to a heartbeat longer than we did.
+        let insists = self.raft.raft.state == StateRole::PreCandidate
+            && (lane.turn.now < self.insists_until || expects_voter);
+        if campaigns || insists {
+            self.raft.campaign().expect("campaigning has no errors");
+        }
+        polls || campaigns || insists
+    }
+
+    /// A voter that has just started ignores us until it has recovered, and does not say when that is.
+    pub(super) fn expect_voter(&mut self, lane: View) {
+        self.voter_due_until = lane.turn.now + timing::RETURNING;
+    }
+
+    /// Whether we led this term, and have not stood since.
+    fn has_stepped_down(&self) -> bool {
+        self.raft.raft.state == StateRole::Follower
+            && self.led == self.term()
+            && self.stood_at <= self.led_since
+    }
+
+    /// The candidate is patient with a slow disk only while frames tell it of one.
+    fn excuse_vote(&self, lane: &mut Context) {
+        let candidate = ReplicaId(self.raft.raft.vote);
+        let is_late = self.unsaved_vote.is_some_and(|(_, at)| lane.turn.now - at > timing::YOUNG);
+        if is_late
+            && self.leader().is_none()
+            && ![INVALID_ID, self.id.0].contains(&candidate.0)
+            && let Some(to) = lane.turn.endpoint(candidate.node(), self.group)
+        {
+            lane.peers.send(to, wire::Message::Ping);
+        }
+    }
+
+    /// Our vote, for ourselves or another, is on the disk and leaves now. A slow disk must not have used up
+    /// the time for the answer. A candidate's voters have yet to write, and may take as long as it did.
+    pub(super) fn vote_saved(&mut self, lane: View, took: Span) {
+        let wait = match self.raft.raft.state {
+            _ if took <= timing::YOUNG => return,
+            StateRole::Candidate => timing::LOYALTY + took.min(timing::LAG_MAX),
+            _ => self.election_timeout(lane, Span::ZERO),
+        };
+        self.election_at = self.election_at.max(lane.turn.now + wait);
+    }
+
+    /// The leader, or else the heir that has our vote. An heir may die before we hear that it has won.
+    fn awaited(&self) -> Option<ReplicaId> {
+        let raft = &self.raft.raft;
+        let heir =
+            self.backed_heir.filter(|&(heir, term)| raft.vote == heir.0 && raft.term == term);
+        self.leader().or(heir.filter(|_| raft.state == StateRole::Follower).map(|it| it.0))
+    }
+
+    /// How much longer the leader's lane may stay silent.
+    fn patience_left(&self, lane: View) -> Option<Span> {
+        let awaited = self.awaited()?;
+        let left = self.patience_left_with(lane, awaited)?;
+        Some(if self.is_hopeless(lane, awaited) { left.min(Span::ZERO) } else { left })
+    }
+
+    /// Fronts send such a leader nothing, and its word to an heir expires on the way. So it counts as
+    /// silent. Sickness is judged against the peers, so none is hopeless where all are slow alike.
+    fn is_hopeless(&self, lane: View, leader: ReplicaId) -> bool {
+        self.lag_of(lane, leader) > timing::DELAY_HOPELESS
+            && !lane.peers.is_sick(lane.turn, self.id.node())
+            && (lane.peers.is_sick(lane.turn, leader.node())
+                || lane
+                    .turn
+                    .endpoint(leader.node(), self.group)
+                    .is_some_and(|it| lane.peers.seems_sick(lane.turn, it)))
+    }
+
+    pub(super) fn patience_left_with(&self, lane: View, peer: ReplicaId) -> Option<Span> {
+        let peer = lane.turn.endpoint(peer.node(), self.group)?;
+        let patience = timing::OVERDUE + lane.peers.links.lag(peer, lane.turn.now) * 2;
+        Some(patience - lane.peers.links.overdue(peer))
+    }
+
+    /// Whether it is our turn to stand for that silence. If it soon will be, the lane ticks then.
+    fn misses_leader(&self, lane: &mut Context) -> bool {
+        let left = self.patience_left(lane.view()).filter(|&left| left < timing::TICK);
+        let Some(left) = left.filter(|_| lane.turn.now >= self.defers_until) else { return false };
+        let left = left
+            + (lane.turn.profile.stagger + self.lag(lane.view())) * self.place_in_line(lane.view());
+        if left > Span::ZERO {
+            lane.turn.tick_at = lane.turn.tick_at.min(lane.turn.now + left);
+        }
+        left <= Span::ZERO
+    }
+
+    /// Two that both stand would split the vote. The better log goes first, and then the line decides.
+    fn meet_rival(&mut self, lane: &mut Context, request: &Message) {
+        let place = |replica: ReplicaId| {
+            let line = &lane.turn.config.topology.placement[self.group as usize].wanted;
+            Reverse(line.iter().take_while(|&&node| node != replica.node()).count())
+        };
+        let theirs = LogEnd { term: request.log_term, index: request.index };
+        let gives_way = (theirs, place(ReplicaId(request.from))) > (self.log_end(), place(self.id));
+        if theirs < self.log_end() {
+            (self.election_at, lane.turn.tick_at) = (lane.turn.now, lane.turn.now);
+        } else if self.raft.raft.state == StateRole::Follower {
+            self.defers_until = lane.turn.now + timing::LOYALTY;
+        } else if gives_way {
+            self.raft.raft.become_follower(self.term(), INVALID_ID);
+        }
+    }
+
+    /// Voters that gave their pre-votes are there, and perhaps only slow. To stand again would void
+    /// the votes that are on their way, and a group that is slow enough would never get a leader.
+    fn awaits_votes(&self, lane: View) -> bool {
+        let doubled = timing::LOYALTY * ((1 << self.failed_candidacies) - 1);
+        // A slower voter is not needed, and after a split vote the group would stand still for its lag.
+        // An heir has had no pre-votes.
+        let backer = self.last_backer.filter(|it| it.1 == self.term());
+        let lag = || backer.map_or(lane.peers.links.lags.usual(), |it| self.lag_of(lane, it.0));
+        // A disk that has hung seems slow for seconds more, and no vote may be left to wait for.
+        let disks = || if self.is_vote_split(lane) { Span::ZERO } else { self.disk_lag(lane) };
+        let extra = || doubled + (lag() + disks()) * (1 + 2 * self.place_in_line(lane));
+        self.raft.raft.state == StateRole::Candidate && lane.turn.now < self.election_at + extra()
+    }
+
+    /// Whether we were refused, and could now win only by voters that have been silent since we stood.
+    fn is_vote_split(&self, lane: View) -> bool {
+        let votes = self.raft.raft.prs().votes();
+        let is_there = |voter: ReplicaId| {
+            let peer = lane.turn.endpoint(voter.node(), self.group);
+            peer.is_some_and(|it| lane.peers.links.heard_at(it) >= self.stood_at)
+        };
+        let may_back = |it: &ReplicaId| votes.get(&it.0).copied().unwrap_or_else(|| is_there(*it));
+        votes.values().any(|&is_granted| !is_granted)
+            && 2 * self.electorate().filter(may_back).count() <= self.electorate().count()
+    }
+
+    /// The first message to a stranger is lost to the greeting. Followers have nothing to say to
+    /// each other before an election, so without this it would be a request for a vote.
+    fn meet_voters(&self, lane: &mut Context) {
+        for voter in self.members.voters.iter().filter(|voter| voter.node() != self.id.node()) {
+            if let Some(peer) = lane.turn.endpoint(voter.node(), self.group)
+                && !lane.peers.links.knows_boot(peer)
+            {
+                lane.peers.links.greet(peer, lane.turn.now);
+            }
+        }
+    }
+
+    /// For a leader. A way round a cut is found well within this time.
+    pub fn is_newly_elected(&self, lane: View) -> bool {
+        lane.turn.now - self.led_since < timing::QUORUM
+    }
+
+    pub(super) fn is_orphaned(&self, lane: View) -> bool {
+        lane.turn.now - self.leader_heard_at.unwrap_or(self.started_at) > timing::ORPHANED
+    }
+
+    /// For a replica that does not serve: whether it has long known of nobody who might.
+    pub fn is_unled(&self, lane: View) -> bool {
+        match self.leads() {
+            true => !self.is_handing_over() && lane.turn.now - self.led_since > timing::ORPHANED,
+            false => self.is_orphaned(lane),
+        }
+    }
+
+    /// A learner does not, though its log may hold its promotion: whatever was committed with its
+    /// help is on a majority of the other voters too.
+    fn may_stand(&self, lane: View) -> bool {
+        let is_promotion =
+            |it: &ConfChange| it.node_id == self.id.0 && it.change_type == ConfChangeType::AddNode;
+        if !lane.turn.keeps(Safeguard::CrashVectors)
+            && self.changes_up_to(self.log_end().index).iter().any(is_promotion)
+        {
+            return true;
+        }
+        self.electorate().any(|voter| voter == self.id)
+            && (!self.newest_members(lane).has_removed(self.id) || self.salvage.is_under_way())
+    }
+
+    fn beat(&mut self, lane: &mut Context) {
+        let patience = timing::QUORUM + self.lag(lane.view()) * 2;
+        let heard = self.electorate().filter(|&it| self.heard_within(lane.view(), it, patience));
+        if heard.count() <= self.electorate().count() / 2
+            && lane.turn.now - self.led_since > patience
+        {
+            lane.turn.counters.quorum_lost += 1;
+            lane.turn.note(self.group, self.term(), "stepping down: no majority answers");
+            self.raft.raft.become_follower(self.term(), INVALID_ID);
+            return self.await_leader(lane);
+        }
+        if lane.replication.is_log_full(lane.turn) && !self.is_handing_over() {
+            lane.turn.counters.leads_dropped += 1;
+            lane.turn.note(self.group, self.term(), "stepping down: too much waits for the disk");
+            self.raft.raft.become_follower(self.term(), INVALID_ID);
+            return self.await_leader(lane);
+        }
+        self.log_mut().renew_allowance();
+        let first_cached = self.raft.store().first_cached();
+        let is_near = |voter: &&ReplicaId| {
+            let progress = self.raft.raft.prs().get(voter.0);
+            let is_near =
+                |p: &Progress| p.matched + 1 >= first_cached && !self.log().is_far_back(p.next_idx);
+            **voter == self.id
+                || self.is_live(lane.view(), **voter) && progress.is_some_and(is_near)
+        };
+        let near = self.members.voters.iter().filter(is_near).count();
+        // In a hurry the lane itself waits for what it reads from the disk.
+        self.raft.mut_store().hurried =
+            near <= self.members.voters.len() / 2 && !lane.replication.is_disk_stalled(lane.turn);
+        for peer in self.members.all().filter(|&peer| peer != self.id) {
+            let Some(progress) = self.raft.raft.prs().get(peer.0) else { continue };
+            // Reading from disk for a peer that is far behind must not crowd out the present.
+            // Nor must entries pile up for one that is paused, to be written all at once when it wakes.
+            let is_absent = !self.is_live(lane.view(), peer) && !self.log().hurried;
+            let behind = progress.matched + 1 < first_cached || is_absent;
+            if behind && progress.ins.count() > IN_FLIGHT_CATCHING_UP {
+                // Lost appends leave the window at one a heartbeat, and nothing is sent until they
+                // fit the smaller one: 48 s for a full window. So start again from what the peer has.
+                self.raft.report_unreachable(peer.0);
+            } else if progress.state == ProgressState::Snapshot {
+                // The offer is repeated until the peer has its copy, so nothing tracks its loss.
+                self.raft.report_snapshot(peer.0, SnapshotStatus::Failure);
+            }
+            let in_flight =
+                if behind { IN_FLIGHT_CATCHING_UP } else { self.in_flight(lane.view(), peer) };
+            self.raft.raft.adjust_max_inflight_msgs(peer.0, in_flight);
+        }
+        self.raft.ping();
+    }
+
+    /// It opens by degrees, since all at once it would bring back the queue that it has cleared.
+    fn in_flight(&self, lane: View, peer: ReplicaId) -> usize {
+        let round_trips = lane
+            .turn
+            .endpoint(peer.node(), self.group)
+            .and_then(|peer| lane.peers.links.round_trips(peer));
+        round_trips.and_then(|round_trips| round_trips.slow_at).map_or(IN_FLIGHT, |at| {
+            let doublings = (lane.turn.now - at).as_nanos() / IN_FLIGHT_DOUBLING.as_nanos();
+            (IN_FLIGHT_SLOW << doublings.min(8)).min(IN_FLIGHT)
+        })
+    }
+
+    /// Of the slowest voter, which a majority may need.
+    fn lag(&self, lane: View) -> Span {
+        let lags = self.electorate().map(|voter| self.lag_of(lane, voter));
+        lags.max().unwrap_or(Span::ZERO) + self.disk_lag(lane)
+    }
+
+    /// How long the quickest majority waits for its disks, as votes and answers to heartbeats do too.
+    /// One disk that hangs counts only if the group cannot do without it. A voter that speaks and
+    /// hears nothing is no part of a majority, however quick its disk. Nor is one that has refused us its vote.
+    fn disk_lag(&self, lane: View) -> Span {
+        let vitals_of = |voter: ReplicaId| match voter == self.id {
+            true => Some(lane.peers.health.vitals),
+            false => {
+                let peer = lane.turn.endpoint(voter.node(), self.group)?;
+                let hears_us = lane.peers.links.heard_at(peer) - lane.peers.links.named_at(peer)
+                    < timing::QUORUM;
+                Some(lane.peers.links.trips(peer, lane.turn.now).filter(|_| hears_us)?.told)
+            }
+        };
+        let raft = &self.raft.raft;
+        let may_help = |voter: &ReplicaId| {
+            raft.state != StateRole::Candidate || raft.prs().votes().get(&voter.0) != Some(&false)
+        };
+        let mut waits: Few<_> =
+            self.electorate().filter(may_help).filter_map(vitals_of).map(|it| it.writes).collect();
+        waits.sort_unstable();
+        let wait = waits.get(self.electorate().count() / 2).map_or(Span::ZERO, |&it| it.into());
+        (wait - timing::DISK_SLOW).max(Span::ZERO)
+    }
+
+    pub(super) fn lag_of(&self, lane: View, peer: ReplicaId) -> Span {
+        let peer = lane.turn.endpoint(peer.node(), self.group);
+        peer.map_or(Span::ZERO, |peer| lane.peers.links.lag(peer, lane.turn.now))
+    }
+
+    pub(super) fn heard_within(&self, lane: View, peer: ReplicaId, span: Span) -> bool {
+        peer == self.id
+            || self.heard.iter().any(|&(id, at)| id == peer && lane.turn.now - at < span)
+    }
+
+    pub(super) fn is_live(&self, lane: View, peer: ReplicaId) -> bool {
+        self.heard_within(lane, peer, timing::LOYALTY)
+    }
+
+    /// Empty unless we lead.
+    pub fn unheard_voters(&self, lane: View) -> Vec<NodeId> {
+        let is_unheard =
+            |it: &&ReplicaId| self.leads() && !self.heard_within(lane, **it, timing::ORPHANED);
+        self.members.voters.iter().filter(is_unheard).map(|it| it.node()).collect()
+    }
+
+    fn place_in_line(&self, lane: View) -> i64 {
+        let wanted = &lane.turn.config.topology.placement[self.group as usize].wanted;
+        let leader = self.awaited().map(ReplicaId::node);
+        let line = wanted.iter().filter(|&&node| Some(node) != leader);
+        line.take_while(|&&node| node != self.id.node()).count() as i64
+    }
+
+    pub(super) fn await_leader(&mut self, lane: &mut Context) {
+        // A slow leader is not gone, and neither is a slow candidate that we have voted for.
+        let awaited = ReplicaId(self.raft.raft.vote);
+        let lag = match self.leader() {
+            Some(leader) => self.lag_of(lane.view(), leader),
+            None if awaited.0 == INVALID_ID => self.lag(lane.view()),
+            // We have stepped down, and may have the only log that can win once a majority is back.
+            None if awaited == self.id => Span::ZERO,
+            None => self.lag_of(lane.view(), awaited) + self.disk_lag(lane.view()),
+        };
+        self.election_at = lane.turn.now + self.election_timeout(lane.view(), lag);
+    }
+
+    fn election_timeout(&self, lane: View, lag: Span) -> Span {
+        timing::ELECTION + lag * 2 + (timing::ELECTION_STAGGER + lag) * self.place_in_line(lane)
+    }
+
+    /// The seconds that a late leader was granted end with its term. Ours may be the only log that can win.
+    pub(super) fn enter_term(&mut self, lane: View) {
+        let timeout =
+            self.election_timeout(lane, lane.peers.links.lags.usual() + self.disk_lag(lane));
+        self.election_at = self.election_at.min(lane.turn.now + timeout);
+    }
+
+    /// After a start there may be no leader to wait for, so the first in line tries at once. If
+    /// there is one, its followers' loyalty makes that harmless.
+    pub(super) fn expect_election(&mut self, lane: &mut Context) {
+        let place = self.place_in_line(lane.view());
+        let wait = if place == 0 {
+            timing::TICK
+        } else {
+            timing::QUORUM + timing::ELECTION_STAGGER * place
+        };
+        self.election_at = lane.turn.now + wait;
+    }
+
+    pub(super) fn may_consider_vote(&mut self, lane: &mut Context, request: &Message) -> bool {
+        let is_gone =
+            self.patience_left(lane.view()).is_some_and(|left| left <= timing::OVERDUE_SKEW);
+        let recently = |at| lane.turn.now - at < timing::LOYALTY && !is_gone;
+        let loyal =
+            self.leads() || self.leader().is_some() && self.leader_heard_at.is_some_and(recently);
+        // One that has raised its term on our word unseats the leader anyway, so it had better win.
+        let candidacy = Some((ReplicaId(request.from), request.term));
+        let is_pre_vote = request.msg_type == MessageType::MsgRequestPreVote;
+        let is_promised = !is_pre_vote && self.encouraged == candidacy && !self.leads();
+        if loyal && !is_promised && request.context != raft::CAMPAIGN_TRANSFER {
+            return false;
+        }
+        // The answer would leave with our vote, and unseat the leader that this elects.
+        if is_pre_vote && self.unsaved_vote.is_some() {
+            return false;
+        }
+        // After a start, the first pre-vote shows that there may be no leader to wait for.
+        let is_first_word = self.leader_heard_at.is_none() && self.encouraged.is_none();
+        if is_pre_vote {
+            self.encouraged = candidacy;
+        }
+        let supported = self.may_support(LogEnd { term: request.log_term, index: request.index });
+        lane.turn.counters.votes_withheld += u64::from(!supported);
+        if request.context == raft::CAMPAIGN_TRANSFER {
+            self.backed_heir = candidacy;
+        }
+        if supported
+            && is_pre_vote
+            && request.term > self.term()
+            && (is_gone || is_first_word || self.raft.raft.state == StateRole::PreCandidate)
+        {
+            self.meet_rival(lane, request);
+        }
+        supported
+    }
+
+    /// Resets the timers for a message that Raft has just taken.
+    pub(super) fn heard_from(
+        &mut self,
+        lane: &mut Context,
+        from: ReplicaId,
+        kind: MessageType,
+        term: u64,
+    ) {
+        match kind {
+            _ if term != self.term() => {}
+            MessageType::MsgAppend | MessageType::MsgHeartbeat => {
+                self.undo_write_off();
+                self.words.end_view();
+                (self.leader_heard_at, self.failed_candidacies) = (Some(lane.turn.now), 0);
+                self.await_leader(lane);
+            }
+            MessageType::MsgRequestVote if self.raft.raft.vote == from.0 => self.await_leader(lane),
+            MessageType::MsgRequestPreVoteResponse
+                if self.raft.raft.state == StateRole::Candidate
+                    && self.last_backer.is_none_or(|it| it.1 != term) =>
+            {
+                self.last_backer = Some((from, term));
+            }
+            MessageType::MsgAppendResponse | MessageType::MsgHeartbeatResponse => {
+                self.heard.retain(|(id, _)| id.node() != from.node());
+                self.heard.push((from, lane.turn.now));
+                self.roster.forget(from.node());
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,521 @@
+//! One replica of a Raft group: the `raft` crate, with our own timers, log and rules for rejoining.
+//! It knows nothing of what the entries mean.
+//!
+//! Writing is asynchronous. A leader's messages leave at once, so that its followers write while it
+//! does. Anyone else's wait until all that it has written so far is durable. A commit is a fact whichever
+//! disks it is on, so it is applied without waiting for our own.
+
+mod chain;
+mod disk_room;
+mod elections;
+mod fence;
+mod handover;
+mod healing;
+mod leaving;
+mod log;
+mod members;
+mod polls;
+mod proof;
+mod rejoin;
+mod salvage;
+mod search;
+mod shortcut;
+#[cfg(test)]
+mod tests;
+pub mod vetting;
+mod withdrawal;
+mod words;
+
+use std::collections::VecDeque;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use meridian_model::{GroupId, NodeId};
+use meridian_protocol::ports::{EntryInfo, LogWrite, ReplicaState, Safeguard};
+use meridian_protocol::timing;
+use meridian_protocol::wire::{
+    self, LogEnd, Members, Poll, RaftMessage, ReplicaId, ReplicaMessage,
+};
+use meridian_time::Monotonic;
+use raft::eraftpb::{Entry, EntryType, Message, MessageType};
+use raft::{INVALID_ID, RawNode, StateRole};
+use rand::Rng;
+
+use crate::{Context, View};
+pub use chain::Likeness;
+use fence::Fence;
+use handover::Handover;
+use healing::Healing;
+pub use log::{EntryReader, Log, cost};
+use members::Roster;
+use polls::Answers;
+use proof::Proof;
+use rejoin::Rejoin;
+use salvage::Salvage;
+use shortcut::Shortcut;
+use words::Words;
+
+/// Appends that may be unacknowledged: enough for a turn every half millisecond across regions.
+const IN_FLIGHT: usize = 512;
+const IN_FLIGHT_CATCHING_UP: usize = 32;
+/// Bounds the time that replaying one group takes from a turn.
+const APPLY_BYTES: u64 = 1 << 20;
+
+/// Where a group starts. Founders share it without an entry, so anyone added later needs a copy.
+pub const FOUNDING: LogEnd = LogEnd { term: 1, index: 1 };
+
+/// The point of the log that a checkpoint reflects.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Base {
+    pub applied: LogEnd,
+    /// Of the entries of that term, up to there: see `chain`.
+    pub checksum: u64,
+    pub members: Members,
+}
+
+struct Unpersisted {
+    batch: u64,
+    ready: u64,
+    messages: Vec<Message>,
+}
+
+pub struct Replica {
+    pub group: GroupId,
+    pub id: ReplicaId,
+    raft: RawNode<Log>,
+    pub applied: LogEnd,
+    /// As in [`Base`].
+    applied_checksum: u64,
+    pub members: Members,
+    unpersisted: VecDeque<Unpersisted>,
+    rejoin: Option<Rejoin>,
+    proof: Proof,
+    /// It is damaged, and so never ends its recovery.
+    has_withdrawn: bool,
+    fence: Fence,
+    answers: Answers,
+    /// Numbers our polls, so that a late answer is not taken for one to a later poll.
+    round: u64,
+    /// The nodes whose polls we have yet to answer, and what they asked.
+    pollers: Vec<(NodeId, Poll)>,
+    roster: Roster,
+    healing: Healing,
+    words: Words,
+    salvage: Salvage,
+    shortcut: Shortcut,
+    /// The last term that we led.
+    led: u64,
+    started_at: Monotonic,
+    beat_at: Monotonic,
+    polled_at: Monotonic,
+    election_at: Monotonic,
+    /// It has supported another, and does not hurry to stand before then.
+    defers_until: Monotonic,
+    /// Until then it asks for pre-votes again at every tick.
+    insists_until: Monotonic,
+    /// The same, for a voter that has just started.
+    voter_due_until: Monotonic,
+    /// When it last began a candidacy.
+    stood_at: Monotonic,
+    /// The batch that holds its newest vote, and when that was written, until it is durable.
+    unsaved_vote: Option<(u64, Monotonic)>,
+    /// How many of its candidacies ran out of time since the group last had a leader.
+    failed_candidacies: u8,
+    leader_heard_at: Option<Monotonic>,
+    led_since: Monotonic,
+    handover: Option<Handover>,
+    taking_over_until: Monotonic,
+    /// The last heir that asked for our vote, and in which term.
+    backed_heir: Option<(ReplicaId, u64)>,
+    /// The last candidate whose pre-vote we considered, and its term.
+    encouraged: Option<(ReplicaId, u64)>,
+    /// The voter whose pre-vote completed our majority, and for which term.
+    last_backer: Option<(ReplicaId, u64)>,
+    /// When each follower last answered.
+    heard: Vec<(ReplicaId, Monotonic)>,
+}
+
+/// Builds Raft's state from a checkpoint and the log beside it. Returns too whether the log was of
+/// use. It is not if the checkpoint has overtaken it, and then it must be cleared on disk.
+fn restore(
+    group: GroupId,
+    reader: EntryReader,
+    mut state: ReplicaState,
+    base: &Base,
+    entries: &[EntryInfo],
+) -> (RawNode<Log>, bool) {
+    let at = base.applied;
+    let (start, kept) = match entries {
+        [first, ..] if first.index == at.index + 1 => (at, entries),
+        [first, rest @ ..] if entries.iter().any(|e| (e.index, e.term) == (at.index, at.term)) => {
+            (LogEnd { term: first.term, index: first.index }, rest)
+        }
+        _ => (at, &[][..]),
+    };
+    state.commit = state.commit.clamp(at.index, start.index + kept.len() as u64);
+    if state.term < at.term {
+        (state.term, state.vote) = (at.term, state.replica);
+    }
+    let config = raft::Config {
+        id: state.replica,
+        applied: at.index,
+        pre_vote: true,
+        skip_bcast_commit: true,
+        max_size_per_msg: meridian_protocol::sizes::APPEND_BYTES as u64,
+        max_inflight_msgs: IN_FLIGHT,
+        max_committed_size_per_ready: APPLY_BYTES,
+        ..raft::Config::default()
+    };
+    let log = Log::new(group, reader, &state, &base.members, start, kept);
+    log.note_checksum(at.index, base.checksum);
+    let raft = RawNode::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!()));
+    (raft.expect("the configuration is valid"), !kept.is_empty())
+}
+
+impl Replica {
+    /// It starts by recovering, in a new incarnation unless its disk is proved to have lost nothing.
+    pub fn new(
+        lane: &mut Context,
+        group: GroupId,
+        reader: EntryReader,
+        state: ReplicaState,
+        base: Base,
+        entries: &[EntryInfo],
+    ) -> Self {
+        let (id, incarnations) = (ReplicaId(state.replica), state.incarnations.clone());
+        let (is_proved, led) = (state.rejoined_in == lane.turn.config.mark_id, state.led);
+        let trusted = match lane.turn.config.has_forked {
+            true => chain::without_own_tail(entries, &state, &base),
+            false => entries,
+        };
+        let (raft, log_kept) = restore(group, reader, state, &base, trusted);
+        // An earlier replica's rounds and views may still be named by what is on its way here.
+        let first = lane.turn.rng.random::<u64>() >> 1;
+        let mut replica = Self {
+            group,
+            id,
+            raft,
+            applied: base.applied,
+            applied_checksum: base.checksum,
+            members: base.members,
+            unpersisted: VecDeque::new(),
+            has_withdrawn: false,
+            rejoin: None,
+            proof: Proof::default(),
+            fence: Fence { incarnations, ..Fence::default() },
+            answers: Answers::default(),
+            round: first,
+            pollers: vec![],
+            roster: Roster::default(),
+            healing: Healing::default(),
+            words: Words::new(first),
+            salvage: Salvage::default(),
+            shortcut: Shortcut::default(),
+            led,
+            started_at: lane.turn.now,
+            beat_at: lane.turn.now,
+            polled_at: lane.turn.now,
+            election_at: lane.turn.now,
+            defers_until: lane.turn.now,
+            insists_until: lane.turn.now,
+            voter_due_until: lane.turn.now,
+            stood_at: lane.turn.now,
+            unsaved_vote: None,
+            failed_candidacies: 0,
+            leader_heard_at: None,
+            led_since: lane.turn.now,
+            handover: None,
+            taking_over_until: Monotonic::ZERO,
+            backed_heir: None,
+            encouraged: None,
+            last_backer: None,
+            heard: vec![],
+        };
+        replica.pass_unsaved_term();
+        replica.await_leader(lane);
+        if is_proved {
+            replica.start_proved(lane);
+        } else {
+            replica.start_anew(lane, replica.fence.incarnations.of(id.0));
+        }
+        if trusted.len() < entries.len() {
+            replica.erase_own_tail(lane);
+        }
+        lane.turn.counters.checkpoints_ahead += u64::from(!log_kept && !trusted.is_empty());
+        if replica.is_blank() || !log_kept && !entries.is_empty() {
+            replica.rewrite(lane);
+        }
+        replica
+    }
+
+    /// Carries on from a copied checkpoint, which [`Replica::lacks`] has approved.
+    pub fn jump_to(&mut self, lane: &mut Context, reader: EntryReader, base: Base) {
+        self.raft = restore(self.group, reader, self.state(lane.view()), &base, &[]).0;
+        (self.applied, self.members) = (base.applied, base.members);
+        self.applied_checksum = base.checksum;
+        self.unpersisted.clear();
+        self.salvage = Salvage::default();
+        self.words.end_view();
+        self.shortcut = Shortcut::default();
+        self.rewrite(lane);
+        self.await_leader(lane);
+    }
+
+    pub fn base(&self) -> Base {
+        Base {
+            applied: self.applied,
+            checksum: self.applied_checksum,
+            members: self.members.clone(),
+        }
+    }
+
+    fn rewrite(&mut self, lane: &mut Context) {
+        lane.turn.write(self.group, LogWrite::Clear);
+        let batch = lane.turn.write(self.group, LogWrite::State(self.state(lane.view())));
+        self.unpersisted.push_back(Unpersisted { batch, ready: 0, messages: vec![] });
+    }
+
+    fn state(&self, lane: View) -> ReplicaState {
+        let raft = &self.raft.raft;
+        // A write-off may leave a sole voter, which leads terms that it has not saved.
+        let has_all_voters = self.electorate().count() >= self.line(lane).len().max(2);
+        let is_whole = (self.has_rejoined() || self.proof.is_held) && has_all_voters;
+        ReplicaState {
+            replica: raft.id,
+            term: raft.term,
+            vote: raft.vote,
+            commit: raft.raft_log.committed,
+            led: self.led,
+            incarnations: self.fence.incarnations.clone(),
+            rejoined_in: if is_whole { lane.turn.config.mark_id } else { 0 },
+        }
+    }
+
+    pub fn term(&self) -> u64 {
+        self.raft.raft.term
+    }
+
+    pub fn leads(&self) -> bool {
+        self.raft.raft.state == StateRole::Leader
+    }
+
+    pub fn leader(&self) -> Option<ReplicaId> {
+        Some(self.raft.raft.leader_id).filter(|&id| id != INVALID_ID).map(ReplicaId)
+    }
+
+    /// Whether it leads, is not handing over, and has applied all its log, which ends in its own term.
+    pub fn is_established(&self) -> bool {
+        self.leads() && self.raft.raft.lead_transferee.is_none() && self.applied == self.log_end()
+    }
+
+    pub fn log_end(&self) -> LogEnd {
+        let log = &self.raft.raft.raft_log;
+        LogEnd { term: log.last_term(), index: log.last_index() }
+    }
+
+    pub fn saved_index(&self) -> u64 {
+        self.raft.raft.raft_log.persisted
+    }
+
+    pub fn log(&self) -> &Log {
+        self.raft.store()
+    }
+
+    pub fn log_mut(&mut self) -> &mut Log {
+        self.raft.mut_store()
+    }
+
+    /// Whether only a copy can bring us to this committed entry. If so, all of our log that the copy
+    /// would discard is in conflict with it, and so was never committed.
+    pub fn lacks(&self, entry: LogEnd) -> bool {
+        let log = &self.raft.raft.raft_log;
+        !self.leads() && entry.index > log.committed && !log.match_term(entry.index, entry.term)
+    }
+
+    pub fn propose(&mut self, lane: &mut Context, entry: Vec<u8>) {
+        lane.turn.counters.entries_proposed += 1;
+        self.raft.propose(vec![], entry).expect("a serving leader may propose");
+    }
+
+    /// Returns the node to copy a checkpoint from, if the message shows that we need one.
+    pub fn step(&mut self, lane: &mut Context, mut message: Message) -> Option<NodeId> {
+        if !lane.turn.keeps(Safeguard::Rejoin) {
+            self.rejoin = None;
+        }
+        let from = ReplicaId(message.from);
+        let mut copy_from = None;
+        match message.msg_type {
+            _ if self.is_recovering() => return None,
+            _ if self.is_contradicted_by(&message) => {
+                vetting::refuse(lane, self.group);
+                return None;
+            }
+            MessageType::MsgRequestVote | MessageType::MsgRequestPreVote
+                if !self.may_consider_vote(lane, &message) =>
+            {
+                return None;
+            }
+            MessageType::MsgTimeoutNow if !self.accept_lead(lane.view(), &message) => return None,
+            MessageType::MsgAppend if message.commit > message.index + log::LAG_MAX => {
+                lane.replication.mark_catching_up(lane.turn);
+            }
+            MessageType::MsgSnapshot => {
+                let offered = LogEnd { term: message.log_term, index: message.index };
+                copy_from =
+                    (message.term >= self.term() && self.lacks(offered)).then(|| from.node());
+                // To Raft an offer is a probe at that entry, which succeeds once the copy is in place.
+                (message.msg_type, message.commit) = (MessageType::MsgAppend, offered.index);
+            }
+            _ => {}
+        }
+        let (kind, term) = (message.msg_type, message.term);
+        let (own_term, led) = (self.term(), self.leads());
+        // It fails only for messages that are to be ignored, such as a removed peer's answer.
+        let _ = self.raft.step(message);
+        if self.term() > own_term {
+            self.enter_term(lane.view());
+        }
+        self.heard_from(lane, from, kind, term);
+        if led && !self.leads() {
+            self.leader_heard_at = Some(lane.turn.now);
+            self.await_leader(lane);
+        } else if !led && self.leads() {
+            // At once, because a tick may follow in this turn and find that no majority has answered.
+            self.led_since = lane.turn.now;
+        }
+        self.check_caught_up(lane);
+        copy_from
+    }
+
+    pub fn has_ready(&self) -> bool {
+        !self.log().is_damaged.get() && (self.raft.has_ready() || self.fence.is_changed)
+    }
+
+    /// Writes and sends what Raft has ready. Returns newly committed entries for [`Replica::apply`].
+    pub fn advance(&mut self, lane: &mut Context) -> Vec<Entry> {
+        self.chain_new_entries();
+        let mut ready = self.raft.ready();
+        if self.log().is_damaged.get() {
+            return vec![];
+        }
+        if ready.ss().is_some_and(|soft| soft.raft_state == StateRole::Leader) {
+            self.roster = Roster::default();
+            self.words.end_view();
+            lane.turn.note(self.group, self.term(), "elected");
+        }
+        self.send(lane, ready.take_messages());
+        let committed = ready.take_committed_entries();
+        let persisted = self.raft.raft.raft_log.persisted;
+        lane.turn.counters.applied_unsynced +=
+            committed.iter().rev().take_while(|entry| entry.index > persisted).count() as u64;
+        if !committed.is_empty() && !self.has_rejoined() {
+            lane.replication.mark_catching_up(lane.turn);
+        }
+        let entries = ready.take_entries();
+        if !entries.is_empty() {
+            if self.leads() {
+                self.led = self.term();
+            }
+            self.log_mut().append(&entries);
+            lane.turn.write(self.group, LogWrite::Append(entries));
+        }
+        // The commit index can be relearned, so it only rides along. But a restart that forgot a
+        // membership change would wait for a voter that is gone.
+        let changes_members =
+            committed.iter().any(|entry| entry.entry_type == EntryType::EntryConfChange);
+        let (number, mut messages) = (ready.number(), ready.take_persisted_messages());
+        // A removed replica is erased on our word that we have the change, so no report goes before it is saved.
+        let has_news = std::mem::take(&mut self.fence.is_changed) || changes_members;
+        let writes = ready.must_sync() || has_news;
+        let votes = messages.iter().any(|it| match it.msg_type {
+            MessageType::MsgRequestVoteResponse => !it.reject,
+            kind => kind == MessageType::MsgRequestVote,
+        });
+        self.raft.advance_append_async(ready);
+        if writes {
+            let batch = lane.turn.write(self.group, LogWrite::State(self.state(lane.view())));
+            self.fence.saving = has_news.then_some(batch).or(self.fence.saving);
+            self.unsaved_vote = votes.then_some((batch, lane.turn.now)).or(self.unsaved_vote);
+            self.unpersisted.push_back(Unpersisted { batch, ready: number, messages });
+        } else if let Some(newest) = self.unpersisted.back_mut() {
+            newest.ready = number;
+            // Answers to heartbeats would pile up behind a disk that hangs. Any message may be lost.
+            newest.messages.truncate(IN_FLIGHT);
+            // The leader is patient with a slow disk only while frames tell it of one.
+            if lane.replication.disk_wait(lane.turn) > timing::DISK_SLOW
+                && let Some(to) = messages.first().map(|it| ReplicaId(it.to).node())
+                && let Some(to) = lane.turn.endpoint(to, self.group)
+            {
+                lane.peers.send(to, wire::Message::Alive);
+            }
+            newest.messages.append(&mut messages);
+        } else {
+            self.raft.on_persist_ready(number);
+            self.send(lane, messages);
+        }
+        committed
+    }
+
+    pub fn persisted(&mut self, lane: &mut Context, batch: u64) {
+        if self.log().is_damaged.get() {
+            return;
+        }
+        while let Some(done) = self.unpersisted.pop_front_if(|ready| ready.batch <= batch) {
+            self.raft.on_persist_ready(done.ready);
+            self.send(lane, done.messages);
+        }
+        self.fence.saving.take_if(|saving| *saving <= batch);
+        if let Some((_, at)) = self.unsaved_vote.take_if(|it| it.0 <= batch) {
+            self.vote_saved(lane.view(), lane.turn.now - at);
+        }
+        self.answer_polls(lane);
+        self.take_shortcut(lane);
+    }
+
+    /// Returns whether the entry holds records for the ledger.
+    pub fn apply(&mut self, entry: &Entry) -> bool {
+        assert_eq!(entry.index, self.applied.index + 1, "entries are applied in order");
+        let so_far = if entry.term == self.applied.term { self.applied_checksum } else { 0 };
+        self.applied_checksum = match chain::checksum_of(entry) {
+            chain::UNCHAINED => chain::add_to_checksum(so_far, entry),
+            saved => saved,
+        };
+        self.applied = LogEnd { term: entry.term, index: entry.index };
+        let changes_members = entry.entry_type == EntryType::EntryConfChange;
+        if changes_members {
+            self.apply_change(entry);
+        }
+        self.raft.advance_apply_to(entry.index);
+        !changes_members && !entry.data.is_empty()
+    }
+
+    pub fn evict(&mut self) {
+        let followers = self.raft.raft.prs().iter().filter(|_| self.leads());
+        // One that needs a copy must not keep the log beyond its limit meanwhile.
+        let first = self.raft.raft.raft_log.first_index();
+        let fed = followers.filter(|(_, progress)| progress.next_idx >= first);
+        let everywhere = fed.map(|(_, progress)| progress.matched).min().unwrap_or(u64::MAX);
+        let spent = self.applied.index.min(self.raft.raft.raft_log.persisted);
+        self.log_mut().evict(spent, everywhere);
+    }
+
+    fn send(&self, lane: &mut Context, messages: Vec<Message>) {
+        if self.has_withdrawn || self.log().is_damaged.get() {
+            return;
+        }
+        for mut message in messages {
+            if self.would_fill_disk(lane.view(), &message) {
+                lane.turn.counters.appends_withheld += 1;
+                continue;
+            }
+            if let Some(offer) = message.snapshot.take() {
+                (message.index, message.log_term) =
+                    (offer.get_metadata().index, offer.get_metadata().term);
+            }
+            if message.msg_type == MessageType::MsgTimeoutNow {
+                self.date(lane.view(), &mut message);
+            }
+            let node = ReplicaId(message.to).node();
+            self.tell(lane, node, ReplicaMessage::Raft(RaftMessage(Box::new(message))));
+        }
+    }
+}

@@ -1,0 +1,332 @@
+//! Rule 4: a restarted replica is silent until it knows what it may have forgotten.
+//!
+//! An old disk looks like a good one, so a start that cannot prove otherwise is treated as one from an
+//! old disk, and an empty disk is the oldest of all. The replica is *recovering* until it has a term and a *bar*. From then on it
+//! acts as if its vote in that term were spent, and its log as long as the bar. It gets them from:
+//!
+//! - *every other voter*. Whatever it helped to elect or commit, one of them with a good disk did too.
+//!   Of five replicas another may be bad as well, and not always the same. So there each must report
+//!   twice from one life, with a moment in between that is common to all. If those voters may have been
+//!   replaced, it must also hear every node that the group may have moved to: see `search`;
+//! - or a leader that *vouches* for it, having committed an entry without it since it started;
+//! - or an operator, who can excuse it from hearing some voters: see `words`.
+//!
+//! In each case those peers have saved its new incarnation, so `fence` voids what was still under way.
+
+use meridian_model::NodeId;
+use meridian_protocol::ports::{Incarnations, Safeguard};
+use meridian_protocol::wire::{Backing, LogEnd, Members, ReplicaId, ReplicaMessage, Report};
+use raft::INVALID_ID;
+
+use super::Replica;
+use super::search::Search;
+use crate::{Context, View};
+
+/// Present from a start until the replica's log has reached the bar.
+#[derive(Default)]
+pub struct Rejoin {
+    /// The newest from each peer. All were made after this start.
+    reports: Vec<Report>,
+    /// Our first round of polls since each of them has been heard from its present life.
+    steady_since: u64,
+    /// The newest that was ever reported. A reporter may come back on an old disk, but it was true.
+    newest: Members,
+    pub(super) search: Search,
+    /// None while the replica is recovering.
+    bar: Option<LogEnd>,
+}
+
+impl Rejoin {
+    fn members<'a>(&'a self, own: &'a Members) -> &'a Members {
+        own.or_newer(&self.newest)
+    }
+
+    /// The reports that set the bar. Every commit is on a majority of the voters. A learner or a
+    /// removed replica may hold entries that no voter has, and that no leader could ever reach.
+    fn binding<'a>(&'a self, own: &'a Members) -> impl Iterator<Item = &'a Report> {
+        let voters = &self.members(own).voters;
+        self.reports.iter().filter(|report| voters.contains(&report.from))
+    }
+}
+
+impl Replica {
+    pub fn is_recovering(&self) -> bool {
+        self.rejoin.as_ref().is_some_and(|rejoin| rejoin.bar.is_none())
+    }
+
+    pub fn has_rejoined(&self) -> bool {
+        self.rejoin.is_none()
+    }
+
+    /// Whether it has rejoined, and a power cut would not undo that.
+    pub fn has_saved_its_rejoining(&self) -> bool {
+        self.has_rejoined() && self.fence.is_saved()
+    }
+
+    /// The newest that we have applied, or that any peer has reported since our start.
+    pub(super) fn known_members(&self) -> &Members {
+        self.rejoin.as_ref().map_or(&self.members, |rejoin| rejoin.members(&self.members))
+    }
+
+    /// The nodes whose answers are lacking for a complete round.
+    pub(super) fn unheard(&self, lane: View) -> Vec<NodeId> {
+        let Some(rejoin) = &self.rejoin else { return vec![] };
+        let mut nodes = self.unreported(lane, rejoin);
+        nodes.extend(self.unconfirmed(lane, rejoin));
+        if self.is_searching(lane) {
+            nodes.extend(self.unsearched(lane));
+        }
+        if nodes.is_empty() && self.needs_census(lane) {
+            nodes.extend(lane.replication.uncounted(lane.turn, self.group).map(|it| it.node));
+            // We cannot name the nodes that have that file, so it is our own that must come by it.
+            if nodes.is_empty() && lane.replication.may_lack_the_newest_file(lane.turn) {
+                nodes.push(self.id.node());
+            }
+        }
+        nodes.sort_unstable();
+        nodes.dedup();
+        nodes
+    }
+
+    /// The nodes of the other voters that have yet to report.
+    fn unreported(&self, lane: View, rejoin: &Rejoin) -> Vec<NodeId> {
+        let agrees = |report: &Report| self.expects(lane, &report.wanted);
+        let has_reported = |voter| rejoin.reports.iter().any(|it| it.from == voter && agrees(it));
+        let silent = rejoin.members(&self.members).voters.iter().filter(|&&it| !has_reported(it));
+        silent.map(|voter| voter.node()).filter(|&node| node != self.id.node()).collect()
+    }
+
+    /// The voters whose reports may be from before another voter's start. One of them may have caught up
+    /// since, and so have left room for that other to come back on an old disk.
+    fn unconfirmed(&self, lane: View, rejoin: &Rejoin) -> Vec<NodeId> {
+        let rounds = rejoin.steady_since..=self.round;
+        let is_early =
+            |it: &&Report| self.allows_two_bad_disks(lane) && !rounds.contains(&it.round);
+        let early = rejoin.binding(&self.members).filter(is_early);
+        early.map(|it| it.from.node()).filter(|&node| node != self.id.node()).collect()
+    }
+
+    /// Otherwise either ours is good, and any bar will do, or all the others are.
+    fn allows_two_bad_disks(&self, lane: View) -> bool {
+        self.line(lane).len() > 3
+    }
+
+    /// Whether most of the voters have reported that they have rejoined.
+    pub(super) fn most_have_rejoined(&self) -> bool {
+        let reports = self.rejoin.iter().flat_map(|rejoin| rejoin.binding(&self.members));
+        2 * reports.filter(|it| it.has_rejoined).count() > self.known_members().voters.len()
+    }
+
+    /// Whether a node has reported that it has answered a write-off, and has had no leader since.
+    pub(super) fn has_heard_of_a_claim(&self) -> bool {
+        let mut reports = self.rejoin.iter().flat_map(|rejoin| &rejoin.reports);
+        reports.any(|it| matches!(it.backing, Backing::Claimed))
+    }
+
+    /// Where the group seems to be in place, the voters' reports decide that, and the spares are left in peace.
+    pub(super) fn is_searching(&self, lane: View) -> bool {
+        let Some(rejoin) = &self.rejoin else { return false };
+        self.may_have_moved(lane)
+            && (!self.is_in_place(lane) || self.unreported(lane, rejoin).is_empty())
+    }
+
+    /// Not until the voters have had time to report, so that an ordinary start leaves the cluster in peace.
+    pub(super) fn needs_census(&self, lane: View) -> bool {
+        let is_due = |it| self.unreported(lane, it).is_empty() || self.is_orphaned(lane);
+        self.rejoin.as_ref().is_some_and(is_due)
+            && !self.is_blank()
+            && self.may_all_be_old()
+            && lane.turn.keeps(Safeguard::AskWanted)
+    }
+
+    /// A release says that our disk is good, not that no copy of it will ever be started. Such a twin
+    /// must hear of our incarnation to go above it, so a majority must have saved that.
+    pub(super) fn may_be_released(&self, lane: View) -> bool {
+        let Some(rejoin) = &self.rejoin else { return false };
+        let voters = &rejoin.members(&self.members).voters;
+        2 * self.unreported(lane, rejoin).len() < voters.len()
+            && !self.has_likely_moved(lane)
+            && !self.may_be_written_off(lane, rejoin)
+            && self.knows_its_members()
+            && !self.waiting_for(lane).is_empty()
+    }
+
+    /// A good disk says nothing of what the group did while we had no process: see `proof`. A silent node
+    /// that has had a copy may have taken over, and only a write-off of that node says that it is gone.
+    fn may_be_written_off(&self, lane: View, rejoin: &Rejoin) -> bool {
+        let members = self.known_members();
+        // A voter that has no copy now may have taken over, and have given the group to any node.
+        let knows_all = self.unreported(lane, rejoin).is_empty()
+            && self.changes_up_to(self.log_end().index).is_empty();
+        let may_have_a_copy = |node: &NodeId| {
+            !knows_all || members.left.contains(node) || members.all().any(|it| it.node() == *node)
+        };
+        let mut silent = [self.unsearched(lane), self.quiet_ahead(lane)].concat();
+        // The census could yet lead us to a node that was dropped long ago: see `will_be_asked`.
+        if self.needs_census(lane)
+            && lane.replication.uncounted(lane.turn, self.group).next().is_some()
+        {
+            let has_answered = |node| self.answers.recent(lane.turn.now).any(|it| it.node == node);
+            let holders = members.all().map(ReplicaId::node).chain(members.left.iter().copied());
+            silent.extend(holders.filter(|&it| it != self.id.node() && !has_answered(it)));
+        }
+        // A sole voter is a majority by itself, and that shows nothing.
+        let is_backed = members.voters != [self.id] && self.is_backed(lane);
+        silent.iter().any(may_have_a_copy) && !is_backed
+    }
+
+    /// The voters that reported a log which we have yet to reach, and have since gone quiet.
+    fn quiet_ahead(&self, lane: View) -> Vec<NodeId> {
+        let reports = self.rejoin.iter().flat_map(|rejoin| rejoin.binding(&self.members));
+        let ahead = reports.filter(|report| report.log > self.log_end()).map(|report| report.from);
+        ahead
+            .filter(|&it| self.answers.report_of(it, lane.turn.now).is_none())
+            .map(|it| it.node())
+            .collect()
+    }
+
+    /// The peers whose silence keeps us from rejoining, or our group from having a majority. Once
+    /// there has been no leader for a while, also the others that a write-off would have to name.
+    pub fn waiting_for(&self, lane: View) -> Vec<NodeId> {
+        let recent = || self.answers.recent(lane.turn.now);
+        let mut nodes = match self.rejoin.as_ref().map(|rejoin| rejoin.bar) {
+            None if self.lacks_a_majority(lane) => return self.missing(lane, recent()),
+            None => vec![],
+            Some(_) if self.has_withdrawn => vec![],
+            Some(None) => self.unheard(lane),
+            Some(Some(bar)) if !self.is_orphaned(lane) || self.best_voters_log(recent()) >= bar => {
+                vec![]
+            }
+            Some(Some(_)) => [self.unheard(lane), self.quiet_ahead(lane)].concat(),
+        };
+        if !nodes.is_empty() && self.is_orphaned(lane) {
+            nodes.extend(self.missing(lane, recent()));
+        }
+        nodes.sort_unstable();
+        nodes.dedup();
+        nodes
+    }
+
+    pub(super) fn count_report(&mut self, lane: &mut Context, report: Report) {
+        if self.is_recovering() && report.term > self.term() {
+            self.raft.raft.become_follower(report.term, INVALID_ID);
+        }
+        if let Some(rejoin) = &mut self.rejoin
+            && report.members.is_newer_than(&rejoin.newest)
+        {
+            rejoin.newest = report.members.clone();
+        }
+        let file = (report.epoch, &report.wanted[..]);
+        self.count_answer(lane.view(), (report.from.node(), report.life), report.round, file);
+        let needs_one_moment = self.allows_two_bad_disks(lane.view());
+        if let Some(rejoin) = &mut self.rejoin {
+            let is_alike = |it: &Report| (it.from, it.life) == (report.from, report.life);
+            if needs_one_moment && !rejoin.reports.iter().any(is_alike) {
+                self.round += 1;
+                rejoin.steady_since = self.round;
+            }
+            rejoin.reports.retain(|earlier| earlier.from.node() != report.from.node());
+            rejoin.reports.push(report);
+        }
+    }
+
+    pub(super) fn weigh_reports(&mut self, lane: &mut Context) {
+        if let Some(rejoin) = &self.rejoin
+            && !rejoin.members(&self.members).voters.is_empty()
+            && !self.has_withdrawn
+            && self.knows_its_members()
+            && self.unheard(lane.view()).is_empty()
+            && lane.turn.now - self.started_at >= self.time_for_a_newer_file()
+        {
+            let best = rejoin.binding(&self.members).map(|report| report.log).max();
+            // A sole voter needs no vote, so it may have led a term that it never saved.
+            let members = rejoin.members(&self.members);
+            let has_peers = !members.learners.is_empty() || self.line(lane.view()).len() > 1;
+            let is_sole_voter = members.voters == [self.id] && has_peers;
+            if self.is_recovering() && is_sole_voter {
+                // The terms that it skips are counted from the time.
+                if lane.turn.rough_time().is_none() {
+                    return;
+                }
+                self.skip_lost_terms(lane);
+            }
+            self.lower_bar(lane, best.unwrap_or_default());
+        }
+    }
+
+    /// Ends the recovery. Every bar that we are given is enough by itself, so the lowest stands.
+    /// Returns whether that is this one.
+    pub(super) fn lower_bar(&mut self, lane: &mut Context, bar: LogEnd) -> bool {
+        let is_higher = |it: &&mut Rejoin| it.bar.is_none_or(|before| before > bar);
+        let Some(rejoin) = self.rejoin.as_mut().filter(is_higher) else {
+            self.check_caught_up(lane);
+            return false;
+        };
+        if rejoin.bar.replace(bar).is_none() {
+            let raft = &mut self.raft.raft;
+            if raft.vote == INVALID_ID {
+                raft.vote = raft.id;
+            }
+            self.expect_election(lane);
+        }
+        self.check_caught_up(lane);
+        true
+    }
+
+    /// For a member that is recovering. It asks until it is answered, so nothing waits here for the commit.
+    pub(super) fn vouch_for(&mut self, lane: &mut Context, replica: ReplicaId) {
+        if !self.leads() || self.members.all().all(|member| member != replica) {
+            return;
+        }
+        let committed = self.raft.raft.raft_log.committed;
+        match self.roster.entry_for(replica).filter(|entry| entry.term == self.term()) {
+            Some(entry) if entry.index <= committed && self.may_vouch_for(lane.view(), replica) => {
+                self.tell(lane, replica.node(), ReplicaMessage::Vouch { to: replica, entry });
+            }
+            Some(_) => {}
+            // It fails during a handover.
+            None if self.raft.propose(vec![], vec![]).is_ok() => {
+                self.roster.await_entry(replica, self.log_end());
+            }
+            None => {}
+        }
+    }
+
+    /// Returns whether the leader's word is for this start.
+    pub fn is_vouched_for(&self, lane: View, to: ReplicaId, theirs: &Incarnations) -> bool {
+        to == self.id && self.is_recovering() && self.is_known_to(lane, theirs)
+    }
+
+    pub fn vouched(&mut self, lane: &mut Context, entry: LogEnd) {
+        // A leader from below our own log can commit only by a write-off of us: see `has_parted_from`.
+        if entry.term < self.log_end().term {
+            return;
+        }
+        lane.turn.counters.vouches += 1;
+        // So few commit without us only if the leader has heard them all, and its frame had their proofs.
+        let voters = &self.known_members().voters;
+        let are_current = self.answers.reports(lane.turn.now).any(|it| it.log.term == entry.term);
+        if are_current && voters.contains(&self.id) && voters.len() <= 4 {
+            lane.replication.recovered_with.extend(voters.iter().map(|it| it.node()));
+        }
+        if entry.term > self.term() {
+            self.raft.raft.become_follower(entry.term, INVALID_ID);
+        }
+        self.lower_bar(lane, entry);
+    }
+
+    pub(super) fn check_caught_up(&mut self, lane: &mut Context) {
+        let bar = self.rejoin.as_ref().and_then(|rejoin| rejoin.bar);
+        if bar.is_some_and(|bar| self.log_end() >= bar) {
+            self.rejoin = None;
+            // Saved now, or an idle group's next start would not know of it.
+            self.fence.is_changed = true;
+            lane.turn.counters.rejoined += 1;
+        }
+    }
+
+    /// Whether we may vote for a candidate whose log ends there.
+    pub(super) fn may_support(&self, log: LogEnd) -> bool {
+        self.rejoin.as_ref().is_none_or(|rejoin| rejoin.bar.is_some_and(|bar| log >= bar))
+    }
+}

@@ -1,0 +1,122 @@
+//! Checksums of entries, beside entries and checkpoints of format 24.
+
+use meridian_protocol::wire::Checksum;
+
+use super::*;
+use crate::replica::chain::add_to_checksum;
+
+const FIRST: u64 = BASE.index + 1;
+
+/// A log of format 24 with these entries after [`BASE`], of which a checkpoint has the first `saved`.
+fn migrated(data: &[&str], saved: usize) -> Scene {
+    let entries = entries(BASE.term, FIRST, data);
+    let checksum = entries[..saved].iter().fold(7, add_to_checksum);
+    let info = |it: &Entry| EntryInfo { index: it.index, term: it.term, bytes: 1 };
+    let infos = Vec::from_iter(entries.iter().map(info));
+    let applied = LogEnd { index: BASE.index + saved as u64, ..BASE };
+    let base = Base { applied, checksum, members: members_at(BASE, &[ME, B, C], &[]) };
+    let reader: EntryReader = Arc::new(move |_, low, high, _, _| {
+        Ok(entries[(low - FIRST) as usize..(high - FIRST) as usize].to_vec())
+    });
+    let state = ReplicaState { replica: ME.0, term: 3, ..ReplicaState::default() };
+    let mut scene = Scene::new(&[ME, B, C], &[]);
+    scene.replica = Replica::new(&mut scene.lane.for_replica(), 0, reader, state, base, &infos);
+    scene.replica.rejoin = None;
+    scene
+}
+
+fn entries(term: u64, first: u64, data: &[&str]) -> Vec<Entry> {
+    let entry = |(index, data): (u64, &&str)| Entry {
+        term,
+        index,
+        data: data.as_bytes().to_vec().into(),
+        ..Entry::default()
+    };
+    (first..).zip(data).map(entry).collect()
+}
+
+/// From the leader of term 3, after an entry of that term.
+fn append(log_term: u64, entries: Vec<Entry>) -> Message {
+    let (msg_type, index) = (MessageType::MsgAppend, entries[0].index - 1);
+    Message {
+        msg_type,
+        from: B.0,
+        to: ME.0,
+        term: 3,
+        log_term,
+        index,
+        entries,
+        ..Default::default()
+    }
+}
+
+impl Scene {
+    fn take(&mut self, append: Message) {
+        self.replica.step(&mut self.lane.for_replica(), append);
+        self.sent();
+    }
+
+    fn checksum(&self, index: u64) -> Option<Checksum> {
+        self.replica.checksum_for(&ReplicaMessage::Differs { index, is_decided: false })
+    }
+
+    fn objects_to(&mut self, append: Message, theirs: Option<Checksum>) -> bool {
+        let message = ReplicaMessage::Raft(RaftMessage(Box::new(append)));
+        let likeness =
+            self.replica.compare_log(&mut self.lane.for_replica(), B.node(), &message, theirs);
+        let has_objected = self.said(|it| matches!(it, ReplicaMessage::Differs { .. }));
+        assert_eq!(has_objected, likeness != Likeness::Alike);
+        has_objected
+    }
+}
+
+#[test]
+fn replicas_that_were_migrated_at_different_indexes_agree_on_every_checksum_that_both_have() {
+    let all = ["a", "b", "c"];
+    let mut scenes =
+        [(0, 0), (1, 0), (1, 1), (2, 1), (2, 2), (3, 0), (3, 3)].map(|(has, saved)| {
+            let mut scene = migrated(&all[..has], saved);
+            let mut rest = entries(BASE.term, FIRST + has as u64, &all[has..]);
+            rest.extend(entries(3, FIRST + 3, &["", "d"]));
+            scene.take(append(BASE.term, rest));
+            scene
+        });
+    for index in FIRST..FIRST + 5 {
+        let known = Vec::from_iter(scenes.iter().filter_map(|it| it.checksum(index)));
+        assert!(known.iter().all(|it| it.value == known[0].value), "at {index}");
+        assert!(known.len() == scenes.len() || index < FIRST + 3 && known.len() > 1, "at {index}");
+    }
+    let theirs = scenes[0].checksum(FIRST);
+    for scene in &mut scenes {
+        let repeated = append(BASE.term, entries(BASE.term, FIRST + 1, &all[1..]));
+        assert!(!scene.objects_to(repeated, theirs));
+    }
+}
+
+#[test]
+fn an_append_is_refused_if_the_entry_before_it_or_one_in_it_is_not_ours() {
+    let [mut first, second] = ["a", "x"].map(|data| {
+        let mut scene = migrated(&[], 0);
+        scene.take(append(BASE.term, entries(3, FIRST, &["", data, "b"])));
+        scene
+    });
+    for (next, data, objects) in [
+        (1, &["a", "b", "c"][..], false),
+        (1, &["x", "b", "c"], true),
+        (2, &["b"], true),
+        (3, &["c"], true),
+    ] {
+        let append = append(3, entries(3, FIRST + next, data));
+        assert_eq!(first.objects_to(append, second.checksum(FIRST + next - 1)), objects);
+    }
+    assert!(!first.lane.turn.is_forked, "it has not led that term");
+}
+
+/// Its sender was deposed in the turn that made it, and has replaced the entry before it.
+#[test]
+fn a_repeated_append_that_names_an_entry_of_another_term_is_no_fork() {
+    let mut scene = migrated(&[], 0);
+    scene.take(append(BASE.term, entries(3, FIRST, &["", "a"])));
+    let replaced = Checksum { entry: LogEnd { term: 4, index: FIRST }, value: 9 };
+    assert!(!scene.objects_to(append(3, entries(3, FIRST + 1, &["a"])), Some(replaced)));
+}
