@@ -95,7 +95,7 @@ impl<B: Book> Leader<'_, B> {
     #[inline]
     pub(super) fn ask_majority(&mut self) -> Confirmation {
         let tenure = &mut *self.tenure;
-        if tenure.batch.len() == 0 {
+        if tenure.batch.is_empty() {
             tenure.log(&Record::Close(Timestamp::ZERO));
         }
         // A group that is busy will soon propose anyway, and a sweep does if it does not. Entries

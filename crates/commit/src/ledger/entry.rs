@@ -291,7 +291,7 @@ fn a_draft_is_cut_into_bounded_entries_but_never_before_an_attached_record() {
         draft.attach(&Record::Ride { rider, credits: vec![] });
     }
     let mut next = 0;
-    while draft.len() > 0 {
+    while !draft.is_empty() {
         let entry = draft.take();
         assert!(entry.len() < ENTRY_BYTES_FULL + 100);
         let mut items = Items::of(&entry);
