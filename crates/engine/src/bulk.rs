@@ -11,7 +11,7 @@ use meridian_model::limits::{
 };
 use meridian_model::{Few, GroupId};
 use meridian_protocol::ports::{Disk, PagingIn, Read};
-use meridian_protocol::wire::{Answer, LedgerMessage, Query};
+use meridian_protocol::wire::{Answer, LedgerMessage, Query, Reading};
 use meridian_protocol::{Caller, timing};
 use meridian_time::{Monotonic, Span, Timestamp};
 
@@ -135,16 +135,19 @@ impl BulkReads {
         let Some(group) = groups.get(job.group) else { return self.finish(job, None) };
         let ledger = group.safe_at(job.at).filter(|_| !job.query.is_strong());
         let Some(ledger) = ledger else { return self.finish(job, None) };
+        let how = if let Query::Balances { how, .. } = job.query { how } else { Reading::Waiting };
+        let done = job.balances.len() / how.width();
         let read = |most: usize| match job.query {
             Query::Balances { ref wallets, .. } => {
-                let rest = &wallets[job.balances.len()..];
-                Read::Balances(&rest[..rest.len().min(most)], job.at)
+                let rest = &wallets[done..];
+                let read = if how == Reading::States { Read::States } else { Read::Balances };
+                read(&rest[..rest.len().min(most)], job.at)
             }
             Query::Scan { scan, limit } => Read::Page(scan, job.at, scan.rows(limit)),
             _ => unreachable!("no other question is taken"),
         };
         if !std::mem::take(&mut job.is_paged_in)
-            && job.balances.len().is_multiple_of(DISK_WALLETS)
+            && done.is_multiple_of(DISK_WALLETS)
             && let Some(paging_in) = group.page_in(read(DISK_WALLETS))
         {
             lane.turn.counters.paged_in += 1;
@@ -152,14 +155,16 @@ impl BulkReads {
             return Some(Span::ZERO);
         }
         let answer = match read(STEP_WALLETS) {
-            Read::Balances(wallets, at) => ledger.balances(wallets, at),
+            Read::Balances(wallets, at) | Read::States(wallets, at) => {
+                ledger.balances(wallets, at, how)
+            }
             Read::Page(scan, at, limit) => ledger.scan(scan, at, limit),
-            Read::Decision(_) => unreachable!("it was made above"),
+            Read::Decision(_) | Read::Draw { .. } => unreachable!("it was made above"),
         };
         let answer = match answer {
             Ok(Answer::Balances(more)) => {
                 more.iter().for_each(|&balance| job.balances.push(balance));
-                if job.balances.len() < size(&job.query) {
+                if job.balances.len() < size(&job.query) * how.width() {
                     self.queues[self.last].push_front(job);
                     return Some(Span::ZERO);
                 }

@@ -225,6 +225,12 @@ impl Transfer {
         self.operation.as_ref().map(|operation| &operation.kind)
     }
 
+    /// See [`Kind::original`].
+    #[inline]
+    pub fn original(&self) -> Option<Identity> {
+        self.kind()?.original()
+    }
+
     /// Whether callers asked for the same, whatever has been planned for either since.
     #[inline]
     pub fn is_same_request(&self, other: &Self) -> bool {

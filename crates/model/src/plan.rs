@@ -38,6 +38,24 @@ pub enum Action {
     Amend(Amendment),
 }
 
+impl Action {
+    /// How much more of the wallet is held afterwards.
+    pub fn held_change(self) -> i64 {
+        match self {
+            Self::Reserve(amount) => amount,
+            Self::Release(amount) => amount.wrapping_neg(),
+            Self::Post | Self::PostPrivileged | Self::Expect | Self::Amend(_) => 0,
+        }
+    }
+}
+
+impl Plan {
+    pub fn action_on(&self, wallet: WalletId) -> Action {
+        let found = self.steps.binary_search_by_key(&wallet, |step| step.wallet);
+        found.map_or(Action::Post, |at| self.steps[at].action)
+    }
+}
+
 impl Transfer {
     /// The part of its plan that goes with one group's legs.
     #[inline]

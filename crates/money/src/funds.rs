@@ -4,6 +4,8 @@
 //! replica asks again as it posts, when nothing is. What to do about [`Fit::Undecided`] is
 //! scheduling, and belongs to the engine's escrow.
 
+use meridian_model::WalletState;
+
 /// A credit is small if so many like it would fit in its wallet.
 pub const SMALL_CREDITS: i128 = 1 << 20;
 
@@ -40,8 +42,25 @@ pub struct Funds {
 impl Funds {
     /// No debit may take the balance below `lowest_balance`.
     #[inline(always)]
-    pub fn new(balance: i64, lowest_balance: i128, undecided: Undecided) -> Self {
+    fn new(balance: i64, lowest_balance: i128, undecided: Undecided) -> Self {
         Self { balance: balance.into(), lowest_balance, undecided }
+    }
+
+    /// Held money cannot be spent.
+    #[inline(always)]
+    pub fn of(wallet: WalletState, undecided: Undecided) -> Self {
+        let lowest_balance = i128::from(wallet.held) - i128::from(wallet.overdraft_limit);
+        Self::new(wallet.posted, lowest_balance, undecided)
+    }
+
+    /// For a privileged debit. It leaves room for captures, and a balance whose negation fits too.
+    pub fn unlimited(wallet: WalletState, undecided: Undecided) -> Self {
+        Self::of(WalletState { overdraft_limit: i64::MAX, ..wallet }, undecided)
+    }
+
+    /// As after a chargeback, or once the limit has been lowered.
+    pub fn is_beyond_limit(self) -> bool {
+        self.balance < self.lowest_balance
     }
 
     /// What it can pay if all the undecided debits commit, and none of the credits.

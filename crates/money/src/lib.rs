@@ -21,4 +21,4 @@ mod wallet;
 pub use funds::{Fit, Funds, SMALL_CREDITS, Undecided, fits_any_terms};
 pub use original::{Original, draws};
 pub use plan::{Planned, plan};
-pub use wallet::forbids;
+pub use wallet::{ActionKind, forbids};

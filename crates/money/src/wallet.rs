@@ -2,21 +2,63 @@
 
 use meridian_model::{Action, Amendment, Reason, WalletState, WalletStatus};
 
+/// All that the rules need to know of an [`Action`] until it commits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum ActionKind {
+    #[default]
+    Post,
+    PostPrivileged,
+    Reserve,
+    Expect,
+    /// It debits all that it releases, and so frees nothing.
+    Capture,
+    /// It frees held money, and may debit some too.
+    Release,
+    Amend,
+    Close,
+}
+
+impl ActionKind {
+    /// `change` is the step's leg.
+    pub fn of(action: Action, change: i64) -> Self {
+        match action {
+            Action::Post => Self::Post,
+            Action::PostPrivileged => Self::PostPrivileged,
+            Action::Reserve(_) => Self::Reserve,
+            Action::Expect => Self::Expect,
+            Action::Release(_) if action.held_change() == change => Self::Capture,
+            Action::Release(_) => Self::Release,
+            Action::Amend(Amendment::Status(WalletStatus::Closed)) => Self::Close,
+            Action::Amend(_) => Self::Amend,
+        }
+    }
+
+    #[inline]
+    pub fn amends(self) -> bool {
+        matches!(self, Self::Amend | Self::Close)
+    }
+
+    /// A capture may too, since its money may have been charged back, or the limit lowered.
+    pub fn may_pass_limit(self) -> bool {
+        matches!(self, Self::PostPrivileged | Self::Capture | Self::Release)
+    }
+}
+
 /// Why the wallet takes no such step, whatever it can afford. `change` is the step's leg.
-pub fn forbids(wallet: WalletState, action: Action, change: i64) -> Option<Reason> {
-    let direction = match action {
+pub fn forbids(wallet: WalletState, kind: ActionKind, change: i64) -> Option<Reason> {
+    let direction = match kind {
         // Of two held wallets, one may have been captured to zero and closed.
-        Action::Release(_) if change == 0 => return None,
-        Action::PostPrivileged | Action::Amend(_) => 0,
-        Action::Post | Action::Release(_) => change.signum(),
-        Action::Reserve(_) => -1,
-        Action::Expect => 1,
+        ActionKind::Capture | ActionKind::Release if change == 0 => return None,
+        ActionKind::PostPrivileged | ActionKind::Amend | ActionKind::Close => 0,
+        ActionKind::Post | ActionKind::Capture | ActionKind::Release => change.signum(),
+        ActionKind::Reserve => -1,
+        ActionKind::Expect => 1,
     };
-    let closes = action == Action::Amend(Amendment::Status(WalletStatus::Closed));
+    let is_empty = (wallet.posted, wallet.held) == (0, 0);
     match wallet.status {
         WalletStatus::Closed => Some(Reason::Closed),
         WalletStatus::Frozen if direction != 0 => Some(Reason::Frozen),
         WalletStatus::DebitsFrozen if direction < 0 => Some(Reason::Frozen),
-        _ => (closes && (wallet.posted, wallet.held) != (0, 0)).then_some(Reason::NotEmpty),
+        _ => (kind == ActionKind::Close && !is_empty).then_some(Reason::NotEmpty),
     }
 }

@@ -70,6 +70,10 @@ impl TimeOrder {
         peers: &Peers,
         transfer: &Transfer,
     ) -> Option<GroupId> {
+        // Whether an operation is valid or too late depends on its request's stamp.
+        if transfer.operation.is_some() {
+            return None;
+        }
         let sharding = turn.config.topology.sharding;
         let owner = sharding.group_of(transfer.identity.owner);
         let mut found = None;

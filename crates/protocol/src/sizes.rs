@@ -6,7 +6,7 @@
 
 use meridian_model::{
     LEGS_MAX, Leg, OPEN_WALLETS_MAX, PAGE_ROWS_MAX, READ_WALLETS_MAX, REFERENCE_BYTES_MAX,
-    TOTALS_ROWS_MAX,
+    TOTALS_ROWS_MAX, WalletState,
 };
 
 /// More than the fixed fields of any record, row or message take.
@@ -19,8 +19,11 @@ pub const REQUESTS_MAX: usize = 32_768;
 /// A leader takes no guest once it has four times its lane's requests under way.
 pub const OPEN_PREPARES_MAX: usize = 4 * REQUESTS_MAX;
 
+/// What an operation adds to each leg: the leg as it was asked for, and its step.
+const OPERATION_LEG: usize = 4 * NUMBER;
 /// The legs, and beside them the group's own postings.
-const TRANSFER_BYTES_MAX: usize = FIXED + REFERENCE_BYTES_MAX + LEGS_MAX * 4 * NUMBER;
+const TRANSFER_BYTES_MAX: usize =
+    FIXED + REFERENCE_BYTES_MAX + LEGS_MAX * (4 * NUMBER + OPERATION_LEG);
 /// A Ride names each open Prepare at most once.
 const RIDE_BYTES_MAX: usize = FIXED + OPEN_PREPARES_MAX * size_of::<u64>();
 /// Of the records that must share an entry: a Prepare and its Ride, or an Abort and its verdict.
@@ -45,13 +48,13 @@ const APPEND_BYTES_MAX: usize = FIXED + 6 * APPEND_BYTES + ENTRY_BYTES_MAX;
 const PAGE_LEGS_FULL: usize = 8 * PAGE_ROWS_MAX as usize;
 const _: () = assert!(meridian_model::limits::journal_rows(8) > 1);
 const PAGE_BYTES_MAX: usize = PAGE_ROWS_MAX as usize * (FIXED + REFERENCE_BYTES_MAX)
-    + (PAGE_LEGS_FULL + LEGS_MAX) * size_of::<Leg>();
+    + (PAGE_LEGS_FULL + LEGS_MAX) * (size_of::<Leg>() + OPERATION_LEG);
 
 const MESSAGE_BYTES_MAX: usize = 6 << 20;
 const _: () = assert!(APPEND_BYTES_MAX <= MESSAGE_BYTES_MAX);
 const _: () = assert!(PAGE_BYTES_MAX <= MESSAGE_BYTES_MAX);
 const _: () = assert!(TOTALS_ROWS_MAX as usize * FIXED <= MESSAGE_BYTES_MAX);
-const _: () = assert!(FIXED + READ_WALLETS_MAX * NUMBER <= MESSAGE_BYTES_MAX);
+const _: () = assert!(FIXED + READ_WALLETS_MAX * WalletState::WORDS * NUMBER <= MESSAGE_BYTES_MAX);
 
 /// A frame this long takes no more messages.
 pub const FRAME_BYTES_FULL: usize = 1 << 20;

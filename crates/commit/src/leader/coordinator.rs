@@ -4,6 +4,7 @@
 //! no Abort.** Its timestamp is the highest stamp. So the client can be answered after one round of
 //! replication, and a successor can work out the same result by asking the participants. An attempt
 //! that [rides](crate::ledger::Standing) also needs the credits that it spends to commit, and lands above them.
+//! **If that timestamp is past its deadline or its hold's expiry, it is declined instead,** by a successor too.
 //!
 //! Two rules keep the two from disagreeing. Nobody hears of an Abort until it is committed, and its
 //! proposer never commits that attempt. A successor aborts only on a participant's durable word
@@ -164,7 +165,8 @@ impl<B: Book> Leader<'_, B> {
         let serial = prepared.attempt.serial;
         let transfer = prepared.body.transfer();
         let (identity, stamp, postings) =
-            (transfer.identity, prepared.stamp, prepared.body.postings());
+            (transfer.identity, prepared.stamp, prepared.body.claims(&self.ledger.book));
+        self.tenure.note_draw(&transfer);
         let mut attempt = Attempt::new(
             prepare,
             identity,
@@ -198,7 +200,11 @@ impl<B: Book> Leader<'_, B> {
         match self.ledger.state.rides.standing(attempt.prepare) {
             Standing::Covered(earliest) if attempt.has_all_votes() => {
                 attempt.timestamp = attempt.timestamp.max(earliest);
-                self.commit(serial);
+                let transfer = &self.tenure.transfers[&attempt.identity].transfer;
+                match transfer.outcome_at(attempt.timestamp) {
+                    Outcome { verdict: Verdict::Confirmed, .. } => self.commit(serial),
+                    too_late => self.abort(serial, Ending::Declined(too_late)),
+                }
             }
             // The credit's abort is a fact, so no earlier leader can have confirmed this.
             Standing::Void if attempt.ending.is_none() => {
@@ -286,9 +292,9 @@ impl<B: Book> Leader<'_, B> {
                 underway.expect("it is open").backing = Backing::Wanted;
                 self.abort(serial, Ending::Lost);
             }
-            Vote::Declined { wallet, at } => {
+            Vote::Declined { wallet, at, reason } => {
                 self.lane.turn.counters.remote_declines += 1;
-                let outcome = Outcome::declined(at, wallet, meridian_model::Reason::Funds);
+                let outcome = Outcome::declined(at, wallet, reason);
                 self.abort(serial, Ending::Declined(outcome));
             }
             Vote::Invalid(why) => self.abort(serial, Ending::Invalid(why)),
@@ -585,6 +591,7 @@ impl Attempt {
             depth: self.depth,
             needs_clock: underway.second_clock == Some(to.group),
             legs: legs.copied().collect(),
+            plan: underway.transfer.plan_for(to.group, sharding),
         };
         to.sent = lane.peers.ask_leader(lane.turn, to.group, LedgerMessage::Prepare(prepare));
     }

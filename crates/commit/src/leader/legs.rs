@@ -1,6 +1,6 @@
 //! Turning a transfer's legs into postings, for the owner's group and a participant alike.
 
-use meridian_model::{Currency, Few, Invalid, Leg, WalletId};
+use meridian_model::{Currency, Few, Invalid, Leg, Plan, WalletId};
 use meridian_protocol::ports::{Book, Safeguard, Slot};
 use meridian_time::Timestamp;
 
@@ -16,27 +16,46 @@ pub enum Unfit {
 
 impl<B: Book> Leader<'_, B> {
     /// Looks the legs up as of the request's stamp, so that every try of it gets the same verdict.
-    /// With no `currency`, the first wallet sets it.
+    /// With no `currency`, the first wallet sets it. A `plan` has a step for each of these legs.
     #[inline(always)]
     pub(super) fn look_up<'l>(
         &self,
         legs: impl Iterator<Item = &'l Leg>,
+        plan: Option<&Plan>,
         stamp: Timestamp,
         currency: &mut Option<Currency>,
     ) -> Result<Few<Posting>, Unfit> {
+        if let Some(plan) = plan {
+            *currency = plan.steps.first().map(|step| step.currency);
+            return self.look_up_steps(legs.copied().collect(), plan, stamp);
+        }
         let mut unfit = None;
         // Collecting a `Result` is not inlined, and costs more than the look-up.
         let postings = legs.map_while(|&Leg { wallet, change }| {
             let slot =
                 self.slot_of(wallet, stamp, currency).map_err(|why| unfit = Some(why)).ok()?;
-            Some(Posting { slot, change })
+            Some(Posting::plain(slot, change))
         });
         let postings = postings.collect();
         unfit.map_or(Ok(postings), Err)
     }
 
+    #[inline(never)]
+    fn look_up_steps(
+        &self,
+        legs: Few<Leg>,
+        plan: &Plan,
+        stamp: Timestamp,
+    ) -> Result<Few<Posting>, Unfit> {
+        let postings = legs.iter().zip(&plan.steps).map(|(leg, step)| {
+            let slot = self.slot_of(leg.wallet, stamp, &mut Some(step.currency))?;
+            Ok(Posting::plain(slot, leg.change).with(step.action))
+        });
+        postings.collect()
+    }
+
     #[inline]
-    fn slot_of(
+    pub(super) fn slot_of(
         &self,
         wallet: WalletId,
         stamp: Timestamp,

@@ -15,6 +15,7 @@ mod listing;
 mod lost_votes;
 mod opening;
 mod participant;
+mod planning;
 mod prefetch;
 mod reads;
 mod recall;
@@ -112,6 +113,8 @@ pub struct Tenure {
     escrow: Escrow,
     seniority: Seniority,
     transfers: IdentityMap<Box<Underway>>,
+    /// For an original, the last draw on it that was planned. That may have ended since.
+    draws: IdentityMap<Identity>,
     /// Transfers that will be declined in a moment, and the debit that each cannot pay.
     hopes: Vec<(Identity, Posting)>,
     vettings: BTreeMap<u64, Vetting>,
@@ -189,6 +192,7 @@ impl Tenure {
             escrow: Escrow::new(lane.turn.profile.starving, lane.turn.config.seed),
             seniority: Seniority::new(lane.turn.config.seed),
             transfers: identity_map(lane.turn.config.seed),
+            draws: identity_map(lane.turn.config.seed),
             hopes: vec![],
             vettings: BTreeMap::new(),
             attempts: FxHashMap::default(),
@@ -333,7 +337,7 @@ impl<B: Book> Leader<'_, B> {
             }
             let claimant =
                 Claimant { prepare, stamp, age: Age::default(), is_funded: false, depth: 0 };
-            self.tenure.escrow.claim(&body.postings(), claimant);
+            self.tenure.escrow.claim(&body.claims(&self.ledger.book), claimant);
             if attempt.owner == self.group() {
                 self.inherit_attempt(prepare);
             } else {
@@ -458,20 +462,20 @@ impl<B: Book> Leader<'_, B> {
 
     fn serve_queue(&mut self, slot: Slot) {
         let time = self.lane.order.clock.map_or(Timestamp::ZERO, |own| own.earliest);
+        // Serving the queue posts nothing. Should a hold expire meanwhile, the rulings notice.
+        let wallet = crate::money::wallet_of(&self.ledger.book, slot, self.tenure.floor);
         self.tenure.escrow.review(
-            &self.ledger.book,
+            wallet,
             slot,
             (self.lane.turn.now, time),
             &mut self.lane.turn.counters,
         );
         let (horizon, mut after) = (self.horizon(), None);
-        while let Some(turn) =
-            self.tenure.escrow.next_affordable(&self.ledger.book, slot, horizon, after)
-        {
+        while let Some(turn) = self.tenure.escrow.next_affordable(wallet, slot, horizon, after) {
             self.retry(turn.1);
             after = Some(turn);
         }
-        let short = self.tenure.escrow.survey(&self.ledger.book, slot, self.tenure.floor, horizon);
+        let short = self.tenure.escrow.survey(wallet, slot, self.tenure.floor, horizon);
         short.into_iter().for_each(|waiter| self.retry(waiter));
         let mut tried = None;
         while let Some(first) =
@@ -504,6 +508,7 @@ impl<B: Book> Leader<'_, B> {
             self.sweep_guests();
             self.sweep_vettings();
             self.expire_parked();
+            self.tenure.forget_ended_draws();
             self.tenure.reads.stir_all();
             self.tenure.reads_stirred = true;
             let needed = std::mem::take(&mut self.tenure.most_under_way);
@@ -562,7 +567,8 @@ impl<B: Book> Leader<'_, B> {
 
     #[inline]
     fn rule(&self, bid: Bid) -> Ruling {
-        self.tenure.escrow.rule(&self.ledger.book, bid, || self.horizon())
+        let at = self.tenure.stamp_above_floor(bid.stamp);
+        self.tenure.escrow.rule(&self.ledger.book, bid, at, || self.horizon())
     }
 
     fn horizon(&self) -> Horizon {

@@ -5,7 +5,7 @@
 //! its vote only once the credits that it spends are committed.
 
 use meridian_links::Sent;
-use meridian_model::{Endpoint, Few, Invalid, Leg};
+use meridian_model::{Endpoint, Few, Invalid, Leg, Reason};
 use meridian_protocol::ports::Book;
 use meridian_protocol::terms::may_have_gone_back;
 use meridian_protocol::timing;
@@ -148,7 +148,12 @@ impl<B: Book> Leader<'_, B> {
         if self.tenure.lacks_disk_room {
             return self.vote_as_of(prepare.stamp, from, attempt, Vote::Invalid(Invalid::DiskFull));
         }
-        match self.look_up(prepare.legs.iter(), prepare.stamp, &mut Some(prepare.currency)) {
+        match self.look_up(
+            prepare.legs.iter(),
+            prepare.plan.as_deref(),
+            prepare.stamp,
+            &mut Some(prepare.currency),
+        ) {
             // It may be a copy of one that we claimed and lost in an earlier term, whose credits have
             // been drawn on since. One that names this term was sent after the earlier ones had ended.
             Ok(ref postings) if prepare.is_careful && prepare.term != self.tenure.term => {
@@ -206,7 +211,14 @@ impl<B: Book> Leader<'_, B> {
             }
             Ruling::Unbacked => self.vote(from, attempt, Vote::Unbacked),
             ruling @ (Ruling::Claim | Ruling::Ride) => {
-                self.tenure.batch.prepare(attempt, watermark, stamp, postings, identity);
+                self.tenure.batch.prepare(
+                    attempt,
+                    watermark,
+                    stamp,
+                    postings,
+                    identity,
+                    prepare.plan.as_deref(),
+                );
                 let prepare = self.tenure.await_prepare(stamp, Then::Prepared(attempt));
                 let mut claimant = Claimant { prepare, stamp, age: bid.age, is_funded, depth };
                 let place = self.claim(postings, &mut claimant, ruling);
@@ -235,12 +247,25 @@ impl<B: Book> Leader<'_, B> {
             Ruling::Wait | Ruling::Yield => self.vote(from, attempt, Vote::Contended),
             Ruling::Decline(slot) => {
                 let wallet = self.ledger.book.account(slot).wallet;
-                self.vote_as_of(stamp, from, attempt, Vote::Declined { wallet, at: stamp });
+                self.vote_as_of(
+                    stamp,
+                    from,
+                    attempt,
+                    Vote::Declined { wallet, at: stamp, reason: Reason::Funds },
+                );
             }
             Ruling::DeclineAt(slot, at) => {
                 self.lane.turn.counters.past_declines += 1;
                 let wallet = self.ledger.book.account(slot).wallet;
-                self.vote_as_of(at, from, attempt, Vote::Declined { wallet, at });
+                self.vote_as_of(
+                    at,
+                    from,
+                    attempt,
+                    Vote::Declined { wallet, at, reason: Reason::Funds },
+                );
+            }
+            Ruling::Forbidden(wallet, reason) => {
+                self.vote_as_of(stamp, from, attempt, Vote::Declined { wallet, at: stamp, reason });
             }
             Ruling::Overflow(slot) => {
                 let wallet = self.ledger.book.account(slot).wallet;

@@ -61,7 +61,7 @@ impl Kept {
     fn new(query: &Query) -> Self {
         match query {
             Query::Balances { wallets, how }
-                if wallets.len() == 1 && *how != Reading::Unblocked =>
+                if wallets.len() == 1 && matches!(how, Reading::Waiting | Reading::Strong) =>
             {
                 Self::Balance(wallets[0])
             }
@@ -314,7 +314,7 @@ impl<B: Book> Leader<'_, B> {
             // A scan reads every wallet, so it waits for the safe time.
             Query::Scan { .. } if at <= self.ledger.safe_time() => Err(Obstacle::Bulk),
             Query::Balances { wallets, how } if leased => {
-                Ok((at, self.balances(wallets, at, *how != Reading::Unblocked)?))
+                Ok((at, self.balances(wallets, at, *how)?))
             }
             Query::Balances { .. } => Err(Obstacle::Lease),
             Query::Lookup(_) if !leased && !self.lane.turn.keeps(Safeguard::LookupRound) => {
@@ -338,7 +338,7 @@ impl<B: Book> Leader<'_, B> {
         &mut self,
         wallets: &[WalletId],
         at: Timestamp,
-        wait: bool,
+        how: Reading,
     ) -> Result<Answer, Obstacle> {
         let mut balances = Few::default();
         for &wallet in wallets {
@@ -348,8 +348,13 @@ impl<B: Book> Leader<'_, B> {
                 Err(unknown) => return Ok(Answer::Invalid(unknown)),
             };
             match self.tenure.escrow.oldest_claim(slot) {
-                Some(stamp) if stamp <= at && wait => return Err(Obstacle::Claim(slot)),
+                Some(stamp) if stamp <= at && how != Reading::Unblocked => {
+                    return Err(Obstacle::Claim(slot));
+                }
                 Some(stamp) if stamp <= at => return Ok(Answer::Blocked(stamp)),
+                _ if how == Reading::States => {
+                    balances.extend(self.ledger.wallet_at(slot, at)?.to_words())
+                }
                 _ => balances.push(self.tenure.served.balance(&self.ledger.book, slot, at)?),
             }
         }

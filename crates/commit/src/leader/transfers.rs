@@ -4,7 +4,7 @@
 //! wallets allow is ruled by [`escrow`](super::escrow), and an attempt is the coordinator's.
 
 use meridian_model::{
-    Currency, Endpoint, Few, GroupId, Identity, Invalid, Outcome, Reason, Transfer,
+    Currency, Endpoint, Few, GroupId, Identity, Invalid, Outcome, Reason, Transfer, WalletId,
 };
 use meridian_protocol::ports::{Book, Decision, Serial, Slot};
 use meridian_protocol::wire::Answer;
@@ -49,6 +49,8 @@ pub struct Underway {
     /// Whether it is yet to be found unaffordable for the first time.
     may_hope: bool,
     pub transfer: Transfer,
+    /// Set if planning has found that it must be declined.
+    forbidden: Option<(WalletId, Reason)>,
     pub currency: Option<Currency>,
     pub postings: Few<Posting>,
     pub place: Place,
@@ -82,6 +84,7 @@ impl Underway {
             losses: 0,
             may_hope: true,
             transfer,
+            forbidden: None,
             currency: None,
             postings,
             place: Place::default(),
@@ -114,7 +117,9 @@ impl Underway {
     /// stamp, may have been sent after the missing wallet was opened.
     fn speaks_for(&self, place: usize) -> bool {
         let (_, stamp, transfer) = &self.joiners[place];
-        place < self.early_joiners && *stamp <= self.stamp && *transfer == self.transfer
+        place < self.early_joiners
+            && *stamp <= self.stamp
+            && transfer.is_same_request(&self.transfer)
     }
 
     /// One for each request that will be told so, since a late copy of any must not take effect.
@@ -186,7 +191,7 @@ impl<B: Book> Leader<'_, B> {
         };
         if let Some(decision) = decided {
             self.lane.turn.counters.replays += 1;
-            let same = decision.transfer == *transfer;
+            let same = decision.transfer.is_same_request(transfer);
             let answer = if same { Answer::Outcome(decision.outcome) } else { Answer::Conflict };
             self.answer(caller, decision.outcome.timestamp, answer);
             return None;
@@ -204,16 +209,24 @@ impl<B: Book> Leader<'_, B> {
             self.answer(caller, stamp, Answer::Again);
             return None;
         }
+        let planned;
+        let (transfer, forbidden) = if transfer.operation.is_some() {
+            planned = self.plan(caller, stamp, transfer)?;
+            (&planned.transfer, planned.decline)
+        } else {
+            (transfer, None)
+        };
         let (sharding, group) = (self.lane.turn.config.topology.sharding, self.group());
         let own_legs = transfer.legs.iter().filter(|leg| sharding.group_of(leg.wallet) == group);
-        let mut currency = transfer.currency;
-        match self.look_up(own_legs, stamp, &mut currency) {
+        let (plan, mut currency) = (transfer.plan_for(group, sharding), transfer.currency);
+        match self.look_up(own_legs, plan.as_deref(), stamp, &mut currency) {
             Ok(postings) => {
                 let underway = Underway::new(Some(caller), stamp, transfer.clone(), postings);
                 let mut underway = self.tenure.spare_transfers.boxed(underway);
                 underway.since = self.tenure.seniority.since(identity, stamp);
                 self.lane.turn.counters.ages_kept += u64::from(underway.since < stamp);
                 (underway.currency, underway.second_clock) = (currency, second_clock);
+                underway.forbidden = forbidden;
                 return Some(underway);
             }
             Err(_) if is_hasty => self.answer(caller, stamp, Answer::NeedsWitness),
@@ -276,7 +289,9 @@ impl<B: Book> Leader<'_, B> {
             return self.reply(underway, stamp, Answer::Again);
         }
         let may_hope = std::mem::take(&mut underway.may_hope);
-        match self.rule(underway.bid()) {
+        let forbidden =
+            underway.forbidden.map(|(wallet, reason)| Ruling::Forbidden(wallet, reason));
+        match forbidden.unwrap_or_else(|| self.rule(underway.bid())) {
             _ if self.tenure.lacks_disk_room && underway.second_clock.is_some() => {
                 return self.reply(underway, stamp, Answer::NeedsWitness);
             }
@@ -297,7 +312,9 @@ impl<B: Book> Leader<'_, B> {
                 self.lane.turn.counters.credits_yielded += 1;
                 return self.step_aside(underway);
             }
-            Ruling::Decline(_) | Ruling::DeclineAt(..) if !underway.is_vetted => {
+            Ruling::Decline(_) | Ruling::DeclineAt(..) | Ruling::Forbidden(..)
+                if !underway.is_vetted =>
+            {
                 underway.may_hope = may_hope;
                 return self.begin_vetting(underway);
             }
@@ -306,10 +323,13 @@ impl<B: Book> Leader<'_, B> {
                 self.tenure.hopes.push((identity, *debit.expect("the ruling names one")));
                 self.lane.turn.batching.decline_waits();
             }
-            Ruling::Decline(slot) => self.decline(&underway, slot, stamp),
+            Ruling::Decline(slot) => self.decline(&underway, self.short_at(slot, stamp)),
+            Ruling::Forbidden(wallet, reason) => {
+                self.decline(&underway, Outcome::declined(stamp, wallet, reason))
+            }
             Ruling::DeclineAt(slot, at) => {
                 self.lane.turn.counters.past_declines += 1;
-                self.decline(&underway, slot, at);
+                self.decline(&underway, self.short_at(slot, at));
             }
             Ruling::Overflow(slot) => {
                 let wallet = self.ledger.book.account(slot).wallet;
@@ -328,9 +348,11 @@ impl<B: Book> Leader<'_, B> {
         records.iter().for_each(|record| self.tenure.attach(record));
     }
 
-    fn decline(&mut self, underway: &Underway, slot: Slot, timestamp: Timestamp) {
-        let outcome =
-            Outcome::declined(timestamp, self.ledger.book.account(slot).wallet, Reason::Funds);
+    fn short_at(&self, slot: Slot, timestamp: Timestamp) -> Outcome {
+        Outcome::declined(timestamp, self.ledger.book.account(slot).wallet, Reason::Funds)
+    }
+
+    fn decline(&mut self, underway: &Underway, outcome: Outcome) {
         let (transfer, attempt) = (underway.transfer.clone(), self.next_serial());
         let decision = Decision { transfer, outcome, attempt };
         self.tenure
@@ -341,9 +363,9 @@ impl<B: Book> Leader<'_, B> {
     /// would wait for the lane's linger anyway, so until then its transfer hopes for that money.
     /// Returns whether any has come.
     pub(super) fn review_hopes(&mut self) -> bool {
-        let (escrow, book) = (&self.tenure.escrow, &self.ledger.book);
+        let (escrow, book, floor) = (&self.tenure.escrow, &self.ledger.book, self.tenure.floor);
         let met: Vec<_> =
-            self.tenure.hopes.extract_if(.., |it| !escrow.is_short(book, it.1)).collect();
+            self.tenure.hopes.extract_if(.., |it| !escrow.is_short(book, it.1, floor)).collect();
         self.lane.turn.counters.hopes_met += met.len() as u64;
         met.iter().for_each(|&(identity, _)| self.stop_hoping(identity));
         !met.is_empty()

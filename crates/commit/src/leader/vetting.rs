@@ -3,7 +3,7 @@
 //! A payer can be found short before the other groups have looked at their wallets. So the owner's leader
 //! first has those *vet* them: each must be open at the request's stamp, and hold the right currency.
 //!
-//! An opening is never undone and terms never change. So any replica may say yes, with no lease and no
+//! An opening is never undone and a currency never changes. So any replica may say yes, with no lease and no
 //! entry in its log. Only a leader says no, as it does to a Prepare. `models/decline.pml` has the argument.
 
 use meridian_links::Sent;
@@ -39,8 +39,14 @@ impl Asked {
         let (sharding, group) = (lane.turn.config.topology.sharding, self.group);
         let legs = underway.transfer.legs.iter().filter(|it| sharding.group_of(it.wallet) == group);
         let currency = underway.currency.expect("the owner's own leg has set it");
-        let vet =
-            Vet { owner, id, stamp: underway.stamp, currency, legs: Few::from_iter(legs.copied()) };
+        let vet = Vet {
+            owner,
+            id,
+            stamp: underway.stamp,
+            currency,
+            legs: Few::from_iter(legs.copied()),
+            plan: underway.transfer.plan_for(group, sharding),
+        };
         // A near leader has its transfers' Prepares to answer anyway, so we hear soonest if it is gone.
         let has_near_leader =
             lane.peers.routes.leader(group).is_some_and(|it| lane.turn.is_in_our_region(it.node));
@@ -55,8 +61,10 @@ impl Asked {
 
 impl<B: Book> Ledger<B> {
     pub fn passes(&self, vet: &Vet) -> bool {
-        let mut found = vet.legs.iter().map(|leg| self.find_at(leg.wallet, vet.stamp));
-        found.all(|it| it.is_ok_and(|(_, account)| account.terms.currency == vet.currency))
+        let currency =
+            |at: usize| vet.plan.as_ref().map_or(vet.currency, |it| it.steps[at].currency);
+        let mut found = vet.legs.iter().map(|leg| self.find_at(leg.wallet, vet.stamp)).enumerate();
+        found.all(|(at, it)| it.is_ok_and(|(_, account)| account.terms.currency == currency(at)))
     }
 }
 
@@ -91,7 +99,12 @@ impl<B: Book> Leader<'_, B> {
 
     /// As the leader of another group.
     pub(super) fn vet(&mut self, from: Endpoint, vet: &Vet) {
-        let finding = match self.look_up(vet.legs.iter(), vet.stamp, &mut Some(vet.currency)) {
+        let finding = match self.look_up(
+            vet.legs.iter(),
+            vet.plan.as_deref(),
+            vet.stamp,
+            &mut Some(vet.currency),
+        ) {
             Ok(_) => Finding::Valid,
             Err(Unfit::NotYet) => Finding::Busy,
             // Committing the stamp proves that no newer leader has opened the wallet.

@@ -3,11 +3,11 @@
 //! Neither is a panic. A committed entry is applied again at every start, on every replica, so a
 //! panic would keep those nodes down for good, with all their other groups.
 
-use meridian_model::Leg;
 use meridian_model::packing::Unpacker;
-use meridian_protocol::ports::{Account, Rule};
+use meridian_model::{Leg, WalletState};
+use meridian_protocol::ports::Rule;
 
-use crate::money::{self, Fit, Undecided, funds_of};
+use crate::money::{self, Fit, Funds, Undecided};
 
 /// Why this replica cannot be trusted. Its peers may be sound, so it is replaced from them.
 pub type Flaw = &'static str;
@@ -24,12 +24,12 @@ pub(super) fn require(is_true: bool, otherwise: Flaw) -> Result<(), Flaw> {
 pub(super) fn broken_by_posting(
     balance: i64,
     change: i64,
-    account: impl Fn() -> Account,
+    wallet: impl Fn() -> WalletState,
 ) -> Option<Rule> {
     if money::fits_any_terms(balance, change) {
         return None;
     }
-    match funds_of(account(), Undecided::default()).fit(change) {
+    match Funds::of(wallet(), Undecided::default()).fit(change) {
         Fit::Fits => None,
         Fit::Overflows | Fit::MayOverflow => Some(Rule::NoOverflow),
         Fit::Short | Fit::Undecided { .. } => Some(Rule::NoOverdraft),
@@ -63,19 +63,22 @@ impl<'a> Legs<'a> {
     }
 
     #[inline(always)]
-    pub fn sum_to_zero(mut self) -> bool {
+    pub fn sum_to_zero(&mut self) -> bool {
         while self.next().is_some() {}
         self.sum == 0
+    }
+
+    #[inline(always)]
+    pub fn rest(&self) -> Unpacker<'a> {
+        self.input
     }
 }
 
 #[test]
 fn a_posting_may_reach_either_limit_and_not_pass_it() {
-    use meridian_model::{Currency, Terms};
-    let terms = Terms { currency: Currency(*b"EUR"), opening_balance: 0, overdraft_limit: 5 };
-    let account =
-        |balance| Account { wallet: 1, terms, opened_at: meridian_time::Timestamp::ZERO, balance };
-    let broken = |balance, change| broken_by_posting(balance, change, || account(balance));
+    let (currency, status) = (meridian_model::Currency(*b"EUR"), Default::default());
+    let wallet = |posted| WalletState { currency, posted, held: 0, overdraft_limit: 5, status };
+    let broken = |balance, change| broken_by_posting(balance, change, || wallet(balance));
     assert_eq!([broken(1, -6), broken(1, -7)], [None, Some(Rule::NoOverdraft)]);
     assert_eq!([broken(1, i64::MAX - 1), broken(1, i64::MAX)], [None, Some(Rule::NoOverflow)]);
     assert_eq!(broken(-9, 1), None, "an overdrawn wallet may be paid");

@@ -9,11 +9,13 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_model::{Position, Terms, WalletId, scatter};
-use meridian_protocol::ports::{Account, Book, PackedDecision, Slot, hash_words, posting_digest};
+use meridian_protocol::ports::{
+    Account, Book, PackedDecision, Slot, TallyKey, hash_words, posting_digest, tally_digest,
+};
 use meridian_time::Timestamp;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Flaw, Ledger, Posting, Prepared, State};
+use super::{Flaw, Ledger, Posting, Prepared, State, tallies_of};
 
 /// So many wallets are read in one step, in about 0.15 ms. With fewer there would be so many sums
 /// that a posting would miss the cache for its own.
@@ -71,7 +73,7 @@ impl Digests {
         position: Position,
         posting: Posting,
     ) {
-        let Posting { slot, change } = posting;
+        let Posting { slot, change, .. } = posting;
         let moved = i128::from(balance.wrapping_add(change)) - i128::from(balance);
         self.add(slot, (moved as u128).wrapping_mul(weight(slot, wallet).into()));
         self.history = self.history.wrapping_add(posting_digest(slot, position, change));
@@ -80,6 +82,10 @@ impl Digests {
     #[inline(always)]
     pub(super) fn decide(&mut self, decision: &PackedDecision) {
         self.history = self.history.wrapping_add(decision.digest());
+    }
+
+    pub(super) fn tally(&mut self, key: TallyKey, amount: i64) {
+        self.history = self.history.wrapping_add(tally_digest(key, amount));
     }
 
     #[inline(always)]
@@ -152,14 +158,17 @@ impl<B: Book> Ledger<B> {
             let head = [open, number, stamp, attempt.owner.into(), serial.term, serial.sequence];
             open = xxh3_64_with_seed(body.packed(), hash_words(head));
             let &Some(timestamp) = committed else { continue };
-            let (identity, content) = body.unpack(|identity, Posting { slot, change }| {
+            let (identity, content) = body.unpack(|identity, Posting { slot, change, .. }| {
                 let weight = weight(slot, self.book.account(slot).wallet);
                 balances = balances.wrapping_sub(weight.wrapping_mul(change as u64));
                 let position = Position { timestamp, identity };
                 history = history.wrapping_sub(posting_digest(slot, position, change));
             });
+            let position = Position { timestamp, identity };
+            for (key, amount) in tallies_of(&self.book, position, content) {
+                history = history.wrapping_sub(tally_digest(key, amount));
+            }
             if attempt.owner == self.group {
-                let position = Position { timestamp, identity };
                 let decision = PackedDecision::confirmed(position, serial, content);
                 history = history.wrapping_sub(decision.digest());
             }

@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 
 use borsh::BorshDeserialize;
 use meridian_model::packing::{Unpacker, put_signed, put_sized, put_unsigned};
-use meridian_model::{Identity, Transfer, prefetch_end};
+use meridian_model::{Identity, Plan, Transfer, prefetch_end};
 use meridian_protocol::ports::Serial;
 use meridian_protocol::sizes::{ENTRY_BYTES_FULL, ENTRY_BYTES_MAX};
 use meridian_protocol::wire::{self, AttemptId};
@@ -159,6 +159,7 @@ impl Draft {
         stamp: Timestamp,
         postings: &[Posting],
         identity: Identity,
+        plan: Option<&Plan>,
     ) {
         self.make_room();
         let (Self { bytes, latest, .. }, mut serial) = (&mut *self, attempt.serial);
@@ -174,7 +175,7 @@ impl Draft {
             put_step(bytes, &mut serial.sequence, watermark.sequence);
         }
         put_step(bytes, &mut latest.stamp, stamp.as_nanos() as u64);
-        put_sized(&mut self.bytes, |out| body::pack(out, postings, identity));
+        put_sized(&mut self.bytes, |out| body::pack_with_plan(out, postings, identity, plan));
     }
 
     #[inline]
@@ -317,7 +318,7 @@ fn numbers_come_back_on_both_sides_of_a_short_step() {
         let attempt = AttemptId { owner: rarely(16) as u32, serial };
         let (watermark, at) = (Serial { term: rarely(24), sequence: rarely(32) }, Timestamp::MAX);
         draft.begin(serial, at, &[], &transfer);
-        draft.prepare(attempt, watermark, at, &[], transfer.identity);
+        draft.prepare(attempt, watermark, at, &[], transfer.identity, None);
         draft.commit(number, at);
         written.push((attempt, watermark));
     }

@@ -13,16 +13,18 @@ mod checks;
 mod digest;
 mod entry;
 mod pairs;
+mod posting;
 mod reads;
 mod record;
 mod rejections;
 mod rides;
 mod ring;
+mod tallies;
 mod visitors;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridian_model::{GroupId, Leg, Position, Sharding};
-use meridian_protocol::ports::{Account, Book, Breach, PackedDecision, Rule, Serial};
+use meridian_model::{GroupId, Sharding};
+use meridian_protocol::ports::{Book, Breach, Serial};
 use meridian_protocol::wire::AttemptId;
 use meridian_time::{Span, Timestamp};
 
@@ -30,7 +32,7 @@ use agreement::Agreement;
 pub use agreement::AgreementRecord;
 pub use body::{Body, Posting};
 pub use checks::Flaw;
-use checks::{Legs, require};
+use checks::require;
 use digest::Digests;
 pub use digest::check_saved_history;
 pub use entry::Draft;
@@ -38,6 +40,7 @@ pub use entry::Draft;
 pub use entry::decode_all;
 use entry::{Item, Items};
 pub use pairs::{Baseline, Second, second_at_or_above, second_at_or_below, timestamp_of};
+pub use posting::tallies_of;
 pub use record::{PrepareNumber, Record};
 use rejections::Rejections;
 use rides::Rides;
@@ -263,46 +266,6 @@ impl<B: Book> Ledger<B> {
     pub fn post(&mut self, number: PrepareNumber, timestamp: Timestamp) {
         let posted = self.try_post(number, timestamp);
         self.note(posted);
-    }
-
-    fn try_post(&mut self, number: PrepareNumber, timestamp: Timestamp) -> Result<(), Flaw> {
-        let prepared = self.state.prepared.get_mut(number).ok_or(NOT_OPEN)?;
-        let attempt = prepared.attempt;
-        if let Some(earlier) = prepared.committed.replace(timestamp) {
-            return require(earlier == timestamp, "an attempt commits at two timestamps");
-        }
-        require(timestamp >= prepared.stamp, "an attempt commits below its Prepare")?;
-        let (book, digests) = (&mut self.book, &mut self.state.digests);
-        let mut are_open = true;
-        let (identity, content) = prepared.body.unpack(|_, it| are_open &= digests.has(it.slot));
-        require(are_open, "its log posts to a wallet that it never opened")?;
-        let (position, mut broken) = (Position { timestamp, identity }, None);
-        let mut legs = (attempt.owner == self.group).then(|| Legs::of(content));
-        prepared.body.for_each_posting(|posting @ Posting { slot, change }| {
-            let Account { wallet, balance, .. } = book.account(slot);
-            let account = || book.account(slot);
-            let is_stray = legs.as_mut().is_some_and(|legs| !legs.skip_to(Leg { wallet, change }));
-            let rule = is_stray.then_some(Rule::BalancedLegs);
-            if let Some(rule) = rule.or(checks::broken_by_posting(balance, change, account)) {
-                broken.get_or_insert((rule, wallet, slot));
-            }
-            digests.post(wallet, balance, position, posting);
-            book.post(slot, position, change);
-        });
-        if let Some(legs) = legs {
-            if !legs.sum_to_zero() {
-                broken.get_or_insert((Rule::BalancedLegs, identity.owner, 0));
-            }
-            let decision = PackedDecision::confirmed(position, attempt.serial, content);
-            digests.decide(&decision);
-            book.decide_packed(&decision);
-        }
-        if let Some((rule, wallet, slot)) = broken.filter(|_| self.state.breach.is_none()) {
-            // A wrong balance in this book would look the same, and is this replica's fault alone.
-            digests.check_segment(book, digest::segment_of(slot))?;
-            self.state.breach = Some(Breach { rule, wallet, timestamp });
-        }
-        self.state.decided(self.group, number, Some(timestamp))
     }
 
     /// The newest timestamp whose snapshot this replica holds whole, and which can never change.

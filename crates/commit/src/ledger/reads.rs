@@ -2,7 +2,7 @@
 
 use meridian_model::{Few, Found, Identity, Invalid, Page, Rows, Scan, WalletBalance, WalletId};
 use meridian_protocol::ports::{Account, Book, JournalPage, Slot, Unreadable};
-use meridian_protocol::wire::Answer;
+use meridian_protocol::wire::{Answer, Reading};
 use meridian_time::Timestamp;
 
 use super::Ledger;
@@ -17,10 +17,18 @@ impl<B: Book> Ledger<B> {
             .ok_or(Invalid::UnknownWallet { wallet })
     }
 
-    pub fn balances(&self, wallets: &[WalletId], at: Timestamp) -> Result<Answer, Unreadable> {
+    pub fn balances(
+        &self,
+        wallets: &[WalletId],
+        at: Timestamp,
+        how: Reading,
+    ) -> Result<Answer, Unreadable> {
         let mut balances = Few::default();
         for &wallet in wallets {
             match self.find_at(wallet, at) {
+                Ok((slot, _)) if how == Reading::States => {
+                    balances.extend(self.wallet_at(slot, at)?.to_words())
+                }
                 Ok((slot, _)) => balances.push(self.book.balance_at(slot, at)?),
                 Err(unknown) => return Ok(Answer::Invalid(unknown)),
             }
@@ -68,7 +76,10 @@ impl<B: Book> Ledger<B> {
                 let next = full_at.map(|after| Scan::Journal { after });
                 Page { rows: Rows::Journal(rows), next }
             }
-            Scan::Holds { .. } => Page { rows: Rows::Holds(vec![]), next: None },
+            Scan::Holds { wallet, after } => match self.find_at(wallet, at) {
+                Ok((slot, _)) => self.open_holds(slot, after, at, limit as usize)?,
+                Err(unknown) => return Ok(Answer::Invalid(unknown)),
+            },
             Scan::Statement { wallet, after } => {
                 let slot = match self.find_at(wallet, at) {
                     Ok((slot, _)) => slot,

@@ -209,8 +209,11 @@ impl<B: Book> Group<B> {
 
     #[inline]
     fn read_safe(&mut self, lane: &mut Lane, at: Timestamp, query: &Query) -> Option<Answer> {
-        let (None, Query::Balances { wallets, .. }) = (&self.tenure, query) else { return None };
-        let answer = self.safe_at(at).filter(|_| !query.is_strong())?.balances(wallets, at).ok()?;
+        let (None, &Query::Balances { ref wallets, how }) = (&self.tenure, query) else {
+            return None;
+        };
+        let answer =
+            self.safe_at(at).filter(|_| !query.is_strong())?.balances(wallets, at, how).ok()?;
         lane.turn.counters.reads_from_followers += 1;
         Some(answer)
     }

@@ -1,4 +1,4 @@
-//! The digest of a book's history: the wrapping sum of a hash for each posting and each decision.
+//! The digest of a book's history: the wrapping sum of a hash for each posting, decision and tally.
 //!
 //! A sum does not depend on order or grouping. So the ledger can keep it as it writes, a store can
 //! work it out again from the rows that it saves, and replicas whose runs differ still agree.

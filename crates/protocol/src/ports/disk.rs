@@ -16,7 +16,7 @@ use meridian_model::{
 use meridian_time::Timestamp;
 pub use raft::eraftpb::Entry;
 
-use super::Incarnations;
+use super::{Amendments, Incarnations, TallyKey, TallyRange};
 
 /// A wallet's number within its group: 0, 1, 2... in the order of opening. All replicas agree on
 /// it, so log records name slots and only leaders pay for looking a wallet up.
@@ -25,6 +25,7 @@ pub type Slot = u32;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Account {
     pub wallet: WalletId,
+    /// As it was opened: see [`Book::amendments`].
     pub terms: Terms,
     pub opened_at: Timestamp,
     /// The opening balance plus every posting so far, whatever its timestamp.
@@ -91,7 +92,14 @@ impl<'a> PackedDecision<'a> {
 #[derive(Clone, Copy, Debug)]
 pub enum Read<'a> {
     Decision(Identity),
+    /// The decisions of an operation and of its original, and what has been drawn from that.
+    Draw {
+        identity: Identity,
+        original: Identity,
+    },
     Balances(&'a [WalletId], Timestamp),
+    /// The same with what is held, and the terms.
+    States(&'a [WalletId], Timestamp),
     /// So many rows at this timestamp.
     Page(Scan, Timestamp, u32),
 }
@@ -198,6 +206,21 @@ pub trait Book {
         limit: usize,
     ) -> Result<Vec<StatementLine>, Unreadable>;
 
+    /// For a commit at `timestamp`, which has just posted to this book. The amount is not zero.
+    fn add_to_tally(&mut self, key: TallyKey, amount: i64, timestamp: Timestamp);
+    /// The first `limit` in the range, in order. It must have none whose amounts have cancelled out.
+    fn tallies(&self, range: &TallyRange, limit: usize)
+    -> Result<Vec<(TallyKey, i64)>, Unreadable>;
+    /// The wrapping sum of any range, however long.
+    fn tally_sum(&self, range: &TallyRange) -> Result<i64, Unreadable>;
+    /// What every commit so far, whatever its timestamp, leaves reserved of the wallet until `at` or
+    /// longer. It needs no disk, and is right from [`Book::held_horizon`] on.
+    fn held(&self, slot: Slot, at: Timestamp) -> i64;
+    /// No later than the book's newest commit.
+    fn held_horizon(&self) -> Timestamp;
+    /// Of every commit so far. It needs no disk.
+    fn amendments(&self, slot: Slot) -> Amendments;
+
     /// Called once for an identity.
     fn decide_packed(&mut self, decision: &PackedDecision);
     fn decide(&mut self, decision: &Decision) {
@@ -221,7 +244,7 @@ pub trait Book {
     /// The `state` of the newest durable checkpoint. It is asked at every tick, which lets a book
     /// that rests give up memory and files that the background has replaced.
     fn saved(&self) -> Option<Arc<[u8]>>;
-    /// The [digest](super::posting_digest) of the postings and decisions in the checkpoint that
+    /// The [digest](super::posting_digest) of the postings, decisions and tallies in the checkpoint that
     /// [`Book::saved`] last returned, worked out from the rows that were written.
     fn saved_history(&self) -> u64;
     /// What a copy of that checkpoint takes on disk.

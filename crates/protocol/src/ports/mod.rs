@@ -12,6 +12,8 @@ mod digest;
 mod disk;
 mod incarnations;
 mod status;
+mod tally;
+mod tally_index;
 mod tokens;
 
 use std::sync::Arc;
@@ -25,6 +27,8 @@ pub use digest::{hash_words, posting_digest};
 pub use disk::*;
 pub use incarnations::*;
 pub use status::*;
+pub use tally::*;
+pub use tally_index::*;
 pub use tokens::*;
 
 /// Chosen by the driver to match a reply with its request. Each request gets exactly one reply.

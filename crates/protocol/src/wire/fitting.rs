@@ -4,8 +4,8 @@
 //! differently, or have bad memory. So what does not fit is dropped as it arrives, like a lost frame.
 
 use meridian_model::{
-    GroupId, LEGS_MAX, Leg, OPEN_WALLETS_MAX, READ_WALLETS_MAX, REFERENCE_BYTES_MAX, Scan,
-    Sharding, Transfer, WalletId,
+    Action, GroupId, Identity, LEGS_MAX, Leg, OPEN_WALLETS_MAX, Operation, Plan, READ_WALLETS_MAX,
+    REFERENCE_BYTES_MAX, Scan, Sharding, Transfer, WalletId,
 };
 use meridian_time::Timestamp;
 
@@ -54,10 +54,18 @@ impl Recipient {
             LedgerMessage::Ask { stamp, ref query, .. } => {
                 stamp <= TIMESTAMP_MAX && self.answers(query)
             }
-            LedgerMessage::Prepare(Prepare { attempt, identity, stamp, ref legs, .. }) => {
+            LedgerMessage::Prepare(Prepare {
+                attempt,
+                identity,
+                stamp,
+                ref legs,
+                ref plan,
+                ..
+            }) => {
                 self.is_guest(attempt, identity.owner)
                     && is_stamp(stamp)
                     && are_in_form(legs)
+                    && plan.as_ref().is_none_or(|plan| goes_with(plan, legs))
                     && legs.iter().all(|leg| self.holds(leg.wallet))
             }
             LedgerMessage::Fence { attempt, trace } => {
@@ -79,6 +87,7 @@ impl Recipient {
                 self.is_other(vet.owner)
                     && is_stamp(vet.stamp)
                     && are_in_form(&vet.legs)
+                    && vet.plan.as_ref().is_none_or(|plan| goes_with(plan, &vet.legs))
                     && vet.legs.iter().all(|leg| self.holds(leg.wallet))
             }
             LedgerMessage::Vetted { participant, .. } => self.is_other(participant),
@@ -142,9 +151,35 @@ fn are_in_form(legs: &[Leg]) -> bool {
         && legs.iter().all(|leg| leg.change != i64::MIN)
 }
 
-/// Whether [`Transfer::new`] could have made it.
+/// Whether an owner could have planned this for another group's legs.
+fn goes_with(plan: &Plan, legs: &[Leg]) -> bool {
+    let suits = |leg: &Leg, action| match action {
+        Action::Post | Action::PostPrivileged => true,
+        Action::Reserve(1..) | Action::Expect => leg.change == 0 && plan.hold.is_some(),
+        Action::Release(amount @ 0..) => (-amount..=0).contains(&leg.change) && plan.hold.is_some(),
+        Action::Reserve(_) | Action::Release(_) | Action::Amend(_) => false,
+    };
+    plan.steps.len() == legs.len()
+        && plan
+            .steps
+            .iter()
+            .zip(legs)
+            .all(|(step, leg)| step.wallet == leg.wallet && suits(leg, step.action))
+}
+
+#[cold]
+fn is_canonical(transfer: &Transfer, operation: &Operation) -> bool {
+    let (Identity { owner, id }, reference) = (transfer.identity, transfer.reference.clone());
+    Transfer::of_kind(id, Some(owner), operation.kind.clone(), operation.deadline, reference)
+        .is_ok_and(|made| made == *transfer)
+}
+
+/// Whether [`Transfer::new`] or [`Transfer::of_kind`] could have made it.
 #[inline]
-fn is_whole(Transfer { identity, legs, reference, .. }: &Transfer) -> bool {
+fn is_whole(transfer @ Transfer { identity, legs, reference, .. }: &Transfer) -> bool {
+    if let Some(operation) = &transfer.operation {
+        return is_canonical(transfer, operation);
+    }
     are_in_form(legs)
         && reference.len() <= REFERENCE_BYTES_MAX
         && legs.iter().map(|leg| i128::from(leg.change)).sum::<i128>() == 0

@@ -11,8 +11,8 @@ mod replication;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_model::{
-    Currency, Few, Found, GroupId, Identity, Invalid, Leg, NodeId, Outcome, Page, Scan, Terms,
-    Transfer, WalletId,
+    Currency, Few, Found, GroupId, Identity, Invalid, Leg, NodeId, Outcome, Page, Plan, Reason,
+    Scan, Terms, Transfer, WalletId,
 };
 use meridian_time::{Interval, Monotonic, Span, Timestamp};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -378,6 +378,8 @@ pub struct Vet {
     pub stamp: Timestamp,
     pub currency: Currency,
     pub legs: Few<Leg>,
+    /// For an operation: a step for each of those legs, whose currency counts instead.
+    pub plan: Option<Box<Plan>>,
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -500,6 +502,8 @@ pub struct Prepare {
     pub is_trial: bool,
     /// The participant's legs only.
     pub legs: Few<Leg>,
+    /// For an operation: a step for each of those legs, whose currency counts instead.
+    pub plan: Option<Box<Plan>>,
 }
 
 /// What an attempt has left in a participant's history, if it committed.
@@ -549,6 +553,7 @@ pub enum Vote {
     Declined {
         wallet: WalletId,
         at: Timestamp,
+        reason: Reason,
     },
     Invalid(Invalid),
     /// [`Self::Prepared`] for a successor, which counts no other: the Prepare is the one in its [`Trace`].

@@ -87,7 +87,9 @@ fn put_for_ledger(out: &mut Vec<u8>, group: GroupId, message: &LedgerMessage) ->
             put!(out, how as u8, count(wallets));
             wallets.iter().for_each(|wallet| put!(out, wallet));
         }
-        LedgerMessage::Prepare(ref prepare) => put_prepare(out, group, prepare),
+        LedgerMessage::Prepare(ref prepare) if prepare.plan.is_none() => {
+            put_prepare(out, group, prepare)
+        }
         LedgerMessage::Vote { serial, participant, vote: Vote::Prepared(stamp) } => {
             put!(out, PREPARED, group, stamp.as_nanos(), participant, serial.term, serial.sequence);
         }
@@ -118,6 +120,7 @@ fn put_prepare(out: &mut Vec<u8>, group: GroupId, prepare: &Prepare) {
         is_backed,
         is_trial,
         legs,
+        plan: _,
     } = prepare;
     let (AttemptId { owner, serial }, Currency([a, b, c])) = (attempt, currency);
     put!(out, PREPARE, group, stamp.as_nanos(), owner, serial.term, serial.sequence);
@@ -249,6 +252,7 @@ fn take_prepare(input: &mut Unpacker, stamp: Timestamp) -> Option<Prepare> {
         is_backed,
         is_trial,
         legs: take_list(input, |it| Some(Leg { wallet: take!(it, u64), change: take!(it, i64) }))?,
+        plan: None,
     })
 }
 

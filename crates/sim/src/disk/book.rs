@@ -5,8 +5,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use meridian_engine::{
-    Account, Book, Damage, Decision, JournalPage, PackedDecision, PagingIn, Read, Slot, Unreadable,
-    posting_digest,
+    Account, Amendments, Book, Damage, Decision, JournalPage, PackedDecision, PagingIn, Read, Slot,
+    TallyIndex, TallyKey, TallyRange, Unreadable, posting_digest, tally_digest,
 };
 use meridian_model::packing::Unpacker;
 use meridian_model::{Identity, Outcome, Position, StatementLine, Terms, Total, WalletId, scatter};
@@ -22,9 +22,18 @@ pub struct Contents {
     /// Indexed by slot.
     pub postings: Vec<BTreeMap<Position, i64>>,
     pub decisions: BTreeMap<Identity, Arc<Decision>>,
+    pub tallies: BTreeMap<TallyKey, i64>,
     slots: FxHashMap<WalletId, Slot>,
     /// Of each slot's postings, kept apart from its balance, which a fault may change.
     sums: Vec<i64>,
+}
+
+impl Contents {
+    fn index(&self) -> TallyIndex {
+        let mut index = TallyIndex::default();
+        self.tallies.iter().for_each(|(&key, &amount)| index.restore(key, amount));
+        index
+    }
 }
 
 pub struct Checkpoint {
@@ -35,6 +44,7 @@ pub struct Checkpoint {
 #[derive(Default)]
 struct Pages {
     live: Contents,
+    index: TallyIndex,
     saving: Option<Arc<Checkpoint>>,
     /// Whether the world has been asked to finish `saving`.
     scheduled: bool,
@@ -66,8 +76,9 @@ impl MemoryBook {
             let pages = self.0.lock();
             (pages.saved.clone(), pages.rot, pages.has_rotten_file, pages.quarantined)
         };
-        let live = saved.as_ref().map(|it| it.contents.clone()).unwrap_or_default();
+        let live: Contents = saved.as_ref().map(|it| it.contents.clone()).unwrap_or_default();
         Self(Arc::new(Mutex::new(Pages {
+            index: live.index(),
             live,
             saved,
             rot,
@@ -84,8 +95,13 @@ impl MemoryBook {
             let pages = self.0.lock();
             (pages.saving.clone()?, pages.rot)
         };
-        let pages =
-            Pages { live: saved.contents.clone(), saved: Some(saved), rot, ..Pages::default() };
+        let pages = Pages {
+            index: saved.contents.index(),
+            live: saved.contents.clone(),
+            saved: Some(saved),
+            rot,
+            ..Pages::default()
+        };
         Some(Self(Arc::new(Mutex::new(pages))))
     }
 
@@ -319,6 +335,46 @@ impl Book for MemoryBook {
         Ok(lines.filter(|line| line.position > after).take(limit).collect())
     }
 
+    fn add_to_tally(&mut self, key: TallyKey, amount: i64, timestamp: Timestamp) {
+        assert_ne!(amount, 0, "nothing is added to {key:?}");
+        let pages = &mut *self.0.lock();
+        let sum = pages.live.tallies.entry(key).or_default();
+        *sum = sum.wrapping_add(amount);
+        pages.index.add(key, amount, timestamp);
+    }
+
+    fn tallies(
+        &self,
+        range: &TallyRange,
+        limit: usize,
+    ) -> Result<Vec<(TallyKey, i64)>, Unreadable> {
+        self.read_history()?;
+        let contents = self.contents();
+        Ok(contents
+            .tallies
+            .range(range.keys.clone())
+            .take(limit)
+            .map(|it| (*it.0, *it.1))
+            .collect())
+    }
+
+    fn tally_sum(&self, range: &TallyRange) -> Result<i64, Unreadable> {
+        Ok(self.tallies(range, usize::MAX)?.iter().map(|it| it.1).fold(0, i64::wrapping_add))
+    }
+
+    fn held(&self, slot: Slot, at: Timestamp) -> i64 {
+        assert!(at >= self.held_horizon(), "what was held at {at} may have been forgotten");
+        self.0.lock().index.held(slot, at)
+    }
+
+    fn held_horizon(&self) -> Timestamp {
+        self.0.lock().index.horizon()
+    }
+
+    fn amendments(&self, slot: Slot) -> Amendments {
+        self.0.lock().index.amendments(slot)
+    }
+
     fn decide_packed(&mut self, packed: &PackedDecision) {
         let PackedDecision { position, verdict, reason, attempt, content } = *packed;
         let transfer = Unpacker(content).transfer(position.identity).expect("it is well formed");
@@ -386,13 +442,14 @@ impl Book for MemoryBook {
 
     fn saved_history(&self) -> u64 {
         let Some(saved) = self.0.lock().saved.clone() else { return 0 };
-        let Contents { postings, decisions, .. } = &saved.contents;
+        let Contents { postings, decisions, tallies, .. } = &saved.contents;
         let postings = (0..).zip(postings).flat_map(|(slot, postings)| {
             postings.iter().map(move |(&at, &change)| posting_digest(slot, at, change))
         });
         let mut content = vec![];
         let decisions = decisions.values().map(|decision| decision.pack(&mut content).digest());
-        postings.chain(decisions).fold(0, u64::wrapping_add)
+        let tallies = tallies.iter().map(|(&key, &amount)| tally_digest(key, amount));
+        postings.chain(decisions).chain(tallies).fold(0, u64::wrapping_add)
     }
 }
 

@@ -6,8 +6,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use meridian_engine::{
-    Account, Book, CopyProgress, Damage, Decision, Disk, Entry, JournalPage, PackedDecision,
-    PagingIn, Read, Slot, Unreadable,
+    Account, Amendments, Book, CopyProgress, Damage, Decision, Disk, Entry, JournalPage,
+    PackedDecision, PagingIn, Read, Slot, TallyKey, TallyRange, Unreadable,
 };
 use meridian_model::{GroupId, Identity, Position, StatementLine, Terms, Total, WalletId};
 use meridian_time::Timestamp;
@@ -148,6 +148,36 @@ impl Book for NodeBook {
         limit: usize,
     ) -> Result<Vec<StatementLine>, Unreadable> {
         self.read("the statement", |it| it.statement(slot, after, until, limit))
+    }
+
+    fn add_to_tally(&mut self, key: TallyKey, amount: i64, timestamp: Timestamp) {
+        self.write(|it| it.add_to_tally(key, amount, timestamp));
+    }
+
+    fn tallies(
+        &self,
+        range: &TallyRange,
+        limit: usize,
+    ) -> Result<Vec<(TallyKey, i64)>, Unreadable> {
+        self.read("the tallies", |it| it.tallies(range, limit))
+    }
+
+    fn tally_sum(&self, range: &TallyRange) -> Result<i64, Unreadable> {
+        self.read("the sum of tallies", |it| it.tally_sum(range))
+    }
+
+    fn held(&self, slot: Slot, at: Timestamp) -> i64 {
+        self.ask("so much held:", |it| it.held(slot, at))
+    }
+
+    /// After a start, the store's is later than the model's.
+    fn held_horizon(&self) -> Timestamp {
+        let real = self.real().map_or(Timestamp::ZERO, |it| it.book.held_horizon());
+        real.max(self.model.held_horizon())
+    }
+
+    fn amendments(&self, slot: Slot) -> Amendments {
+        self.ask("the amendments", |it| it.amendments(slot))
     }
 
     fn decide_packed(&mut self, decision: &PackedDecision) {

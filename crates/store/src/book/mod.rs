@@ -19,14 +19,15 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use meridian_engine::{
-    Account, Damage, Decision, JournalPage, PackedDecision, PagingIn, Read, Slot, Unreadable,
+    Account, Amendments, Damage, Decision, JournalPage, PackedDecision, PagingIn, Read, Slot,
+    TallyIndex, TallyKey, TallyRange, Unreadable,
 };
 use meridian_model::{Identity, OPEN_WALLETS_MAX, Position, StatementLine, Terms, Total, WalletId};
 use meridian_time::Timestamp;
 
 use crate::cache::Patience::Wait;
 use crate::codec::{self, Opening};
-use crate::memory::{Guide, Memtable, Visitor, Wallets};
+use crate::memory::{Guide, Memtable, Tallies, Visitor, Wallets};
 use crate::runs::Bookmarks;
 pub(crate) use firsts::{Encoded, Firsts};
 pub(crate) use scrub::{SCRUB_BYTES_PER_SECOND, Scrub};
@@ -51,11 +52,16 @@ impl Past {
         let newest = edition.archive.newest();
         Self { frozen, edition, bookmarks: Bookmarks::default(), newest }
     }
+
+    fn memtables<'a>(&'a self, active: &'a Memtable) -> impl Iterator<Item = &'a Memtable> {
+        self.frozen.iter().map(|(frozen, _)| &**frozen).chain([active])
+    }
 }
 
 /// It is `Send` but not `Sync`: it belongs to one lane.
 pub struct Book {
     wallets: Wallets,
+    index: TallyIndex,
     active: Memtable,
     guide: RefCell<Guide>,
     past: RefCell<Past>,
@@ -101,8 +107,9 @@ impl Book {
         let edition = shelf.edition();
         let mut wallets = Wallets::default();
         edition.archive.restore(&mut wallets)?;
+        let index = edition.archive.tally_index()?;
         let (guide, past) = (RefCell::default(), RefCell::new(Past::new(None, edition)));
-        Ok(Self { wallets, active: Memtable::default(), guide, past, shelf })
+        Ok(Self { wallets, index, active: Memtable::default(), guide, past, shelf })
     }
 
     pub(crate) fn shelf(&self) -> &Arc<Shelf> {
@@ -274,6 +281,46 @@ impl meridian_engine::Book for Book {
         Ok(firsts.into_rows().map(line).collect())
     }
 
+    fn add_to_tally(&mut self, key: TallyKey, amount: i64, timestamp: Timestamp) {
+        self.active.tallies.add(key, amount);
+        self.index.add(key, amount, timestamp);
+    }
+
+    fn tallies(
+        &self,
+        range: &TallyRange,
+        limit: usize,
+    ) -> Result<Vec<(TallyKey, i64)>, Unreadable> {
+        let (past, mut found) = (self.past.borrow(), Tallies::default());
+        let mut take = |key, amount| found.add(key, amount);
+        self.shelf.check(past.edition.archive.tallies(range, limit, Wait, &mut take))?;
+        for memtable in past.memtables(&self.active) {
+            memtable.tallies.within(range).take(limit).for_each(|(key, amount)| take(key, amount));
+        }
+        Ok(found.iter().take(limit).collect())
+    }
+
+    fn tally_sum(&self, range: &TallyRange) -> Result<i64, Unreadable> {
+        let past = self.past.borrow();
+        let archived = self.shelf.check(past.edition.archive.tally_sum(range))?;
+        let unsaved = past.memtables(&self.active).flat_map(|it| it.tallies.within(range));
+        Ok(unsaved.fold(archived, |sum, (_, amount)| sum.wrapping_add(amount)))
+    }
+
+    #[inline]
+    fn held(&self, slot: Slot, at: Timestamp) -> i64 {
+        self.index.held(slot, at)
+    }
+
+    fn held_horizon(&self) -> Timestamp {
+        self.index.horizon()
+    }
+
+    #[inline]
+    fn amendments(&self, slot: Slot) -> Amendments {
+        self.index.amendments(slot)
+    }
+
     #[inline]
     fn decide_packed(&mut self, decision: &PackedDecision) {
         self.refresh();
@@ -359,6 +406,7 @@ impl Drop for Book {
         let rest = (past.frozen.take(), std::mem::take(&mut past.bookmarks), past.edition.clone());
         self.shelf.services.background.dispose((
             memory,
+            std::mem::take(&mut self.index),
             self.guide.take(),
             rest,
             self.shelf.clone(),

@@ -9,12 +9,12 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Acquire, Release};
 
-use meridian_engine::{PagingIn, Read, Slot};
-use meridian_model::{Identity, PAGE_ROWS_MAX, Position, Scan, WalletId};
+use meridian_engine::{PagingIn, Read, Slot, TallyRange};
+use meridian_model::{Identity, LEGS_MAX, PAGE_ROWS_MAX, Position, Scan, WalletId};
 use meridian_time::Timestamp;
 
 use super::{Book, Encoded, Firsts, Past};
-use crate::cache::Patience::{CacheOnly, ReadAhead, Wait};
+use crate::cache::Patience::{self, CacheOnly, ReadAhead, Wait};
 use crate::runs::{Bookmarks, RunArchive};
 
 /// A read of so many wallets is an audit's, which will want the blocks that follow too.
@@ -25,6 +25,28 @@ pub enum Missing {
     Balances(Vec<Slot>, Timestamp),
     Statement(Slot, WalletId, Firsts<i64>),
     Journal(Firsts<Encoded>),
+    /// The balances, and the tallies that tell what was held and the terms.
+    States(Vec<Slot>, Timestamp),
+    Tallies(TallyRange, usize),
+    Draw {
+        identity: Identity,
+        original: Identity,
+    },
+}
+
+/// Its decision and what has been drawn from it. If no run has the first, none has the second.
+fn read_original(
+    runs: &RunArchive,
+    identity: Identity,
+    marks: &mut Bookmarks,
+    patience: Patience,
+) -> io::Result<()> {
+    let Some(decision) = runs.decision(identity, &mut marks.sifter, patience, || None)? else {
+        return Ok(());
+    };
+    let range =
+        TallyRange::drawn_from(Position { timestamp: decision.outcome.timestamp, identity });
+    runs.tallies(&range, LEGS_MAX, patience, |_, _| ())
 }
 
 impl Missing {
@@ -39,6 +61,20 @@ impl Missing {
             }
             Self::Statement(slot, wallet, mut firsts) => runs.statement(slot, wallet, &mut firsts),
             Self::Journal(mut firsts) => runs.journal(&mut firsts),
+            Self::States(slots, at) => {
+                for &slot in &slots {
+                    let held =
+                        [TallyRange::holds_reaching(slot, at), TallyRange::held_after(slot, at)];
+                    let mut ranges = held.into_iter().chain(TallyRange::amendments(slot, at));
+                    ranges.try_for_each(|range| runs.tally_sum(&range).map(drop))?;
+                }
+                Self::Balances(slots, at).read(runs)
+            }
+            Self::Tallies(range, limit) => runs.tallies(&range, limit, Wait, |_, _| ()),
+            Self::Draw { identity, original } => {
+                runs.decision(identity, &mut marks.sifter, Wait, || None)?;
+                read_original(runs, original, marks, Wait)
+            }
         }
     }
 }
@@ -59,6 +95,22 @@ impl Book {
         let (runs, newest) = (&edition.archive, (*newest)?);
         match read {
             Read::Decision(_) => None,
+            Read::Draw { identity, original } => {
+                let own = runs.decision(identity, &mut bookmarks.sifter, CacheOnly, || None);
+                own.and_then(|_| read_original(runs, original, bookmarks, CacheOnly)).err()?;
+                runs.note_interest();
+                Some(Missing::Draw { identity, original })
+            }
+            Read::States(_, at) if newest.max(self.index.horizon()) <= at => None,
+            Read::States(wallets, at) => {
+                runs.note_interest();
+                let slots = wallets.iter().filter_map(|wallet| self.wallets.find(*wallet));
+                Some(Missing::States(slots.collect(), at))
+            }
+            Read::Page(Scan::Holds { wallet, after }, at, limit) => {
+                let range = TallyRange::holds_after(self.wallets.find(wallet)?, after, at);
+                runs.may_have_tallies(&range).then_some(Missing::Tallies(range, limit as usize))
+            }
             Read::Balances(_, at) if newest <= at => None,
             Read::Balances(wallets, at) => {
                 runs.note_interest();

@@ -7,6 +7,7 @@ mod decisions;
 mod index;
 mod postings;
 mod summaries;
+mod tallies;
 mod wallets;
 
 use crate::codec::Opening;
@@ -14,6 +15,7 @@ pub use arena::Words;
 pub use decisions::{DecisionIndex, Decisions, IdentityHasher};
 pub use postings::Postings;
 pub use summaries::{Summaries, Visitor};
+pub use tallies::Tallies;
 pub use wallets::Wallets;
 
 /// The writes between two checkpoints, in the order they came.
@@ -22,6 +24,8 @@ pub struct Memtable {
     pub openings: Vec<Opening>,
     pub postings: Postings,
     pub decisions: Decisions,
+    /// There are none without postings.
+    pub tallies: Tallies,
 }
 
 impl Memtable {

@@ -20,6 +20,7 @@ mod sieve;
 mod staging;
 mod sums;
 mod table;
+mod tallies;
 mod union;
 mod write;
 

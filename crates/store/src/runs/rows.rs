@@ -103,7 +103,7 @@ const IS_DECLINED: u64 = 4;
 const IS_NO_PAYMENT: u64 = 8;
 const HAS_CURRENCY: u64 = 16;
 /// Above those is a decline's [`Reason::code`] less one, so that a lack of funds sets no bit.
-const REASON_SHIFT: u32 = 5;
+const REASON_SHIFT: u32 = 6;
 
 /// The bits of the form that a payment's content sets, the other leg, and what follows the legs.
 #[inline(always)]

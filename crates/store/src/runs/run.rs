@@ -1,4 +1,4 @@
-//! One run: what a stretch of checkpoints added to a book, sorted into five tables and a filter.
+//! One run: what a stretch of checkpoints added to a book, sorted into six tables and a filter.
 
 use std::io;
 use std::sync::Arc;
@@ -38,6 +38,8 @@ pub const DECISIONS: Table<9> = Table(3, DecisionRow::OPTIONAL);
 /// An identity's hash, and the timestamp of its decision. Nothing less exact bounds a lookup: a merge can
 /// put any number of wide decisions into any stretch of time.
 pub const IDENTITIES: Table<2> = Table(4, 0);
+/// See [`tallies`](super::tallies). Most runs of most ledgers have none.
+pub const TALLIES: Table<7> = Table(5, 0);
 
 /// All that is needed to read a run. It is kept in the manifest: the file is nothing but blocks.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -50,7 +52,7 @@ pub struct Summary {
     /// No posting or decision is above this.
     pub newest: Timestamp,
     pub decisions: u64,
-    /// The digest of its postings and decisions, from the rows as they were written.
+    /// The digest of its postings, decisions and tallies, from the rows as they were written.
     pub history: u64,
     /// What the identities of its nameless postings add to that.
     pub names: u64,
@@ -59,9 +61,28 @@ pub struct Summary {
     pub highest_id: TransferId,
     pub filter_offset: u64,
     /// By [`Table`].
-    pub roots: [Option<Root>; 5],
+    #[borsh(serialize_with = "write_roots", deserialize_with = "read_roots")]
+    pub roots: Roots,
     /// Of the whole file too, for the receiver of a copy: see `sums.rs`.
     pub seeded_checksum: u64,
+}
+
+type Roots = [Option<Root>; 6];
+
+/// Format 24 has only the first five roots. The sixth comes before those, behind a tag that no `Option` has.
+const HAS_TALLIES: u8 = 2;
+
+fn write_roots([others @ .., tallies]: &Roots, writer: &mut impl io::Write) -> io::Result<()> {
+    tallies.map_or(Ok(()), |root| (HAS_TALLIES, root).serialize(writer))?;
+    others.serialize(writer)
+}
+
+fn read_roots(reader: &mut impl io::Read) -> io::Result<Roots> {
+    let (tallies, [a, b, c, d, e]): (_, [_; 5]) = match u8::deserialize_reader(reader)? {
+        HAS_TALLIES => (Some(Root::deserialize_reader(reader)?), <_>::deserialize_reader(reader)?),
+        tag => (None, <_>::deserialize_reader(&mut io::Read::chain(&[tag][..], reader))?),
+    };
+    Ok([a, b, c, d, e, tallies])
 }
 
 pub struct Run {

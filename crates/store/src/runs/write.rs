@@ -3,16 +3,16 @@
 use std::io;
 use std::sync::Arc;
 
-use meridian_engine::{Slot, posting_digest};
+use meridian_engine::{Slot, TallyKey, posting_digest, tally_digest};
 use meridian_model::{TransferId, scatter};
 use meridian_time::Timestamp;
 
 use super::FAN_IN;
 use super::file::FileWriter;
-use super::filter;
 use super::rows::{DecisionRow, PostingRow, unsign};
-use super::run::{DECISIONS, IDENTITIES, OPENINGS, POSTINGS, Run, Summary, TOTALS, Table};
+use super::run::{DECISIONS, IDENTITIES, OPENINGS, POSTINGS, Run, Summary, TALLIES, TOTALS, Table};
 use super::table::{Cursor, TableWriter};
+use super::{filter, tallies};
 use crate::cache::Patience;
 use crate::codec;
 use crate::failure::{Outcome, ensure};
@@ -110,7 +110,7 @@ impl RunWriter {
             lowest_id: TransferId::MAX,
             highest_id: 0,
             filter_offset: 0,
-            roots: [None; 5],
+            roots: [None; _],
             seeded_checksum: 0,
         };
         Self { file, summary, digests: Digests::default() }
@@ -155,6 +155,24 @@ impl RunWriter {
                 inputs.advance()?;
             }
             Ok(())
+        })
+    }
+
+    /// `sum` is that of all the amounts that `next` will give, in the order of their distinct keys.
+    fn tallies(
+        &mut self,
+        mut sum: i64,
+        mut next: impl FnMut() -> io::Result<Option<(TallyKey, i64)>>,
+    ) -> io::Result<()> {
+        self.table(TALLIES, |table, RunWriter { file, digests, .. }| {
+            while let Some((key, amount)) = next()? {
+                if amount != 0 {
+                    table.push(file, tallies::row(key, sum), &[])?;
+                    digests.history = digests.history.wrapping_add(tally_digest(key, amount));
+                    sum = sum.wrapping_sub(amount);
+                }
+            }
+            ensure(sum == 0, "tallies differ from their sum")
         })
     }
 
@@ -230,6 +248,9 @@ pub fn from_memtable(
             table.push(file, row.0, &tail)
         })
     })?;
+    let mut tallies = memtable.tallies.iter();
+    let sum = memtable.tallies.iter().fold(0i64, |sum, (_, amount)| sum.wrapping_add(amount));
+    run.tallies(sum, || Ok(tallies.next()))?;
     run.table(IDENTITIES, |table, run| {
         let mut pairs = memtable.decisions.by_hash(hasher).into_iter();
         pairs.try_for_each(|(hash, at)| {
@@ -327,10 +348,24 @@ pub fn from_runs(file: FileWriter, runs: &[Arc<Run>]) -> io::Result<Run> {
         digests.add_decision(DecisionRow(row), tail, digest);
         Ok(())
     })?;
+    merge_tallies(Inputs::new(runs, TALLIES)?, &mut run)?;
     run.merge(IDENTITIES, runs, |_, _, _| Ok(()))?;
     let history = run.digests.history.wrapping_add(run.summary.names);
     ensure(history == super::history_of(runs), "a merge changed the history")?;
     run.finish()
+}
+
+/// The amounts of one key become one row, or none if they cancel out.
+fn merge_tallies(mut inputs: Inputs<7>, run: &mut RunWriter) -> io::Result<()> {
+    let sum = inputs.cursors.iter().map(tallies::remaining).fold(0, i64::wrapping_add);
+    run.tallies(sum, || {
+        let (key, mut amount) = (tallies::key(inputs.lowest()), 0i64);
+        while key.is_some() && tallies::key(inputs.lowest()) == key {
+            amount = amount.wrapping_add(tallies::remaining(inputs.lowest()));
+            amount = amount.wrapping_sub(tallies::remaining(inputs.advance()?));
+        }
+        Ok(key.map(|key| (key, amount)))
+    })
 }
 
 /// What remains of a wallet in the merged run is the sum of what remains of it in each input.

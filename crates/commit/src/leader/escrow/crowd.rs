@@ -3,10 +3,12 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use meridian_model::{prefetch_beyond, prefetch_whole};
+use meridian_money::ActionKind;
 use meridian_protocol::ports::Slot;
 use meridian_time::Timestamp;
 
 use super::lows::Lows;
+use super::operations::OperationClaims;
 use super::queue::Queue;
 use super::{Age, Draw, Place};
 use crate::ledger::PrepareNumber;
@@ -18,6 +20,7 @@ pub struct Claim {
     pub age: Age,
     pub is_open: bool,
     pub change: i64,
+    pub kind: ActionKind,
     pub prepare: PrepareNumber,
     /// What riders may still take of a credit.
     pub spare: i64,
@@ -36,7 +39,7 @@ pub struct Drain {
 
 #[derive(Default)]
 pub struct Crowd {
-    debits: i128,
+    pub debits: i128,
     credits: i128,
     /// Of those credits, what riders may still take and what they have taken.
     pub spare: i128,
@@ -54,6 +57,7 @@ pub struct Crowd {
     draws: BTreeMap<Timestamp, i64>,
     /// No claim below this has anything spare.
     spare_from: Timestamp,
+    pub operations: OperationClaims,
     pub queue: Queue,
     /// Whether it is among [`Escrow::woken`](super::Escrow::woken).
     pub is_woken: bool,
@@ -69,6 +73,9 @@ impl Crowd {
         self.deepest = self.deepest.max(claim.depth);
         *self.side(claim.change) += i128::from(claim.change).abs();
         self.spare += i128::from(claim.spare);
+        if claim.kind != ActionKind::Post {
+            self.operations.count(claim.kind, claim.change, 1);
+        }
         prefetch_beyond(self.claims.push_back_mut(claim), 2 * size_of::<Claim>());
         self.live_claims += 1;
         Place(self.passed.wrapping_add(self.claims.len() as u32 - 1))
@@ -91,6 +98,11 @@ impl Crowd {
         assert!(std::mem::take(&mut claim.is_open), "a claim is released once");
         self.deepest_decided = self.deepest_decided.max(claim.depth);
         let (change, spare) = (claim.change, std::mem::take(&mut claim.spare));
+        if claim.kind != ActionKind::Post {
+            self.operations.count(claim.kind, change, -1);
+            // A low is judged by the present limit and holds, so none may be from before they changed.
+            self.lows.take_if(|_| committed.is_some() && claim.kind != ActionKind::Expect);
+        }
         *self.side(change) -= i128::from(change).abs();
         self.spare -= i128::from(spare);
         self.live_claims -= 1;
@@ -114,6 +126,7 @@ impl Crowd {
         let at = self.claims.binary_search_by_key(&stamp, |it| it.stamp).expect("it was claimed");
         let claim = &mut self.claims[at];
         let (change, spare) = (std::mem::take(&mut claim.change), std::mem::take(&mut claim.spare));
+        self.operations.count(std::mem::take(&mut claim.kind), change, -1);
         *self.side(change) -= i128::from(change).abs();
         self.spare -= i128::from(spare);
         self.drawn -= i128::from(self.draws.remove(&stamp).unwrap_or(0));
@@ -175,6 +188,12 @@ impl Crowd {
         if !self.queue.is_empty() && !std::mem::replace(&mut self.is_woken, true) {
             woken.push(slot);
         }
+    }
+
+    /// Whether a claim or a waiter may keep even a plain posting out.
+    #[inline]
+    pub fn is_restricted(&self) -> bool {
+        self.operations.amendments > 0 || self.queue.has_exclusive()
     }
 
     /// Whether waiters go strictly by age.

@@ -14,13 +14,15 @@
 mod age;
 mod crowd;
 mod lows;
+mod operations;
 mod queue;
 mod waiting;
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 
-use meridian_model::Identity;
+use meridian_model::{Identity, Reason, WalletId, WalletStatus};
+use meridian_money::ActionKind;
 use meridian_protocol::ports::{Book, Slot};
 use meridian_protocol::wire::AttemptId;
 use meridian_time::{Span, Timestamp};
@@ -29,7 +31,7 @@ use rustc_hash::FxHashMap;
 use super::hashing::{SmallKeyMap, small_key_map};
 use super::tables::{Spares, shrink_after_burst};
 use crate::ledger::{Posting, PrepareNumber};
-use crate::money::{Fit, Funds, Undecided, funds_of};
+use crate::money::{Fit, Funds, Undecided};
 pub use age::{Age, Seniority};
 use crowd::{Claim, Crowd};
 
@@ -81,6 +83,8 @@ pub enum Ruling {
     Decline(Slot),
     /// The wallet could not have paid at this timestamp.
     DeclineAt(Slot, Timestamp),
+    /// A decline for anything but a lack of funds.
+    Forbidden(WalletId, Reason),
     Overflow(Slot),
 }
 
@@ -110,7 +114,7 @@ struct Draw {
 #[derive(Clone, Copy, Default)]
 pub struct Place(u32);
 
-/// Most wallets have one claim and no waiter, which needs no memory beyond the table's.
+/// Most wallets have one plain claim and no waiter, which needs no memory beyond the table's.
 enum Claims {
     Lone(Claim),
     Crowded(Box<Crowd>),
@@ -173,20 +177,46 @@ impl Escrow {
         self.wallets.get(&slot)?.crowd()
     }
 
-    pub fn rule(&self, book: &impl Book, bid: Bid, horizon: impl Fn() -> Horizon) -> Ruling {
+    /// `at` is the stamp that a claim or a decline would get. Holds that expire before it count for nothing.
+    pub fn rule(
+        &self,
+        book: &impl Book,
+        bid: Bid,
+        at: Timestamp,
+        horizon: impl Fn() -> Horizon,
+    ) -> Ruling {
         let mut ruling = Ruling::Claim;
-        for &Posting { slot, change } in bid.postings {
+        for &posting @ Posting { slot, change, kind } in bid.postings {
             let claims = self.wallets.get(&slot);
             let crowd = claims.and_then(Claims::crowd);
-            let funds = funds(book, slot, claims);
+            let is_plain = kind == ActionKind::Post;
+            let held = if is_plain && change >= 0 { 0 } else { book.held(slot, at) };
+            let account = book.account(slot);
+            let wallet = account.state(book.amendments(slot), held);
+            if (!is_plain
+                || wallet.status != WalletStatus::Open
+                || crowd.is_some_and(Crowd::is_restricted))
+                && let Some(found) =
+                    operations::rule((account.wallet, wallet), posting, claims, bid.age)
+            {
+                ruling = ruling.max(found);
+                continue;
+            }
+            let funds =
+                Funds::of(wallet, claims.map_or_else(Undecided::default, Claims::undecided));
+            let may_be_freed = || crowd.is_some_and(|it| it.operations.releases > 0);
             let is_next = || !crowd.is_some_and(|it| it.is_behind_older(bid.age));
             let can_ride = |lacking| {
+                // A rider draws only what it lacks itself, so the wallet must owe nothing besides.
                 bid.may_ride
+                    && is_plain
+                    && !funds.is_beyond_limit()
+                    && crowd.is_none_or(|it| it.operations.unlimited_debits == 0)
                     && claims.is_some_and(|it| lacking <= it.spare() && it.is_moving(horizon()))
             };
             ruling = ruling.max(match funds.fit(change) {
                 Fit::Overflows => return Ruling::Overflow(slot),
-                Fit::Short => return Ruling::Decline(slot),
+                Fit::Short if !may_be_freed() => return Ruling::Decline(slot),
                 Fit::Fits | Fit::MayOverflow if !bid.is_backed && funds.is_large(change) => {
                     Ruling::Unbacked
                 }
@@ -199,7 +229,7 @@ impl Escrow {
                 }
                 Fit::Fits if change >= 0 || is_next() => Ruling::Claim,
                 Fit::Undecided { lacking } if is_next() && can_ride(lacking) => Ruling::Ride,
-                _ if bid.stamp > horizon().overdue => Ruling::Wait,
+                _ if bid.stamp > horizon().overdue || may_be_freed() => Ruling::Wait,
                 _ => {
                     let needed = funds.balance_needed_for(-i128::from(change));
                     let low = crowd.and_then(|it| it.lows.as_ref()?.short_of(needed, bid.stamp));
@@ -211,8 +241,13 @@ impl Escrow {
     }
 
     #[inline]
-    pub fn is_short(&self, book: &impl Book, Posting { slot, change }: Posting) -> bool {
-        funds(book, slot, self.wallets.get(&slot)).fit(change) == Fit::Short
+    pub fn is_short(
+        &self,
+        book: &impl Book,
+        Posting { slot, change, .. }: Posting,
+        at: Timestamp,
+    ) -> bool {
+        funds(book, slot, at, self.wallets.get(&slot)).fit(change) == Fit::Short
     }
 
     /// Covers a bid that was just ruled [`Ruling::Ride`]. Its claim, with this stamp, must follow
@@ -224,11 +259,14 @@ impl Escrow {
         stamp: Timestamp,
     ) -> (Vec<PrepareNumber>, u32) {
         let mut draws = vec![];
-        for &Posting { slot, change } in postings.iter().filter(|posting| posting.change < 0) {
+        for &Posting { slot, change, .. } in
+            postings.iter().filter(|it| it.change < 0 && it.kind == ActionKind::Post)
+        {
             let Some(claims) = self.wallets.get_mut(&slot) else { continue };
             // Riders that are void or inherited can take more than there is. Drawing for them too
             // would leave that money looking free once they are gone.
-            let lacking = -i128::from(change) - funds(book, slot, Some(claims)).least().max(0);
+            let lacking =
+                -i128::from(change) - funds(book, slot, stamp, Some(claims)).least().max(0);
             if lacking > 0 {
                 claims.crowded(&mut self.spare_crowds).draw(slot, lacking, &mut draws);
             }
@@ -254,15 +292,17 @@ impl Escrow {
     pub fn claim(&mut self, postings: &[Posting], by: Claimant) -> Place {
         let (mut place, Claimant { prepare, stamp, age, is_funded, depth }) =
             (Place::default(), by);
-        for &Posting { slot, change } in postings {
+        for &Posting { slot, change, kind } in postings {
             let spare = if is_funded { change.max(0) } else { 0 };
-            let claim = Claim { stamp, age, is_open: true, change, prepare, spare, depth };
+            let claim = Claim { stamp, age, is_open: true, change, kind, prepare, spare, depth };
             match self.wallets.entry(slot) {
-                Entry::Vacant(entry) => {
+                Entry::Vacant(entry) if kind == ActionKind::Post => {
                     entry.insert(Claims::Lone(claim));
                 }
-                Entry::Occupied(entry) => {
-                    let crowd = entry.into_mut().crowded(&mut self.spare_crowds);
+                entry => {
+                    let claims =
+                        entry.or_insert_with(|| Claims::Crowded(self.spare_crowds.reused()));
+                    let crowd = claims.crowded(&mut self.spare_crowds);
                     place = crowd.add(claim);
                     if spare > 0 || crowd.queue.watched > 0 {
                         crowd.wake(slot, &mut self.woken);
@@ -330,8 +370,11 @@ impl Escrow {
 }
 
 #[inline(always)]
-fn funds(book: &impl Book, slot: Slot, claims: Option<&Claims>) -> Funds {
-    funds_of(book.account(slot), claims.map_or_else(Undecided::default, Claims::undecided))
+fn funds(book: &impl Book, slot: Slot, at: Timestamp, claims: Option<&Claims>) -> Funds {
+    Funds::of(
+        crate::money::wallet_of(book, slot, at),
+        claims.map_or_else(Undecided::default, Claims::undecided),
+    )
 }
 
 impl Claims {

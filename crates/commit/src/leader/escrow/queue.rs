@@ -1,8 +1,9 @@
-//! The debits that wait for one wallet, by age and by amount.
+//! The debits and changes of terms that wait for one wallet, by age and by amount.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 
+use meridian_money::ActionKind;
 use meridian_time::{Monotonic, Timestamp};
 
 use super::{Age, Waiter};
@@ -16,6 +17,7 @@ pub struct Queued {
     /// Its request's stamp, and what it would take from this wallet.
     pub stamp: Timestamp,
     pub amount: i128,
+    pub kind: ActionKind,
     pub may_ride: bool,
     pub is_watched: bool,
 }
@@ -24,6 +26,8 @@ pub struct Queued {
 pub struct Queue {
     by_age: BTreeMap<Turn, Queued>,
     by_amount: BTreeSet<(i128, Turn)>,
+    /// Those that hold back younger steps: changes of terms, and privileged debits.
+    exclusive: BTreeMap<Turn, ActionKind>,
     pub watched: usize,
 }
 
@@ -36,13 +40,27 @@ impl Queue {
     pub fn insert(&mut self, turn: Turn, queued: Queued) {
         self.by_age.insert(turn, queued);
         self.by_amount.insert((queued.amount, turn));
+        if queued.kind.amends() || queued.kind == ActionKind::PostPrivileged {
+            self.exclusive.insert(turn, queued.kind);
+        }
         self.watched += usize::from(queued.is_watched);
     }
 
     pub fn remove(&mut self, turn: Turn) {
         let queued = self.by_age.remove(&turn).expect("it was parked");
         self.by_amount.remove(&(queued.amount, turn));
+        self.exclusive.remove(&turn);
         self.watched -= usize::from(queued.is_watched);
+    }
+
+    #[inline]
+    pub fn has_exclusive(&self) -> bool {
+        !self.exclusive.is_empty()
+    }
+
+    pub fn holds_back(&self, age: Age, is_debit: bool) -> bool {
+        let mut older = self.exclusive.iter().take_while(|(turn, _)| turn.0 < age);
+        older.any(|(_, kind)| is_debit || kind.amends())
     }
 
     pub fn oldest_first(&self) -> impl Iterator<Item = (Turn, &Queued)> {

@@ -10,8 +10,9 @@
 
 use std::collections::BTreeSet;
 
+use meridian_model::WalletState;
 use meridian_protocol::Counters;
-use meridian_protocol::ports::{Book, Slot};
+use meridian_protocol::ports::Slot;
 use meridian_protocol::wire::AttemptId;
 use meridian_time::{Monotonic, Timestamp};
 
@@ -20,14 +21,14 @@ use super::lows::Lows;
 use super::queue::{Queued, Turn};
 use super::{Age, Bid, CHAIN_MAX, Claims, Escrow, Horizon, Waiter};
 use crate::ledger::Posting;
-use crate::money::funds_of;
+use crate::money::Funds;
 
 /// A wait has dragged on once it is this many times as long as starving takes.
 const DRAGGING: i64 = 4;
 
-/// Only these can be made to wait.
+/// Only these can be made to wait. A change of terms counts as a debit of nothing.
 fn debits(postings: &[Posting]) -> impl Iterator<Item = Posting> {
-    postings.iter().copied().filter(|posting| posting.change < 0)
+    postings.iter().copied().filter(|posting| posting.change < 0 || posting.kind.amends())
 }
 
 impl Escrow {
@@ -40,11 +41,12 @@ impl Escrow {
 
     pub fn park(&mut self, bid: Bid, waiter: Waiter, came: Monotonic, floor: Timestamp) {
         let Bid { age, stamp, may_ride, is_watched, .. } = bid;
-        for Posting { slot, change } in debits(bid.postings) {
+        for Posting { slot, change, kind } in debits(bid.postings) {
             let empty = || Claims::Crowded(self.spare_crowds.reused());
             let claims = self.wallets.entry(slot).or_insert_with(empty);
             let crowd = claims.crowded(&mut self.spare_crowds);
-            let queued = Queued { came, stamp, amount: -i128::from(change), may_ride, is_watched };
+            let queued =
+                Queued { came, stamp, amount: -i128::from(change), kind, may_ride, is_watched };
             crowd.queue.insert((age, waiter), queued);
             crowd.lows.get_or_insert_with(|| Box::new(Lows::new(floor))).is_wanted = true;
             crowd.wake(slot, &mut self.woken);
@@ -87,7 +89,7 @@ impl Escrow {
     /// spread the drain to each wallet that it names.
     pub fn review(
         &mut self,
-        book: &impl Book,
+        wallet: WalletState,
         slot: Slot,
         (now, time): (Monotonic, Timestamp),
         counters: &mut Counters,
@@ -96,7 +98,7 @@ impl Escrow {
         crowd.is_woken = false;
         let Some(((age, _), first)) = crowd.queue.oldest_first().next() else { return };
         counters.chains_cut += u64::from(crowd.chain() >= CHAIN_MAX);
-        let lacks_money = first.amount > funds_of(book.account(slot), crowd.undecided()).least();
+        let lacks_money = first.amount > Funds::of(wallet, crowd.undecided()).least();
         let patience = if lacks_money { self.starving } else { self.starving * DRAGGING };
         let starves = now - first.came > patience;
         crowd.drain.take_if(|drain| age.since > drain.began);
@@ -113,7 +115,7 @@ impl Escrow {
     /// The next waiter after `after` that this wallet may have the money for.
     pub fn next_affordable(
         &self,
-        book: &impl Book,
+        wallet: WalletState,
         slot: Slot,
         horizon: Horizon,
         after: Option<Turn>,
@@ -121,24 +123,19 @@ impl Escrow {
         let claims = self.wallets.get(&slot)?;
         let crowd = claims.crowd().filter(|crowd| !crowd.is_in_order())?;
         let spare = if claims.is_moving(horizon) { crowd.spare } else { 0 };
-        crowd.queue.next_within(
-            funds_of(book.account(slot), crowd.undecided()).least(),
-            spare,
-            after,
-        )
+        crowd.queue.next_within(Funds::of(wallet, crowd.undecided()).least(), spare, after)
     }
 
     /// Finds the wallet's lows, and returns the waiters that it cannot pay or at some time could not.
     pub fn survey(
         &mut self,
-        book: &impl Book,
+        wallet: WalletState,
         slot: Slot,
         floor: Timestamp,
         horizon: Horizon,
     ) -> Vec<Waiter> {
         let Some(Claims::Crowded(crowd)) = self.wallets.get_mut(&slot) else { return vec![] };
-        let account = book.account(slot);
-        let funds = funds_of(account, crowd.undecided());
+        let funds = Funds::of(wallet, crowd.undecided());
         let most = funds.most();
         let mut short: Vec<_> = crowd.queue.wanting_more_than(most).map(|turn| turn.1).collect();
         let is_any_overdue = crowd
@@ -149,7 +146,7 @@ impl Escrow {
         let Some(lows) = crowd.lows.as_mut().filter(|_| is_any_overdue) else { return short };
         if lows.is_stale {
             let open = crowd.claims.iter().filter(|claim| claim.is_open);
-            lows.survey(account.balance, open.map(|claim| (claim.stamp, claim.change)));
+            lows.survey(wallet.posted, open.map(|claim| (claim.stamp, claim.change)));
             let undecided = crowd.claims.front().map_or(floor, |claim| claim.stamp);
             lows.forget_below(undecided.max(floor - self.starving * 2));
         }

@@ -1,0 +1,115 @@
+//! Answers from the book's tallies. The caller has made sure that nothing can change at or below `at`.
+
+use meridian_model::{
+    Currency, Identity, OpenHold, Page, Position, Rows, Scan, Verdict, WalletState,
+};
+use meridian_money::Original;
+use meridian_protocol::ports::{
+    Account, Amendments, Book, Slot, Tally, TallyIndex, TallyRange, Unreadable,
+};
+use meridian_time::Timestamp;
+
+use super::Ledger;
+
+/// Captures may have paid any number of wallets that their hold does not name. Short reads skip those.
+const DRAWS_AT_ONCE: usize = 64;
+
+impl<B: Book> Ledger<B> {
+    pub fn wallet_at(&self, slot: Slot, at: Timestamp) -> Result<WalletState, Unreadable> {
+        let account =
+            Account { balance: self.book.balance_at(slot, at)?, ..self.book.account(slot) };
+        Ok(account.state(self.amendments_at(slot, at)?, self.held_at(slot, at)?))
+    }
+
+    /// What is reserved until `at` or longer, less what has been reserved since.
+    fn held_at(&self, slot: Slot, at: Timestamp) -> Result<i64, Unreadable> {
+        let book = &self.book;
+        let is_recent = at >= book.held_horizon().max(self.state.closed - TallyIndex::RETENTION);
+        let lasting = match is_recent {
+            true => book.held(slot, at),
+            false => book.tally_sum(&TallyRange::holds_reaching(slot, at))?,
+        };
+        if book.ceiling(slot) <= at {
+            return Ok(lasting);
+        }
+        Ok(lasting.wrapping_sub(book.tally_sum(&TallyRange::held_after(slot, at))?))
+    }
+
+    fn amendments_at(&self, slot: Slot, at: Timestamp) -> Result<Amendments, Unreadable> {
+        let (present, mut past) = (self.book.amendments(slot), Amendments::default());
+        if present.newest() <= Some(at) {
+            return Ok(present);
+        }
+        for range in TallyRange::amendments(slot, at) {
+            let first = self.book.tallies(&range, 1)?.first().and_then(|it| Tally::of(it.0));
+            if let Some(Tally::Amended { at, amendment, .. }) = first {
+                past.add(at, amendment);
+            }
+        }
+        Ok(past)
+    }
+
+    /// Settled holds are passed over until they would have expired, so a page may be empty.
+    pub(super) fn open_holds(
+        &self,
+        slot: Slot,
+        after: Position,
+        at: Timestamp,
+        limit: usize,
+    ) -> Result<Page, Unreadable> {
+        let mut range = TallyRange::holds_after(slot, after, at);
+        let (tallies, mut holds) = (self.book.tallies(&range, limit)?, Vec::<OpenHold>::new());
+        for &(key, amount) in &tallies {
+            let Some(Tally::Hold { expiry, hold, at: changed, .. }) = Tally::of(key) else {
+                continue;
+            };
+            let amount = if changed <= at { amount } else { 0 };
+            match holds.last_mut() {
+                Some(last) if last.hold == hold => last.amount = last.amount.wrapping_add(amount),
+                _ => holds.push(OpenHold { hold, amount, expiry }),
+            }
+        }
+        let mut next = None;
+        // The page may end in the middle of a hold's changes.
+        if let Some(last) = holds.last_mut().filter(|_| tallies.len() == limit) {
+            let key = |at| Tally::Hold { slot, expiry: last.expiry, hold: last.hold, at }.key();
+            range.keys = key(Timestamp::ZERO)..key(at + meridian_time::Span::NANOSECOND);
+            last.amount = self.book.tally_sum(&range)?;
+            let after = Position { timestamp: last.expiry, identity: last.hold };
+            next = Some(Scan::Holds { wallet: self.book.account(slot).wallet, after });
+        }
+        holds.retain(|hold| hold.amount > 0);
+        Ok(Page { rows: Rows::Holds(holds), next })
+    }
+
+    /// The confirmed operation with this identity, if others can draw on it, and its timestamp.
+    /// `currency` is that of its owner's wallet.
+    pub fn original(
+        &self,
+        identity: Identity,
+        currency: Currency,
+    ) -> Result<Option<(Original, Timestamp)>, Unreadable> {
+        let decision = self.book.decision(identity)?;
+        let Some(decision) = decision.filter(|it| it.outcome.verdict == Verdict::Confirmed) else {
+            return Ok(None);
+        };
+        let (transfer, timestamp) = (&decision.transfer, decision.outcome.timestamp);
+        let (mut range, mut drawn) =
+            (TallyRange::drawn_from(Position { timestamp, identity }), vec![]);
+        let mut wanted = transfer.legs.iter().map(|leg| leg.wallet);
+        while let Some(wallet) = wanted.find(|&it| drawn.last().is_none_or(|&(last, _)| last < it))
+        {
+            range.keys.start = Tally::Drawn { original: identity, wallet }.key();
+            let tallies = self.book.tallies(&range, DRAWS_AT_ONCE)?;
+            drawn.extend(tallies.iter().filter_map(|&(key, amount)| match Tally::of(key)? {
+                Tally::Drawn { wallet, .. } => Some((wallet, amount)),
+                _ => None,
+            }));
+            if tallies.len() < DRAWS_AT_ONCE {
+                break;
+            }
+        }
+        let original = Original::new(transfer, timestamp, currency, drawn.into_iter().collect());
+        Ok(original.map(|original| (original, timestamp)))
+    }
+}

@@ -1,0 +1,161 @@
+//! What a book keeps besides postings and decisions: *tallies*, which are sums under ordered keys.
+//!
+//! Holds, refunds and changes of terms only ever add to tallies. Sums do not depend on order, so replicas
+//! that post in different orders agree. A hold is filed under its expiry, so that expiring takes no write.
+//!
+//! The keys are on disk: a change needs a new `FORMAT` in the store.
+
+use std::ops::Range;
+
+use meridian_model::{Amendment, Identity, Position, WalletId, WalletStatus};
+use meridian_time::Timestamp;
+
+use super::{Slot, hash_words};
+
+pub type TallyKey = [u64; 6];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Tally {
+    /// How much captures, voids and refunds have taken of one leg. The original's owner keeps it.
+    Drawn { original: Identity, wallet: WalletId },
+    /// How much more of a wallet was reserved at this timestamp, or less.
+    Held { slot: Slot, at: Timestamp },
+    /// The same for one hold.
+    Hold { slot: Slot, expiry: Timestamp, hold: Identity, at: Timestamp },
+    /// How much of a wallet is freed after this timestamp. Settled holds cancel out, and a start skips the past.
+    Expiring { expiry: Timestamp, slot: Slot },
+    /// One, if the wallet's terms were changed in this way at this timestamp.
+    Amended { slot: Slot, at: Timestamp, amendment: Amendment },
+}
+
+// A key starts with one of these, plus a slot where that comes first.
+const DRAWN: u64 = 0;
+const HELD: u64 = 1 << 32;
+const HOLD: u64 = 2 << 32;
+const EXPIRING: u64 = 3 << 32;
+const LIMIT: u64 = 4 << 32;
+const STATUS: u64 = 5 << 32;
+
+const EVER: Timestamp = Timestamp::from_nanos(i64::MIN);
+
+fn word(timestamp: Timestamp) -> u64 {
+    (timestamp.as_nanos() ^ i64::MIN) as u64
+}
+
+fn timestamp(word: u64) -> Timestamp {
+    Timestamp::from_nanos(word as i64 ^ i64::MIN)
+}
+
+fn identity(owner: u64, high: u64, low: u64) -> Identity {
+    Identity { owner, id: u128::from(high) << 64 | u128::from(low) }
+}
+
+fn padded(words: &[u64], padding: u64) -> TallyKey {
+    std::array::from_fn(|at| words.get(at).copied().unwrap_or(padding))
+}
+
+/// Not above any key that starts with these words.
+fn first(words: &[u64]) -> TallyKey {
+    padded(words, 0)
+}
+
+/// Above every key that starts with these words.
+fn beyond(words: &[u64]) -> TallyKey {
+    padded(words, u64::MAX)
+}
+
+impl Tally {
+    pub fn key(self) -> TallyKey {
+        match self {
+            Self::Drawn { original: Identity { owner, id }, wallet } => {
+                first(&[DRAWN, owner, (id >> 64) as u64, id as u64, wallet])
+            }
+            Self::Held { slot, at } => first(&[HELD + u64::from(slot), word(at)]),
+            Self::Hold { slot, expiry, hold: Identity { owner, id }, at } => [
+                HOLD + u64::from(slot),
+                word(expiry),
+                owner,
+                (id >> 64) as u64,
+                id as u64,
+                word(at),
+            ],
+            Self::Expiring { expiry, slot } => first(&[EXPIRING, word(expiry), slot.into()]),
+            Self::Amended { slot, at, amendment } => {
+                let (family, value) = match amendment {
+                    Amendment::OverdraftLimit(limit) => (LIMIT, limit as u64),
+                    Amendment::Status(status) => (STATUS, status as u64),
+                };
+                // The newest comes first.
+                first(&[family + u64::from(slot), !word(at), value])
+            }
+        }
+    }
+
+    pub fn of([head, a, b, c, d, e]: TallyKey) -> Option<Self> {
+        let slot = head as Slot;
+        let amended = |amendment| Self::Amended { slot, at: timestamp(!a), amendment };
+        Some(match head - u64::from(slot) {
+            DRAWN => Self::Drawn { original: identity(a, b, c), wallet: d },
+            HELD => Self::Held { slot, at: timestamp(a) },
+            HOLD => {
+                Self::Hold { slot, expiry: timestamp(a), hold: identity(b, c, d), at: timestamp(e) }
+            }
+            EXPIRING => Self::Expiring { expiry: timestamp(a), slot: b as Slot },
+            LIMIT => amended(Amendment::OverdraftLimit(b as i64)),
+            STATUS => amended(Amendment::Status(*WalletStatus::ALL.get(b as usize)?)),
+            _ => return None,
+        })
+    }
+}
+
+/// What a tally adds to the [digest](super::posting_digest) of a book's history. It is linear, so the
+/// amounts of one key may be added up at any time.
+pub fn tally_digest(key: TallyKey, amount: i64) -> u64 {
+    (hash_words(key) | 1).wrapping_mul(amount as u64)
+}
+
+/// The tallies that a read wants.
+#[derive(Clone, Debug)]
+pub struct TallyRange {
+    pub keys: Range<TallyKey>,
+    /// No commit at or below this has added to them, so a store can skip its older files.
+    pub after: Timestamp,
+}
+
+impl TallyRange {
+    /// From this key to the last that has the same first word.
+    fn rest_from(start: TallyKey, after: Timestamp) -> Self {
+        Self { keys: start..beyond(&start[..1]), after }
+    }
+
+    pub fn drawn_from(Position { timestamp, identity: original }: Position) -> Self {
+        let start = Tally::Drawn { original, wallet: 0 }.key();
+        Self { keys: start..beyond(&start[..4]), after: timestamp }
+    }
+
+    pub fn held_after(slot: Slot, at: Timestamp) -> Self {
+        Self::rest_from(beyond(&Tally::Held { slot, at }.key()[..2]), at)
+    }
+
+    /// The wallet's holds that have not expired at `at`, whenever they were placed.
+    pub fn holds_reaching(slot: Slot, at: Timestamp) -> Self {
+        Self::rest_from(first(&[HOLD + u64::from(slot), word(at)]), EVER)
+    }
+
+    /// Those of them that come after this expiry and identity.
+    pub fn holds_after(slot: Slot, after: Position, at: Timestamp) -> Self {
+        let Position { timestamp: expiry, identity: hold } = after;
+        let start = Tally::Hold { slot, expiry, hold, at: Timestamp::MAX }.key();
+        Self::rest_from(start.max(Self::holds_reaching(slot, at).keys.start), EVER)
+    }
+
+    /// The first of each range, if it has any, is in force at `at`.
+    pub fn amendments(slot: Slot, at: Timestamp) -> [Self; 2] {
+        [LIMIT, STATUS].map(|it| Self::rest_from(first(&[it + u64::from(slot), !word(at)]), EVER))
+    }
+
+    /// All that a [`TallyIndex`](super::TallyIndex) with this horizon needs.
+    pub fn indexed(horizon: Timestamp) -> Self {
+        Self { keys: first(&[EXPIRING, word(horizon)])..beyond(&[]), after: EVER }
+    }
+}
