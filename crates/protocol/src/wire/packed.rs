@@ -308,6 +308,7 @@ mod tests {
             is_trial: n == 300,
             term: if n >= 300 { n } else { 0 },
             legs,
+            plan: None,
         };
         let tell = |message| Message::Ledger { group, message };
         let ask =
@@ -322,7 +323,7 @@ mod tests {
             answer(Answer::Outcome(Outcome::confirmed(time))),
             ask(Query::Balances {
                 wallets: (0..5).map(|at| n >> at).collect(),
-                how: READINGS[n as usize % 3],
+                how: READINGS[n as usize % READINGS.len()],
             }),
             answer(Answer::Balances([i64::MIN, n as i64].into_iter().collect())),
             answer(Answer::Outcome(Outcome::confirmed(other))),
