@@ -145,6 +145,8 @@ impl From<Total> for pb::Total {
             wallets: total.wallets,
             balance: total.balance.to_string(),
             opening_balance: total.opening_balance.to_string(),
+            fingerprint: total.fingerprint.to_string(),
+            posted_fingerprint: format!("{:032x}", total.fingerprint.posted),
         }
     }
 }
@@ -153,11 +155,16 @@ impl TryFrom<pb::Total> for Total {
     type Error = Malformed;
     fn try_from(wire: pb::Total) -> Result<Self, Malformed> {
         let sum = |text: &str| text.parse().map_err(|_| Malformed("a total is not a number"));
+        let hex = |text| {
+            u128::from_str_radix(text, 16).map_err(|_| Malformed("a total has no fingerprint"))
+        };
+        let (all, posted) = (hex(&wire.fingerprint)?, hex(&wire.posted_fingerprint)?);
         Ok(Self {
             currency: recorded_currency(&wire.currency)?,
             wallets: wire.wallets,
             balance: sum(&wire.balance)?,
             opening_balance: sum(&wire.opening_balance)?,
+            fingerprint: meridian_model::Fingerprint { all, posted },
         })
     }
 }

@@ -3,6 +3,7 @@
 
 mod currency;
 mod few;
+mod fingerprint;
 pub mod limits;
 pub mod packing;
 mod prefetch;
@@ -13,6 +14,7 @@ mod transfer;
 
 pub use currency::Currency;
 pub use few::Few;
+pub use fingerprint::Fingerprint;
 pub use prefetch::{prefetch, prefetch_all, prefetch_beyond, prefetch_end, prefetch_whole};
 pub use request::*;
 pub use settings::*;

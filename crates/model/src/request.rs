@@ -100,13 +100,25 @@ pub struct Total {
     pub balance: i128,
     /// The sum of the opening balances, which `balance` must equal over the whole ledger.
     pub opening_balance: i128,
+    pub fingerprint: crate::Fingerprint,
 }
 
 impl Total {
-    /// Of `wallets` that were all opened on these terms.
-    pub fn of(terms: Terms, wallets: u32, balance: i128) -> Self {
+    /// Of wallets that were all opened on these terms, each with its balance.
+    #[inline]
+    pub fn of(terms: Terms, balances: impl IntoIterator<Item = (WalletId, i64)>) -> Self {
+        let (mut wallets, mut balance) = (0u64, 0);
+        let count = |it: &(_, i64)| (wallets, balance) = (wallets + 1, balance + i128::from(it.1));
+        let fingerprint =
+            crate::Fingerprint::of_wallets(terms, balances.into_iter().inspect(count));
         let opening_balance = i128::from(terms.opening_balance) * i128::from(wallets);
-        Self { currency: terms.currency, wallets: wallets.into(), balance, opening_balance }
+        Self { currency: terms.currency, wallets, balance, opening_balance, fingerprint }
+    }
+
+    /// Changes the balance of one of its wallets.
+    pub fn post(&mut self, wallet: WalletId, change: i128) {
+        self.balance += change;
+        self.fingerprint += crate::Fingerprint::of_posting(wallet, change);
     }
 
     /// `totals` has one for each currency, in their order.
@@ -116,6 +128,7 @@ impl Total {
                 totals[at].wallets += self.wallets;
                 totals[at].balance += self.balance;
                 totals[at].opening_balance += self.opening_balance;
+                totals[at].fingerprint += self.fingerprint;
             }
             Err(at) => totals.insert(at, self),
         }

@@ -393,6 +393,7 @@ struct Totals {
     #[serde(flatten, serialize_with = "ts_and_time")]
     ts: Timestamp,
     adds_up: bool,
+    fingerprint: String,
     /// These two are over all currencies, as in a history's audit line.
     wallets: u64,
     #[serde(serialize_with = "exact")]
@@ -435,6 +436,7 @@ impl From<meridian_client::Audit> for Totals {
         Self {
             ts: audit.timestamp,
             adds_up: audit.adds_up(),
+            fingerprint: audit.fingerprint().to_string(),
             wallets: audit.totals.iter().map(|total| total.wallets).sum(),
             total: audit.totals.iter().map(|total| total.balance).sum(),
             currencies: currencies.collect(),
@@ -454,6 +456,7 @@ impl fmt::Display for Totals {
         });
         let table = table(["currency", "wallets", "total", "opened with"], rows);
         let verdict = if self.adds_up { "adds up" } else { "DOES NOT ADD UP" };
-        write!(f, "{table}{verdict} as of {} ({})", date(self.ts), self.ts)
+        writeln!(f, "{table}fingerprint {}", self.fingerprint)?;
+        write!(f, "{verdict} as of {} ({})", date(self.ts), self.ts)
     }
 }

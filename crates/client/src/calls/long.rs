@@ -26,6 +26,11 @@ impl Audit {
     pub fn adds_up(&self) -> bool {
         self.totals.iter().all(|total| total.balance == total.opening_balance)
     }
+
+    /// A digest of the snapshot, which does not depend on the cluster's layout.
+    pub fn fingerprint(&self) -> meridian_model::Fingerprint {
+        self.totals.iter().map(|total| total.fingerprint).sum()
+    }
 }
 
 /// One message of a long answer, decoded.

@@ -296,7 +296,7 @@ impl Book for MemoryBook {
             if account.opened_at > at {
                 return Ok(slot);
             }
-            Total::of(account.terms, 1, self.balance_at(slot, at)?.into()).add_to(totals);
+            Total::of(account.terms, [(account.wallet, self.balance_at(slot, at)?)]).add_to(totals);
         }
         Ok(slots.end)
     }

@@ -347,6 +347,10 @@ impl Judge<'_> {
                     wallets: 1,
                     balance: balance.into(),
                     opening_balance: it.terms.opening_balance.into(),
+                    fingerprint: meridian_model::Fingerprint::of_wallets(
+                        it.terms,
+                        [(it.wallet, balance)],
+                    ),
                 })))
             }
             Scan::Journal { after } => {
@@ -377,6 +381,7 @@ fn by_currency(parts: impl Iterator<Item = Total>) -> Vec<Total> {
             total.wallets += part.wallets;
             total.balance += part.balance;
             total.opening_balance += part.opening_balance;
+            total.fingerprint += part.fingerprint;
         };
         totals.entry(part.currency).and_modify(add).or_insert(part);
     }

@@ -239,14 +239,13 @@ impl meridian_engine::Book for Book {
             if opened_at > at {
                 break;
             }
-            let (count, present) = self.wallets.add_up(slots.clone(), at, &mut changed);
-            let mut balance = present;
+            let mut total = self.wallets.add_up(slots.clone(), terms, at, &mut changed);
             for &slot in &changed[known..] {
-                balance -= i128::from(self.wallets.get(slot).balance);
-                balance += i128::from(self.balance_at(slot, at)?);
+                let (wallet, then) = (self.wallets.get(slot), self.balance_at(slot, at)?);
+                total.post(wallet.id, i128::from(then) - i128::from(wallet.balance));
             }
-            Total::of(terms, count, balance).add_to(totals);
-            slots.start += count;
+            total.add_to(totals);
+            slots.start += total.wallets as Slot;
         }
         Ok(slots.start)
     }

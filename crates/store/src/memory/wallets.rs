@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
 use meridian_engine::{Account, Slot};
-use meridian_model::{Currency, Position, Terms, WalletId};
+use meridian_model::{Currency, Position, Terms, Total, WalletId};
 use meridian_time::Timestamp;
 
 use super::arena::Arena;
@@ -110,22 +110,24 @@ impl Wallets {
         }
     }
 
-    /// The next few wallets of `slots` that were opened together: how many, and the sum of their
-    /// present balances. Those that may have postings above `at` are added to `changed`.
+    /// The present total of the next few wallets of `slots`, which were opened together on `terms`.
+    /// Those that may have postings above `at` are added to `changed`.
     pub fn add_up(
         &self,
         slots: Range<Slot>,
+        terms: Terms,
         at: Timestamp,
         changed: &mut Vec<Slot>,
-    ) -> (u32, i128) {
-        let (rows, mut count, mut sum) = (self.rows.from(slots.start), 0, 0);
-        for wallet in rows.iter().take(slots.len()).take_while(|it| it.terms == rows[0].terms) {
+    ) -> Total {
+        let rows = self.rows.from(slots.start);
+        let balance = |(wallet, slot): (&Wallet, Slot)| {
             if wallet.ceiling() > at {
-                changed.push(slots.start + count);
+                changed.push(slot);
             }
-            (count, sum) = (count + 1, sum + i128::from(wallet.balance));
-        }
-        (count, sum)
+            (wallet.id, wallet.balance)
+        };
+        let together = rows.iter().zip(slots).take_while(|it| it.0.terms == rows[0].terms);
+        Total::of(terms, together.map(balance))
     }
 
     pub fn open(&mut self, opening: &Opening) {

@@ -131,8 +131,8 @@ impl Model {
     fn check_totals(&self, book: &Book, at: Timestamp) -> Result<(), Unreadable> {
         let (mut expected, mut found, mut from) = (vec![], vec![], 0);
         for slot in (0..book.wallets()).take_while(|&slot| book.account(slot).opened_at <= at) {
-            let balance = book.balance_at(slot, at)?.into();
-            Total::of(book.account(slot).terms, 1, balance).add_to(&mut expected);
+            let (account, balance) = (book.account(slot), book.balance_at(slot, at)?);
+            Total::of(account.terms, [(account.wallet, balance)]).add_to(&mut expected);
         }
         while let end = book.add_up(from..book.wallets().min(from + 3_000), at, &mut found)?
             && end > from
