@@ -289,7 +289,7 @@ For the rules as they stand, see [Moving](../docs/design.md#moving).
 - [mark-that-outlived-its-life](mark-that-outlived-its-life.md) †: a wrong counter kept a mark alive for longer than a release waits.
 
 ### Write-offs that left two groups, or passed over a copy
-For the rules as they stand, see [The operator's word](../docs/design.md#the-operators-word).
+For the rules as they stand, see [The operator's word](../docs/design.md#operator-commands).
 - [written-off-restart](written-off-restart.md): written-off nodes that were started again.
 - [write-off-notice](write-off-notice.md): a write-off through the API gave no notice.
 - [brief-restarts](brief-restarts.md): brief restarts added up to an absence that could have been written off.
