@@ -3,6 +3,7 @@
 
 mod currency;
 mod few;
+mod fingerprint;
 pub mod limits;
 mod operation;
 pub mod packing;
@@ -17,6 +18,7 @@ pub use currency::Currency;
 pub use few::Few;
 pub use operation::*;
 pub use plan::*;
+pub use fingerprint::Fingerprint;
 pub use prefetch::{prefetch, prefetch_all, prefetch_beyond, prefetch_end, prefetch_whole};
 pub use request::*;
 pub use settings::*;
