@@ -65,7 +65,7 @@ impl<B: Book> Ledger<B> {
             Scan::Totals { from } => {
                 let (wallets, mut totals) = (self.book.wallets(), vec![]);
                 let slots = from.min(wallets)..wallets.min(from.saturating_add(limit));
-                let end = self.book.add_up(slots, at, &mut totals)?;
+                let end = self.add_up(slots, at, &mut totals)?;
                 let goes_on = end < wallets && self.book.account(end).opened_at <= at;
                 let next = goes_on.then_some(Scan::Totals { from: end });
                 Page { rows: Rows::Totals(totals), next }

@@ -1,11 +1,14 @@
 //! Answers from the book's tallies. The caller has made sure that nothing can change at or below `at`.
 
+use std::ops::Range;
+
 use meridian_model::{
-    Currency, Identity, OpenHold, Page, Position, Rows, Scan, Verdict, WalletState,
+    Currency, Fingerprint, Identity, OpenHold, Page, Position, Rows, Scan, Total, Verdict,
+    WalletState, WalletStatus,
 };
 use meridian_money::Original;
 use meridian_protocol::ports::{
-    Account, Amendments, Book, Slot, Tally, TallyIndex, TallyRange, Unreadable,
+    Account, Amendments, Book, Slot, TALLIED_TOTALS_MAX, Tally, TallyIndex, TallyRange, Unreadable,
 };
 use meridian_time::Timestamp;
 
@@ -47,6 +50,35 @@ impl<B: Book> Ledger<B> {
             }
         }
         Ok(past)
+    }
+
+    /// [`Book::add_up`], with what is held and the changed terms in the fingerprints.
+    pub(super) fn add_up(
+        &self,
+        slots: Range<Slot>,
+        at: Timestamp,
+        totals: &mut Vec<Total>,
+    ) -> Result<Slot, Unreadable> {
+        if !self.book.has_tallies() {
+            return self.book.add_up(slots, at, totals);
+        }
+        let Range { start, end } = slots;
+        let end = self.book.add_up(
+            start..end.min(start.saturating_add(TALLIED_TOTALS_MAX)),
+            at,
+            totals,
+        )?;
+        for slot in start..end {
+            let account @ Account { wallet, terms, .. } = self.book.account(slot);
+            let WalletState { held, overdraft_limit, status, .. } =
+                account.state(self.amendments_at(slot, at)?, self.held_at(slot, at)?);
+            let mut fingerprint = Fingerprint::of_held(wallet, held);
+            if (overdraft_limit, status) != (terms.overdraft_limit, WalletStatus::Open) {
+                fingerprint += Fingerprint::of_amended(wallet, overdraft_limit, status as u8);
+            }
+            Total { fingerprint, ..Total::of(terms, []) }.add_to(totals);
+        }
+        Ok(end)
     }
 
     /// Settled holds are passed over until they would have expired, so a page may be empty.

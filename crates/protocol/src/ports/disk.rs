@@ -208,6 +208,8 @@ pub trait Book {
 
     /// For a commit at `timestamp`, which has just posted to this book. The amount is not zero.
     fn add_to_tally(&mut self, key: TallyKey, amount: i64, timestamp: Timestamp);
+    /// It needs no disk.
+    fn has_tallies(&self) -> bool;
     /// The first `limit` in the range, in order. It must have none whose amounts have cancelled out.
     fn tallies(&self, range: &TallyRange, limit: usize)
     -> Result<Vec<(TallyKey, i64)>, Unreadable>;

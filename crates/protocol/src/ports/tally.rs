@@ -14,6 +14,9 @@ use super::{Slot, hash_words};
 
 pub type TallyKey = [u64; 6];
 
+/// In a book with tallies a page of totals has only so many wallets, since each may need a search.
+pub const TALLIED_TOTALS_MAX: u32 = 1_024;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Tally {
     /// How much captures, voids and refunds have taken of one leg. The original's owner keeps it.
@@ -126,6 +129,11 @@ impl TallyRange {
     /// From this key to the last that has the same first word.
     fn rest_from(start: TallyKey, after: Timestamp) -> Self {
         Self { keys: start..beyond(&start[..1]), after }
+    }
+
+    /// Reads of one kind tend to follow each other through the keys.
+    pub fn kind(&self) -> u64 {
+        self.keys.start[0] >> Slot::BITS
     }
 
     pub fn drawn_from(Position { timestamp, identity: original }: Position) -> Self {

@@ -343,6 +343,10 @@ impl Book for MemoryBook {
         pages.index.add(key, amount, timestamp);
     }
 
+    fn has_tallies(&self) -> bool {
+        !self.contents().tallies.is_empty()
+    }
+
     fn tallies(
         &self,
         range: &TallyRange,

@@ -154,6 +154,10 @@ impl Book for NodeBook {
         self.write(|it| it.add_to_tally(key, amount, timestamp));
     }
 
+    fn has_tallies(&self) -> bool {
+        self.ask("tallies:", |it| it.has_tallies())
+    }
+
     fn tallies(
         &self,
         range: &TallyRange,

@@ -285,14 +285,26 @@ impl meridian_engine::Book for Book {
         self.index.add(key, amount, timestamp);
     }
 
+    fn has_tallies(&self) -> bool {
+        let past = self.past.borrow();
+        past.edition.archive.has_tallies()
+            || past.memtables(&self.active).any(|it| it.tallies.iter().next().is_some())
+    }
+
     fn tallies(
         &self,
         range: &TallyRange,
         limit: usize,
     ) -> Result<Vec<(TallyKey, i64)>, Unreadable> {
-        let (past, mut found) = (self.past.borrow(), Tallies::default());
+        let (past, mut found) = (&mut *self.past.borrow_mut(), Tallies::default());
         let mut take = |key, amount| found.add(key, amount);
-        self.shelf.check(past.edition.archive.tallies(range, limit, Wait, &mut take))?;
+        self.shelf.check(past.edition.archive.tallies(
+            range,
+            limit,
+            &mut past.bookmarks,
+            Wait,
+            &mut take,
+        ))?;
         for memtable in past.memtables(&self.active) {
             memtable.tallies.within(range).take(limit).for_each(|(key, amount)| take(key, amount));
         }
@@ -300,8 +312,9 @@ impl meridian_engine::Book for Book {
     }
 
     fn tally_sum(&self, range: &TallyRange) -> Result<i64, Unreadable> {
-        let past = self.past.borrow();
-        let archived = self.shelf.check(past.edition.archive.tally_sum(range))?;
+        let past = &mut *self.past.borrow_mut();
+        let archived =
+            self.shelf.check(past.edition.archive.tally_sum(range, &mut past.bookmarks))?;
         let unsaved = past.memtables(&self.active).flat_map(|it| it.tallies.within(range));
         Ok(unsaved.fold(archived, |sum, (_, amount)| sum.wrapping_add(amount)))
     }

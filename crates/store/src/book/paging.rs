@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Acquire, Release};
 
-use meridian_engine::{PagingIn, Read, Slot, TallyRange};
+use meridian_engine::{PagingIn, Read, Slot, TALLIED_TOTALS_MAX, TallyRange};
 use meridian_model::{Identity, LEGS_MAX, PAGE_ROWS_MAX, Position, Scan, WalletId};
 use meridian_time::Timestamp;
 
@@ -46,7 +46,7 @@ fn read_original(
     };
     let range =
         TallyRange::drawn_from(Position { timestamp: decision.outcome.timestamp, identity });
-    runs.tallies(&range, LEGS_MAX, patience, |_, _| ())
+    runs.tallies(&range, LEGS_MAX, marks, patience, |_, _| ())
 }
 
 impl Missing {
@@ -66,11 +66,11 @@ impl Missing {
                     let held =
                         [TallyRange::holds_reaching(slot, at), TallyRange::held_after(slot, at)];
                     let mut ranges = held.into_iter().chain(TallyRange::amendments(slot, at));
-                    ranges.try_for_each(|range| runs.tally_sum(&range).map(drop))?;
+                    ranges.try_for_each(|range| runs.tally_sum(&range, marks).map(drop))?;
                 }
                 Self::Balances(slots, at).read(runs)
             }
-            Self::Tallies(range, limit) => runs.tallies(&range, limit, Wait, |_, _| ()),
+            Self::Tallies(range, limit) => runs.tallies(&range, limit, marks, Wait, |_, _| ()),
             Self::Draw { identity, original } => {
                 runs.decision(identity, &mut marks.sifter, Wait, || None)?;
                 read_original(runs, original, marks, Wait)
@@ -109,7 +109,11 @@ impl Book {
             }
             Read::Page(Scan::Holds { wallet, after }, at, limit) => {
                 let range = TallyRange::holds_after(self.wallets.find(wallet)?, after, at);
-                runs.may_have_tallies(&range).then_some(Missing::Tallies(range, limit as usize))
+                runs.has_tallies().then_some(Missing::Tallies(range, limit as usize))
+            }
+            Read::Page(Scan::Totals { from }, at, limit) if runs.has_tallies() => {
+                let slots = (from..self.wallets.len()).take(limit.min(TALLIED_TOTALS_MAX) as usize);
+                Some(Missing::States(slots.collect(), at))
             }
             Read::Balances(_, at) if newest <= at => None,
             Read::Balances(wallets, at) => {

@@ -24,6 +24,7 @@ mod tallies;
 mod union;
 mod write;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
 use std::sync::atomic::Ordering::SeqCst;
@@ -64,6 +65,8 @@ pub struct Bookmarks {
     /// Its place in the postings of each run. An audit goes through the slots in order, and so
     /// reads each block once.
     cursors: Vec<Cursor<7>>,
+    /// The same in their tallies, by run and by the kind of tally.
+    tallies: BTreeMap<(usize, u64), Cursor<7>>,
     pub sifter: Sifter,
 }
 

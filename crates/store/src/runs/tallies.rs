@@ -5,11 +5,11 @@ use std::io;
 
 use meridian_engine::{TallyIndex, TallyKey, TallyRange};
 
-use super::RunArchive;
 use super::file::Source;
 use super::rows::{sign, unsign};
-use super::run::{Run, TALLIES};
+use super::run::TALLIES;
 use super::table::Cursor;
+use super::{Bookmarks, RunArchive};
 use crate::cache::Patience;
 
 pub fn row([a, b, c, d, e, f]: TallyKey, sum: i64) -> [u64; 7] {
@@ -25,36 +25,29 @@ pub fn remaining(cursor: &Cursor<7>) -> i64 {
     cursor.numbers().map_or(0, |&[.., sum]| sign(sum))
 }
 
-impl Run {
-    fn tallies(
+impl RunArchive {
+    pub fn has_tallies(&self) -> bool {
+        self.runs.iter().any(|run| run.summary.roots[TALLIES.0].is_some())
+    }
+
+    /// Gives a cursor at the start of the range, in each run that may have some of it.
+    fn visit_tallies(
         &self,
         range: &TallyRange,
-        (limit, source): (usize, Source),
-        take: &mut impl FnMut(TallyKey, i64),
+        marks: &mut Bookmarks,
+        patience: Patience,
+        mut visit: impl FnMut(&mut Cursor<7>, Source) -> io::Result<()>,
     ) -> io::Result<()> {
-        let mut cursor = self.cursor(TALLIES);
-        cursor.seek(source, &row(range.keys.start, i64::MIN))?;
-        for _ in 0..limit {
-            let Some(key) = key(&cursor).filter(|key| *key < range.keys.end) else { break };
-            let sum = remaining(&cursor);
-            cursor.advance(source)?;
-            take(key, sum.wrapping_sub(remaining(&cursor)));
+        // Each commit that adds to a tally also posts, so a run's `newest` covers its tallies.
+        for (number, run) in
+            self.runs.iter().enumerate().filter(|it| it.1.summary.newest > range.after)
+        {
+            let cursor =
+                marks.tallies.entry((number, range.kind())).or_insert_with(|| run.cursor(TALLIES));
+            cursor.seek(run.file.source(patience), &row(range.keys.start, i64::MIN))?;
+            visit(cursor, run.file.source(patience))?;
         }
         Ok(())
-    }
-}
-
-impl RunArchive {
-    /// Each commit that adds to a tally also posts, so a run's `newest` covers its tallies.
-    fn with_tallies(&self, range: &TallyRange) -> impl Iterator<Item = &Run> {
-        let runs = self.runs.iter().map(|run| &**run);
-        runs.filter(|run| {
-            run.summary.newest > range.after && run.summary.roots[TALLIES.0].is_some()
-        })
-    }
-
-    pub fn may_have_tallies(&self, range: &TallyRange) -> bool {
-        self.with_tallies(range).next().is_some()
     }
 
     /// Gives the first `limit` of each run.
@@ -62,28 +55,37 @@ impl RunArchive {
         &self,
         range: &TallyRange,
         limit: usize,
+        marks: &mut Bookmarks,
         patience: Patience,
         mut take: impl FnMut(TallyKey, i64),
     ) -> io::Result<()> {
-        let mut runs = self.with_tallies(range);
-        runs.try_for_each(|run| run.tallies(range, (limit, run.file.source(patience)), &mut take))
+        self.visit_tallies(range, marks, patience, |cursor, source| {
+            for _ in 0..limit {
+                let Some(key) = key(cursor).filter(|key| *key < range.keys.end) else { break };
+                let sum = remaining(cursor);
+                cursor.advance(source)?;
+                take(key, sum.wrapping_sub(remaining(cursor)));
+            }
+            Ok(())
+        })
     }
 
-    pub fn tally_sum(&self, range: &TallyRange) -> io::Result<i64> {
-        self.with_tallies(range).try_fold(0i64, |sum, run| {
-            let (mut cursor, source) = (run.cursor(TALLIES), run.file.source(Patience::Wait));
-            let mut from =
-                |key| cursor.seek(source, &row(key, i64::MIN)).map(|()| remaining(&cursor));
-            Ok(sum.wrapping_add(from(range.keys.start)?).wrapping_sub(from(range.keys.end)?))
-        })
+    pub fn tally_sum(&self, range: &TallyRange, marks: &mut Bookmarks) -> io::Result<i64> {
+        let mut sum = 0i64;
+        self.visit_tallies(range, marks, Patience::Wait, |cursor, source| {
+            sum = sum.wrapping_add(remaining(cursor));
+            cursor.seek(source, &row(range.keys.end, i64::MIN))?;
+            sum = sum.wrapping_sub(remaining(cursor));
+            Ok(())
+        })?;
+        Ok(sum)
     }
 
     pub fn tally_index(&self) -> io::Result<TallyIndex> {
         let mut index = TallyIndex::new(self.newest().unwrap_or_default());
-        let range = TallyRange::indexed(index.horizon());
-        self.tallies(&range, usize::MAX, Patience::ReadAhead, |key, amount| {
-            index.restore(key, amount)
-        })?;
+        let (range, marks) = (TallyRange::indexed(index.horizon()), &mut Bookmarks::default());
+        let restore = |key, amount| index.restore(key, amount);
+        self.tallies(&range, usize::MAX, marks, Patience::ReadAhead, restore)?;
         Ok(index)
     }
 }
