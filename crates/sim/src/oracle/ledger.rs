@@ -7,7 +7,6 @@ use meridian_engine::{Account, Decision};
 use meridian_model::{GroupId, Identity, StatementLine, Verdict, WalletId};
 use meridian_time::{Span, Timestamp};
 
-use super::operations::Operations;
 use super::{Check, Judgement, Violation, require};
 use crate::World;
 use crate::disk::{Contents, position_of};
@@ -38,7 +37,6 @@ pub struct Ledger {
     pub decisions: BTreeMap<Identity, Arc<Decision>>,
     /// The decisions again, by position.
     pub in_order: Vec<Arc<Decision>>,
-    pub operations: Operations,
 }
 
 /// A group whose wanted replicas do not all hold the same book, if there is one.
@@ -80,20 +78,34 @@ impl Ledger {
     }
 
     fn replay(&mut self, decision: &Decision) -> Judgement {
-        let (position, legs) = (position_of(decision), &decision.transfer.legs);
-        for leg in legs.iter() {
-            let opened_at = self.wallets.get(&leg.wallet).map(|it| it.account.opened_at);
-            let is_open = opened_at.is_some_and(|at| at <= position.timestamp);
-            require!(is_open, Once, "{leg:?} is not open: {decision:?}");
-        }
-        self.follow_rules(decision)?;
-        for leg in legs.iter().filter(|_| decision.outcome.verdict == Verdict::Confirmed) {
-            let wallet = self.wallets.get_mut(&leg.wallet).expect("it is open");
-            let (balance_after, wraps) =
-                wallet.balance_at(Timestamp::MAX).overflowing_add(leg.change);
-            require!(!wraps, Once, "wallet {} overflows by {decision:?}", leg.wallet);
+        let (position, verdict) = (position_of(decision), decision.outcome.verdict);
+        let mut currency = decision.transfer.currency;
+        let mut justified = verdict == Verdict::Confirmed;
+        for leg in decision.transfer.legs.iter() {
+            let Some(wallet) = self.wallets.get_mut(&leg.wallet) else {
+                let what = format!("a leg has no wallet: {decision:?}");
+                return Err(Violation { check: Check::Once, what });
+            };
+            let Account { terms, opened_at, .. } = wallet.account;
+            let after = i128::from(wallet.balance_at(Timestamp::MAX)) + i128::from(leg.change);
+            let overdrawn = after < -i128::from(terms.overdraft_limit);
+            require!(
+                opened_at <= position.timestamp,
+                Once,
+                "{leg:?} is not open yet: {decision:?}"
+            );
+            let expected = *currency.get_or_insert(terms.currency);
+            require!(expected == terms.currency, Once, "currencies are mixed in {decision:?}");
+            if verdict != Verdict::Confirmed {
+                justified |= overdrawn && verdict == Verdict::Declined { wallet: leg.wallet };
+                continue;
+            }
+            let fits = !overdrawn && i64::try_from(after).is_ok();
+            require!(fits, Once, "wallet {} is left with {after} by {decision:?}", leg.wallet);
+            let balance_after = after as i64;
             wallet.lines.push(StatementLine { position, change: leg.change, balance_after });
         }
+        require!(justified, Once, "the funds were there for {decision:?}");
         Ok(())
     }
 

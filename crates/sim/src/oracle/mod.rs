@@ -1,13 +1,12 @@
 //! The promises as checks, made once the calm has come and nothing is undecided.
 //!
-//! `ledger` rebuilds the truth from the owners' decisions, by the rules in `operations`, and holds every replica's book to it.
+//! `ledger` rebuilds the truth from the owners' decisions and holds every replica's book to it.
 //! `replies` then holds each reply to that truth and to true time, and `strong` each strong read to the earlier replies. `outside` has the checker that
 //! real runs use give a second opinion, from the replies alone. What must be seen as it happens
 //! (readings, P4, a second reply, and replication against each group's `log`) is checked by the world.
 
 mod ledger;
 mod log;
-mod operations;
 mod outside;
 mod replies;
 mod strong;

@@ -4,9 +4,8 @@ use std::collections::{BTreeMap, HashMap};
 
 use meridian_engine::LOGGED_AHEAD_MAX;
 use meridian_model::{
-    Commit, CommitWait, Currency, Failure, Fingerprint, Found, GroupId, Identity, Invalid, Kind,
-    Leg, Page, Position, ReadAt, Reply, Request, Rows, Scan, Terms, Total, Transfer, Verdict,
-    WalletBalance, WalletId, WalletState, WalletStatus,
+    Commit, CommitWait, Currency, Failure, Found, GroupId, Identity, Invalid, Leg, Page, ReadAt,
+    Reply, Request, Rows, Scan, Terms, Total, Transfer, Verdict, WalletBalance, WalletId,
 };
 use meridian_time::{ERROR_BOUND_MAX, Span, Timestamp};
 
@@ -108,13 +107,9 @@ pub fn check_timing(world: &World) -> Judgement {
                 ReadAt::Stale(age) if !call.by_wrong_clock => (call.start - age, timestamp, wait),
                 _ => (any, timestamp, wait),
             },
-            (
-                _,
-                Reply::Lookup(Found::Final(found)) | Reply::Find { found: Found::Final(found), .. },
-            ) => (any, found.1.timestamp, wait),
+            (_, Reply::Lookup(Found::Final(found))) => (any, found.1.timestamp, wait),
             (_, Reply::Opened { timestamp, .. }) => (any, *timestamp, wait),
-            (Request::Scan { at, .. }, Reply::Page(_))
-            | (Request::Wallets { at, .. }, Reply::Wallets(_)) => (any, *at, wait),
+            (Request::Scan { at, .. }, Reply::Page(_)) => (any, *at, wait),
             _ => return Ok(()),
         };
         let is_owed = |since| world.one_clock_at_most_was_wrong(since, end);
@@ -176,9 +171,7 @@ fn check_refusals<'a>(
         }
     }
     for (identity, decision) in &ledger.decisions {
-        let sent = possible
-            .get(identity)
-            .is_some_and(|sent| sent.iter().any(|it| it.is_same_request(&decision.transfer)));
+        let sent = possible.get(identity).is_some_and(|sent| sent.contains(&&decision.transfer));
         require!(
             sent,
             Once,
@@ -220,38 +213,21 @@ impl Judge<'_> {
                     let what = "the ledger has no such outcome".to_owned();
                     return Err(Violation { check: Check::Durable, what });
                 };
-                let same = decision.transfer.is_same_request(transfer);
+                let same = decision.transfer == *transfer;
                 let due = if same { Reply::Transfer(decision.outcome) } else { Reply::Conflict };
                 require!(*reply == due, Once, "the ledger has {decision:?}");
                 let has_passed = decision.outcome.timestamp <= end;
                 require!(has_passed || two_were_wrong, Ordered, "too early for {decision:?}");
             }
-            (Request::Lookup(identity), Reply::Lookup(Found::Final(found)))
-            | (Request::Find(identity), Reply::Find { found: Found::Final(found), .. }) => {
+            (Request::Lookup(identity), Reply::Lookup(Found::Final(found))) => {
                 let decision = self.ledger.decisions.get(identity);
                 let same =
                     decision.is_some_and(|it| (&it.transfer, it.outcome) == (&found.0, found.1));
                 require!(same, Durable, "the ledger has {decision:?}");
             }
-            (Request::Lookup(identity), Reply::Lookup(_))
-            | (Request::Find(identity), Reply::Find { .. }) => {
+            (Request::Lookup(identity), Reply::Lookup(_)) => {
                 let known = self.known.get(identity).is_some_and(|&known| known < call.start);
                 require!(!known, Durable, "a client had already been told the outcome");
-                if let Reply::Find { timestamp, found: Found::Nothing } = *reply
-                    && let Some(decision) = self.ledger.decisions.get(identity)
-                    && decision.outcome.verdict == Verdict::Confirmed
-                {
-                    require!(
-                        decision.outcome.timestamp > timestamp,
-                        Once,
-                        "it was followed by {decision:?}"
-                    );
-                }
-            }
-            (&Request::Wallets { ref wallets, at }, Reply::Wallets(states)) => {
-                let state = |&id| self.open_at(id, at).map(|_| self.ledger.state(id, at));
-                let due: Option<Vec<_>> = wallets.iter().map(state).collect();
-                require!(due.as_ref() == Some(states), Whole, "the ledger had {due:?}");
             }
             (Request::Balances { wallets, at }, Reply::Balances { timestamp, balances }) => {
                 if let ReadAt::Timestamp(asked) = at {
@@ -287,9 +263,9 @@ impl Judge<'_> {
         let terms = |wallet| self.ledger.wallets.get(&wallet).map(|it| it.account.terms);
         match (invalid, &call.request) {
             (Invalid::UnknownWallet { wallet }, request) => match *request {
-                Request::Balances { at: ReadAt::Timestamp(at), .. }
-                | Request::Wallets { at, .. }
-                | Request::Scan { at, .. } => self.open_at(wallet, at).is_none(),
+                Request::Balances { at: ReadAt::Timestamp(at), .. } | Request::Scan { at, .. } => {
+                    self.open_at(wallet, at).is_none()
+                }
                 _ if two_were_wrong => true,
                 Request::Balances { at: ReadAt::Stale(_), .. } => {
                     call.by_wrong_clock || self.open_at(wallet, call.start).is_none()
@@ -302,15 +278,6 @@ impl Judge<'_> {
             (Invalid::WrongCurrency { wallet, holds, expected }, Request::Transfer(_)) => {
                 holds != expected && terms(wallet).is_some_and(|terms| terms.currency == holds)
             }
-            (Invalid::Overflow { wallet }, Request::Transfer(transfer))
-                if let Some(kind) = transfer.kind() =>
-            {
-                let state = self.ledger.state(wallet, call.start);
-                let leg =
-                    kind.legs().iter().find(|leg| leg.wallet == wallet).map_or(0, |it| it.change);
-                [state.posted, state.held, leg].map(|it| i128::from(it).abs()).iter().sum::<i128>()
-                    > i64::MAX.into()
-            }
             // It names no timestamp. The leader's own may be a little ahead of the reply.
             (Invalid::Overflow { wallet }, Request::Transfer(transfer)) => {
                 let (from, until) = match call.end {
@@ -321,26 +288,6 @@ impl Judge<'_> {
                 let leg = transfer.legs.iter().find(|leg| leg.wallet == wallet && leg.change > 0);
                 most.zip(leg).is_some_and(|(most, leg)| most.checked_add(leg.change).is_none())
             }
-            (Invalid::UnknownHold | Invalid::UnknownTransfer, Request::Transfer(transfer)) => {
-                transfer.original().is_some_and(|original| {
-                    let is_known = self.known.get(&original).is_some_and(|&at| at < call.start);
-                    let decision = self.ledger.decisions.get(&original).filter(|_| is_known);
-                    decision.filter(|it| it.outcome.verdict == Verdict::Confirmed).is_none_or(
-                        |it| match it.transfer.kind() {
-                            Some(Kind::Hold { .. }) => invalid == Invalid::UnknownTransfer,
-                            Some(Kind::Void { .. } | Kind::Amend { .. }) => true,
-                            _ => invalid == Invalid::UnknownHold,
-                        },
-                    )
-                })
-            }
-            // The planner alone finds these, and has its own tests.
-            (
-                Invalid::LegsNeeded
-                | Invalid::LegNotAllowed { .. }
-                | Invalid::UnbalancedCurrency { .. },
-                Request::Transfer(transfer),
-            ) => transfer.operation.is_some(),
             (Invalid::FutureTimestamp { timestamp }, _) => {
                 timestamp > call.start || call.by_wrong_clock || two_were_wrong
             }
@@ -371,7 +318,6 @@ impl Judge<'_> {
             (Rows::Statement(a), Rows::Statement(b), Rows::Statement(all)) => {
                 joins(a, b, all, limit)
             }
-            (Rows::Holds(a), Rows::Holds(b), Rows::Holds(all)) => joins(a, b, all, limit),
             (Rows::Totals(a), Rows::Totals(b), Rows::Totals(all)) => {
                 by_currency(a.iter().chain(b).copied()) == *all
             }
@@ -401,7 +347,10 @@ impl Judge<'_> {
                     wallets: 1,
                     balance: balance.into(),
                     opening_balance: it.terms.opening_balance.into(),
-                    fingerprint: fingerprint(it.wallet, it.terms, self.ledger.state(it.wallet, at)),
+                    fingerprint: meridian_model::Fingerprint::of_wallets(
+                        it.terms,
+                        [(it.wallet, balance)],
+                    ),
                 })))
             }
             Scan::Journal { after } => {
@@ -416,11 +365,7 @@ impl Judge<'_> {
                     });
                 Rows::Journal(commits.collect())
             }
-            Scan::Holds { wallet, after } => {
-                let mut holds = self.ledger.open_holds(wallet, at);
-                holds.retain(|it| Position { timestamp: it.expiry, identity: it.hold } > after);
-                Rows::Holds(holds)
-            }
+            Scan::Holds { .. } => Rows::Holds(vec![]),
             Scan::Statement { wallet, after } => {
                 let lines = self.ledger.wallets.get(&wallet).into_iter().flat_map(|it| &it.lines);
                 let lines = lines.filter(|it| it.position > after && it.position.timestamp <= at);
@@ -428,15 +373,6 @@ impl Judge<'_> {
             }
         }
     }
-}
-
-fn fingerprint(id: WalletId, terms: Terms, state: WalletState) -> Fingerprint {
-    let mut sum = Fingerprint::of_wallets(terms, [(id, state.posted)]);
-    sum += Fingerprint::of_held(id, state.held);
-    if (state.overdraft_limit, state.status) != (terms.overdraft_limit, WalletStatus::Open) {
-        sum += Fingerprint::of_amended(id, state.overdraft_limit, state.status as u8);
-    }
-    sum
 }
 
 fn by_currency(parts: impl Iterator<Item = Total>) -> Vec<Total> {

@@ -13,7 +13,6 @@ mod lasting;
 mod load;
 mod membership;
 mod nemesis;
-mod operations;
 mod operator;
 mod restores;
 mod steps;
@@ -35,7 +34,6 @@ use dispatchers::Dispatchers;
 pub use large::{LargeReport, LargeRun};
 pub use load::LoadRun;
 use nemesis::{FAULT_LENGTH_MAX, Nemesis};
-use operations::Operations;
 pub use operator::play_the_operator;
 use workload::Workload;
 
@@ -64,8 +62,6 @@ const TIMEKEEPING_EVERY: u64 = 8;
 const MEMBERSHIP_EVERY: u64 = 3;
 /// Of the others, one in so many runs a second cluster whose nodes go missing, and get stand-ins.
 const HEALING_EVERY: u64 = 6;
-/// And one in so many runs a second cluster whose clients send holds, refunds and changes of terms.
-const OPERATIONS_EVERY: u64 = 3;
 /// In one seed in so many, work takes time, frames take the relays, and the real client is used.
 /// The others do without, since every delay is slack in which a missing wait could hide.
 const HARDWARE_EVERY: u64 = 5;
@@ -95,7 +91,6 @@ pub fn run_seed(seed: u64, options: Options) -> Verdict {
     let second: Option<fn(u64, Options) -> Run> = match seed {
         _ if seed.is_multiple_of(MEMBERSHIP_EVERY) => Some(Run::against_membership),
         _ if seed % HEALING_EVERY == 1 => Some(Run::against_healing),
-        _ if seed % OPERATIONS_EVERY == 2 => Some(Run::of_operations),
         _ => None,
     };
     if let Some(second) = second.filter(|_| verdict.violation.is_none()) {
@@ -181,14 +176,6 @@ impl Run {
         }
         shape.limits.heal_after = Some(dice.pick(&[secs(1), secs(1), secs(3)]));
         Self::with(shape, dice, Nemesis::against_healing, options)
-    }
-
-    fn of_operations(seed: u64, options: Options) -> Self {
-        let mut dice = Dice::new(seed.rotate_left(48));
-        let (shape, requests) = (Shape::draw(&mut dice), Dice::new(dice.seed()));
-        let mut run = Self::with(shape, dice, Nemesis::new, options);
-        run.workload.operations = Some(Operations::new(requests, run.world.topology.sharding));
-        run
     }
 
     fn with(shape: Shape, mut dice: Dice, nemesis: fn(Dice) -> Nemesis, options: Options) -> Self {

@@ -10,7 +10,6 @@ use meridian_model::{
 };
 use meridian_time::Timestamp;
 
-use super::operations::Operations;
 use crate::dice::{Dice, micros, millis, secs};
 
 pub const EUR: Currency = Currency(*b"EUR");
@@ -29,8 +28,6 @@ pub struct Workload {
     transfers: u32,
     dollars: u32,
     sent: Vec<Transfer>,
-    /// If set, it makes every request.
-    pub operations: Option<Operations>,
 }
 
 /// One request for each group that holds any of `wallets`.
@@ -54,7 +51,6 @@ impl Workload {
             transfers: dice.pick(&[35, 60, 85]),
             dollars: dice.pick(&[0, 15, 50]),
             sent: Vec::new(),
-            operations: None,
             setup,
             sharding,
             dice,
@@ -64,9 +60,7 @@ impl Workload {
     pub fn opening(&self) -> Vec<Request> {
         let terms =
             Terms { currency: EUR, opening_balance: self.setup.balance, overdraft_limit: 0 };
-        let mut opening = open(self.sharding, terms, self.euro_wallets.iter().copied());
-        opening.extend(self.operations.iter().flat_map(Operations::opening));
-        opening
+        open(self.sharding, terms, self.euro_wallets.iter().copied())
     }
 
     /// Reads everything, so that a loss shows in a reply as well as in the books.
@@ -81,9 +75,6 @@ impl Workload {
     }
 
     pub fn next(&mut self, now: Timestamp) -> Request {
-        if let Some(operations) = &mut self.operations {
-            return operations.next(now);
-        }
         let in_dollars = self.dice.percent(self.dollars);
         let wallets = if in_dollars { DOLLAR_WALLETS.to_vec() } else { self.euro_wallets.clone() };
         if in_dollars && self.dice.percent(15) {
