@@ -30,7 +30,7 @@ What commit and the store must provide:
 - **The hold's state on each wallet alone.** A void and a capture could then each win on a different wallet and both be retried for ever, and nobody would know what "all that is left" is. Refunds needed a tally in the owner's group anyway, so holds use the same one.
 - **Escrow on that tally,** so that several refunds of one transfer run at once. Taking turns gives the same outcomes with one flag.
 - **A check of the bound at each wallet.** The wallet does not know the other stamps (`BOUND_IS_CHECKED_AT_THE_WALLET`).
-- **New fields on `Transfer`.** A node of the last release ignores them, and would post a transfer past its deadline. `proto/draft/operations.proto` has new messages.
+- **New fields on `Transfer`.** A node of the last release ignores them, and would post a transfer past its deadline. `proto/meridian/v1/operations.proto` has new messages.
 - **An absolute expiry only.** `hold --expires 10s` would then have other content on each try, and its retry would be a conflict.
 - **Currency codes of eight bytes.** They would change the runs' layout, the packed transfer and the digests. Five letters fit in the three bytes that are stored, beside the old codes: 12.3M values of the 15.1M that are free. Codes with digits do not.
 

@@ -6,16 +6,18 @@
 use std::mem;
 
 use meridian_model::{
-    Failure, Invalid, Leg, Outcome, ReadAt, Reply, Request, Transfer, Verdict, WalletId,
+    Failure, Invalid, Leg, Outcome, ReadAt, Reason, Reply, Request, Transfer, Verdict, WalletId,
 };
 use meridian_time::{Span, Timestamp};
 
-use crate::calls::{optional_currency, read_request};
-use crate::{MESSAGE_BYTES_FULL, Malformed, pb};
+use crate::calls::{self, optional_currency, read_request};
+use crate::{BadRequest, MESSAGE_BYTES_FULL, Malformed, pb};
 
 /// Upper estimates of encoded sizes, without lists and text.
 const ITEM_BYTES: usize = 64;
 const FAILURE_BYTES: usize = 256;
+const NARROW_OPERATION_BYTES: usize = 768;
+const NARROW_OPERATION_LEGS: usize = 16;
 
 fn total(counts: &[u32]) -> usize {
     counts.iter().map(|&count| count as usize).sum()
@@ -72,7 +74,12 @@ impl pb::Batch {
         Self { transfers, reads, ..Default::default() }
     }
 
-    pub fn push_transfer(&mut self, tag: u64, transfer: &Transfer) {
+    /// `left` is the time until its deadline, if it has one.
+    pub fn push_transfer(&mut self, tag: u64, transfer: &Transfer, left: Option<Span>) {
+        if let operation @ Some(_) = pb::Operation::of(transfer) {
+            let millis_left = left.map_or(0, millis);
+            return self.operations.push(pb::BatchedOperation { tag, operation, millis_left });
+        }
         let columns = self.transfers.get_or_insert_default();
         let (index, id) = (columns.tags.len(), pb::TransferId::from(transfer.identity.id));
         columns.tags.push(tag);
@@ -88,6 +95,9 @@ impl pb::Batch {
         if !transfer.reference.is_empty() {
             put_sparse(&mut columns.references, index, transfer.reference.to_string());
         }
+        if let Some(left) = left {
+            put_sparse(&mut columns.millis_left, index, millis(left));
+        }
     }
 
     pub fn push_read(&mut self, tag: u64, wallets: &[WalletId], at: ReadAt) {
@@ -102,13 +112,7 @@ impl pb::Batch {
         columns.wallets.extend_from_slice(wallets);
     }
 
-    /// Gives the transfer that was pushed last a deadline.
-    pub fn limit_transfer(&mut self, left: Span) {
-        let columns = self.transfers.as_mut().expect("a transfer was pushed");
-        put_sparse(&mut columns.millis_left, columns.tags.len() - 1, millis(left));
-    }
-
-    /// The same for the last read.
+    /// Gives the read that was pushed last a deadline.
     pub fn limit_read(&mut self, left: Span) {
         let columns = self.reads.as_mut().expect("a read was pushed");
         put_sparse(&mut columns.millis_left, columns.tags.len() - 1, millis(left));
@@ -119,19 +123,24 @@ impl pb::Batch {
         let (transfers, reads) = self.counts();
         filled(self.transfers.as_mut().map(|it| &mut it.millis_left), transfers)
             .chain(filled(self.reads.as_mut().map(|it| &mut it.millis_left), reads))
+            .chain(Vec::from_iter(self.operations.iter().map(|it| it.millis_left)))
     }
 
     /// Gives every item that has been pushed the highest timestamp that its caller has seen.
     pub fn set_seen(&mut self, seen: Timestamp) {
         self.transfers.iter_mut().for_each(|it| it.seen = vec![seen.as_nanos(); it.tags.len()]);
         self.reads.iter_mut().for_each(|it| it.seen = vec![seen.as_nanos(); it.tags.len()]);
+        let operations = self.operations.iter_mut().flat_map(|it| &mut it.operation);
+        operations.for_each(|it| it.seen = seen.as_nanos());
     }
 
     /// As [`Self::take_millis_left`].
     pub fn take_seen(&mut self) -> impl Iterator<Item = Timestamp> + use<> {
         let (transfers, reads) = self.counts();
+        let seen = |it: &pb::BatchedOperation| it.operation.as_ref().map_or(0, |it| it.seen);
         filled(self.transfers.as_mut().map(|it| &mut it.seen), transfers)
             .chain(filled(self.reads.as_mut().map(|it| &mut it.seen), reads))
+            .chain(Vec::from_iter(self.operations.iter().map(seen)))
             .map(Timestamp::from_nanos)
     }
 
@@ -144,12 +153,13 @@ impl pb::Batch {
     /// The number of items.
     pub fn items(&self) -> usize {
         let (transfers, reads) = self.counts();
-        transfers + reads
+        transfers + reads + self.operations.len()
     }
 
     /// The number of legs, and of wallets to read.
     pub fn wallets(&self) -> usize {
         let legs = self.transfers.as_ref().map_or(0, |columns| columns.wallets.len());
+        let legs = legs + self.each_operation().map(|it| it.legs().len()).sum::<usize>();
         legs + self.reads.as_ref().map_or(0, |columns| columns.wallets.len())
     }
 
@@ -166,7 +176,12 @@ impl pb::Batch {
             8 * (it.tags.len() + it.wallets.len() + it.at_nanos.len() + it.seen.len())
                 + 4 * (it.wallet_counts.len() + it.at_kinds.len() + it.millis_left.len())
         });
-        transfers + reads
+        let tags = self.operations.len() * size_of::<pb::BatchedOperation>();
+        transfers + reads + tags + self.each_operation().map(pb::Operation::bytes).sum::<usize>()
+    }
+
+    fn each_operation(&self) -> impl DoubleEndedIterator<Item = &pb::Operation> {
+        self.operations.iter().flat_map(|it| &it.operation)
     }
 
     /// Whether it takes the right to transfer.
@@ -181,7 +196,11 @@ impl pb::Batch {
                 + meridian_model::REFERENCE_BYTES_MAX * columns.references.len()
         });
         let reads = self.reads.as_ref().map_or(0, |columns| 8 * columns.wallets.len());
-        ITEM_BYTES * self.items() + transfers + reads >= MESSAGE_BYTES_FULL
+        // A wide operation ends its batch, so the others need not be added up.
+        let is_wide = |last: &pb::Operation| last.legs().len() > NARROW_OPERATION_LEGS;
+        let operations = NARROW_OPERATION_BYTES * self.operations.len();
+        self.each_operation().next_back().is_some_and(is_wide)
+            || ITEM_BYTES * self.items() + transfers + reads + operations >= MESSAGE_BYTES_FULL
     }
 
     /// Gives each item to `each` with its tag: a [`Request::Transfer`], a [`Request::Balances`],
@@ -194,12 +213,25 @@ impl pb::Batch {
             (self.transfers.unwrap_or_default(), self.reads.unwrap_or_default());
         transfers.check()?;
         let read_times = reads.checked_times()?;
+        let operations = self.operations.into_iter().map(pb::BatchedOperation::checked);
+        let operations = operations.collect::<Result<Vec<_>, _>>()?;
         transfers.for_each(|tag, transfer| each(tag, transfer.map(Request::Transfer)));
         for (index, wallets) in lists(&reads.wallet_counts, &reads.wallets).enumerate() {
             let at = read_times.get(index).copied().unwrap_or(ReadAt::Strong);
             each(reads.tags[index], read_request(wallets, at));
         }
+        operations.into_iter().for_each(|(tag, request)| each(tag, request));
         Ok(())
+    }
+}
+
+impl pb::BatchedOperation {
+    fn checked(self) -> Result<(u64, Result<Request, Invalid>), Malformed> {
+        match Transfer::try_from(self.operation.unwrap_or_default()) {
+            Ok(transfer) => Ok((self.tag, Ok(Request::Transfer(transfer)))),
+            Err(BadRequest::Invalid(invalid)) => Ok((self.tag, Err(invalid))),
+            Err(BadRequest::Malformed(malformed)) => Err(malformed),
+        }
     }
 }
 
@@ -271,11 +303,16 @@ impl AnswersBuilder {
                 columns.tags.push(tag);
                 columns.timestamps.push(timestamp.as_nanos());
             }
-            Reply::Transfer(Outcome { verdict: Verdict::Declined { wallet }, timestamp, .. }) => {
+            Reply::Transfer(Outcome {
+                verdict: Verdict::Declined { wallet },
+                timestamp,
+                reason,
+            }) => {
                 let columns = answers.declined.get_or_insert_default();
                 columns.tags.push(tag);
                 columns.timestamps.push(timestamp.as_nanos());
                 columns.wallets.push(wallet);
+                columns.reasons.push(Reason::code(reason).into());
             }
             Reply::Conflict => answers.conflicts.push(tag),
             Reply::Balances { timestamp, balances } => {
@@ -332,16 +369,13 @@ impl pb::Answers {
             && reads.balances.len() == total(&reads.counts);
         agree.then_some(()).ok_or(Malformed("the answer columns differ in length"))?;
 
-        let outcome = |verdict, nanos| {
-            let reason = (verdict != Verdict::Confirmed).then_some(meridian_model::Reason::Funds);
-Reply::Transfer(Outcome { verdict, timestamp: Timestamp::from_nanos(nanos), reason })
-        };
         for (&tag, &nanos) in confirmed.tags.iter().zip(&confirmed.timestamps) {
-            each(tag, outcome(Verdict::Confirmed, nanos));
+            each(tag, Reply::Transfer(Outcome::confirmed(Timestamp::from_nanos(nanos))));
         }
         for (index, &tag) in declined.tags.iter().enumerate() {
-            let verdict = Verdict::Declined { wallet: declined.wallets[index] };
-            each(tag, outcome(verdict, declined.timestamps[index]));
+            let timestamp = Timestamp::from_nanos(declined.timestamps[index]);
+            let reason = declined.reasons.get(index).copied().unwrap_or(0);
+            each(tag, Reply::Transfer(calls::declined(timestamp, declined.wallets[index], reason)));
         }
         for tag in self.conflicts {
             each(tag, Reply::Conflict);

@@ -1,14 +1,14 @@
 //! Conversions for the calls that have one request and one reply.
 
 use meridian_model::{
-    Currency, Few, Found, Identity, Invalid, Leg, Outcome, READ_WALLETS_MAX, ReadAt, Request,
-    Terms, Transfer, TransferId, Verdict, WalletId,
+    Currency, Few, Found, Identity, Invalid, Leg, Outcome, READ_WALLETS_MAX, ReadAt, Reason,
+    Request, Terms, Transfer, TransferId, Verdict, WalletId,
 };
 use meridian_time::{Interval, Span, Timestamp};
 
 use crate::pb::lookup_reply::State;
 use crate::pb::read_at::Kind;
-use crate::{BadRequest, Malformed, OPEN_WALLETS_PER_CALL_MAX, pb};
+use crate::{BadRequest, Malformed, OPEN_WALLETS_PER_CALL_MAX, pb, recorded};
 
 impl From<Interval> for pb::Interval {
     fn from(interval: Interval) -> Self {
@@ -44,6 +44,7 @@ pub(crate) fn optional_currency(code: &str) -> Result<Option<Currency>, Invalid>
     (!code.is_empty()).then(|| code.parse()).transpose()
 }
 
+/// Of an operation this has only the legs that it posts. To send one, use [`pb::Operation::of`].
 impl From<&Transfer> for pb::Transfer {
     fn from(transfer: &Transfer) -> Self {
         let leg = |leg: &Leg| pb::Leg { wallet: leg.wallet, change: leg.change };
@@ -73,16 +74,27 @@ impl From<Outcome> for pb::Outcome {
             Verdict::Confirmed => None,
             Verdict::Declined { wallet } => Some(wallet),
         };
-        Self { timestamp: outcome.timestamp.as_nanos(), declined_wallet }
+        let reason = Reason::code(outcome.reason).into();
+        Self { timestamp: outcome.timestamp.as_nanos(), declined_wallet, reason }
     }
+}
+
+/// The two enums of reasons share their numbers. A reason that this version does not know is left out.
+pub(crate) fn declined(timestamp: Timestamp, wallet: WalletId, reason: i32) -> Outcome {
+    let reason = match reason {
+        0 => Some(Reason::Funds),
+        number => u8::try_from(number).ok().and_then(Reason::from_code),
+    };
+    Outcome { verdict: Verdict::Declined { wallet }, timestamp, reason }
 }
 
 impl From<pb::Outcome> for Outcome {
     fn from(wire: pb::Outcome) -> Self {
-        let declined = wire.declined_wallet.map(|wallet| Verdict::Declined { wallet });
         let timestamp = Timestamp::from_nanos(wire.timestamp);
-        let reason = declined.map(|_| meridian_model::Reason::Funds);
-Self { verdict: declined.unwrap_or(Verdict::Confirmed), timestamp, reason }
+        match wire.declined_wallet {
+            Some(wallet) => declined(timestamp, wallet, wire.reason),
+            None => Self::confirmed(timestamp),
+        }
     }
 }
 
@@ -110,24 +122,21 @@ impl TryFrom<pb::LookupRequest> for Identity {
     }
 }
 
-impl From<Found> for pb::LookupReply {
-    fn from(found: Found) -> Self {
-        let bare = |state: State| Self { state: state.into(), transfer: None, outcome: None };
+impl pb::LookupReply {
+    pub fn new(timestamp: Timestamp, found: Found) -> Self {
+        let timestamp = timestamp.as_nanos();
+        let bare = |state: State| Self { state: state.into(), timestamp, ..Self::default() };
         match found {
             Found::Nothing => bare(State::Nothing),
             Found::Pending => bare(State::Pending),
             Found::Final(both) => Self {
                 transfer: Some((&both.0).into()),
+                operation: pb::RecordedOperation::of(&both.0),
                 outcome: Some(both.1.into()),
                 ..bare(State::Final)
             },
         }
     }
-}
-
-/// A transfer inside a reply was checked when it was made, so any fault in it is the protocol's.
-pub(crate) fn recorded_transfer(wire: Option<pb::Transfer>) -> Result<Transfer, Malformed> {
-    wire.and_then(|wire| wire.try_into().ok()).ok_or(Malformed("a recorded transfer is invalid"))
 }
 
 impl TryFrom<pb::LookupReply> for Found {
@@ -136,9 +145,10 @@ impl TryFrom<pb::LookupReply> for Found {
         match (wire.state(), wire.outcome) {
             (State::Nothing, _) => Ok(Self::Nothing),
             (State::Pending, _) => Ok(Self::Pending),
-            (State::Final, Some(outcome)) => {
-                Ok(Self::Final(Box::new((recorded_transfer(wire.transfer)?, outcome.into()))))
-            }
+            (State::Final, Some(outcome)) => Ok(Self::Final(Box::new((
+                recorded(wire.transfer, wire.operation)?,
+                outcome.into(),
+            )))),
             _ => Err(Malformed("a lookup has no state or no outcome")),
         }
     }

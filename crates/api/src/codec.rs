@@ -14,13 +14,18 @@ use tonic::Status;
 use tonic::codec::{DecodeBuf, Decoder};
 use tonic_prost::{ProstDecoder, ProstEncoder};
 
-use crate::{Malformed, pb, status_of};
+use crate::{BATCH_OPERATION_LEGS_MAX, BATCH_OPERATIONS_MAX, Malformed, pb, status_of};
 
 /// The numbers of the fields `Transfer.legs` and `Batch.transfers`, and of the latter's two
 /// columns of strings.
 const LEGS: u32 = 3;
 const TRANSFERS: u32 = 1;
 const TEXT_COLUMNS: [u32; 2] = [8, 9];
+/// Likewise `Batch.operations`, `BatchedOperation.operation`, the kinds of operation that have legs, and those legs.
+const OPERATIONS: u32 = 5;
+const OPERATION: u32 = 2;
+const KINDS_WITH_LEGS: [u32; 3] = [3, 4, 5];
+const OPERATION_LEGS: u32 = 1;
 /// A transfer in a batch has at least a tag, an id and a count of legs.
 const TRANSFER_BYTES_MIN: usize = 25;
 
@@ -61,17 +66,34 @@ impl<U: Message + Default + 'static> Decoder for Counting<U> {
 
 fn check<U: 'static>(message: &[u8]) -> Result<(), Status> {
     if TypeId::of::<U>() == TypeId::of::<pb::Transfer>() {
-        let count = entries(message, &[LEGS]).count();
-        if count > LEGS_MAX {
-            return Err(status_of(Invalid::LegCount { count: count as u64 }));
-        }
+        check_legs(entries(message, &[LEGS]).count())?;
+    } else if TypeId::of::<U>() == TypeId::of::<pb::Operation>() {
+        check_legs(legs_of_operation(message))?;
     } else if TypeId::of::<U>() == TypeId::of::<pb::Batch>() {
         let texts = entries(message, &[TRANSFERS]).flat_map(|it| entries(it, &TEXT_COLUMNS));
         if texts.count() > TEXT_COLUMNS.len() * (message.len() / TRANSFER_BYTES_MIN) {
             return Err(Malformed("the transfer columns differ in length").into());
         }
+        let operations = || entries(message, &[OPERATIONS]);
+        let legs = operations().flat_map(|it| entries(it, &[OPERATION])).map(legs_of_operation);
+        if operations().count() > BATCH_OPERATIONS_MAX
+            || legs.sum::<usize>() > BATCH_OPERATION_LEGS_MAX
+        {
+            return Err(Malformed("a batch has too many operations, or legs of them").into());
+        }
     }
     Ok(())
+}
+
+fn check_legs(count: usize) -> Result<(), Status> {
+    if count > LEGS_MAX {
+        return Err(status_of(Invalid::LegCount { count: count as u64 }));
+    }
+    Ok(())
+}
+
+fn legs_of_operation(message: &[u8]) -> usize {
+    entries(message, &KINDS_WITH_LEGS).flat_map(|kind| entries(kind, &[OPERATION_LEGS])).count()
 }
 
 /// The strings or messages in these fields. It ends at a fault, where the decoder will end too.
@@ -104,6 +126,22 @@ mod tests {
         };
         assert_eq!(legs(LEGS_MAX), Ok(()));
         assert_eq!(legs(70_000), Err(Some(Failure::from(Invalid::LegCount { count: 70_000 }))));
+    }
+
+    #[test]
+    fn operations_and_their_legs_are_counted_before_they_are_decoded() {
+        let hold = |legs| {
+            let hold = pb::operation::Hold { legs: vec![Default::default(); legs], expiry: None };
+            pb::Operation { kind: Some(pb::operation::Kind::Hold(hold)), ..<_>::default() }
+        };
+        let alone = |legs| check::<pb::Operation>(&hold(legs).encode_to_vec()).is_ok();
+        assert!(alone(LEGS_MAX) && !alone(LEGS_MAX + 1));
+        let batched = |count, legs| {
+            let item = pb::BatchedOperation { operation: Some(hold(legs)), ..<_>::default() };
+            let batch = pb::Batch { operations: vec![item; count], ..<_>::default() };
+            check::<pb::Batch>(&batch.encode_to_vec()).is_ok()
+        };
+        assert!(batched(4_096, 4) && !batched(4_097, 0) && !batched(17, LEGS_MAX));
     }
 
     #[test]

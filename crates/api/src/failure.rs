@@ -189,7 +189,19 @@ fn encode_invalid(invalid: Invalid) -> pb::Invalid {
         }
         Invalid::Oversized => plain(Kind::Oversized),
         Invalid::DebitDenied { wallet } => naming(Kind::DebitDenied, wallet),
-        Invalid::UnbalancedCurrency { .. } | Invalid::Expiry | Invalid::WrongOwner { .. } | Invalid::UnknownHold | Invalid::UnknownTransfer | Invalid::LegNotAllowed { .. } | Invalid::LegsNeeded | Invalid::DiskFull => plain(Kind::Unspecified),
+        Invalid::NotPermitted => plain(Kind::NotPermitted),
+        Invalid::UnbalancedCurrency { currency, sum } => pb::Invalid {
+            expected: currency.to_string(),
+            sum: sum.to_string(),
+            ..plain(Kind::UnbalancedCurrency)
+        },
+        Invalid::Expiry => plain(Kind::Expiry),
+        Invalid::WrongOwner { required } => naming(Kind::WrongOwner, required),
+        Invalid::UnknownHold => plain(Kind::UnknownHold),
+        Invalid::UnknownTransfer => plain(Kind::UnknownTransfer),
+        Invalid::LegNotAllowed { wallet } => naming(Kind::LegNotAllowed, wallet),
+        Invalid::LegsNeeded => plain(Kind::LegsNeeded),
+        Invalid::DiskFull => plain(Kind::Unspecified),
         Invalid::LedgerFull { wallets_max } => {
             pb::Invalid { count: wallets_max, ..plain(Kind::LedgerFull) }
         }
@@ -228,6 +240,17 @@ fn decode_invalid(wire: &pb::Invalid) -> Option<Invalid> {
         }
         Kind::Oversized => Invalid::Oversized,
         Kind::DebitDenied => Invalid::DebitDenied { wallet },
+        Kind::NotPermitted => Invalid::NotPermitted,
+        Kind::UnbalancedCurrency => Invalid::UnbalancedCurrency {
+            currency: wire.expected.parse().ok()?,
+            sum: wire.sum.parse().ok()?,
+        },
+        Kind::Expiry => Invalid::Expiry,
+        Kind::WrongOwner => Invalid::WrongOwner { required: wallet },
+        Kind::UnknownHold => Invalid::UnknownHold,
+        Kind::UnknownTransfer => Invalid::UnknownTransfer,
+        Kind::LegNotAllowed => Invalid::LegNotAllowed { wallet },
+        Kind::LegsNeeded => Invalid::LegsNeeded,
         Kind::LedgerFull => Invalid::LedgerFull { wallets_max: wire.count },
         Kind::Cursor => Invalid::Cursor,
         Kind::Period => Invalid::Period { start: Timestamp::from_nanos(wire.timestamp) },

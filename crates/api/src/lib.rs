@@ -11,6 +11,7 @@ mod cursor;
 mod failure;
 mod health;
 mod long;
+mod operations;
 mod token;
 mod transit;
 
@@ -19,6 +20,7 @@ pub use calls::check_unit;
 pub use cursor::{Cursor, Cursors};
 pub use failure::{BadRequest, Malformed, failure_of, status_of};
 pub use long::{Period, journal_parts, statement_part};
+pub use operations::recorded;
 pub use token::{Bearer, token_of};
 pub use transit::Transit;
 
@@ -39,6 +41,10 @@ pub const MESSAGE_BYTES_MAX: usize = 4 << 20;
 
 /// A message of many items is cut off once it passes this size.
 const MESSAGE_BYTES_FULL: usize = 256 << 10;
+
+/// The operations in one batch, and their legs. They decode to many times their size.
+const BATCH_OPERATIONS_MAX: usize = 4_096;
+const BATCH_OPERATION_LEGS_MAX: usize = 16_384;
 
 /// The wallets that one `OpenWallets` call may name, which bounds its memory and its duration.
 pub const OPEN_WALLETS_PER_CALL_MAX: usize = 1 << 20;

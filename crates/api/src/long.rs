@@ -6,9 +6,9 @@ use meridian_model::{
 use meridian_time::Timestamp;
 use prost::Message;
 
-use crate::calls::{recorded_transfer, required_id};
+use crate::calls::required_id;
 use crate::pb::period::After;
-use crate::{BadRequest, Cursors, MESSAGE_BYTES_FULL, Malformed, check_unit, pb};
+use crate::{BadRequest, Cursors, MESSAGE_BYTES_FULL, Malformed, check_unit, pb, recorded};
 
 /// The commits above `after`, up to and including the timestamp that `until` picks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -105,7 +105,7 @@ impl TryFrom<pb::Commit> for Commit {
     type Error = Malformed;
     fn try_from(wire: pb::Commit) -> Result<Self, Malformed> {
         let timestamp = Timestamp::from_nanos(wire.timestamp);
-        Ok(Self { timestamp, transfer: recorded_transfer(wire.transfer)? })
+        Ok(Self { timestamp, transfer: recorded(wire.transfer, wire.operation)? })
     }
 }
 
@@ -122,6 +122,7 @@ pub fn journal_parts(
         let commit = pb::Commit {
             timestamp: commit.timestamp.as_nanos(),
             transfer: Some((&commit.transfer).into()),
+            operation: pb::RecordedOperation::of(&commit.transfer),
             cursor: cursor_text(cursors, commit.position()),
         };
         if bytes >= MESSAGE_BYTES_FULL {
@@ -134,7 +135,7 @@ pub fn journal_parts(
     parts
 }
 
-fn recorded_currency(code: &str) -> Result<Currency, Malformed> {
+pub(crate) fn recorded_currency(code: &str) -> Result<Currency, Malformed> {
     code.parse().map_err(|_| Malformed("a recorded currency is invalid"))
 }
 

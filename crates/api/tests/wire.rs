@@ -69,7 +69,7 @@ fn batch(rng: &mut SmallRng) -> (pb::Batch, Vec<Request>) {
         ];
         requests.push(if rng.random() {
             let transfer = transfer(rng, size + 2);
-            batch.push_transfer(tag, &transfer);
+            batch.push_transfer(tag, &transfer, None);
             Request::Transfer(transfer)
         } else {
             let (wallets, at): (Few<_>, _) = ((0..size).collect(), times[rng.random_range(0..4)]);
@@ -138,7 +138,7 @@ fn batches_and_answers_survive_the_wire() {
 #[test]
 fn an_invalid_item_fails_alone_and_a_malformed_batch_has_no_effect() {
     let (mut rng, mut batch) = (SmallRng::seed_from_u64(2), pb::Batch::default());
-    (0..2).for_each(|tag| batch.push_transfer(tag, &transfer(&mut rng, 2)));
+    (0..2).for_each(|tag| batch.push_transfer(tag, &transfer(&mut rng, 2), None));
     batch.transfers.as_mut().unwrap().changes[0] += 5;
     let mut errors = Vec::new();
     batch.clone().for_each_request(|_, item| errors.push(item.err())).unwrap();
@@ -155,7 +155,7 @@ fn the_largest_items_fit_in_a_message() {
         (transfer(&mut rng, LEGS_MAX as u64), vec![u64::MAX; READ_WALLETS_MAX]);
     let (mut batch, mut answers) = (pb::Batch::default(), AnswersBuilder::default());
     while !batch.is_full() {
-        batch.push_transfer(0, &largest);
+        batch.push_transfer(0, &largest, None);
         batch.push_read(0, &wallets, ReadAt::Strong);
     }
     while !answers.is_full() {

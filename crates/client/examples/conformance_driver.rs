@@ -15,7 +15,9 @@ fn parse<T: FromStr<Err: std::fmt::Debug>>(word: &str) -> T {
 
 fn result_line(result: Result<Outcome, Error>) -> String {
     match result {
-        Ok(Outcome { verdict: Verdict::Confirmed, timestamp, .. }) => format!("confirmed {timestamp}"),
+        Ok(Outcome { verdict: Verdict::Confirmed, timestamp, .. }) => {
+            format!("confirmed {timestamp}")
+        }
         Ok(Outcome { verdict: Verdict::Declined { wallet }, timestamp, .. }) => {
             format!("declined {timestamp} {wallet}")
         }

@@ -69,7 +69,7 @@ fn codecs() {
     });
     let columns = |transfers: &[Transfer]| {
         let mut batch = pb::Batch::default();
-        (0..).zip(transfers).for_each(|(tag, transfer)| batch.push_transfer(tag, transfer));
+        (0..).zip(transfers).for_each(|(tag, transfer)| batch.push_transfer(tag, transfer, None));
         batch.encode_to_vec()
     };
     codec("columns", columns, |bytes| {

@@ -111,9 +111,9 @@ impl Cause {
         match self {
             Self::Node(Failure::HalfApplied { timestamp }) => Error::HalfApplied { timestamp },
             cause if in_doubt => Error::Unknown(cause),
-            Self::Node(Failure::Invalid(denial @ Invalid::DebitDenied { .. })) => {
-                Error::Denied(denial.to_string().into())
-            }
+            Self::Node(Failure::Invalid(
+                denial @ (Invalid::DebitDenied { .. } | Invalid::NotPermitted),
+            )) => Error::Denied(denial.to_string().into()),
             Self::Node(Failure::Invalid(invalid)) => Error::Invalid(invalid),
             Self::Denied(message) => Error::Denied(message),
             cause => Error::Refused(cause),

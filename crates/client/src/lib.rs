@@ -36,7 +36,7 @@ mod seen;
 
 use std::time::Duration;
 
-pub use calls::{Audit, Client, Opened};
+pub use calls::{Audit, Client, Opened, Wallets};
 pub use dial::Credentials;
 pub use error::{Cause, Error, SetupError};
 pub use files::Courier;

@@ -7,9 +7,12 @@
 mod check;
 mod format;
 mod history;
+mod operation;
 mod record;
+pub mod serial;
 
 pub use check::{Promise, Report, SetupMismatch, Violation, check};
 pub use format::{FileError, Trace};
 pub use history::History;
+pub use operation::{Deadline, Kind, Operation};
 pub use record::{Answer, Found, Op, Part, Record, Setup};

@@ -2,9 +2,14 @@
 
 use std::str::FromStr;
 
-use meridian_model::{Few, Identity, Leg, TransferId, WalletId};
+use meridian_model::{
+    Currency, Few, Identity, Leg, Outcome, Reason, Terms, TransferId, Verdict, WalletId,
+    WalletState,
+};
 use meridian_time::{Monotonic, Timestamp};
 use serde::{Deserialize, Serialize};
+
+use crate::{Kind, Operation};
 
 /// The first line: wallets `1..=wallets` open with `balance` each and no overdraft.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,8 +41,15 @@ pub struct Setup {
 }
 
 impl Setup {
+    /// A history has only one.
+    pub const CURRENCY: Currency = Currency(*b"EUR");
+
     pub fn new(wallets: u64, balance: i64) -> Self {
         Self { wallets, balance, ..Self::default() }
+    }
+
+    pub fn terms(&self) -> Terms {
+        Terms { currency: Self::CURRENCY, opening_balance: self.balance, overdraft_limit: 0 }
     }
 }
 
@@ -69,21 +81,59 @@ pub enum Op {
     Audit,
     /// Asks what became of a transfer, without sending it.
     Lookup(Identity),
+    /// Any write but a plain transfer.
+    Apply(Box<Operation>),
+    /// A strong read of what wallets have posted and held, and of their terms.
+    Wallets(Few<WalletId>),
+}
+
+/// A plain transfer has one spelling, so that its retries can be told from conflicts.
+impl From<Operation> for Op {
+    fn from(operation: Operation) -> Self {
+        match operation {
+            Operation {
+                identity: Identity { owner, id },
+                kind: Kind::PLAIN,
+                legs,
+                deadline: None,
+            } => Self::Transfer { id, owner: Some(owner), legs },
+            _ => Self::Apply(Box::new(operation)),
+        }
+    }
 }
 
 impl Op {
-    /// `None` unless it is a transfer.
+    /// `None` unless it is a write.
     pub fn identity(&self) -> Option<Identity> {
-        let Self::Transfer { id, owner, legs } = self else { return None };
-        let first_debit = || legs.iter().filter(|leg| leg.change < 0).map(|leg| leg.wallet).min();
-        Some(Identity { owner: owner.or_else(first_debit).unwrap_or(0), id: *id })
+        match *self {
+            Self::Transfer { id, owner, ref legs } => Some(Identity {
+                owner: owner.unwrap_or_else(|| Kind::PLAIN.default_owner(legs)),
+                id,
+            }),
+            Self::Apply(ref operation) => Some(operation.identity),
+            Self::Read { .. } | Self::Wallets(_) | Self::Audit | Self::Lookup(_) => None,
+        }
     }
 
-    /// Empty unless it is a transfer.
+    /// Empty unless it is a write.
     pub fn legs(&self) -> &[Leg] {
         match self {
             Self::Transfer { legs, .. } => legs,
-            Self::Read { .. } | Self::Audit | Self::Lookup(_) => &[],
+            Self::Apply(operation) => &operation.legs,
+            Self::Read { .. } | Self::Wallets(_) | Self::Audit | Self::Lookup(_) => &[],
+        }
+    }
+
+    /// Any write, in the one form that covers them all.
+    #[inline]
+    pub fn to_operation(&self) -> Option<Operation> {
+        match self {
+            Self::Transfer { legs, .. } => {
+                let (identity, legs) = (self.identity()?, legs.clone());
+                Some(Operation { identity, kind: Kind::PLAIN, legs, deadline: None })
+            }
+            Self::Apply(operation) => Some((**operation).clone()),
+            Self::Read { .. } | Self::Wallets(_) | Self::Audit | Self::Lookup(_) => None,
         }
     }
 }
@@ -91,11 +141,11 @@ impl Op {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Answer {
     Confirmed(Timestamp),
-    /// For lack of funds.
-    Declined(Timestamp),
+    Declined(Timestamp, Reason),
     Conflict,
     /// In the order asked.
     Balances(Timestamp, Few<i64>),
+    Wallets(Timestamp, Vec<WalletState>),
     Total(Timestamp, i128),
     Found(Found),
     /// Surely had no effect.
@@ -108,16 +158,43 @@ pub enum Answer {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Found {
     Nothing,
+    /// Nor can it ever commit at or below this.
+    NothingThrough(Timestamp),
     Pending,
     Confirmed(Timestamp),
     Declined(Timestamp),
+}
+
+impl From<Outcome> for Answer {
+    fn from(Outcome { verdict, timestamp, reason }: Outcome) -> Self {
+        match verdict {
+            Verdict::Confirmed => Self::Confirmed(timestamp),
+            Verdict::Declined { .. } => Self::Declined(timestamp, reason.unwrap_or(Reason::Funds)),
+        }
+    }
+}
+
+impl Found {
+    /// `timestamp` is the lookup's own, if it gave one.
+    pub fn new(found: &meridian_model::Found, timestamp: Option<Timestamp>) -> Self {
+        match found {
+            meridian_model::Found::Nothing => timestamp.map_or(Self::Nothing, Self::NothingThrough),
+            meridian_model::Found::Pending => Self::Pending,
+            meridian_model::Found::Final(decided) => match decided.1.verdict {
+                Verdict::Confirmed => Self::Confirmed(decided.1.timestamp),
+                Verdict::Declined { .. } => Self::Declined(decided.1.timestamp),
+            },
+        }
+    }
 }
 
 impl Answer {
     /// The `ts` field of its line. A lookup's is that of the transfer that it found.
     pub(crate) fn written_timestamp(&self) -> Option<Timestamp> {
         match *self {
-            Self::Found(Found::Confirmed(ts) | Found::Declined(ts)) => Some(ts),
+            Self::Found(Found::Confirmed(ts) | Found::Declined(ts) | Found::NothingThrough(ts)) => {
+                Some(ts)
+            }
             _ => self.timestamp(),
         }
     }
@@ -125,8 +202,8 @@ impl Answer {
     /// When the request took effect, or the snapshot that it read.
     pub fn timestamp(&self) -> Option<Timestamp> {
         match *self {
-            Self::Confirmed(ts) | Self::Declined(ts) => Some(ts),
-            Self::Balances(ts, _) | Self::Total(ts, _) => Some(ts),
+            Self::Confirmed(ts) | Self::Declined(ts, _) => Some(ts),
+            Self::Balances(ts, _) | Self::Wallets(ts, _) | Self::Total(ts, _) => Some(ts),
             Self::Found(_) | Self::Conflict | Self::Refused | Self::Unknown => None,
         }
     }
@@ -135,11 +212,11 @@ impl Answer {
     pub fn name(&self) -> &'static str {
         match self {
             Self::Confirmed(_) | Self::Found(Found::Confirmed(_)) => "confirmed",
-            Self::Declined(_) | Self::Found(Found::Declined(_)) => "declined",
-            Self::Found(Found::Nothing) => "nothing",
+            Self::Declined(..) | Self::Found(Found::Declined(_)) => "declined",
+            Self::Found(Found::Nothing | Found::NothingThrough(_)) => "nothing",
             Self::Found(Found::Pending) => "pending",
             Self::Conflict => "conflict",
-            Self::Balances(..) | Self::Total(..) => "ok",
+            Self::Balances(..) | Self::Wallets(..) | Self::Total(..) => "ok",
             Self::Refused => "refused",
             Self::Unknown => "unknown",
         }
@@ -166,11 +243,12 @@ impl Record {
             (&self.op, &self.answer),
             (_, Answer::Refused | Answer::Unknown)
                 | (Op::Read { .. }, Answer::Balances(..))
+                | (Op::Wallets(_), Answer::Wallets(..))
                 | (Op::Audit, Answer::Total(..))
                 | (Op::Lookup(_), Answer::Found(_))
                 | (
-                    Op::Transfer { .. },
-                    Answer::Confirmed(_) | Answer::Declined(_) | Answer::Conflict
+                    Op::Transfer { .. } | Op::Apply(_),
+                    Answer::Confirmed(_) | Answer::Declined(..) | Answer::Conflict
                 )
         )
     }

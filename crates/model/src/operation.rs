@@ -64,7 +64,9 @@ impl Kind {
     /// Sorted by wallet.
     pub fn legs(&self) -> &[AskedLeg] {
         match self {
-            Self::Transfer { legs, .. } | Self::Hold { legs, .. } | Self::Capture { legs, .. } => legs,
+            Self::Transfer { legs, .. } | Self::Hold { legs, .. } | Self::Capture { legs, .. } => {
+                legs
+            }
             Self::Void { .. } | Self::Amend { .. } => &[],
         }
     }
@@ -119,6 +121,16 @@ pub enum WalletStatus {
 impl WalletStatus {
     /// In the order of their discriminants, which are on disk.
     pub const ALL: [Self; 4] = [Self::Open, Self::DebitsFrozen, Self::Frozen, Self::Closed];
+
+    /// As commands and histories spell it.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Open => "open",
+            Self::DebitsFrozen => "debits-frozen",
+            Self::Frozen => "frozen",
+            Self::Closed => "closed",
+        }
+    }
 }
 
 /// A wallet as of some timestamp. It can spend `posted - held + overdraft_limit`.
@@ -193,9 +205,10 @@ impl Transfer {
                 let identity = Identity { owner, id };
                 Self { identity, legs, currency: None, reference, operation: None }
             }
-            Some(owner) => {
-                Self { identity: Identity { owner, id }, ..Self::new(id, None, legs, None, reference)? }
-            }
+            Some(owner) => Self {
+                identity: Identity { owner, id },
+                ..Self::new(id, None, legs, None, reference)?
+            },
             None => Self::new(id, owner, legs, None, reference)?,
         };
         if let Kind::Transfer { legs, .. } | Kind::Hold { legs, .. } | Kind::Capture { legs, .. } =

@@ -5,8 +5,8 @@ use meridian_time::{ClockRefusal, Interval, Span, Timestamp};
 
 use crate::limits::Limit;
 use crate::{
-    Currency, Few, GroupId, Identity, LEGS_MAX, OpenHold, Outcome, Position, REFERENCE_BYTES_MAX, Terms,
-    Transfer, WalletId, WalletState,
+    Currency, Few, GroupId, Identity, LEGS_MAX, OpenHold, Outcome, Position, REFERENCE_BYTES_MAX,
+    Terms, Transfer, WalletId, WalletState,
 };
 
 /// Bounds the work that one request does in a single turn of a lane.
@@ -327,4 +327,9 @@ pub enum Invalid {
     LegNotAllowed { wallet: WalletId },
     #[error("what is left of the hold could be shared out in several ways, so give the legs")]
     LegsNeeded,
+    #[error(
+        "this token may not send that: payments take a payer's, changes of terms a registrar's, and \
+         privileged postings a payer's that was added with --privileged"
+    )]
+    NotPermitted,
 }

@@ -165,6 +165,24 @@ pub enum Reason {
 }
 
 impl Reason {
+    /// As commands and histories spell it.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Funds => "funds",
+            Self::Deadline => "deadline",
+            Self::Expired => "expired",
+            Self::Settled => "settled",
+            Self::Exceeded => "exceeded",
+            Self::Closed => "closed",
+            Self::Frozen => "frozen",
+            Self::NotEmpty => "not-empty",
+        }
+    }
+
+    pub fn all() -> impl Iterator<Item = Self> {
+        (1..).map_while(Self::from_code)
+    }
+
     pub fn from_code(code: u8) -> Option<Self> {
         Self::try_from_slice(&[code]).ok()
     }

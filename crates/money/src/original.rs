@@ -41,7 +41,9 @@ impl Original {
         let steps = transfer.operation.as_ref().map_or(&[][..], |it| &it.plan.steps);
         let (held, expiry) = match transfer.kind() {
             Some(Kind::Void { .. } | Kind::Amend { .. }) => return None,
-            Some(Kind::Hold { legs, expiry }) => (&legs[..], Some(expiry.of_hold_placed_at(timestamp))),
+            Some(Kind::Hold { legs, expiry }) => {
+                (&legs[..], Some(expiry.of_hold_placed_at(timestamp)))
+            }
             Some(Kind::Transfer { .. } | Kind::Capture { .. }) | None => (&[][..], None),
         };
         let legs = transfer.legs.iter().enumerate().map(|(at, leg)| ResolvedLeg {

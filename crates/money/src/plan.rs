@@ -46,7 +46,8 @@ pub fn plan(
     let resolve = |legs| with_currencies(legs, currency, original);
     match operation.kind {
         Kind::Transfer { ref legs, refunds, is_privileged } => {
-            let refunded = original.filter(|it| it.expiry.is_none()).ok_or(Invalid::UnknownTransfer);
+            let refunded =
+                original.filter(|it| it.expiry.is_none()).ok_or(Invalid::UnknownTransfer);
             let refunded = refunds.map(|_| refunded).transpose()?;
             for leg in resolve(legs)? {
                 draft.add(leg, if is_privileged { Action::PostPrivileged } else { Action::Post });
@@ -78,7 +79,8 @@ pub fn plan(
     if draft.steps.len() > LEGS_MAX {
         return Err(Invalid::LegCount { count: draft.steps.len() as u64 });
     }
-    operation.plan = Plan { hold: draft.hold, steps: draft.steps.values().map(|it| it.1).collect() };
+    operation.plan =
+        Plan { hold: draft.hold, steps: draft.steps.values().map(|it| it.1).collect() };
     transfer.legs = draft.steps.iter().map(|(&wallet, it)| Leg { wallet, change: it.0 }).collect();
     Ok(Planned { transfer, decline: draft.decline })
 }
@@ -114,7 +116,12 @@ impl Draft {
 
     /// A capture, or without legs a void. It may debit only the wallets that are held, and credit only
     /// others. The hold limits only its debits, since a capture may share the money out anew.
-    fn settle(&mut self, legs: &[ResolvedLeg], keeps_rest: bool, hold: &Original) -> Result<(), Invalid> {
+    fn settle(
+        &mut self,
+        legs: &[ResolvedLeg],
+        keeps_rest: bool,
+        hold: &Original,
+    ) -> Result<(), Invalid> {
         for &leg in legs {
             match (hold.change_of(leg.wallet) < 0, leg.change) {
                 (true, ..=0) => {
@@ -160,7 +167,10 @@ fn imbalances(legs: &[ResolvedLeg]) -> impl Iterator<Item = (Currency, i128)> + 
 /// The legs of a capture that gave none. Earlier captures may have paid other wallets than the hold's.
 /// The hold's one credit in that currency then gets less. With several, only the caller can say which does.
 fn rest_of(hold: &Original) -> Result<Vec<ResolvedLeg>, Invalid> {
-    let rest = |leg: &ResolvedLeg| ResolvedLeg { change: leg.change.signum() * hold.left(leg.wallet), ..*leg };
+    let rest = |leg: &ResolvedLeg| ResolvedLeg {
+        change: leg.change.signum() * hold.left(leg.wallet),
+        ..*leg
+    };
     let mut legs: Vec<_> = hold.legs.iter().map(rest).filter(|leg| leg.change != 0).collect();
     for (currency, excess) in imbalances(&legs) {
         let has_debit = legs.iter().any(|leg| leg.currency == currency && leg.change < 0);

@@ -1,5 +1,6 @@
 //! What to send and when: a generated workload or a trace, dealt out to several senders.
 
+mod cards;
 mod population;
 mod trace;
 mod workload;

@@ -39,9 +39,9 @@ pub(super) fn requests(trace: &Trace, repeats: Arc<Vec<bool>>, share: Share) -> 
     Box::new(indices.map(move |index| {
         let (at_us, op) = trace.requests[index].clone();
         let class = match op {
-            Op::Transfer { .. } if repeats[index] => Class::Uncounted,
-            Op::Transfer { .. } => Class::Transfer,
-            Op::Read { .. } => Class::Read,
+            Op::Transfer { .. } | Op::Apply(_) if repeats[index] => Class::Uncounted,
+            Op::Transfer { .. } | Op::Apply(_) => Class::Transfer,
+            Op::Read { .. } | Op::Wallets(_) => Class::Read,
             Op::Audit => Class::Audit,
             Op::Lookup(_) => Class::Uncounted,
         };

@@ -3,7 +3,7 @@
 //!
 //! A workload must be the same in its last minute as in its first. So wallets open with far more
 //! than the busiest payer spends, and `peak` gets its declines by asking for more than anyone has.
-//! Only `contended` lives near zero.
+//! Only the two contended ones live near zero.
 
 use std::collections::BTreeMap;
 use std::str::FromStr;
@@ -14,6 +14,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
 
+use super::cards::Cards;
 use super::population::{Customers, fee_wallet, merchant};
 use super::{Class, Request, Share, region_of};
 
@@ -40,6 +41,11 @@ pub enum Workload {
     /// For checking rather than timing: payers that really run out, repeats, conflicts, strong and
     /// past reads, lookups and audits. Give it few wallets.
     Contended,
+    /// `peak` with two reads for each operation. 15% place a hold, and as many settle one 1 to 30 s later.
+    Cards,
+    /// `contended`, with every kind of operation, and races at expiries, deadlines and freezes.
+    /// It changes wallets' terms, so give it a new cluster.
+    ContendedCards,
 }
 
 impl FromStr for Workload {
@@ -51,11 +57,23 @@ impl FromStr for Workload {
 
 impl Workload {
     pub(super) fn opening_balance(self) -> i64 {
-        if self == Self::Contended { SCARCE_BALANCE } else { AMPLE_BALANCE }
+        if self.is_contended() { SCARCE_BALANCE } else { AMPLE_BALANCE }
     }
 
-    fn has_reads(self) -> bool {
-        matches!(self, Self::Peak | Self::Contended)
+    fn is_contended(self) -> bool {
+        matches!(self, Self::Contended | Self::ContendedCards)
+    }
+
+    fn is_like_peak(self) -> bool {
+        matches!(self, Self::Peak | Self::Cards)
+    }
+
+    fn reads_per_write(self) -> u32 {
+        match self {
+            Self::Cards => 2,
+            Self::Peak | Self::Contended | Self::ContendedCards => 1,
+            Self::HotCredit | Self::HotDebit | Self::Uniform | Self::Merchant => 0,
+        }
     }
 }
 
@@ -102,7 +120,7 @@ impl Mix {
     }
 
     pub(super) fn requests_per_s(&self) -> f64 {
-        let each = if self.workload.has_reads() { 2.0 } else { 1.0 };
+        let each = f64::from(1 + self.workload.reads_per_write());
         self.rate * each * self.surge.map_or(1.0, |surge| surge.factor.max(1.0))
     }
 
@@ -127,8 +145,9 @@ pub(super) struct Generator<'a> {
     random: SmallRng,
     ids: SmallRng,
     next_us: f64,
-    /// In a workload with reads they alternate with the transfers.
-    read_is_next: bool,
+    /// Before the next write.
+    reads_left: u32,
+    cards: Cards,
     /// Repeats, lookups, audits and wide transfers, by time and then by order of planning.
     extras: BTreeMap<(u64, u64), Request>,
     extras_planned: u64,
@@ -139,7 +158,7 @@ impl<'a> Generator<'a> {
         // Every sender must agree on which wallets are the busy ones.
         let mut ranking = SmallRng::seed_from_u64(mix.seed);
         let mut customers = |exponent| {
-            let exponent = (mix.workload == Workload::Peak).then_some(exponent);
+            let exponent = mix.workload.is_like_peak().then_some(exponent);
             Customers::new(mix.wallets, share.regions, exponent, &mut ranking)
         };
         let mut generator = Self {
@@ -153,7 +172,8 @@ impl<'a> Generator<'a> {
                 SmallRng::seed_from_u64(!scatter(seed) ^ u64::from(share.index))
             }),
             next_us: f64::from(share.index) * 1e6 / mix.rate,
-            read_is_next: false,
+            reads_left: 0,
+            cards: Cards::default(),
             extras: BTreeMap::new(),
             extras_planned: 0,
         };
@@ -196,8 +216,10 @@ impl<'a> Generator<'a> {
         let (regions, random) = (self.share.regions, &mut self.random);
         match self.mix.workload {
             Workload::HotCredit => merchant(regions),
-            Workload::Peak | Workload::Merchant if random.random_bool(0.2) => merchant(regions),
-            Workload::Peak if regions > 1 => {
+            Workload::Peak | Workload::Cards | Workload::Merchant if random.random_bool(0.2) => {
+                merchant(regions)
+            }
+            Workload::Peak | Workload::Cards if regions > 1 => {
                 let (home, abroad) = (region_of(payer, regions), random.random_bool(0.2));
                 self.payees
                     .draw(random, |w| w != payer && (region_of(w, regions) != home) == abroad)
@@ -206,14 +228,15 @@ impl<'a> Generator<'a> {
         }
     }
 
-    fn transfer(&mut self, at_us: u64) -> Op {
+    /// The payer's leg, the payee's, and perhaps a fee.
+    fn payment(&mut self) -> Few<Leg> {
         let (workload, payer) = (self.mix.workload, self.payer());
         let payee = self.payee(payer);
-        let (peak, random) = (workload == Workload::Peak, &mut self.random);
+        let (peak, random) = (workload.is_like_peak(), &mut self.random);
         let amount = match workload {
-            Workload::Peak if random.random_bool(0.05) => UNAFFORDABLE,
+            _ if peak && random.random_bool(0.05) => UNAFFORDABLE,
             Workload::HotDebit => random.random_range(1..=HOT_DEBIT_AMOUNT_MAX),
-            Workload::Contended => random.random_range(1..=SCARCE_BALANCE),
+            _ if workload.is_contended() => random.random_range(1..=SCARCE_BALANCE),
             _ => random.random_range(1..=AMOUNT_MAX),
         };
         let mut legs = pay(payer, payee, amount);
@@ -222,39 +245,65 @@ impl<'a> Generator<'a> {
             legs[0].change -= fee;
             legs.push(Leg { wallet: fee_wallet(region_of(payer, regions), regions), change: fee });
         }
-        let id = self.ids.random();
-        let contended = workload == Workload::Contended;
+        legs
+    }
+
+    fn write(&mut self, at_us: u64) -> Op {
+        let workload = self.mix.workload;
+        let places_hold = workload == Workload::Cards && Cards::places_hold(&mut self.random);
+        if !places_hold && let Some(settlement) = self.cards.take_due(at_us) {
+            return settlement.into();
+        }
+        let (legs, id, random) = (self.payment(), self.ids.random(), &mut self.random);
+        let (payer, Leg { wallet: payee, change: amount }) = (legs[0].wallet, legs[1]);
+        let op = match workload {
+            _ if places_hold => {
+                self.cards.hold((at_us, id), legs, amount == UNAFFORDABLE, random).into()
+            }
+            Workload::ContendedCards => self.cards.race((at_us, id), legs, random).into(),
+            _ => Op::Transfer { id, owner: None, legs },
+        };
+        let (peak, contended) = (workload.is_like_peak(), workload.is_contended());
         if (peak && random.random_bool(0.01)) || (contended && random.random_bool(0.1)) {
-            let differs = contended && random.random_bool(0.3);
-            let legs = if differs { pay(payer, payee, amount + 1) } else { legs.clone() };
+            let repeat = match contended && random.random_bool(0.3) {
+                true => Op::Transfer { id, owner: None, legs: pay(payer, payee, amount + 1) },
+                false => op.clone(),
+            };
             let at_us = at_us + random.random_range(0..REPEAT_DELAY_US_MAX);
-            self.plan(at_us, Op::Transfer { id, owner: None, legs }, Class::Uncounted);
+            self.plan(at_us, repeat, Class::Uncounted);
         }
         // Drawn with the ids, so that a seed's transfers and reads are the same with or without them.
         if contended && self.ids.random_bool(0.1) {
             let at_us = at_us + self.ids.random_range(0..LOOKUP_DELAY_US_MAX);
             self.plan(at_us, Op::Lookup(Identity { owner: payer, id }), Class::Uncounted);
         }
-        Op::Transfer { id, owner: None, legs }
+        op
     }
 
     /// A fraud check: the two sides of a payment, drawn as a transfer's are.
     fn read(&mut self) -> (Op, Class) {
-        let contended = self.mix.workload == Workload::Contended;
+        let contended = self.mix.workload.is_contended();
         if contended && self.random.random_bool(0.01) {
             return (Op::Audit, Class::Audit);
         }
         let past = contended && self.random.random_bool(0.2);
         let ago_us = past.then(|| self.random.random_range(1..2_000_000));
         let payer = self.payer();
-        (Op::Read { wallets: Few::from_iter([payer, self.payee(payer)]), ago_us }, Class::Read)
+        let wallets = Few::from_iter([payer, self.payee(payer)]);
+        // These are calls of their own, so a timed load has just enough to check what is held.
+        let shows_holds = match self.mix.workload {
+            Workload::Cards => self.random.random_bool(0.001),
+            Workload::ContendedCards => self.random.random_bool(0.3),
+            _ => false,
+        };
+        (if shows_holds { Op::Wallets(wallets) } else { Op::Read { wallets, ago_us } }, Class::Read)
     }
 
     fn gap_us(&self) -> f64 {
         let during =
             |surge: &Surge| (0.0..surge.seconds).contains(&(self.next_us / 1e6 - surge.at));
         let factor = self.mix.surge.filter(during).map_or(1.0, |surge| surge.factor);
-        let turns = if self.mix.workload.has_reads() { 2.0 } else { 1.0 };
+        let turns = f64::from(1 + self.mix.workload.reads_per_write());
         f64::from(self.share.count) * 1e6 / (self.mix.rate * factor * turns)
     }
 }
@@ -279,8 +328,9 @@ impl Iterator for Generator<'_> {
             return None;
         }
         let (op, class) =
-            if self.read_is_next { self.read() } else { (self.transfer(at_us), Class::Transfer) };
-        self.read_is_next = !self.read_is_next && self.mix.workload.has_reads();
+            if self.reads_left > 0 { self.read() } else { (self.write(at_us), Class::Transfer) };
+        self.reads_left =
+            self.reads_left.checked_sub(1).unwrap_or(self.mix.workload.reads_per_write());
         self.next_us += self.gap_us();
         Some(Request { at_us, op, class })
     }
@@ -336,6 +386,28 @@ mod tests {
     }
 
     #[test]
+    fn cards_settles_nearly_as_many_holds_as_it_places() {
+        use meridian_history::Kind;
+        let requests = generate(&Mix::new(Workload::Cards, 100_000, 2_000.0, 70.0), 1, None);
+        assert_near(of(&requests, Class::Read).len() as f64, 280_000.0);
+        let (mut placed, mut holds, mut settlements) = (FxHashMap::default(), 0.0, 0.0);
+        for Request { at_us, op, .. } in requests {
+            let Op::Apply(operation) = op else { continue };
+            let counts = f64::from(at_us >= 30_000_000);
+            if let Kind::Hold(_) = operation.kind {
+                placed.insert(operation.identity, at_us);
+                holds += counts;
+            } else {
+                let age = at_us - placed.remove(&operation.kind.original().unwrap()).unwrap();
+                assert!((1_000_000..30_100_000).contains(&age));
+                settlements += counts;
+            }
+        }
+        assert_near(holds / 80_000.0, 0.15);
+        assert_near(settlements / holds, 0.9);
+    }
+
+    #[test]
     fn a_seed_fixes_everything_but_the_ids() {
         let mix = Mix::new(Workload::Uniform, 1_000, 100.0, 1.0);
         let (first, second) = (generate(&mix, 1, None), generate(&mix, 1, None));
@@ -348,7 +420,7 @@ mod tests {
     #[test]
     fn the_smallest_population_serves_every_workload_in_every_region() {
         use Workload::*;
-        for workload in [Peak, HotCredit, HotDebit, Uniform, Merchant, Contended] {
+        for workload in [Peak, HotCredit, HotDebit, Uniform, Merchant, Contended, Cards] {
             assert!(Mix::new(workload, 9, 500.0, 1.0).problem(3).is_some());
             let requests = generate(&Mix::new(workload, 10, 500.0, 1.0), 3, Some(2));
             for legs in of(&requests, Class::Transfer) {

@@ -6,13 +6,13 @@ use std::time::Instant;
 use anyhow::ensure;
 use futures_util::stream::{self, FuturesUnordered, StreamExt};
 use meridian_client::Client;
-use meridian_history::{Answer, Op};
+use meridian_history::Answer;
 use meridian_time::{Monotonic, Span};
 use meridian_timekeeper::Alarm;
 use tokio::runtime::{Builder, Runtime};
 
 use super::recorder::{Recorder, Sent};
-use super::sender::{TICK, audit_or_look_up};
+use super::sender::{TICK, make_call};
 use super::unary::{Caller, Dialer};
 use crate::load::{Request, Requests};
 use crate::now;
@@ -105,8 +105,8 @@ impl<'a> Crowd<'a> {
         let start = now();
         let answer = match recorder.origin.item(&request, recorder.present(start)) {
             Some(item) => caller.ask(self.dialer, item).await,
-            None if matches!(request.op, Op::Transfer { .. }) => Answer::Refused,
-            None => Box::pin(audit_or_look_up(self.client, &request.op)).await,
+            None if request.op.identity().is_some() => Answer::Refused,
+            None => Box::pin(make_call(self.client, &request.op)).await,
         };
         recorder.record([(Sent(request, start), answer)]);
     }

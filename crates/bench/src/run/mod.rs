@@ -1,6 +1,7 @@
 //! A run from start to end: prepare the wallets, send the load, resolve what is in doubt, and check.
 
 mod crowd;
+mod open_holds;
 mod prepare;
 mod recorder;
 mod resolve;
@@ -91,6 +92,8 @@ pub struct Config {
     pub callers: Option<Callers>,
     /// See [`meridian_history::Setup::drift_ppm`].
     pub drift_ppm: Option<u32>,
+    /// Holds to place beforehand, which stay open. The load's payers must have money to spare.
+    pub open_holds: u64,
 }
 
 impl Config {
@@ -106,6 +109,7 @@ impl Config {
             senders: None,
             callers: None,
             drift_ppm: None,
+            open_holds: 0,
         }
     }
 
@@ -170,6 +174,14 @@ pub fn run(cluster: &ClusterFile, config: &Config) -> anyhow::Result<Run> {
     history.setup.clock = config.part.map(|_| counter_name());
     history.setup.drift_ppm = config.drift_ppm;
     if config.part().index == 0 {
+        if config.open_holds > 0 {
+            bench.runtime.block_on(prepare::open(
+                &bench.client,
+                &history.setup,
+                config.patience,
+            ))?;
+            open_holds::place(&bench.client, config.open_holds, history.setup.wallets)?;
+        }
         bench.runtime.block_on(prepare::prepare(&bench.client, &mut history, config.patience))?;
         history.setup.reuses_ids = history.setup.since.is_some() && config.load.has_fixed_ids();
     }

@@ -9,11 +9,10 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use meridian_client::{Client, Error};
 use meridian_history::{Answer, History, Op, Record, Setup};
-use meridian_model::{Currency, Invalid, ReadAt, Terms, WalletBalance, WalletId};
+use meridian_model::{Invalid, ReadAt, Terms, WalletBalance, WalletId};
 
 use crate::now;
 
-const CURRENCY: Currency = Currency(*b"EUR");
 const WALLETS_PER_LINE: usize = 1_000;
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
@@ -57,7 +56,7 @@ pub(super) async fn open(
     let before = persist(patience, || client.audit(ReadAt::Strong)).await;
     let used = before.context("the cluster does not answer")?.totals.iter().any(|t| t.wallets > 0);
     let began = Instant::now();
-    let terms = Terms { currency: CURRENCY, opening_balance: setup.balance, overdraft_limit: 0 };
+    let terms = setup.terms();
     let opened = match open_ranges(client, terms, &[1..=setup.wallets], patience).await {
         // Another load opened some with another balance. They will do as they are.
         Err(Error::Invalid(Invalid::OtherTerms { .. })) => {

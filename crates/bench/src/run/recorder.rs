@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use meridian_client::{Completion, Error, Item};
-use meridian_history::{Answer, History, Op, Record, Setup};
-use meridian_model::{Outcome, ReadAt, Transfer, Verdict, WalletId};
+use meridian_history::{Answer, Deadline, History, Op, Operation, Record, Setup};
+use meridian_model::{ReadAt, Transfer, WalletId};
 use meridian_time::{Monotonic, Span, Timestamp};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -35,7 +35,13 @@ impl Origin {
         (counter - self.counter).as_micros().max(0) as u64
     }
 
-    /// `None` for an audit or a lookup, which no pipeline carries, and for an invalid transfer.
+    fn fix_deadline(&self, operation: &mut Operation) {
+        if let Some(Deadline::IntoRun(micros)) = operation.deadline {
+            operation.deadline = Some(Deadline::At(self.time + span_us(micros)));
+        }
+    }
+
+    /// `None` for [a call of its own](is_call), and for an invalid transfer.
     pub fn item(&self, request: &Request, present: Timestamp) -> Option<Item> {
         match &request.op {
             Op::Transfer { id, owner, legs } => {
@@ -48,9 +54,19 @@ impl Origin {
                 let at = ago_us.map_or(ReadAt::Strong, |ago| ReadAt::Timestamp(past(ago)));
                 Some(Item::Read { wallets: wallets.clone(), at })
             }
-            Op::Audit | Op::Lookup(_) => None,
+            Op::Apply(operation) => {
+                let mut operation = (**operation).clone();
+                self.fix_deadline(&mut operation);
+                Transfer::try_from(&operation).ok().map(Item::Transfer)
+            }
+            Op::Audit | Op::Lookup(_) | Op::Wallets(_) => None,
         }
     }
+}
+
+/// Whether no pipeline carries it.
+pub(super) fn is_call(op: &Op) -> bool {
+    matches!(op, Op::Audit | Op::Lookup(_) | Op::Wallets(_))
 }
 
 fn span_us(micros: u64) -> Span {
@@ -98,7 +114,10 @@ impl Recorder {
 
     pub fn record_at(&self, end: Monotonic, answered: impl IntoIterator<Item = (Sent, Answer)>) {
         let mut state = self.state();
-        for (Sent(Request { at_us, op, class }, start), answer) in answered {
+        for (Sent(Request { at_us, mut op, class }, start), answer) in answered {
+            if let Op::Apply(operation) = &mut op {
+                self.origin.fix_deadline(operation);
+            }
             let record = Record { at_us, op, start, end, answer };
             let times_us = (self.origin.micros_to(start), self.origin.micros_to(end));
             state.tally.add(&record, class, self.regions, times_us);
@@ -144,10 +163,7 @@ impl Recorder {
 
 pub(super) fn answer_of(Completion { tag, result, .. }: Completion<Sent>) -> (Sent, Answer) {
     let answer = match result {
-        Ok(meridian_client::Answer::Transfer(Outcome { verdict, timestamp, .. })) => match verdict {
-            Verdict::Confirmed => Answer::Confirmed(timestamp),
-            Verdict::Declined { .. } => Answer::Declined(timestamp),
-        },
+        Ok(meridian_client::Answer::Transfer(outcome)) => outcome.into(),
         Ok(meridian_client::Answer::Read(read)) => Answer::Balances(read.timestamp, read.balances),
         Err(Error::Conflict) => Answer::Conflict,
         Err(Error::Unknown(_) | Error::HalfApplied { .. }) => Answer::Unknown,

@@ -8,10 +8,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use meridian_client::{Completion, Item, Options};
-use meridian_history::{Answer, History, Op, Setup};
+use meridian_history::{Answer, History, Setup};
 use meridian_time::{Monotonic, Timestamp};
 
-use super::recorder::{Origin, Recorder, Sent, Touched, answer_of};
+use super::recorder::{Origin, Recorder, Sent, Touched, answer_of, is_call};
 use super::sender::TICK;
 use super::{Config, Share};
 use crate::load::Requests;
@@ -74,7 +74,7 @@ impl<'a> Script<'a> {
         while let Some(request) = requests.next_if(|it| it.at_us <= origin.micros_to(now)) {
             match origin.item(&request, present) {
                 Some(item) if items.len() < room => items.push((Sent(request, now), item)),
-                _ if matches!(request.op, Op::Audit | Op::Lookup(_)) => {}
+                _ if is_call(&request.op) => {}
                 _ => self.recorder.record_at(now, [(Sent(request, now), Answer::Refused)]),
             }
         }

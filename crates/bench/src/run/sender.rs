@@ -10,13 +10,13 @@ use std::time::Instant;
 
 use meridian_client::{Client, Completion, Feed, Item};
 use meridian_history::{Answer, Found, Op};
-use meridian_model::{self as model, ReadAt, Verdict};
+use meridian_model::ReadAt;
 use meridian_time::{Monotonic, Span};
 use meridian_timekeeper::Alarm;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::Semaphore;
 
-use super::recorder::{Recorder, Sent, answer_of};
+use super::recorder::{Recorder, Sent, answer_of, is_call};
 use crate::load::Requests;
 use crate::now;
 
@@ -75,7 +75,7 @@ impl Feed for Sender<'_> {
             && let Some(request) = self.requests.next_if(|request| request.at_us <= now_us)
         {
             taken += 1;
-            if matches!(request.op, Op::Audit | Op::Lookup(_)) {
+            if is_call(&request.op) {
                 self.call(Sent(request, start));
             } else if items.len() < room
                 && let Some(item) = origin.item(&request, present)
@@ -111,30 +111,22 @@ impl Sender<'_> {
         };
         let (client, recorder) = (self.client.clone(), self.recorder.clone());
         self.runtime.spawn(async move {
-            let answer = audit_or_look_up(&client, &sent.0.op).await;
+            let answer = make_call(&client, &sent.0.op).await;
             recorder.record([(sent, answer)]);
             drop(permit);
         });
     }
 }
 
-pub(super) async fn audit_or_look_up(client: &Client, op: &Op) -> Answer {
+pub(super) async fn make_call(client: &Client, op: &Op) -> Answer {
     let answer = match *op {
-        Op::Lookup(identity) => client.lookup(identity).await.map(answer_to_lookup),
+        Op::Lookup(identity) => (client.lookup_with_timestamp(identity).await)
+            .map(|(found, timestamp)| Answer::Found(Found::new(&found, Some(timestamp)))),
+        Op::Wallets(ref wallets) => (client.wallets(wallets, ReadAt::Strong).await)
+            .map(|read| Answer::Wallets(read.timestamp, read.wallets)),
         _ => client.audit(ReadAt::Strong).await.map(|audit| {
             Answer::Total(audit.timestamp, audit.totals.iter().map(|total| total.balance).sum())
         }),
     };
     answer.unwrap_or(Answer::Refused)
-}
-
-fn answer_to_lookup(found: model::Found) -> Answer {
-    Answer::Found(match found {
-        model::Found::Nothing => Found::Nothing,
-        model::Found::Pending => Found::Pending,
-        model::Found::Final(decided) => match decided.1.verdict {
-            Verdict::Confirmed => Found::Confirmed(decided.1.timestamp),
-            Verdict::Declined { .. } => Found::Declined(decided.1.timestamp),
-        },
-    })
 }

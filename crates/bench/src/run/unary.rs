@@ -14,7 +14,7 @@ use meridian_api::{failure_of, pb};
 use meridian_client::Item;
 use meridian_cluster::{API_SERVER_NAME, ClusterFile, Role};
 use meridian_history::Answer;
-use meridian_model::{Failure, Outcome, Refusal, Verdict};
+use meridian_model::{Failure, Outcome, Refusal};
 use meridian_time::Timestamp;
 use prost::Message;
 use rand::seq::IndexedRandom;
@@ -38,6 +38,7 @@ pub(super) struct Dialer {
     headers: HeaderMap,
     now: Uri,
     transfer: Uri,
+    apply: Uri,
     balances: Uri,
     /// For one request, over all its tries.
     deadline: Duration,
@@ -119,14 +120,14 @@ impl Caller {
         match item {
             Item::Transfer(transfer) => {
                 use pb::transfer_reply::Result::{Conflict, Outcome as Decided};
-                let reply = self.call(dialer, &dialer.transfer, pb::Transfer::from(&transfer));
-                match reply.await.map(|reply: pb::TransferReply| reply.result) {
-                    Ok(Some(Decided(outcome))) => match outcome.into() {
-                        Outcome { verdict: Verdict::Confirmed, timestamp, .. } => {
-                            Answer::Confirmed(timestamp)
-                        }
-                        Outcome { timestamp, .. } => Answer::Declined(timestamp),
-                    },
+                let reply = match pb::Operation::of(&transfer) {
+                    Some(operation) => Box::pin(self.call(dialer, &dialer.apply, operation)).await,
+                    None => {
+                        self.call(dialer, &dialer.transfer, pb::Transfer::from(&transfer)).await
+                    }
+                };
+                match reply.map(|reply: pb::TransferReply| reply.result) {
+                    Ok(Some(Decided(outcome))) => Outcome::from(outcome).into(),
                     Ok(Some(Conflict(_))) => Answer::Conflict,
                     Ok(None) => Answer::Unknown,
                     Err(answer) => answer,

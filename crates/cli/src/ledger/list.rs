@@ -9,10 +9,11 @@ use std::io::{self, BufWriter, IsTerminal, StdoutLock, Write};
 use anyhow::ensure;
 use indicatif::ProgressBar;
 use meridian_client::{Client, Cursor, Error, Period, Role};
-use meridian_model::{Commit, Position, StatementLine, Transfer, WalletBalance, WalletId};
+use meridian_model::{Commit, Position, StatementLine, WalletBalance, WalletId};
 use meridian_time::Timestamp;
 use serde::Serialize;
 
+use super::content::Content;
 use super::half_applied;
 use super::json::{Exact, Id, as_text, exact, ts_and_time};
 use super::reconcile::{Reconciliation, reconcile};
@@ -198,7 +199,7 @@ impl Audit {
 }
 
 /// Prints rows as lines under a header, or as a list in one JSON object.
-struct Listing {
+pub struct Listing {
     out: BufWriter<StdoutLock<'static>>,
     json: bool,
     /// The list's key in JSON.
@@ -209,7 +210,7 @@ struct Listing {
 }
 
 impl Listing {
-    fn new(session: &Session, what: &'static str, header: String) -> Self {
+    pub fn new(session: &Session, what: &'static str, header: String) -> Self {
         // On a terminal the rows themselves show progress, and a bar would garble them.
         let bar = if io::stdout().is_terminal() {
             ProgressBar::hidden()
@@ -220,7 +221,7 @@ impl Listing {
         Self { out, json: session.output.json, what, header, rows: 0, bar }
     }
 
-    fn add(&mut self, mut rows: impl Iterator<Item = impl Serialize + fmt::Display>) {
+    pub fn add(&mut self, mut rows: impl Iterator<Item = impl Serialize + fmt::Display>) {
         // The client has no way to be told to stop, and nothing is left to clean up.
         if let Err(error) = rows.try_for_each(|row| self.write(&row)) {
             self.bar.finish_and_clear();
@@ -244,7 +245,7 @@ impl Listing {
     }
 
     /// The fields of `ending` follow the list.
-    fn finish(
+    pub fn finish(
         mut self,
         ending: Result<impl Serialize + fmt::Display, Error>,
     ) -> anyhow::Result<()> {
@@ -280,43 +281,6 @@ struct Complete {
 impl fmt::Display for Complete {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "complete up to {} ({})", date(self.ts), self.ts)
-    }
-}
-
-/// A transfer, with its legs as a trace has them.
-#[derive(Serialize)]
-pub struct Content<'a> {
-    #[serde(serialize_with = "exact")]
-    owner: WalletId,
-    id: Id,
-    legs: Vec<(Exact<WalletId>, Exact<i64>)>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    currency: Option<String>,
-    #[serde(skip_serializing_if = "str::is_empty")]
-    reference: &'a str,
-}
-
-impl<'a> From<&'a Transfer> for Content<'a> {
-    fn from(transfer: &'a Transfer) -> Self {
-        Self {
-            owner: transfer.identity.owner,
-            id: Id(transfer.identity.id),
-            legs: transfer.legs.iter().map(|leg| (Exact(leg.wallet), Exact(leg.change))).collect(),
-            currency: transfer.currency.map(|currency| currency.to_string()),
-            reference: &transfer.reference,
-        }
-    }
-}
-
-impl fmt::Display for Content<'_> {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "owner {} id {} ", self.owner, self.id)?;
-        self.legs
-            .iter()
-            .try_for_each(|(Exact(wallet), Exact(change))| write!(f, " {wallet}:{change:+}"))?;
-        self.currency.iter().try_for_each(|currency| write!(f, " {currency}"))?;
-        // Escaped, because a payer wrote it and this is an auditor's terminal.
-        if self.reference.is_empty() { Ok(()) } else { write!(f, "  {:?}", self.reference) }
     }
 }
 

@@ -1,15 +1,19 @@
-//! The client API as commands: `write` changes the ledger, `read` and `list` look at it.
+//! The client API as commands: `open`, `pay` and `wallet` change the ledger, `read` and `list` look at it.
 //!
 //! With `--json` a failure is an object too, whose `outcome` is `invalid`, `conflict`, `denied`,
 //! `refused` or `unknown`. Only the last may have had an effect.
 
+mod content;
 mod half_applied;
 mod import;
 mod json;
 mod list;
+mod open;
+mod pay;
 mod read;
 mod reconcile;
 mod times;
+mod wallet;
 mod write;
 
 use std::time::Duration;
@@ -29,9 +33,17 @@ pub enum Command {
     /// Show an interval that contains true time.
     Now(read::Now),
     /// Open wallets. Repeating it does no harm.
-    Open(write::Open),
+    Open(open::Open),
     /// Move money between wallets, exactly once for each id.
-    Transfer(write::Transfer),
+    Transfer(pay::Transfer),
+    /// Reserve a transfer's debits, until it is captured or voided, or expires.
+    Hold(pay::Hold),
+    /// Post the money of a hold, in whole or in part.
+    Capture(pay::Capture),
+    /// Free all that is left of a hold.
+    Void(pay::Void),
+    /// Show or change a wallet's terms, or list its holds.
+    Wallet(wallet::Wallet),
     /// Send the transfers in a CSV or JSON Lines file. Repeating it does no harm.
     Import(import::Import),
     /// Find out what became of a transfer.
@@ -52,6 +64,10 @@ pub fn run(command: Command) -> anyhow::Result<()> {
             Command::Now(args) => args.run().await,
             Command::Open(args) => args.run().await,
             Command::Transfer(args) => args.run().await,
+            Command::Hold(args) => args.run().await,
+            Command::Capture(args) => args.run().await,
+            Command::Void(args) => args.run().await,
+            Command::Wallet(args) => args.run().await,
             Command::Import(args) => args.run().await,
             Command::Lookup(args) => args.run().await,
             Command::Balance(args) => args.run().await,
@@ -140,7 +156,10 @@ fn explain(error: Error) -> anyhow::Error {
             "`meridian now` gives the cluster's time."
         }
         Error::Invalid(Invalid::OtherTerms { .. }) => {
-            "A wallet's terms never change. Others in the list may have been opened."
+            "`meridian wallet set` changes a limit. Others in the list may have been opened."
+        }
+        Error::Invalid(Invalid::UnknownHold | Invalid::UnknownTransfer) => {
+            "Nothing changed. Check its owner and id with `meridian lookup`."
         }
         Error::Invalid(_) => "Nothing changed.",
         Error::Conflict => "`meridian lookup` shows that transfer. Give this one a new --id.",

@@ -6,10 +6,11 @@ use meridian_client::Role;
 use meridian_model::{Found, Identity, ReadAt, WalletId};
 use meridian_time::Timestamp;
 use serde::Serialize;
+use serde_json::json;
 
 use super::Session;
+use super::content::Content;
 use super::json::{Id, all_exact, ts_and_time};
-use super::list::Content;
 use super::times::{self, Moment, date, read_at};
 use super::write::Decided;
 use crate::common::table;
@@ -32,7 +33,7 @@ impl Now {
             None => client.now().await,
         };
         let now = self.session.explain(interval)?;
-        let report = serde_json::json!({
+        let report = json!({
             "earliest": now.earliest,
             "latest": now.latest,
             "earliest_time": date(now.earliest),
@@ -68,17 +69,23 @@ impl Lookup {
             content: Content<'a>,
         }
         let (client, _) = self.session.connect(Role::Auditor)?;
-        let found = client.lookup(Identity { owner: self.owner, id: self.id.0 }).await;
-        let (outcome, text) = match self.session.explain(found)? {
-            Found::Nothing => ("nothing", "no such transfer so far. Is the owner right?"),
-            Found::Pending => ("pending", "under way. Ask again in a moment."),
-            Found::Final(found) => {
-                let report = Report { decided: found.1.into(), content: Content::from(&found.0) };
-                let text = |report: &Report| format!("{}\n{}", report.decided, report.content);
-                return self.session.output.print(&report, text);
+        let identity = Identity { owner: self.owner, id: self.id.0 };
+        let output = &self.session.output;
+        match self.session.explain(client.lookup_with_timestamp(identity).await)? {
+            (Found::Nothing, ts) => {
+                let time = date(ts);
+                output.print(&json!({ "outcome": "nothing", "ts": ts, "time": time }), |_| {
+                    format!("no such transfer so far, and none can commit up to {time} ({ts}). Is the owner right?")
+                })
             }
-        };
-        self.session.output.print(&serde_json::json!({ "outcome": outcome }), |_| text.to_owned())
+            (Found::Pending, _) => output.print(&json!({ "outcome": "pending" }), |_| {
+                "under way. Ask again in a moment.".into()
+            }),
+            (Found::Final(found), _) => {
+                let report = Report { decided: found.1.into(), content: Content::from(&found.0) };
+                output.print(&report, |report| format!("{}\n{}", report.decided, report.content))
+            }
+        }
     }
 }
 
@@ -111,6 +118,8 @@ impl Balance {
             wallets: &'a [WalletId],
             #[serde(serialize_with = "all_exact")]
             balances: &'a [i64],
+            #[serde(serialize_with = "all_exact")]
+            held: &'a [i64],
         }
         let (client, _) = self.session.connect(Role::Auditor)?;
         let at = match self.stale {
@@ -119,12 +128,20 @@ impl Balance {
             None => self.session.explain(read_at(self.at, &client).await)?,
         };
         let wallets = numbers::all(&self.wallets);
-        let snapshot = self.session.explain(client.balances(&wallets, at).await)?;
+        let snapshot = self.session.explain(client.wallets(&wallets, at).await)?;
+        let (balances, held): (Vec<_>, Vec<_>) =
+            snapshot.wallets.iter().map(|it| (it.posted, it.held)).unzip();
         let report =
-            Report { ts: snapshot.timestamp, wallets: &wallets, balances: &snapshot.balances };
-        self.session.output.print(&report, |Report { ts, wallets, balances }| {
+            Report { ts: snapshot.timestamp, wallets: &wallets, balances: &balances, held: &held };
+        self.session.output.print(&report, |Report { ts, wallets, balances, held }| {
             let rows = wallets.iter().zip(*balances).map(|(w, b)| [w.to_string(), b.to_string()]);
-            format!("{}as of {} ({ts})", table(["wallet", "balance"], rows), date(*ts))
+            let table = if held.iter().all(|&held| held == 0) {
+                table(["wallet", "balance"], rows)
+            } else {
+                let rows = rows.zip(*held).map(|([w, b], held)| [w, b, held.to_string()]);
+                table(["wallet", "balance", "held"], rows)
+            };
+            format!("{table}as of {} ({ts})", date(*ts))
         })
     }
 }

@@ -1,105 +1,113 @@
-//! `open` and `transfer`.
-
-use std::ops::RangeInclusive;
+//! What every write but `open` shares: its identity and deadline, and how its outcome is told.
 
 use anyhow::bail;
 use meridian_client::{Error, Role};
-use meridian_model::{self as model, Currency, Leg, Terms, Verdict, WalletId};
+use meridian_model::{Kind, Outcome, Reason, Transfer, Verdict, WalletId};
 use meridian_time::Timestamp;
 use serde::Serialize;
 
+use super::Session;
 use super::json::{Exact, Id, exact, ts_and_time};
-use super::times::date;
-use super::{Session, progress};
-use crate::numbers::{self, List};
+use super::times::{Moment, date};
 
 #[derive(clap::Args)]
-#[command(after_help = "Example: meridian open 1-1000 5000 --currency EUR --balance 10000")]
-pub struct Open {
-    /// Wallet numbers, and ranges such as 1-1000 with both ends included.
-    #[arg(required = true, value_parser = numbers::ranges)]
-    wallets: Vec<List<RangeInclusive<WalletId>>>,
-    /// Three to five capital letters.
-    #[arg(long, default_value = "EUR")]
-    currency: Currency,
-    /// What each wallet opens with, in minor units such as cents.
-    #[arg(long, default_value_t = 0, allow_negative_numbers = true)]
-    balance: i64,
-    /// How far below zero each may go. An issuer of money needs this.
-    #[arg(long, default_value_t = 0)]
-    overdraft: i64,
-    #[command(flatten)]
-    session: Session,
-}
-
-impl Open {
-    pub async fn run(self) -> anyhow::Result<()> {
-        #[derive(Serialize)]
-        struct Report {
-            wallets: u64,
-            created: u64,
-            #[serde(flatten, serialize_with = "ts_and_time")]
-            ts: Timestamp,
-        }
-        let (client, _) = self.session.connect(Role::Registrar)?;
-        let terms = Terms {
-            currency: self.currency,
-            opening_balance: self.balance,
-            overdraft_limit: self.overdraft,
-        };
-        let ranges = numbers::all(&self.wallets);
-        let sizes = ranges.iter().map(|range| (range.end() - range.start()).saturating_add(1));
-        let wallets = sizes.fold(0, u64::saturating_add);
-        let bar = progress("{bar:30} {human_pos} of {human_len} wallets, {eta} left");
-        bar.set_length(wallets);
-        let opened = client.open_wallets(terms, &ranges, |done| bar.set_position(done)).await;
-        bar.finish_and_clear();
-        let opened = self.session.explain(opened)?;
-        let report = Report { wallets, created: opened.created, ts: opened.timestamp };
-        self.session.output.print(&report, |Report { wallets, created, ts }| {
-            format!(
-                "open as of {}: {wallets} {} wallets, {created} of them new",
-                date(*ts),
-                terms.currency
-            )
-        })
-    }
-}
-
-#[derive(clap::Args)]
-#[command(
-    after_help = "Example: meridian transfer --id 7 1:-50 2:49 3:1 --reference 'order 7'\n\n\
-    It exits with 0 only if the transfer is confirmed."
-)]
-pub struct Transfer {
-    /// Each wallet and its change, negative for a debit. The changes must sum to zero.
-    #[arg(required = true, value_name = "WALLET:CHANGE", value_parser = parse_leg)]
-    legs: Vec<Leg>,
-    /// A number of up to 128 bits, or a UUID. The same owner and id never move money twice. [default: random]
+pub struct Write {
+    /// A number of up to 128 bits, or a UUID. The same owner and id never take effect twice. [default: random]
     #[arg(long)]
     id: Option<Id>,
-    /// The leg that the id belongs to. [default: the lowest-numbered debited wallet]
+    /// The wallet that the id belongs to. [default: the lowest-numbered debited wallet]
+    ///
+    /// A capture, void or refund has the owner of its original, and a change of terms its wallet.
     #[arg(long, value_name = "WALLET")]
     owner: Option<WalletId>,
-    /// Refuse unless the wallets hold this currency.
-    #[arg(long)]
-    currency: Option<Currency>,
+    /// Never commit after this time on the ledger's clock. Give the same one on every try.
+    #[arg(long, value_name = "TIME")]
+    valid_until: Option<Moment>,
     /// Free text of up to 140 bytes.
     #[arg(long, default_value = "", hide_default_value = true)]
     reference: String,
-    #[command(flatten)]
-    session: Session,
 }
 
-pub fn parse_leg(text: &str) -> Result<Leg, &'static str> {
-    let parse = || {
-        let (wallet, change) = text.split_once(':')?;
-        Some(Leg { wallet: wallet.parse().ok()?, change: change.parse().ok()? })
+#[derive(Serialize)]
+struct Report {
+    #[serde(serialize_with = "exact")]
+    owner: WalletId,
+    id: Id,
+    #[serde(flatten)]
+    decided: Decided,
+    /// Of a confirmed hold.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    expires_at: Option<String>,
+}
+
+impl Write {
+    /// Fails unless it is confirmed.
+    pub async fn send(self, session: &Session, kind: Kind) -> anyhow::Result<()> {
+        let (noun, role) = match kind {
+            // The folder of secrets has no privileged payer's token.
+            Kind::Transfer { is_privileged: true, .. } => ("transfer", Role::Operator),
+            Kind::Transfer { .. } => ("transfer", Role::Payer),
+            Kind::Hold { .. } => ("hold", Role::Payer),
+            Kind::Capture { .. } => ("capture", Role::Payer),
+            Kind::Void { .. } => ("void", Role::Payer),
+            Kind::Amend { .. } => ("change", Role::Registrar),
+        };
+        let (client, _) = session.connect(role)?;
+        let deadline = match self.valid_until {
+            Some(moment) => Some(session.explain(moment.resolve(&client).await)?),
+            None => None,
+        };
+        let expiry = if let Kind::Hold { expiry, .. } = kind { Some(expiry) } else { None };
+        let id = self.id.unwrap_or_else(|| Id(rand::random()));
+        let transfer = Transfer::of_kind(id.0, self.owner, kind, deadline, self.reference.into());
+        let transfer = session.explain(transfer.map_err(Error::from))?;
+        let owner = transfer.identity.owner;
+        if self.id.is_none() {
+            // Before it is sent, so that it is known even if this process is killed.
+            eprintln!("to send this {noun} again safely, add --id {id}");
+        }
+        let outcome = session.explain(client.transfer(transfer).await)?;
+        let expiry = expiry.filter(|_| outcome.verdict == Verdict::Confirmed);
+        let expires_at = expiry.map(|it| date(it.of_hold_placed_at(outcome.timestamp)));
+        let report = Report { owner, id, decided: outcome.into(), expires_at };
+        session.output.print(&report, |Report { decided, expires_at, .. }| match expires_at {
+            Some(expiry) => format!("hold {owner}:{id}: {decided}\nit expires at {expiry}"),
+            None => format!("{noun} {id} of wallet {owner}: {decided}"),
+        })?;
+        if let Verdict::Declined { wallet } = outcome.verdict {
+            bail!(explain_decline(wallet, outcome.reason));
+        }
+        Ok(())
+    }
+}
+
+pub fn why_declined(wallet: WalletId, reason: Option<Reason>) -> String {
+    match reason {
+        Some(Reason::Funds) => format!("wallet {wallet} lacked the funds"),
+        Some(Reason::Deadline) => "its deadline had passed".into(),
+        Some(Reason::Expired) => "the hold had expired".into(),
+        Some(Reason::Settled) => "the hold had been voided, or captured for the last time".into(),
+        Some(Reason::Exceeded) => {
+            format!("less than that was left of the hold or transfer on wallet {wallet}")
+        }
+        Some(Reason::Closed) => format!("wallet {wallet} was closed"),
+        Some(Reason::Frozen) => format!("wallet {wallet} was frozen"),
+        Some(Reason::NotEmpty) => format!("wallet {wallet} had money posted or held"),
+        None => format!("wallet {wallet} did not allow it"),
+    }
+}
+
+fn explain_decline(wallet: WalletId, reason: Option<Reason>) -> String {
+    let advice = match reason {
+        Some(Reason::Funds) => " Fund the wallet, then use a new --id.",
+        Some(Reason::Frozen) => " Unfreeze the wallet, then use a new --id.",
+        Some(Reason::NotEmpty) => " Bring the wallet to zero, then use a new --id.",
+        _ => "",
     };
-    parse().ok_or("write WALLET:CHANGE in whole minor units, such as 1:-50")
+    format!("{}\nThat is final for this id.{advice}", why_declined(wallet, reason))
 }
 
-/// An outcome, as `transfer` and `lookup` print it.
+/// An outcome, as writes and `lookup` print it.
 #[derive(Serialize)]
 pub struct Decided {
     outcome: &'static str,
@@ -107,55 +115,24 @@ pub struct Decided {
     ts: Timestamp,
     #[serde(skip_serializing_if = "Option::is_none")]
     declined_wallet: Option<Exact<WalletId>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reason: Option<&'static str>,
 }
 
-impl From<model::Outcome> for Decided {
-    fn from(outcome: model::Outcome) -> Self {
+impl From<Outcome> for Decided {
+    fn from(outcome: Outcome) -> Self {
         let (name, declined_wallet) = match outcome.verdict {
             Verdict::Confirmed => ("confirmed", None),
             Verdict::Declined { wallet } => ("declined", Some(Exact(wallet))),
         };
-        Self { outcome: name, ts: outcome.timestamp, declined_wallet }
+        let reason = outcome.reason.map(Reason::name);
+        Self { outcome: name, ts: outcome.timestamp, declined_wallet, reason }
     }
 }
 
 impl std::fmt::Display for Decided {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
-        write!(f, "{} at {} ({})", self.outcome, date(self.ts), self.ts)
-    }
-}
-
-impl Transfer {
-    pub async fn run(self) -> anyhow::Result<()> {
-        #[derive(Serialize)]
-        struct Report {
-            #[serde(serialize_with = "exact")]
-            owner: WalletId,
-            id: Id,
-            #[serde(flatten)]
-            decided: Decided,
-        }
-        let (client, _) = self.session.connect(Role::Payer)?;
-        let id = self.id.unwrap_or_else(|| Id(rand::random()));
-        let legs = self.legs.into_iter().collect();
-        let transfer =
-            model::Transfer::new(id.0, self.owner, legs, self.currency, self.reference.into());
-        let transfer = self.session.explain(transfer.map_err(Error::from))?;
-        let owner = transfer.identity.owner;
-        if self.id.is_none() {
-            // Before it is sent, so that it is known even if this process is killed.
-            eprintln!("to send this transfer again safely, add --id {id}");
-        }
-        let outcome = self.session.explain(client.transfer(transfer).await)?;
-        let report = Report { owner, id, decided: outcome.into() };
-        self.session.output.print(&report, |report| {
-            format!("transfer {id} of wallet {owner}: {}", report.decided)
-        })?;
-        if let Verdict::Declined { wallet } = outcome.verdict {
-            bail!(
-                "wallet {wallet} lacked the funds\nThat is final for this id. Fund the wallet, then use a new --id."
-            );
-        }
-        Ok(())
+        write!(f, "{} at {} ({})", self.outcome, date(self.ts), self.ts)?;
+        self.reason.iter().try_for_each(|reason| write!(f, ", reason: {reason}"))
     }
 }

@@ -22,8 +22,9 @@ const CLOSED_LOOP_RATE: f64 = 500.0;
 pub struct Args {
     #[command(flatten)]
     cluster: ClusterArg,
-    /// peak, hot-credit, hot-debit, uniform, merchant (a fifth to one wallet) or contended (few
-    /// wallets near zero, with conflicts, past reads, lookups and audits).
+    /// peak, cards (peak with holds), hot-credit, hot-debit, uniform, merchant (a fifth to one wallet),
+    /// contended (few wallets near zero, with conflicts, past reads, lookups and audits) or
+    /// contended-cards (the same with every kind of operation; it needs a new cluster).
     #[arg(long, required_unless_present = "trace", requires_all = ["wallets", "pace", "seconds"])]
     workload: Option<Workload>,
     /// Wallets 1 to N are opened, unless they exist.
@@ -77,6 +78,10 @@ pub struct Args {
     #[arg(long, value_name = "AT,SECONDS,FACTOR", requires = "rate", help_heading = EXTRAS)]
     surge: Option<Surge>,
 
+    /// Place so many small holds first, which stay open for an hour. Not for the contended workloads.
+    #[arg(long, value_name = "N", default_value_t = 0, conflicts_with = "trace", help_heading = EXTRAS)]
+    open_holds: u64,
+
     /// Send part I, from 0, of N. Part 0 opens the wallets. Merge the reports with `bench-merge`.
     #[arg(long, value_name = "I/N", requires = "start_at", help_heading = PARTS)]
     part: Option<Part>,
@@ -127,6 +132,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let callers = args.callers.map(|count| Callers { count, is_closed_loop });
     let config = Config {
         load,
+        open_holds: args.open_holds,
         warmup,
         deadline,
         patience,

@@ -48,7 +48,7 @@ pub struct Common {
 pub struct AddArgs {
     /// The logs call it by this name, which can never be used again.
     name: String,
-    /// All may read. A payer also transfers, a registrar opens wallets, and an operator does everything.
+    /// All may read. A payer also transfers, a registrar opens and changes wallets, and an operator does everything.
     #[arg(long, ignore_case = true, value_parser = role_parser())]
     role: Role,
     /// After this long, such as 90d, or at this time, such as 2027-06-30T00:00:00Z. [default: never]
@@ -57,6 +57,9 @@ pub struct AddArgs {
     /// For a payer: the only wallets that it may debit, such as 7,1000-1999. [default: any]
     #[arg(long, value_name = "WALLETS", value_delimiter = ',')]
     debits: Option<Vec<Wallets>>,
+    /// For a payer: it may send `transfer --privileged`, which passes limits and freezes.
+    #[arg(long)]
+    privileged: bool,
     /// Replace this file with the secret, instead of printing it.
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
@@ -76,6 +79,7 @@ struct Listed {
     state: &'static str,
     expires: Option<String>,
     debits: Option<Vec<Wallets>>,
+    privileged: bool,
 }
 
 fn role_parser() -> impl TypedValueParser<Value = Role> {
@@ -150,10 +154,13 @@ pub fn run(Args { command, common }: Args) -> Result<()> {
     }
 }
 
-fn add(AddArgs { name, role, expires, debits, out }: AddArgs, common: Common) -> Result<()> {
+fn add(
+    AddArgs { name, role, expires, debits, privileged, out }: AddArgs,
+    common: Common,
+) -> Result<()> {
     let (canvass, mut tokens) = common.canvass()?;
     let token = new_token(canvass.newest.epoch + 1);
-    tokens.push(Grant { expires, debits, ..Grant::new(&name, role, &token) });
+    tokens.push(Grant { expires, debits, privileged, ..Grant::new(&name, role, &token) });
     // Clients may be following the file, so it changes only once the nodes know the token.
     let draft = out.as_deref().map(|path| token.draft_for(path)).transpose()?;
     let epoch = publish(canvass, &Change { tokens, ..Change::default() }).with_context(|| {
@@ -210,6 +217,7 @@ fn list(args: Common) -> Result<()> {
         },
         expires: expires_at(grant).map(|it| humantime::format_rfc3339_seconds(it).to_string()),
         debits: grant.debits.clone(),
+        privileged: grant.privileged,
     };
     let tokens = Vec::from_iter(cluster.tokens.iter().chain(&unlisted).map(listed));
     let row = |it: &Listed| {
@@ -218,6 +226,7 @@ fn list(args: Common) -> Result<()> {
             None if it.role.includes(Role::Payer) => "any".into(),
             None => "none".into(),
         };
+        let debits = if it.privileged { format!("{debits}, privileged") } else { debits };
         let expires = it.expires.clone().unwrap_or("never".into());
         [it.name.clone(), it.role.to_string(), it.state.into(), expires, debits]
     };

@@ -6,6 +6,7 @@
 mod long;
 mod open;
 mod tries;
+mod wallets;
 
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
@@ -26,6 +27,7 @@ use crate::{Answer, Cause, Completion, Error, Item, Options, Pipeline, SetupErro
 pub use long::Audit;
 pub use open::Opened;
 use tries::{Effect, Peer};
+pub use wallets::Wallets;
 
 type Waiter = oneshot::Sender<Result<Answer, Error>>;
 
@@ -165,6 +167,8 @@ impl Client {
         )
     }
 
+    /// Also takes holds, refunds and the other kinds that [`Transfer::of_kind`] makes.
+    ///
     /// A decline is an outcome, not an error. Dropping the future does not cancel the transfer.
     pub async fn transfer(&self, transfer: Transfer) -> Result<Outcome, Error> {
         match self.round_trip(Item::Transfer(transfer)).await? {
@@ -207,6 +211,15 @@ impl Client {
     }
 
     pub async fn lookup(&self, identity: Identity) -> Result<Found, Error> {
+        Ok(self.lookup_with_timestamp(identity).await?.0)
+    }
+
+    /// If it finds nothing, the identity can never commit at or below the timestamp. So once that has
+    /// reached a transfer's deadline, the transfer will never commit.
+    pub async fn lookup_with_timestamp(
+        &self,
+        identity: Identity,
+    ) -> Result<(Found, Timestamp), Error> {
         let owner = self.routes().to_write(identity.owner);
         let found = self.call(owner, |mut to| async move {
             to.ledger
@@ -215,7 +228,9 @@ impl Client {
         });
         let found = found.await?;
         found.outcome.inspect(|it| self.0.seen.raise(Timestamp::from_nanos(it.timestamp)));
-        Found::try_from(found).map_err(|malformed| Error::Refused(malformed.into()))
+        let timestamp = Timestamp::from_nanos(found.timestamp);
+        let found = Found::try_from(found).map_err(|malformed| Error::Refused(malformed.into()))?;
+        Ok((found, timestamp))
     }
 
     /// Asks exactly this node, once. So do the methods below. All of them panic if the cluster

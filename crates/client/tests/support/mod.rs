@@ -8,9 +8,7 @@ use std::time::Duration;
 use futures_util::{FutureExt, Stream, StreamExt, stream};
 use meridian_api::{AnswersBuilder, Cursors, journal_parts, pb};
 use meridian_cluster::{ClusterFile, LocalLayout};
-use meridian_model::{
-    self as model, Commit, Leg, Outcome, Position, ReadAt, Reply, Transfer, Verdict,
-};
+use meridian_model::{self as model, Commit, Leg, Outcome, Position, ReadAt, Reply, Transfer};
 use meridian_time::Timestamp;
 use tonic::transport::server::{Server, TcpIncoming};
 use tonic::{Request, Response, Status, Streaming};
@@ -181,11 +179,32 @@ impl pb::ledger_server::Ledger for StandIn {
         Err(Status::unimplemented("Now"))
     }
 
+    async fn apply(
+        &self,
+        _: Request<pb::Operation>,
+    ) -> Result<Response<pb::TransferReply>, Status> {
+        Err(Status::unimplemented("the stand-in keeps no holds"))
+    }
+
+    async fn wallets(
+        &self,
+        _: Request<pb::WalletsRequest>,
+    ) -> Result<Response<pb::WalletsReply>, Status> {
+        Err(Status::unimplemented("the stand-in keeps no terms"))
+    }
+
+    async fn holds(
+        &self,
+        _: Request<pb::HoldsRequest>,
+    ) -> Result<Response<pb::HoldsReply>, Status> {
+        Err(Status::unimplemented("the stand-in keeps no holds"))
+    }
+
     async fn lookup(&self, _: Request<pb::LookupRequest>) -> Answer<pb::LookupReply> {
         if self.is_cut_off {
             std::future::pending::<()>().await;
         }
-        Ok(Response::new(model::Found::Pending.into()))
+        Ok(Response::new(pb::LookupReply::new(Timestamp::ZERO, model::Found::Pending)))
     }
 
     async fn balances(&self, _: Request<pb::BalancesRequest>) -> Answer<pb::BalancesReply> {

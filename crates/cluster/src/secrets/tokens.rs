@@ -34,6 +34,9 @@ pub struct Grant {
     pub expires: Option<u32>,
     /// The only wallets that it may debit. Without a list it may debit any.
     pub debits: Option<Vec<Wallets>>,
+    /// A payer's that may post past a limit or a freeze.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub privileged: bool,
 }
 
 /// From `epoch` on, a token or a retired node's certificate is refused.
@@ -108,7 +111,15 @@ impl Grant {
     /// With no expiry, and no limit on what it debits.
     pub fn new(name: &str, role: Role, token: &Token) -> Self {
         let sha256 = hex::encode(hash_of(token.expose().as_bytes()));
-        Self { epoch: 0, name: name.to_owned(), role, sha256, expires: None, debits: None }
+        Self {
+            epoch: 0,
+            name: name.to_owned(),
+            role,
+            sha256,
+            expires: None,
+            debits: None,
+            privileged: false,
+        }
     }
 
     pub fn hash(&self) -> Option<TokenHash> {
@@ -117,10 +128,11 @@ impl Grant {
 
     /// All of it, for the digest of the file's history.
     fn identity(&self) -> String {
-        let Self { epoch, name, role, sha256, expires, debits } = self;
+        let Self { epoch, name, role, sha256, expires, debits, privileged } = self;
         let expires = expires.map_or(String::new(), |it| it.to_string());
         let debits = Vec::from_iter(debits.iter().flatten().map(Wallets::to_string)).join(",");
-        format!("token {epoch} {name} {role} {sha256} {expires} {debits}\n")
+        let privileged = if *privileged { " privileged" } else { "" };
+        format!("token {epoch} {name} {role} {sha256} {expires} {debits}{privileged}\n")
     }
 
     fn check(&self, epoch: u32) -> Result<(), String> {
@@ -136,6 +148,9 @@ impl Grant {
             // An operator could give itself another token.
             () if ranges.is_some() && self.role != Role::Payer => {
                 "limits what it debits, which only a payer's can".into()
+            }
+            () if self.privileged && !self.role.includes(Role::Payer) => {
+                "is privileged, but its role makes no postings".into()
             }
             () if ranges.is_some_and(|it| !(1..=RANGES_MAX).contains(&it)) => {
                 format!("must list 1 to {RANGES_MAX} ranges of wallets to debit")

@@ -1,7 +1,8 @@
 //! The requests under way on a lane, and how each is split into questions for groups.
 
 use meridian_model::{
-    Few, GroupId, ReadAt, Reply, Request, Rows, Scan, Sharding, Transfer, WalletId, WalletState, prefetch_whole,
+    Few, GroupId, ReadAt, Reply, Request, Rows, Scan, Sharding, Transfer, WalletId, WalletState,
+    prefetch_whole,
 };
 use meridian_time::{Monotonic, Timestamp};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -90,7 +91,9 @@ impl Call {
             Request::Open { wallets, .. } => {
                 wallets.first().inspect(|&&wallet| asking.add(sharding.group_of(wallet), false));
             }
-            Request::Transfer(Transfer { identity, .. }) | Request::Lookup(identity) | Request::Find(identity) => {
+            Request::Transfer(Transfer { identity, .. })
+            | Request::Lookup(identity)
+            | Request::Find(identity) => {
                 asking.add(sharding.group_of(identity.owner), false);
             }
             Request::Scan { group, .. } => asking.add(*group, true),
@@ -118,7 +121,10 @@ impl Call {
         match (answer, &self.request) {
             (Answer::Again | Answer::NeedsWitness | Answer::NotLeader | Answer::Invalid(_), _)
             | (Answer::Conflict, Request::Transfer(_))
-            | (Answer::HalfApplied(_), Request::Transfer(_) | Request::Lookup(_) | Request::Find(_))
+            | (
+                Answer::HalfApplied(_),
+                Request::Transfer(_) | Request::Lookup(_) | Request::Find(_),
+            )
             | (Answer::Opened { .. }, Request::Open { .. })
             | (Answer::Found(_), Request::Lookup(_) | Request::Find(_)) => true,
             (Answer::Newest, request) => request.asks_every_group(),
@@ -145,7 +151,7 @@ impl Call {
                             | (Rows::Totals(_), Scan::Totals { .. })
                             | (Rows::Journal(_), Scan::Journal { .. })
                             | (Rows::Statement(_), Scan::Statement { .. })
- | (Rows::Holds(_), Scan::Holds { .. })
+                            | (Rows::Holds(_), Scan::Holds { .. })
                     )
                 };
                 is_of(scan) && page.next.is_none_or(is_of)

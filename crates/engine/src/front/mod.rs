@@ -14,9 +14,9 @@ mod sharing;
 mod stale;
 mod witness;
 
-use meridian_model::{WalletState, 
+use meridian_model::{
     CommitWait, Endpoint, Failure, Few, GroupId, Invalid, OPEN_WALLETS_MAX, Overload,
-    READ_WALLETS_MAX, ReadAt, Refusal, Reply, Request, Scan, Sharding, Verdict,
+    READ_WALLETS_MAX, ReadAt, Refusal, Reply, Request, Scan, Sharding, Verdict, WalletState,
 };
 use meridian_time::{ERROR_BOUND_MAX, Interval, Monotonic, Span, Timestamp};
 use rand::Rng;
@@ -430,7 +430,7 @@ impl Front {
             Answer::Opened { created } => Reply::Opened { timestamp: after, created },
             Answer::Found(found) if matches!(call.request, Request::Find(_)) => {
                 // The log is closed up to the stamp, and `after` may be above that.
-Reply::Find { timestamp: call.stamp, found }
+                Reply::Find { timestamp: call.stamp, found }
             }
             Answer::Found(found) => Reply::Lookup(found),
             Answer::Page(page) => Reply::Page(page),
@@ -572,10 +572,14 @@ fn check(request: &Request, sharding: Sharding) -> Result<(), Invalid> {
             let one_group = |pair: &[u64]| sharding.group_of(pair[0]) == sharding.group_of(pair[1]);
             wallets.len() <= OPEN_WALLETS_MAX && wallets.windows(2).all(one_group)
         }
-        Request::Balances { wallets, .. } | Request::Wallets { wallets, .. } => wallets.len() <= READ_WALLETS_MAX,
-        Request::Scan { group, scan: Scan::Statement { wallet, .. } | Scan::Holds { wallet, .. }, .. } => {
-            sharding.group_of(*wallet) == *group
+        Request::Balances { wallets, .. } | Request::Wallets { wallets, .. } => {
+            wallets.len() <= READ_WALLETS_MAX
         }
+        Request::Scan {
+            group,
+            scan: Scan::Statement { wallet, .. } | Scan::Holds { wallet, .. },
+            ..
+        } => sharding.group_of(*wallet) == *group,
         Request::Scan { group, .. } => *group < sharding.groups,
         Request::Now | Request::Transfer(_) | Request::Lookup(_) | Request::Find(_) => true,
     };
@@ -585,7 +589,9 @@ fn check(request: &Request, sharding: Sharding) -> Result<(), Invalid> {
 /// The timestamp that the client chose, if it did.
 fn read_at(request: &Request) -> Option<Timestamp> {
     match request {
-        Request::Balances { at: ReadAt::Timestamp(at), .. } | Request::Wallets { at, .. } | Request::Scan { at, .. } => Some(*at),
+        Request::Balances { at: ReadAt::Timestamp(at), .. }
+        | Request::Wallets { at, .. }
+        | Request::Scan { at, .. } => Some(*at),
         _ => None,
     }
 }
@@ -642,7 +648,11 @@ fn reply(lane: &mut Lane, ticket: Ticket, reply: Reply) {
         Reply::Conflict => &mut counters.conflicts,
         // The health check asks all the time, which must not look like load.
         Reply::Now(_) => &mut counters.times_told,
-        Reply::Lookup(_) | Reply::Find { .. } | Reply::Wallets(_) | Reply::Balances { .. } | Reply::Page(_) => &mut counters.reads,
+        Reply::Lookup(_)
+        | Reply::Find { .. }
+        | Reply::Wallets(_)
+        | Reply::Balances { .. }
+        | Reply::Page(_) => &mut counters.reads,
         Reply::Failed(Failure::Invalid(_)) => &mut counters.invalid,
         Reply::Failed(Failure::Refused(refusal)) => {
             counters.refused += 1;

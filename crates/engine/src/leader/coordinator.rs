@@ -283,11 +283,7 @@ impl<B: Book> Leader<'_, B> {
         self.post(attempt.prepare, timestamp);
         let underway = self.release(id, &attempt, Some(timestamp));
         self.tenure.spare_attempts.give_back(attempt);
-        self.reply(
-            underway,
-            timestamp,
-            Answer::Outcome(Outcome::confirmed(timestamp)),
-        );
+        self.reply(underway, timestamp, Answer::Outcome(Outcome::confirmed(timestamp)));
     }
 
     fn abort(&mut self, serial: Serial, ending: Ending) {

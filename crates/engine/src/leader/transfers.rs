@@ -323,7 +323,8 @@ impl<B: Book> Leader<'_, B> {
     }
 
     fn decline(&mut self, underway: &Underway, slot: Slot, timestamp: Timestamp) {
-        let outcome = Outcome::declined(timestamp, self.ledger.book.account(slot).wallet, Reason::Funds);
+        let outcome =
+            Outcome::declined(timestamp, self.ledger.book.account(slot).wallet, Reason::Funds);
         let (transfer, attempt) = (underway.transfer.clone(), self.next_serial());
         let decision = Decision { transfer, outcome, attempt };
         self.tenure

@@ -10,8 +10,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_model::limits::journal_rows;
 use meridian_model::packing::put_content;
 use meridian_model::{
-    Commit, GroupId, Identity, NodeId, Outcome, Position, Reason, Scan, StatementLine, Terms, Total,
-    Transfer, Verdict, WalletId,
+    Commit, GroupId, Identity, NodeId, Outcome, Position, Reason, Scan, StatementLine, Terms,
+    Total, Transfer, Verdict, WalletId,
 };
 use meridian_time::Timestamp;
 pub use raft::eraftpb::Entry;

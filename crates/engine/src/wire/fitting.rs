@@ -106,7 +106,10 @@ impl Recipient {
             }
             Query::Lookup(identity) => self.holds(identity.owner),
             Query::Balances { wallets, .. } => holds_all(wallets, READ_WALLETS_MAX),
-            Query::Scan { scan: Scan::Statement { wallet, .. } | Scan::Holds { wallet, .. }, .. } => self.holds(*wallet),
+            Query::Scan {
+                scan: Scan::Statement { wallet, .. } | Scan::Holds { wallet, .. },
+                ..
+            } => self.holds(*wallet),
             Query::Scan { .. } | Query::Newest => true,
         }
     }

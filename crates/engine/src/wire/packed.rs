@@ -59,7 +59,8 @@ macro_rules! put {
     }};
 }
 
-const READINGS: [Reading; 4] = [Reading::Unblocked, Reading::Waiting, Reading::Strong, Reading::States];
+const READINGS: [Reading; 4] =
+    [Reading::Unblocked, Reading::Waiting, Reading::Strong, Reading::States];
 
 macro_rules! take {
     ($input:expr, $number:ty) => {

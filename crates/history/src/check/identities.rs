@@ -6,10 +6,10 @@ use std::hash::BuildHasher;
 use meridian_model::{Few, Identity, Leg};
 use meridian_time::Monotonic;
 use rayon::prelude::*;
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
 use super::{Domain, Lines, Place, Promise, Report};
-use crate::{Answer, Record};
+use crate::{Answer, Op, Operation, Record};
 
 #[derive(Default)]
 pub(super) struct Transfers {
@@ -17,18 +17,23 @@ pub(super) struct Transfers {
     /// outcome was sent. `None` if they came from several counters, so that the first is unknown.
     pub first_sent: FxHashMap<Identity, Option<Monotonic>>,
     pub undecided: Vec<Undecided>,
+    /// The writes with no outcome that are not plain transfers.
+    pub undecided_operations: Vec<Operation>,
+    /// The holds and transfers that others name.
+    pub originals: FxHashSet<Identity>,
 }
 
 /// A transfer that may take effect at any time after one of its requests, or never.
 pub(super) struct Undecided {
+    pub identity: Identity,
     pub legs: Few<Leg>,
     pub sent: Vec<(Domain, Monotonic)>,
 }
 
 struct Line {
     domain: Domain,
-    /// The legs in canonical order.
-    content: Few<Leg>,
+    /// With its legs in canonical order.
+    content: Operation,
     record: Record,
 }
 
@@ -50,10 +55,17 @@ pub(super) fn resolve(lines: &Lines, report: &mut Report) -> Transfers {
     report.transfer_lines = keys.len() as u64;
     report.reads = lines
         .all()
-        .filter(|(.., record)| matches!(record.answer, Answer::Balances(..) | Answer::Total(..)))
+        .filter(|(.., record)| {
+            matches!(record.answer, Answer::Balances(..) | Answer::Wallets(..) | Answer::Total(..))
+        })
         .count() as u64;
 
-    let mut transfers = Transfers::default();
+    let original = |(.., record): (_, _, Record)| match record.op {
+        Op::Apply(operation) => operation.kind.original(),
+        _ => None,
+    };
+    let originals = lines.all().filter_map(original).collect();
+    let mut transfers = Transfers { originals, ..Transfers::default() };
     for alike in keys.chunk_by(|a, b| a.0 >> 1 == b.0 >> 1) {
         if matches!(alike, [(key, _)] if key & 1 == 1) {
             continue;
@@ -70,14 +82,14 @@ pub(super) fn resolve(lines: &Lines, report: &mut Report) -> Transfers {
             }
         }
     }
-    report.undecided = transfers.undecided.len() as u64;
+    report.undecided = (transfers.undecided.len() + transfers.undecided_operations.len()) as u64;
     transfers
 }
 
 fn line(lines: &Lines, place: Place) -> Line {
     let (domain, record) = lines.get(place);
-    let mut content: Few<Leg> = record.op.legs().iter().copied().collect();
-    content.sort_unstable_by_key(|leg| (leg.wallet, leg.change));
+    let mut content = record.op.to_operation().expect("it has an identity");
+    content.legs.sort_unstable_by_key(|leg| (leg.wallet, leg.change));
     Line { domain, content, record }
 }
 
@@ -101,14 +113,24 @@ fn resolve_decided(winner: &Line, same: &[Line], transfers: &mut Transfers, repo
 }
 
 fn note_undecided(same: &[Line], transfers: &mut Transfers) {
-    let first = transfers.undecided.len();
+    let (first, first_operation) =
+        (transfers.undecided.len(), transfers.undecided_operations.len());
     for line in same.iter().filter(|line| line.may_have_had_effect()) {
-        let sent = (line.domain, line.record.start);
-        match transfers.undecided[first..].iter_mut().find(|known| known.legs == line.content) {
-            Some(known) => known.sent.push(sent),
-            None => {
-                transfers.undecided.push(Undecided { legs: line.content.clone(), sent: vec![sent] })
+        if let Op::Apply(_) = line.record.op {
+            if !transfers.undecided_operations[first_operation..].contains(&line.content) {
+                transfers.undecided_operations.push(line.content.clone());
             }
+            continue;
+        }
+        let Operation { identity, ref legs, .. } = line.content;
+        let sent = (line.domain, line.record.start);
+        match transfers.undecided[first..].iter_mut().find(|known| known.legs == *legs) {
+            Some(known) => known.sent.push(sent),
+            None => transfers.undecided.push(Undecided {
+                identity,
+                legs: legs.clone(),
+                sent: vec![sent],
+            }),
         }
     }
 }

@@ -19,7 +19,7 @@ impl Line {
     fn outcome(&self) -> Option<Found> {
         match self.record.answer {
             Answer::Confirmed(ts) => Some(Found::Confirmed(ts)),
-            Answer::Declined(ts) => Some(Found::Declined(ts)),
+            Answer::Declined(ts, _) => Some(Found::Declined(ts)),
             Answer::Found(found @ (Found::Confirmed(_) | Found::Declined(_))) => Some(found),
             _ => None,
         }
@@ -57,6 +57,14 @@ pub(super) fn check(lines: &Lines, report: &mut Report) {
 
 fn check_one(lines: &Lines, lookup: &Line, found: Found, same: &[Line], report: &mut Report) {
     let mut told = same.iter().filter(|line| line.outcome().is_some());
+    if let Found::NothingThrough(through) = found
+        && let Some(commit) = same
+            .iter()
+            .find(|it| matches!(it.outcome(), Some(Found::Confirmed(ts)) if ts <= through))
+    {
+        let what = format_args!("a transfer committed below a lookup that had found nothing");
+        report.add(Promise::Whole, what, &[&commit.record, &lookup.record]);
+    }
     if lookup.outcome().is_none() {
         if let Some(earlier) = told.find(|line| line.ended_before(lookup)) {
             let what = format_args!("a lookup missed an outcome that had already been told");
@@ -73,7 +81,8 @@ fn check_one(lines: &Lines, lookup: &Line, found: Found, same: &[Line], report: 
             && !lookup.ended_before(line)
             && (found == Found::Pending || !no_effect)
     };
-    if found != Found::Nothing && !lines.has_unseen_transfers() && !same.iter().any(explains) {
+    let is_nothing = matches!(found, Found::Nothing | Found::NothingThrough(_));
+    if !is_nothing && !lines.has_unseen_transfers() && !same.iter().any(explains) {
         let what = format_args!("a lookup found a transfer that was not sent, or was refused");
         report.add(Promise::Once, what, &[&lookup.record]);
     }

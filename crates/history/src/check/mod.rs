@@ -7,8 +7,8 @@
 //!
 //! A violation is reported only when no behaviour of a correct ledger explains the record, given
 //! that the histories hold every transfer that was sent. Known gaps: transfers left `unknown` are
-//! judged a wallet at a time, even if a lookup has told their outcome, and a node's error bound (P4)
-//! shows only through its timestamps.
+//! judged a wallet at a time, even if a lookup has told their outcome, the wallets of any other
+//! write that is left `unknown` are not judged at all, and a node's error bound (P4) shows only through its timestamps.
 
 mod identities;
 mod lookups;

@@ -2,13 +2,15 @@
 //! and audit to the balances of that moment (P1, P3, P5). A refused transfer is never applied, so
 //! one that had an effect shows in the next read of its wallets.
 
-use meridian_model::{Leg, WalletId};
-use rustc_hash::FxHashMap;
+use meridian_model::{Identity, Leg, Reason, Terms, WalletId, WalletState};
+use meridian_time::Timestamp;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::identities::Transfers;
 use super::undecided::Doubts;
 use super::{Domain, Event, Lines, Promise, Report};
-use crate::{Answer, Op, Record, Setup};
+use crate::serial::{SerialLedger, Wallets};
+use crate::{Answer, Op, Operation, Record, Setup};
 
 /// Wallets up to this number get a slot in an array, whose untouched pages cost nothing.
 const DENSE_WALLETS_MAX: u64 = 1 << 28;
@@ -21,14 +23,15 @@ pub(super) fn check(lines: &Lines, events: &[Event], transfers: &Transfers, repo
     let mut doubts = Doubts::new(lines, &transfers.undecided);
     if !transfers.undecided.is_empty() {
         // An undecided transfer excuses a decline or a balance only until a later read rules it out.
-        doubts = replay(lines, events, doubts, &mut Report::new(true)).with_hindsight();
+        doubts = replay(lines, events, transfers, doubts, &mut Report::new(true)).with_hindsight();
     }
-    replay(lines, events, doubts, report);
+    replay(lines, events, transfers, doubts, report);
 }
 
 fn replay<'a>(
     lines: &Lines,
     events: &[Event],
+    transfers: &Transfers,
     doubts: Doubts<'a>,
     report: &mut Report,
 ) -> Doubts<'a> {
@@ -38,6 +41,9 @@ fn replay<'a>(
         events,
         report,
         balances: Balances::new(setup),
+        serial: SerialLedger::default(),
+        originals: &transfers.originals,
+        unclear: Unclear::of(transfers),
         doubts,
         total: setup.total.unwrap_or(i128::from(setup.wallets) * i128::from(setup.balance)),
         wrong_reads: 0,
@@ -63,9 +69,58 @@ struct Replay<'a, 'd> {
     events: &'a [Event],
     report: &'a mut Report,
     balances: Balances,
+    serial: SerialLedger,
+    originals: &'a FxHashSet<Identity>,
+    unclear: Unclear,
     doubts: Doubts<'d>,
     total: i128,
     wrong_reads: u64,
+}
+
+/// What cannot be judged, because an operation on it has no known outcome.
+#[derive(Default)]
+struct Unclear {
+    wallets: FxHashSet<WalletId>,
+    /// Holds and transfers of which it is not known what is left.
+    originals: FxHashSet<Identity>,
+}
+
+impl Unclear {
+    fn of(transfers: &Transfers) -> Self {
+        let mut unclear = Self::default();
+        transfers.undecided_operations.iter().for_each(|operation| unclear.add(operation));
+        unclear.originals.extend(transfers.undecided.iter().map(|transfer| transfer.identity));
+        unclear
+    }
+
+    fn add(&mut self, operation: &Operation) {
+        self.wallets.extend(wallets_of(operation));
+        self.originals.extend(operation.kind.original().into_iter().chain([operation.identity]));
+    }
+}
+
+fn wallets_of(operation: &Operation) -> impl Iterator<Item = WalletId> {
+    operation.legs.iter().map(|leg| leg.wallet).chain([operation.identity.owner])
+}
+
+/// The balances if the undecided transfers have all gone one way.
+struct Extreme<'a> {
+    replay: &'a Replay<'a, 'a>,
+    is_highest: bool,
+}
+
+impl Wallets for Extreme<'_> {
+    #[inline]
+    fn opened_with(&self, _: WalletId) -> Terms {
+        self.replay.lines.setup.terms()
+    }
+
+    #[inline]
+    fn posted(&self, wallet: WalletId) -> i128 {
+        let (lowest, highest) = self.replay.doubts.range(wallet).into_inner();
+        i128::from(self.replay.balances.get(wallet))
+            + if self.is_highest { highest } else { lowest }
+    }
 }
 
 impl Replay<'_, '_> {
@@ -79,8 +134,9 @@ impl Replay<'_, '_> {
             return;
         }
         self.doubts.advance_to(ts);
+        self.serial.advance_to(ts);
         // Reads come after all the transfers, and a transfer with several lines counts once.
-        tied.sort_by_key(|(_, record)| (record.op.legs().is_empty(), record.op.identity()));
+        tied.sort_by_key(|(_, record)| record.op.identity().ok_or(()));
         let repeats = |a: &Op, b: &Op| a.identity().is_some() && a.identity() == b.identity();
         for copies in tied.chunk_by(|(_, a), (_, b)| repeats(&a.op, &b.op)) {
             self.step(copies[0].0, &copies[0].1);
@@ -99,8 +155,21 @@ impl Replay<'_, '_> {
 
     fn step(&mut self, domain: Domain, record: &Record) {
         match (&record.op, &record.answer) {
-            (Op::Transfer { legs, .. }, Answer::Confirmed(_)) => self.confirm(legs, record),
-            (Op::Transfer { legs, .. }, Answer::Declined(_)) => self.decline(legs, record),
+            (op, Answer::Confirmed(_) | Answer::Declined(..)) => {
+                self.decide(op.to_operation().expect("only a write has an outcome"), record);
+            }
+            (Op::Wallets(wallets), Answer::Wallets(ts, seen)) => {
+                self.read(
+                    wallets,
+                    &Vec::from_iter(seen.iter().map(|it| it.posted)),
+                    domain,
+                    record,
+                );
+                wallets
+                    .iter()
+                    .zip(seen)
+                    .for_each(|(&wallet, seen)| self.read_state(wallet, seen, *ts, record));
+            }
             (Op::Read { wallets, .. }, Answer::Balances(_, seen)) => {
                 self.read(wallets, seen, domain, record);
             }
@@ -112,36 +181,108 @@ impl Replay<'_, '_> {
         }
     }
 
-    fn confirm(&mut self, legs: &[Leg], record: &Record) {
-        let sum: i128 = legs.iter().map(|leg| i128::from(leg.change)).sum();
+    fn decide(&mut self, mut operation: Operation, record: &Record) {
+        let reason =
+            if let Answer::Declined(_, reason) = record.answer { Some(reason) } else { None };
+        let wallets = Extreme { replay: self, is_highest: reason.is_none() };
+        let completed = self.serial.complete(&mut operation, &wallets);
+        let objections = self.serial.objections(&operation, &wallets);
+        let mut named = operation.kind.original().into_iter().chain([operation.identity]);
+        if named.any(|it| self.unclear.originals.contains(&it)) {
+            self.unclear.add(&operation);
+        } else if let Err(why) = completed {
+            self.report.add(
+                Promise::Once,
+                format_args!("an operation has an outcome, but {why}"),
+                &[record],
+            );
+        } else if let Some(reason) = reason {
+            self.check_decline(&operation, reason, &objections, record);
+        } else {
+            self.check_commit(&operation, &objections, record);
+        }
+        if reason.is_none() {
+            let may_be_refunded = self.originals.contains(&operation.identity);
+            self.balances.apply(self.serial.commit(&operation, may_be_refunded));
+        }
+    }
+
+    /// Whether the history cannot tell if the rule held for the wallet.
+    fn is_in_doubt(&self, reason: Reason, wallet: WalletId) -> bool {
+        match reason {
+            Reason::Deadline | Reason::Expired | Reason::Settled | Reason::Exceeded => false,
+            Reason::NotEmpty if self.doubts.range(wallet) != (0..=0) => true,
+            _ => self.unclear.wallets.contains(&wallet),
+        }
+    }
+
+    fn check_commit(
+        &mut self,
+        operation: &Operation,
+        objections: &[(Reason, WalletId)],
+        record: &Record,
+    ) {
+        let sum: i128 = operation.legs.iter().map(|leg| i128::from(leg.change)).sum();
         if sum != 0 {
             let what = format_args!("a confirmed transfer's legs sum to {sum}");
             self.report.add(Promise::Once, what, &[record]);
         }
-        self.balances.apply(legs);
-        for &Leg { wallet, change } in legs {
+        for &Leg { wallet, .. } in operation.legs.iter() {
             if !(1..=self.lines.setup.wallets).contains(&wallet) {
                 let what = format_args!("wallet {wallet} was never opened");
                 self.report.add(Promise::Once, what, &[record]);
-            } else if change < 0 {
-                let balance = self.balances.get(wallet);
-                if balance < 0 && i128::from(balance) + self.doubts.range(wallet).end() < 0 {
-                    let what = format_args!("wallet {wallet} is overdrawn, to {balance}");
-                    self.report.add(Promise::Once, what, &[record]);
-                }
             }
+        }
+        for &(reason, wallet) in objections {
+            let (balance, held) = (self.balances.get(wallet), self.serial.held(wallet));
+            let what = match reason {
+                _ if self.is_in_doubt(reason, wallet) => continue,
+                Reason::Funds => {
+                    format!("wallet {wallet} is overdrawn: it had {balance}, with {held} held")
+                }
+                _ => format!(
+                    "it was confirmed against the rule `{}` on wallet {wallet}",
+                    reason.name()
+                ),
+            };
+            self.report.add(Promise::Once, format_args!("{what}"), &[record]);
         }
     }
 
-    fn decline(&mut self, legs: &[Leg], record: &Record) {
-        let may_lack_funds = |leg: &Leg| {
-            let balance = i128::from(self.balances.get(leg.wallet));
-            let least = balance + self.doubts.range(leg.wallet).start();
-            leg.change < 0 && least + i128::from(leg.change) < 0
-        };
-        if !legs.iter().any(may_lack_funds) {
-            let what = format_args!("a transfer was declined though its payers had the funds");
+    fn check_decline(
+        &mut self,
+        operation: &Operation,
+        reason: Reason,
+        objections: &[(Reason, WalletId)],
+        record: &Record,
+    ) {
+        if objections.iter().all(|it| it.0 != reason)
+            && !wallets_of(operation).any(|wallet| self.is_in_doubt(reason, wallet))
+        {
+            let what =
+                format_args!("it was declined for `{}`, which was no obstacle then", reason.name());
             self.report.add(Promise::Once, what, &[record]);
+        }
+    }
+
+    /// An undecided debit may have committed under any limit that the wallet has had.
+    fn highest_limit(&self, wallet: WalletId) -> i64 {
+        self.serial.limits_of(wallet).max().unwrap_or(0)
+    }
+
+    fn read_state(&mut self, wallet: WalletId, seen: &WalletState, ts: Timestamp, record: &Record) {
+        let (setup, held) = (&self.lines.setup, self.serial.held(wallet));
+        let (limit, status) = self.serial.terms_at(wallet, setup.terms(), ts);
+        // A ledger that was used before may have older holds.
+        let most_held = if setup.since.is_some() { i128::MAX } else { held };
+        let is_right = (held..=most_held).contains(&seen.held.into())
+            && (seen.overdraft_limit, seen.status) == (limit, status);
+        if !is_right && !self.unclear.wallets.contains(&wallet) {
+            let status = status.name();
+            let what = format_args!(
+                "in the replay wallet {wallet} is {status}, with {held} held and a limit of {limit}"
+            );
+            self.report.add(Promise::Whole, what, &[record]);
         }
     }
 
@@ -153,11 +294,14 @@ impl Replay<'_, '_> {
         // What one wallet proves to have happened must show in the others too, so go round again.
         'again: loop {
             for (&wallet, &seen) in wallets.iter().zip(seen) {
+                if self.unclear.wallets.contains(&wallet) {
+                    continue;
+                }
                 let excess = i128::from(seen) - i128::from(self.balances.get(wallet));
                 let Some(proven) = self.doubts.explain(wallet, excess) else {
                     return self.wrong_read(wallet, seen, domain, record);
                 };
-                if seen < 0 && excess != 0 {
+                if excess < 0 && i128::from(seen) < -i128::from(self.highest_limit(wallet)) {
                     let what = format_args!("wallet {wallet} is overdrawn, to {seen}");
                     return self.report.add(Promise::Once, what, &[record]);
                 }

@@ -5,12 +5,14 @@
 
 use std::borrow::Cow;
 
-use meridian_model::{Few, Identity, Leg, TransferId};
-use meridian_time::{Monotonic, Timestamp};
+use meridian_model::{
+    Amendment, Expiry, Few, Identity, Leg, Reason, TransferId, WalletId, WalletState, WalletStatus,
+};
+use meridian_time::{Monotonic, Span, Timestamp};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
-use crate::{Answer, Found, Op, Record, Setup};
+use crate::{Answer, Deadline, Found, Kind, Op, Operation, Record, Setup};
 
 #[derive(Deserialize)]
 pub(super) struct Line<'a> {
@@ -29,6 +31,23 @@ pub(super) struct Line<'a> {
     ts: Option<Timestamp>,
     balances: Option<Vec<i64>>,
     total: Option<i128>,
+    /// These two are an owner and an id.
+    hold: Option<(WalletId, &'a RawValue)>,
+    refunds: Option<(WalletId, &'a RawValue)>,
+    privileged: Option<bool>,
+    keep: Option<bool>,
+    expires_at: Option<Timestamp>,
+    expires_after_us: Option<i64>,
+    valid_until: Option<Timestamp>,
+    valid_until_us: Option<u64>,
+    wallet: Option<WalletId>,
+    overdraft: Option<i64>,
+    /// Other tools have their own uses for these two names, so they are read only where we have one.
+    status: Option<&'a RawValue>,
+    reason: Option<&'a RawValue>,
+    held: Option<Vec<i64>>,
+    overdrafts: Option<Vec<i64>>,
+    statuses: Option<Vec<&'a RawValue>>,
 }
 
 pub(super) enum Parsed<'a> {
@@ -48,47 +67,137 @@ fn need<T>(field: Option<T>, name: &str) -> Result<T, String> {
     field.ok_or_else(|| format!("`{name}` is missing"))
 }
 
+fn id_of(raw: &RawValue) -> Result<TransferId, String> {
+    let digits = raw.get().trim_matches('"');
+    digits.parse().map_err(|_| "`id` is not an integer of up to 128 bits".into())
+}
+
+fn identity_of((owner, id): (WalletId, &RawValue)) -> Result<Identity, String> {
+    Ok(Identity { owner, id: id_of(id)? })
+}
+
+fn spells(raw: &RawValue, name: &str) -> bool {
+    raw.get().trim_matches('"').eq_ignore_ascii_case(name)
+}
+
+fn status_of(raw: &RawValue) -> Result<WalletStatus, String> {
+    let status = WalletStatus::ALL.into_iter().find(|status| spells(raw, status.name()));
+    status.ok_or_else(|| format!("a status is {raw}, not open, debits-frozen, frozen or closed"))
+}
+
 impl Line<'_> {
     fn id(&self) -> Result<TransferId, String> {
-        let digits = need(self.id, "id")?.get().trim_matches('"');
-        digits.parse().map_err(|_| "`id` is not an integer of up to 128 bits".into())
+        id_of(need(self.id, "id")?)
+    }
+
+    fn wallets(&self) -> Result<Few<WalletId>, String> {
+        let wallets: Vec<u64> = serde_json::from_str(need(self.wallets, "wallets")?.get())
+            .map_err(|_| "`wallets` is not a list of wallet numbers")?;
+        Ok(wallets.into_iter().collect())
     }
 
     pub fn op(&self) -> Result<Op, String> {
         match &*self.op {
-            "transfer" => {
-                let id = self.id()?;
-                let legs = need(self.legs.as_ref(), "legs")?;
-                let legs = legs.iter().map(|&(wallet, change)| Leg { wallet, change }).collect();
-                Ok(Op::Transfer { id, owner: self.owner, legs })
-            }
-            "read" => {
-                let wallets: Vec<u64> = serde_json::from_str(need(self.wallets, "wallets")?.get())
-                    .map_err(|_| "`wallets` is not a list of wallet numbers")?;
-                Ok(Op::Read { wallets: wallets.into_iter().collect(), ago_us: self.ago_us })
-            }
+            "read" => Ok(Op::Read { wallets: self.wallets()?, ago_us: self.ago_us }),
+            "wallets" => self.wallets().map(Op::Wallets),
             "audit" => Ok(Op::Audit),
             "lookup" => {
                 Ok(Op::Lookup(Identity { owner: need(self.owner, "owner")?, id: self.id()? }))
             }
-            other => Err(format!("`op` is {other:?}, not setup, transfer, read, audit or lookup")),
+            _ => self.write(self.kind()?),
         }
+    }
+
+    fn kind(&self) -> Result<Kind, String> {
+        let hold = || identity_of(need(self.hold, "hold")?);
+        Ok(match &*self.op {
+            "transfer" => Kind::Transfer {
+                refunds: self.refunds.map(identity_of).transpose()?,
+                is_privileged: self.privileged == Some(true),
+            },
+            "hold" => Kind::Hold(match self.expires_at {
+                Some(timestamp) => Expiry::At(timestamp),
+                None => Expiry::After(Span::from_micros(need(
+                    self.expires_after_us,
+                    "expires_after_us",
+                )?)),
+            }),
+            "capture" => Kind::Capture { hold: hold()?, keeps_rest: self.keep == Some(true) },
+            "void" => Kind::Void { hold: hold()? },
+            "terms" => Kind::Amend {
+                wallet: need(self.wallet, "wallet")?,
+                amendment: match (self.overdraft, self.status) {
+                    (Some(limit), None) => Amendment::OverdraftLimit(limit),
+                    (None, Some(status)) => Amendment::Status(status_of(status)?),
+                    _ => return Err("give either `overdraft` or `status`".into()),
+                },
+            },
+            other => {
+                return Err(format!(
+                    "`op` is {other:?}, not setup, transfer, hold, capture, void, terms, read, wallets, \
+                     audit or lookup"
+                ));
+            }
+        })
+    }
+
+    fn write(&self, kind: Kind) -> Result<Op, String> {
+        let id = self.id()?;
+        let legs: &[_] = match kind {
+            Kind::Transfer { .. } | Kind::Hold(_) => need(self.legs.as_deref(), "legs")?,
+            Kind::Capture { .. } => self.legs.as_deref().unwrap_or_default(),
+            Kind::Void { .. } | Kind::Amend { .. } => &[],
+        };
+        let legs: Few<_> = legs.iter().map(|&(wallet, change)| Leg { wallet, change }).collect();
+        let deadline =
+            self.valid_until.map(Deadline::At).or(self.valid_until_us.map(Deadline::IntoRun));
+        if kind == Kind::PLAIN && deadline.is_none() {
+            return Ok(Op::Transfer { id, owner: self.owner, legs });
+        }
+        let identity = Identity { owner: self.owner.unwrap_or(kind.default_owner(&legs)), id };
+        Ok(Operation { identity, kind, legs, deadline }.into())
+    }
+
+    fn reason(&self) -> Reason {
+        let named = |raw| Reason::all().find(|reason| spells(raw, reason.name()));
+        self.reason.and_then(named).unwrap_or(Reason::Funds)
+    }
+
+    fn states(&self) -> Result<Vec<WalletState>, String> {
+        let (posted, held) =
+            (need(self.balances.as_ref(), "balances")?, need(self.held.as_ref(), "held")?);
+        let limits = need(self.overdrafts.as_ref(), "overdrafts")?;
+        let columns =
+            posted.iter().zip(held).zip(limits).zip(need(self.statuses.as_ref(), "statuses")?);
+        let states = columns.map(|(((&posted, &held), &overdraft_limit), status)| {
+            let status = status_of(status)?;
+            Ok(WalletState { currency: Setup::CURRENCY, posted, held, overdraft_limit, status })
+        });
+        states.collect()
     }
 
     pub fn record(self) -> Result<Record, String> {
         let op = self.op()?;
+        if self.valid_until.is_none() && self.valid_until_us.is_some() {
+            return Err("a history gives a deadline as the timestamp `valid_until`".into());
+        }
         let ts = || need(self.ts, "ts");
         let answer = match (&op, need(self.outcome, "outcome")?) {
             (_, "refused") => Answer::Refused,
             (_, "unknown") => Answer::Unknown,
-            (Op::Transfer { .. }, "confirmed") => Answer::Confirmed(ts()?),
-            (Op::Transfer { .. }, "declined") => Answer::Declined(ts()?),
-            (Op::Transfer { .. }, "conflict") => Answer::Conflict,
+            (Op::Transfer { .. } | Op::Apply(_), "confirmed") => Answer::Confirmed(ts()?),
+            (Op::Transfer { .. } | Op::Apply(_), "declined") => {
+                Answer::Declined(ts()?, self.reason())
+            }
+            (Op::Transfer { .. } | Op::Apply(_), "conflict") => Answer::Conflict,
             (Op::Read { .. }, "ok") => {
                 Answer::Balances(ts()?, Few::from_iter(need(self.balances, "balances")?))
             }
+            (Op::Wallets(_), "ok") => Answer::Wallets(ts()?, self.states()?),
             (Op::Audit, "ok") => Answer::Total(ts()?, need(self.total, "total")?),
-            (Op::Lookup(_), "nothing") => Answer::Found(Found::Nothing),
+            (Op::Lookup(_), "nothing") => {
+                Answer::Found(self.ts.map_or(Found::Nothing, Found::NothingThrough))
+            }
             (Op::Lookup(_), "pending") => Answer::Found(Found::Pending),
             (Op::Lookup(_), "confirmed") => Answer::Found(Found::Confirmed(ts()?)),
             (Op::Lookup(_), "declined") => Answer::Found(Found::Declined(ts()?)),
@@ -109,35 +218,84 @@ pub(super) fn setup_line(setup: &Setup) -> String {
     format!("{{\"op\":\"setup\",{}\n", &fields[1..])
 }
 
-/// Appends the record's line. By hand, because `write!` would take most of a long run's last minute.
-pub(crate) fn write(record: &Record, out: &mut String) {
-    fn number(out: &mut String, before: &str, value: impl itoa::Integer) {
-        out.push_str(before);
-        out.push_str(itoa::Buffer::new().format(value));
+fn number(out: &mut String, before: &str, value: impl itoa::Integer) {
+    out.push_str(before);
+    out.push_str(itoa::Buffer::new().format(value));
+}
+
+fn list<T>(out: &mut String, before: &str, items: &[T], each: impl Fn(&mut String, &T)) {
+    out.push_str(before);
+    for (index, item) in items.iter().enumerate() {
+        out.push_str(if index == 0 { "" } else { "," });
+        each(out, item);
     }
-    fn list<T>(out: &mut String, before: &str, items: &[T], each: impl Fn(&mut String, &T)) {
-        out.push_str(before);
-        for (index, item) in items.iter().enumerate() {
-            out.push_str(if index == 0 { "" } else { "," });
-            each(out, item);
-        }
+    out.push(']');
+}
+
+fn write_legs(legs: &[Leg], out: &mut String) {
+    list(out, ",\"legs\":[", legs, |out, leg| {
+        number(out, "[", leg.wallet);
+        number(out, ",", leg.change);
+        out.push(']');
+    });
+}
+
+fn write_operation(Operation { identity, kind, legs, deadline }: &Operation, out: &mut String) {
+    let (op, original) = match kind {
+        Kind::Transfer { .. } => ("transfer", ",\"refunds\":["),
+        Kind::Hold(_) => ("hold", ""),
+        Kind::Capture { .. } => ("capture", ",\"hold\":["),
+        Kind::Void { .. } => ("void", ",\"hold\":["),
+        Kind::Amend { .. } => ("terms", ""),
+    };
+    out.extend([",\"op\":\"", op, "\""]);
+    number(out, ",\"id\":", identity.id);
+    number(out, ",\"owner\":", identity.owner);
+    if let Some(Identity { owner, id }) = kind.original() {
+        number(out, original, owner);
+        number(out, ",", id);
         out.push(']');
     }
+    if !matches!(kind, Kind::Void { .. } | Kind::Amend { .. }) {
+        write_legs(legs, out);
+    }
+    match *kind {
+        Kind::Transfer { is_privileged: true, .. } => out.push_str(",\"privileged\":true"),
+        Kind::Capture { keeps_rest: true, .. } => out.push_str(",\"keep\":true"),
+        Kind::Hold(Expiry::At(at)) => number(out, ",\"expires_at\":", at.as_nanos()),
+        Kind::Hold(Expiry::After(span)) => number(out, ",\"expires_after_us\":", span.as_micros()),
+        Kind::Amend { wallet, amendment } => {
+            number(out, ",\"wallet\":", wallet);
+            match amendment {
+                Amendment::OverdraftLimit(limit) => number(out, ",\"overdraft\":", limit),
+                Amendment::Status(status) => out.extend([",\"status\":\"", status.name(), "\""]),
+            }
+        }
+        Kind::Transfer { .. } | Kind::Capture { .. } | Kind::Void { .. } => {}
+    }
+    match *deadline {
+        Some(Deadline::At(at)) => number(out, ",\"valid_until\":", at.as_nanos()),
+        Some(Deadline::IntoRun(micros)) => number(out, ",\"valid_until_us\":", micros),
+        None => {}
+    }
+}
 
+/// Appends the record's line. By hand, because `write!` would take most of a long run's last minute.
+pub(crate) fn write(record: &Record, out: &mut String) {
     number(out, "{\"at_us\":", record.at_us);
     match &record.op {
         Op::Transfer { id, owner, legs } => {
             number(out, ",\"op\":\"transfer\",\"id\":", *id);
             owner.iter().for_each(|&owner| number(out, ",\"owner\":", owner));
-            list(out, ",\"legs\":[", legs, |out, leg| {
-                number(out, "[", leg.wallet);
-                number(out, ",", leg.change);
-                out.push(']');
-            });
+            write_legs(legs, out);
         }
         Op::Read { wallets, ago_us } => {
             list(out, ",\"op\":\"read\",\"wallets\":[", wallets, |out, &w| number(out, "", w));
             ago_us.iter().for_each(|&ago_us| number(out, ",\"ago_us\":", ago_us));
+        }
+        Op::Apply(operation) => write_operation(operation, out),
+        Op::Wallets(wallets) => {
+            list(out, ",\"op\":\"wallets\",\"wallets\":[", wallets, |out, &w| number(out, "", w));
         }
         Op::Audit => out.push_str(",\"op\":\"audit\""),
         &Op::Lookup(Identity { owner, id }) => {
@@ -150,6 +308,15 @@ pub(crate) fn write(record: &Record, out: &mut String) {
     out.extend([",\"outcome\":\"", record.answer.name(), "\""]);
     record.answer.written_timestamp().iter().for_each(|ts| number(out, ",\"ts\":", ts.as_nanos()));
     match &record.answer {
+        Answer::Declined(_, reason) => out.extend([",\"reason\":\"", reason.name(), "\""]),
+        Answer::Wallets(_, states) => {
+            list(out, ",\"balances\":[", states, |out, it| number(out, "", it.posted));
+            list(out, ",\"held\":[", states, |out, it| number(out, "", it.held));
+            list(out, ",\"overdrafts\":[", states, |out, it| number(out, "", it.overdraft_limit));
+            list(out, ",\"statuses\":[", states, |out, it| {
+                out.extend(["\"", it.status.name(), "\""])
+            });
+        }
         Answer::Balances(_, all) => list(out, ",\"balances\":[", all, |out, &b| number(out, "", b)),
         Answer::Total(_, total) => number(out, ",\"total\":", *total),
         _ => {}

@@ -4,7 +4,7 @@
 //! record can be read on its own and the checker sorts only references to them.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridian_model::{Few, Identity, Leg};
+use meridian_model::{Few, Identity, Leg, Reason};
 use meridian_time::{Monotonic, Timestamp};
 
 use crate::{Answer, Found, Op, Record};
@@ -42,10 +42,12 @@ impl Chunk {
             Op::Read { ago_us, .. } => 2 + u8::from(ago_us.is_some()),
             Op::Audit => 4,
             Op::Lookup(_) => 5,
+            Op::Apply(_) => 6,
+            Op::Wallets(_) => 7,
         };
         let answer = match &record.answer {
             Answer::Confirmed(_) => 0,
-            Answer::Declined(_) => 1,
+            Answer::Declined(_, Reason::Funds) => 1,
             Answer::Balances(..) => 2,
             Answer::Total(..) => 3,
             Answer::Conflict => 4,
@@ -55,6 +57,9 @@ impl Chunk {
             Answer::Found(Found::Pending) => 8,
             Answer::Found(Found::Confirmed(_)) => 9,
             Answer::Found(Found::Declined(_)) => 10,
+            Answer::Found(Found::NothingThrough(_)) => 11,
+            Answer::Declined(..) => 12,
+            Answer::Wallets(..) => 13,
         };
         let mut out = Writer(&mut self.bytes);
         out.0.push(op << 4 | answer);
@@ -76,6 +81,8 @@ impl Chunk {
                 }
             }
             Answer::Total(_, total) => out.0.extend(total.to_le_bytes()),
+            Answer::Declined(_, reason) if *reason != Reason::Funds => out.borsh(reason),
+            Answer::Wallets(_, states) => out.borsh(states),
             _ => {}
         }
     }
@@ -114,7 +121,7 @@ impl Chunk {
         let mut ts = || Some(Timestamp::from_nanos(self.timestamp?.wrapping_add(input.signed()?)));
         let answer = match tag & 15 {
             0 => Answer::Confirmed(ts()?),
-            1 => Answer::Declined(ts()?),
+            1 => Answer::Declined(ts()?, Reason::Funds),
             2 => {
                 let (ts, mut balance) = (ts()?, 0i64);
                 let balances = input.list(|input| {
@@ -131,6 +138,9 @@ impl Chunk {
             8 => Answer::Found(Found::Pending),
             9 => Answer::Found(Found::Confirmed(ts()?)),
             10 => Answer::Found(Found::Declined(ts()?)),
+            11 => Answer::Found(Found::NothingThrough(ts()?)),
+            12 => Answer::Declined(ts()?, input.borsh()?),
+            13 => Answer::Wallets(ts()?, input.borsh()?),
             _ => return None,
         };
         let (start, end) = (Monotonic::from_nanos(start), Monotonic::from_nanos(end));
@@ -155,6 +165,10 @@ impl Writer<'_> {
         self.unsigned((value << 1 ^ value >> 63) as u64);
     }
 
+    fn borsh(&mut self, value: &impl BorshSerialize) {
+        value.serialize(self.0).expect("a vector grows");
+    }
+
     fn op(&mut self, op: &Op) {
         match op {
             Op::Transfer { id, owner, legs } => {
@@ -172,6 +186,8 @@ impl Writer<'_> {
                 wallets.iter().for_each(|&wallet| self.unsigned(wallet));
             }
             Op::Audit => {}
+            Op::Apply(operation) => self.borsh(operation),
+            Op::Wallets(wallets) => self.borsh(wallets),
             &Op::Lookup(Identity { owner, id }) => {
                 self.0.extend(id.to_le_bytes());
                 self.unsigned(owner);
@@ -183,6 +199,10 @@ impl Writer<'_> {
 struct Reader<'a>(&'a [u8]);
 
 impl Reader<'_> {
+    fn borsh<T: BorshDeserialize>(&mut self) -> Option<T> {
+        T::deserialize(&mut self.0).ok()
+    }
+
     #[inline]
     fn array<const N: usize>(&mut self) -> Option<[u8; N]> {
         let (head, rest) = self.0.split_first_chunk()?;
@@ -234,6 +254,8 @@ impl Reader<'_> {
                 id: u128::from_le_bytes(self.array()?),
                 owner: self.unsigned()?,
             }),
+            6 => Op::Apply(self.borsh()?),
+            7 => Op::Wallets(self.borsh()?),
             _ => return None,
         })
     }

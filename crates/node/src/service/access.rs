@@ -14,7 +14,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use arc_swap::ArcSwap;
 use meridian_api::status_of;
 use meridian_cluster::{ClusterFile, Grant, Role, TokenHash, epoch_of, hash_of};
-use meridian_model::{Invalid, Refusal, Request, WalletId};
+use meridian_model::{Identity, Invalid, Kind, Refusal, Request, Transfer, WalletId};
 use rustc_hash::FxHashMap;
 use tokio::sync::watch;
 use tonic::Status;
@@ -53,19 +53,23 @@ pub struct Permit {
     pub role: Role,
     /// Sorted, and apart from each other.
     debits: Option<Vec<RangeInclusive<WalletId>>>,
+    /// Its postings may pass a limit or a freeze.
+    is_privileged: bool,
     expires: Option<u32>,
     end: watch::Sender<Option<Denial>>,
 }
 
 impl Permit {
     pub fn unlimited(name: String, role: Role) -> Arc<Self> {
-        Arc::new(Self { name, role, debits: None, expires: None, end: watch::Sender::new(None) })
+        let (is_privileged, end) = (role == Role::Operator, watch::Sender::new(None));
+        Arc::new(Self { name, role, debits: None, is_privileged, expires: None, end })
     }
 
     fn of(grant: &Grant) -> Arc<Self> {
         let debits = grant.debits.as_ref().map(|it| merged(it.iter().map(|it| it.0.clone())));
         let (name, role, expires) = (grant.name.clone(), grant.role, grant.expires);
-        Arc::new(Self { name, role, debits, expires, end: watch::Sender::new(None) })
+        let is_privileged = grant.privileged || role == Role::Operator;
+        Arc::new(Self { name, role, debits, is_privileged, expires, end: watch::Sender::new(None) })
     }
 
     pub fn check_live(&self) -> Result<(), Denial> {
@@ -98,19 +102,55 @@ impl Permit {
         Ok(())
     }
 
-    /// Every request that can move money passes here, whichever way it came.
+    /// Every request that can move money or change terms passes here, whichever way it came.
     #[inline]
-    pub fn check_debits(&self, request: &Request) -> Result<(), Invalid> {
-        let Some(ranges) = &self.debits else { return Ok(()) };
+    pub fn check_request(&self, request: &Request) -> Result<(), Invalid> {
         // With no wildcard, so that no new kind of request passes by mistake.
         let transfer = match request {
             Request::Transfer(transfer) => transfer,
             Request::Now
             | Request::Open { .. }
-            | Request::Lookup(_) | Request::Find(_) | Request::Wallets { .. }
+            | Request::Lookup(_)
+            | Request::Find(_)
+            | Request::Wallets { .. }
             | Request::Balances { .. }
             | Request::Scan { .. } => return Ok(()),
         };
+        let is_permitted = match transfer.kind() {
+            Some(Kind::Amend { .. }) => self.role.includes(Role::Registrar),
+            _ if transfer.overrides_terms() => self.is_privileged,
+            _ => self.role.includes(Role::Payer),
+        };
+        if !is_permitted {
+            return Err(Invalid::NotPermitted);
+        }
+        self.check_debits(transfer)?;
+        if transfer.overrides_terms() {
+            self.log_override(transfer);
+        }
+        Ok(())
+    }
+
+    #[cold]
+    fn log_override(&self, transfer: &Transfer) {
+        let (token, Identity { owner, id }) = (&self.name, transfer.identity);
+        match transfer.kind() {
+            Some(Kind::Amend { amendment, .. }) => {
+                tracing::info!(
+                    token,
+                    wallet = owner,
+                    id,
+                    ?amendment,
+                    "asked to change a wallet's terms"
+                );
+            }
+            _ => tracing::info!(token, owner, id, "asked for a privileged posting"),
+        }
+    }
+
+    #[inline]
+    fn check_debits(&self, transfer: &Transfer) -> Result<(), Invalid> {
+        let Some(ranges) = &self.debits else { return Ok(()) };
         let may_debit = |wallet| {
             let at = ranges.partition_point(|range| *range.end() < wallet);
             ranges.get(at).is_some_and(|range| range.contains(&wallet))
@@ -284,7 +324,7 @@ mod tests {
             let legs =
                 [(wallet, -1), (99, 1), (98, 0)].map(|(wallet, change)| Leg { wallet, change });
             let transfer = Transfer::new(1, None, legs.into_iter().collect(), None, "".into());
-            let is_allowed = permit.check_debits(&Request::Transfer(transfer.unwrap())).is_ok();
+            let is_allowed = permit.check_request(&Request::Transfer(transfer.unwrap())).is_ok();
             assert_eq!(is_allowed, debits.iter().any(|it| it.0.contains(&wallet)), "{wallet}");
         }
     }

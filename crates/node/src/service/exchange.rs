@@ -162,6 +162,8 @@ impl Exchange {
                 self.may_transfer.clone()?;
                 self.has_paid = true;
             }
+            // Which token an operation takes depends on its kind, so each is checked by itself.
+            self.has_paid |= self.may_transfer.is_ok() && !batch.operations.is_empty();
             let columns = batch.bytes();
             bytes += columns + ITEM_BYTES * batch.items();
             if !self.caller.place.has_room_for(bytes) {
@@ -219,7 +221,7 @@ impl Exchange {
         let (lane_for, mut kind_of, mut failed) = (lanes.dealer(), caller.sorter(), Tagged::new());
         let mut place = |mut tag, request: Result<Request, Invalid>, left, seen| match request {
             Err(invalid) => failed.push((tag, Reply::Failed(invalid.into()))),
-            Ok(ref request) if let Err(denial) = caller.permit.check_debits(request) => {
+            Ok(ref request) if let Err(denial) = caller.permit.check_request(request) => {
                 failed.push((tag, Reply::Failed(denial.into())))
             }
             Ok(_) if full => failed.push((tag, Reply::Failed(FULL.into()))),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use meridian_api::{check_unit, failure_of, pb, status_of};
 use meridian_cluster::{ClusterFile, Role};
 use meridian_model::limits::Limit;
-use meridian_model::{Failure, Invalid, ReadAt, Reply, Request};
+use meridian_model::{Failure, Invalid, ReadAt, Reply, Request, Transfer};
 use tonic::{Response, Status, Streaming};
 
 use super::access::{caller, require};
@@ -15,6 +15,7 @@ use super::exchange::Exchange;
 use super::long::{LongReads, Parts, empty_audit_part};
 use super::open::open_wallets;
 use super::totals::Totals;
+use super::wallets::Snapshot;
 use crate::Node;
 
 type Call<T> = tonic::Request<T>;
@@ -43,6 +44,18 @@ pub fn failure(reply: Reply) -> Status {
 
 async fn pass<T: Sync>(call: &Call<T>, seen: i64) -> Result<(), Status> {
     caller(call).pass(seen, Deadline::of(call)).await.map_err(status_of)
+}
+
+async fn write(
+    caller: Caller,
+    transfer: Transfer,
+    left: Deadline,
+    seen: i64,
+) -> Answer<pb::TransferReply> {
+    let request = Request::Transfer(transfer);
+    let allowed = caller.permit.check_request(&request);
+    allowed.map_err(|denial| Status::permission_denied(denial.to_string()))?;
+    transfer_reply(caller.ask_within(request, left, seen).await).map(Response::new)
 }
 
 pub fn transfer_reply(reply: Reply) -> Result<pb::TransferReply, Status> {
@@ -132,19 +145,24 @@ impl pb::ledger_server::Ledger for Ledger {
     async fn transfer(&self, call: Call<pb::Transfer>) -> Answer<pb::TransferReply> {
         require(&call, Role::Payer)?;
         let (left, seen) = (Deadline::of(&call), call.get_ref().seen);
-        let (caller, request) = (caller(&call), Request::Transfer(call.into_inner().try_into()?));
-        let allowed = caller.permit.check_debits(&request);
-        allowed.map_err(|denial| Status::permission_denied(denial.to_string()))?;
-        transfer_reply(caller.ask_within(request, left, seen).await).map(Response::new)
+        write(caller(&call), call.into_inner().try_into()?, left, seen).await
+    }
+
+    async fn apply(&self, call: Call<pb::Operation>) -> Answer<pb::TransferReply> {
+        require(&call, Role::Auditor)?;
+        let (left, seen) = (Deadline::of(&call), call.get_ref().seen);
+        write(caller(&call), call.into_inner().try_into()?, left, seen).await
     }
 
     async fn lookup(&self, call: Call<pb::LookupRequest>) -> Answer<pb::LookupReply> {
         let (left, seen) = (Deadline::of(&call), call.get_ref().seen);
         match caller(&call)
-            .ask_within(Request::Lookup(call.into_inner().try_into()?), left, seen)
+            .ask_within(Request::Find(call.into_inner().try_into()?), left, seen)
             .await
         {
-            Reply::Lookup(found) => Ok(Response::new(found.into())),
+            Reply::Find { timestamp, found } => {
+                Ok(Response::new(pb::LookupReply::new(timestamp, found)))
+            }
             other => Err(failure(other)),
         }
     }
@@ -153,6 +171,21 @@ impl pb::ledger_server::Ledger for Ledger {
         let (left, seen) = (Deadline::of(&call), call.get_ref().seen);
         let reply = caller(&call).ask_within(call.into_inner().try_into()?, left, seen).await;
         balances_reply(reply).map(Response::new)
+    }
+
+    async fn wallets(&self, call: Call<pb::WalletsRequest>) -> Answer<pb::WalletsReply> {
+        let pb::WalletsRequest { ref wallets, at, seen } = *call.get_ref();
+        let read = pb::BalancesRequest { wallets: wallets.clone(), at, seen };
+        let snapshot = Snapshot::pick(caller(&call), Deadline::of(&call), read).await?;
+        snapshot.wallets(wallets).await.map(Response::new)
+    }
+
+    async fn holds(&self, call: Call<pb::HoldsRequest>) -> Answer<pb::HoldsReply> {
+        let pb::HoldsRequest { wallet, at, seen, after } = *call.get_ref();
+        let read = pb::BalancesRequest { wallets: vec![wallet], at, seen };
+        let snapshot = Snapshot::pick(caller(&call), Deadline::of(&call), read).await?;
+        let sharding = self.node.cluster.load().sharding();
+        snapshot.holds(sharding, wallet, after).await.map(Response::new)
     }
 
     async fn exchange(&self, call: Call<Streaming<pb::Batch>>) -> Answer<Exchange> {

@@ -42,6 +42,8 @@ impl Rules {
     pub fn at(path: &str) -> Self {
         match path.rsplit_once('/').map_or("", |(_, method)| method) {
             "Transfer" => Self { role: Role::Payer, ..WRITES },
+            // The role depends on the operation.
+            "Apply" => WRITES,
             "Exchange" => Self { is_stream: true, ..WRITES },
             "ServerReflectionInfo" => {
                 Self { is_stream: true, growth: LISTS, bytes: REFLECTION_BYTES, ..PLAIN }

@@ -24,6 +24,7 @@ mod open;
 mod readers;
 mod totals;
 mod unary;
+mod wallets;
 
 use std::future::poll_fn;
 use std::sync::Arc;

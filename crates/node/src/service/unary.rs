@@ -42,17 +42,19 @@ const FEW_CALLS: usize = 128;
 #[derive(Clone, Copy)]
 pub enum Method {
     Transfer,
+    Apply,
     Balances,
 }
 
 impl Method {
     pub fn at(path: &str) -> Option<Self> {
-        [Self::Transfer, Self::Balances].into_iter().find(|it| it.path() == path)
+        [Self::Transfer, Self::Balances, Self::Apply].into_iter().find(|it| it.path() == path)
     }
 
     pub fn path(self) -> &'static str {
         match self {
             Self::Transfer => "/meridian.v1.Ledger/Transfer",
+            Self::Apply => "/meridian.v1.Ledger/Apply",
             Self::Balances => "/meridian.v1.Ledger/Balances",
         }
     }
@@ -60,7 +62,7 @@ impl Method {
     /// A debit that the caller may not make is left to the long way, which says so.
     #[inline]
     pub fn decode_for(self, permit: &Permit, body: &[u8]) -> Option<Decoded> {
-        self.decode(body).filter(|decoded| permit.check_debits(&decoded.request).is_ok())
+        self.decode(body).filter(|decoded| permit.check_request(&decoded.request).is_ok())
     }
 
     /// `None` unless the body is exactly one valid message, to which no limit applies for a payer.
@@ -72,6 +74,10 @@ impl Method {
         let (seen, request) = match self {
             Self::Transfer => {
                 let wire = pb::Transfer::decode(message).ok()?;
+                (wire.seen, Request::Transfer(wire.try_into().ok()?))
+            }
+            Self::Apply => {
+                let wire = pb::Operation::decode(message).ok()?;
                 (wire.seen, Request::Transfer(wire.try_into().ok()?))
             }
             Self::Balances => {
@@ -157,7 +163,7 @@ async fn serve(
 impl Waiting {
     fn answer(mut self, reply: Reply, is_sick: bool) -> Result<(), h2::Error> {
         let body = match self.method {
-            Method::Transfer => transfer_reply(reply).map(framed),
+            Method::Transfer | Method::Apply => transfer_reply(reply).map(framed),
             Method::Balances => balances_reply(reply).map(framed),
         };
         let (mut head, body) = match body {

@@ -4,7 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use meridian_engine::{Account, Decision};
-use meridian_model::{GroupId, Identity, StatementLine, Verdict, WalletId};
+use meridian_history::serial::{SerialLedger, Wallets};
+use meridian_history::{Kind, Operation};
+use meridian_model::{
+    Currency, GroupId, Identity, Leg, StatementLine, Terms, Transfer, Verdict, WalletId,
+    WalletState,
+};
 use meridian_time::{Span, Timestamp};
 
 use super::{Check, Judgement, Violation, require};
@@ -37,6 +42,18 @@ pub struct Ledger {
     pub decisions: BTreeMap<Identity, Arc<Decision>>,
     /// The decisions again, by position.
     pub in_order: Vec<Arc<Decision>>,
+    /// Holds, refunds and terms.
+    pub serial: SerialLedger,
+}
+
+impl Wallets for Ledger {
+    fn opened_with(&self, wallet: WalletId) -> Terms {
+        self.wallets[&wallet].account.terms
+    }
+
+    fn posted(&self, wallet: WalletId) -> i128 {
+        self.wallets[&wallet].balance_at(Timestamp::MAX).into()
+    }
 }
 
 /// A group whose wanted replicas do not all hold the same book, if there is one.
@@ -77,36 +94,69 @@ impl Ledger {
         Ok(ledger)
     }
 
+    pub fn state_at(&self, id: WalletId, at: Timestamp) -> Option<WalletState> {
+        let wallet = self.wallets.get(&id).filter(|it| it.account.opened_at <= at)?;
+        Some(self.serial.state_at(id, wallet.account.terms, wallet.balance_at(at), at))
+    }
+
     fn replay(&mut self, decision: &Decision) -> Judgement {
-        let (position, verdict) = (position_of(decision), decision.outcome.verdict);
-        let mut currency = decision.transfer.currency;
-        let mut justified = verdict == Verdict::Confirmed;
-        for leg in decision.transfer.legs.iter() {
-            let Some(wallet) = self.wallets.get_mut(&leg.wallet) else {
-                let what = format!("a leg has no wallet: {decision:?}");
-                return Err(Violation { check: Check::Once, what });
-            };
-            let Account { terms, opened_at, .. } = wallet.account;
-            let after = i128::from(wallet.balance_at(Timestamp::MAX)) + i128::from(leg.change);
-            let overdrawn = after < -i128::from(terms.overdraft_limit);
+        let (position, mut asked) = (position_of(decision), Operation::from(&decision.transfer));
+        self.serial.advance_to(position.timestamp);
+        for leg in decision.transfer.legs.iter().chain(asked.legs.iter()) {
+            let opened_at = self.wallets.get(&leg.wallet).map(|it| it.account.opened_at);
+            require!(opened_at.is_some(), Once, "a leg has no wallet: {decision:?}");
             require!(
-                opened_at <= position.timestamp,
+                opened_at <= Some(position.timestamp),
                 Once,
                 "{leg:?} is not open yet: {decision:?}"
             );
-            let expected = *currency.get_or_insert(terms.currency);
-            require!(expected == terms.currency, Once, "currencies are mixed in {decision:?}");
-            if verdict != Verdict::Confirmed {
-                justified |= overdrawn && verdict == Verdict::Declined { wallet: leg.wallet };
-                continue;
-            }
-            let fits = !overdrawn && i64::try_from(after).is_ok();
-            require!(fits, Once, "wallet {} is left with {after} by {decision:?}", leg.wallet);
-            let balance_after = after as i64;
-            wallet.lines.push(StatementLine { position, change: leg.change, balance_after });
         }
-        require!(justified, Once, "the funds were there for {decision:?}");
+        let completed = self.serial.complete(&mut asked, self);
+        require!(completed.is_ok(), Once, "{completed:?}: {decision:?}");
+        let is_balanced = self.balances_each_currency(&decision.transfer, &asked);
+        require!(is_balanced, Once, "currencies are mixed in {decision:?}");
+        let objections = self.serial.objections(&asked, self);
+        if let Verdict::Declined { wallet } = decision.outcome.verdict {
+            let is_justified =
+                decision.outcome.reason.is_some_and(|it| objections.contains(&(it, wallet)));
+            require!(is_justified, Once, "the obstacles were {objections:?} for {decision:?}");
+            return Ok(());
+        }
+        require!(objections.is_empty(), Once, "{objections:?} forbid {decision:?}");
+        let moves = |leg: &&Leg| leg.change != 0;
+        let due = self.serial.commit(&asked, true);
+        let is_as_due = due.iter().filter(moves).eq(decision.transfer.legs.iter().filter(moves));
+        require!(is_as_due, Once, "the legs should be {due:?} in {decision:?}");
+        for &Leg { wallet: id, change } in decision.transfer.legs.iter() {
+            let wallet = self.wallets.get_mut(&id).expect("it is open");
+            let Some(balance_after) = wallet.balance_at(Timestamp::MAX).checked_add(change) else {
+                let what = format!("wallet {id} overflows by {decision:?}");
+                return Err(Violation { check: Check::Once, what });
+            };
+            wallet.lines.push(StatementLine { position, change, balance_after });
+        }
         Ok(())
+    }
+
+    /// And each wallet holds the currency that its leg names or implies.
+    fn balances_each_currency(&self, transfer: &Transfer, asked: &Operation) -> bool {
+        let holds = |wallet| self.opened_with(wallet).currency;
+        let named = |wallet| {
+            let legs = transfer.kind().map_or(&[][..], |kind| kind.legs());
+            transfer
+                .currency
+                .or(legs.iter().find(|leg| leg.wallet == wallet).and_then(|leg| leg.currency))
+        };
+        let stands_alone =
+            matches!(asked.kind, Kind::Hold(_) | Kind::Transfer { refunds: None, .. });
+        let implied = stands_alone.then(|| holds(asked.identity.owner));
+        let mut sums = BTreeMap::<Currency, i128>::new();
+        for leg in asked.legs.iter() {
+            *sums.entry(holds(leg.wallet)).or_default() += i128::from(leg.change);
+        }
+        let is_held =
+            |leg: &Leg| named(leg.wallet).or(implied).is_none_or(|it| it == holds(leg.wallet));
+        asked.legs.iter().all(is_held) && sums.values().all(|&sum| sum == 0)
     }
 
     /// Every confirmed leg is posted, and nothing else is.

@@ -3,8 +3,8 @@
 
 use std::collections::HashSet;
 
-use meridian_history::{Answer, History, Op, Promise, Record, Setup};
-use meridian_model::{Failure, Found, ReadAt, Reply, Request, Verdict};
+use meridian_history::{Answer, Found, History, Op, Operation, Promise, Record, Setup};
+use meridian_model::{Failure, ReadAt, Reply, Request, Transfer};
 use meridian_time::{Monotonic, Timestamp};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
@@ -25,14 +25,13 @@ pub fn second_opinion(world: &World, setup: Setup) -> Judgement {
     let mut history = History::new(setup);
     let first_sent = FirstSent::of(world);
     let left_out = world.calls().iter().filter_map(|call| match &call.request {
-        Request::Transfer(it) if it.legs.iter().any(|leg| leg.wallet > wallets) => {
-            Some(it.identity)
-        }
+        Request::Transfer(it) if !is_among(it, wallets) => Some(it.identity),
         _ => None,
     });
     let left_out: HashSet<_> = left_out.collect();
     history.extend(world.calls().iter().filter_map(|call| {
-        if matches!(&call.request, Request::Lookup(it) if left_out.contains(it)) {
+        if matches!(&call.request, Request::Lookup(it) | Request::Find(it) if left_out.contains(it))
+        {
             return None;
         }
         let mut record = record(call, wallets)?;
@@ -56,15 +55,14 @@ pub fn second_opinion(world: &World, setup: Setup) -> Judgement {
     Err(Violation { check, what: format!("the history checker found {first}") })
 }
 
+fn is_among(transfer: &Transfer, last_wallet: u64) -> bool {
+    transfer.identity.owner <= last_wallet
+        && transfer.legs.iter().all(|leg| leg.wallet <= last_wallet)
+}
+
 fn record(call: &Call, last_wallet: u64) -> Option<Record> {
     let op = match &call.request {
-        Request::Transfer(it) if it.legs.iter().all(|leg| leg.wallet <= last_wallet) => {
-            Op::Transfer {
-                id: it.identity.id,
-                owner: Some(it.identity.owner),
-                legs: it.legs.clone(),
-            }
-        }
+        Request::Transfer(it) if is_among(it, last_wallet) => Operation::from(it).into(),
         Request::Balances { wallets, at } if wallets.iter().all(|&it| it <= last_wallet) => {
             // How old a read of the past may be depends on whose clock is wrong: `replies` judges that.
             let any_age = (call.start - Timestamp::ZERO).as_micros() as u64;
@@ -73,21 +71,14 @@ fn record(call: &Call, last_wallet: u64) -> Option<Record> {
                 ago_us: (*at != ReadAt::Strong).then_some(any_age),
             }
         }
-        Request::Lookup(identity) => Op::Lookup(*identity),
+        Request::Lookup(identity) | Request::Find(identity) => Op::Lookup(*identity),
         _ => return None,
     };
     let (end, reply) = call.end.as_ref()?;
     let answer = match reply {
-        Reply::Transfer(it) if it.verdict == Verdict::Confirmed => Answer::Confirmed(it.timestamp),
-        Reply::Transfer(it) => Answer::Declined(it.timestamp),
-        Reply::Lookup(found) => Answer::Found(match found {
-            Found::Nothing => meridian_history::Found::Nothing,
-            Found::Pending => meridian_history::Found::Pending,
-            Found::Final(it) if it.1.verdict == Verdict::Confirmed => {
-                meridian_history::Found::Confirmed(it.1.timestamp)
-            }
-            Found::Final(it) => meridian_history::Found::Declined(it.1.timestamp),
-        }),
+        Reply::Transfer(outcome) => (*outcome).into(),
+        Reply::Lookup(found) => Answer::Found(Found::new(found, None)),
+        Reply::Find { timestamp, found } => Answer::Found(Found::new(found, Some(*timestamp))),
         Reply::Conflict => Answer::Conflict,
         Reply::Balances { timestamp, balances } => Answer::Balances(*timestamp, balances.clone()),
         Reply::Failed(Failure::Invalid(_) | Failure::Refused(_)) => Answer::Refused,

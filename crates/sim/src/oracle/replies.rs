@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, HashMap};
 
 use meridian_engine::LOGGED_AHEAD_MAX;
 use meridian_model::{
-    Commit, CommitWait, Currency, Failure, Found, GroupId, Identity, Invalid, Leg, Page, ReadAt,
-    Reply, Request, Rows, Scan, Terms, Total, Transfer, Verdict, WalletBalance, WalletId,
+    AskedLeg, Commit, CommitWait, Currency, Failure, Found, GroupId, Identity, Invalid, Kind, Leg,
+    Page, ReadAt, Reply, Request, Rows, Scan, Terms, Total, Transfer, Verdict, WalletBalance,
+    WalletId,
 };
 use meridian_time::{ERROR_BOUND_MAX, Span, Timestamp};
 
@@ -107,9 +108,17 @@ pub fn check_timing(world: &World) -> Judgement {
                 ReadAt::Stale(age) if !call.by_wrong_clock => (call.start - age, timestamp, wait),
                 _ => (any, timestamp, wait),
             },
-            (_, Reply::Lookup(Found::Final(found))) => (any, found.1.timestamp, wait),
+            (
+                _,
+                Reply::Lookup(Found::Final(found)) | Reply::Find { found: Found::Final(found), .. },
+            ) => (any, found.1.timestamp, wait),
+            // It must reach any deadline that has passed. It shows nothing, so it need not have passed itself.
+            (_, &Reply::Find { timestamp, found: Found::Nothing }) => {
+                (call.start, timestamp.min(end), Span::ZERO)
+            }
             (_, Reply::Opened { timestamp, .. }) => (any, *timestamp, wait),
-            (Request::Scan { at, .. }, Reply::Page(_)) => (any, *at, wait),
+            (Request::Scan { at, .. }, Reply::Page(_))
+            | (Request::Wallets { at, .. }, Reply::Wallets(_)) => (any, *at, wait),
             _ => return Ok(()),
         };
         let is_owed = |since| world.one_clock_at_most_was_wrong(since, end);
@@ -132,7 +141,8 @@ pub fn check(world: &World, ledger: &Ledger) -> Judgement {
             (Request::Transfer(transfer), Some(Reply::Transfer(_) | Reply::Conflict)) => {
                 lower(&mut judge.known, transfer.identity, end);
             }
-            (Request::Lookup(identity), Some(Reply::Lookup(Found::Final(_)))) => {
+            (Request::Lookup(identity), Some(Reply::Lookup(Found::Final(_))))
+            | (Request::Find(identity), Some(Reply::Find { found: Found::Final(_), .. })) => {
                 lower(&mut judge.known, *identity, end);
             }
             (Request::Open { wallets, .. }, Some(Reply::Opened { .. }))
@@ -171,7 +181,9 @@ fn check_refusals<'a>(
         }
     }
     for (identity, decision) in &ledger.decisions {
-        let sent = possible.get(identity).is_some_and(|sent| sent.contains(&&decision.transfer));
+        let sent = possible
+            .get(identity)
+            .is_some_and(|sent| sent.iter().any(|it| it.is_same_request(&decision.transfer)));
         require!(
             sent,
             Once,
@@ -213,21 +225,38 @@ impl Judge<'_> {
                     let what = "the ledger has no such outcome".to_owned();
                     return Err(Violation { check: Check::Durable, what });
                 };
-                let same = decision.transfer == *transfer;
+                let same = decision.transfer.is_same_request(transfer);
                 let due = if same { Reply::Transfer(decision.outcome) } else { Reply::Conflict };
                 require!(*reply == due, Once, "the ledger has {decision:?}");
                 let has_passed = decision.outcome.timestamp <= end;
                 require!(has_passed || two_were_wrong, Ordered, "too early for {decision:?}");
             }
-            (Request::Lookup(identity), Reply::Lookup(Found::Final(found))) => {
+            (Request::Lookup(identity), Reply::Lookup(Found::Final(found)))
+            | (Request::Find(identity), Reply::Find { found: Found::Final(found), .. }) => {
                 let decision = self.ledger.decisions.get(identity);
                 let same =
                     decision.is_some_and(|it| (&it.transfer, it.outcome) == (&found.0, found.1));
                 require!(same, Durable, "the ledger has {decision:?}");
             }
-            (Request::Lookup(identity), Reply::Lookup(_)) => {
+            (Request::Lookup(identity), Reply::Lookup(_))
+            | (Request::Find(identity), Reply::Find { .. }) => {
                 let known = self.known.get(identity).is_some_and(|&known| known < call.start);
                 require!(!known, Durable, "a client had already been told the outcome");
+                if let Reply::Find { timestamp, found: Found::Nothing } = *reply
+                    && let Some(decision) = self.ledger.decisions.get(identity)
+                    && decision.outcome.verdict == Verdict::Confirmed
+                {
+                    require!(
+                        decision.outcome.timestamp > timestamp,
+                        Whole,
+                        "the ledger has {decision:?}"
+                    );
+                }
+            }
+            (Request::Wallets { wallets, at }, Reply::Wallets(states)) => {
+                let due: Vec<_> = wallets.iter().map(|&it| self.ledger.state_at(it, *at)).collect();
+                let same = states.iter().copied().map(Some).eq(due.iter().copied());
+                require!(same, Whole, "the ledger had {due:?}");
             }
             (Request::Balances { wallets, at }, Reply::Balances { timestamp, balances }) => {
                 if let ReadAt::Timestamp(asked) = at {
@@ -263,9 +292,9 @@ impl Judge<'_> {
         let terms = |wallet| self.ledger.wallets.get(&wallet).map(|it| it.account.terms);
         match (invalid, &call.request) {
             (Invalid::UnknownWallet { wallet }, request) => match *request {
-                Request::Balances { at: ReadAt::Timestamp(at), .. } | Request::Scan { at, .. } => {
-                    self.open_at(wallet, at).is_none()
-                }
+                Request::Balances { at: ReadAt::Timestamp(at), .. }
+                | Request::Scan { at, .. }
+                | Request::Wallets { at, .. } => self.open_at(wallet, at).is_none(),
                 _ if two_were_wrong => true,
                 Request::Balances { at: ReadAt::Stale(_), .. } => {
                     call.by_wrong_clock || self.open_at(wallet, call.start).is_none()
@@ -277,6 +306,12 @@ impl Judge<'_> {
             }
             (Invalid::WrongCurrency { wallet, holds, expected }, Request::Transfer(_)) => {
                 holds != expected && terms(wallet).is_some_and(|terms| terms.currency == holds)
+            }
+            (_, Request::Transfer(transfer))
+                if let Some(kind) = transfer.kind()
+                    && self.is_earned_by_operation(call, invalid, kind, two_were_wrong) =>
+            {
+                true
             }
             // It names no timestamp. The leader's own may be a little ahead of the reply.
             (Invalid::Overflow { wallet }, Request::Transfer(transfer)) => {
@@ -290,6 +325,65 @@ impl Judge<'_> {
             }
             (Invalid::FutureTimestamp { timestamp }, _) => {
                 timestamp > call.start || call.by_wrong_clock || two_were_wrong
+            }
+            _ => false,
+        }
+    }
+
+    fn is_earned_by_operation(
+        &self,
+        call: &Call,
+        invalid: Invalid,
+        kind: &Kind,
+        two_were_wrong: bool,
+    ) -> bool {
+        let confirmed = kind.original().and_then(|it| self.ledger.decisions.get(&it));
+        let confirmed = confirmed.filter(|it| it.outcome.verdict == Verdict::Confirmed);
+        let original = confirmed.map(|it| &it.transfer);
+        let held = original.and_then(|it| it.kind()).filter(|it| matches!(it, Kind::Hold { .. }));
+        let was_told = |it: &Transfer| {
+            !two_were_wrong && self.known.get(&it.identity).is_some_and(|&told| told < call.start)
+        };
+        let change = |kind: &Kind, wallet| {
+            kind.legs().iter().find(|leg| leg.wallet == wallet).map_or(0, |leg| leg.change)
+        };
+        match invalid {
+            Invalid::UnknownHold => held.is_none() || !original.is_some_and(was_told),
+            Invalid::UnknownTransfer => {
+                let is_refundable = |it: &Transfer| it.legs.iter().any(|leg| leg.change != 0);
+                !original.is_some_and(|it| is_refundable(it) && was_told(it))
+            }
+            Invalid::LegNotAllowed { wallet } => match (held, original) {
+                (Some(hold), _) => (change(hold, wallet) < 0) != (change(kind, wallet) < 0),
+                (None, Some(original)) => !original.legs.iter().any(|leg| {
+                    leg.wallet == wallet && leg.change.signum() == -change(kind, wallet).signum()
+                }),
+                (None, None) => false,
+            },
+            Invalid::LegsNeeded => {
+                let credits = |hold: &Kind| hold.legs().iter().filter(|leg| leg.change > 0).count();
+                kind.legs().is_empty() && held.is_some_and(|hold| credits(hold) > 1)
+            }
+            Invalid::UnbalancedCurrency { .. } => {
+                let holds =
+                    |wallet| self.ledger.wallets.get(&wallet).map(|it| it.account.terms.currency);
+                let unlike = |it: &[AskedLeg]| {
+                    it[0].currency != it[1].currency || holds(it[0].wallet) != holds(it[1].wallet)
+                };
+                kind.legs().windows(2).any(unlike)
+                    && kind.legs().iter().any(|it| it.currency.is_none())
+            }
+            // A balance, what is held or a debt comes near the end of 64 bits only by amounts of that size.
+            Invalid::Overflow { wallet } => {
+                let is_huge = |amount: i64| amount.unsigned_abs() > 1 << 62;
+                let was_huge = |it: &Wallet| {
+                    is_huge(it.account.terms.opening_balance)
+                        || it.lines.iter().any(|it| is_huge(it.balance_after))
+                };
+                let mut all = self.ledger.in_order.iter().filter_map(|it| it.transfer.kind());
+                is_huge(change(kind, wallet))
+                    || self.ledger.wallets.get(&wallet).is_some_and(was_huge)
+                    || all.any(|kind| is_huge(change(kind, wallet)))
             }
             _ => false,
         }

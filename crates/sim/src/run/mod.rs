@@ -13,6 +13,7 @@ mod lasting;
 mod load;
 mod membership;
 mod nemesis;
+mod operations;
 mod operator;
 mod restores;
 mod steps;

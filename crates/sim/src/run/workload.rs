@@ -2,19 +2,24 @@
 //!
 //! The euro wallets are opened before the storm, all alike. The dollar wallets are opened during
 //! it, and include an issuer and one that is close to overflowing. Now and then one offers another
-//! nearly the greatest amount there is, which only that one can pay.
+//! nearly the greatest amount there is, which only that one can pay. In half of the seeds some
+//! transfers become [`Operations`], which also exchange dollars for pounds.
 
 use meridian_history::Setup;
 use meridian_model::{
-    Currency, Identity, Leg, Position, ReadAt, Request, Scan, Sharding, Terms, Transfer, WalletId,
+    Currency, Few, Identity, Leg, Position, ReadAt, Request, Scan, Sharding, Terms, Transfer,
+    WalletId,
 };
 use meridian_time::Timestamp;
 
+use super::operations::{Operations, recent};
 use crate::dice::{Dice, micros, millis, secs};
 
 pub const EUR: Currency = Currency(*b"EUR");
 const USD: Currency = Currency(*b"USD");
 const DOLLAR_WALLETS: [WalletId; 5] = [ISSUER, 102, 103, 104, HOARD];
+const GBP: Currency = Currency(*b"GBP");
+const POUND_WALLETS: [WalletId; 2] = [201, 202];
 const ISSUER: WalletId = 101;
 const HOARD: WalletId = 105;
 
@@ -28,6 +33,9 @@ pub struct Workload {
     transfers: u32,
     dollars: u32,
     sent: Vec<Transfer>,
+    operations: Operations,
+    /// In percent of transfers.
+    operations_share: u32,
 }
 
 /// One request for each group that holds any of `wallets`.
@@ -45,9 +53,13 @@ pub fn open(
 impl Workload {
     pub fn new(mut dice: Dice, sharding: Sharding) -> Self {
         let setup = Setup::new(dice.pick(&[3, 5, 8, 24]), dice.pick(&[2, 10, 10, 100]));
+        let amount_max = dice.pick(&[2, 6, 12]);
+        let mut operations = Operations::new(dice.clone().fork(), amount_max);
         Self {
             euro_wallets: (1..=setup.wallets).collect(),
-            amount_max: dice.pick(&[2, 6, 12]),
+            amount_max,
+            operations_share: operations.dice.pick(&[0, 0, 15, 60]),
+            operations,
             transfers: dice.pick(&[35, 60, 85]),
             dollars: dice.pick(&[0, 15, 50]),
             sent: Vec::new(),
@@ -65,16 +77,55 @@ impl Workload {
 
     /// Reads everything, so that a loss shows in a reply as well as in the books.
     pub fn closing(&self, at: Timestamp) -> Vec<Request> {
-        let wallets = self.euro_wallets.iter().copied().collect();
+        let wallets: Few<_> = self.euro_wallets.iter().copied().collect();
         let after = Position::end_of(Timestamp::ZERO);
         let scans = (0..self.sharding.groups).flat_map(|group| {
             let scans = [Scan::Totals { from: 0 }, Scan::Journal { after }];
             scans.map(|scan| Request::Scan { group, at, scan, limit: 50 })
         });
-        scans.chain([Request::Balances { wallets, at: ReadAt::Strong }]).collect()
+        let terms =
+            (self.operations_share > 0).then(|| Request::Wallets { wallets: wallets.clone(), at });
+        scans.chain(terms).chain([Request::Balances { wallets, at: ReadAt::Strong }]).collect()
     }
 
     pub fn next(&mut self, now: Timestamp) -> Request {
+        let (sent, plain) = (self.sent.len(), self.next_plain(now));
+        if !self.operations.dice.percent(self.operations_share) {
+            return plain;
+        }
+        match plain {
+            Request::Transfer(plain) if self.sent.len() > sent => self.operation(&plain, now),
+            Request::Lookup(identity) => Request::Find(identity),
+            Request::Balances { wallets, .. } if !wallets.is_empty() => {
+                Request::Wallets { wallets, at: self.near(now) }
+            }
+            Request::Scan { group, at, scan: Scan::Statement { wallet, after }, .. } => {
+                let limit = self.dice.pick(&[1, 20]);
+                Request::Scan { group, at, scan: Scan::Holds { wallet, after }, limit }
+            }
+            other => other,
+        }
+    }
+
+    /// It takes the place of `plain`, which has just been drawn.
+    fn operation(&mut self, plain: &Transfer, now: Timestamp) -> Request {
+        let in_dollars = DOLLAR_WALLETS.contains(&plain.identity.owner);
+        let mut operation = if in_dollars && self.dice.percent(10) {
+            let terms = Terms { currency: GBP, opening_balance: 8, overdraft_limit: 0 };
+            return Request::Open { terms, wallets: vec![self.dice.pick(&POUND_WALLETS)] };
+        } else if in_dollars && self.dice.percent(30) {
+            let pairs = [(&DOLLAR_WALLETS[..], USD), (&POUND_WALLETS, GBP)];
+            let pairs = pairs.map(|(wallets, currency)| (self.dice.some(wallets, 2), currency));
+            self.operations.exchange(plain.identity.id, pairs, now)
+        } else {
+            self.operations.instead_of(plain, now)
+        };
+        operation.reference = plain.reference.clone();
+        *self.sent.last_mut().expect("it was drawn") = operation.clone();
+        Request::Transfer(operation)
+    }
+
+    fn next_plain(&mut self, now: Timestamp) -> Request {
         let in_dollars = self.dice.percent(self.dollars);
         let wallets = if in_dollars { DOLLAR_WALLETS.to_vec() } else { self.euro_wallets.clone() };
         if in_dollars && self.dice.percent(15) {
@@ -108,8 +159,7 @@ impl Workload {
     }
 
     fn recent(&mut self) -> Option<Transfer> {
-        let reach = self.dice.pick(&[1, 4, usize::MAX]).min(self.sent.len());
-        (reach > 0).then(|| self.dice.pick(&self.sent[self.sent.len() - reach..]))
+        recent(&mut self.dice, &self.sent)
     }
 
     fn near(&mut self, now: Timestamp) -> Timestamp {

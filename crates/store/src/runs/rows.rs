@@ -230,7 +230,13 @@ mod tests {
             let reason = if owner == 0 { Reason::Funds } else { Reason::NotEmpty };
             let reason = (verdict != Verdict::Confirmed).then_some(reason);
             let original = Decision {
-                transfer: Transfer { identity, legs, currency, reference: reference.into(), operation: None },
+                transfer: Transfer {
+                    identity,
+                    legs,
+                    currency,
+                    reference: reference.into(),
+                    operation: None,
+                },
                 outcome: Outcome { verdict, timestamp: Timestamp::MAX, reason },
                 attempt: Serial { term: u64::MAX, sequence: 3 },
             };

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meridian_engine::{Book as _, Decision, LogBatch, LogWrite, ReplicaState, Serial, Stored};
-use meridian_model::{GroupId, Leg, Outcome, Transfer, Reason};
+use meridian_model::{GroupId, Leg, Outcome, Reason, Transfer};
 use meridian_time::Timestamp;
 use parking_lot::Mutex;
 

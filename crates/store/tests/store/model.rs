@@ -95,8 +95,10 @@ impl Model {
         }
         let attempt = Serial { term: 3, sequence: self.decisions.len() as u64 };
         let code = 1 + (attempt.sequence % 8) as u8;
-        let reason = meridian_model::Reason::from_code(code).filter(|_| verdict != Verdict::Confirmed);
-        let decision = Decision { transfer, outcome: Outcome { verdict, timestamp, reason }, attempt };
+        let reason =
+            meridian_model::Reason::from_code(code).filter(|_| verdict != Verdict::Confirmed);
+        let decision =
+            Decision { transfer, outcome: Outcome { verdict, timestamp, reason }, attempt };
         if let Some(book) = book {
             book.decide(&decision);
         }

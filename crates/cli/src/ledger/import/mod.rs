@@ -72,9 +72,9 @@ impl Report {
         self.not_sent -= 1;
         let why = match result {
             Ok(Outcome { verdict: Verdict::Confirmed, .. }) => return self.confirmed += 1,
-            Ok(Outcome { verdict: Verdict::Declined { wallet }, .. }) => {
+            Ok(Outcome { verdict: Verdict::Declined { wallet }, reason, .. }) => {
                 self.declined += 1;
-                Failed { outcome: "declined", error: format!("wallet {wallet} lacked the funds") }
+                Failed { outcome: "declined", error: super::write::why_declined(wallet, reason) }
             }
             Err(error) => {
                 self.failed += 1;

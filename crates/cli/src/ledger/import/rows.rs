@@ -4,12 +4,12 @@ use std::path::Path;
 use std::str::FromStr;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use meridian_model::{Few, Leg, Transfer};
+use meridian_model::{AskedLeg, Kind, Transfer, WalletId};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
 use crate::ledger::json::Id;
-use crate::ledger::write::parse_leg;
+use crate::ledger::pay::parse_leg;
 
 const COLUMNS: &str = "the header names id, and either from, to and amount, or legs. It may add \
     owner, currency and reference. Commas separate them";
@@ -41,7 +41,7 @@ fn whole<T: FromStr>(name: &str, text: &str) -> Result<T> {
 /// What both formats have. An optional field that is missing is empty.
 fn transfer(
     id: &str,
-    legs: Few<Leg>,
+    mut legs: Vec<AskedLeg>,
     owner: &str,
     currency: &str,
     reference: &str,
@@ -50,7 +50,14 @@ fn transfer(
     let owner = is_given(owner).then(|| whole("owner", owner)).transpose()?;
     let currency = is_given(currency).then(|| parse("currency", &currency.to_ascii_uppercase()));
     let Id(id) = parse("id", id)?;
-    Ok(Transfer::new(id, owner, legs, currency.transpose()?, reference.into())?)
+    let currency = currency.transpose()?;
+    legs.iter_mut().for_each(|leg| leg.currency = leg.currency.or(currency));
+    let kind = Kind::Transfer { legs, refunds: None, is_privileged: false };
+    Ok(Transfer::of_kind(id, owner, kind, None, reference.into())?)
+}
+
+fn plain_leg(wallet: WalletId, change: i64) -> AskedLeg {
+    AskedLeg { wallet, change, currency: None }
 }
 
 #[derive(Default, Deserialize)]
@@ -72,9 +79,7 @@ impl Cells<'_> {
             let change: i64 = whole("amount", self.amount)?;
             ensure!(change > 0, "the amount must be above zero, in minor units such as cents");
             let (from, to) = (whole("from", self.from)?, whole("to", self.to)?);
-            [Leg { wallet: from, change: -change }, Leg { wallet: to, change }]
-                .into_iter()
-                .collect()
+            vec![plain_leg(from, -change), plain_leg(to, change)]
         } else {
             let others = [self.from, self.to, self.amount];
             ensure!(others.concat().trim().is_empty(), "give either legs, or from, to and amount");
@@ -134,7 +139,7 @@ fn json_transfer(line: &str) -> Result<Transfer> {
     let Object { op, id, legs, owner, currency, reference } = serde_json::from_str(line)?;
     ensure!(op.is_none_or(|op| op == "transfer"), "only transfers can be imported");
     let leg = |[wallet, change]: [&RawValue; 2]| {
-        Ok(Leg { wallet: whole("wallet", text(wallet))?, change: whole("change", text(change))? })
+        Ok(plain_leg(whole("wallet", text(wallet))?, whole("change", text(change))?))
     };
     let legs = legs.into_iter().map(leg).collect::<Result<_>>()?;
     let [currency, reference] = [currency, reference].map(Option::unwrap_or_default);

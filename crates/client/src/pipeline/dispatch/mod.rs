@@ -302,8 +302,7 @@ impl<T> Dispatcher<T> {
                 pending.open_tries += 1;
                 match &pending.item {
                     Item::Transfer(transfer) => {
-                        batch.push_transfer(next.key.0, transfer);
-                        batch.limit_transfer(pending.deadline - now);
+                        batch.push_transfer(next.key.0, transfer, Some(pending.deadline - now));
                     }
                     Item::Read { wallets, at } => {
                         batch.push_read(next.key.0, wallets, *at);

@@ -30,9 +30,14 @@ pub fn window_for(lane: &Lane, request: &Request) -> GroupId {
             wallets.iter().map(|&wallet| sharding.group_of(wallet)).max_by_key(risk)
         }
         Request::Open { wallets, .. } => wallets.first().map(|&it| sharding.group_of(it)),
-        Request::Lookup(identity) | Request::Find(identity) => Some(sharding.group_of(identity.owner)),
+        Request::Lookup(identity) | Request::Find(identity) => {
+            Some(sharding.group_of(identity.owner))
+        }
         // Followers serve the past.
-        Request::Balances { .. } | Request::Wallets { .. } | Request::Scan { .. } | Request::Now => None,
+        Request::Balances { .. }
+        | Request::Wallets { .. }
+        | Request::Scan { .. }
+        | Request::Now => None,
     };
     // What needs no leader has the window after the last group's.
     group.unwrap_or(sharding.groups)

@@ -1,0 +1,267 @@
+//! Conversions for holds, refunds, changes of terms and deadlines, and for the reads that show them.
+
+use meridian_model::{
+    Action, Amendment, AskedLeg, Expiry, Identity, Kind, Leg, OpenHold, Operation, Plan, ReadAt,
+    Step, Transfer, WalletState, WalletStatus,
+};
+use meridian_time::{Span, Timestamp};
+
+use crate::calls::{optional_currency, required_id};
+use crate::long::recorded_currency;
+use crate::pb::operation::{self as wire, amendment::Change};
+use crate::pb::recorded_operation::step;
+use crate::{BadRequest, Malformed, check_unit, pb};
+
+impl From<Identity> for pb::Identity {
+    fn from(identity: Identity) -> Self {
+        Self { owner: identity.owner, id: Some(identity.id.into()) }
+    }
+}
+
+impl TryFrom<pb::Identity> for Identity {
+    type Error = Malformed;
+    fn try_from(wire: pb::Identity) -> Result<Self, Malformed> {
+        Ok(Self { owner: wire.owner, id: required_id(wire.id)? })
+    }
+}
+
+fn required_hold(wire: Option<pb::Identity>) -> Result<Identity, Malformed> {
+    wire.ok_or(Malformed("the hold is not named"))?.try_into()
+}
+
+impl From<WalletStatus> for pb::WalletStatus {
+    fn from(status: WalletStatus) -> Self {
+        match status {
+            WalletStatus::Open => Self::Open,
+            WalletStatus::DebitsFrozen => Self::DebitsFrozen,
+            WalletStatus::Frozen => Self::Frozen,
+            WalletStatus::Closed => Self::Closed,
+        }
+    }
+}
+
+fn status_numbered(number: i32) -> Result<WalletStatus, Malformed> {
+    let mut all = WalletStatus::ALL.into_iter();
+    all.find(|&status| pb::WalletStatus::from(status) as i32 == number)
+        .ok_or(Malformed("a wallet's status is missing or unknown"))
+}
+
+/// A deadline in seconds would be in 1970, and its decline would use up the id.
+fn instant(nanos: i64) -> Result<Timestamp, BadRequest> {
+    let timestamp = Timestamp::from_nanos(nanos);
+    check_unit(ReadAt::Timestamp(timestamp))?;
+    Ok(timestamp)
+}
+
+impl From<&Kind> for wire::Kind {
+    fn from(kind: &Kind) -> Self {
+        let leg = |&AskedLeg { wallet, change, currency }| wire::Leg {
+            wallet,
+            change,
+            currency: currency.map(|code| code.to_string()).unwrap_or_default(),
+        };
+        let legs = kind.legs().iter().map(leg).collect();
+        match *kind {
+            Kind::Transfer { refunds, is_privileged: privileged, .. } => {
+                Self::Transfer(wire::Transfer {
+                    legs,
+                    refunds: refunds.map(Into::into),
+                    privileged,
+                })
+            }
+            Kind::Hold { expiry, .. } => {
+                let expiry = match expiry {
+                    Expiry::At(at) => wire::hold::Expiry::ExpiresAt(at.as_nanos()),
+                    Expiry::After(span) => wire::hold::Expiry::ExpiresAfterNanos(span.as_nanos()),
+                };
+                Self::Hold(wire::Hold { legs, expiry: Some(expiry) })
+            }
+            Kind::Capture { hold, keeps_rest: keep_rest, .. } => {
+                Self::Capture(wire::Capture { legs, hold: Some(hold.into()), keep_rest })
+            }
+            Kind::Void { hold } => Self::Void(wire::Void { hold: Some(hold.into()) }),
+            Kind::Amend { wallet, amendment } => {
+                let change = match amendment {
+                    Amendment::OverdraftLimit(limit) => Change::OverdraftLimit(limit),
+                    Amendment::Status(it) => Change::Status(pb::WalletStatus::from(it).into()),
+                };
+                Self::Amendment(wire::Amendment { wallet, change: Some(change) })
+            }
+        }
+    }
+}
+
+fn asked(legs: &[wire::Leg]) -> Result<Vec<AskedLeg>, BadRequest> {
+    let leg = |&wire::Leg { wallet, change, ref currency }| {
+        Ok(AskedLeg { wallet, change, currency: optional_currency(currency)? })
+    };
+    legs.iter().map(leg).collect()
+}
+
+impl TryFrom<wire::Kind> for Kind {
+    type Error = BadRequest;
+    fn try_from(kind: wire::Kind) -> Result<Self, BadRequest> {
+        Ok(match kind {
+            wire::Kind::Transfer(it) => Self::Transfer {
+                refunds: it.refunds.map(Identity::try_from).transpose()?,
+                legs: asked(&it.legs)?,
+                is_privileged: it.privileged,
+            },
+            wire::Kind::Hold(it) => Self::Hold {
+                expiry: match it.expiry.ok_or(Malformed("a hold has no expiry"))? {
+                    wire::hold::Expiry::ExpiresAt(nanos) => Expiry::At(instant(nanos)?),
+                    wire::hold::Expiry::ExpiresAfterNanos(it) => {
+                        Expiry::After(Span::from_nanos(it))
+                    }
+                },
+                legs: asked(&it.legs)?,
+            },
+            wire::Kind::Capture(it) => Self::Capture {
+                hold: required_hold(it.hold)?,
+                legs: asked(&it.legs)?,
+                keeps_rest: it.keep_rest,
+            },
+            wire::Kind::Void(it) => Self::Void { hold: required_hold(it.hold)? },
+            wire::Kind::Amendment(it) => Self::Amend {
+                wallet: it.wallet,
+                amendment: match it.change.ok_or(Malformed("an amendment changes nothing"))? {
+                    Change::OverdraftLimit(limit) => Amendment::OverdraftLimit(limit),
+                    Change::Status(number) => Amendment::Status(status_numbered(number)?),
+                },
+            },
+        })
+    }
+}
+
+impl pb::Operation {
+    /// What its caller asked for. `None` for a plain transfer.
+    pub fn of(transfer: &Transfer) -> Option<Self> {
+        let Operation { kind, deadline, .. } = transfer.operation.as_deref()?;
+        Some(Self {
+            id: Some(transfer.identity.id.into()),
+            owner: Some(transfer.identity.owner),
+            kind: Some(kind.into()),
+            valid_until: deadline.map(Timestamp::as_nanos),
+            reference: transfer.reference.to_string(),
+            seen: 0,
+        })
+    }
+
+    pub fn legs(&self) -> &[wire::Leg] {
+        match &self.kind {
+            Some(wire::Kind::Transfer(it)) => &it.legs,
+            Some(wire::Kind::Hold(it)) => &it.legs,
+            Some(wire::Kind::Capture(it)) => &it.legs,
+            Some(wire::Kind::Void(_) | wire::Kind::Amendment(_)) | None => &[],
+        }
+    }
+
+    /// About the memory that its lists and texts take.
+    pub(crate) fn bytes(&self) -> usize {
+        let legs = self.legs().iter().map(|leg| size_of::<wire::Leg>() + leg.currency.len());
+        self.reference.len() + legs.sum::<usize>()
+    }
+}
+
+impl TryFrom<pb::Operation> for Transfer {
+    type Error = BadRequest;
+    fn try_from(wire: pb::Operation) -> Result<Self, BadRequest> {
+        let id = required_id(wire.id)?;
+        let kind = wire.kind.ok_or(Malformed("an operation's kind is missing or unknown"))?;
+        let (kind, deadline) = (kind.try_into()?, wire.valid_until.map(instant).transpose()?);
+        Ok(Transfer::of_kind(id, wire.owner, kind, deadline, wire.reference.into())?)
+    }
+}
+
+impl pb::RecordedOperation {
+    /// Of a transfer that has an outcome. `None` if it is a plain one.
+    pub fn of(transfer: &Transfer) -> Option<Self> {
+        let Operation { plan, kind, .. } = transfer.operation.as_deref()?;
+        let step = |&Step { wallet, currency, action }| {
+            let (action, amount) = match action {
+                Action::Post => (step::Action::Post, 0),
+                Action::PostPrivileged => (step::Action::PostPrivileged, 0),
+                Action::Reserve(amount) => (step::Action::Reserve, amount),
+                Action::Expect => (step::Action::Expect, 0),
+                Action::Release(amount) => (step::Action::Release, amount),
+                Action::Amend(_) => (step::Action::Amend, 0),
+            };
+            let (currency, action) = (currency.to_string(), action.into());
+            pb::recorded_operation::Step { wallet, currency, action, amount }
+        };
+        let hold_expires_at = match plan.hold {
+            Some((_, Expiry::At(at))) if kind.original().is_some() => Some(at.as_nanos()),
+            _ => None,
+        };
+        let steps = plan.steps.iter().map(step).collect();
+        Some(Self { request: pb::Operation::of(transfer), steps, hold_expires_at })
+    }
+
+    fn into_transfer(self, posted: &[pb::Leg]) -> Option<Transfer> {
+        let mut transfer = Transfer::try_from(self.request?).ok()?;
+        let Operation { plan, kind, .. } = transfer.operation.as_deref_mut()?;
+        let step = |wire: &pb::recorded_operation::Step| {
+            let action = match (step::Action::try_from(wire.action).ok()?, &*kind) {
+                (step::Action::Post, _) => Action::Post,
+                (step::Action::PostPrivileged, _) => Action::PostPrivileged,
+                (step::Action::Reserve, _) => Action::Reserve(wire.amount),
+                (step::Action::Expect, _) => Action::Expect,
+                (step::Action::Release, _) => Action::Release(wire.amount),
+                (step::Action::Amend, Kind::Amend { amendment, .. }) => Action::Amend(*amendment),
+                (step::Action::Amend, _) => return None,
+            };
+            Some(Step { wallet: wire.wallet, currency: wire.currency.parse().ok()?, action })
+        };
+        let hold = match *kind {
+            Kind::Hold { expiry, .. } => Some((transfer.identity.id, expiry)),
+            _ => (kind.original().zip(self.hold_expires_at))
+                .map(|(hold, nanos)| (hold.id, Expiry::At(Timestamp::from_nanos(nanos)))),
+        };
+        *plan = Plan { hold, steps: self.steps.iter().map(step).collect::<Option<_>>()? };
+        transfer.legs =
+            posted.iter().map(|it| Leg { wallet: it.wallet, change: it.change }).collect();
+        Some(transfer)
+    }
+}
+
+/// A transfer inside a reply was checked when it was made, so any fault in it is the protocol's.
+pub fn recorded(
+    transfer: Option<pb::Transfer>,
+    operation: Option<pb::RecordedOperation>,
+) -> Result<Transfer, Malformed> {
+    let recorded = transfer.and_then(|transfer| match operation {
+        Some(operation) => operation.into_transfer(&transfer.legs),
+        None => transfer.try_into().ok(),
+    });
+    recorded.ok_or(Malformed("a recorded transfer is invalid"))
+}
+
+impl From<WalletState> for pb::Wallet {
+    fn from(WalletState { currency, posted, held, overdraft_limit, status }: WalletState) -> Self {
+        let (currency, status) = (currency.to_string(), pb::WalletStatus::from(status).into());
+        Self { currency, posted, held, overdraft_limit, status }
+    }
+}
+
+impl TryFrom<pb::Wallet> for WalletState {
+    type Error = Malformed;
+    fn try_from(wire: pb::Wallet) -> Result<Self, Malformed> {
+        let pb::Wallet { currency, posted, held, overdraft_limit, status } = wire;
+        let (currency, status) = (recorded_currency(&currency)?, status_numbered(status)?);
+        Ok(Self { currency, posted, held, overdraft_limit, status })
+    }
+}
+
+impl From<OpenHold> for pb::OpenHold {
+    fn from(OpenHold { hold, amount, expiry }: OpenHold) -> Self {
+        Self { hold: Some(hold.into()), amount, expires_at: expiry.as_nanos() }
+    }
+}
+
+impl TryFrom<pb::OpenHold> for OpenHold {
+    type Error = Malformed;
+    fn try_from(wire: pb::OpenHold) -> Result<Self, Malformed> {
+        let expiry = Timestamp::from_nanos(wire.expires_at);
+        Ok(Self { hold: required_hold(wire.hold)?, amount: wire.amount, expiry })
+    }
+}

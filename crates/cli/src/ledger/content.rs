@@ -1,0 +1,155 @@
+//! A recorded transfer or operation, as lookups and listings print it.
+
+use std::fmt;
+
+use meridian_model::{
+    Action, Amendment, Currency, Expiry, Identity, Kind, Operation, Step, Transfer, WalletId,
+};
+use serde::Serialize;
+
+use super::json::{Exact, Id, exact};
+use super::times::date;
+
+type Changes = Vec<(Exact<WalletId>, Exact<i64>)>;
+
+/// With its legs as a trace has them.
+#[derive(Serialize)]
+pub struct Content<'a> {
+    #[serde(serialize_with = "exact")]
+    owner: WalletId,
+    id: Id,
+    /// What it posts if it is confirmed.
+    legs: Changes,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    currency: Option<String>,
+    #[serde(flatten)]
+    details: Option<Details>,
+    #[serde(skip_serializing_if = "str::is_empty")]
+    reference: &'a str,
+}
+
+/// What a plain transfer lacks.
+#[derive(Default, Serialize)]
+struct Details {
+    operation: &'static str,
+    /// One for each leg.
+    currencies: Vec<String>,
+    /// How it changes what wallets have held.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    held: Changes,
+    /// The legs that a hold was placed for.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    hold_legs: Changes,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    expires_at: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    expires_after: Option<String>,
+    /// These two are `OWNER:ID`, as the commands take them.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    hold: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    refunds: Option<String>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    privileged: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    overdraft: Option<Exact<i64>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    status: Option<&'static str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    valid_until: Option<String>,
+}
+
+impl<'a> From<&'a Transfer> for Content<'a> {
+    fn from(transfer: &'a Transfer) -> Self {
+        Self {
+            owner: transfer.identity.owner,
+            id: Id(transfer.identity.id),
+            legs: transfer.legs.iter().map(|leg| (Exact(leg.wallet), Exact(leg.change))).collect(),
+            currency: transfer.currency.as_ref().map(Currency::to_string),
+            details: transfer.operation.as_deref().map(Details::from),
+            reference: &transfer.reference,
+        }
+    }
+}
+
+impl From<&Operation> for Details {
+    fn from(Operation { plan, kind, deadline }: &Operation) -> Self {
+        let held = |step: &Step| match step.action {
+            Action::Reserve(amount) => Some((Exact(step.wallet), Exact(amount))),
+            Action::Release(amount @ 1..) => Some((Exact(step.wallet), Exact(-amount))),
+            _ => None,
+        };
+        let of = |operation| Self {
+            operation,
+            currencies: plan.steps.iter().map(|step| step.currency.to_string()).collect(),
+            held: plan.steps.iter().filter_map(held).collect(),
+            valid_until: deadline.map(date),
+            ..Self::default()
+        };
+        let original = kind.original().map(|Identity { owner, id }| format!("{owner}:{id}"));
+        match *kind {
+            Kind::Transfer { is_privileged: privileged, .. } => {
+                Self { refunds: original, privileged, ..of("transfer") }
+            }
+            Kind::Hold { ref legs, expiry } => {
+                let hold_legs =
+                    legs.iter().map(|it| (Exact(it.wallet), Exact(it.change))).collect();
+                let (expires_at, expires_after) = match expiry {
+                    Expiry::At(timestamp) => (Some(date(timestamp)), None),
+                    Expiry::After(span) => {
+                        (None, Some(humantime::format_duration(span.to_duration()).to_string()))
+                    }
+                };
+                Self { hold_legs, expires_at, expires_after, ..of("hold") }
+            }
+            Kind::Capture { .. } => Self { hold: original, ..of("capture") },
+            Kind::Void { .. } => Self { hold: original, ..of("void") },
+            Kind::Amend { amendment: Amendment::OverdraftLimit(limit), .. } => {
+                Self { overdraft: Some(Exact(limit)), ..of("terms") }
+            }
+            Kind::Amend { amendment: Amendment::Status(status), .. } => {
+                Self { status: Some(status.name()), ..of("terms") }
+            }
+        }
+    }
+}
+
+impl fmt::Display for Content<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "owner {} id {} ", self.owner, self.id)?;
+        match &self.details {
+            Some(details) => details.write(&self.legs, f)?,
+            None => (self.legs.iter())
+                .try_for_each(|(Exact(wallet), Exact(change))| write!(f, " {wallet}:{change:+}"))?,
+        }
+        self.currency.iter().try_for_each(|currency| write!(f, " {currency}"))?;
+        // Escaped, because a payer wrote it and this is an auditor's terminal.
+        if self.reference.is_empty() { Ok(()) } else { write!(f, "  {:?}", self.reference) }
+    }
+}
+
+impl Details {
+    fn write(&self, legs: &Changes, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, " {}{}", if self.privileged { "privileged " } else { "" }, self.operation)?;
+        for ((Exact(wallet), Exact(change)), currency) in legs.iter().zip(&self.currencies) {
+            if *change != 0 {
+                write!(f, " {wallet}:{change:+}:{currency}")?;
+            }
+        }
+        for (Exact(wallet), Exact(change)) in &self.held {
+            write!(f, ", held {wallet}:{change:+}")?;
+        }
+        let overdraft = self.overdraft.map(|limit| limit.0.to_string());
+        let facts = [
+            ("of hold", self.hold.as_deref()),
+            ("refunds", self.refunds.as_deref()),
+            ("expires at", self.expires_at.as_deref()),
+            ("expires after", self.expires_after.as_deref()),
+            ("overdraft", overdraft.as_deref()),
+            ("status", self.status),
+            ("valid until", self.valid_until.as_deref()),
+        ];
+        let mut facts = facts.into_iter().filter_map(|(name, value)| Some((name, value?)));
+        facts.try_for_each(|(name, value)| write!(f, ", {name} {value}"))
+    }
+}

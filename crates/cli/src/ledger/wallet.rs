@@ -1,0 +1,217 @@
+//! `wallet`: a wallet's terms and its open holds.
+
+use std::fmt;
+
+use meridian_client::Role;
+use meridian_model::{Amendment, Kind, OpenHold, WalletId, WalletState, WalletStatus};
+use meridian_time::Timestamp;
+use serde::Serialize;
+
+use super::Session;
+use super::json::{Exact, Id, ts_and_time};
+use super::list::Listing;
+use super::times::{self, Moment, date, read_at};
+use super::write::Write;
+use crate::common::table;
+use crate::numbers::{self, List};
+
+#[derive(clap::Args)]
+pub struct Wallet {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Show what some wallets have posted and held, and their terms, in one snapshot.
+    Show(Show),
+    /// List a wallet's open holds, soonest to expire first.
+    Holds(Holds),
+    /// Change a wallet's overdraft limit, or freeze or unfreeze it.
+    Set(Set),
+    /// Close a wallet for good. It must have nothing posted or held.
+    Close(Change),
+}
+
+impl Wallet {
+    pub async fn run(self) -> anyhow::Result<()> {
+        match self.command {
+            Command::Show(args) => args.run().await,
+            Command::Holds(args) => args.run().await,
+            Command::Set(args) => args.run().await,
+            Command::Close(args) => args.send(Amendment::Status(WalletStatus::Closed)).await,
+        }
+    }
+}
+
+#[derive(clap::Args)]
+struct Change {
+    /// The wallet's number.
+    wallet: WalletId,
+    #[command(flatten)]
+    write: Write,
+    #[command(flatten)]
+    session: Session,
+}
+
+impl Change {
+    async fn send(self, amendment: Amendment) -> anyhow::Result<()> {
+        self.write.send(&self.session, Kind::Amend { wallet: self.wallet, amendment }).await
+    }
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Freeze {
+    Debits,
+    All,
+}
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("amendment").required(true))]
+struct Set {
+    /// How far below zero it may go. A limit below what it owes blocks further debits.
+    #[arg(long, value_name = "AMOUNT", group = "amendment", allow_negative_numbers = true)]
+    overdraft: Option<i64>,
+    /// Decline its debits, or its credits too. Voids and privileged postings still pass.
+    #[arg(long, group = "amendment", ignore_case = true)]
+    freeze: Option<Freeze>,
+    /// End a freeze.
+    #[arg(long, group = "amendment")]
+    unfreeze: bool,
+    #[command(flatten)]
+    change: Change,
+}
+
+impl Set {
+    async fn run(self) -> anyhow::Result<()> {
+        let amendment = match (self.overdraft, self.freeze) {
+            (Some(limit), _) => Amendment::OverdraftLimit(limit),
+            (_, Some(Freeze::Debits)) => Amendment::Status(WalletStatus::DebitsFrozen),
+            (_, Some(Freeze::All)) => Amendment::Status(WalletStatus::Frozen),
+            (None, None) => Amendment::Status(WalletStatus::Open),
+        };
+        self.change.send(amendment).await
+    }
+}
+
+#[derive(clap::Args)]
+#[command(after_help = times::HELP)]
+struct Show {
+    /// Up to 10,000 wallet numbers.
+    #[arg(required = true, value_parser = numbers::numbers::<WalletId>)]
+    wallets: Vec<List<WalletId>>,
+    /// Read the past. By default the snapshot has everything confirmed so far.
+    #[arg(long, value_name = "TIME")]
+    at: Option<Moment>,
+    #[command(flatten)]
+    session: Session,
+}
+
+#[derive(Serialize)]
+struct WalletRow {
+    wallet: Exact<WalletId>,
+    currency: String,
+    balance: Exact<i64>,
+    held: Exact<i64>,
+    overdraft: Exact<i64>,
+    status: &'static str,
+}
+
+impl WalletRow {
+    fn new((wallet, state): (WalletId, WalletState)) -> Self {
+        Self {
+            wallet: Exact(wallet),
+            currency: state.currency.to_string(),
+            balance: Exact(state.posted),
+            held: Exact(state.held),
+            overdraft: Exact(state.overdraft_limit),
+            status: state.status.name(),
+        }
+    }
+
+    fn cells(&self) -> [String; 6] {
+        let [balance, held, overdraft] =
+            [self.balance, self.held, self.overdraft].map(|amount| amount.0.to_string());
+        let wallet = self.wallet.0.to_string();
+        [wallet, self.currency.clone(), balance, held, overdraft, self.status.into()]
+    }
+}
+
+#[derive(Serialize)]
+struct AsOf {
+    #[serde(flatten, serialize_with = "ts_and_time")]
+    ts: Timestamp,
+}
+
+impl fmt::Display for AsOf {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "as of {} ({})", date(self.ts), self.ts)
+    }
+}
+
+impl Show {
+    async fn run(self) -> anyhow::Result<()> {
+        #[derive(Serialize)]
+        struct Report {
+            #[serde(flatten)]
+            as_of: AsOf,
+            wallets: Vec<WalletRow>,
+        }
+        let (client, _) = self.session.connect(Role::Auditor)?;
+        let at = self.session.explain(read_at(self.at, &client).await)?;
+        let asked = numbers::all(&self.wallets);
+        let snapshot = self.session.explain(client.wallets(&asked, at).await)?;
+        let wallets = asked.into_iter().zip(snapshot.wallets).map(WalletRow::new).collect();
+        let report = Report { as_of: AsOf { ts: snapshot.timestamp }, wallets };
+        self.session.output.print(&report, |Report { as_of, wallets }| {
+            let header = ["wallet", "currency", "balance", "held", "overdraft", "status"];
+            format!("{}{as_of}", table(header, wallets.iter().map(WalletRow::cells)))
+        })
+    }
+}
+
+#[derive(clap::Args)]
+#[command(after_help = times::HELP)]
+struct Holds {
+    /// The wallet's number.
+    wallet: WalletId,
+    /// Read the past. By default the snapshot has everything confirmed so far.
+    #[arg(long, value_name = "TIME")]
+    at: Option<Moment>,
+    #[command(flatten)]
+    session: Session,
+}
+
+#[derive(Serialize)]
+struct HoldRow {
+    owner: Exact<WalletId>,
+    id: Id,
+    amount: Exact<i64>,
+    expires_at: String,
+}
+
+impl From<OpenHold> for HoldRow {
+    fn from(OpenHold { hold, amount, expiry }: OpenHold) -> Self {
+        let (owner, id) = (Exact(hold.owner), Id(hold.id));
+        Self { owner, id, amount: Exact(amount), expires_at: date(expiry) }
+    }
+}
+
+impl fmt::Display for HoldRow {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Self { owner: Exact(owner), id, amount: Exact(amount), expires_at } = self;
+        write!(f, "{expires_at}  {amount:>14}  {owner}:{id}")
+    }
+}
+
+impl Holds {
+    async fn run(self) -> anyhow::Result<()> {
+        let (client, _) = self.session.connect(Role::Auditor)?;
+        let at = self.session.explain(read_at(self.at, &client).await)?;
+        let header = format!("{:30}  {:>14}  hold", "expires", "amount");
+        let mut listing = Listing::new(&self.session, "holds", header);
+        let each = |holds: Vec<OpenHold>| listing.add(holds.into_iter().map(HoldRow::from));
+        let timestamp = client.holds(self.wallet, at, each).await;
+        listing.finish(timestamp.map(|ts| AsOf { ts }))
+    }
+}

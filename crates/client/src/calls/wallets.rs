@@ -1,0 +1,58 @@
+//! Reads of what wallets have held, and of their terms.
+
+use meridian_api::{Malformed, pb};
+use meridian_model::{OpenHold, ReadAt, WalletId, WalletState};
+use meridian_time::Timestamp;
+
+use super::Client;
+use crate::Error;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Wallets {
+    pub timestamp: Timestamp,
+    /// In the order asked.
+    pub wallets: Vec<WalletState>,
+}
+
+fn decoded<W, T: TryFrom<W, Error = Malformed>>(wire: Vec<W>) -> Result<Vec<T>, Error> {
+    let all = wire.into_iter().map(T::try_from).collect::<Result<_, _>>();
+    all.map_err(|malformed| Error::Refused(malformed.into()))
+}
+
+impl Client {
+    /// What each wallet has posted and held, and its terms, in one snapshot.
+    pub async fn wallets(&self, wallets: &[WalletId], at: ReadAt) -> Result<Wallets, Error> {
+        let near = self.routes().to_read(wallets.first().copied().unwrap_or(0));
+        let reply = self.call(near, |mut to| async move {
+            let (wallets, seen) = (wallets.to_vec(), self.0.seen.nanos());
+            to.ledger.wallets(pb::WalletsRequest { wallets, at: Some(at.into()), seen }).await
+        });
+        let reply = reply.await?;
+        let timestamp = Timestamp::from_nanos(reply.timestamp);
+        self.0.seen.raise(timestamp);
+        Ok(Wallets { timestamp, wallets: decoded(reply.wallets)? })
+    }
+
+    /// Gives the wallet's open holds to `each`, soonest to expire first. Returns the snapshot's timestamp.
+    pub async fn holds(
+        &self,
+        wallet: WalletId,
+        mut at: ReadAt,
+        mut each: impl FnMut(Vec<OpenHold>),
+    ) -> Result<Timestamp, Error> {
+        let (near, mut after) = (self.routes().to_read(wallet), None);
+        loop {
+            let seen = self.0.seen.nanos();
+            let request = pb::HoldsRequest { wallet, at: Some(at.into()), seen, after };
+            let page = self.call(near, |mut to| async move { to.ledger.holds(request).await });
+            let page = page.await?;
+            let timestamp = Timestamp::from_nanos(page.timestamp);
+            self.0.seen.raise(timestamp);
+            each(decoded(page.holds)?);
+            if page.next.is_none() {
+                return Ok(timestamp);
+            }
+            (at, after) = (ReadAt::Timestamp(timestamp), page.next);
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! `Wallets` and `Holds`. Each picks a timestamp as a read of balances would, and then reads at it.
+
+use meridian_api::pb;
+use meridian_model::limits::PAGE_ROWS;
+use meridian_model::{Position, ReadAt, Reply, Request, Rows, Scan, Sharding, WalletId};
+use meridian_time::Timestamp;
+use tonic::Status;
+
+use super::deadline::Deadline;
+use super::ledger::failure;
+use super::meters::Caller;
+
+pub struct Snapshot {
+    caller: Caller,
+    deadline: Deadline,
+    seen: i64,
+    at: Timestamp,
+}
+
+impl Snapshot {
+    pub async fn pick(
+        caller: Caller,
+        deadline: Deadline,
+        read: pb::BalancesRequest,
+    ) -> Result<Self, Status> {
+        let seen = read.seen;
+        let at = match Request::try_from(read)? {
+            Request::Balances { at: ReadAt::Timestamp(at), .. } => at,
+            request => match caller.ask_within(request, deadline, seen).await {
+                Reply::Balances { timestamp, .. } => timestamp,
+                other => return Err(failure(other)),
+            },
+        };
+        Ok(Self { caller, deadline, seen, at })
+    }
+
+    async fn ask(&self, request: Request) -> Reply {
+        self.caller.ask_within(request, self.deadline, self.seen).await
+    }
+
+    pub async fn wallets(&self, wallets: &[WalletId]) -> Result<pb::WalletsReply, Status> {
+        let wallets = wallets.iter().copied().collect();
+        match self.ask(Request::Wallets { wallets, at: self.at }).await {
+            Reply::Wallets(states) => Ok(pb::WalletsReply {
+                timestamp: self.at.as_nanos(),
+                wallets: states.into_iter().map(Into::into).collect(),
+            }),
+            other => Err(failure(other)),
+        }
+    }
+
+    pub async fn holds(
+        &self,
+        sharding: Sharding,
+        wallet: WalletId,
+        after: Option<pb::Position>,
+    ) -> Result<pb::HoldsReply, Status> {
+        let after = after.map_or(Ok(Position::end_of(Timestamp::ZERO)), Position::try_from)?;
+        let (group, scan) = (sharding.group_of(wallet), Scan::Holds { wallet, after });
+        let page =
+            match self.ask(Request::Scan { group, at: self.at, scan, limit: PAGE_ROWS }).await {
+                Reply::Page(page) => *page,
+                other => return Err(failure(other)),
+            };
+        let Rows::Holds(holds) = page.rows else { panic!("a page of holds has other rows") };
+        let next = match page.next {
+            Some(Scan::Holds { after, .. }) => Some(after.into()),
+            _ => None,
+        };
+        let holds = holds.into_iter().map(Into::into).collect();
+        Ok(pb::HoldsReply { timestamp: self.at.as_nanos(), holds, next })
+    }
+}
