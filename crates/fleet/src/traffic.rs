@@ -24,6 +24,7 @@ pub enum Workload {
     Peak,
     /// Few wallets near zero, with conflicts and past reads: more to get wrong.
     Contended,
+    ContendedCards,
 }
 
 /// A run of one of `bench`'s workloads.
@@ -82,6 +83,7 @@ impl Traffic {
         let workload = match workload {
             Workload::Peak => "peak",
             Workload::Contended => "contended",
+            Workload::ContendedCards => "contended-cards",
         };
         let mut command = fleet.command("bench");
         command.args(flags.split(' ')).args(["--workload", workload, "--json", "--history"]);

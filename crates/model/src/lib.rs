@@ -3,6 +3,7 @@
 
 mod currency;
 mod few;
+mod fingerprint;
 pub mod limits;
 mod operation;
 pub mod packing;
@@ -15,6 +16,7 @@ mod transfer;
 
 pub use currency::Currency;
 pub use few::Few;
+pub use fingerprint::Fingerprint;
 pub use operation::*;
 pub use plan::*;
 pub use prefetch::{prefetch, prefetch_all, prefetch_beyond, prefetch_end, prefetch_whole};

@@ -65,10 +65,11 @@ impl Dialer {
         }
         let scheme = if tls.is_some() { "https" } else { "http" };
         let uri = |name| format!("{scheme}://{API_SERVER_NAME}/meridian.v1.Ledger/{name}").parse();
-        let (now, transfer, balances) = (uri("Now")?, uri("Transfer")?, uri("Balances")?);
+        let (now, transfer, apply, balances) =
+            (uri("Now")?, uri("Transfer")?, uri("Apply")?, uri("Balances")?);
         let near = cluster.active_nodes().filter(|(_, it)| region.is_none_or(|r| it.region == r));
         let addresses = near.map(|(_, node)| node.api.to_string()).collect();
-        Ok(Self { addresses, tls, headers, now, transfer, balances, deadline })
+        Ok(Self { addresses, tls, headers, now, transfer, apply, balances, deadline })
     }
 
     async fn connect(&self) -> anyhow::Result<SendRequest<Bytes>> {

@@ -15,7 +15,7 @@ use serde::Serialize;
 
 use super::content::Content;
 use super::half_applied;
-use super::json::{Exact, Id, as_text, exact, ts_and_time};
+use super::json::{Id, as_text, exact, ts_and_time};
 use super::reconcile::{Reconciliation, reconcile};
 use super::times::{self, Moment, Start, date, period_after, read_at};
 use super::{Failed, Session, explain, progress};
@@ -357,6 +357,7 @@ struct Totals {
     #[serde(flatten, serialize_with = "ts_and_time")]
     ts: Timestamp,
     adds_up: bool,
+    fingerprint: String,
     /// These two are over all currencies, as in a history's audit line.
     wallets: u64,
     #[serde(serialize_with = "exact")]
@@ -399,6 +400,7 @@ impl From<meridian_client::Audit> for Totals {
         Self {
             ts: audit.timestamp,
             adds_up: audit.adds_up(),
+            fingerprint: audit.fingerprint().to_string(),
             wallets: audit.totals.iter().map(|total| total.wallets).sum(),
             total: audit.totals.iter().map(|total| total.balance).sum(),
             currencies: currencies.collect(),
@@ -418,6 +420,7 @@ impl fmt::Display for Totals {
         });
         let table = table(["currency", "wallets", "total", "opened with"], rows);
         let verdict = if self.adds_up { "adds up" } else { "DOES NOT ADD UP" };
-        write!(f, "{table}{verdict} as of {} ({})", date(self.ts), self.ts)
+        writeln!(f, "{table}fingerprint {}", self.fingerprint)?;
+        write!(f, "{verdict} as of {} ({})", date(self.ts), self.ts)
     }
 }

@@ -13,6 +13,7 @@ use super::access::{caller, require};
 use super::deadline::Deadline;
 use super::exchange::Exchange;
 use super::long::{LongReads, Parts, empty_audit_part};
+use super::meters::Caller;
 use super::open::open_wallets;
 use super::totals::Totals;
 use super::wallets::Snapshot;

@@ -409,6 +409,7 @@ impl Judge<'_> {
         let complete = match (&page.rows, &rest, &whole) {
             (Rows::Balances(a), Rows::Balances(b), Rows::Balances(all)) => joins(a, b, all, limit),
             (Rows::Journal(a), Rows::Journal(b), Rows::Journal(all)) => joins(a, b, all, limit),
+            (Rows::Holds(a), Rows::Holds(b), Rows::Holds(all)) => joins(a, b, all, limit),
             (Rows::Statement(a), Rows::Statement(b), Rows::Statement(all)) => {
                 joins(a, b, all, limit)
             }
@@ -441,6 +442,10 @@ impl Judge<'_> {
                     wallets: 1,
                     balance: balance.into(),
                     opening_balance: it.terms.opening_balance.into(),
+                    fingerprint: meridian_model::Fingerprint::of_wallets(
+                        it.terms,
+                        [(it.wallet, balance)],
+                    ),
                 })))
             }
             Scan::Journal { after } => {
@@ -454,6 +459,11 @@ impl Judge<'_> {
                         transfer: it.transfer.clone(),
                     });
                 Rows::Journal(commits.collect())
+            }
+            Scan::Holds { wallet, after } => {
+                let mut holds = self.ledger.serial.holds_at(wallet, at);
+                holds.retain(|it| (it.expiry, it.hold) > (after.timestamp, after.identity));
+                Rows::Holds(holds)
             }
             Scan::Statement { wallet, after } => {
                 let lines = self.ledger.wallets.get(&wallet).into_iter().flat_map(|it| &it.lines);
@@ -471,6 +481,7 @@ fn by_currency(parts: impl Iterator<Item = Total>) -> Vec<Total> {
             total.wallets += part.wallets;
             total.balance += part.balance;
             total.opening_balance += part.opening_balance;
+            total.fingerprint += part.fingerprint;
         };
         totals.entry(part.currency).and_modify(add).or_insert(part);
     }

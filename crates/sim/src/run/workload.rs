@@ -54,7 +54,7 @@ impl Workload {
     pub fn new(mut dice: Dice, sharding: Sharding) -> Self {
         let setup = Setup::new(dice.pick(&[3, 5, 8, 24]), dice.pick(&[2, 10, 10, 100]));
         let amount_max = dice.pick(&[2, 6, 12]);
-        let mut operations = Operations::new(dice.clone().fork(), amount_max);
+        let mut operations = Operations::new(Dice::new(dice.clone().seed()), amount_max);
         Self {
             euro_wallets: (1..=setup.wallets).collect(),
             amount_max,

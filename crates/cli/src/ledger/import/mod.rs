@@ -74,7 +74,7 @@ impl Report {
             Ok(Outcome { verdict: Verdict::Confirmed, .. }) => return self.confirmed += 1,
             Ok(Outcome { verdict: Verdict::Declined { wallet }, reason, .. }) => {
                 self.declined += 1;
-                Failed { outcome: "declined", error: super::write::why_declined(wallet, reason) }
+                Failed { outcome: "declined", error: super::write::why_declined(*wallet, *reason) }
             }
             Err(error) => {
                 self.failed += 1;
