@@ -121,6 +121,16 @@ pub enum WalletStatus {
 impl WalletStatus {
     /// In the order of their discriminants, which are on disk.
     pub const ALL: [Self; 4] = [Self::Open, Self::DebitsFrozen, Self::Frozen, Self::Closed];
+
+    /// As commands and histories spell it.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Open => "open",
+            Self::DebitsFrozen => "debits-frozen",
+            Self::Frozen => "frozen",
+            Self::Closed => "closed",
+        }
+    }
 }
 
 /// A wallet as of some timestamp. It can spend `posted - held + overdraft_limit`.

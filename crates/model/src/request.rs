@@ -340,4 +340,9 @@ pub enum Invalid {
     LegNotAllowed { wallet: WalletId },
     #[error("what is left of the hold could be shared out in several ways, so give the legs")]
     LegsNeeded,
+    #[error(
+        "this token may not send that: payments take a payer's, changes of terms a registrar's, and \
+         privileged postings a payer's that was added with --privileged"
+    )]
+    NotPermitted,
 }

@@ -80,7 +80,7 @@ impl Tally {
         if !missed && answered_us <= self.window_us.end + GRACE_US {
             self.last_answer_us = self.last_answer_us.max(answered_us);
             self.confirmed += u64::from(confirmed);
-            self.declined += u64::from(matches!(record.answer, Answer::Declined(_)));
+            self.declined += u64::from(matches!(record.answer, Answer::Declined(..)));
             self.read += u64::from(class == Class::Read);
         }
     }

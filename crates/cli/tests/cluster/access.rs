@@ -114,7 +114,7 @@ fn every_call_and_port_wants_the_right_token() {
     assert_eq!(cluster.balances(&[1, 2]), [100, 100]);
 
     let mut batch = meridian_api::pb::Batch::default();
-    batch.push_transfer(1, &transfer(1, &[(1, -5), (2, 5)]));
+    batch.push_transfer(1, &transfer(1, &[(1, -5), (2, 5)]), None);
     let auditor = token(&cluster, Role::Auditor);
     let refusal =
         call(&cluster, "/meridian.v1.Ledger/Exchange", Some(&auditor), batch).unwrap_err();

@@ -9,6 +9,7 @@ mod half_applied;
 mod invalid;
 mod lost_votes;
 mod missed_aborts;
+mod operations;
 mod orphaned_prepare;
 mod overflow;
 mod story;
