@@ -43,6 +43,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [vendored-raft](vendored-raft.md): why the Raft library is copied into the repository, and how the copy was checked.
 
 **The node**
+- [engine-in-parts](engine-in-parts.md): the engine as six crates, and what each may borrow of a lane.
 - [books](books.md): history in immutable runs, against an LSM insert for each row, and why the LSM tree was removed.
 - [damage](damage.md): why a flipped bit costs one replica and not a node, and a label that was never synced.
 - [reviews-of-the-store](reviews-of-the-store.md): power cuts during repairs, and a repaired flaw that came back at the next start; then searches, unions and packed rows, which held.

@@ -11,7 +11,7 @@ payee's region, and the vote came back. That is four crossings, and after the se
 the coordinator. Only nobody there knew that the leader had it on disk too.
 
 Now the leader says so, and of three voters that makes a majority. The follower commits, applies, and sends the vote itself
-([`shortcut.rs`](../crates/engine/src/replica/shortcut.rs)). The leader's own vote still comes, and covers every case in which
+([`shortcut.rs`](../crates/replication/src/replica/shortcut.rs)). The leader's own vote still comes, and covers every case in which
 the follower does not dare: five replicas, a change of members, a restart.
 
 | 10,000/s, wallets in two regions | p50 / p99 ms | reads, p99 |
@@ -30,7 +30,7 @@ the follower does not dare: five replicas, a change of members, a restart.
 
 Rule 1 cost a round trip to a witness before anything else began. Most transfers visit another machine anyway, and the commit's
 timestamp is the highest of the Prepares'. So that machine's `latest` can be the second
-([`haste.rs`](../crates/engine/src/lane/haste.rs)). The earlier objection was that rule 1 would then be kept in two places. It is,
+([`haste.rs`](../crates/ordering/src/haste.rs)). The earlier objection was that rule 1 would then be kept in two places. It is,
 but narrowly: a hasty transfer may only commit, and all else goes back for a witness.
 
 | wallets in one region, p50 / p99 ms, alternated | 2,400/s | 5,000/s |

@@ -28,7 +28,7 @@ case. We first took that for the effect of a setting, until the order of the run
 ## What was wrong
 
 1. **Every timeout took a queue for a loss.** Questions were sent again, leaders were given up, and attempts were aborted and begun anew. Now each frame
-   echoes a time and tells how late its sender's commits are, and timeouts stretch with both ([`lag.rs`](../crates/engine/src/lane/lag.rs)). So does the client's patience.
+   echoes a time and tells how late its sender's commits are, and timeouts stretch with both ([`lag.rs`](../crates/links/src/lag.rs)). So does the client's patience.
 2. **Elections and handovers could not finish.** A candidate stood again before its votes had come: one group reached term 19, and some had no leader for 6 to 9 s.
    In the simulator a slow leader began handovers and called them off for 19 s, and hardly served. Both now wait for the lag, and so does the stagger between candidates.
 3. **Nothing was refused until it was seconds old.** Now a front lets in a share of the requests that need a leader: (400 ms / its delay)², and none beyond 1.5 s

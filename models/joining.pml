@@ -1,5 +1,5 @@
 /*
- * How a clock that has started or stepped comes to serve, for four machines: see engine/src/lane/joining.rs.
+ * How a clock that has started or stepped comes to serve, for four machines: see ordering/src/joining.rs.
  * What must hold: no stamp is below a time that any gate has let out.
  *
  * Times are held relative to a perfect counter, so a clock is just its line. One that is paused, deaf or cut off does nothing.
@@ -13,7 +13,7 @@
  * outlasts the step by HOLDOVER. Any two machines are then a majority of every group, and every bar covers the old line up to the step.
  * That is the wait for the holdover, which also covers a wrong counter in the majority. support.pml has the rest of the third rule.
  *
- * Left out: widths and round trips, which are in late.pml; how lane/past.rs keeps a bar; progress.
+ * Left out: widths and round trips, which are in late.pml; how ordering/src/past.rs keeps a bar; progress.
  * BAR_IS_UNSAVED lets a restart forget the bar. REACH must fail too: it shows that a lower line does come to serve.
  */
 #define N 4

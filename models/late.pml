@@ -1,5 +1,5 @@
 /*
- * Joining while the sources of two regions are apart: see engine/src/lane/joining.rs.
+ * Joining while the sources of two regions are apart: see ordering/src/joining.rs.
  * What must hold: no stamp is below a time that any gate has let out.
  *
  * Machines 0 and 1 are one region, and 2 and 3 another. The sources step once, forward or with BACK back, one region's first. As in joining.pml

@@ -1,6 +1,6 @@
 /*
  * What one machine must have saved before it stamps, so that it is above its own answers after a restart: see `is_remembered` in
- * engine/src/lane/joining.rs, and `recall` in past.rs. What must hold: after a restart it serves only above all that it has let out.
+ * ordering/src/joining.rs, and `recall` in past.rs. What must hold: after a restart it serves only above all that it has let out.
  *
  * A tick is 100 ms, and times are held relative to a perfect counter. The disk saves at any moment, or never. The sources step forward by
  * any amount, and the clock follows after its pause. They may step back as the machine restarts.

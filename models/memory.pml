@@ -1,5 +1,5 @@
 /*
- * Who remembers an answer, and who may begin a line: see engine/src/lane/joining.rs and support.rs. joining.pml and support.pml
+ * Who remembers an answer, and who may begin a line: see ordering/src/joining.rs and support.rs. joining.pml and support.pml
  * assume that those two sets share a machine. What must hold: they do, also beside a retired node and an old cluster file.
  *
  * Sets of machines are bits. Machines 0 to 4 are one region, and 5 is retired. The group has moved from 0, 1, 2 to 1, 2, 3,

@@ -1,5 +1,5 @@
 /*
- * Retired nodes go on while their successors have not been let in: see engine/src/lane/newcomers.rs.
+ * Retired nodes go on while their successors have not been let in: see ordering/src/newcomers.rs.
  * What must hold: no line begins below a time that a retired node has told.
  *
  * Nodes 0 and 1 are retired, and 2 and 3 are newcomers. A node's bar is what it has saved. Either successor may begin a line at its bar,

@@ -1,6 +1,6 @@
 /*
  * All sources may step together, by STEP ticks either way, and three lanes follow the rules of
- * lane/past.rs. Each that is awake notices within that tick, and pauses until the next.
+ * ordering/src/past.rs. Each that is awake notices within that tick, and pauses until the next.
  *
  * Any question or answer may be lost, and LATE answers to lane 1 are any time on their way. FAULTS times, a
  * lane sleeps, restarts, reboots or loses its disk, for any length of time. Lane 0 has the one wrong

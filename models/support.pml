@@ -1,5 +1,5 @@
 /*
- * How a line begins without machines that nobody can reach: see engine/src/lane/support.rs, and the last two rules in joining.rs.
+ * How a line begins without machines that nobody can reach: see ordering/src/support.rs, and the last two rules in joining.rs.
  * What must hold: no stamp is below a time that any gate has let out.
  *
  * As in joining.pml a clock is just its line, and any clock may begin a new run at any moment. Here that is on either line, and an

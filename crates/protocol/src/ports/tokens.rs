@@ -1,4 +1,4 @@
-//! What a lane keeps of each link in its machine's memory, so that a restart hides no fork. See `lane/links/tokens.rs`.
+//! What a lane keeps of each link in its machine's memory, so that a restart hides no fork. See `links/src/links/tokens.rs`.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_model::Endpoint;
