@@ -11,7 +11,7 @@ use meridian_model::limits::{
 };
 use meridian_model::{Few, GroupId};
 use meridian_protocol::ports::{Disk, PagingIn, Read};
-use meridian_protocol::wire::{Answer, LedgerMessage, Query, Reading};
+use meridian_protocol::wire::{Answer, LedgerMessage, Query, ReadMode};
 use meridian_protocol::{Caller, timing};
 use meridian_time::{Monotonic, Span, Timestamp};
 
@@ -135,12 +135,12 @@ impl BulkReads {
         let Some(group) = groups.get(job.group) else { return self.finish(job, None) };
         let ledger = group.safe_at(job.at).filter(|_| !job.query.is_strong());
         let Some(ledger) = ledger else { return self.finish(job, None) };
-        let how = if let Query::Balances { how, .. } = job.query { how } else { Reading::Waiting };
+        let how = if let Query::Balances { how, .. } = job.query { how } else { ReadMode::Waiting };
         let done = job.balances.len() / how.width();
         let read = |most: usize| match job.query {
             Query::Balances { ref wallets, .. } => {
                 let rest = &wallets[done..];
-                let read = if how == Reading::States { Read::States } else { Read::Balances };
+                let read = if how == ReadMode::States { Read::States } else { Read::Balances };
                 read(&rest[..rest.len().min(most)], job.at)
             }
             Query::Scan { scan, limit } => Read::Page(scan, job.at, scan.rows(limit)),

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use meridian_model::{Endpoint, GroupId};
 use meridian_protocol::Caller;
 use meridian_protocol::ports::{Disk, PagingIn, Read};
-use meridian_protocol::wire::{Answer, LedgerMessage, Query, Reading};
+use meridian_protocol::wire::{Answer, LedgerMessage, Query, ReadMode};
 use meridian_time::{Monotonic, Span};
 
 use crate::group::Groups;
@@ -41,7 +41,7 @@ fn read_of(message: &LedgerMessage) -> Option<Read<'_>> {
                     .map_or(Read::Decision(identity), |original| Read::Draw { identity, original })
             }
             Query::Lookup(identity) => Read::Decision(*identity),
-            Query::Balances { wallets, how: Reading::States } => Read::States(wallets, *stamp),
+            Query::Balances { wallets, how: ReadMode::States } => Read::States(wallets, *stamp),
             Query::Balances { wallets, .. } => Read::Balances(wallets, *stamp),
             // A page is read later, as a bulk read.
             Query::Scan { .. } | Query::Open { .. } | Query::Newest => return None,
