@@ -364,6 +364,12 @@ impl Judge<'_> {
                 let credits = |hold: &Kind| hold.legs().iter().filter(|leg| leg.change > 0).count();
                 kind.legs().is_empty() && held.is_some_and(|hold| credits(hold) > 1)
             }
+            Invalid::UnbalancedCurrency { currency, sum }
+                if kind.legs().iter().all(|it| it.currency.is_some()) =>
+            {
+                let named = kind.legs().iter().filter(|it| it.currency == Some(currency));
+                sum != 0 && sum == named.map(|it| i128::from(it.change)).sum::<i128>()
+            }
             Invalid::UnbalancedCurrency { .. } => {
                 let holds =
                     |wallet| self.ledger.wallets.get(&wallet).map(|it| it.account.terms.currency);
