@@ -8,7 +8,7 @@
  * worked out twice, by the coordinator and by a successor. A lookup asks for the debit.
  *
  * Left out: how votes survive leaders (commit.pml), what riders spend (ride.pml), and declines for
- * funds, which are here a step that is not enabled. crates/money/tests/rules checks those.
+ * funds, which are here a step that is not enabled. The simulator checks those.
  */
 
 #define TIMES 5

@@ -50,6 +50,7 @@ pub(super) struct Line<'a> {
     statuses: Option<Vec<&'a RawValue>>,
 }
 
+#[expect(clippy::large_enum_variant, reason = "nearly every line is a request, and none is kept")]
 pub(super) enum Parsed<'a> {
     Setup(Setup),
     Request(Line<'a>),
