@@ -278,7 +278,7 @@ impl RealStore {
                 continue;
             };
             book.finish_checkpoint_if(saved.state.as_ref());
-            book.set_rotten(has_rotted && self.is_rotten(&saved.files));
+            book.set_rotten(has_rotted && self.is_rotten(group));
             saved.damage.inspect(|&damage| self.found_damage(group, &book, damage));
         }
     }

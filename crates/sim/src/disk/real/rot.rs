@@ -1,6 +1,7 @@
 //! Bits that flip on the simulated disk.
 
-use std::path::{Path, PathBuf};
+use std::ffi::OsStr;
+use std::path::Path;
 
 use meridian_engine::{Damage, Disk};
 use meridian_model::GroupId;
@@ -43,11 +44,15 @@ pub fn rot_label(tree: &mut Tree, dice: &mut Dice) {
 }
 
 impl RealStore {
-    /// A rotten log would cost every replica at the next start.
-    pub(super) fn is_rotten(&self, runs: &[PathBuf]) -> bool {
+    /// A rotten log would cost every replica at the next start. A run that has been merged away counts
+    /// until it is deleted, since the lane or a copy may still read it.
+    pub(super) fn is_rotten(&self, group: GroupId) -> bool {
         let tree = &self.host.0.lock().tree;
-        let is_rotten = |run: &PathBuf| tree.find(run).is_ok_and(|id| tree.files[&id].is_rotten);
-        is_log_rotten(tree) || runs.iter().any(is_rotten)
+        let prefix = format!("{group}-");
+        let runs = tree.list(Path::new("data/books")).unwrap_or_default();
+        let mut rotten = runs.iter().filter(|it| tree.files[&it.1].is_rotten);
+        let is_ours = |name: &OsStr| name.to_string_lossy().starts_with(&prefix);
+        is_log_rotten(tree) || rotten.any(|it| it.0.file_name().is_some_and(is_ours))
     }
 
     /// Does nothing if the replica has no such file.
@@ -84,9 +89,17 @@ impl RealStore {
     /// would strike at some later start, when the limit on lost disks may not allow it.
     fn rot_entry(&self, running: &Running, group: GroupId) -> Option<()> {
         let entries = Some(self.model.durable_entries(group)).filter(|it| !it.is_empty())?;
-        let (index, id, at) = {
+        let entry = self.host.0.lock().dice.pick(&entries);
+        let is_readable = || {
+            let read = running.disk.lock().entries(group, entry.index, entry.index + 1, 0);
+            read.is_ok_and(|read| entries.contains(&read[0]))
+        };
+        // Another group may have logged the same bytes. Only a read that begins to fail shows whose they are.
+        if entry.data.is_empty() || !is_readable() {
+            return None;
+        }
+        let (id, at) = {
             let Machine { tree, dice, .. } = &mut *self.host.0.lock();
-            let entry = Some(dice.pick(&entries)).filter(|it| !it.data.is_empty())?;
             let place = |id: Id| {
                 let file = Some(&tree.files[&id]).filter(|it| !it.is_rotten)?;
                 let mut places = file.bytes.get(..file.last_write_at)?.windows(entry.data.len());
@@ -95,10 +108,9 @@ impl RealStore {
             let (id, start) = log_files(tree).into_iter().rev().find_map(place)?;
             let at = start + dice.below(entry.data.len());
             tree.inode(id).rot(at, &[1]);
-            (entry.index, id, at)
+            (id, at)
         };
-        let read = running.disk.lock().entries(group, index, index + 1, 0);
-        if read.is_ok_and(|read| entries.contains(&read[0])) {
+        if is_readable() {
             // Those bytes were not the entry's, but only the same.
             let tree = &mut self.host.0.lock().tree;
             tree.inode(id).rot(at, &[1]);
@@ -107,5 +119,27 @@ impl RealStore {
         }
         self.count("store: rotten entries");
         Some(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meridian_engine::Damage;
+
+    use crate::dice::millis;
+    use crate::{Fault, Options, Shape, World};
+
+    /// Idle groups log the same bytes, and the log carries a rotten entry along as an unreadable one.
+    #[test]
+    fn rotting_one_groups_log_again_harms_no_other_group() {
+        for seed in 0..300 {
+            let shape = Shape { real_store: true, groups: 6, ..Shape::default() };
+            let mut world = World::new(shape, seed, Options::default());
+            world.run_for(millis(2_600)).unwrap();
+            for _ in 0..100 {
+                world.inject(Fault::Rot { node: 0, group: 5, damage: Damage::Log, ticks: 0 });
+                assert_eq!(world.run_for(millis(20)), Ok(()), "seed {seed}");
+            }
+        }
     }
 }
