@@ -5,9 +5,7 @@ The bugs that have been shown, and are not mended, are [the known issues](../doc
 Every area's mends were attacked by someone who had not written them, and most of those attacks found something more. Not all of the mends that came of that have been attacked in turn.
 
 ## Suspected, or seen once, with no test
-- **Two seeds at `1cb69b9f` report a wrong answer.** In 62010119 group 0 is written off down to one replica, wallet 105 is opened at about 16 s, and a transfer confirmed at 3.6 s names it. In 62079956 `Now` goes back by 1.3 s between two nodes that the simulator calls wrong, around a step of all masters and its undoing. The oracle may be at fault in either.
-- **Damage where no harm was done,** in seeds 62016487 and 62083855, each just after another group's log had rotted on that node. Seeds 62023087 and 62026543 end short of the wanted placement, the second after a write-off.
-- **A lead that is not home in time,** in seed 61046982 at `1cb69b9f`. All five replicas are level, and handovers are still going on at the end.
+- **A lead that is not home in time,** in seeds 61046982 and 62023087 at `a3a3bd00`, and **a pause that is too long** in 61043684 and 61067516. [What their traces show](four-seeds.md#the-stops-and-waits).
 - **A wait for former nodes with no reboot.** On real processes, with five replicas, `heal_after_s = 1` and many moves, two groups stayed held for six nodes. By guess most voters had restarted together, and so had to search.
 - **A stop whose cause was not traced** (`known_bug_a_power_cut_before_all_have_heard…`). A node is added, a dead one is retired, and both other nodes restart within 2 s. All clocks can then wait: 1 of 12 seeds at `b8292828`, and 2 of 12 after the detection of restores was deleted.
 - **A learner that stayed behind.** In one seed a replica that was removed and added again stayed at entry 84 of 90. The next change retold the seed, and it was not found again.

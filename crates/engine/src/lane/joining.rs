@@ -33,7 +33,8 @@
 //!
 //! The second rule needs both machines to remember an answer after a restart. So a lane stamps and
 //! witnesses only what its node's saved proof covers, or those of two other machines if its disk lags.
-//! That rule does not wait for a retired node, so such a node's disk counts for nothing.
+//! That rule does not wait for a retired node, so such a node's disk counts for nothing. And whenever its masters have
+//! been silent it joins again, since a whole line may have come and gone meanwhile (`models/retired.pml`).
 //!
 //! Known gap: two machines that are wrong alike still bear each other out. The one that the second
 //! rule leaves behind counts as wrong until it hears its masters.
@@ -115,6 +116,7 @@ pub struct Joining {
     told_by: BTreeSet<NodeId>,
     /// When our masters were last silent for long enough to hide a step.
     deaf_at: Monotonic,
+    was_deaf_since_joining: bool,
     /// Until they are heard, or two machines serve without them.
     written_off: BTreeSet<NodeId>,
     /// Until they are heard, since they may be drained long after they were written off.
@@ -179,14 +181,21 @@ impl Lane {
             (joining.supporters, joining.lapsed_in) = (Supporters::default(), None);
             joining.newcomers.forget_reports();
             joining.leave();
+            joining.deaf_at = joining.deaf_at.min(reading.counter);
             // We speak for the node's other lanes too, which may have answered from further on.
             self.past.raise(joining.saved);
         }
-        if reading.counter >= joining.run.fresh_until {
-            joining.deaf_at = reading.counter;
+        let was_deaf = reading.counter >= joining.run.fresh_until;
+        if was_deaf {
+            (joining.deaf_at, joining.was_deaf_since_joining) = (reading.counter, true);
         }
         joining.run = reading.run;
         // The others do not wait for a retired node, so it must notice a step within their pause.
+        let may_have_missed_a_line = self.may_have_missed_a_line();
+        if may_have_missed_a_line && (was_deaf || self.joining.has_joined) {
+            self.joining.heard.clear();
+            self.joining.newcomers.forget_reports();
+        }
         if self.is_retired(self.config.me.node) && !self.is_fresh() && self.needs_joining() {
             self.clock = self.clock.and(Err(ClockRefusal::Unsynchronised));
         }
@@ -194,7 +203,8 @@ impl Lane {
         if self.joining.settled_at.is_none() && self.settled_reading().is_some() {
             self.joining.settled_at = Some(self.now);
         }
-        if self.joining.has_joined && !self.joining.supporters.keep_joined(reading.counter) {
+        let has_support = self.joining.supporters.keep_joined(reading.counter);
+        if self.joining.has_joined && (may_have_missed_a_line || !has_support) {
             self.counters.support_lost += 1;
             if self.joining.is_sure() {
                 self.joining.lapsed_in = Some(self.joining.epochs.established());
@@ -206,6 +216,13 @@ impl Lane {
         } else if !self.needs_joining() {
             self.note_closed_before(self.config.topology.epoch);
         }
+    }
+
+    #[inline]
+    fn may_have_missed_a_line(&self) -> bool {
+        self.joining.was_deaf_since_joining
+            && self.is_retired(self.config.me.node)
+            && self.needs_joining()
     }
 
     fn note_closed_before(&mut self, epoch: u32) {
@@ -613,7 +630,8 @@ impl Lane {
         if self.joining.has_joined && answer.has_joined {
             self.note_closed_before(answer.joined_with);
         }
-        let Some(own) = self.settled_reading() else { return };
+        let is_outdated = self.may_have_missed_a_line() && asked_at < self.joining.deaf_at;
+        let Some(own) = self.settled_reading().filter(|_| !is_outdated) else { return };
         self.hear_support(from, own, answer);
         if has_newer_file {
             self.close_files();
@@ -647,6 +665,7 @@ impl Lane {
             let newest = self.joining.epochs.newest();
             self.joining.newcomers.join(newest);
             (self.joining.has_joined, self.joining.doubt) = (true, doubt);
+            self.joining.was_deaf_since_joining = false;
             (self.joining.asking_since, self.joining.joined_in) = (None, self.config.mark_id);
             self.past.end_wait();
             (self.clock, self.clock_well_at) = (Ok(own), self.now);
@@ -686,7 +705,8 @@ impl Lane {
 
     fn hear_of_newcomers(&mut self, from: NodeId, report: Report) {
         let topology = &self.config.topology;
-        let found = self.joining.newcomers.hear(topology, from, report);
+        self.joining.newcomers.hear(from, report);
+        let found = self.joining.newcomers.unmet_by_all(topology);
         let Some((unmet, support)) = found.filter(|_| self.is_retired(self.config.me.node)) else {
             return;
         };
@@ -911,7 +931,10 @@ impl Lane {
         let recent = self.joining.within(timing::ANSWERS_KEPT, self.counter());
         let kept = recent
             .filter(|it| it.1.counts() && it.1.has_kept_line && it.1.hidden == Some(Span::ZERO));
-        let kept = kept.map(|it| it.0).chain([self.config.me.node]);
+        // A successor that nobody has let in has been on no other line.
+        let unmet = self.joining.newcomers.unmet_by_all(&self.config.topology);
+        let unmet = unmet.filter(|_| self.may_have_missed_a_line()).unwrap_or_default().0;
+        let kept = kept.map(|it| it.0).chain([self.config.me.node]).chain(unmet);
         let kept: BTreeSet<_> = kept.filter(|&node| !self.is_retired(node)).collect();
         self.span_two_machines(&kept)
             && is_support(&self.config.topology, established, |node| kept.contains(&node))

@@ -68,16 +68,14 @@ impl Newcomers {
         self.reports.clear();
     }
 
-    /// Returns the nodes that nobody has let in, if all the others have said so, and what they count as.
-    pub fn hear(
-        &mut self,
-        topology: &Topology,
-        from: NodeId,
-        report: Report,
-    ) -> Option<(Vec<NodeId>, Support)> {
-        let mut unmet = report.unmet.clone();
+    pub fn hear(&mut self, from: NodeId, report: Report) {
         self.reports.insert(from, report);
+    }
+
+    /// The nodes that nobody has let in, if all the others have said so, and what they count as.
+    pub fn unmet_by_all(&self, topology: &Topology) -> Option<(Vec<NodeId>, Support)> {
         let reports = || self.reports.iter().filter(|it| it.1.epoch == topology.epoch);
+        let mut unmet = reports().next()?.1.unmet.clone();
         unmet.retain(|node| reports().all(|it| it.0 != node && it.1.unmet.contains(node)));
         let unmet = Vec::from_iter(unmet.range(..topology.nodes.len() as NodeId).copied());
         if unmet.is_empty() || unmet.len() + reports().count() < topology.nodes.len() {

@@ -217,3 +217,42 @@ fn a_write_off_of_two_replaced_machines_prevents_or_ends_the_wait_after_a_step()
     }
     Ok(())
 }
+
+/// No new line waits for them, and when they hear their masters again there is no step to see.
+#[test]
+fn retired_nodes_that_miss_a_step_and_its_undoing_tell_no_earlier_time() -> Result<(), Violation> {
+    let mut bank = Bank::with_two_spare_nodes(None)?;
+    [3, 4].into_iter().for_each(|node| bank.world.inject(Fault::Retire { node }));
+    bank.world.run_for(ms(5_000))?;
+    bank.insist(3, &Request::Now)?;
+    for _ in 0..8 {
+        for node in [3, 4] {
+            bank.world.inject(Fault::SlowTime { node, lag: ms(-20_000), length: ms(650) });
+        }
+        bank.part(&[0, 1, 2], &[3, 4], ms(1_500));
+        bank.step(ms(3_000));
+        bank.world.run_for(ms(300))?;
+        let said = bank.insist(0, &Request::Now)?;
+        bank.step(ms(0));
+        assert!(bank.insist(3, &Request::Now)? > said);
+        bank.world.run_for(ms(8_100))?;
+    }
+    bank.world.judge_timing()
+}
+
+#[test]
+fn retired_nodes_whose_successors_never_started_outlast_silent_masters() -> Result<(), Violation> {
+    let mut bank = open(1, 3)?;
+    (0..3).for_each(|_| bank.world.inject(Fault::AddNode { region: 0 }));
+    bank.kill(3..6);
+    (0..3).for_each(|node| bank.world.inject(Fault::Retire { node }));
+    bank.world.run_for(ms(5_000))?;
+    for node in 0..3 {
+        bank.world.inject(Fault::SlowTime { node, lag: ms(-20_000), length: ms(1_000) });
+    }
+    bank.world.run_for(ms(2_000))?;
+    for node in 0..3 {
+        assert!(matches!(bank.ask(node, read(1))?, Reply::Balances { .. }), "node {node}");
+    }
+    Ok(())
+}
