@@ -68,6 +68,8 @@ fn role_needed(path: &str) -> Role {
         "Now" | "Lookup" | "Balances" | "Statement" | "Journal" | "Audit" => Role::Auditor,
         // An exchange may carry only reads. Its transfers are tried below.
         "Routes" | "Status" | "Exchange" => Role::Auditor,
+        // The role for an operation depends on its kind, which `payments.rs` tries.
+        "Wallets" | "Holds" | "Apply" => Role::Auditor,
         "GetClusterFile" => Role::Auditor,
         "Check" | "Watch" | "ServerReflectionInfo" => Role::Auditor,
         "Transfer" => Role::Payer,

@@ -26,7 +26,8 @@ fn a_transfer_can_be_followed_through_every_command() {
 
     assert!(run("now")["earliest"].as_i64().unwrap() > ts);
     assert_eq!(run("lookup --owner 1 --id 7")["legs"], json!([[1, -30], [20, 30]]));
-    assert_eq!(run("lookup --owner 20 --id 7"), json!({"outcome": "nothing"}));
+    let missing = run("lookup --owner 20 --id 7");
+    assert!(missing["outcome"] == "nothing" && missing["ts"].as_i64().unwrap() > ts, "{missing}");
     assert_eq!(run("balance 20 1")["balances"], json!([130, 70]));
     assert_eq!(run(&format!("balance 20 1 --at {}", ts - 1))["balances"], json!([100, 100]));
     let cursor = &run("journal")["commits"][0]["cursor"];
