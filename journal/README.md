@@ -112,6 +112,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [self-healing](self-healing.md): stand-ins for a dead node's replicas, on spares that the cluster file already names, and why healed is not whole.
 - [reviews-of-the-clock](reviews-of-the-clock.md): each round of attack on time, and a pause that shrank with the poll period.
 - [reviews-of-the-api](reviews-of-the-api.md): each round of attack on what a caller is told, and a frozen client that was refused for minutes.
+- [renames](renames.md): the usual words in place of private ones, with the old and new names of types, files and tests.
 - [load-generator](load-generator.md): a load that cannot hide a stall.
 - [checking-histories](checking-histories.md): checking every run, in memory.
 - [checks-that-could-not-fail](checks-that-could-not-fail.md): four impossible histories that passed, and a merge that checked nothing.

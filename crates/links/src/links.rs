@@ -5,7 +5,7 @@
 //! frame looks just like a new boot's, so a boot is believed only when it echoes a fresh challenge.
 //!
 //! Under load a peer should be missed sooner than a heartbeat allows, and more heartbeats would cost
-//! every idle cluster. So each frame of a steady stream promises a *sequel*, and one last frame says that the stream has ended.
+//! every idle cluster. So each frame of a steady stream promises a next frame, and one last frame says that the stream has ended.
 //!
 //! Frames are counted too. The first to pass after a cut so tells both ends that some were lost, and
 //! their questions need not wait for a timeout.
@@ -97,7 +97,7 @@ pub struct Links {
     /// The series of nonces in which each kept link begins.
     kept_series: u32,
     filling: Vec<Endpoint>,
-    /// Those that were promised a sequel, and when we next see to it.
+    /// Those that were promised a next frame, and when we next see to it.
     streams: Vec<Endpoint>,
     streams_at: Monotonic,
     /// Buffers that the driver has given back. The last is the likeliest to be in the cache.
@@ -197,7 +197,7 @@ impl Links {
             link.fit_since = Some(now);
         }
         link.heard_at = now;
-        // A link that loses packets cannot keep the promise of a sequel. Were it held to that, a network
+        // A link that loses packets cannot keep the promise of a next frame. Were it held to that, a network
         // that loses them everywhere would unseat one leader after another.
         let promises_next_frame = header.promises_next_frame && !link.trips.is_unsteady;
         link.due = self.listened
@@ -237,7 +237,7 @@ impl Links {
         link.is_some_and(|link| link.heard_at - sent > self.patience() + self.lag(peer, now))
     }
 
-    /// When the next turn must come, for the sequels that were promised.
+    /// When the next turn must come, for the frames that were promised.
     pub fn turn_by(&self) -> Monotonic {
         if self.streams.is_empty() { Monotonic::MAX } else { self.streams_at }
     }

@@ -15,7 +15,7 @@ use super::Peers;
 
 /// An answer may itself wait for a round of replication, and that for another transfer's.
 const DELAYS: i64 = 4;
-/// Word of a handover can reach us this much sooner than the handover reaches the handover target.
+/// News of a handover can reach us this much sooner than the handover reaches its target.
 const OVERTAKING: Span = Span::from_millis(1);
 
 #[derive(Clone, Copy)]

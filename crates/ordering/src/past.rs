@@ -316,7 +316,7 @@ impl Past {
 
 /// Its counter jumps by less than a sleep, and its masters correct it before any peer is heard. Its logs go on.
 #[test]
-fn a_jump_that_was_taken_for_a_pause_does_not_keep_the_bar_ahead_for_good() {
+fn a_jump_that_was_taken_for_a_pause_does_not_keep_the_min_timestamp_ahead_for_good() {
     let (mut past, ms) = (Past::default(), Span::from_millis);
     let (run, load) = Default::default();
     let at = |millis| Timestamp::ZERO + ms(10_000 + millis);

@@ -114,7 +114,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn it_is_a_map_whose_size_a_stuck_item_does_not_inflate() {
+    fn a_ring_is_a_map_whose_size_a_stuck_item_does_not_inflate() {
         let mut random = SmallRng::seed_from_u64(1);
         let (mut ring, mut twin, mut leaving) = (Ring::default(), BTreeMap::new(), vec![]);
         for number in 0..50_000 {

@@ -4,7 +4,7 @@
 //! round of asking serves every request that arrived before it. Rounds overlap, and a slow witness
 //! is hedged by asking the next. The same question gets the gate its second `earliest`.
 //!
-//! A transfer may [need a third clock](meridian_ordering::TimeOrder::needs_third_clock). The same round then goes to a *deputy* too.
+//! A transfer may [need a third clock](meridian_ordering::TimeOrder::needs_third_clock). The same round then goes to a second witness too.
 //! If no near one serves, the masters are asked to check our clock, and whichever comes first will do.
 
 use std::collections::VecDeque;
@@ -69,7 +69,7 @@ pub struct Witnesses {
     seek_third_at: Monotonic,
     /// Whether the last transfer had its third clock from a near witness.
     was_third_near: bool,
-    /// Whether a transfer has come halfway since the masters were last hurried.
+    /// Whether a transfer has got its second clock since the masters were last hurried.
     lacks_check: bool,
     last_question: Option<Interval>,
     /// The last round that any witness has answered.
@@ -238,7 +238,7 @@ impl Witnesses {
         Some((checked.call, checked.stamp))
     }
 
-    /// Puts the last question to more witnesses if the deputy is slow. Returns when to be called again.
+    /// Puts the last question to more witnesses if the third clock is slow. Returns when to be called again.
     #[inline]
     pub fn seek_third(&mut self, lane: &mut Lane) -> Span {
         let Some(oldest) = self.awaiting_third_clock.front() else { return Span::MAX };
@@ -345,7 +345,7 @@ impl Witnesses {
         lane.turn.counters.witness_rounds += 1;
         lane.peers.send(witness, Message::Witness { round: self.round, asker: own });
         self.last_question = Some(own);
-        // The masters are nearer than any deputy then, which is left to `seek_third`.
+        // The masters are nearer than any second witness then, which is left to `seek_third`.
         let is_last_near =
             !lane.order.third_clock.has_two_near() && lane.turn.is_in_our_region(witness.node);
         // Not with each hedge too, which would flood a witness that is merely slow.
@@ -417,7 +417,7 @@ impl Witnesses {
             .front()
             .map_or(0, |it| round.saturating_sub(it.round) as usize);
         self.questions.drain(..place.saturating_sub(QUESTIONS_BEHIND.max(needed)));
-        // The deputy's answer to the same round says nothing of which witness is best.
+        // The third clock's answer to the same round says nothing of which witness is best.
         let is_second = round <= self.answered && lane.order.needs_third_clock(&lane.turn);
         self.answered = self.answered.max(round);
         if self.waiting.front().is_some_and(|&(first, _)| first <= round)

@@ -1,7 +1,7 @@
 //! One group on one lane: its replica, the ledger that the replica's log feeds, and, while it leads,
-//! a tenure. This module keeps the three in step.
+//! its `Leadership`. This module keeps the three in step.
 //!
-//! A handover leaves a few round trips with no tenure. So that nobody searches or tries again later
+//! A handover leaves a few round trips in which nobody serves. So that nobody searches or tries again later
 //! meanwhile, the old leader names its handover target, and the handover target keeps what comes until it can serve.
 
 mod checking;

@@ -21,7 +21,8 @@ use tokio::time::Instant;
 use super::Transport;
 use super::handshake;
 use super::wire::{
-    Decoder, EDITIONS, Frame, Purpose, RECEIPT, ROUTER, decode_file_version, encode_file_version,
+    Decoder, FILE_VERSIONS, Frame, Purpose, RECEIPT, ROUTER, decode_file_version,
+    encode_file_version,
 };
 use crate::port::Connection;
 
@@ -209,7 +210,7 @@ impl Link {
             transport.file_versions.check(self.peer)?;
             while let Some(frame) = decoder.next_frame().map_err(io::Error::other)? {
                 has_frames = true;
-                if frame.to.lane == EDITIONS {
+                if frame.to.lane == FILE_VERSIONS {
                     let file_version = decode_file_version(&mut &frame.payload[..]);
                     transport
                         .file_versions
@@ -251,7 +252,7 @@ impl Link {
             let file_version = transport.file_versions.ours();
             if !bytes.is_empty() && announced.replace(file_version) != Some(file_version) {
                 let [from, to] = [transport.credentials.me, self.peer]
-                    .map(|node| Endpoint { node, lane: EDITIONS });
+                    .map(|node| Endpoint { node, lane: FILE_VERSIONS });
                 let mut first = Vec::new();
                 let payload = encode_file_version(file_version);
                 Frame { from, to, way: RelayHeader::new(false), payload }.encode(&mut first);

@@ -2,7 +2,7 @@
 //!
 //! A frame is its length (4 bytes), the node and lane of its sender and of its receiver (2 bytes
 //! each), its [`RelayHeader`] (1 byte) and the engine's payload, all little-endian. An empty one is a
-//! receipt, one for [`ROUTER`] is a signal, and one for [`EDITIONS`] says which cluster file its sender
+//! receipt, one for [`ROUTER`] is a signal, and one for [`FILE_VERSIONS`] says which cluster file its sender
 //! now follows. None of those goes to a lane.
 
 use std::ops::Deref;
@@ -25,7 +25,7 @@ pub const WELCOME: u8 = 1;
 pub const RECEIPT: [u8; HEADER_BYTES] = [0; HEADER_BYTES];
 /// In place of a lane.
 pub const ROUTER: u16 = u16::MAX;
-pub const EDITIONS: u16 = u16::MAX - 1;
+pub const FILE_VERSIONS: u16 = u16::MAX - 1;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Malformed {

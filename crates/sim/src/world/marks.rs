@@ -64,7 +64,7 @@ impl World {
         nonces
     }
 
-    fn copy_tokens_if_due(&mut self, id: NodeId) {
+    fn copy_nonces_if_due(&mut self, id: NodeId) {
         let node = &mut self.nodes[usize::from(id)];
         if self.now >= node.copied_tokens.1.max(node.disk_stalled_until)
             && let Some(process) = &node.process
@@ -75,7 +75,7 @@ impl World {
 
     /// The driver's duties before a turn.
     pub(super) fn serve_mark(&mut self, me: Endpoint) {
-        self.copy_tokens_if_due(me.node);
+        self.copy_nonces_if_due(me.node);
         self.advance_mark(me.node);
         self.remind_masters(me.node);
         let is_restored = self.is_restore_recorded(me.node);

@@ -126,7 +126,7 @@ impl World {
             }
             unchanged => {
                 self.rehearsal = unchanged;
-                self.keep_unfinished_tokens(node);
+                self.keep_unfinished_nonces(node);
                 self.leave_mark(node);
                 self.start_twin(node, Loss::Unsynced);
                 self.nodes[usize::from(node)].twin.iter_mut().for_each(|it| it.is_snapshot = true);
@@ -135,7 +135,7 @@ impl World {
     }
 
     /// The machine would have finished its turns. So the process that plays it must know the nonces that a clone may send.
-    fn keep_unfinished_tokens(&mut self, node: NodeId) {
+    fn keep_unfinished_nonces(&mut self, node: NodeId) {
         let Process { lanes, nonces, .. } = self.process(node);
         for (number, lane) in (0..).zip(lanes) {
             for effect in &lane.unfinished {

@@ -315,7 +315,8 @@ fn retired_nodes_that_nobody_waits_for_do_not_serve_the_old_line() -> Result<(),
 /// Node 0 alone still serves, and the other machines make proofs of its readings. They have lost their disks, so they wait
 /// for node 1. That is on node 0's machine, and so gets no vote.
 #[test]
-fn a_node_that_gets_no_vote_is_not_kept_below_its_bar_by_rising_proofs() -> Result<(), Violation> {
+fn a_node_that_gets_no_vote_is_not_kept_below_its_min_timestamp_by_rising_proofs()
+-> Result<(), Violation> {
     let mut bank = Bank::open(Shape { nodes: 4, on_one_machine: 2, ..Shape::default() }, None)?;
     let said = bank.insist(0, &Request::Now)?;
     bank.kill(1..4);

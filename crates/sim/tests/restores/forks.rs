@@ -54,7 +54,7 @@ fn a_peer_that_heard_the_undone_time_refuses_the_fork_also_across_restarts_of_ei
 }
 
 #[test]
-fn without_tokens_a_restore_with_no_signal_loses_a_transfer() {
+fn without_nonces_a_restore_with_no_signal_loses_a_transfer() {
     for restarts in [[false, false], [false, true], [true, false]] {
         let found = without(Safeguard::Tokens, |options| beside_a_laggard(1, restarts, options));
         assert_eq!(found, Some(Check::OneLog));
