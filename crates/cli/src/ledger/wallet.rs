@@ -15,10 +15,14 @@ use super::write::Write;
 use crate::common::table;
 use crate::numbers::{self, List};
 
+// The session's options may come before the subcommand or after it.
 #[derive(clap::Args)]
+#[command(mut_args(|option| option.global(true).required(false)))]
 pub struct Wallet {
     #[command(subcommand)]
     command: Command,
+    #[command(flatten)]
+    session: Session,
 }
 
 #[derive(clap::Subcommand)]
@@ -36,10 +40,12 @@ enum Command {
 impl Wallet {
     pub async fn run(self) -> anyhow::Result<()> {
         match self.command {
-            Command::Show(args) => args.run().await,
-            Command::Holds(args) => args.run().await,
-            Command::Set(args) => args.run().await,
-            Command::Close(args) => args.send(Amendment::Status(WalletStatus::Closed)).await,
+            Command::Show(args) => args.run(&self.session).await,
+            Command::Holds(args) => args.run(&self.session).await,
+            Command::Set(args) => args.run(&self.session).await,
+            Command::Close(args) => {
+                args.send(&self.session, Amendment::Status(WalletStatus::Closed)).await
+            }
         }
     }
 }
@@ -50,13 +56,11 @@ struct Change {
     wallet: WalletId,
     #[command(flatten)]
     write: Write,
-    #[command(flatten)]
-    session: Session,
 }
 
 impl Change {
-    async fn send(self, amendment: Amendment) -> anyhow::Result<()> {
-        self.write.send(&self.session, Kind::Amend { wallet: self.wallet, amendment }).await
+    async fn send(self, session: &Session, amendment: Amendment) -> anyhow::Result<()> {
+        self.write.send(session, Kind::Amend { wallet: self.wallet, amendment }).await
     }
 }
 
@@ -83,14 +87,14 @@ struct Set {
 }
 
 impl Set {
-    async fn run(self) -> anyhow::Result<()> {
+    async fn run(self, session: &Session) -> anyhow::Result<()> {
         let amendment = match (self.overdraft, self.freeze) {
             (Some(limit), _) => Amendment::OverdraftLimit(limit),
             (_, Some(Freeze::Debits)) => Amendment::Status(WalletStatus::DebitsFrozen),
             (_, Some(Freeze::All)) => Amendment::Status(WalletStatus::Frozen),
             (None, None) => Amendment::Status(WalletStatus::Open),
         };
-        self.change.send(amendment).await
+        self.change.send(session, amendment).await
     }
 }
 
@@ -103,8 +107,6 @@ struct Show {
     /// Read the past. By default the snapshot has everything confirmed so far.
     #[arg(long, value_name = "TIME")]
     at: Option<Moment>,
-    #[command(flatten)]
-    session: Session,
 }
 
 #[derive(Serialize)]
@@ -150,20 +152,20 @@ impl fmt::Display for AsOf {
 }
 
 impl Show {
-    async fn run(self) -> anyhow::Result<()> {
+    async fn run(self, session: &Session) -> anyhow::Result<()> {
         #[derive(Serialize)]
         struct Report {
             #[serde(flatten)]
             as_of: AsOf,
             wallets: Vec<WalletRow>,
         }
-        let (client, _) = self.session.connect(Role::Auditor)?;
-        let at = self.session.explain(read_at(self.at, &client).await)?;
+        let (client, _) = session.connect(Role::Auditor)?;
+        let at = session.explain(read_at(self.at, &client).await)?;
         let asked = numbers::all(&self.wallets);
-        let snapshot = self.session.explain(client.wallets(&asked, at).await)?;
+        let snapshot = session.explain(client.wallets(&asked, at).await)?;
         let wallets = asked.into_iter().zip(snapshot.wallets).map(WalletRow::new).collect();
         let report = Report { as_of: AsOf { ts: snapshot.timestamp }, wallets };
-        self.session.output.print(&report, |Report { as_of, wallets }| {
+        session.output.print(&report, |Report { as_of, wallets }| {
             let header = ["wallet", "currency", "balance", "held", "overdraft", "status"];
             format!("{}{as_of}", table(header, wallets.iter().map(WalletRow::cells)))
         })
@@ -178,8 +180,6 @@ struct Holds {
     /// Read the past. By default the snapshot has everything confirmed so far.
     #[arg(long, value_name = "TIME")]
     at: Option<Moment>,
-    #[command(flatten)]
-    session: Session,
 }
 
 #[derive(Serialize)]
@@ -205,11 +205,11 @@ impl fmt::Display for HoldRow {
 }
 
 impl Holds {
-    async fn run(self) -> anyhow::Result<()> {
-        let (client, _) = self.session.connect(Role::Auditor)?;
-        let at = self.session.explain(read_at(self.at, &client).await)?;
+    async fn run(self, session: &Session) -> anyhow::Result<()> {
+        let (client, _) = session.connect(Role::Auditor)?;
+        let at = session.explain(read_at(self.at, &client).await)?;
         let header = format!("{:30}  {:>14}  hold", "expires", "amount");
-        let mut listing = Listing::new(&self.session, "holds", header);
+        let mut listing = Listing::new(session, "holds", header);
         let each = |holds: Vec<OpenHold>| listing.add(holds.into_iter().map(HoldRow::from));
         let timestamp = client.holds(self.wallet, at, each).await;
         listing.finish(timestamp.map(|ts| AsOf { ts }))
