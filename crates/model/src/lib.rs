@@ -5,7 +5,9 @@ mod currency;
 mod few;
 mod fingerprint;
 pub mod limits;
+mod operation;
 pub mod packing;
+mod plan;
 mod prefetch;
 mod request;
 mod settings;
@@ -14,6 +16,8 @@ mod transfer;
 
 pub use currency::Currency;
 pub use few::Few;
+pub use operation::*;
+pub use plan::*;
 pub use fingerprint::Fingerprint;
 pub use prefetch::{prefetch, prefetch_all, prefetch_beyond, prefetch_end, prefetch_whole};
 pub use request::*;
