@@ -80,7 +80,7 @@ impl<D: Disk> Engine<D> {
         self.groups.iter().map(|group| crate::probe::ReplicaView::of(&group.replica))
     }
 
-    /// How many messages of the commit protocol it has handled. The simulator charges for each.
+    /// How many messages of the commit protocol it has handled, with each row of a batch as one. The simulator charges for each.
     #[cfg(feature = "sabotage")]
     pub fn messages(&self) -> u64 {
         self.lane.turn.counters.messages
@@ -506,9 +506,15 @@ impl<D: Disk> Engine<D> {
         let mut taken = std::mem::take(&mut self.taken);
         while !self.lane.peers.inbox.is_empty() {
             std::mem::swap(&mut taken, &mut self.lane.peers.inbox);
-            self.lane.turn.counters.messages += taken.len() as u64;
-            for batch in taken.chunks_mut(PREFETCH_BATCH) {
-                for step in 0..2 {
+            let mut rest = &mut taken[..];
+            while !rest.is_empty() {
+                let (mut count, mut rows) = (0, 0);
+                while count < rest.len() && rows < PREFETCH_BATCH {
+                    (count, rows) = (count + 1, rows + rest[count].1.rows());
+                }
+                self.lane.turn.counters.messages += rows as u64;
+                let batch = rest.split_off_mut(..count).expect("they were counted");
+                for step in 0..3 {
                     batch.iter().for_each(|(_, message)| self.prefetch(message, step));
                 }
                 batch.iter_mut().for_each(|(from, message)| self.deliver(*from, message));

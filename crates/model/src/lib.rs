@@ -16,9 +16,9 @@ mod transfer;
 
 pub use currency::Currency;
 pub use few::Few;
+pub use fingerprint::Fingerprint;
 pub use operation::*;
 pub use plan::*;
-pub use fingerprint::Fingerprint;
 pub use prefetch::{prefetch, prefetch_all, prefetch_beyond, prefetch_end, prefetch_whole};
 pub use request::*;
 pub use settings::*;

@@ -13,84 +13,22 @@
 //! A *trial* is an attempt that claims nothing anywhere, and only asks whether it could. It can be
 //! declined like any other, but never commits, since no participant prepares it.
 
-use meridian_links::Sent;
-use meridian_model::{Endpoint, Few, GroupId, Identity, Invalid, Outcome, Transfer, Verdict};
+use meridian_model::{Endpoint, GroupId, Identity, Outcome, Verdict};
 use meridian_protocol::ports::{Book, Decision, Serial};
-use meridian_protocol::terms::may_have_lost_entries;
 use meridian_protocol::timing;
-use meridian_protocol::wire::{Answer, AttemptId, LedgerMessage, Prepare, Trace, Vote, digest};
-use meridian_time::{Monotonic, Span, Timestamp};
+use meridian_protocol::wire::{Answer, Batch, LedgerMessage, Stamped, StampedHead, Vote};
+use meridian_time::Timestamp;
 
+use super::attempt::{Attempt, Ending, Participant, Participants, participants};
 use super::escrow::{Claimant, Ruling};
-use super::transfers::{Backing, Underway};
-use super::{Leader, Rare, Then};
-use crate::Context;
-use crate::ledger::{Posting, PrepareNumber, Record, Standing};
-
-pub struct Attempt {
-    prepare: PrepareNumber,
-    identity: Identity,
-    /// Our own Prepare's stamp, and the highest so far.
-    stamp: Timestamp,
-    timestamp: Timestamp,
-    opened_at: Monotonic,
-    inherited: bool,
-    begun: bool,
-    /// Sorted by group.
-    participants: Few<Participant>,
-    votes_missing: usize,
-    /// The participants that are yet to claim a debit. A careful attempt sends to no others meanwhile.
-    payers_missing: usize,
-    /// As in [`Claimant::depth`], of the debits so far.
-    depth: u32,
-    is_careful: bool,
-    is_trial: bool,
-    /// It is careful, has one payer elsewhere, and nobody has lately waited for its wallets here.
-    is_harmless: bool,
-    has_resent: bool,
-    ending: Option<Ending>,
-}
-
-struct Participant {
-    group: GroupId,
-    sent: Option<Sent>,
-    is_payer_missing: bool,
-    prepared: bool,
-}
-
-#[derive(Clone, Copy)]
-enum Ending {
-    Retry,
-    Lost,
-    /// A trial that every participant would have prepared.
-    Passed,
-    Declined(Outcome),
-    /// A participant declined it before the others had shown that it is valid.
-    Unvetted,
-    Invalid(Invalid),
-}
+use super::pending::{Backing, ToKey, Underway};
+use super::{Leader, Rare};
+use crate::ledger::{PrepareNumber, Record, Standing};
 
 impl<B: Book> Leader<'_, B> {
     pub(super) fn next_serial(&mut self) -> Serial {
         self.tenure.next_sequence += 1;
         Serial { term: self.tenure.term, sequence: self.tenure.next_sequence - 1 }
-    }
-
-    fn participants(&self, transfer: &Transfer) -> Few<Participant> {
-        let sharding = self.lane.turn.config.topology.sharding;
-        let mut participants = Few::<Participant>::default();
-        for leg in transfer.legs.iter() {
-            let (group, pays) = (sharding.group_of(leg.wallet), leg.change < 0);
-            match participants.binary_search_by_key(&group, |other| other.group) {
-                _ if group == self.group() => {}
-                Ok(at) => participants[at].is_payer_missing |= pays,
-                Err(at) => participants.insert(
-                    at,
-                    Participant { group, sent: None, is_payer_missing: pays, prepared: false },
-                ),
-            }
-        }
-        participants
     }
 
     /// Returns false if a participant has no known leader: an attempt that cannot finish would only
@@ -101,7 +39,7 @@ impl<B: Book> Leader<'_, B> {
         stamp: Timestamp,
         ruling: Ruling,
     ) -> bool {
-        let participants = self.participants(&underway.transfer);
+        let participants = participants(&underway.transfer, self.group(), self.ledger.sharding);
         if participants
             .iter()
             .any(|other| self.lane.peers.route(self.lane.turn, other.group).is_none())
@@ -111,52 +49,42 @@ impl<B: Book> Leader<'_, B> {
             self.begin_trial(underway, stamp, participants);
             return true;
         }
-        let (serial, identity) = (self.next_serial(), underway.transfer.identity);
+        let (serial, now) = (self.next_serial(), self.lane.turn.now);
         self.tenure.batch.begin(serial, stamp, &underway.postings, &underway.transfer);
-        let prepare = self.tenure.await_prepare(stamp, Then::Begun(serial));
-        let attempt = Attempt::new(prepare, identity, stamp, participants, self.lane.turn.now);
-        let mut attempt = self.tenure.spare_attempts.boxed(attempt);
-        let (age, is_funded) = (underway.bid().age, attempt.payers_missing == 0);
-        let mut claimant = Claimant { prepare, stamp, age, is_funded, depth: 0 };
+        let prepare = self.tenure.await_prepare(stamp);
+        let is_funded = !participants.iter().any(|it| it.is_payer_missing);
+        let mut claimant =
+            Claimant { prepare, stamp, age: underway.bid().age, is_funded, depth: 0 };
         underway.place = self.claim(&underway.postings, &mut claimant, ruling);
+        let attempt = Attempt::new(prepare, underway.key(), stamp, participants, now);
+        let attempt = self.tenure.attempts.insert(serial, attempt);
         attempt.depth = claimant.depth;
         // A credit whose debit then has to wait can be neither spent nor ruled out, and holds up
         // its wallet's own debits. But care costs two hops, so it is taken only after a loss.
-        attempt.is_careful =
-            !is_funded && (underway.has_lost() || self.lane.turn.now < self.tenure.careful_until);
+        attempt.is_careful = !is_funded && (underway.has_lost() || now < self.tenure.careful_until);
         attempt.is_harmless = attempt.is_careful
             && attempt.payers_missing == 1
             && !self.tenure.escrow.is_sought(&underway.postings);
         self.lane.turn.counters.careful_attempts += u64::from(attempt.is_careful);
         self.lane.turn.counters.harmless_attempts += u64::from(attempt.is_harmless);
-        attempt.send_prepares(
-            &mut self.lane,
-            underway,
-            self.ledger.own(serial),
-            self.tenure.watermark,
-        );
-        self.tenure.attempts.insert(serial, attempt);
+        let id = self.ledger.own(serial);
+        attempt.send_prepares(&mut self.lane, &mut self.tenure.prepares, underway, id);
         true
     }
 
     /// Every participant is asked as a payer would be, since a transfer that any one of them is
     /// bound to refuse costs its sender nothing.
     #[cold]
-    fn begin_trial(&mut self, underway: &Underway, stamp: Timestamp, mut asked: Few<Participant>) {
+    fn begin_trial(&mut self, underway: &Underway, stamp: Timestamp, mut asked: Participants) {
         self.lane.turn.counters.trials += 1;
         asked.iter_mut().for_each(|it| it.is_payer_missing = true);
-        let (serial, identity) = (self.next_serial(), underway.transfer.identity);
+        let serial = self.next_serial();
         self.tenure.batch.begin(serial, stamp, &[], &underway.transfer);
-        let prepare = self.tenure.await_prepare(stamp, Then::Begun(serial));
-        let mut attempt = Attempt::new(prepare, identity, stamp, asked, self.lane.turn.now);
+        let (id, prepare) = (self.ledger.own(serial), self.tenure.await_prepare(stamp));
+        let attempt = Attempt::new(prepare, underway.key(), stamp, asked, self.lane.turn.now);
+        let attempt = self.tenure.attempts.insert(serial, attempt);
         (attempt.is_trial, attempt.is_careful, attempt.is_harmless) = (true, true, true);
-        attempt.send_prepares(
-            &mut self.lane,
-            underway,
-            self.ledger.own(serial),
-            self.tenure.watermark,
-        );
-        self.tenure.attempts.insert(serial, Box::new(attempt));
+        attempt.send_prepares(&mut self.lane, &mut self.tenure.prepares, underway, id);
     }
 
     pub(super) fn inherit_attempt(&mut self, prepare: PrepareNumber) {
@@ -167,24 +95,23 @@ impl<B: Book> Leader<'_, B> {
         let (identity, stamp, postings) =
             (transfer.identity, prepared.stamp, prepared.body.claims(&self.ledger.book));
         self.tenure.note_draw(&transfer);
-        let mut attempt = Attempt::new(
-            prepare,
-            identity,
-            stamp,
-            self.participants(&transfer),
-            self.lane.turn.now,
+        let key = identity.to_key(&self.tenure.transfers);
+        assert!(
+            self.tenure.transfers.get(key).is_none(),
+            "P5: two attempts are open for {identity:?}"
         );
+        let participants = participants(&transfer, self.group(), self.ledger.sharding);
+        let mut attempt = Attempt::new(prepare, key, stamp, participants, self.lane.turn.now);
         // Any other attempt has the owner's own leg.
         (attempt.inherited, attempt.is_trial) = (true, postings.is_empty());
-        self.tenure.attempts.insert(serial, Box::new(attempt));
-        let other =
-            self.tenure.transfers.insert(identity, Underway::inherited(stamp, transfer, postings));
-        assert!(other.is_none(), "P5: two attempts are open for {identity:?}");
+        self.tenure.attempts.insert(serial, attempt);
+        self.tenure.transfers.insert(Box::new(Underway::new(key, None, stamp, transfer, postings)));
         self.begun(serial);
     }
 
+    #[inline]
     pub(super) fn begun(&mut self, serial: Serial) {
-        let attempt = self.tenure.attempts.get_mut(&serial).expect("nothing ends before its Begin");
+        let attempt = self.tenure.attempts.get_mut(serial).expect("nothing ends before its Begin");
         attempt.begun = true;
         if attempt.has_all_votes()
             || self.ledger.state.rides.standing(attempt.prepare) == Standing::Void
@@ -196,11 +123,11 @@ impl<B: Book> Leader<'_, B> {
     /// Ends the attempt if its result is known.
     #[inline]
     pub(super) fn conclude(&mut self, serial: Serial) {
-        let Some(attempt) = self.tenure.attempts.get_mut(&serial) else { return };
+        let Some(attempt) = self.tenure.attempts.get_mut(serial) else { return };
         match self.ledger.state.rides.standing(attempt.prepare) {
             Standing::Covered(earliest) if attempt.has_all_votes() => {
                 attempt.timestamp = attempt.timestamp.max(earliest);
-                let transfer = &self.tenure.transfers[&attempt.identity].transfer;
+                let transfer = &self.tenure.transfers[attempt.transfer].transfer;
                 match transfer.outcome_at(attempt.timestamp) {
                     Outcome { verdict: Verdict::Confirmed, .. } => self.commit(serial),
                     too_late => self.abort(serial, Ending::Declined(too_late)),
@@ -216,8 +143,20 @@ impl<B: Book> Leader<'_, B> {
         }
     }
 
+    pub(super) fn count_all(&mut self, Batch { head, rows }: &Batch<Stamped>) {
+        for row in rows {
+            self.count_at(head.serial(row), head.from, Vote::Prepared(row.at), row.position);
+        }
+    }
+
     pub(super) fn count(&mut self, serial: Serial, participant: GroupId, vote: Vote) {
-        let Some(attempt) = self.tenure.attempts.get_mut(&serial) else { return };
+        self.count_at(serial, participant, vote, 0);
+    }
+
+    /// Always inlined, so that a batch of votes pays nothing for the other kinds.
+    #[inline(always)]
+    fn count_at(&mut self, serial: Serial, participant: GroupId, vote: Vote, position: u64) {
+        let Some(attempt) = self.tenure.attempts.get_mut(serial) else { return };
         let Ok(at) = attempt.participants.binary_search_by_key(&participant, |p| p.group) else {
             return;
         };
@@ -228,19 +167,15 @@ impl<B: Book> Leader<'_, B> {
             && std::mem::take(&mut attempt.participants[at].is_payer_missing)
         {
             attempt.payers_missing -= 1;
-            let underway = self.tenure.transfers.get_mut(&attempt.identity).expect("it is open");
+            let underway = self.tenure.transfers.get_mut(attempt.transfer).expect("it is open");
             if let Vote::Claimed { since, depth, term } = vote {
                 self.lane.peers.routes.hear_term(participant, term);
                 attempt.depth = attempt.depth.max(depth);
                 underway.since = underway.since.min(since);
             }
             if attempt.is_careful && attempt.payers_missing == 0 {
-                attempt.send_prepares(
-                    &mut self.lane,
-                    underway,
-                    self.ledger.own(serial),
-                    self.tenure.watermark,
-                );
+                let id = self.ledger.own(serial);
+                attempt.send_prepares(&mut self.lane, &mut self.tenure.prepares, underway, id);
             }
         }
         match vote {
@@ -253,7 +188,8 @@ impl<B: Book> Leader<'_, B> {
                 self.abort(serial, Ending::Retry)
             }
             Vote::Prepared(stamp) | Vote::Upheld(stamp) => {
-                attempt.participants[at].prepared = true;
+                let voter = &mut attempt.participants[at];
+                (voter.prepared, voter.position) = (true, position);
                 attempt.votes_missing -= 1;
                 attempt.timestamp = attempt.timestamp.max(stamp);
                 if attempt.has_all_votes() {
@@ -288,7 +224,7 @@ impl<B: Book> Leader<'_, B> {
                 self.abort(serial, Ending::Lost);
             }
             Vote::Unbacked => {
-                let underway = self.tenure.transfers.get_mut(&attempt.identity);
+                let underway = self.tenure.transfers.get_mut(attempt.transfer);
                 underway.expect("it is open").backing = Backing::Wanted;
                 self.abort(serial, Ending::Lost);
             }
@@ -302,18 +238,18 @@ impl<B: Book> Leader<'_, B> {
     }
 
     fn commit(&mut self, serial: Serial) {
-        let attempt = self.tenure.attempts.remove(&serial).expect("it has just committed");
-        let (id, timestamp) = (self.ledger.own(serial), attempt.timestamp);
+        let attempt = self.tenure.attempts.take(serial).expect("it has just committed");
+        let timestamp = attempt.timestamp;
         self.lane.turn.counters.inherited_commits += u64::from(attempt.inherited);
         self.post(attempt.prepare, timestamp);
-        let underway = self.release(id, &attempt, Some(timestamp));
-        self.tenure.spare_attempts.give_back(attempt);
+        let underway = self.release(serial, &attempt, Some(timestamp));
+
         self.reply(underway, timestamp, Answer::Outcome(Outcome::confirmed(timestamp)));
     }
 
     fn abort(&mut self, serial: Serial, ending: Ending) {
-        let attempt = self.tenure.attempts.get_mut(&serial).expect("it is open");
-        let underway = &self.tenure.transfers[&attempt.identity];
+        let attempt = self.tenure.attempts.get_mut(serial).expect("it is open");
+        let underway = &self.tenure.transfers[attempt.transfer];
         // A verdict is as of the request's stamp, and one clock does not vouch for that.
         let ending = match ending {
             Ending::Declined(_) | Ending::Invalid(_) if underway.second_clock.is_some() => {
@@ -325,7 +261,7 @@ impl<B: Book> Leader<'_, B> {
             }
             ending => ending,
         };
-        attempt.ending = Some(ending);
+        attempt.ending = Some(Box::new(ending));
         let claims = attempt.claims(underway);
         self.lane.turn.counters.claims_forgone += u64::from(self.tenure.escrow.is_sought(claims));
         self.tenure.escrow.forgo(claims, attempt.stamp);
@@ -344,11 +280,10 @@ impl<B: Book> Leader<'_, B> {
     }
 
     pub(super) fn aborted(&mut self, serial: Serial) {
-        let attempt =
-            self.tenure.attempts.remove(&serial).expect("it stays until its Abort commits");
+        let attempt = self.tenure.attempts.take(serial).expect("it stays until its Abort commits");
         self.lane.turn.counters.inherited_aborts += u64::from(attempt.inherited);
-        let mut underway = self.release(self.ledger.own(serial), &attempt, None);
-        let (after, answer) = match attempt.ending {
+        let mut underway = self.release(serial, &attempt, None);
+        let (after, answer) = match attempt.ending.as_deref().copied() {
             Some(Ending::Declined(outcome)) => (outcome.timestamp, Answer::Outcome(outcome)),
             Some(Ending::Invalid(why)) => (attempt.stamp, Answer::Invalid(why)),
             Some(Ending::Lost) => return self.step_aside(underway),
@@ -363,13 +298,14 @@ impl<B: Book> Leader<'_, B> {
     }
 
     /// Frees the attempt's claims, here and at its participants. One that misses this will ask.
+    #[inline(always)]
     fn release(
         &mut self,
-        id: AttemptId,
+        serial: Serial,
         attempt: &Attempt,
         committed: Option<Timestamp>,
     ) -> Box<Underway> {
-        let underway = self.tenure.transfers.remove(&attempt.identity).expect("it has an attempt");
+        let underway = self.tenure.transfers.remove(attempt.transfer).expect("it has an attempt");
         self.tenure.escrow.release(
             attempt.claims(&underway),
             attempt.stamp,
@@ -378,7 +314,7 @@ impl<B: Book> Leader<'_, B> {
         );
         underway.postings.iter().for_each(|posting| self.tenure.reads.stir_wallet(posting.slot));
         self.tenure.reads_stirred = true;
-        for &Participant { group, .. } in attempt.participants.iter() {
+        for &Participant { group, position, .. } in &attempt.participants {
             // A leader that we cannot hear may have the Prepare, and its readers wait for this.
             if let Some(leader) = self
                 .lane
@@ -386,11 +322,27 @@ impl<B: Book> Leader<'_, B> {
                 .route(self.lane.turn, group)
                 .or_else(|| self.lane.peers.routes.silent(group))
             {
-                let resolution = self.resolution(id, committed);
-                self.lane.peers.tell(leader, group, resolution);
+                self.tell_result((leader, group, position), serial, committed);
             }
         }
         underway
+    }
+
+    #[inline(always)]
+    fn tell_result(
+        &mut self,
+        (to, participant, position): (Endpoint, GroupId, PrepareNumber),
+        serial: Serial,
+        committed: Option<Timestamp>,
+    ) {
+        if let Some(at) = committed {
+            let head = StampedHead { from: self.group(), term: serial.term };
+            let rows = self.tenure.commits.rows(self.lane.peers, to, participant, head);
+            rows.push(Stamped { sequence: serial.sequence, position, at });
+        } else {
+            let (attempt, lost_until) = (self.ledger.own(serial), self.lost_until());
+            self.lane.peers.tell(to, participant, LedgerMessage::Abort { attempt, lost_until });
+        }
     }
 
     pub(super) fn inquired(
@@ -406,7 +358,7 @@ impl<B: Book> Leader<'_, B> {
             return self.tell_not_leading(from, None);
         }
         self.lane.peers.take_for_leader(self.lane.turn, participant, from);
-        if self.tenure.attempts.contains_key(&serial) {
+        if self.tenure.attempts.get(serial).is_some() {
             return;
         }
         let Ok(decision) = self.ledger.book.decision(identity) else {
@@ -419,14 +371,13 @@ impl<B: Book> Leader<'_, B> {
             .map(|decision| decision.outcome.timestamp);
         self.lane.turn.counters.inquiry_commits += u64::from(committed.is_some());
         self.lane.turn.counters.inquiry_aborts += u64::from(committed.is_none());
-        let resolution = self.resolution(self.ledger.own(serial), committed);
-        self.lane.peers.tell(from, participant, resolution);
+        self.tell_result((from, participant, 0), serial, committed);
     }
 
     pub(super) fn sweep_attempts(&mut self) {
         let mut timed_out = vec![];
         let open = self.tenure.attempts.iter_mut().filter(|(_, attempt)| attempt.ending.is_none());
-        for (&serial, attempt) in open {
+        for (serial, attempt) in open {
             let id = self.ledger.own(serial);
             let mut stranded =
                 self.ledger.state.rides.standing(attempt.prepare) == Standing::Waiting;
@@ -442,11 +393,17 @@ impl<B: Book> Leader<'_, B> {
                 ) {
                     stranded |= self.lane.peers.routes.leader(group).is_none();
                 } else if attempt.inherited {
-                    let transfer = &self.tenure.transfers[&attempt.identity].transfer;
+                    let transfer = &self.tenure.transfers[attempt.transfer].transfer;
                     attempt.send_fence(&mut self.lane, transfer, id, self.tenure.term, at);
                 } else {
-                    let underway = &self.tenure.transfers[&attempt.identity];
-                    attempt.send_prepare(&mut self.lane, underway, id, self.tenure.watermark, at);
+                    let underway = &self.tenure.transfers[attempt.transfer];
+                    attempt.send_prepare(
+                        &mut self.lane,
+                        &mut self.tenure.prepares,
+                        underway,
+                        id,
+                        at,
+                    );
                 }
             }
             let patience = if stranded { timing::ATTEMPT_STRANDED } else { timing::ATTEMPT };
@@ -463,136 +420,5 @@ impl<B: Book> Leader<'_, B> {
             self.lane.turn.counters.attempts_timed_out += 1;
             self.abort(serial, Ending::Retry);
         }
-    }
-}
-
-impl Attempt {
-    /// Its Prepare and its transfer, if the next vote is the last.
-    #[inline]
-    pub fn about_to_end(&self) -> Option<(PrepareNumber, Identity)> {
-        (self.votes_missing == 1).then_some((self.prepare, self.identity))
-    }
-
-    #[inline(always)]
-    fn new(
-        prepare: PrepareNumber,
-        identity: Identity,
-        stamp: Timestamp,
-        participants: Few<Participant>,
-        now: Monotonic,
-    ) -> Self {
-        Self {
-            prepare,
-            identity,
-            stamp,
-            timestamp: stamp,
-            opened_at: now,
-            inherited: false,
-            begun: false,
-            votes_missing: participants.len(),
-            payers_missing: participants.iter().filter(|it| it.is_payer_missing).count(),
-            depth: 0,
-            is_careful: false,
-            is_trial: false,
-            is_harmless: false,
-            has_resent: false,
-            participants,
-            ending: None,
-        }
-    }
-
-    #[inline]
-    fn claims<'a>(&self, underway: &'a Underway) -> &'a [Posting] {
-        if self.is_trial { &[] } else { &underway.postings }
-    }
-
-    /// Of the slowest leader whose vote it lacks, or our own.
-    fn delay(&self, lane: &Context) -> Span {
-        let own = lane.peers.delay_at(lane.turn, lane.turn.config.me);
-        let missing = self.participants.iter().filter(|it| !it.prepared);
-        let leaders = missing.filter_map(|it| lane.peers.routes.leader(it.group));
-        leaders.map(|it| lane.peers.delay_at(lane.turn, it)).fold(own, Span::max)
-    }
-
-    fn has_all_votes(&self) -> bool {
-        self.begun && self.votes_missing == 0 && self.ending.is_none()
-    }
-
-    /// Whether it is this participant's turn to vote.
-    #[inline]
-    fn awaits(&self, at: usize) -> bool {
-        let Participant { is_payer_missing, prepared, .. } = self.participants[at];
-        !prepared && (!self.is_careful || is_payer_missing || self.payers_missing == 0)
-    }
-
-    #[inline]
-    fn send_prepares(
-        &mut self,
-        lane: &mut Context,
-        underway: &Underway,
-        id: AttemptId,
-        watermark: Serial,
-    ) {
-        for at in 0..self.participants.len() {
-            if self.awaits(at) && self.participants[at].sent.is_none() {
-                self.send_prepare(lane, underway, id, watermark, at);
-            }
-        }
-    }
-
-    fn send_fence(
-        &mut self,
-        lane: &mut Context,
-        transfer: &Transfer,
-        id: AttemptId,
-        term: u64,
-        at: usize,
-    ) {
-        let (sharding, to) = (lane.turn.config.topology.sharding, &mut self.participants[at]);
-        let legs = || transfer.legs.iter().filter(|leg| sharding.group_of(leg.wallet) == to.group);
-        let leg = *legs().next().expect("a leg made it a participant");
-        let digest = digest(self.identity, legs().copied());
-        let may_have_ended = may_have_lost_entries(id.serial.term, term);
-        let trace =
-            Trace { identity: self.identity, leg, stamp: self.stamp, may_have_ended, digest };
-        to.sent =
-            lane.peers.ask_leader(lane.turn, to.group, LedgerMessage::Fence { attempt: id, trace });
-    }
-
-    fn send_prepare(
-        &mut self,
-        lane: &mut Context,
-        underway: &Underway,
-        id: AttemptId,
-        watermark: Serial,
-        at: usize,
-    ) {
-        let (sharding, to) = (lane.turn.config.topology.sharding, &mut self.participants[at]);
-        let legs =
-            underway.transfer.legs.iter().filter(|leg| sharding.group_of(leg.wallet) == to.group);
-        // A claim can be lost with its leader. Were the debit then claimed again, after its
-        // credits had been drawn on, it could ride on their riders, and all would wait for each other.
-        self.has_resent |= to.sent.is_some();
-        let is_in_order = !(self.is_careful && self.has_resent);
-        let prepare = Prepare {
-            attempt: id,
-            watermark,
-            identity: underway.transfer.identity,
-            stamp: underway.stamp,
-            since: underway.since,
-            currency: underway.currency.expect("the owner's own leg has set it"),
-            is_funded: is_in_order && self.payers_missing == usize::from(to.is_payer_missing),
-            is_careful: self.is_careful && to.is_payer_missing,
-            may_ride: is_in_order && underway.may_ride(),
-            term: if self.is_careful { lane.peers.routes.term(to.group) } else { 0 },
-            is_harmless: self.is_harmless,
-            is_backed: underway.backing == Backing::Shown,
-            is_trial: self.is_trial,
-            depth: self.depth,
-            needs_clock: underway.second_clock == Some(to.group),
-            legs: legs.copied().collect(),
-            plan: underway.transfer.plan_for(to.group, sharding),
-        };
-        to.sent = lane.peers.ask_leader(lane.turn, to.group, LedgerMessage::Prepare(prepare));
     }
 }

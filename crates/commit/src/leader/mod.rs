@@ -7,6 +7,7 @@
 //! lease. Each new stamp is above it, which is what makes a read repeatable.
 
 mod agreement;
+mod attempt;
 mod coordinator;
 mod escrow;
 mod hashing;
@@ -14,12 +15,15 @@ mod legs;
 mod listing;
 mod lost_votes;
 mod opening;
+mod outbox;
 mod participant;
+mod pending;
 mod planning;
 mod prefetch;
 mod reads;
 mod recall;
 mod reconcile;
+mod remote_attempts;
 mod strong;
 mod tables;
 mod transfers;
@@ -32,37 +36,34 @@ use meridian_protocol::Caller;
 use meridian_protocol::ports::{Book, Safeguard, Serial, Slot};
 use meridian_protocol::sizes::{ENTRY_BYTES_FULL, UNFINISHED_BYTES_MAX};
 use meridian_protocol::terms::{may_have_gone_back, may_have_lost_entries};
-use meridian_protocol::wire::{self, Answer, AttemptId, LedgerMessage, Query, Vote};
+use meridian_protocol::wire::{self, Answer, AttemptId, LedgerMessage, Query, Stamped, Vote};
 use meridian_time::{Monotonic, Span, Timestamp};
-use rustc_hash::FxHashMap;
 
 use crate::Context;
 use crate::ledger::{Draft, Ledger, Posting, PrepareNumber, Prepared, Record};
 use agreement::{AgreementStep, Comparisons};
-use coordinator::Attempt;
+use attempt::{Attempts, Prepares};
 use escrow::{Age, Bid, Claimant, Escrow, Horizon, Place, Ruling, Seniority, Waiter};
 use hashing::{IdentityMap, identity_map};
 use legs::Unfit;
 pub use listing::LISTING_PER_TICK;
 use listing::Listings;
 use opening::Openings;
-use participant::{Aging, Guest};
+use outbox::Outbox;
+pub use outbox::vote_for_leader;
+use pending::{Transfers, Underway};
 use reads::{BlockedReads, Served};
 use recall::Search;
 use reconcile::Lists;
+use remote_attempts::{Guest, RemoteAttempts};
 use strong::{Overshoots, Unconfirmed};
-use tables::{Spares, shrink_after_burst};
-use transfers::Underway;
+use tables::Spares;
 use vetting::Vetting;
 
-/// What to do once a record is committed.
-enum Then {
-    Begun(Serial),
-    Prepared(AttemptId),
-    /// Boxed, so that the common two take little room.
-    Rarely(Box<Rare>),
-}
+/// So many Prepares of an entry are followed up together, and their cache misses overlap.
+const PREPARES_AT_ONCE: u64 = 32;
 
+/// What to do once a record other than a Prepare is committed.
 enum Rare {
     Aborted(Serial),
     Declined(Identity),
@@ -79,11 +80,10 @@ enum Rare {
     Agreement(Box<AgreementStep>),
 }
 
-impl Then {
+impl Rare {
     /// Who waits for it, if no table of the tenure says so.
     fn waiter(&self) -> Option<Endpoint> {
-        let Self::Rarely(rare) = self else { return None };
-        match **rare {
+        match *self {
             Rare::Answer(caller, ..) => Some(caller.front),
             Rare::Vote(to, ..) | Rare::Denied(to, ..) => Some(to),
             _ => None,
@@ -104,31 +104,34 @@ pub struct Tenure {
     lease_asked: Timestamp,
     next_sequence: u64,
     next_prepare: PrepareNumber,
+    /// The first Prepare that is yet to be committed and followed up.
+    next_applied: PrepareNumber,
     /// The Prepares below this are from earlier tenures.
     inherited_below: PrepareNumber,
-    watermark: Serial,
+    /// What this turn has for other groups.
+    prepares: Prepares,
+    votes: Outbox<Stamped>,
+    commits: Outbox<Stamped>,
     /// Whether the group has less than its share of what the lane has yet to save. If so, turning
     /// its guests away would not relieve the lane.
     pub is_saved_enough: bool,
     escrow: Escrow,
     seniority: Seniority,
-    transfers: IdentityMap<Box<Underway>>,
+    transfers: Transfers,
     /// For an original, the last draw on it that was planned. That may have ended since.
     draws: IdentityMap<Identity>,
     /// Transfers that will be declined in a moment, and the debit that each cannot pay.
     hopes: Vec<(Identity, Posting)>,
     vettings: BTreeMap<u64, Vetting>,
-    attempts: FxHashMap<Serial, Box<Attempt>>,
+    attempts: Attempts,
     /// Until then, attempts send their credits only once other groups have claimed their debits.
     careful_until: Monotonic,
-    guests: FxHashMap<AttemptId, Guest>,
-    aging: Aging,
+    guests: RemoteAttempts,
     searches: VecDeque<Search>,
     comparisons: Comparisons,
     lists: Lists,
     listings: Listings,
     spare_transfers: Spares<Underway>,
-    spare_attempts: Spares<Attempt>,
     /// The careful guests that were parked, when each is next held to wait-die, and how many times
     /// it will be let off.
     patient: VecDeque<(Monotonic, AttemptId, u8)>,
@@ -157,7 +160,7 @@ pub struct Tenure {
     /// When each batch that is yet to be applied was proposed, its bytes, and `closing` then.
     unapplied: VecDeque<(Monotonic, usize, Timestamp)>,
     unapplied_bytes: usize,
-    then: VecDeque<(u64, Then)>,
+    then: VecDeque<(u64, Rare)>,
 }
 
 /// A tenure, with the ledger and the lane that it acts on.
@@ -172,6 +175,8 @@ impl Tenure {
         let state = &ledger.state;
         let leased =
             if lane.turn.keeps(Safeguard::Lease) { state.lease_end } else { Timestamp::ZERO };
+        let next_sequence =
+            if state.next_serial.term == term { state.next_serial.sequence } else { 0 };
         let mut tenure = Box::new(Self {
             term,
             term_heard_of: term,
@@ -180,31 +185,31 @@ impl Tenure {
             closing: state.closed,
             lease_end: Timestamp::ZERO,
             lease_asked: Timestamp::ZERO,
-            next_sequence: if state.next_serial.term == term {
-                state.next_serial.sequence
-            } else {
-                0
-            },
+            next_sequence,
+            next_applied: state.prepared.next_number(),
             next_prepare: state.prepared.next_number(),
             inherited_below: state.prepared.next_number(),
-            watermark: ledger.watermark(),
+            prepares: Prepares {
+                outbox: Outbox::new(LedgerMessage::Prepares),
+                watermark: ledger.watermark(),
+            },
+            votes: Outbox::new(LedgerMessage::Votes),
+            commits: Outbox::new(LedgerMessage::Commits),
             is_saved_enough: true,
             escrow: Escrow::new(lane.turn.profile.starving, lane.turn.config.seed),
             seniority: Seniority::new(lane.turn.config.seed),
-            transfers: identity_map(lane.turn.config.seed),
+            transfers: Transfers::new(lane.turn.config.seed),
             draws: identity_map(lane.turn.config.seed),
             hopes: vec![],
             vettings: BTreeMap::new(),
-            attempts: FxHashMap::default(),
+            attempts: Attempts::new(Serial { term, sequence: next_sequence }),
             careful_until: Monotonic::ZERO,
-            guests: FxHashMap::default(),
-            aging: Aging::new(lane.turn.now, state.prepared.next_number()),
+            guests: RemoteAttempts::new(lane.turn.now, state.prepared.next_number()),
             searches: VecDeque::new(),
             comparisons: Comparisons::default(),
             lists: Lists::default(),
             listings: Listings::new(),
             spare_transfers: Spares::default(),
-            spare_attempts: Spares::default(),
             patient: VecDeque::new(),
             resting: BTreeSet::new(),
             expire_at: lane.turn.now + meridian_protocol::timing::EXPIRY,
@@ -237,7 +242,7 @@ impl Tenure {
     /// Whether a sweep could find anything to do.
     pub fn is_busy(&self) -> bool {
         self.attempts.len() + self.guests.len() + self.reads.len() + self.batch.len() > 0
-            || !self.transfers.is_empty()
+            || self.transfers.len() > 0
             || !self.searches.is_empty()
             || self.escrow.has_alarms()
     }
@@ -288,11 +293,7 @@ impl Tenure {
 
     fn log_then(&mut self, record: &Record, then: Rare) {
         self.log(record);
-        self.await_batch(Then::Rarely(Box::new(then)));
-    }
 
-    #[inline]
-    fn await_batch(&mut self, then: Then) {
         self.batch_awaited = true;
         self.then.push_back((self.batches_proposed + self.batch.entries_ahead() + 1, then));
     }
@@ -305,9 +306,9 @@ impl Tenure {
 
     /// For a Begin or a Prepare just put in the batch. Returns the number the ledger will give it.
     #[inline]
-    fn await_prepare(&mut self, stamp: Timestamp, then: Then) -> PrepareNumber {
+    fn await_prepare(&mut self, stamp: Timestamp) -> PrepareNumber {
         self.close_at(stamp);
-        self.await_batch(then);
+        self.batch_awaited = true;
         self.next_prepare += 1;
         self.next_prepare - 1
     }
@@ -341,7 +342,7 @@ impl<B: Book> Leader<'_, B> {
             if attempt.owner == self.group() {
                 self.inherit_attempt(prepare);
             } else {
-                self.tenure.guests.insert(attempt, Guest::inherited(prepare));
+                self.tenure.guests.insert(prepare, Guest::inherited(attempt));
             }
         }
         self.sweep(true);
@@ -362,20 +363,20 @@ impl<B: Book> Leader<'_, B> {
                     read => self.read(caller, stamp, read),
                 }
             }
-            LedgerMessage::Prepare(ref prepare) => self.prepare(from, prepare),
+            LedgerMessage::Prepares(ref batch) => self.prepare_all(from, batch),
+            // They may be for other transfers, if that term's leader was restored from a snapshot.
+            LedgerMessage::Votes(ref batch) if batch.head.term != self.tenure.term => {}
+            LedgerMessage::Votes(ref batch) => self.count_all(batch),
+            LedgerMessage::Commits(ref batch) => self.commit_all(batch),
+            LedgerMessage::Abort { attempt, lost_until } => self.abort_remote(attempt, lost_until),
             LedgerMessage::Vet(ref vet) => self.vet(from, vet),
             LedgerMessage::Vetted { id, participant, finding } => {
                 self.vetted(id, participant, finding)
             }
             LedgerMessage::Fence { attempt, trace } => self.fence(from, attempt, trace),
-            LedgerMessage::Resolve { attempt, committed } => self.resolve(attempt, committed),
-            LedgerMessage::AbortedAfterLoss { attempt, until } => {
-                self.abort_guest_after_loss(attempt, until)
-            }
             LedgerMessage::Vote { vote: Vote::Outdated(term), .. } => self.hear_of_term(term),
-            // It may be for another transfer, if that term's leader was restored from a snapshot.
-            LedgerMessage::Vote { serial, vote: Vote::Prepared(_), .. }
-                if serial.term != self.tenure.term => {}
+            // Those come only in batches.
+            LedgerMessage::Vote { vote: Vote::Prepared(_), .. } => {}
             // It answers a Fence from before the write-off. We ask again, for the wallet's history.
             LedgerMessage::Vote { serial, vote: Vote::Upheld(_), .. }
                 if may_have_lost_entries(serial.term, self.tenure.term) => {}
@@ -410,16 +411,28 @@ impl<B: Book> Leader<'_, B> {
         self.tenure.unapplied_bytes -= self.tenure.unapplied.pop_front().map_or(0, |it| it.1);
         self.tenure.reads_stirred = true;
         let applied = self.tenure.batches_applied;
-        let due = self.tenure.then.partition_point(|(batch, _)| *batch <= applied);
-        self.tenure.prefetch_then(self.ledger, due);
+        self.follow_up_prepares();
         while let Some((_, then)) = self.tenure.then.pop_front_if(|(batch, _)| *batch <= applied) {
-            match then {
-                Then::Begun(serial) => self.begun(serial),
-                Then::Prepared(attempt) => self.prepared(attempt),
-                Then::Rarely(rare) => self.follow_up(*rare),
-            }
+            self.follow_up(then);
         }
         self.answer_confirmed();
+    }
+
+    fn follow_up_prepares(&mut self) {
+        let end = self.ledger.state.prepared.next_number();
+        while self.tenure.next_applied < end {
+            let first = self.tenure.next_applied;
+            self.tenure.next_applied = end.min(first + PREPARES_AT_ONCE);
+            self.tenure.prefetch_applied(self.ledger, first..self.tenure.next_applied);
+            for prepare in first..self.tenure.next_applied {
+                match self.ledger.state.prepared.get(prepare) {
+                    Some(it) if it.attempt.owner == self.group() => self.begun(it.attempt.serial),
+                    Some(it) => self.prepared(prepare, it.stamp),
+                    // The same entry has aborted it.
+                    None => {}
+                }
+            }
+        }
     }
 
     fn follow_up(&mut self, then: Rare) {
@@ -440,7 +453,8 @@ impl<B: Book> Leader<'_, B> {
         }
     }
 
-    /// Gives another chance to whatever waited for this turn's events.
+    /// Gives another chance to whatever waited for this turn's events, and sends the batches that the turn has filled.
+    /// It is due after every other call.
     pub fn wake(&mut self) {
         if self.tenure.escrow.has_alarms() {
             let horizon = self.horizon();
@@ -458,6 +472,16 @@ impl<B: Book> Leader<'_, B> {
         if std::mem::take(&mut self.tenure.reads_stirred) {
             self.retry_reads();
         }
+        self.send_batches();
+        self.tenure.attempts.tidy();
+        self.tenure.guests.tidy();
+    }
+
+    /// Commits go first, since a Prepare may spend what they pay.
+    fn send_batches(&mut self) {
+        self.tenure.commits.flush(self.lane.peers);
+        self.tenure.votes.flush(self.lane.peers);
+        self.tenure.prepares.outbox.flush(self.lane.peers);
     }
 
     fn serve_queue(&mut self, slot: Slot) {
@@ -498,7 +522,7 @@ impl<B: Book> Leader<'_, B> {
     /// Logs what was left to ride. If `thorough`, it also looks over all that is under way, to send
     /// again what seems lost and give up on what is too old.
     pub fn sweep(&mut self, thorough: bool) {
-        self.tenure.watermark = self.ledger.watermark();
+        self.tenure.prepares.watermark = self.ledger.watermark();
         self.tenure.overshoots.forget(self.ledger.safe_time());
         self.end_patience();
         self.end_rests();
@@ -512,13 +536,14 @@ impl<B: Book> Leader<'_, B> {
             self.tenure.reads.stir_all();
             self.tenure.reads_stirred = true;
             let needed = std::mem::take(&mut self.tenure.most_under_way);
-            shrink_after_burst(&mut self.tenure.transfers, needed);
-            shrink_after_burst(&mut self.tenure.attempts, needed);
-            shrink_after_burst(&mut self.tenure.guests, needed);
+            self.tenure.transfers.shrink(needed);
+            self.tenure.attempts.shrink(needed);
+            self.tenure.guests.shrink(needed);
+            self.tenure.prepares.outbox.shrink(needed);
+            self.tenure.commits.shrink(needed);
             self.tenure.escrow.shrink(needed);
             self.tenure.unconfirmed.shrink();
             self.tenure.spare_transfers.shrink(needed);
-            self.tenure.spare_attempts.shrink(needed);
         }
         // In a busy group the next entry is about to come anyway.
         let tenure = &mut self.tenure;
@@ -529,11 +554,12 @@ impl<B: Book> Leader<'_, B> {
     /// Ends the tenure, and tells everyone who waits on it to look for the next. Returns its last
     /// records, which cut the lease back so that a chosen successor need not wait it out.
     pub fn resign(mut self, heir: Option<NodeId>) -> Draft {
+        self.send_batches();
         self.tenure.log(&Record::CutLease { end: self.tenure.floor });
         let mut fronts: Vec<Endpoint> = self.tenure.reads.fronts().collect();
         fronts.extend(self.tenure.unconfirmed.fronts());
-        fronts.extend(self.tenure.transfers.values().flat_map(|underway| underway.fronts()));
-        fronts.extend(self.tenure.guests.values().filter_map(Guest::coordinator));
+        fronts.extend(self.tenure.transfers.fronts());
+        fronts.extend(self.tenure.guests.coordinators());
         fronts.extend(self.tenure.then.iter().filter_map(|(_, then)| then.waiter()));
         fronts.sort_unstable();
         fronts.dedup();
@@ -602,7 +628,7 @@ impl<B: Book> Leader<'_, B> {
     fn ride_ended(&mut self, rider: PrepareNumber) {
         match self.ledger.state.prepared.get(rider).map(|prepared| prepared.attempt) {
             Some(attempt) if attempt.owner == self.group() => self.conclude(attempt.serial),
-            Some(attempt) => self.give_vote(attempt),
+            Some(_) => self.give_vote(rider),
             None => {}
         }
     }
@@ -624,7 +650,8 @@ impl<B: Book> Leader<'_, B> {
 
     fn is_beyond(&mut self, times_the_limit: u64, unsaved_bytes: u64) -> bool {
         let (tenure, limits) = (&self.tenure, self.lane.turn.config.limits);
-        let underway = tenure.transfers.len() + tenure.guests.len() + tenure.then.len();
+        let uncommitted = (tenure.next_prepare - tenure.next_applied) as usize + tenure.then.len();
+        let underway = tenure.transfers.len() + tenure.guests.len() + uncommitted;
         let full = unsaved_bytes > times_the_limit * 3 * limits.unsaved_bytes
             || underway as u64 >= times_the_limit * 2 * limits.requests as u64;
         self.lane.turn.counters.congested += u64::from(full);

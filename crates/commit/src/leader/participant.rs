@@ -4,17 +4,20 @@
 //! owner's group tells it the result, and it asks if that takes long. A guest that rides gets
 //! its vote only once the credits that it spends are committed.
 
-use meridian_links::Sent;
-use meridian_model::{Endpoint, Few, Invalid, Leg, Reason};
+use meridian_model::{Endpoint, Invalid, Leg, Reason};
 use meridian_protocol::ports::Book;
 use meridian_protocol::terms::may_have_gone_back;
 use meridian_protocol::timing;
-use meridian_protocol::wire::{AttemptId, LedgerMessage, Prepare, Trace, Vote, digest};
-use meridian_time::{Monotonic, Span, Timestamp};
+use meridian_protocol::wire::{
+    AttemptId, Batch, LedgerMessage, Prepare, PrepareHead, Stamped, StampedHead, Trace, Vote,
+    digest,
+};
+use meridian_time::{Span, Timestamp};
 
-use super::escrow::{Age, Bid, Claimant, Place, Ruling, Waiter};
-use super::{Leader, Rare, Tenure, Then, Unfit};
-use crate::ledger::{Memory, Posting, PrepareNumber, Prepared, Record, Standing};
+use super::escrow::{Age, Bid, Claimant, Ruling, Waiter};
+use super::remote_attempts::{Guest, ParkedPrepare, Unprepared};
+use super::{Leader, Rare, Tenure, Unfit};
+use crate::ledger::{Memory, Posting, PrepareNumber, Record, Standing};
 
 /// An owner that says nothing is waiting for a third group, which more asking does not hurry.
 const INQUIRY_DOUBLINGS: u8 = 2;
@@ -24,54 +27,6 @@ const POSTED_LATE: &str =
     "posted a committed transfer late, as it was prepared twice: run `meridian audit --transfers`";
 const LEFT_OUT: &str =
     "left out a committed transfer that spends a lost one: run `meridian audit --transfers`";
-
-pub struct Guest {
-    /// Who waits for our vote.
-    coordinator: Option<Endpoint>,
-    /// The [`Trace::digest`] of a successor that has asked.
-    asked_about: Option<u64>,
-    stage: Stage,
-    pub place: Place,
-}
-
-enum Stage {
-    Parked(Box<(Prepare, Few<Posting>)>),
-    Fencing,
-    /// The result may come first: an abort, or a commit on the vote of one of our followers.
-    Proposed {
-        prepare: PrepareNumber,
-        result: Option<Option<Timestamp>>,
-    },
-    Prepared {
-        prepare: PrepareNumber,
-        asked: Option<Sent>,
-        inquiries: u8,
-        /// An earlier leader may have voted for a rider whose credits we have yet to hear of.
-        committed: Option<Timestamp>,
-    },
-}
-
-impl Guest {
-    fn new(coordinator: Option<Endpoint>, stage: Stage) -> Self {
-        Self { coordinator, asked_about: None, stage, place: Place::default() }
-    }
-
-    pub fn inherited(prepare: PrepareNumber) -> Self {
-        Self::new(None, Stage::Prepared { prepare, asked: None, inquiries: 0, committed: None })
-    }
-
-    #[inline]
-    pub fn prepare(&self) -> Option<PrepareNumber> {
-        match self.stage {
-            Stage::Proposed { prepare, .. } | Stage::Prepared { prepare, .. } => Some(prepare),
-            Stage::Parked(_) | Stage::Fencing => None,
-        }
-    }
-
-    pub fn coordinator(&self) -> Option<Endpoint> {
-        self.coordinator
-    }
-}
 
 fn bid<'a>(prepare: &Prepare, postings: &'a [Posting]) -> Bid<'a> {
     let age = Age::new(prepare.since, prepare.identity);
@@ -100,18 +55,27 @@ impl<B: Book> Leader<'_, B> {
         digest(body.identity(), body.postings().iter().map(leg)) == asked_about
     }
 
-    /// The vote for a Prepare that is committed.
-    fn prepared_vote(&self, attempt: AttemptId, stamp: Timestamp, asked: Option<u64>) -> Vote {
-        let Some(asked) = asked else { return Vote::Prepared(stamp) };
+    /// Votes for a Prepare that is committed, and `open` if it has no result yet. A successor has `asked` about a digest.
+    #[inline(always)]
+    fn vote_for(
+        &mut self,
+        to: Endpoint,
+        AttemptId { owner, serial }: AttemptId,
+        (open, stamp): (Option<PrepareNumber>, Timestamp),
+        asked: Option<u64>,
+    ) {
+        let Some(asked) = asked else {
+            let head = StampedHead { from: self.group(), term: serial.term };
+            let row = Stamped { sequence: serial.sequence, position: open.unwrap_or(0), at: stamp };
+            return self.tenure.votes.rows(self.lane.peers, to, owner, head).push(row);
+        };
         // One that is no longer open was ended by the owner's log, so its Begin is the one in that log.
-        match self.tenure.guests.get(&attempt).map(|guest| &guest.stage) {
-            Some(&Stage::Prepared { prepare, .. } | &Stage::Proposed { prepare, .. })
-                if !self.is_meant(prepare, asked) =>
-            {
-                Vote::Fenced
-            }
-            _ => Vote::Upheld(stamp),
-        }
+        let is_upheld = open.is_none_or(|prepare| self.is_meant(prepare, asked));
+        self.vote(
+            to,
+            AttemptId { owner, serial },
+            if is_upheld { Vote::Upheld(stamp) } else { Vote::Fenced },
+        );
     }
 
     /// Repeats the durable vote if there is one. Returns whether the attempt is new to the log.
@@ -126,22 +90,44 @@ impl<B: Book> Leader<'_, B> {
                 }
             }
             Memory::Riding => {
-                self.tenure.guests.entry(attempt).and_modify(|it| it.coordinator = Some(from));
+                if let Some(prepare) = self.tenure.guests.find(attempt) {
+                    self.tenure.guests.at(prepare).coordinator = Some(from);
+                }
             }
             Memory::Fenced => self.vote(from, attempt, Vote::Fenced),
             Memory::Prepared(stamp) => {
                 self.lane.turn.counters.repeated_prepares += 1;
-                self.vote(from, attempt, self.prepared_vote(attempt, stamp, asked));
+                let open = self.tenure.guests.find(attempt);
+                self.vote_for(from, attempt, (open, stamp), asked);
             }
         }
         false
     }
 
-    pub(super) fn prepare(&mut self, from: Endpoint, prepare: &Prepare) {
-        let attempt = prepare.attempt;
-        if !self.is_unseen(from, attempt, None) || self.tenure.guests.contains_key(&attempt) {
-            return;
+    pub(super) fn prepare_all(&mut self, from: Endpoint, Batch { head, rows }: &Batch<Prepare>) {
+        let Some(highest) = rows.iter().max_by_key(|row| row.sequence) else { return };
+        let unlogged = self.tenure.guests.raise_newest(head.attempt(highest));
+        // Nearly every row is above all its owner's earlier ones, and so cannot be a copy.
+        let mut newest = unlogged.max(self.ledger.state.visitors.newest(head.owner));
+        for row in rows {
+            let attempt = head.attempt(row);
+            if attempt.serial > newest || self.is_new(from, attempt) {
+                newest = newest.max(attempt.serial);
+                self.prepare(from, head, row);
+            }
         }
+    }
+
+    #[inline(never)]
+    fn is_new(&mut self, from: Endpoint, attempt: AttemptId) -> bool {
+        self.is_unseen(from, attempt, None)
+            && self.tenure.guests.find(attempt).is_none()
+            && !self.tenure.guests.unprepared.contains_key(&attempt)
+    }
+
+    #[inline]
+    fn prepare(&mut self, from: Endpoint, head: &PrepareHead, prepare: &Prepare) {
+        let attempt = head.attempt(prepare);
         if self.is_full_for_guests() {
             return self.vote(from, attempt, Vote::Busy);
         }
@@ -156,10 +142,15 @@ impl<B: Book> Leader<'_, B> {
         ) {
             // It may be a copy of one that we claimed and lost in an earlier term, whose credits have
             // been drawn on since. One that names this term was sent after the earlier ones had ended.
-            Ok(ref postings) if prepare.is_careful && prepare.term != self.tenure.term => {
-                self.rule_on_guest(from, &Prepare { may_ride: false, ..prepare.clone() }, postings)
+            Ok(ref postings) if prepare.is_careful && head.participant_term != self.tenure.term => {
+                self.rule_on_guest(
+                    from,
+                    head,
+                    &Prepare { may_ride: false, ..prepare.clone() },
+                    postings,
+                )
             }
-            Ok(ref postings) => self.rule_on_guest(from, prepare, postings),
+            Ok(ref postings) => self.rule_on_guest(from, head, prepare, postings),
             Err(Unfit::NotYet) => self.vote(from, attempt, Vote::Busy),
             Err(Unfit::Invalid(why)) => {
                 self.vote_as_of(prepare.stamp, from, attempt, Vote::Invalid(why))
@@ -192,9 +183,15 @@ impl<B: Book> Leader<'_, B> {
             && postings.iter().any(|it| self.tenure.reads.wait_for(it.slot))
     }
 
-    fn rule_on_guest(&mut self, from: Endpoint, prepare: &Prepare, postings: &[Posting]) {
-        let Prepare { attempt, watermark, identity, since, is_funded, depth, is_careful, .. } =
-            *prepare;
+    fn rule_on_guest(
+        &mut self,
+        from: Endpoint,
+        head: &PrepareHead,
+        prepare: &Prepare,
+        postings: &[Posting],
+    ) {
+        let Prepare { identity, since, is_funded, depth, is_careful, .. } = *prepare;
+        let (attempt, plan) = (head.attempt(prepare), prepare.plan.as_deref());
         if self.has_too_much_unfinished(2) || self.would_hold_up_reads(from, postings) {
             return self.vote(from, attempt, Vote::Busy);
         }
@@ -204,28 +201,18 @@ impl<B: Book> Leader<'_, B> {
             return self.vote(from, attempt, Vote::Busy);
         };
         let stamp = self.tenure.stamp_above_floor(stamp);
-        let coordinator = Some(from);
+        let wallet_at = |slot| self.ledger.book.account(slot).wallet;
         match self.rule(bid) {
             Ruling::Claim | Ruling::Ride if prepare.is_trial => {
                 self.vote(from, attempt, Vote::Claimed { since, depth, term: self.tenure.term });
             }
             Ruling::Unbacked => self.vote(from, attempt, Vote::Unbacked),
             ruling @ (Ruling::Claim | Ruling::Ride) => {
-                self.tenure.batch.prepare(
-                    attempt,
-                    watermark,
-                    stamp,
-                    postings,
-                    identity,
-                    prepare.plan.as_deref(),
-                );
-                let prepare = self.tenure.await_prepare(stamp, Then::Prepared(attempt));
+                self.tenure.batch.prepare(attempt, head.watermark, stamp, postings, identity, plan);
+                let prepare = self.tenure.await_prepare(stamp);
                 let mut claimant = Claimant { prepare, stamp, age: bid.age, is_funded, depth };
                 let place = self.claim(postings, &mut claimant, ruling);
-                let stage = Stage::Proposed { prepare, result: None };
-                self.tenure
-                    .guests
-                    .insert(attempt, Guest { coordinator, asked_about: None, stage, place });
+                self.tenure.guests.insert(prepare, Guest::new(attempt, Some(from), place));
                 if is_careful {
                     let (depth, term) = (claimant.depth, self.tenure.term);
                     self.vote(from, attempt, Vote::Claimed { since, depth, term });
@@ -240,46 +227,37 @@ impl<B: Book> Leader<'_, B> {
                 }
                 self.lane.turn.counters.legs_parked += 1;
                 self.park(bid, Waiter::Guest(attempt));
-                let stage =
-                    Stage::Parked(Box::new((prepare.clone(), postings.iter().copied().collect())));
-                self.tenure.guests.insert(attempt, Guest::new(coordinator, stage));
+                let postings = postings.iter().copied().collect();
+                let parked =
+                    Box::new(ParkedPrepare { head: *head, row: prepare.clone(), postings });
+                self.tenure.guests.unprepared.insert(attempt, Unprepared::Parked(from, parked));
             }
             Ruling::Wait | Ruling::Yield => self.vote(from, attempt, Vote::Contended),
             Ruling::Decline(slot) => {
-                let wallet = self.ledger.book.account(slot).wallet;
-                self.vote_as_of(
-                    stamp,
-                    from,
-                    attempt,
-                    Vote::Declined { wallet, at: stamp, reason: Reason::Funds },
-                );
+                let (wallet, reason) = (wallet_at(slot), Reason::Funds);
+                self.vote_as_of(stamp, from, attempt, Vote::Declined { wallet, at: stamp, reason });
             }
             Ruling::DeclineAt(slot, at) => {
+                let (wallet, reason) = (wallet_at(slot), Reason::Funds);
                 self.lane.turn.counters.past_declines += 1;
-                let wallet = self.ledger.book.account(slot).wallet;
-                self.vote_as_of(
-                    at,
-                    from,
-                    attempt,
-                    Vote::Declined { wallet, at, reason: Reason::Funds },
-                );
+                self.vote_as_of(at, from, attempt, Vote::Declined { wallet, at, reason });
             }
             Ruling::Forbidden(wallet, reason) => {
                 self.vote_as_of(stamp, from, attempt, Vote::Declined { wallet, at: stamp, reason });
             }
             Ruling::Overflow(slot) => {
-                let wallet = self.ledger.book.account(slot).wallet;
+                let wallet = wallet_at(slot);
                 self.vote_as_of(stamp, from, attempt, Vote::Invalid(Invalid::Overflow { wallet }));
             }
         }
     }
 
     pub(super) fn retry_guest(&mut self, attempt: AttemptId) {
-        if let Stage::Parked(parked) = &self.tenure.guests[&attempt].stage
-            && self.rule(bid(&parked.0, &parked.1)) != Ruling::Wait
-            && let Some((from, prepare, postings)) = self.unpark_guest(attempt)
+        if let Unprepared::Parked(_, parked) = &self.tenure.guests.unprepared[&attempt]
+            && self.rule(bid(&parked.row, &parked.postings)) != Ruling::Wait
+            && let Some((from, parked)) = self.unpark_guest(attempt)
         {
-            self.rule_on_guest(from, &prepare, &postings);
+            self.rule_on_guest(from, &parked.head, &parked.row, &parked.postings);
         }
     }
 
@@ -295,9 +273,9 @@ impl<B: Book> Leader<'_, B> {
         while let Some((_, attempt, more)) =
             self.tenure.patient.pop_front_if(|first| first.0 <= now)
         {
-            let stage = self.tenure.guests.get(&attempt).map(|guest| &guest.stage);
-            let Some(Stage::Parked(parked)) = stage else { continue };
-            if more > 0 || self.tenure.escrow.may_park(bid(&parked.0, &parked.1)) {
+            let found = self.tenure.guests.unprepared.get(&attempt);
+            let Some(Unprepared::Parked(_, parked)) = found else { continue };
+            if more > 0 || self.tenure.escrow.may_park(bid(&parked.row, &parked.postings)) {
                 self.be_patient(attempt, more.saturating_sub(1));
             } else {
                 self.lane.turn.counters.patience_lost += 1;
@@ -315,58 +293,59 @@ impl<B: Book> Leader<'_, B> {
     pub(super) fn unpark_guest(
         &mut self,
         attempt: AttemptId,
-    ) -> Option<(Endpoint, Prepare, Few<Posting>)> {
-        self.tenure.guests.get(&attempt).filter(|it| matches!(it.stage, Stage::Parked(_)))?;
-        let Some(Guest { coordinator: Some(from), stage: Stage::Parked(parked), .. }) =
-            self.tenure.guests.remove(&attempt)
-        else {
-            unreachable!("a parked guest has a coordinator");
+    ) -> Option<(Endpoint, Box<ParkedPrepare>)> {
+        let unprepared = &mut self.tenure.guests.unprepared;
+        unprepared.get(&attempt).filter(|it| matches!(it, Unprepared::Parked(..)))?;
+        let Unprepared::Parked(from, mut parked) = unprepared.remove(&attempt)? else {
+            return None;
         };
-        let (mut prepare, postings) = *parked;
-        let age = Age::new(prepare.since, prepare.identity);
+        let ParkedPrepare { row, postings, .. } = &mut *parked;
+        let age = Age::new(row.since, row.identity);
         // Its credits are yet to be sent, and must pass younger drains as an owner's would.
-        if prepare.is_careful {
-            prepare.since = self.inherited_age(&postings, prepare.since);
+        if row.is_careful {
+            row.since = self.inherited_age(postings, row.since);
         }
-        self.tenure.escrow.unpark(&postings, age, Waiter::Guest(attempt));
-        Some((from, prepare, postings))
+        self.tenure.escrow.unpark(postings, age, Waiter::Guest(attempt));
+        Some((from, parked))
     }
 
-    pub(super) fn prepared(&mut self, attempt: AttemptId) {
-        let guest =
-            self.tenure.guests.get_mut(&attempt).expect("a guest stays until it is resolved");
-        let Stage::Proposed { prepare, result } = guest.stage else {
-            unreachable!("a guest is proposed once");
-        };
-        let stamp = self.ledger.prepared(prepare).stamp;
-        let asked = Some(self.lane.peers.sent_now(self.lane.turn, attempt.owner));
-        guest.stage = Stage::Prepared { prepare, asked, inquiries: 0, committed: None };
-        if let Some(committed) = result {
+    /// Its Prepare is committed, with this stamp.
+    #[inline]
+    pub(super) fn prepared(&mut self, prepare: PrepareNumber, stamp: Timestamp) {
+        let guest = self.tenure.guests.at(prepare);
+        let Guest { attempt, asked_about, .. } = *guest;
+        guest.asked = Some(self.lane.peers.sent_now(self.lane.turn, attempt.owner));
+        guest.is_prepared = true;
+        if let Some(committed) = guest.result.take() {
             self.lane.turn.counters.results_ahead += u64::from(committed.is_some());
-            self.resolve(attempt, committed);
+            self.resolve(prepare, committed);
         } else if self.ledger.state.rides.standing(prepare) != Standing::Covered(Timestamp::ZERO) {
-            self.give_vote(attempt);
+            self.give_vote(prepare);
         } else if let Some(to) = guest.coordinator.take() {
-            let asked = guest.asked_about;
-            self.vote(to, attempt, self.prepared_vote(attempt, stamp, asked));
+            self.vote_for(to, attempt, (Some(prepare), stamp), asked_about);
         }
     }
 
     /// For a rider, if its credits are decided.
-    pub(super) fn give_vote(&mut self, attempt: AttemptId) {
-        let Some(guest) = self.tenure.guests.get_mut(&attempt) else { return };
-        if let Stage::Prepared { committed: committed @ Some(_), .. } = guest.stage {
-            return self.resolve(attempt, committed);
+    pub(super) fn give_vote(&mut self, prepare: PrepareNumber) {
+        let Some(&Guest { attempt, asked_about, result, .. }) = self.tenure.guests.get(prepare)
+        else {
+            return;
+        };
+        if let Some(committed) = result {
+            return self.resolve(prepare, committed);
         }
         let stamp = match self.ledger.state.visitors.recall(attempt) {
             Memory::Prepared(stamp) => Some(stamp),
             Memory::Fenced => None,
             Memory::Riding | Memory::Past | Memory::Unseen => return,
         };
-        if let Some(to) = guest.coordinator.take() {
-            let asked = guest.asked_about;
-            let vote = stamp.map_or(Vote::Fenced, |it| self.prepared_vote(attempt, it, asked));
-            self.vote(to, attempt, vote);
+        match (self.tenure.guests.at(prepare).coordinator.take(), stamp) {
+            (Some(to), Some(stamp)) => {
+                self.vote_for(to, attempt, (Some(prepare), stamp), asked_about)
+            }
+            (Some(to), None) => self.vote(to, attempt, Vote::Fenced),
+            (None, _) => {}
         }
     }
 
@@ -380,61 +359,73 @@ impl<B: Book> Leader<'_, B> {
         if needs_history {
             return self.recall(from, attempt, trace);
         }
-        self.tenure.guests.entry(attempt).and_modify(|it| it.asked_about = Some(trace.digest));
+        let open = self.tenure.guests.find(attempt);
+        if let Some(prepare) = open {
+            self.tenure.guests.at(prepare).asked_about = Some(trace.digest);
+        }
         if !self.is_unseen(from, attempt, Some(trace.digest)) {
             return;
         }
         self.unpark_guest(attempt);
-        if let Some(guest) = self.tenure.guests.get_mut(&attempt) {
-            guest.coordinator = Some(from);
-        } else {
+        if let Some(prepare) = open {
+            self.tenure.guests.at(prepare).coordinator = Some(from);
+        } else if self.tenure.guests.unprepared.insert(attempt, Unprepared::Fencing(from)).is_none()
+        {
             self.lane.turn.counters.fences += 1;
-            self.tenure.guests.insert(attempt, Guest::new(Some(from), Stage::Fencing));
+            self.tenure.guests.raise_newest(attempt);
             self.tenure.log_then(&Record::Fence { attempt }, Rare::Fenced(attempt));
         }
     }
 
     pub(super) fn fenced(&mut self, attempt: AttemptId) {
-        if let Some(to) = self.tenure.guests.remove(&attempt).and_then(|guest| guest.coordinator) {
+        if let Some(Unprepared::Fencing(to)) = self.tenure.guests.unprepared.remove(&attempt) {
             self.vote(to, attempt, Vote::Fenced);
         }
     }
 
-    pub(super) fn resolve(&mut self, attempt: AttemptId, committed: Option<Timestamp>) {
-        let Some(guest) = self.tenure.guests.get_mut(&attempt) else { return };
-        match &mut guest.stage {
-            Stage::Prepared { prepare, committed: kept, .. }
-                if committed.is_some()
-                    && self.ledger.state.rides.standing(*prepare) == Standing::Waiting =>
-            {
-                *kept = committed
+    pub(super) fn commit_all(&mut self, Batch { head, rows }: &Batch<Stamped>) {
+        for row in rows {
+            let attempt = AttemptId { owner: head.from, serial: head.serial(row) };
+            if let Some(prepare) = self.tenure.guests.find_at(attempt, row.position) {
+                self.resolve(prepare, Some(row.at));
             }
-            &mut Stage::Prepared { prepare, .. } => {
-                let place = guest.place;
-                self.tenure.guests.remove(&attempt);
-                let committed = committed.and_then(|at| self.posting_time(prepare, at));
-                match committed {
-                    Some(timestamp) => self.post(prepare, timestamp),
-                    None => {
-                        self.tenure.log(&Record::Abort { prepare });
-                        self.tenure.batch_awaited |=
-                            self.ledger.state.rides.first_rider(prepare).is_some();
-                    }
-                }
-                let prepared = self.ledger.prepared(prepare);
-                let Tenure { escrow, reads, .. } = &mut *self.tenure;
-                prepared.body.for_each_posting(|posting| {
-                    escrow.release(&[posting], prepared.stamp, place, committed);
-                    reads.stir_wallet(posting.slot);
-                });
-                self.tenure.reads_stirred = true;
-            }
-            Stage::Proposed { result, .. } => *result = Some(committed),
-            // A commit of what we have not even proposed means that we no longer lead.
-            _ if committed.is_some() => {}
-            Stage::Parked(_) => drop(self.unpark_guest(attempt)),
-            Stage::Fencing => {}
         }
+    }
+
+    /// The owner's group may have lost commits from before `lost_until`.
+    pub(super) fn abort_remote(&mut self, attempt: AttemptId, lost_until: Option<Timestamp>) {
+        if let Some(prepare) = self.tenure.guests.find(attempt) {
+            lost_until.inspect(|&until| self.reconcile_if_in_doubt(prepare, until, false));
+            self.resolve(prepare, None);
+        } else {
+            self.unpark_guest(attempt);
+        }
+    }
+
+    fn resolve(&mut self, prepare: PrepareNumber, committed: Option<Timestamp>) {
+        let guest = self.tenure.guests.at(prepare);
+        let awaits_credits = || self.ledger.state.rides.standing(prepare) == Standing::Waiting;
+        if !guest.is_prepared || committed.is_some() && awaits_credits() {
+            guest.result = Some(committed);
+            return;
+        }
+        let place = guest.place;
+        self.tenure.guests.remove(prepare);
+        let committed = committed.and_then(|at| self.posting_time(prepare, at));
+        match committed {
+            Some(timestamp) => self.post(prepare, timestamp),
+            None => {
+                self.tenure.log(&Record::Abort { prepare });
+                self.tenure.batch_awaited |= self.ledger.state.rides.first_rider(prepare).is_some();
+            }
+        }
+        let prepared = self.ledger.prepared(prepare);
+        let Tenure { escrow, reads, .. } = &mut *self.tenure;
+        prepared.body.for_each_posting(|posting| {
+            escrow.release(&[posting], prepared.stamp, place, committed);
+            reads.stir_wallet(posting.slot);
+        });
+        self.tenure.reads_stirred = true;
     }
 
     /// When to post a guest that its owner has committed `at`. That is `at`, unless a write-off has
@@ -454,52 +445,20 @@ impl<B: Book> Leader<'_, B> {
         earliest
     }
 
-    /// A hot group has tens of thousands, and nearly all are too young to ask after. Those that came
-    /// before a given moment are a prefix of the open Prepares.
+    /// Asks after the results that are overdue.
     pub(super) fn sweep_guests(&mut self) {
-        let (participant, prepared) = (self.group(), &self.ledger.state.prepared);
-        let Tenure { guests, aging, .. } = &mut *self.tenure;
-        let old_below = aging.old_below(self.lane.turn.now, prepared.next_number());
-        let old = prepared.iter().take_while(|&(number, _)| number < old_below);
-        for (_, Prepared { attempt, body, .. }) in old {
-            let Some(Stage::Prepared { asked, inquiries, .. }) =
-                guests.get_mut(attempt).map(|guest| &mut guest.stage)
-            else {
-                continue;
-            };
-            if self.lane.peers.should_resend(
-                self.lane.turn,
-                attempt.owner,
-                *asked,
-                timing::INQUIRY * (1 << *inquiries),
-            ) {
-                self.lane.turn.counters.inquiries += 1;
+        let (participant, lane) = (self.group(), &mut self.lane);
+        let old = self.tenure.guests.old(lane.turn.now, self.ledger.state.prepared.next_number());
+        for (prepare, Guest { attempt, asked, inquiries, .. }) in old {
+            let patience = timing::INQUIRY * (1 << *inquiries);
+            if lane.peers.should_resend(lane.turn, attempt.owner, *asked, patience) {
+                lane.turn.counters.inquiries += 1;
                 *inquiries = (*inquiries + 1).min(INQUIRY_DOUBLINGS);
-                let (serial, identity) = (attempt.serial, body.identity());
+                let (serial, identity) =
+                    (attempt.serial, self.ledger.prepared(prepare).body.identity());
                 let inquiry = LedgerMessage::Inquire { serial, participant, identity };
-                *asked = self.lane.peers.ask_leader(self.lane.turn, attempt.owner, inquiry);
+                *asked = lane.peers.ask_leader(lane.turn, attempt.owner, inquiry);
             }
         }
-    }
-}
-
-/// Which Prepares have been in the ledger for [`timing::YOUNG`], or up to twice that.
-pub struct Aging {
-    old_below: PrepareNumber,
-    /// The number of the next Prepare, a while ago.
-    mark: (Monotonic, PrepareNumber),
-}
-
-impl Aging {
-    /// All that a tenure inherits is old.
-    pub fn new(now: Monotonic, next: PrepareNumber) -> Self {
-        Self { old_below: next, mark: (now, next) }
-    }
-
-    fn old_below(&mut self, now: Monotonic, next: PrepareNumber) -> PrepareNumber {
-        if now - self.mark.0 >= timing::YOUNG {
-            self.old_below = std::mem::replace(&mut self.mark, (now, next)).1;
-        }
-        self.old_below
     }
 }

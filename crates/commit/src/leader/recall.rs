@@ -15,7 +15,7 @@ use meridian_protocol::ports::{Book, Slot};
 use meridian_protocol::wire::{AttemptId, Trace, Vote};
 use meridian_time::{Span, Timestamp};
 
-use super::{Guest, Leader, Rare};
+use super::{Leader, Rare};
 use crate::ledger::{PrepareNumber, Record, Standing};
 
 const PAGE_ROWS: usize = 256;
@@ -40,7 +40,7 @@ impl<B: Book> Leader<'_, B> {
         let Some(slot) = self.ledger.book.find(trace.leg.wallet) else {
             return self.vote(to, attempt, Vote::Recalled(None));
         };
-        let open = self.tenure.guests.get(&attempt).and_then(Guest::prepare);
+        let open = self.tenure.guests.find(attempt);
         let (searches, until) = (&mut self.tenure.searches, self.tenure.floor);
         if let Some(search) = searches.iter_mut().find(|it| it.attempt == attempt) {
             search.to = to;
@@ -89,11 +89,11 @@ impl<B: Book> Leader<'_, B> {
             (_, None) => posted,
             // A later attempt has posted the transfer, so this one was aborted, and we missed that.
             (Some(_), Some(_)) => {
-                self.resolve(attempt, None);
+                self.abort_remote(attempt, None);
                 posted
             }
             (None, Some(prepare)) => {
-                let is_open = self.tenure.guests.contains_key(&attempt)
+                let is_open = self.tenure.guests.get(prepare).is_some()
                     && self.ledger.state.prepared.get(prepare).is_some();
                 // The owner will ask again.
                 if !is_open || self.ledger.state.rides.standing(prepare) == Standing::Waiting {

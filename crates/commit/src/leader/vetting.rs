@@ -14,7 +14,7 @@ use meridian_protocol::wire::{Answer, Finding, LedgerMessage, Vet};
 use meridian_time::Monotonic;
 use rand::Rng;
 
-use super::transfers::Underway;
+use super::pending::Underway;
 use super::{Leader, Rare, Unfit};
 use crate::Context;
 use crate::ledger::{Ledger, Record};
@@ -94,7 +94,7 @@ impl<B: Book> Leader<'_, B> {
         self.lane.turn.counters.vettings += 1;
         let identity = underway.transfer.identity;
         self.tenure.vettings.insert(id, Vetting { identity, began: self.lane.turn.now, groups });
-        self.tenure.transfers.insert(identity, underway);
+        self.tenure.transfers.insert(underway);
     }
 
     /// As the leader of another group.
@@ -132,7 +132,7 @@ impl<B: Book> Leader<'_, B> {
                     groups[at].send(
                         &mut self.lane,
                         (self.ledger.group, id),
-                        &self.tenure.transfers[identity],
+                        &self.tenure.transfers[&*identity],
                     );
                 }
             }
@@ -151,7 +151,7 @@ impl<B: Book> Leader<'_, B> {
             }
             Finding::Invalid(why) => {
                 self.reject(&underway, stamp, why);
-                self.tenure.transfers.insert(identity, underway);
+                self.tenure.transfers.insert(underway);
             }
             _ => self.reply(underway, stamp, Answer::Again),
         }
@@ -168,7 +168,7 @@ impl<B: Book> Leader<'_, B> {
                     if std::mem::take(&mut asked.is_nearby) {
                         lane.peers.watch_nearby_replica(lane.turn, asked.group);
                     }
-                    asked.send(lane, (self.ledger.group, id), &self.tenure.transfers[identity]);
+                    asked.send(lane, (self.ledger.group, id), &self.tenure.transfers[&*identity]);
                 }
             }
         }

@@ -45,7 +45,7 @@ pub use record::{PrepareNumber, Record};
 use rejections::Rejections;
 use rides::Rides;
 pub use rides::Standing;
-use ring::Ring;
+pub(crate) use ring::Ring;
 pub use visitors::Memory;
 use visitors::Visitors;
 
@@ -162,6 +162,7 @@ impl<B: Book> Ledger<B> {
         commits.clear();
         self.commits = commits;
         self.state.prepared.tidy();
+        self.state.prepared.shrink(0);
         Ok(())
     }
 

@@ -71,6 +71,12 @@ impl Visitors {
         self.ranges.get(&owner).map(|it| it.watermark).unwrap_or_default()
     }
 
+    /// All of this owner's attempts above this one are unseen.
+    #[inline]
+    pub fn newest(&self, owner: GroupId) -> Serial {
+        self.ranges.get(&owner).map(|it| it.newest.max(it.watermark)).unwrap_or_default()
+    }
+
     /// Hints that this owner's attempt is about to be recalled.
     #[inline]
     pub fn prefetch(&self, owner: GroupId) {

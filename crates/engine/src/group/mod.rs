@@ -12,14 +12,14 @@ mod quarantine;
 mod room;
 mod set;
 
-use meridian_commit::leader::{Leader, Tenure};
-use meridian_commit::ledger::{Draft, Ledger, Memory, PrepareNumber, Prepared};
+use meridian_commit::leader::{Leader, Tenure, vote_for_leader};
+use meridian_commit::ledger::{Draft, Ledger};
 use meridian_model::limits::BULK_WALLETS;
 use meridian_model::{Endpoint, GroupId, NodeId, WalletId};
 use meridian_protocol::ports::{
     Book, BookSize, Damage, GroupStatus, PagingIn, Read, Role, Safeguard,
 };
-use meridian_protocol::wire::{Answer, Finding, LedgerMessage, Message, Query, ReplicaId, Vote};
+use meridian_protocol::wire::{Answer, Batch, Finding, LedgerMessage, Message, Query, ReplicaId};
 use meridian_protocol::{Caller, timing};
 use meridian_replication::Books;
 use meridian_replication::replica::{self, Replica};
@@ -107,9 +107,9 @@ impl<B: Book> Group<B> {
             lane.for_leader().answer_vet(vet, from, group, Finding::Unsure);
         }
         // P4: without a clock we start nothing. Finishing what others decided needs none.
-        let starts_work = matches!(message, LedgerMessage::Ask { .. } | LedgerMessage::Prepare(_));
+        let starts_work = matches!(message, LedgerMessage::Ask { .. } | LedgerMessage::Prepares(_));
         self.has_far_guest |=
-            matches!(message, LedgerMessage::Prepare(_)) && !lane.turn.is_in_our_region(from.node);
+            matches!(message, LedgerMessage::Prepares(_)) && !lane.turn.is_in_our_region(from.node);
         if matches!(message, LedgerMessage::WhoLeads) {
             if self.askers.len() < ASKERS_MAX && !self.askers.contains(&from) {
                 self.askers.push(from);
@@ -151,10 +151,17 @@ impl<B: Book> Group<B> {
         let book = &self.ledger.book;
         let wallet = |wallet| self.prefetch_wallet(wallet, step);
         match message {
-            LedgerMessage::Prepare(prepare) => {
-                prepare.legs.iter().for_each(|leg| wallet(leg.wallet));
+            LedgerMessage::Votes(votes) if let Some(tenure) = &self.tenure => {
+                tenure.prefetch_votes(&self.ledger, votes, step);
+            }
+            LedgerMessage::Commits(commits) if let Some(tenure) = &self.tenure => {
+                tenure.prefetch_commits(&self.ledger, commits, step);
+            }
+            _ if step > 1 => {}
+            LedgerMessage::Prepares(Batch { head, rows }) => {
+                rows.iter().flat_map(|row| &row.legs).for_each(|leg| wallet(leg.wallet));
                 if step == 0 {
-                    self.ledger.state.visitors.prefetch(prepare.attempt.owner);
+                    self.ledger.state.visitors.prefetch(head.owner);
                 }
             }
             LedgerMessage::Ask { query: Query::Balances { wallets, .. }, .. } => {
@@ -168,12 +175,6 @@ impl<B: Book> Group<B> {
                 if step == 0 {
                     book.prefetch_decision(transfer.identity);
                 }
-            }
-            &LedgerMessage::Vote { serial, .. } if let Some(tenure) = &self.tenure => {
-                tenure.prefetch_attempt(&self.ledger, serial, step);
-            }
-            &LedgerMessage::Resolve { attempt, .. } if let Some(tenure) = &self.tenure => {
-                tenure.prefetch_guest(&self.ledger, attempt, step);
             }
             _ => {}
         }
@@ -344,7 +345,7 @@ impl<B: Book> Group<B> {
                     } else {
                         self.ledger.state.rides.news.clear();
                         if self.replica.is_ahead_at(entry.index) && self.is_trusted() {
-                            self.vote_for_leader(lane, first);
+                            vote_for_leader(&mut self.ledger, lane.for_leader(), first);
                         }
                     }
                 }
@@ -365,27 +366,6 @@ impl<B: Book> Group<B> {
             let (group, term) = (self.id(), self.replica.term());
             for asker in self.askers.drain(..) {
                 lane.peers.send(asker, Message::Leading { group, term });
-            }
-        }
-    }
-
-    /// That a Prepare is committed is a fact, whoever tells it. So a follower that knows first tells
-    /// the coordinators in its own region, of the Prepares from `first` on.
-    fn vote_for_leader(&mut self, lane: &mut Lane, first: PrepareNumber) {
-        let (participant, prepared) = (self.id(), &self.ledger.state.prepared);
-        let open = (first..prepared.next_number()).filter_map(|number| prepared.get(number));
-        for &Prepared { attempt, .. } in open.filter(|it| it.attempt.owner != participant) {
-            let coordinator = lane.peers.routes.leader(attempt.owner);
-            if let Some(to) = coordinator.filter(|to| lane.turn.is_in_our_region(to.node))
-                && let Memory::Prepared(stamp) = self.ledger.state.visitors.recall(attempt)
-            {
-                lane.turn.counters.votes_from_followers += 1;
-                let (serial, vote) = (attempt.serial, Vote::Prepared(stamp));
-                lane.peers.tell(
-                    to,
-                    attempt.owner,
-                    LedgerMessage::Vote { serial, participant, vote },
-                );
             }
         }
     }
@@ -529,7 +509,10 @@ pub fn turn_away(
     message: &LedgerMessage,
 ) {
     match *message {
-        LedgerMessage::WhoLeads | LedgerMessage::Vetted { .. } | LedgerMessage::Vote { .. } => {}
+        LedgerMessage::WhoLeads
+        | LedgerMessage::Vetted { .. }
+        | LedgerMessage::Vote { .. }
+        | LedgerMessage::Votes(_) => {}
         LedgerMessage::Ask { call, stamp, .. } => {
             if heir.is_some() {
                 lane.peers.send(from, Message::NotLeading { group, heir });

@@ -9,7 +9,7 @@ use meridian_model::{
 };
 use meridian_time::Timestamp;
 
-use super::{AttemptId, LedgerMessage, Message, Prepare, Query, Vote};
+use super::{AttemptId, Batch, LedgerMessage, Message, Prepare, Query, Vote};
 
 /// In the year 2225. Each stamp must be above the last, so there has to be room above any that is taken.
 const TIMESTAMP_MAX: Timestamp = Timestamp::from_nanos(i64::MAX / 8 * 7);
@@ -54,27 +54,19 @@ impl Recipient {
             LedgerMessage::Ask { stamp, ref query, .. } => {
                 stamp <= TIMESTAMP_MAX && self.answers(query)
             }
-            LedgerMessage::Prepare(Prepare {
-                attempt,
-                identity,
-                stamp,
-                ref legs,
-                ref plan,
-                ..
-            }) => {
-                self.is_guest(attempt, identity.owner)
-                    && is_stamp(stamp)
-                    && are_in_form(legs)
-                    && plan.as_ref().is_none_or(|plan| goes_with(plan, legs))
-                    && legs.iter().all(|leg| self.holds(leg.wallet))
+            LedgerMessage::Prepares(Batch { head, ref rows }) => {
+                self.is_other(head.owner)
+                    && rows.iter().all(|row| self.prepares(head.attempt(row), row))
+            }
+            LedgerMessage::Votes(Batch { head, ref rows })
+            | LedgerMessage::Commits(Batch { head, ref rows }) => {
+                self.is_other(head.from) && rows.iter().all(|row| is_stamp(row.at))
             }
             LedgerMessage::Fence { attempt, trace } => {
                 self.is_guest(attempt, trace.identity.owner) && self.holds(trace.leg.wallet)
             }
-            LedgerMessage::Resolve { attempt, committed } => {
-                self.is_other(attempt.owner) && committed.is_none_or(is_stamp)
-            }
-            LedgerMessage::AbortedAfterLoss { attempt, .. } => self.is_other(attempt.owner),
+
+            LedgerMessage::Abort { attempt, .. } => self.is_other(attempt.owner),
             LedgerMessage::Vote { participant, vote, .. } => {
                 let stamp = match vote {
                     Vote::Prepared(at) | Vote::Upheld(at) | Vote::Declined { at, .. } => Some(at),
@@ -98,6 +90,19 @@ impl Recipient {
                 self.is_other(peer) && message.fits(self.sharding, self.group)
             }
         }
+    }
+
+    #[inline]
+    fn prepares(
+        self,
+        attempt: AttemptId,
+        Prepare { identity, stamp, legs, plan, .. }: &Prepare,
+    ) -> bool {
+        self.is_guest(attempt, identity.owner)
+            && is_stamp(*stamp)
+            && are_in_form(legs)
+            && plan.as_ref().is_none_or(|plan| goes_with(plan, legs))
+            && legs.iter().all(|leg| self.holds(leg.wallet))
     }
 
     /// Of a wallet that lives elsewhere it would say that it does not exist.

@@ -4,6 +4,7 @@
 //! on twice, so they need no more. Those between replicas are fenced by the header (see `Links`).
 
 mod agreement;
+mod batch;
 mod fitting;
 mod header;
 mod packed;
@@ -20,6 +21,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::ports::{Incarnations, Memory, Serial, Token};
 use crate::timing;
 pub use agreement::*;
+pub use batch::{Batch, Prepare, PrepareHead, Row, Stamped, StampedHead};
 pub use packed::{put, take};
 pub use replication::*;
 
@@ -328,24 +330,31 @@ pub enum LedgerMessage {
         deadline: Timestamp,
         query: Query,
     },
-    Prepare(Prepare),
+    // A batch is always packed by hand.
+    Prepares(#[borsh(skip)] Batch<Prepare>),
+    /// Each row is a [`Vote::Prepared`].
+    Votes(#[borsh(skip)] Batch<Stamped>),
+    /// Each row is a fact.
+    Commits(#[borsh(skip)] Batch<Stamped>),
     /// From an owner's successor: "did you prepare this? If not, make sure that you never do."
     Fence {
         attempt: AttemptId,
         /// What to look for if the attempt has been forgotten.
         trace: Trace,
     },
+    /// Any vote but a plain yes.
     Vote {
         serial: Serial,
         participant: GroupId,
         vote: Vote,
     },
-    /// A fact: committed at this timestamp, or aborted.
-    Resolve {
+    /// A fact too.
+    Abort {
         attempt: AttemptId,
-        committed: Option<Timestamp>,
+        /// Set if the owner's group may have lost commits from before this.
+        lost_until: Option<Timestamp>,
     },
-    /// From a participant that has waited long for a Resolve.
+    /// From a participant that has waited long for a result.
     Inquire {
         serial: Serial,
         participant: GroupId,
@@ -362,11 +371,6 @@ pub enum LedgerMessage {
         id: u64,
         participant: GroupId,
         finding: Finding,
-    },
-    /// [`Self::Resolve`] for an abort, from a group that may have lost commits from before `until`.
-    AbortedAfterLoss {
-        attempt: AttemptId,
-        until: Timestamp,
     },
 }
 
@@ -473,39 +477,6 @@ pub struct MovedUp {
     pub balances: Few<i64>,
 }
 
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Prepare {
-    pub attempt: AttemptId,
-    /// The owner's committed log has resolved all its attempts below this one.
-    pub watermark: Serial,
-    pub identity: Identity,
-    /// The request's witnessed stamp, and that of the transfer's first request, which is its age.
-    pub stamp: Timestamp,
-    pub since: Timestamp,
-    pub currency: Currency,
-    /// Whether the transfer's debits in all other groups have been claimed.
-    pub is_funded: bool,
-    /// One more than that of the deepest credit that those debits ride on, or 0 if they do not.
-    pub depth: u32,
-    /// Whether `stamp` lacks its second clock, which this participant must add.
-    pub needs_clock: bool,
-    /// Its credits are not sent until [`Vote::Claimed`] comes.
-    pub is_careful: bool,
-    pub may_ride: bool,
-    /// If it is careful, the newest term that the participant's group is known to have begun.
-    pub term: u64,
-    /// Whether nobody is likely to be waiting for what it has claimed elsewhere.
-    pub is_harmless: bool,
-    /// Whether the transfer's debits in all other groups have passed a trial.
-    pub is_backed: bool,
-    /// It must not be prepared. [`Vote::Claimed`] then says only that it could have been.
-    pub is_trial: bool,
-    /// The participant's legs only.
-    pub legs: Few<Leg>,
-    /// For an operation: a step for each of those legs, whose currency counts instead.
-    pub plan: Option<Box<Plan>>,
-}
-
 /// What an attempt has left in a participant's history, if it committed.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Trace {
@@ -565,6 +536,17 @@ pub enum Vote {
 }
 
 impl Message {
+    /// How many attempts it is about, or else one.
+    #[inline]
+    pub fn rows(&self) -> usize {
+        use LedgerMessage::{Commits, Prepares, Votes};
+        match self {
+            Self::Ledger { message: Prepares(batch), .. } => batch.rows.len(),
+            Self::Ledger { message: Votes(batch) | Commits(batch), .. } => batch.rows.len(),
+            _ => 1,
+        }
+    }
+
     /// Replicas and witnesses are few and every request waits on them, so they get the direct link.
     /// The rest may go to any node.
     #[inline]
