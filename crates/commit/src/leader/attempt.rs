@@ -11,7 +11,7 @@ use meridian_time::{Monotonic, Span, Timestamp};
 use smallvec::SmallVec;
 
 use super::outbox::Outbox;
-use super::pending::{Backing, TransferKey, Underway};
+use super::pending::{FundsCheck, PendingTransfer, TransferKey};
 use crate::Context;
 use crate::ledger::{Posting, PrepareNumber, Ring};
 
@@ -61,7 +61,7 @@ pub enum Ending {
     Passed,
     Declined(Outcome),
     /// A participant declined it before the others had shown that it is valid.
-    Unvetted,
+    Unchecked,
     Invalid(Invalid),
 }
 
@@ -195,7 +195,7 @@ impl Attempt {
     }
 
     #[inline]
-    pub fn claims<'a>(&self, underway: &'a Underway) -> &'a [Posting] {
+    pub fn claims<'a>(&self, underway: &'a PendingTransfer) -> &'a [Posting] {
         if self.is_trial { &[] } else { &underway.postings }
     }
 
@@ -225,7 +225,7 @@ impl Attempt {
         &mut self,
         lane: &mut Context,
         prepares: &mut Prepares,
-        underway: &Underway,
+        underway: &PendingTransfer,
         id: AttemptId,
     ) {
         for at in 0..self.participants.len() {
@@ -239,7 +239,7 @@ impl Attempt {
         &mut self,
         lane: &mut Context,
         prepares: &mut Prepares,
-        underway: &Underway,
+        underway: &PendingTransfer,
         AttemptId { owner, serial }: AttemptId,
         at: usize,
     ) {
@@ -262,7 +262,7 @@ impl Attempt {
             is_careful: self.is_careful && to.is_payer_missing,
             may_ride: is_in_order && underway.may_ride(),
             is_harmless: self.is_harmless,
-            is_backed: underway.backing == Backing::Shown,
+            is_backed: underway.backing == FundsCheck::Shown,
             is_trial: self.is_trial,
             depth: self.depth,
             needs_clock: underway.second_clock == Some(to.group),

@@ -3,7 +3,7 @@
 //! **An attempt is committed when every Prepare is committed in its log and the owner's log commits
 //! no Abort.** Its timestamp is the highest stamp. So the client can be answered after one round of
 //! replication, and a successor can work out the same result by asking the participants. An attempt
-//! that [rides](crate::ledger::Standing) also needs the credits that it spends to commit, and lands above them.
+//! that [rides](crate::ledger::DependencyState) also needs the credits that it spends to commit, and lands above them.
 //! **If that timestamp is past its deadline or its hold's expiry, it is declined instead,** by a successor too.
 //!
 //! Two rules keep the two from disagreeing. Nobody hears of an Abort until it is committed, and its
@@ -20,24 +20,24 @@ use meridian_protocol::wire::{Answer, Batch, LedgerMessage, Stamped, StampedHead
 use meridian_time::Timestamp;
 
 use super::attempt::{Attempt, Ending, Participant, Participants, participants};
-use super::escrow::{Claimant, Ruling};
-use super::pending::{Backing, ToKey, Underway};
-use super::{Leader, Rare};
-use crate::ledger::{PrepareNumber, Record, Standing};
+use super::escrow::{Claimant, EscrowVerdict};
+use super::pending::{FundsCheck, PendingTransfer, ToKey};
+use super::{Leader, RareAfterCommit};
+use crate::ledger::{DependencyState, PrepareNumber, Record};
 
 impl<B: Book> Leader<'_, B> {
     pub(super) fn next_serial(&mut self) -> Serial {
-        self.tenure.next_sequence += 1;
-        Serial { term: self.tenure.term, sequence: self.tenure.next_sequence - 1 }
+        self.leadership.next_sequence += 1;
+        Serial { term: self.leadership.term, sequence: self.leadership.next_sequence - 1 }
     }
 
     /// Returns false if a participant has no known leader: an attempt that cannot finish would only
     /// block readers of its other wallets.
     pub(super) fn begin(
         &mut self,
-        underway: &mut Underway,
+        underway: &mut PendingTransfer,
         stamp: Timestamp,
-        ruling: Ruling,
+        ruling: EscrowVerdict,
     ) -> bool {
         let participants = participants(&underway.transfer, self.group(), self.ledger.sharding);
         if participants
@@ -45,46 +45,52 @@ impl<B: Book> Leader<'_, B> {
             .any(|other| self.lane.peers.route(self.lane.turn, other.group).is_none())
         {
             return false;
-        } else if ruling == Ruling::Unbacked || underway.backing == Backing::Wanted {
+        } else if ruling == EscrowVerdict::Unbacked || underway.backing == FundsCheck::Wanted {
             self.begin_trial(underway, stamp, participants);
             return true;
         }
         let (serial, now) = (self.next_serial(), self.lane.turn.now);
-        self.tenure.batch.begin(serial, stamp, &underway.postings, &underway.transfer);
-        let prepare = self.tenure.await_prepare(stamp);
+        self.leadership.batch.begin(serial, stamp, &underway.postings, &underway.transfer);
+        let prepare = self.leadership.await_prepare(stamp);
         let is_funded = !participants.iter().any(|it| it.is_payer_missing);
         let mut claimant =
-            Claimant { prepare, stamp, age: underway.bid().age, is_funded, depth: 0 };
+            Claimant { prepare, stamp, age: underway.claim_request().age, is_funded, depth: 0 };
         underway.place = self.claim(&underway.postings, &mut claimant, ruling);
         let attempt = Attempt::new(prepare, underway.key(), stamp, participants, now);
-        let attempt = self.tenure.attempts.insert(serial, attempt);
+        let attempt = self.leadership.attempts.insert(serial, attempt);
         attempt.depth = claimant.depth;
         // A credit whose debit then has to wait can be neither spent nor ruled out, and holds up
         // its wallet's own debits. But care costs two hops, so it is taken only after a loss.
-        attempt.is_careful = !is_funded && (underway.has_lost() || now < self.tenure.careful_until);
+        attempt.is_careful =
+            !is_funded && (underway.has_lost() || now < self.leadership.careful_until);
         attempt.is_harmless = attempt.is_careful
             && attempt.payers_missing == 1
-            && !self.tenure.escrow.is_sought(&underway.postings);
+            && !self.leadership.escrow.has_recent_waiters(&underway.postings);
         self.lane.turn.counters.careful_attempts += u64::from(attempt.is_careful);
         self.lane.turn.counters.harmless_attempts += u64::from(attempt.is_harmless);
         let id = self.ledger.own(serial);
-        attempt.send_prepares(&mut self.lane, &mut self.tenure.prepares, underway, id);
+        attempt.send_prepares(&mut self.lane, &mut self.leadership.prepares, underway, id);
         true
     }
 
     /// Every participant is asked as a payer would be, since a transfer that any one of them is
     /// bound to refuse costs its sender nothing.
     #[cold]
-    fn begin_trial(&mut self, underway: &Underway, stamp: Timestamp, mut asked: Participants) {
+    fn begin_trial(
+        &mut self,
+        underway: &PendingTransfer,
+        stamp: Timestamp,
+        mut asked: Participants,
+    ) {
         self.lane.turn.counters.trials += 1;
         asked.iter_mut().for_each(|it| it.is_payer_missing = true);
         let serial = self.next_serial();
-        self.tenure.batch.begin(serial, stamp, &[], &underway.transfer);
-        let (id, prepare) = (self.ledger.own(serial), self.tenure.await_prepare(stamp));
+        self.leadership.batch.begin(serial, stamp, &[], &underway.transfer);
+        let (id, prepare) = (self.ledger.own(serial), self.leadership.await_prepare(stamp));
         let attempt = Attempt::new(prepare, underway.key(), stamp, asked, self.lane.turn.now);
-        let attempt = self.tenure.attempts.insert(serial, attempt);
+        let attempt = self.leadership.attempts.insert(serial, attempt);
         (attempt.is_trial, attempt.is_careful, attempt.is_harmless) = (true, true, true);
-        attempt.send_prepares(&mut self.lane, &mut self.tenure.prepares, underway, id);
+        attempt.send_prepares(&mut self.lane, &mut self.leadership.prepares, underway, id);
     }
 
     pub(super) fn inherit_attempt(&mut self, prepare: PrepareNumber) {
@@ -94,27 +100,30 @@ impl<B: Book> Leader<'_, B> {
         let transfer = prepared.body.transfer();
         let (identity, stamp, postings) =
             (transfer.identity, prepared.stamp, prepared.body.claims(&self.ledger.book));
-        self.tenure.note_draw(&transfer);
-        let key = identity.to_key(&self.tenure.transfers);
+        self.leadership.note_draw(&transfer);
+        let key = identity.to_key(&self.leadership.transfers);
         assert!(
-            self.tenure.transfers.get(key).is_none(),
+            self.leadership.transfers.get(key).is_none(),
             "P5: two attempts are open for {identity:?}"
         );
         let participants = participants(&transfer, self.group(), self.ledger.sharding);
         let mut attempt = Attempt::new(prepare, key, stamp, participants, self.lane.turn.now);
         // Any other attempt has the owner's own leg.
         (attempt.inherited, attempt.is_trial) = (true, postings.is_empty());
-        self.tenure.attempts.insert(serial, attempt);
-        self.tenure.transfers.insert(Box::new(Underway::new(key, None, stamp, transfer, postings)));
+        self.leadership.attempts.insert(serial, attempt);
+        self.leadership
+            .transfers
+            .insert(Box::new(PendingTransfer::new(key, None, stamp, transfer, postings)));
         self.begun(serial);
     }
 
     #[inline]
     pub(super) fn begun(&mut self, serial: Serial) {
-        let attempt = self.tenure.attempts.get_mut(serial).expect("nothing ends before its Begin");
+        let attempt =
+            self.leadership.attempts.get_mut(serial).expect("nothing ends before its Begin");
         attempt.begun = true;
         if attempt.has_all_votes()
-            || self.ledger.state.rides.standing(attempt.prepare) == Standing::Void
+            || self.ledger.state.rides.dependency_state(attempt.prepare) == DependencyState::Void
         {
             self.conclude(serial);
         }
@@ -123,18 +132,18 @@ impl<B: Book> Leader<'_, B> {
     /// Ends the attempt if its result is known.
     #[inline]
     pub(super) fn conclude(&mut self, serial: Serial) {
-        let Some(attempt) = self.tenure.attempts.get_mut(serial) else { return };
-        match self.ledger.state.rides.standing(attempt.prepare) {
-            Standing::Covered(earliest) if attempt.has_all_votes() => {
+        let Some(attempt) = self.leadership.attempts.get_mut(serial) else { return };
+        match self.ledger.state.rides.dependency_state(attempt.prepare) {
+            DependencyState::Covered(earliest) if attempt.has_all_votes() => {
                 attempt.timestamp = attempt.timestamp.max(earliest);
-                let transfer = &self.tenure.transfers[attempt.transfer].transfer;
+                let transfer = &self.leadership.transfers[attempt.transfer].transfer;
                 match transfer.outcome_at(attempt.timestamp) {
                     Outcome { verdict: Verdict::Confirmed, .. } => self.commit(serial),
                     too_late => self.abort(serial, Ending::Declined(too_late)),
                 }
             }
             // The credit's abort is a fact, so no earlier leader can have confirmed this.
-            Standing::Void if attempt.ending.is_none() => {
+            DependencyState::Void if attempt.ending.is_none() => {
                 self.lane.turn.counters.rides_void += 1;
                 let ending = if attempt.inherited { Ending::Retry } else { Ending::Lost };
                 self.abort(serial, ending);
@@ -156,7 +165,7 @@ impl<B: Book> Leader<'_, B> {
     /// Always inlined, so that a batch of votes pays nothing for the other kinds.
     #[inline(always)]
     fn count_at(&mut self, serial: Serial, participant: GroupId, vote: Vote, position: u64) {
-        let Some(attempt) = self.tenure.attempts.get_mut(serial) else { return };
+        let Some(attempt) = self.leadership.attempts.get_mut(serial) else { return };
         let Ok(at) = attempt.participants.binary_search_by_key(&participant, |p| p.group) else {
             return;
         };
@@ -167,7 +176,7 @@ impl<B: Book> Leader<'_, B> {
             && std::mem::take(&mut attempt.participants[at].is_payer_missing)
         {
             attempt.payers_missing -= 1;
-            let underway = self.tenure.transfers.get_mut(attempt.transfer).expect("it is open");
+            let underway = self.leadership.transfers.get_mut(attempt.transfer).expect("it is open");
             if let Vote::Claimed { since, depth, term } = vote {
                 self.lane.peers.routes.hear_term(participant, term);
                 attempt.depth = attempt.depth.max(depth);
@@ -175,7 +184,7 @@ impl<B: Book> Leader<'_, B> {
             }
             if attempt.is_careful && attempt.payers_missing == 0 {
                 let id = self.ledger.own(serial);
-                attempt.send_prepares(&mut self.lane, &mut self.tenure.prepares, underway, id);
+                attempt.send_prepares(&mut self.lane, &mut self.leadership.prepares, underway, id);
             }
         }
         match vote {
@@ -207,8 +216,8 @@ impl<B: Book> Leader<'_, B> {
             Vote::Recalled(found) if attempt.inherited => {
                 self.lane.turn.counters.attempts_recalled += 1;
                 let vote = found.map_or(Vote::Fenced, Vote::Prepared);
-                let then = Rare::Recalled(serial, participant, vote);
-                self.tenure.log_then(&Record::Close(Timestamp::ZERO), then);
+                let then = RareAfterCommit::Recalled(serial, participant, vote);
+                self.leadership.log_then(&Record::Close(Timestamp::ZERO), then);
             }
             Vote::Recalled(_) | Vote::Outdated(_) => {}
             _ if attempt.inherited => {}
@@ -220,12 +229,12 @@ impl<B: Book> Leader<'_, B> {
             }
             Vote::Contended => {
                 self.lane.turn.counters.contended_votes += 1;
-                self.tenure.careful_until = self.lane.turn.now + timing::CAREFUL;
+                self.leadership.careful_until = self.lane.turn.now + timing::CAREFUL;
                 self.abort(serial, Ending::Lost);
             }
             Vote::Unbacked => {
-                let underway = self.tenure.transfers.get_mut(attempt.transfer);
-                underway.expect("it is open").backing = Backing::Wanted;
+                let underway = self.leadership.transfers.get_mut(attempt.transfer);
+                underway.expect("it is open").backing = FundsCheck::Wanted;
                 self.abort(serial, Ending::Lost);
             }
             Vote::Declined { wallet, at, reason } => {
@@ -238,7 +247,7 @@ impl<B: Book> Leader<'_, B> {
     }
 
     fn commit(&mut self, serial: Serial) {
-        let attempt = self.tenure.attempts.take(serial).expect("it has just committed");
+        let attempt = self.leadership.attempts.take(serial).expect("it has just committed");
         let timestamp = attempt.timestamp;
         self.lane.turn.counters.inherited_commits += u64::from(attempt.inherited);
         self.post(attempt.prepare, timestamp);
@@ -248,49 +257,51 @@ impl<B: Book> Leader<'_, B> {
     }
 
     fn abort(&mut self, serial: Serial, ending: Ending) {
-        let attempt = self.tenure.attempts.get_mut(serial).expect("it is open");
-        let underway = &self.tenure.transfers[attempt.transfer];
+        let attempt = self.leadership.attempts.get_mut(serial).expect("it is open");
+        let underway = &self.leadership.transfers[attempt.transfer];
         // A verdict is as of the request's stamp, and one clock does not vouch for that.
         let ending = match ending {
             Ending::Declined(_) | Ending::Invalid(_) if underway.second_clock.is_some() => {
                 Ending::Retry
             }
             // The one vote that may be missing is that of the participant that declined it.
-            Ending::Declined(_) if !underway.is_vetted && attempt.votes_missing > 1 => {
-                Ending::Unvetted
+            Ending::Declined(_) if !underway.are_wallets_checked && attempt.votes_missing > 1 => {
+                Ending::Unchecked
             }
             ending => ending,
         };
         attempt.ending = Some(Box::new(ending));
         let claims = attempt.claims(underway);
-        self.lane.turn.counters.claims_forgone += u64::from(self.tenure.escrow.is_sought(claims));
-        self.tenure.escrow.forgo(claims, attempt.stamp);
+        self.lane.turn.counters.claims_forgone +=
+            u64::from(self.leadership.escrow.has_recent_waiters(claims));
+        self.leadership.escrow.forgo(claims, attempt.stamp);
         let verdict = match ending {
             Ending::Declined(outcome) => {
                 let transfer = underway.transfer.clone();
                 vec![Record::Decline(Decision { transfer, outcome, attempt: serial })]
             }
             Ending::Invalid(why) => underway.rejections(serial, why),
-            Ending::Retry | Ending::Lost | Ending::Passed | Ending::Unvetted => vec![],
+            Ending::Retry | Ending::Lost | Ending::Passed | Ending::Unchecked => vec![],
         };
         // All go in one entry, so they commit together.
         let abort = Record::Abort { prepare: attempt.prepare };
-        self.tenure.log_then(&abort, Rare::Aborted(serial));
-        verdict.iter().for_each(|record| self.tenure.attach(record));
+        self.leadership.log_then(&abort, RareAfterCommit::Aborted(serial));
+        verdict.iter().for_each(|record| self.leadership.attach(record));
     }
 
     pub(super) fn aborted(&mut self, serial: Serial) {
-        let attempt = self.tenure.attempts.take(serial).expect("it stays until its Abort commits");
+        let attempt =
+            self.leadership.attempts.take(serial).expect("it stays until its Abort commits");
         self.lane.turn.counters.inherited_aborts += u64::from(attempt.inherited);
         let mut underway = self.release(serial, &attempt, None);
         let (after, answer) = match attempt.ending.as_deref().copied() {
             Some(Ending::Declined(outcome)) => (outcome.timestamp, Answer::Outcome(outcome)),
             Some(Ending::Invalid(why)) => (attempt.stamp, Answer::Invalid(why)),
-            Some(Ending::Lost) => return self.step_aside(underway),
-            Some(Ending::Unvetted) => return self.begin_vetting(underway),
+            Some(Ending::Lost) => return self.back_off(underway),
+            Some(Ending::Unchecked) => return self.begin_wallet_check(underway),
             Some(Ending::Passed) if !attempt.inherited && self.lane.order.clock.is_ok() => {
-                underway.backing = Backing::Shown;
-                return self.rule_on_own(underway);
+                underway.backing = FundsCheck::Shown;
+                return self.schedule_own(underway);
             }
             _ => (attempt.stamp, Answer::Again),
         };
@@ -304,16 +315,20 @@ impl<B: Book> Leader<'_, B> {
         serial: Serial,
         attempt: &Attempt,
         committed: Option<Timestamp>,
-    ) -> Box<Underway> {
-        let underway = self.tenure.transfers.remove(attempt.transfer).expect("it has an attempt");
-        self.tenure.escrow.release(
+    ) -> Box<PendingTransfer> {
+        let underway =
+            self.leadership.transfers.remove(attempt.transfer).expect("it has an attempt");
+        self.leadership.escrow.release(
             attempt.claims(&underway),
             attempt.stamp,
             underway.place,
             committed,
         );
-        underway.postings.iter().for_each(|posting| self.tenure.reads.stir_wallet(posting.slot));
-        self.tenure.reads_stirred = true;
+        underway
+            .postings
+            .iter()
+            .for_each(|posting| self.leadership.reads.mark_wallet_dirty(posting.slot));
+        self.leadership.reads_dirty = true;
         for &Participant { group, position, .. } in &attempt.participants {
             // A leader that we cannot hear may have the Prepare, and its readers wait for this.
             if let Some(leader) = self
@@ -337,7 +352,7 @@ impl<B: Book> Leader<'_, B> {
     ) {
         if let Some(at) = committed {
             let head = StampedHead { from: self.group(), term: serial.term };
-            let rows = self.tenure.commits.rows(self.lane.peers, to, participant, head);
+            let rows = self.leadership.commits.rows(self.lane.peers, to, participant, head);
             rows.push(Stamped { sequence: serial.sequence, position, at });
         } else {
             let (attempt, lost_until) = (self.ledger.own(serial), self.lost_until());
@@ -353,12 +368,12 @@ impl<B: Book> Leader<'_, B> {
         identity: Identity,
     ) {
         // Of a later term's attempt, knowing nothing proves nothing.
-        if serial.term > self.tenure.term {
+        if serial.term > self.leadership.term {
             self.hear_of_term(serial.term);
             return self.tell_not_leading(from, None);
         }
         self.lane.peers.take_for_leader(self.lane.turn, participant, from);
-        if self.tenure.attempts.get(serial).is_some() {
+        if self.leadership.attempts.get(serial).is_some() {
             return;
         }
         let Ok(decision) = self.ledger.book.decision(identity) else {
@@ -376,11 +391,12 @@ impl<B: Book> Leader<'_, B> {
 
     pub(super) fn sweep_attempts(&mut self) {
         let mut timed_out = vec![];
-        let open = self.tenure.attempts.iter_mut().filter(|(_, attempt)| attempt.ending.is_none());
+        let open =
+            self.leadership.attempts.iter_mut().filter(|(_, attempt)| attempt.ending.is_none());
         for (serial, attempt) in open {
             let id = self.ledger.own(serial);
-            let mut stranded =
-                self.ledger.state.rides.standing(attempt.prepare) == Standing::Waiting;
+            let mut stranded = self.ledger.state.rides.dependency_state(attempt.prepare)
+                == DependencyState::Waiting;
             for at in 0..attempt.participants.len() {
                 let Participant { group, sent, .. } = attempt.participants[at];
                 if !attempt.awaits(at) {
@@ -393,13 +409,13 @@ impl<B: Book> Leader<'_, B> {
                 ) {
                     stranded |= self.lane.peers.routes.leader(group).is_none();
                 } else if attempt.inherited {
-                    let transfer = &self.tenure.transfers[attempt.transfer].transfer;
-                    attempt.send_fence(&mut self.lane, transfer, id, self.tenure.term, at);
+                    let transfer = &self.leadership.transfers[attempt.transfer].transfer;
+                    attempt.send_fence(&mut self.lane, transfer, id, self.leadership.term, at);
                 } else {
-                    let underway = &self.tenure.transfers[attempt.transfer];
+                    let underway = &self.leadership.transfers[attempt.transfer];
                     attempt.send_prepare(
                         &mut self.lane,
-                        &mut self.tenure.prepares,
+                        &mut self.leadership.prepares,
                         underway,
                         id,
                         at,

@@ -8,7 +8,7 @@ use super::Leader;
 use crate::ledger::Posting;
 
 /// Why a transfer's legs cannot be looked up.
-pub enum Unfit {
+pub enum LookupError {
     /// A wallet may be among those being opened.
     NotYet,
     Invalid(Invalid),
@@ -24,7 +24,7 @@ impl<B: Book> Leader<'_, B> {
         plan: Option<&Plan>,
         stamp: Timestamp,
         currency: &mut Option<Currency>,
-    ) -> Result<Few<Posting>, Unfit> {
+    ) -> Result<Few<Posting>, LookupError> {
         if let Some(plan) = plan {
             *currency = plan.steps.first().map(|step| step.currency);
             return self.look_up_steps(legs.copied().collect(), plan, stamp);
@@ -46,7 +46,7 @@ impl<B: Book> Leader<'_, B> {
         legs: Few<Leg>,
         plan: &Plan,
         stamp: Timestamp,
-    ) -> Result<Few<Posting>, Unfit> {
+    ) -> Result<Few<Posting>, LookupError> {
         let postings = legs.iter().zip(&plan.steps).map(|(leg, step)| {
             let slot = self.slot_of(leg.wallet, stamp, &mut Some(step.currency))?;
             Ok(Posting::plain(slot, leg.change).with(step.action))
@@ -60,18 +60,18 @@ impl<B: Book> Leader<'_, B> {
         wallet: WalletId,
         stamp: Timestamp,
         currency: &mut Option<Currency>,
-    ) -> Result<Slot, Unfit> {
+    ) -> Result<Slot, LookupError> {
         let (slot, account) = match self.ledger.find_at(wallet, stamp) {
             Ok(found) => found,
-            Err(_) if self.tenure.openings.any_by(stamp) => return Err(Unfit::NotYet),
+            Err(_) if self.leadership.openings.any_by(stamp) => return Err(LookupError::NotYet),
             Err(unknown) => {
-                return Err(Unfit::Invalid(self.opened_later(wallet).unwrap_or(unknown)));
+                return Err(LookupError::Invalid(self.opened_later(wallet).unwrap_or(unknown)));
             }
         };
         let holds = account.terms.currency;
         let expected = *currency.get_or_insert(holds);
         if holds != expected {
-            return Err(Unfit::Invalid(Invalid::WrongCurrency { wallet, holds, expected }));
+            return Err(LookupError::Invalid(Invalid::WrongCurrency { wallet, holds, expected }));
         }
         Ok(slot)
     }

@@ -21,7 +21,7 @@ impl<B: Book> Leader<'_, B> {
     pub(super) fn lost_until(&self) -> Option<Timestamp> {
         let agreement = &self.ledger.state.agreement;
         let until = if self.has_usable_sums() { agreement.valid_from } else { Second::MAX };
-        (agreement.round > 0 || self.tenure.has_unlogged_loss(self.ledger))
+        (agreement.round > 0 || self.leadership.has_unlogged_loss(self.ledger))
             .then(|| timestamp_of(until))
     }
 
@@ -38,14 +38,15 @@ impl<B: Book> Leader<'_, B> {
         has_third_group: bool,
     ) {
         let state = &self.ledger.state;
-        let is_in_doubt = prepare < self.tenure.inherited_below
+        let is_in_doubt = prepare < self.leadership.inherited_below
             && self.ledger.prepared(prepare).stamp < lost_until
             && (has_third_group || state.rides.first_rider(prepare).is_some());
         // The record would pass for the skip of terms, and hide the difference from the other group.
         let is_due_anyway =
             state.agreement.disagreement.is_some() || state.agreement.must_skip_terms;
         if is_in_doubt && !is_due_anyway {
-            self.tenure.log_agreement(AgreementRecord::HistoryLost { term: self.tenure.term });
+            self.leadership
+                .log_agreement(AgreementRecord::HistoryLost { term: self.leadership.term });
         }
     }
 }

@@ -9,7 +9,7 @@ use meridian_protocol::wire::{Batch, LedgerMessage, Row, Stamped, StampedHead};
 use rustc_hash::FxHashMap;
 
 use crate::Context;
-use crate::ledger::{Ledger, Memory, PrepareNumber, Prepared, State};
+use crate::ledger::{Ledger, PrepareNumber, Prepared, State, VoteState};
 
 pub struct Outbox<R: Row> {
     message: fn(Batch<R>) -> LedgerMessage,
@@ -66,14 +66,14 @@ fn send(peers: &mut Peers, to: Endpoint, group: GroupId, message: LedgerMessage)
 /// That a Prepare is committed is a fact, whoever tells it. So a follower that knows first tells
 /// the coordinators in its own region, of the Prepares from `first` on.
 pub fn vote_for_leader<B>(ledger: &mut Ledger<B>, lane: Context, first: PrepareNumber) {
-    let State { prepared, visitors, .. } = &mut ledger.state;
+    let State { prepared, participant_votes, .. } = &mut ledger.state;
     let mut votes = Outbox::new(LedgerMessage::Votes);
     for (position, &Prepared { attempt, .. }) in prepared.iter_from(first) {
         let (owner, serial) = (attempt.owner, attempt.serial);
         if owner != ledger.group
             && let Some(to) = lane.peers.routes.leader(owner)
             && lane.turn.is_in_our_region(to.node)
-            && let Memory::Prepared(at) = visitors.recall(attempt)
+            && let VoteState::Prepared(at) = participant_votes.recall(attempt)
         {
             lane.turn.counters.votes_from_followers += 1;
             let head = StampedHead { from: ledger.group, term: serial.term };

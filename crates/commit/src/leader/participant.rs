@@ -1,7 +1,7 @@
-//! The part that a group plays in other groups' attempts, its *guests*.
+//! The part that a group plays in other groups' attempts, its *remote attempts*.
 //!
 //! A participant never decides. Once it has proposed a Prepare it keeps the claim until the
-//! owner's group tells it the result, and it asks if that takes long. A guest that rides gets
+//! owner's group tells it the result, and it asks if that takes long. A remote attempt that rides gets
 //! its vote only once the credits that it spends are committed.
 
 use meridian_model::{Endpoint, Invalid, Leg, Reason};
@@ -14,23 +14,23 @@ use meridian_protocol::wire::{
 };
 use meridian_time::{Span, Timestamp};
 
-use super::escrow::{Age, Bid, Claimant, Ruling, Waiter};
-use super::remote_attempts::{Guest, ParkedPrepare, Unprepared};
-use super::{Leader, Rare, Tenure, Unfit};
-use crate::ledger::{Memory, Posting, PrepareNumber, Record, Standing};
+use super::escrow::{Age, ClaimRequest, Claimant, EscrowVerdict, Waiter};
+use super::remote_attempts::{ParkedPrepare, RemoteAttempt, Unprepared};
+use super::{Leader, Leadership, LookupError, RareAfterCommit};
+use crate::ledger::{DependencyState, Posting, PrepareNumber, Record, VoteState};
 
 /// An owner that says nothing is waiting for a third group, which more asking does not hurry.
 const INQUIRY_DOUBLINGS: u8 = 2;
-/// How many more times than another a harmless guest is let off wait-die. That outlasts a drain.
+/// How many more times than another a harmless remote attempt is let off wait-die. That outlasts a drain.
 const HARMLESS_PATIENCE: u8 = 6;
 const POSTED_LATE: &str =
     "posted a committed transfer late, as it was prepared twice: run `meridian audit --transfers`";
 const LEFT_OUT: &str =
     "left out a committed transfer that spends a lost one: run `meridian audit --transfers`";
 
-fn bid<'a>(prepare: &Prepare, postings: &'a [Posting]) -> Bid<'a> {
+fn claim_request<'a>(prepare: &Prepare, postings: &'a [Posting]) -> ClaimRequest<'a> {
     let age = Age::new(prepare.since, prepare.identity);
-    Bid {
+    ClaimRequest {
         postings,
         age,
         stamp: prepare.stamp,
@@ -49,7 +49,7 @@ impl<B: Book> Leader<'_, B> {
     }
 
     /// Whether an open Prepare is what a successor means. If not, that one's was never sent in the present.
-    pub(super) fn is_meant(&self, prepare: PrepareNumber, asked_about: u64) -> bool {
+    pub(super) fn matches_trace(&self, prepare: PrepareNumber, asked_about: u64) -> bool {
         let (body, book) = (&self.ledger.prepared(prepare).body, &self.ledger.book);
         let leg = |it: &Posting| Leg { wallet: book.account(it.slot).wallet, change: it.change };
         digest(body.identity(), body.postings().iter().map(leg)) == asked_about
@@ -67,10 +67,10 @@ impl<B: Book> Leader<'_, B> {
         let Some(asked) = asked else {
             let head = StampedHead { from: self.group(), term: serial.term };
             let row = Stamped { sequence: serial.sequence, position: open.unwrap_or(0), at: stamp };
-            return self.tenure.votes.rows(self.lane.peers, to, owner, head).push(row);
+            return self.leadership.votes.rows(self.lane.peers, to, owner, head).push(row);
         };
         // One that is no longer open was ended by the owner's log, so its Begin is the one in that log.
-        let is_upheld = open.is_none_or(|prepare| self.is_meant(prepare, asked));
+        let is_upheld = open.is_none_or(|prepare| self.matches_trace(prepare, asked));
         self.vote(
             to,
             AttemptId { owner, serial },
@@ -80,24 +80,24 @@ impl<B: Book> Leader<'_, B> {
 
     /// Repeats the durable vote if there is one. Returns whether the attempt is new to the log.
     fn is_unseen(&mut self, from: Endpoint, attempt: AttemptId, asked: Option<u64>) -> bool {
-        match self.ledger.state.visitors.recall(attempt) {
-            Memory::Unseen => return true,
-            Memory::Past => {
+        match self.ledger.state.participant_votes.recall(attempt) {
+            VoteState::Unseen => return true,
+            VoteState::Past => {
                 self.lane.turn.counters.late_prepares += 1;
-                let term = self.ledger.state.visitors.watermark(attempt.owner).term;
+                let term = self.ledger.state.participant_votes.watermark(attempt.owner).term;
                 if may_have_gone_back(attempt.serial.term, term) {
                     self.vote(from, attempt, Vote::Outdated(term));
                 }
             }
-            Memory::Riding => {
-                if let Some(prepare) = self.tenure.guests.find(attempt) {
-                    self.tenure.guests.at(prepare).coordinator = Some(from);
+            VoteState::Riding => {
+                if let Some(prepare) = self.leadership.remote_attempts.find(attempt) {
+                    self.leadership.remote_attempts.at(prepare).coordinator = Some(from);
                 }
             }
-            Memory::Fenced => self.vote(from, attempt, Vote::Fenced),
-            Memory::Prepared(stamp) => {
+            VoteState::Fenced => self.vote(from, attempt, Vote::Fenced),
+            VoteState::Prepared(stamp) => {
                 self.lane.turn.counters.repeated_prepares += 1;
-                let open = self.tenure.guests.find(attempt);
+                let open = self.leadership.remote_attempts.find(attempt);
                 self.vote_for(from, attempt, (open, stamp), asked);
             }
         }
@@ -106,9 +106,9 @@ impl<B: Book> Leader<'_, B> {
 
     pub(super) fn prepare_all(&mut self, from: Endpoint, Batch { head, rows }: &Batch<Prepare>) {
         let Some(highest) = rows.iter().max_by_key(|row| row.sequence) else { return };
-        let unlogged = self.tenure.guests.raise_newest(head.attempt(highest));
+        let unlogged = self.leadership.remote_attempts.raise_newest(head.attempt(highest));
         // Nearly every row is above all its owner's earlier ones, and so cannot be a copy.
-        let mut newest = unlogged.max(self.ledger.state.visitors.newest(head.owner));
+        let mut newest = unlogged.max(self.ledger.state.participant_votes.newest(head.owner));
         for row in rows {
             let attempt = head.attempt(row);
             if attempt.serial > newest || self.is_new(from, attempt) {
@@ -121,17 +121,17 @@ impl<B: Book> Leader<'_, B> {
     #[inline(never)]
     fn is_new(&mut self, from: Endpoint, attempt: AttemptId) -> bool {
         self.is_unseen(from, attempt, None)
-            && self.tenure.guests.find(attempt).is_none()
-            && !self.tenure.guests.unprepared.contains_key(&attempt)
+            && self.leadership.remote_attempts.find(attempt).is_none()
+            && !self.leadership.remote_attempts.unprepared.contains_key(&attempt)
     }
 
     #[inline]
     fn prepare(&mut self, from: Endpoint, head: &PrepareHead, prepare: &Prepare) {
         let attempt = head.attempt(prepare);
-        if self.is_full_for_guests() {
+        if self.is_full_for_remote_attempts() {
             return self.vote(from, attempt, Vote::Busy);
         }
-        if self.tenure.lacks_disk_room {
+        if self.leadership.lacks_disk_room {
             return self.vote_as_of(prepare.stamp, from, attempt, Vote::Invalid(Invalid::DiskFull));
         }
         match self.look_up(
@@ -142,17 +142,19 @@ impl<B: Book> Leader<'_, B> {
         ) {
             // It may be a copy of one that we claimed and lost in an earlier term, whose credits have
             // been drawn on since. One that names this term was sent after the earlier ones had ended.
-            Ok(ref postings) if prepare.is_careful && head.participant_term != self.tenure.term => {
-                self.rule_on_guest(
+            Ok(ref postings)
+                if prepare.is_careful && head.participant_term != self.leadership.term =>
+            {
+                self.schedule_remote(
                     from,
                     head,
                     &Prepare { may_ride: false, ..prepare.clone() },
                     postings,
                 )
             }
-            Ok(ref postings) => self.rule_on_guest(from, head, prepare, postings),
-            Err(Unfit::NotYet) => self.vote(from, attempt, Vote::Busy),
-            Err(Unfit::Invalid(why)) => {
+            Ok(ref postings) => self.schedule_remote(from, head, prepare, postings),
+            Err(LookupError::NotYet) => self.vote(from, attempt, Vote::Busy),
+            Err(LookupError::Invalid(why)) => {
                 self.vote_as_of(prepare.stamp, from, attempt, Vote::Invalid(why))
             }
         }
@@ -161,7 +163,7 @@ impl<B: Book> Leader<'_, B> {
     /// A refusal is a read at `stamp`. Committing that stamp proves that we still led, and keeps
     /// anything that would have changed the verdict from landing below it.
     fn vote_as_of(&mut self, stamp: Timestamp, to: Endpoint, attempt: AttemptId, vote: Vote) {
-        self.tenure.log_then(&Record::Close(stamp), Rare::Vote(to, attempt, vote));
+        self.leadership.log_then(&Record::Close(stamp), RareAfterCommit::Vote(to, attempt, vote));
     }
 
     #[inline]
@@ -180,10 +182,10 @@ impl<B: Book> Leader<'_, B> {
     #[inline]
     fn would_hold_up_reads(&self, owner: Endpoint, postings: &[Posting]) -> bool {
         self.lane.peers.is_laggard(self.lane.turn, owner, self.lane.disk_wait)
-            && postings.iter().any(|it| self.tenure.reads.wait_for(it.slot))
+            && postings.iter().any(|it| self.leadership.reads.wait_for(it.slot))
     }
 
-    fn rule_on_guest(
+    fn schedule_remote(
         &mut self,
         from: Endpoint,
         head: &PrepareHead,
@@ -195,106 +197,126 @@ impl<B: Book> Leader<'_, B> {
         if self.has_too_much_unfinished(2) || self.would_hold_up_reads(from, postings) {
             return self.vote(from, attempt, Vote::Busy);
         }
-        let bid = bid(prepare, postings);
+        let claim_request = claim_request(prepare, postings);
         let Some(stamp) = self.witnessed_stamp(from, prepare) else {
             self.lane.turn.counters.hasty_refused += 1;
             return self.vote(from, attempt, Vote::Busy);
         };
-        let stamp = self.tenure.stamp_above_floor(stamp);
+        let stamp = self.leadership.stamp_above_floor(stamp);
         let wallet_at = |slot| self.ledger.book.account(slot).wallet;
-        match self.rule(bid) {
-            Ruling::Claim | Ruling::Ride if prepare.is_trial => {
-                self.vote(from, attempt, Vote::Claimed { since, depth, term: self.tenure.term });
+        match self.rule(claim_request) {
+            EscrowVerdict::Claim | EscrowVerdict::Ride if prepare.is_trial => {
+                self.vote(
+                    from,
+                    attempt,
+                    Vote::Claimed { since, depth, term: self.leadership.term },
+                );
             }
-            Ruling::Unbacked => self.vote(from, attempt, Vote::Unbacked),
-            ruling @ (Ruling::Claim | Ruling::Ride) => {
-                self.tenure.batch.prepare(attempt, head.watermark, stamp, postings, identity, plan);
-                let prepare = self.tenure.await_prepare(stamp);
-                let mut claimant = Claimant { prepare, stamp, age: bid.age, is_funded, depth };
+            EscrowVerdict::Unbacked => self.vote(from, attempt, Vote::Unbacked),
+            ruling @ (EscrowVerdict::Claim | EscrowVerdict::Ride) => {
+                self.leadership.batch.prepare(
+                    attempt,
+                    head.watermark,
+                    stamp,
+                    postings,
+                    identity,
+                    plan,
+                );
+                let prepare = self.leadership.await_prepare(stamp);
+                let mut claimant =
+                    Claimant { prepare, stamp, age: claim_request.age, is_funded, depth };
                 let place = self.claim(postings, &mut claimant, ruling);
-                self.tenure.guests.insert(prepare, Guest::new(attempt, Some(from), place));
+                self.leadership
+                    .remote_attempts
+                    .insert(prepare, RemoteAttempt::new(attempt, Some(from), place));
                 if is_careful {
-                    let (depth, term) = (claimant.depth, self.tenure.term);
+                    let (depth, term) = (claimant.depth, self.leadership.term);
                     self.vote(from, attempt, Vote::Claimed { since, depth, term });
                 }
             }
-            Ruling::Wait if is_careful || self.tenure.escrow.may_park(bid) => {
+            EscrowVerdict::Wait if is_careful || self.leadership.escrow.may_park(claim_request) => {
                 if is_careful {
-                    self.be_patient(
+                    self.defer_wait_die(
                         attempt,
                         if prepare.is_harmless { HARMLESS_PATIENCE } else { 0 },
                     );
                 }
                 self.lane.turn.counters.legs_parked += 1;
-                self.park(bid, Waiter::Guest(attempt));
+                self.park(claim_request, Waiter::RemoteAttempt(attempt));
                 let postings = postings.iter().copied().collect();
                 let parked =
                     Box::new(ParkedPrepare { head: *head, row: prepare.clone(), postings });
-                self.tenure.guests.unprepared.insert(attempt, Unprepared::Parked(from, parked));
+                self.leadership
+                    .remote_attempts
+                    .unprepared
+                    .insert(attempt, Unprepared::Parked(from, parked));
             }
-            Ruling::Wait | Ruling::Yield => self.vote(from, attempt, Vote::Contended),
-            Ruling::Decline(slot) => {
+            EscrowVerdict::Wait | EscrowVerdict::Yield => self.vote(from, attempt, Vote::Contended),
+            EscrowVerdict::Decline(slot) => {
                 let (wallet, reason) = (wallet_at(slot), Reason::Funds);
                 self.vote_as_of(stamp, from, attempt, Vote::Declined { wallet, at: stamp, reason });
             }
-            Ruling::DeclineAt(slot, at) => {
+            EscrowVerdict::DeclineAt(slot, at) => {
                 let (wallet, reason) = (wallet_at(slot), Reason::Funds);
                 self.lane.turn.counters.past_declines += 1;
                 self.vote_as_of(at, from, attempt, Vote::Declined { wallet, at, reason });
             }
-            Ruling::Forbidden(wallet, reason) => {
+            EscrowVerdict::Forbidden(wallet, reason) => {
                 self.vote_as_of(stamp, from, attempt, Vote::Declined { wallet, at: stamp, reason });
             }
-            Ruling::Overflow(slot) => {
+            EscrowVerdict::Overflow(slot) => {
                 let wallet = wallet_at(slot);
                 self.vote_as_of(stamp, from, attempt, Vote::Invalid(Invalid::Overflow { wallet }));
             }
         }
     }
 
-    pub(super) fn retry_guest(&mut self, attempt: AttemptId) {
-        if let Unprepared::Parked(_, parked) = &self.tenure.guests.unprepared[&attempt]
-            && self.rule(bid(&parked.row, &parked.postings)) != Ruling::Wait
-            && let Some((from, parked)) = self.unpark_guest(attempt)
+    pub(super) fn retry_remote(&mut self, attempt: AttemptId) {
+        if let Unprepared::Parked(_, parked) = &self.leadership.remote_attempts.unprepared[&attempt]
+            && self.rule(claim_request(&parked.row, &parked.postings)) != EscrowVerdict::Wait
+            && let Some((from, parked)) = self.unpark_remote(attempt)
         {
-            self.rule_on_guest(from, &parked.head, &parked.row, &parked.postings);
+            self.schedule_remote(from, &parked.head, &parked.row, &parked.postings);
         }
     }
 
-    pub(super) fn evict_guest(&mut self, attempt: AttemptId) {
-        let (from, ..) = self.unpark_guest(attempt).expect("only parked guests are queued");
+    pub(super) fn evict_remote(&mut self, attempt: AttemptId) {
+        let (from, ..) =
+            self.unpark_remote(attempt).expect("only parked remote attempts are queued");
         self.vote(from, attempt, Vote::Contended);
     }
 
-    /// A careful guest has claimed little elsewhere, so it is seldom part of a deadlock, and is
+    /// A careful remote attempt has claimed little elsewhere, so it is seldom part of a deadlock, and is
     /// held to wait-die only once it has waited for a round or two.
-    pub(super) fn end_patience(&mut self) {
+    pub(super) fn apply_deferred_wait_die(&mut self) {
         let now = self.lane.turn.now;
         while let Some((_, attempt, more)) =
-            self.tenure.patient.pop_front_if(|first| first.0 <= now)
+            self.leadership.patient.pop_front_if(|first| first.0 <= now)
         {
-            let found = self.tenure.guests.unprepared.get(&attempt);
+            let found = self.leadership.remote_attempts.unprepared.get(&attempt);
             let Some(Unprepared::Parked(_, parked)) = found else { continue };
-            if more > 0 || self.tenure.escrow.may_park(bid(&parked.row, &parked.postings)) {
-                self.be_patient(attempt, more.saturating_sub(1));
+            if more > 0
+                || self.leadership.escrow.may_park(claim_request(&parked.row, &parked.postings))
+            {
+                self.defer_wait_die(attempt, more.saturating_sub(1));
             } else {
                 self.lane.turn.counters.patience_lost += 1;
-                self.evict_guest(attempt);
+                self.evict_remote(attempt);
             }
         }
     }
 
-    fn be_patient(&mut self, attempt: AttemptId, more: u8) {
+    fn defer_wait_die(&mut self, attempt: AttemptId, more: u8) {
         let patience = Span::from_nanos(self.lane.turn.profile.starving.as_nanos() / 2);
-        self.tenure.patient.push_back((self.lane.turn.now + patience, attempt, more));
+        self.leadership.patient.push_back((self.lane.turn.now + patience, attempt, more));
     }
 
-    /// Does nothing to a guest that is not parked.
-    pub(super) fn unpark_guest(
+    /// Does nothing to a remote attempt that is not parked.
+    pub(super) fn unpark_remote(
         &mut self,
         attempt: AttemptId,
     ) -> Option<(Endpoint, Box<ParkedPrepare>)> {
-        let unprepared = &mut self.tenure.guests.unprepared;
+        let unprepared = &mut self.leadership.remote_attempts.unprepared;
         unprepared.get(&attempt).filter(|it| matches!(it, Unprepared::Parked(..)))?;
         let Unprepared::Parked(from, mut parked) = unprepared.remove(&attempt)? else {
             return None;
@@ -305,42 +327,45 @@ impl<B: Book> Leader<'_, B> {
         if row.is_careful {
             row.since = self.inherited_age(postings, row.since);
         }
-        self.tenure.escrow.unpark(postings, age, Waiter::Guest(attempt));
+        self.leadership.escrow.unpark(postings, age, Waiter::RemoteAttempt(attempt));
         Some((from, parked))
     }
 
     /// Its Prepare is committed, with this stamp.
     #[inline]
     pub(super) fn prepared(&mut self, prepare: PrepareNumber, stamp: Timestamp) {
-        let guest = self.tenure.guests.at(prepare);
-        let Guest { attempt, asked_about, .. } = *guest;
-        guest.asked = Some(self.lane.peers.sent_now(self.lane.turn, attempt.owner));
-        guest.is_prepared = true;
-        if let Some(committed) = guest.result.take() {
+        let remote = self.leadership.remote_attempts.at(prepare);
+        let RemoteAttempt { attempt, asked_about, .. } = *remote;
+        remote.asked = Some(self.lane.peers.sent_now(self.lane.turn, attempt.owner));
+        remote.is_prepared = true;
+        if let Some(committed) = remote.result.take() {
             self.lane.turn.counters.results_ahead += u64::from(committed.is_some());
             self.resolve(prepare, committed);
-        } else if self.ledger.state.rides.standing(prepare) != Standing::Covered(Timestamp::ZERO) {
+        } else if self.ledger.state.rides.dependency_state(prepare)
+            != DependencyState::Covered(Timestamp::ZERO)
+        {
             self.give_vote(prepare);
-        } else if let Some(to) = guest.coordinator.take() {
+        } else if let Some(to) = remote.coordinator.take() {
             self.vote_for(to, attempt, (Some(prepare), stamp), asked_about);
         }
     }
 
     /// For a rider, if its credits are decided.
     pub(super) fn give_vote(&mut self, prepare: PrepareNumber) {
-        let Some(&Guest { attempt, asked_about, result, .. }) = self.tenure.guests.get(prepare)
+        let Some(&RemoteAttempt { attempt, asked_about, result, .. }) =
+            self.leadership.remote_attempts.get(prepare)
         else {
             return;
         };
         if let Some(committed) = result {
             return self.resolve(prepare, committed);
         }
-        let stamp = match self.ledger.state.visitors.recall(attempt) {
-            Memory::Prepared(stamp) => Some(stamp),
-            Memory::Fenced => None,
-            Memory::Riding | Memory::Past | Memory::Unseen => return,
+        let stamp = match self.ledger.state.participant_votes.recall(attempt) {
+            VoteState::Prepared(stamp) => Some(stamp),
+            VoteState::Fenced => None,
+            VoteState::Riding | VoteState::Past | VoteState::Unseen => return,
         };
-        match (self.tenure.guests.at(prepare).coordinator.take(), stamp) {
+        match (self.leadership.remote_attempts.at(prepare).coordinator.take(), stamp) {
             (Some(to), Some(stamp)) => {
                 self.vote_for(to, attempt, (Some(prepare), stamp), asked_about)
             }
@@ -351,34 +376,41 @@ impl<B: Book> Leader<'_, B> {
 
     pub(super) fn fence(&mut self, from: Endpoint, attempt: AttemptId, trace: Trace) {
         // If we have missed its Abort, our vote still stands, though a later attempt has been posted.
-        let needs_history = match self.ledger.state.visitors.recall(attempt) {
-            Memory::Past => true,
-            Memory::Prepared(_) | Memory::Riding => trace.may_have_ended,
-            Memory::Unseen | Memory::Fenced => false,
+        let needs_history = match self.ledger.state.participant_votes.recall(attempt) {
+            VoteState::Past => true,
+            VoteState::Prepared(_) | VoteState::Riding => trace.may_have_ended,
+            VoteState::Unseen | VoteState::Fenced => false,
         };
         if needs_history {
             return self.recall(from, attempt, trace);
         }
-        let open = self.tenure.guests.find(attempt);
+        let open = self.leadership.remote_attempts.find(attempt);
         if let Some(prepare) = open {
-            self.tenure.guests.at(prepare).asked_about = Some(trace.digest);
+            self.leadership.remote_attempts.at(prepare).asked_about = Some(trace.digest);
         }
         if !self.is_unseen(from, attempt, Some(trace.digest)) {
             return;
         }
-        self.unpark_guest(attempt);
+        self.unpark_remote(attempt);
         if let Some(prepare) = open {
-            self.tenure.guests.at(prepare).coordinator = Some(from);
-        } else if self.tenure.guests.unprepared.insert(attempt, Unprepared::Fencing(from)).is_none()
+            self.leadership.remote_attempts.at(prepare).coordinator = Some(from);
+        } else if self
+            .leadership
+            .remote_attempts
+            .unprepared
+            .insert(attempt, Unprepared::Fencing(from))
+            .is_none()
         {
             self.lane.turn.counters.fences += 1;
-            self.tenure.guests.raise_newest(attempt);
-            self.tenure.log_then(&Record::Fence { attempt }, Rare::Fenced(attempt));
+            self.leadership.remote_attempts.raise_newest(attempt);
+            self.leadership.log_then(&Record::Fence { attempt }, RareAfterCommit::Fenced(attempt));
         }
     }
 
     pub(super) fn fenced(&mut self, attempt: AttemptId) {
-        if let Some(Unprepared::Fencing(to)) = self.tenure.guests.unprepared.remove(&attempt) {
+        if let Some(Unprepared::Fencing(to)) =
+            self.leadership.remote_attempts.unprepared.remove(&attempt)
+        {
             self.vote(to, attempt, Vote::Fenced);
         }
     }
@@ -386,7 +418,7 @@ impl<B: Book> Leader<'_, B> {
     pub(super) fn commit_all(&mut self, Batch { head, rows }: &Batch<Stamped>) {
         for row in rows {
             let attempt = AttemptId { owner: head.from, serial: head.serial(row) };
-            if let Some(prepare) = self.tenure.guests.find_at(attempt, row.position) {
+            if let Some(prepare) = self.leadership.remote_attempts.find_at(attempt, row.position) {
                 self.resolve(prepare, Some(row.at));
             }
         }
@@ -394,41 +426,43 @@ impl<B: Book> Leader<'_, B> {
 
     /// The owner's group may have lost commits from before `lost_until`.
     pub(super) fn abort_remote(&mut self, attempt: AttemptId, lost_until: Option<Timestamp>) {
-        if let Some(prepare) = self.tenure.guests.find(attempt) {
+        if let Some(prepare) = self.leadership.remote_attempts.find(attempt) {
             lost_until.inspect(|&until| self.reconcile_if_in_doubt(prepare, until, false));
             self.resolve(prepare, None);
         } else {
-            self.unpark_guest(attempt);
+            self.unpark_remote(attempt);
         }
     }
 
     fn resolve(&mut self, prepare: PrepareNumber, committed: Option<Timestamp>) {
-        let guest = self.tenure.guests.at(prepare);
-        let awaits_credits = || self.ledger.state.rides.standing(prepare) == Standing::Waiting;
-        if !guest.is_prepared || committed.is_some() && awaits_credits() {
-            guest.result = Some(committed);
+        let remote = self.leadership.remote_attempts.at(prepare);
+        let awaits_credits =
+            || self.ledger.state.rides.dependency_state(prepare) == DependencyState::Waiting;
+        if !remote.is_prepared || committed.is_some() && awaits_credits() {
+            remote.result = Some(committed);
             return;
         }
-        let place = guest.place;
-        self.tenure.guests.remove(prepare);
+        let place = remote.place;
+        self.leadership.remote_attempts.remove(prepare);
         let committed = committed.and_then(|at| self.posting_time(prepare, at));
         match committed {
             Some(timestamp) => self.post(prepare, timestamp),
             None => {
-                self.tenure.log(&Record::Abort { prepare });
-                self.tenure.batch_awaited |= self.ledger.state.rides.first_rider(prepare).is_some();
+                self.leadership.log(&Record::Abort { prepare });
+                self.leadership.batch_awaited |=
+                    self.ledger.state.rides.first_rider(prepare).is_some();
             }
         }
         let prepared = self.ledger.prepared(prepare);
-        let Tenure { escrow, reads, .. } = &mut *self.tenure;
+        let Leadership { escrow, reads, .. } = &mut *self.leadership;
         prepared.body.for_each_posting(|posting| {
             escrow.release(&[posting], prepared.stamp, place, committed);
-            reads.stir_wallet(posting.slot);
+            reads.mark_wallet_dirty(posting.slot);
         });
-        self.tenure.reads_stirred = true;
+        self.leadership.reads_dirty = true;
     }
 
-    /// When to post a guest that its owner has committed `at`. That is `at`, unless a write-off has
+    /// When to post a remote attempt that its owner has committed `at`. That is `at`, unless a write-off has
     /// made a group forget what it had said. If we prepared it a second time, it lands at the new stamp.
     /// If a credit that it spends was lost, its legs here are left out, since they would overdraw.
     #[inline]
@@ -441,15 +475,18 @@ impl<B: Book> Leader<'_, B> {
         };
         *counter += 1;
         self.spoil_sums();
-        self.lane.turn.note(self.ledger.group, self.tenure.term, what);
+        self.lane.turn.note(self.ledger.group, self.leadership.term, what);
         earliest
     }
 
     /// Asks after the results that are overdue.
-    pub(super) fn sweep_guests(&mut self) {
+    pub(super) fn sweep_remote_attempts(&mut self) {
         let (participant, lane) = (self.group(), &mut self.lane);
-        let old = self.tenure.guests.old(lane.turn.now, self.ledger.state.prepared.next_number());
-        for (prepare, Guest { attempt, asked, inquiries, .. }) in old {
+        let old = self
+            .leadership
+            .remote_attempts
+            .old(lane.turn.now, self.ledger.state.prepared.next_number());
+        for (prepare, RemoteAttempt { attempt, asked, inquiries, .. }) in old {
             let patience = timing::INQUIRY * (1 << *inquiries);
             if lane.peers.should_resend(lane.turn, attempt.owner, *asked, patience) {
                 lane.turn.counters.inquiries += 1;

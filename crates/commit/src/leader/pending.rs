@@ -11,7 +11,7 @@ use meridian_protocol::Caller;
 use meridian_protocol::ports::Serial;
 use meridian_time::Timestamp;
 
-use super::escrow::{Age, Bid, Place};
+use super::escrow::{Age, ClaimRequest, Place};
 use super::hashing::IdentityHash;
 use crate::ledger::{Posting, Record};
 
@@ -20,7 +20,7 @@ pub const RIDING_LOSSES_MAX: u8 = 2;
 
 /// Whether a transfer's payers in other groups have been seen to hold the money.
 #[derive(Clone, Copy, PartialEq)]
-pub enum Backing {
+pub enum FundsCheck {
     Unknown,
     /// A participant wants to know, so the next attempt is a trial.
     Wanted,
@@ -29,7 +29,7 @@ pub enum Backing {
 }
 
 /// A transfer that is parked or being attempted. There is one at a time for an identity.
-pub struct Underway {
+pub struct PendingTransfer {
     /// None if an earlier tenure began it.
     pub caller: Option<Caller>,
     pub stamp: Timestamp,
@@ -37,12 +37,12 @@ pub struct Underway {
     pub since: Timestamp,
     /// Set if `stamp` is from one clock: the participant that adds the second.
     pub second_clock: Option<GroupId>,
-    pub backing: Backing,
-    /// Whether all its wallets are known to exist, in one currency. See [`vetting`](super::vetting).
-    pub is_vetted: bool,
+    pub backing: FundsCheck,
+    /// Whether all its wallets are known to exist, in one currency. See [`wallet_check`](super::wallet_check).
+    pub are_wallets_checked: bool,
     pub losses: u8,
     /// Whether it is yet to be found unaffordable for the first time.
-    pub may_hope: bool,
+    pub may_defer_decline: bool,
     pub transfer: Transfer,
     /// Of its identity.
     hash: u64,
@@ -57,7 +57,7 @@ pub struct Underway {
     pub early_joiners: usize,
 }
 
-impl Underway {
+impl PendingTransfer {
     #[inline(always)]
     pub fn new(
         key: TransferKey,
@@ -73,10 +73,10 @@ impl Underway {
             stamp,
             since: stamp,
             second_clock: None,
-            backing: if pays_here { Backing::Shown } else { Backing::Unknown },
-            is_vetted: postings.len() == transfer.legs.len(),
+            backing: if pays_here { FundsCheck::Shown } else { FundsCheck::Unknown },
+            are_wallets_checked: postings.len() == transfer.legs.len(),
             losses: 0,
-            may_hope: true,
+            may_defer_decline: true,
             transfer,
             hash: key.hash,
             forbidden: None,
@@ -89,10 +89,10 @@ impl Underway {
     }
 
     #[inline]
-    pub fn bid(&self) -> Bid<'_> {
+    pub fn claim_request(&self) -> ClaimRequest<'_> {
         let (age, may_ride) = (Age::new(self.since, self.transfer.identity), self.may_ride());
-        let (postings, is_backed) = (&self.postings, self.backing == Backing::Shown);
-        Bid { postings, age, stamp: self.stamp, may_ride, is_backed, is_watched: false }
+        let (postings, is_backed) = (&self.postings, self.backing == FundsCheck::Shown);
+        ClaimRequest { postings, age, stamp: self.stamp, may_ride, is_backed, is_watched: false }
     }
 
     #[inline]
@@ -141,7 +141,7 @@ pub struct TransferKey {
 /// Its entries are only pointers, so that it stays in the cache.
 pub struct Transfers {
     hasher: IdentityHash,
-    table: HashTable<Box<Underway>>,
+    table: HashTable<Box<PendingTransfer>>,
 }
 
 /// What finds a transfer.
@@ -163,7 +163,7 @@ impl ToKey for &Identity {
     }
 }
 
-impl Underway {
+impl PendingTransfer {
     #[inline]
     pub fn key(&self) -> TransferKey {
         TransferKey { identity: self.transfer.identity, hash: self.hash }
@@ -181,13 +181,13 @@ impl Transfers {
     }
 
     #[inline]
-    pub fn get(&self, key: impl ToKey) -> Option<&Underway> {
+    pub fn get(&self, key: impl ToKey) -> Option<&PendingTransfer> {
         let TransferKey { identity, hash } = key.to_key(self);
         self.table.find(hash, |it| it.transfer.identity == identity).map(|it| &**it)
     }
 
     #[inline]
-    pub fn get_mut(&mut self, key: impl ToKey) -> Option<&mut Underway> {
+    pub fn get_mut(&mut self, key: impl ToKey) -> Option<&mut PendingTransfer> {
         let TransferKey { identity, hash } = key.to_key(self);
         self.table.find_mut(hash, |it| it.transfer.identity == identity).map(|it| &mut **it)
     }
@@ -198,18 +198,18 @@ impl Transfers {
 
     #[inline]
     pub fn prefetch(&self, key: TransferKey) {
-        self.table.find(key.hash, |_| true).inspect(|it| prefetch_whole::<Underway>(it));
+        self.table.find(key.hash, |_| true).inspect(|it| prefetch_whole::<PendingTransfer>(it));
     }
 
     /// Its identity must not be here yet.
     #[inline]
-    pub fn insert(&mut self, underway: Box<Underway>) {
+    pub fn insert(&mut self, underway: Box<PendingTransfer>) {
         debug_assert!(self.get(underway.key()).is_none(), "an identity is under way once");
         self.table.insert_unique(underway.hash, underway, |it| it.hash);
     }
 
     #[inline]
-    pub fn remove(&mut self, key: impl ToKey) -> Option<Box<Underway>> {
+    pub fn remove(&mut self, key: impl ToKey) -> Option<Box<PendingTransfer>> {
         let TransferKey { identity, hash } = key.to_key(self);
         Some(self.table.find_entry(hash, |it| it.transfer.identity == identity).ok()?.remove().0)
     }
@@ -225,10 +225,10 @@ impl Transfers {
 }
 
 impl<K: ToKey> Index<K> for Transfers {
-    type Output = Underway;
+    type Output = PendingTransfer;
 
     #[inline]
-    fn index(&self, key: K) -> &Underway {
+    fn index(&self, key: K) -> &PendingTransfer {
         self.get(key).expect("the transfer is under way")
     }
 }

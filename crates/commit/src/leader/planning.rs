@@ -12,10 +12,10 @@ use meridian_protocol::wire::Answer;
 use meridian_time::Timestamp;
 
 use super::tables::shrink_after_burst;
-use super::{Leader, Rare, Tenure, Unfit};
+use super::{Leader, Leadership, LookupError, RareAfterCommit};
 use crate::ledger::Record;
 
-impl Tenure {
+impl Leadership {
     /// For a transfer that is about to be under way, be it new or inherited.
     pub(super) fn note_draw(&mut self, transfer: &Transfer) {
         self.draws.extend(transfer.original().map(|original| (original, transfer.identity)));
@@ -45,44 +45,50 @@ impl<B: Book> Leader<'_, B> {
     ) -> Option<Planned> {
         match self.try_plan(stamp, request) {
             Ok(planned) => {
-                self.tenure.note_draw(request);
+                self.leadership.note_draw(request);
                 return Some(planned);
             }
-            Err(Unfit::NotYet) => self.answer(caller, stamp, Answer::Again),
+            Err(LookupError::NotYet) => self.answer(caller, stamp, Answer::Again),
             // What is left of the original may change, and a late copy must not take effect even then.
-            Err(Unfit::Invalid(why)) => {
+            Err(LookupError::Invalid(why)) => {
                 let (serial, call) = (self.next_serial(), caller.call);
-                let then = Rare::Answer(caller, stamp, Answer::Invalid(why));
-                self.tenure.log_then(&Record::Close(stamp), then);
-                self.tenure.attach(&Record::Reject { serial, stamp, call, why });
+                let then = RareAfterCommit::Answer(caller, stamp, Answer::Invalid(why));
+                self.leadership.log_then(&Record::Close(stamp), then);
+                self.leadership.attach(&Record::Reject { serial, stamp, call, why });
             }
         }
         None
     }
 
-    fn try_plan(&self, stamp: Timestamp, request: &Transfer) -> Result<Planned, Unfit> {
+    fn try_plan(&self, stamp: Timestamp, request: &Transfer) -> Result<Planned, LookupError> {
         let owner = request.identity.owner;
         let currency =
             self.ledger.book.account(self.slot_of(owner, stamp, &mut None)?).terms.currency;
         let original = match request.original() {
             None => None,
-            Some(original) if self.tenure.may_change(original) => return Err(Unfit::NotYet),
+            Some(original) if self.leadership.may_change(original) => {
+                return Err(LookupError::NotYet);
+            }
             // If it cannot be read, the tenure is about to end.
             Some(original) => {
-                match self.ledger.original(original, currency).or(Err(Unfit::NotYet))? {
-                    None if matches!(self.doubt_about(original), Some(Answer::Again)) => {
-                        return Err(Unfit::NotYet);
+                match self.ledger.original(original, currency).or(Err(LookupError::NotYet))? {
+                    None if matches!(
+                        self.uncertain_lookup_answer(original),
+                        Some(Answer::Again)
+                    ) =>
+                    {
+                        return Err(LookupError::NotYet);
                     }
                     // Like a wallet, it does not exist below its timestamp, where a decline could be dated.
                     Some((_, timestamp)) if timestamp >= stamp => {
-                        return Err(Unfit::Invalid(Invalid::FutureTimestamp { timestamp }));
+                        return Err(LookupError::Invalid(Invalid::FutureTimestamp { timestamp }));
                     }
                     found => found.map(|(original, _)| original),
                 }
             }
         };
-        let mut planned =
-            meridian_money::plan(request, currency, original.as_ref()).map_err(Unfit::Invalid)?;
+        let mut planned = meridian_money::plan(request, currency, original.as_ref())
+            .map_err(LookupError::Invalid)?;
         // This only spares it an attempt. What counts is the check of its final timestamp.
         match (planned.transfer.too_late_at(stamp), planned.decline) {
             (None, _) | (Some(Reason::Expired), Some((_, Reason::Settled))) => {}

@@ -9,11 +9,11 @@ use std::ops::Range;
 use meridian_protocol::ports::{Book, Slot};
 use meridian_protocol::wire::{Batch, Stamped};
 
-use super::Tenure;
+use super::Leadership;
 use super::escrow::Place;
 use crate::ledger::{Ledger, PrepareNumber};
 
-impl Tenure {
+impl Leadership {
     #[inline]
     pub fn prefetch_votes(&self, ledger: &Ledger<impl Book>, votes: &Batch<Stamped>, step: u8) {
         for serial in votes.rows.iter().map(|row| votes.head.serial(row)) {
@@ -38,12 +38,12 @@ impl Tenure {
         let positions = commits.rows.iter().map(|row| row.position);
         if step == 0 {
             for prepare in positions {
-                self.guests.prefetch(prepare);
+                self.remote_attempts.prefetch(prepare);
                 ledger.state.prepared.prefetch(prepare);
             }
         } else if step == 1 {
             for prepare in positions {
-                let place = self.guests.get(prepare).map(|it| it.place);
+                let place = self.remote_attempts.get(prepare).map(|it| it.place);
                 self.prefetch_postings(ledger, prepare, place.unwrap_or_default());
             }
         }
@@ -60,7 +60,7 @@ impl Tenure {
             if attempt.owner == ledger.group {
                 self.attempts.prefetch(attempt.serial);
             } else {
-                self.guests.prefetch(prepare);
+                self.remote_attempts.prefetch(prepare);
             }
         }
         let own = open.filter(|it| it.1.owner == ledger.group);

@@ -16,7 +16,7 @@ use super::tables::shrink_after_burst;
 use crate::ledger::{Posting, PrepareNumber, Ring};
 
 /// One whose Prepare has been proposed.
-pub struct Guest {
+pub struct RemoteAttempt {
     pub attempt: AttemptId,
     /// Who waits for our vote.
     pub coordinator: Option<Endpoint>,
@@ -46,7 +46,7 @@ pub struct ParkedPrepare {
 }
 
 pub struct RemoteAttempts {
-    proposed: Ring<Guest>,
+    proposed: Ring<RemoteAttempt>,
     /// Of those below `indexed_below`.
     index: FxHashMap<AttemptId, PrepareNumber>,
     indexed_below: PrepareNumber,
@@ -59,7 +59,7 @@ pub struct RemoteAttempts {
     mark: (Monotonic, PrepareNumber),
 }
 
-impl Guest {
+impl RemoteAttempt {
     #[inline]
     pub fn new(attempt: AttemptId, coordinator: Option<Endpoint>, place: Place) -> Self {
         let (asked_about, result, asked) = (None, None, None);
@@ -101,17 +101,17 @@ impl RemoteAttempts {
 
     /// In the order of their numbers.
     #[inline(always)]
-    pub fn insert(&mut self, prepare: PrepareNumber, guest: Guest) {
-        self.proposed.insert(prepare, guest);
+    pub fn insert(&mut self, prepare: PrepareNumber, remote: RemoteAttempt) {
+        self.proposed.insert(prepare, remote);
     }
 
     #[inline]
-    pub fn get(&self, prepare: PrepareNumber) -> Option<&Guest> {
+    pub fn get(&self, prepare: PrepareNumber) -> Option<&RemoteAttempt> {
         self.proposed.get(prepare)
     }
 
     #[inline]
-    pub fn at(&mut self, prepare: PrepareNumber) -> &mut Guest {
+    pub fn at(&mut self, prepare: PrepareNumber) -> &mut RemoteAttempt {
         self.proposed.get_mut(prepare).expect("it stays until it is resolved")
     }
 
@@ -162,7 +162,7 @@ impl RemoteAttempts {
         &mut self,
         now: Monotonic,
         next_in_ledger: PrepareNumber,
-    ) -> impl Iterator<Item = (PrepareNumber, &mut Guest)> {
+    ) -> impl Iterator<Item = (PrepareNumber, &mut RemoteAttempt)> {
         if now - self.mark.0 >= timing::YOUNG {
             self.old_below = std::mem::replace(&mut self.mark, (now, next_in_ledger)).1;
         }
@@ -188,11 +188,11 @@ impl RemoteAttempts {
 fn an_attempt_is_found_whatever_position_is_named_and_only_until_it_is_removed() {
     let attempt = |sequence| AttemptId { owner: 1, serial: Serial { term: 2, sequence } };
     let mut all = RemoteAttempts::new(Monotonic::ZERO, 0);
-    (0..3).for_each(|it| all.insert(10 + 2 * it, Guest::inherited(attempt(it))));
+    (0..3).for_each(|it| all.insert(10 + 2 * it, RemoteAttempt::inherited(attempt(it))));
     for position in [12, 10, 11, 0, u64::MAX] {
         assert_eq!(all.find_at(attempt(1), position), Some(12));
     }
-    all.insert(15, Guest::inherited(attempt(3)));
+    all.insert(15, RemoteAttempt::inherited(attempt(3)));
     all.remove(12);
     assert_eq!(
         [1, 2, 3, 4].map(|it| all.find_at(attempt(it), 12)),

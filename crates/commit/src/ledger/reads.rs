@@ -2,7 +2,7 @@
 
 use meridian_model::{Few, Found, Identity, Invalid, Page, Rows, Scan, WalletBalance, WalletId};
 use meridian_protocol::ports::{Account, Book, JournalPage, Slot, Unreadable};
-use meridian_protocol::wire::{Answer, Reading};
+use meridian_protocol::wire::{Answer, ReadMode};
 use meridian_time::Timestamp;
 
 use super::Ledger;
@@ -21,12 +21,12 @@ impl<B: Book> Ledger<B> {
         &self,
         wallets: &[WalletId],
         at: Timestamp,
-        how: Reading,
+        how: ReadMode,
     ) -> Result<Answer, Unreadable> {
         let mut balances = Few::default();
         for &wallet in wallets {
             match self.find_at(wallet, at) {
-                Ok((slot, _)) if how == Reading::States => {
+                Ok((slot, _)) if how == ReadMode::States => {
                     balances.extend(self.wallet_at(slot, at)?.to_words())
                 }
                 Ok((slot, _)) => balances.push(self.book.balance_at(slot, at)?),

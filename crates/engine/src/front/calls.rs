@@ -6,7 +6,7 @@ use meridian_model::{
     prefetch_whole,
 };
 use meridian_protocol::ports::Ticket;
-use meridian_protocol::wire::{Answer, CallId, MovedUp, Query, Reading, Sequence};
+use meridian_protocol::wire::{Answer, CallId, MovedUp, Query, ReadMode, Sequence};
 use meridian_time::{Monotonic, Timestamp};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -102,7 +102,7 @@ impl Call {
             }
             Request::Wallets { wallets, .. } => {
                 asking.add_wallets(wallets, sharding, true);
-                asking.balances.resize(wallets.len() * Reading::States.width(), 0);
+                asking.balances.resize(wallets.len() * ReadMode::States.width(), 0);
             }
         }
         asking.unanswered
@@ -137,7 +137,7 @@ impl Call {
                 balances.len() == asking.places_in(group).len()
             }
             (Answer::Balances(words), Request::Wallets { .. }) => {
-                words.len() == asking.places_in(group).len() * Reading::States.width()
+                words.len() == asking.places_in(group).len() * ReadMode::States.width()
             }
             (Answer::Blocked(stamp), Request::Balances { at: ReadAt::Unblocked, .. }) => {
                 *stamp <= self.stamp
@@ -215,10 +215,10 @@ impl Asking {
                 let places = &self.places[self.places_in(group)];
                 let wallets = places.iter().map(|place| wallets[usize::from(place.1)]).collect();
                 let how = match request {
-                    Request::Balances { at: ReadAt::Unblocked, .. } => Reading::Unblocked,
-                    Request::Wallets { .. } => Reading::States,
-                    _ if is_strong => Reading::Strong,
-                    _ => Reading::Waiting,
+                    Request::Balances { at: ReadAt::Unblocked, .. } => ReadMode::Unblocked,
+                    Request::Wallets { .. } => ReadMode::States,
+                    _ if is_strong => ReadMode::Strong,
+                    _ => ReadMode::Waiting,
                 };
                 Query::Balances { wallets, how }
             }
@@ -262,7 +262,7 @@ impl Calls {
     /// In each turn. A machine that is restored from a snapshot must not give out the ids of the undone
     /// time again, and its turns do not come in the same nanoseconds.
     #[inline]
-    pub fn stir(&mut self, counter: Monotonic) {
+    pub fn reseed_ids(&mut self, counter: Monotonic) {
         self.count = xxh3_64_with_seed(&counter.as_nanos().to_le_bytes(), self.count);
     }
 

@@ -11,7 +11,7 @@ use meridian_model::packing::{Unpacker, put_content, put_sized};
 use meridian_model::{Few, GroupId, Identity, Outcome};
 use meridian_time::Timestamp;
 
-use super::{Answer, Batch, CallId, LedgerMessage, Message, Query, Reading, encode};
+use super::{Answer, Batch, CallId, LedgerMessage, Message, Query, ReadMode, encode};
 
 const OTHER: u8 = 0;
 const TRANSFER: u8 = 1;
@@ -56,8 +56,8 @@ macro_rules! put {
     }};
 }
 
-const READINGS: [Reading; 4] =
-    [Reading::Unblocked, Reading::Waiting, Reading::Strong, Reading::States];
+const READ_MODES: [ReadMode; 4] =
+    [ReadMode::Unblocked, ReadMode::Waiting, ReadMode::Strong, ReadMode::States];
 
 macro_rules! take {
     ($input:expr, $number:ty) => {
@@ -164,7 +164,7 @@ pub fn take(input: &mut Unpacker, place: &mut Message) -> Option<()> {
         }
         READ => {
             let (call, how) = ((take!(input, u64), take!(input, i64)), take!(input, u8));
-            let how = *READINGS.get(usize::from(how))?;
+            let how = *READ_MODES.get(usize::from(how))?;
             let wallets = take_list(input, |input| Some(take!(input, u64)))?;
             *place = ask(call, Query::Balances { wallets, how });
         }
@@ -226,7 +226,7 @@ mod tests {
             answer(Answer::Outcome(Outcome::confirmed(time))),
             ask(Query::Balances {
                 wallets: (0..5).map(|at| n >> at).collect(),
-                how: READINGS[n as usize % READINGS.len()],
+                how: READ_MODES[n as usize % READ_MODES.len()],
             }),
             answer(Answer::Balances([i64::MIN, n as i64].into_iter().collect())),
             answer(Answer::Outcome(Outcome::confirmed(other))),

@@ -8,7 +8,7 @@
 use meridian_model::{Reason, WalletId, WalletState};
 use meridian_money::{ActionKind, forbids};
 
-use super::{Age, Claims, Ruling};
+use super::{Age, Claims, EscrowVerdict};
 use crate::ledger::Posting;
 use crate::money::{Fit, Funds, Undecided};
 
@@ -41,31 +41,37 @@ pub(super) fn rule(
     Posting { slot, change, kind }: Posting,
     claims: Option<&Claims>,
     age: Age,
-) -> Option<Ruling> {
-    let crowd = claims.and_then(Claims::crowd);
-    let others = crowd.map_or_else(OperationClaims::default, |crowd| crowd.operations);
+) -> Option<EscrowVerdict> {
+    let contended = claims.and_then(Claims::contended);
+    let others = contended.map_or_else(OperationClaims::default, |contended| contended.operations);
     let undecided = claims.map_or_else(Undecided::default, Claims::undecided);
     let is_claimed = claims.and_then(Claims::oldest).is_some();
-    let out_of_range = if is_claimed { Ruling::Wait } else { Ruling::Overflow(slot) };
+    let out_of_range = if is_claimed { EscrowVerdict::Wait } else { EscrowVerdict::Overflow(slot) };
     let fits = Funds::of(wallet, undecided).fit(change) == Fit::Fits;
     Some(match (kind, forbids(wallet, kind, change)) {
-        (_, Some(Reason::Closed)) => Ruling::Forbidden(id, Reason::Closed),
-        _ if kind.amends() && is_claimed => Ruling::Wait,
-        _ if others.amendments > 0 => Ruling::Yield,
-        (_, Some(reason)) => Ruling::Forbidden(id, reason),
-        (ActionKind::Amend | ActionKind::Close, _) => Ruling::Claim,
-        _ if crowd.is_some_and(|crowd| crowd.queue.holds_back(age, change < 0)) => Ruling::Yield,
-        (ActionKind::Release, _) if crowd.is_some_and(|crowd| crowd.pauses_credits_of(age)) => {
-            Ruling::Yield
+        (_, Some(Reason::Closed)) => EscrowVerdict::Forbidden(id, Reason::Closed),
+        _ if kind.amends() && is_claimed => EscrowVerdict::Wait,
+        _ if others.amendments > 0 => EscrowVerdict::Yield,
+        (_, Some(reason)) => EscrowVerdict::Forbidden(id, reason),
+        (ActionKind::Amend | ActionKind::Close, _) => EscrowVerdict::Claim,
+        _ if contended.is_some_and(|contended| contended.queue.holds_back(age, change < 0)) => {
+            EscrowVerdict::Yield
+        }
+        (ActionKind::Release, _)
+            if contended.is_some_and(|contended| contended.pauses_credits_of(age)) =>
+        {
+            EscrowVerdict::Yield
         }
         // Held money is the hold's already, so no limit applies.
-        (ActionKind::Capture | ActionKind::Release | ActionKind::Expect, _) => Ruling::Claim,
+        (ActionKind::Capture | ActionKind::Release | ActionKind::Expect, _) => EscrowVerdict::Claim,
         (ActionKind::PostPrivileged, _) if change < 0 && !fits => {
             // Riders count in full, whatever they have drawn from credits.
-            if crowd.map_or(undecided.debits, |crowd| crowd.debits) > others.unlimited_debits {
-                Ruling::Wait
+            if contended.map_or(undecided.debits, |contended| contended.debits)
+                > others.unlimited_debits
+            {
+                EscrowVerdict::Wait
             } else if Funds::unlimited(wallet, undecided).fit(change) == Fit::Fits {
-                Ruling::Claim
+                EscrowVerdict::Claim
             } else {
                 out_of_range
             }

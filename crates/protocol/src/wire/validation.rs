@@ -63,7 +63,8 @@ impl Recipient {
                 self.is_other(head.from) && rows.iter().all(|row| is_stamp(row.at))
             }
             LedgerMessage::Fence { attempt, trace } => {
-                self.is_guest(attempt, trace.identity.owner) && self.holds(trace.leg.wallet)
+                self.is_remote_attempt(attempt, trace.identity.owner)
+                    && self.holds(trace.leg.wallet)
             }
 
             LedgerMessage::Abort { attempt, .. } => self.is_other(attempt.owner),
@@ -75,14 +76,17 @@ impl Recipient {
                 };
                 self.is_other(participant) && stamp.is_none_or(is_stamp)
             }
-            LedgerMessage::Vet(ref vet) => {
-                self.is_other(vet.owner)
-                    && is_stamp(vet.stamp)
-                    && are_in_form(&vet.legs)
-                    && vet.plan.as_ref().is_none_or(|plan| goes_with(plan, &vet.legs))
-                    && vet.legs.iter().all(|leg| self.holds(leg.wallet))
+            LedgerMessage::WalletCheck(ref wallet_check) => {
+                self.is_other(wallet_check.owner)
+                    && is_stamp(wallet_check.stamp)
+                    && are_in_form(&wallet_check.legs)
+                    && wallet_check
+                        .plan
+                        .as_ref()
+                        .is_none_or(|plan| goes_with(plan, &wallet_check.legs))
+                    && wallet_check.legs.iter().all(|leg| self.holds(leg.wallet))
             }
-            LedgerMessage::Vetted { participant, .. } => self.is_other(participant),
+            LedgerMessage::WalletsChecked { participant, .. } => self.is_other(participant),
             LedgerMessage::Inquire { participant, identity, .. } => {
                 self.is_other(participant) && self.holds(identity.owner)
             }
@@ -98,7 +102,7 @@ impl Recipient {
         attempt: AttemptId,
         Prepare { identity, stamp, legs, plan, .. }: &Prepare,
     ) -> bool {
-        self.is_guest(attempt, identity.owner)
+        self.is_remote_attempt(attempt, identity.owner)
             && is_stamp(*stamp)
             && are_in_form(legs)
             && plan.as_ref().is_none_or(|plan| goes_with(plan, legs))
@@ -139,7 +143,7 @@ impl Recipient {
     }
 
     #[inline]
-    fn is_guest(self, attempt: AttemptId, owner: WalletId) -> bool {
+    fn is_remote_attempt(self, attempt: AttemptId, owner: WalletId) -> bool {
         attempt.owner != self.group && attempt.owner == self.sharding.group_of(owner)
     }
 }

@@ -7,7 +7,7 @@ use meridian_money::ActionKind;
 use meridian_protocol::ports::Slot;
 use meridian_time::Timestamp;
 
-use super::lows::Lows;
+use super::lows::LowBalances;
 use super::operations::OperationClaims;
 use super::queue::Queue;
 use super::{Age, Draw, Place};
@@ -38,7 +38,7 @@ pub struct Drain {
 }
 
 #[derive(Default)]
-pub struct Crowd {
+pub struct ContendedWallet {
     pub debits: i128,
     credits: i128,
     /// Of those credits, what riders may still take and what they have taken.
@@ -63,10 +63,10 @@ pub struct Crowd {
     pub is_woken: bool,
     pub drain: Option<Drain>,
     /// Kept from when a debit has to wait, until they have gone unused for long.
-    pub lows: Option<Box<Lows>>,
+    pub lows: Option<Box<LowBalances>>,
 }
 
-impl Crowd {
+impl ContendedWallet {
     #[inline]
     pub fn add(&mut self, mut claim: Claim) -> Place {
         claim.depth = claim.depth.max(self.deepest_decided);
