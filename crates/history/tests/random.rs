@@ -30,7 +30,7 @@ fn correct_records(seed: u64, count: i64, lose: f64) -> Vec<Record> {
         } else if random.random_bool(lose) {
             (pay, Answer::Unknown)
         } else if balances[from as usize] < amount {
-            (pay, Answer::Declined(ts))
+            (pay, Answer::Declined(ts, meridian_model::Reason::Funds))
         } else {
             legs.iter().for_each(|leg| balances[leg.wallet as usize] += leg.change);
             (pay, Answer::Confirmed(ts))

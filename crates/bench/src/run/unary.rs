@@ -14,7 +14,7 @@ use meridian_api::{failure_of, pb};
 use meridian_client::Item;
 use meridian_cluster::{API_SERVER_NAME, ClusterFile, Role};
 use meridian_history::Answer;
-use meridian_model::{Failure, Outcome, Refusal, Verdict};
+use meridian_model::{Failure, Outcome, Refusal};
 use meridian_time::Timestamp;
 use prost::Message;
 use rand::seq::IndexedRandom;
@@ -38,6 +38,7 @@ pub(super) struct Dialer {
     headers: HeaderMap,
     now: Uri,
     transfer: Uri,
+    apply: Uri,
     balances: Uri,
     /// For one request, over all its tries.
     deadline: Duration,
@@ -64,10 +65,11 @@ impl Dialer {
         }
         let scheme = if tls.is_some() { "https" } else { "http" };
         let uri = |name| format!("{scheme}://{API_SERVER_NAME}/meridian.v1.Ledger/{name}").parse();
-        let (now, transfer, balances) = (uri("Now")?, uri("Transfer")?, uri("Balances")?);
+        let (now, transfer, apply, balances) =
+            (uri("Now")?, uri("Transfer")?, uri("Apply")?, uri("Balances")?);
         let near = cluster.active_nodes().filter(|(_, it)| region.is_none_or(|r| it.region == r));
         let addresses = near.map(|(_, node)| node.api.to_string()).collect();
-        Ok(Self { addresses, tls, headers, now, transfer, balances, deadline })
+        Ok(Self { addresses, tls, headers, now, transfer, apply, balances, deadline })
     }
 
     async fn connect(&self) -> anyhow::Result<SendRequest<Bytes>> {
@@ -119,14 +121,14 @@ impl Caller {
         match item {
             Item::Transfer(transfer) => {
                 use pb::transfer_reply::Result::{Conflict, Outcome as Decided};
-                let reply = self.call(dialer, &dialer.transfer, pb::Transfer::from(&transfer));
-                match reply.await.map(|reply: pb::TransferReply| reply.result) {
-                    Ok(Some(Decided(outcome))) => match outcome.into() {
-                        Outcome { verdict: Verdict::Confirmed, timestamp, .. } => {
-                            Answer::Confirmed(timestamp)
-                        }
-                        Outcome { timestamp, .. } => Answer::Declined(timestamp),
-                    },
+                let reply = match pb::Operation::of(&transfer) {
+                    Some(operation) => Box::pin(self.call(dialer, &dialer.apply, operation)).await,
+                    None => {
+                        self.call(dialer, &dialer.transfer, pb::Transfer::from(&transfer)).await
+                    }
+                };
+                match reply.map(|reply: pb::TransferReply| reply.result) {
+                    Ok(Some(Decided(outcome))) => Outcome::from(outcome).into(),
                     Ok(Some(Conflict(_))) => Answer::Conflict,
                     Ok(None) => Answer::Unknown,
                     Err(answer) => answer,
