@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use clap::{Parser, ValueEnum};
-use meridian_engine::{Config, Effect, Engine, Input, Limits, Load, Reading, Standing};
+use meridian_engine::{Config, Effect, Engine, Input, Limits, Load, Reading, RollbackEvidence};
 use meridian_model::*;
 use meridian_store::{Book, Disk, Label, Options, Store};
 use meridian_time::{Interval, Monotonic, Span, Timestamp};
@@ -103,7 +103,10 @@ impl Cluster {
                 };
                 let own = stored.extract_if(.., |it| topology.endpoint(node, it.group) == me);
                 let mut engine = Engine::new(config, store.disk(), own.collect());
-                engine.stand(Standing { newest_epoch: Some(0), ..Standing::default() });
+                engine.set_rollback_evidence(RollbackEvidence {
+                    newest_epoch: Some(0),
+                    ..RollbackEvidence::default()
+                });
                 engines.push(engine);
             }
             stores.push(store);
