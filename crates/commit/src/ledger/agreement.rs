@@ -16,7 +16,6 @@ use meridian_protocol::ports::{Book, Disagreement, Reconciling};
 use meridian_time::Timestamp;
 use rustc_hash::FxHashMap;
 
-use super::checks::Legs;
 use super::pairs::{Baseline, Pair, Second, leg_hasher, second_at_or_above, timestamp_of};
 use super::{Ledger, PrepareNumber, Prepared};
 
@@ -130,14 +129,14 @@ impl<B: Book> Ledger<B> {
     pub(super) fn add_to_sums(&mut self, number: PrepareNumber, timestamp: Timestamp) {
         let Some(Prepared { attempt, body, .. }) = self.state.prepared.get(number) else { return };
         let (pairs, second) = (&mut self.state.agreement.pairs, second_at_or_above(timestamp));
-        let (identity, content) = body.unpack(|_, _| ());
+        let identity = body.identity();
         let hash = leg_hasher(Position { timestamp, identity });
         if attempt.owner != self.group {
             let pair = pairs.entry(attempt.owner).or_default();
             return body.for_each_posting(|posting| pair.add(second, hash(posting.change)));
         }
-        let mut legs = Legs::of(content);
-        while let Some(leg) = legs.next() {
+        let mut legs = body.legs();
+        for leg in std::iter::from_fn(|| legs.next()).filter(|leg| leg.wallet != identity.owner) {
             let peer = self.sharding.group_of(leg.wallet);
             if peer != self.group {
                 pairs.entry(peer).or_default().add(second, hash(leg.change));

@@ -156,7 +156,7 @@ impl<B: Book> Ledger<B> {
         for (number, Prepared { attempt, stamp, body, committed }) in prepared.iter() {
             let (stamp, serial) = (stamp.as_nanos() as u64, attempt.serial);
             let head = [open, number, stamp, attempt.owner.into(), serial.term, serial.sequence];
-            open = xxh3_64_with_seed(body.packed(), hash_words(head));
+            open = xxh3_64_with_seed(&body.packed(), hash_words(head));
             let &Some(timestamp) = committed else { continue };
             let (identity, content) = body.unpack(|identity, Posting { slot, change, .. }| {
                 let weight = weight(slot, self.book.account(slot).wallet);

@@ -6,7 +6,7 @@ use meridian_money::ActionKind;
 use meridian_protocol::ports::{Account, Book, Breach, PackedDecision, Rule, Tally, TallyKey};
 use meridian_time::Timestamp;
 
-use super::checks::{self, Legs, require};
+use super::checks::{self, require};
 use super::{Flaw, Ledger, NOT_OPEN, Posting, PrepareNumber, digest};
 
 /// What a commit at `position` adds to this book's tallies. `content` is its packed transfer, or for a
@@ -64,7 +64,7 @@ impl<B: Book> Ledger<B> {
         let (identity, content) = prepared.body.unpack(|_, it| are_open &= digests.has(it.slot));
         require(are_open, "its log posts to a wallet that it never opened")?;
         let (position, mut broken) = (Position { timestamp, identity }, None);
-        let mut legs = (attempt.owner == self.group).then(|| Legs::of(content));
+        let mut legs = (attempt.owner == self.group).then(|| prepared.body.legs());
         prepared.body.for_each_posting(|posting @ Posting { slot, change, .. }| {
             let Account { wallet, balance, .. } = book.account(slot);
             let state = || book.account(slot).state(book.amendments(slot), 0);

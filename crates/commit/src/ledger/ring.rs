@@ -92,7 +92,7 @@ impl<T> Ring<T> {
     }
 
     /// The item must be there.
-    #[inline]
+    #[inline(always)]
     pub fn remove(&mut self, number: u64) {
         match number.checked_sub(self.first) {
             Some(at) => {
