@@ -288,7 +288,11 @@ impl<D: Disk> Engine<D> {
         let lane = &mut self.lane;
         match input {
             Input::Request { ticket, request, time } => {
-                self.front.accept(lane, ticket, request, time)
+                self.front.accept(lane, ticket, request, time);
+                // While its messages are still in the cache.
+                if lane.peers.inbox.len() >= PREFETCH_BATCH {
+                    self.empty_inbox();
+                }
             }
             Input::Frame { from, frame } => self.take_frame(from, &frame),
             Input::Persisted { batch } => self.groups.persisted(lane, batch),

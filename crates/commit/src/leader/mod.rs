@@ -417,6 +417,7 @@ impl<B: Book> Leader<'_, B> {
             self.leadership.unapplied.pop_front().map_or(0, |it| it.1);
         self.leadership.reads_dirty = true;
         let applied = self.leadership.batches_applied;
+        self.leadership.overshoots.end_entry(self.ledger.state.closed);
         self.follow_up_prepares();
         while let Some((_, then)) =
             self.leadership.then.pop_front_if(|(batch, _)| *batch <= applied)

@@ -3,7 +3,7 @@
 //! Nothing waits here for company: whoever fills an outbox flushes it in the same turn.
 
 use meridian_links::Peers;
-use meridian_model::{Endpoint, GroupId};
+use meridian_model::{Endpoint, GroupId, prefetch_end};
 use meridian_protocol::sizes::BATCH_ROWS_MAX;
 use meridian_protocol::wire::{Batch, LedgerMessage, Row, Stamped, StampedHead};
 use rustc_hash::FxHashMap;
@@ -38,6 +38,7 @@ impl<R: Row> Outbox<R> {
             let (to, batch) = std::mem::replace(open, empty(open.1.rows.len()));
             send(peers, to, group, (self.message)(batch));
         }
+        prefetch_end(&open.1.rows);
         &mut open.1.rows
     }
 

@@ -1,6 +1,6 @@
 //! How a frame spells its messages.
 //!
-//! Nearly all are of the same seven shapes. Those are packed
+//! Nearly all are of the same eight shapes. Those are packed
 //! by hand and unpacked in the place where they will be used. The derived encoding, which the rest
 //! keep, checks for room at every field and moves a message once for each enum that it is inside.
 //!
@@ -21,6 +21,7 @@ const COMMITS: u8 = 4;
 const CONFIRMED: u8 = 5;
 const READ: u8 = 6;
 const BALANCES: u8 = 7;
+const HASTY_TRANSFER: u8 = 8;
 
 /// Always inlined, because the caller nearly always knows the shape.
 #[inline(always)]
@@ -69,9 +70,15 @@ macro_rules! take {
 #[inline(always)]
 fn put_for_ledger(out: &mut Vec<u8>, group: GroupId, message: &LedgerMessage) -> bool {
     match *message {
-        LedgerMessage::Ask { call, stamp, deadline, query: Query::Transfer(ref transfer) } => {
+        LedgerMessage::Ask {
+            call,
+            stamp,
+            deadline,
+            query: ref query @ (Query::Transfer(ref transfer) | Query::HastyTransfer(ref transfer)),
+        } => {
+            let shape = if matches!(query, Query::Transfer(_)) { TRANSFER } else { HASTY_TRANSFER };
             let Identity { owner, id } = transfer.identity;
-            put!(out, TRANSFER, group, stamp.as_nanos(), call, deadline.as_nanos(), owner, id);
+            put!(out, shape, group, stamp.as_nanos(), call, deadline.as_nanos(), owner, id);
             put_sized(out, |out| put_content(out, transfer));
         }
         LedgerMessage::Ask {
@@ -158,9 +165,17 @@ pub fn take(input: &mut Unpacker, place: &mut Message) -> Option<()> {
     };
     let answer = |call, answer| Message::Answer { group, call, after: time, answer };
     match shape {
-        TRANSFER => {
+        TRANSFER | HASTY_TRANSFER => {
             let (call, identity) = ((take!(input, u64), take!(input, i64)), take_identity(input)?);
-            *place = ask(call, Query::Transfer(Unpacker(input.sized()?).transfer(identity)?));
+            let transfer = Unpacker(input.sized()?).transfer(identity)?;
+            *place = ask(
+                call,
+                if shape == TRANSFER {
+                    Query::Transfer(transfer)
+                } else {
+                    Query::HastyTransfer(transfer)
+                },
+            );
         }
         READ => {
             let (call, how) = ((take!(input, u64), take!(input, i64)), take!(input, u8));
@@ -219,7 +234,8 @@ mod tests {
         let vote = |vote| tell(LedgerMessage::Vote { serial, participant: group ^ 2, vote });
         let answer = |answer| Message::Answer { group, call, after: time, answer };
         vec![
-            ask(Query::Transfer(transfer)),
+            ask(Query::Transfer(transfer.clone())),
+            ask(Query::HastyTransfer(transfer)),
             tell(LedgerMessage::Prepares(Batch::default())),
             tell(LedgerMessage::Votes(stamps.clone())),
             tell(LedgerMessage::Commits(stamps)),
