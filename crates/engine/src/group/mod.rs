@@ -12,15 +12,15 @@ mod quarantine;
 mod room;
 mod set;
 
-use meridian_commit::leader::{Leader, Leadership};
-use meridian_commit::ledger::{Draft, Ledger, PrepareNumber, Prepared, VoteState};
+use meridian_commit::leader::{Leader, Leadership, vote_for_leader};
+use meridian_commit::ledger::{Draft, Ledger};
 use meridian_model::limits::BULK_WALLETS;
 use meridian_model::{Endpoint, GroupId, NodeId, WalletId};
 use meridian_protocol::ports::{
     Book, BookSize, Damage, GroupStatus, PagingIn, Read, Role, Safeguard,
 };
 use meridian_protocol::wire::{
-    Answer, LedgerMessage, Message, Query, ReplicaId, Vote, WalletCheckResult,
+    Answer, Batch, LedgerMessage, Message, Query, ReplicaId, WalletCheckResult,
 };
 use meridian_protocol::{Caller, timing};
 use meridian_replication::StoreBacklog;
@@ -119,9 +119,9 @@ impl<B: Book> Group<B> {
             );
         }
         // P4: without a clock we start nothing. Finishing what others decided needs none.
-        let starts_work = matches!(message, LedgerMessage::Ask { .. } | LedgerMessage::Prepare(_));
+        let starts_work = matches!(message, LedgerMessage::Ask { .. } | LedgerMessage::Prepares(_));
         self.has_far_coordinator |=
-            matches!(message, LedgerMessage::Prepare(_)) && !lane.turn.is_in_our_region(from.node);
+            matches!(message, LedgerMessage::Prepares(_)) && !lane.turn.is_in_our_region(from.node);
         if matches!(message, LedgerMessage::WhoLeads) {
             if self.askers.len() < ASKERS_MAX && !self.askers.contains(&from) {
                 self.askers.push(from);
@@ -163,10 +163,17 @@ impl<B: Book> Group<B> {
         let book = &self.ledger.book;
         let wallet = |wallet| self.prefetch_wallet(wallet, step);
         match message {
-            LedgerMessage::Prepare(prepare) => {
-                prepare.legs.iter().for_each(|leg| wallet(leg.wallet));
+            LedgerMessage::Votes(votes) if let Some(leadership) = &self.leadership => {
+                leadership.prefetch_votes(&self.ledger, votes, step);
+            }
+            LedgerMessage::Commits(commits) if let Some(leadership) = &self.leadership => {
+                leadership.prefetch_commits(&self.ledger, commits, step);
+            }
+            _ if step > 1 => {}
+            LedgerMessage::Prepares(Batch { head, rows }) => {
+                rows.iter().flat_map(|row| &row.legs).for_each(|leg| wallet(leg.wallet));
                 if step == 0 {
-                    self.ledger.state.participant_votes.prefetch(prepare.attempt.owner);
+                    self.ledger.state.participant_votes.prefetch(head.owner);
                 }
             }
             LedgerMessage::Ask { query: Query::Balances { wallets, .. }, .. } => {
@@ -180,12 +187,6 @@ impl<B: Book> Group<B> {
                 if step == 0 {
                     book.prefetch_decision(transfer.identity);
                 }
-            }
-            &LedgerMessage::Vote { serial, .. } if let Some(leadership) = &self.leadership => {
-                leadership.prefetch_attempt(&self.ledger, serial, step);
-            }
-            &LedgerMessage::Resolve { attempt, .. } if let Some(leadership) = &self.leadership => {
-                leadership.prefetch_remote(&self.ledger, attempt, step);
             }
             _ => {}
         }
@@ -360,7 +361,7 @@ impl<B: Book> Group<B> {
                     } else {
                         self.ledger.state.rides.news.clear();
                         if self.replica.is_ahead_at(entry.index) && self.is_trusted() {
-                            self.vote_for_leader(lane, first);
+                            vote_for_leader(&mut self.ledger, lane.for_leader(), first);
                         }
                     }
                 }
@@ -381,28 +382,6 @@ impl<B: Book> Group<B> {
             let (group, term) = (self.id(), self.replica.term());
             for asker in self.askers.drain(..) {
                 lane.peers.send(asker, Message::Leading { group, term });
-            }
-        }
-    }
-
-    /// That a Prepare is committed is a fact, whoever tells it. So a follower that knows first tells
-    /// the coordinators in its own region, of the Prepares from `first` on.
-    fn vote_for_leader(&mut self, lane: &mut Lane, first: PrepareNumber) {
-        let (participant, prepared) = (self.id(), &self.ledger.state.prepared);
-        let open = (first..prepared.next_number()).filter_map(|number| prepared.get(number));
-        for &Prepared { attempt, .. } in open.filter(|it| it.attempt.owner != participant) {
-            let coordinator = lane.peers.routes.leader(attempt.owner);
-            if let Some(to) = coordinator.filter(|to| lane.turn.is_in_our_region(to.node))
-                && let VoteState::Prepared(stamp) =
-                    self.ledger.state.participant_votes.recall(attempt)
-            {
-                lane.turn.counters.votes_from_followers += 1;
-                let (serial, vote) = (attempt.serial, Vote::Prepared(stamp));
-                lane.peers.tell(
-                    to,
-                    attempt.owner,
-                    LedgerMessage::Vote { serial, participant, vote },
-                );
             }
         }
     }
@@ -549,7 +528,8 @@ pub fn turn_away(
     match *message {
         LedgerMessage::WhoLeads
         | LedgerMessage::WalletsChecked { .. }
-        | LedgerMessage::Vote { .. } => {}
+        | LedgerMessage::Vote { .. }
+        | LedgerMessage::Votes(_) => {}
         LedgerMessage::Ask { call, stamp, .. } => {
             if handover_target.is_some() {
                 lane.peers.send(from, Message::NotLeading { group, handover_target });
