@@ -254,6 +254,10 @@ impl<D: Disk> Groups<D> {
                 );
             }
             ReplicaMessage::Saved { to, end } if to == me => replica.leader_saved(end),
+            ReplicaMessage::ConfirmTerm { to, end, round } if to == me => {
+                replica.confirm_term(&mut lane.for_replica(), from.node, end, round)
+            }
+            ReplicaMessage::TermConfirmed { from, round } => replica.term_confirmed(from, round),
             ReplicaMessage::Poll(poll) => replica.polled(&mut lane.for_replica(), poll),
             ReplicaMessage::Report(report) => {
                 replica.reported(&mut lane.for_replica(), *report, theirs);
@@ -285,6 +289,7 @@ impl<D: Disk> Groups<D> {
             ReplicaMessage::Raft(_)
             | ReplicaMessage::SeekRoom(_)
             | ReplicaMessage::Saved { .. }
+            | ReplicaMessage::ConfirmTerm { .. }
             | ReplicaMessage::Vouch { .. }
             | ReplicaMessage::Create(_)
             | ReplicaMessage::Differs { .. }

@@ -19,6 +19,7 @@ mod leaving;
 mod log;
 mod members;
 mod polls;
+mod read_index;
 mod rejoin;
 mod search;
 #[cfg(test)]
@@ -52,6 +53,7 @@ use healing::Healing;
 pub use log::{EntryReader, Log, cost};
 use members::RecoveringMembers;
 use polls::Answers;
+use read_index::ReadIndex;
 use rejoin::Rejoin;
 
 /// Appends that may be unacknowledged: enough for a turn every half millisecond across regions.
@@ -102,6 +104,7 @@ pub struct Replica {
     commands: OperatorCommands,
     forced_recovery: ForcedRecovery,
     early_commit: EarlyCommit,
+    read_index: ReadIndex,
     /// The last term that we led.
     led: u64,
     started_at: Monotonic,
@@ -210,6 +213,7 @@ impl Replica {
             commands: OperatorCommands::new(first),
             forced_recovery: ForcedRecovery::default(),
             early_commit: EarlyCommit::default(),
+            read_index: ReadIndex::new(first),
             led,
             started_at: lane.turn.now,
             beat_at: lane.turn.now,
