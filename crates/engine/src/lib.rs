@@ -17,11 +17,13 @@
 //! | `lane` | what all of these share: time, links, routes, the gate |
 //! | `wire`, `ports` | what peers and the driver see |
 //!
-//! Beside them, `relay` chooses the link by which a driver sends a frame.
+//! Beside them, `relay` chooses the link by which a driver sends a frame, and `feed` merges the
+//! groups' pages for one consumer.
 
 mod batching;
 mod bulk;
 mod engine;
+pub mod feed;
 mod front;
 mod group;
 mod lane;

@@ -2,6 +2,7 @@
 //! beyond checking its own invariants and spelling itself.
 
 mod currency;
+pub mod feed;
 mod few;
 pub mod limits;
 pub mod packing;

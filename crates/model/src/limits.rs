@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use meridian_time::Span;
 
-use crate::{READ_WALLETS_MAX, ReadAt, Request, Scan};
+use crate::{READ_WALLETS_MAX, ReadAt, Request};
 
 const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
@@ -273,7 +273,7 @@ impl Metered {
                 ReadAt::Strong | ReadAt::Unblocked => Self::Small,
                 ReadAt::Timestamp(_) | ReadAt::Stale(_) => Self::Past,
             },
-            Request::Scan { scan: Scan::Statement { .. }, .. } => Self::Past,
+            Request::Scan { scan, .. } if scan.wallet().is_some() => Self::Past,
             Request::Scan { .. } => Self::Page,
         })
     }

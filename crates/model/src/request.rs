@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_time::{ClockRefusal, Interval, Span, Timestamp};
 
+use crate::feed::GroupEvents;
 use crate::limits::Limit;
 use crate::{
     Currency, Few, GroupId, Identity, LEGS_MAX, Outcome, Position, REFERENCE_BYTES_MAX, Terms,
@@ -68,6 +69,10 @@ pub enum Scan {
     Journal { after: Position },
     /// One wallet's postings, likewise.
     Statement { wallet: WalletId, after: Position },
+    /// Its postings below `before` and up to the scan's timestamp, newest first.
+    StatementBefore { wallet: WalletId, before: Position },
+    /// The group's events, above `after` and up to the scan's timestamp.
+    Feed { after: Position },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -83,6 +88,7 @@ pub enum Rows {
     Totals(Vec<Total>),
     Journal(Vec<Commit>),
     Statement(Vec<StatementLine>),
+    Feed(GroupEvents),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -123,6 +129,14 @@ impl Total {
 }
 
 impl Scan {
+    /// If it reads only one.
+    pub fn wallet(self) -> Option<WalletId> {
+        match self {
+            Self::Statement { wallet, .. } | Self::StatementBefore { wallet, .. } => Some(wallet),
+            _ => None,
+        }
+    }
+
     /// The rows of its page, if `asked` were asked for.
     pub fn rows(self, asked: u32) -> u32 {
         let most =
@@ -298,4 +312,8 @@ pub enum Invalid {
     AncientTimestamp { timestamp: Timestamp },
     #[error("this token may not debit wallet {wallet}")]
     DebitDenied { wallet: WalletId },
+    #[error("the cursor is from a history that the cluster has lost: events after {after} may differ")]
+    HistoryLost { after: Timestamp },
+    #[error("the cursor belongs to another partition of the feed")]
+    OtherPartition,
 }

@@ -16,7 +16,7 @@ mod witness;
 
 use meridian_model::{
     CommitWait, Endpoint, Failure, Few, GroupId, Invalid, OPEN_WALLETS_MAX, Overload,
-    READ_WALLETS_MAX, ReadAt, Refusal, Reply, Request, Scan, Sharding, Verdict,
+    READ_WALLETS_MAX, ReadAt, Refusal, Reply, Request, Sharding, Verdict,
 };
 use meridian_time::{ERROR_BOUND_MAX, Interval, Monotonic, Span, Timestamp};
 use rand::Rng;
@@ -567,8 +567,8 @@ fn check(request: &Request, sharding: Sharding) -> Result<(), Invalid> {
             wallets.len() <= OPEN_WALLETS_MAX && wallets.windows(2).all(one_group)
         }
         Request::Balances { wallets, .. } => wallets.len() <= READ_WALLETS_MAX,
-        Request::Scan { group, scan: Scan::Statement { wallet, .. }, .. } => {
-            sharding.group_of(*wallet) == *group
+        Request::Scan { group, scan, .. } if let Some(wallet) = scan.wallet() => {
+            sharding.group_of(wallet) == *group
         }
         Request::Scan { group, .. } => *group < sharding.groups,
         Request::Now | Request::Transfer(_) | Request::Lookup(_) => true,

@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use meridian_model::feed::Loss;
 use meridian_model::{GroupId, Identity, Position};
 use meridian_time::Timestamp;
 use rustc_hash::FxHashMap;
@@ -80,6 +81,8 @@ pub struct Agreement {
     is_waived: bool,
     /// With the timestamp of the legs that were posted. They are kept for ever.
     pub half_applied: BTreeMap<Identity, Timestamp>,
+    /// Kept for ever too, so that the feed can refuse a cursor from before one.
+    pub losses: Vec<Loss>,
 }
 
 impl Agreement {
@@ -155,6 +158,7 @@ impl<B: Book> Ledger<B> {
                 // After a disagreement the sums stay, so that a peer which has yet to notice it still does.
                 agreement.are_sums_spoiled |= !std::mem::take(&mut agreement.must_skip_terms);
                 agreement.term = term;
+                agreement.losses.push(Loss { after: safe_time, group, term });
                 agreement.begin_round(peers.map(|peer| (peer, safe_time)));
             }
             AgreementRecord::SumsSpoiled => agreement.are_sums_spoiled = true,
@@ -176,6 +180,8 @@ impl<B: Book> Ledger<B> {
             AgreementRecord::Accepted { until } => {
                 let agreed = |peer| (peer, timestamp_of(agreement.pair(peer).baseline.at));
                 let peers: Vec<_> = peers.map(agreed).collect();
+                let after = peers.iter().map(|it| it.1).fold(safe_time, Timestamp::min);
+                agreement.losses.push(Loss { after, group, term: until.into() });
                 agreement.begin_round(peers.into_iter());
                 agreement.valid_from = agreement.valid_from.max(until);
                 (agreement.disagreement, agreement.must_skip_terms) = (None, true);

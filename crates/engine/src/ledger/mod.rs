@@ -12,6 +12,7 @@ mod body;
 mod checks;
 mod digest;
 mod entry;
+mod events;
 mod pairs;
 mod reads;
 mod record;
@@ -24,7 +25,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_model::{GroupId, Leg, Position, Sharding};
 use meridian_time::{Span, Timestamp};
 
-use crate::ports::{Account, Book, Breach, PackedDecision, Rule, Serial};
+use crate::ports::{Account, Book, Breach, Decision, PackedDecision, Rule, Serial};
 use crate::wire::AttemptId;
 use agreement::Agreement;
 pub use agreement::AgreementRecord;
@@ -195,13 +196,8 @@ impl<B: Book> Ledger<B> {
                 self.state.prepared.get(rider).ok_or(NOT_OPEN)?;
                 self.state.ride(self.group, rider, &credits);
             }
-            Record::Decline(decision) => {
-                self.pass(decision.attempt);
-                let mut content = Vec::with_capacity(64);
-                let decision = decision.pack(&mut content);
-                self.state.digests.decide(&decision);
-                self.book.decide_packed(&decision);
-            }
+            Record::Decline(decision) => self.decline(&decision, self.state.closed),
+            Record::Decline24(decision) => self.decline(&decision, Timestamp::ZERO),
             Record::Reject { serial, stamp, call, why } => {
                 self.pass(serial);
                 self.state.rejections.remember(stamp, call, why);
@@ -220,6 +216,14 @@ impl<B: Book> Ledger<B> {
             Record::CutLease { end } => self.state.lease_end = end,
         }
         Ok(())
+    }
+
+    fn decline(&mut self, decision: &Decision, closed: Timestamp) {
+        self.pass(decision.attempt);
+        let mut content = Vec::with_capacity(64);
+        let decision = decision.pack(&mut content).filed_above(closed);
+        self.state.digests.decide(&decision);
+        self.book.decide_packed(&decision);
     }
 
     fn pass(&mut self, serial: Serial) {

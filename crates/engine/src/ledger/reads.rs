@@ -4,7 +4,7 @@ use meridian_model::{Few, Found, Identity, Invalid, Page, Rows, Scan, WalletBala
 use meridian_time::Timestamp;
 
 use super::Ledger;
-use crate::ports::{Account, Book, JournalPage, Slot, Unreadable};
+use crate::ports::{Account, Book, Slot, Unreadable};
 use crate::wire::Answer;
 
 impl<B: Book> Ledger<B> {
@@ -63,19 +63,24 @@ impl<B: Book> Ledger<B> {
                 Page { rows: Rows::Totals(totals), next }
             }
             Scan::Journal { after } => {
-                let JournalPage { commits: rows, full_at } =
-                    self.book.journal(after, at, limit as usize)?;
-                let next = full_at.map(|after| Scan::Journal { after });
-                Page { rows: Rows::Journal(rows), next }
+                let page = self.book.journal(after, at, limit as usize)?;
+                let next = page.full_at.map(|after| Scan::Journal { after });
+                Page { rows: Rows::Journal(page.into_commits()), next }
             }
-            Scan::Statement { wallet, after } => {
+            Scan::Feed { after } => self.events(after, at, limit as usize)?,
+            Scan::Statement { wallet, after: edge }
+            | Scan::StatementBefore { wallet, before: edge } => {
                 let slot = match self.find_at(wallet, at) {
                     Ok((slot, _)) => slot,
                     Err(unknown) => return Ok(Answer::Invalid(unknown)),
                 };
-                let rows = self.book.statement(slot, after, at, limit as usize)?;
-                let last = rows.last().filter(|_| full(rows.len()));
-                let next = last.map(|last| Scan::Statement { wallet, after: last.position });
+                let rises = matches!(scan, Scan::Statement { .. });
+                let read = if rises { B::statement } else { B::statement_before };
+                let rows = read(&self.book, slot, edge, at, limit as usize)?;
+                let next = rows.last().filter(|_| full(rows.len())).map(|last| match rises {
+                    true => Scan::Statement { wallet, after: last.position },
+                    false => Scan::StatementBefore { wallet, before: last.position },
+                });
                 Page { rows: Rows::Statement(rows), next }
             }
         };

@@ -24,7 +24,7 @@ pub fn posting_digest(slot: Slot, position: Position, change: i64) -> u64 {
 impl PackedDecision<'_> {
     #[inline]
     pub fn digest(&self) -> u64 {
-        let Self { position: Position { timestamp, identity }, verdict, attempt, content } = *self;
+        let Self { position: Position { timestamp, identity }, verdict, attempt, content, .. } = *self;
         let (is_declined, wallet) = match verdict {
             Verdict::Confirmed => (0, 0),
             Verdict::Declined { wallet } => (1, wallet),
@@ -33,6 +33,6 @@ impl PackedDecision<'_> {
             (timestamp.as_nanos() as u64, (identity.id >> 64) as u64, identity.id as u64);
         let (term, sequence) = (attempt.term, attempt.sequence);
         let head = hash_words([at, identity.owner, high, low, term, sequence, is_declined, wallet]);
-        xxh3_64_with_seed(content, head)
+        xxh3_64_with_seed(content, head ^ self.backdated.as_nanos() as u64)
     }
 }

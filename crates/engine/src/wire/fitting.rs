@@ -4,7 +4,7 @@
 //! differently, or have bad memory. So what does not fit is dropped as it arrives, like a lost frame.
 
 use meridian_model::{
-    GroupId, LEGS_MAX, Leg, OPEN_WALLETS_MAX, READ_WALLETS_MAX, REFERENCE_BYTES_MAX, Scan,
+    GroupId, LEGS_MAX, Leg, OPEN_WALLETS_MAX, READ_WALLETS_MAX, REFERENCE_BYTES_MAX,
     Sharding, Transfer, WalletId,
 };
 use meridian_time::Timestamp;
@@ -106,8 +106,8 @@ impl Recipient {
             }
             Query::Lookup(identity) => self.holds(identity.owner),
             Query::Balances { wallets, .. } => holds_all(wallets, READ_WALLETS_MAX),
-            Query::Scan { scan: Scan::Statement { wallet, .. }, .. } => self.holds(*wallet),
-            Query::Scan { .. } | Query::Newest => true,
+            Query::Scan { scan, .. } => scan.wallet().is_none_or(|wallet| self.holds(wallet)),
+            Query::Newest => true,
         }
     }
 

@@ -150,6 +150,16 @@ impl Book for NodeBook {
         self.read("the statement", |it| it.statement(slot, after, until, limit))
     }
 
+    fn statement_before(
+        &self,
+        slot: Slot,
+        before: Position,
+        until: Timestamp,
+        limit: usize,
+    ) -> Result<Vec<StatementLine>, Unreadable> {
+        self.read("a statement, newest first", |it| it.statement_before(slot, before, until, limit))
+    }
+
     fn decide_packed(&mut self, decision: &PackedDecision) {
         self.write(|it| it.decide_packed(decision));
     }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use meridian_engine::{Account, Decision};
+use meridian_model::feed::Event;
 use meridian_model::{GroupId, Identity, StatementLine, Verdict, WalletId};
 use meridian_time::{Span, Timestamp};
 
@@ -37,6 +38,8 @@ pub struct Ledger {
     pub decisions: BTreeMap<Identity, Arc<Decision>>,
     /// The decisions again, by position.
     pub in_order: Vec<Arc<Decision>>,
+    /// Each group's feed.
+    pub events: Vec<Vec<Event>>,
 }
 
 /// A group whose wanted replicas do not all hold the same book, if there is one.
@@ -74,6 +77,7 @@ impl Ledger {
         in_order.iter().try_for_each(|decision| ledger.replay(decision))?;
         ledger.in_order = in_order;
         books.iter().try_for_each(|book| ledger.check_postings(book))?;
+        ledger.events = books.iter().map(super::feed::events_of).collect::<Result<_, _>>()?;
         Ok(ledger)
     }
 

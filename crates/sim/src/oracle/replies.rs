@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use meridian_engine::LOGGED_AHEAD_MAX;
+use meridian_model::feed::{GroupEvents, Kind};
 use meridian_model::{
     Commit, CommitWait, Currency, Failure, Found, GroupId, Identity, Invalid, Leg, Page, ReadAt,
     Reply, Request, Rows, Scan, Terms, Total, Transfer, Verdict, WalletBalance, WalletId,
@@ -144,6 +145,10 @@ pub fn check(world: &World, ledger: &Ledger) -> Judgement {
                 let told: Vec<_> = match &page.rows {
                     Rows::Journal(rows) => rows.iter().map(|it| it.transfer.identity).collect(),
                     Rows::Statement(rows) => rows.iter().map(|it| it.position.identity).collect(),
+                    Rows::Feed(rows) => (rows.events.iter())
+                        .filter(|it| matches!(it.kind, Kind::Decided { .. }))
+                        .map(|it| it.position.identity)
+                        .collect(),
                     Rows::Balances(_) | Rows::Totals(_) => continue,
                 };
                 told.into_iter().for_each(|identity| lower(&mut judge.known, identity, end));
@@ -318,6 +323,9 @@ impl Judge<'_> {
             (Rows::Statement(a), Rows::Statement(b), Rows::Statement(all)) => {
                 joins(a, b, all, limit)
             }
+            (Rows::Feed(a), Rows::Feed(b), Rows::Feed(all)) => {
+                joins(&a.events, &b.events, &all.events, limit)
+            }
             (Rows::Totals(a), Rows::Totals(b), Rows::Totals(all)) => {
                 by_currency(a.iter().chain(b).copied()) == *all
             }
@@ -365,6 +373,16 @@ impl Judge<'_> {
                 let lines = self.ledger.wallets.get(&wallet).into_iter().flat_map(|it| &it.lines);
                 let lines = lines.filter(|it| it.position > after && it.position.timestamp <= at);
                 Rows::Statement(lines.copied().collect())
+            }
+            Scan::StatementBefore { wallet, before } => {
+                let lines = self.ledger.wallets.get(&wallet).into_iter().flat_map(|it| &it.lines);
+                let lines = lines.filter(|it| it.position < before && it.position.timestamp <= at);
+                Rows::Statement(lines.rev().copied().collect())
+            }
+            Scan::Feed { after } => {
+                let events = (self.ledger.events[group as usize].iter())
+                    .filter(|it| it.position > after && it.position.timestamp <= at);
+                Rows::Feed(GroupEvents { events: events.cloned().collect(), losses: vec![] })
             }
         }
     }

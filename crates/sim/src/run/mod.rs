@@ -5,6 +5,7 @@ mod calm;
 mod campaign;
 mod clients;
 mod clock_faults;
+mod consumer;
 mod damage;
 mod dispatchers;
 mod forgetting;
@@ -30,6 +31,7 @@ use crate::{
 };
 pub use campaign::{Campaign, Failure, Summary};
 use clients::Clients;
+use consumer::Consumer;
 use dispatchers::Dispatchers;
 pub use large::{LargeReport, LargeRun};
 pub use load::LoadRun;
@@ -65,6 +67,8 @@ const HEALING_EVERY: u64 = 6;
 /// In one seed in so many, work takes time, frames take the relays, and the real client is used.
 /// The others do without, since every delay is slack in which a missing wait could hide.
 const HARDWARE_EVERY: u64 = 5;
+/// One seed in so many has a consumer of the feed. The others do without, since it keeps every group awake.
+const FEED_EVERY: u64 = 4;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Verdict {
@@ -129,6 +133,10 @@ fn run_ledger(begin: fn(u64, Options) -> Run, seed: u64, options: Options) -> Ve
     Verdict { violation, coverage, digest: run.world.digest() }
 }
 
+fn consumer(seed: u64) -> Option<Consumer> {
+    (seed % FEED_EVERY == 1).then(|| Consumer::new(Dice::new(seed.rotate_left(48))))
+}
+
 pub struct Run {
     dice: Dice,
     pub world: World,
@@ -154,6 +162,7 @@ impl Run {
         whole.iter_mut().for_each(|dice| shape = shape.with_hardware(dice));
         let mut run = Self { slowing, stepping, ..Self::with(shape, dice, Nemesis::new, options) };
         run.lasting = (seed % 8 == 2).then(|| Dice::new(seed.rotate_left(40)));
+        run.clients.consumer = consumer(seed);
         run.clients.dispatchers = whole.map(|dice| Dispatchers::new(dice, &mut run.world));
         run
     }
@@ -161,7 +170,9 @@ impl Run {
     fn against_membership(seed: u64, options: Options) -> Self {
         let mut dice = Dice::new(!seed);
         let shape = Shape::draw(&mut dice).crowd(&mut dice);
-        Self::with(shape, dice, Nemesis::against_membership, options)
+        let mut run = Self::with(shape, dice, Nemesis::against_membership, options);
+        run.clients.consumer = consumer(seed);
+        run
     }
 
     /// Every region has nodes to spare.
@@ -200,6 +211,7 @@ impl Run {
         let quiet_from = self.storm()?;
         self.world.narrate(format_args!("the storm is over"));
         self.world.disarm();
+        self.clients.consumer.iter_mut().for_each(Consumer::pause);
         self.world.judge_timing()?;
         self.calm(quiet_from, true)?;
         if let Some(dice) = self.stepping.take() {
@@ -209,8 +221,9 @@ impl Run {
             self.outlast_a_fault(dice)?;
         }
         self.insist_on(self.workload.closing(self.world.now()));
+        self.clients.consumer.iter_mut().for_each(|it| it.read_until(self.world.now()));
         self.calm(self.world.now(), true)?;
-        self.world.judge()?;
+        self.world.judge_with(self.clients.consumer.as_ref().map(|it| &it.consumed))?;
         oracle::second_opinion(&self.world, self.workload.setup.clone())
     }
 

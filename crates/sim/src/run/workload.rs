@@ -175,7 +175,10 @@ impl Workload {
             Scan::Balances { from: 0 },
             Scan::Totals { from: 0 },
             Scan::Journal { after },
-            Scan::Statement { wallet, after },
+            match at.as_nanos() % 3 {
+                0 => Scan::StatementBefore { wallet, before: Position::end_of(at) },
+                _ => Scan::Statement { wallet, after },
+            },
         ]);
         let limit = self.dice.pick(&[3, 20, 1_000]);
         Request::Scan { group: self.sharding.group_of(wallet), at, scan, limit }

@@ -274,6 +274,29 @@ impl meridian_engine::Book for Book {
         Ok(firsts.into_rows().map(line).collect())
     }
 
+    fn statement_before(
+        &self,
+        slot: Slot,
+        before: Position,
+        until: Timestamp,
+        limit: usize,
+    ) -> Result<Vec<StatementLine>, Unreadable> {
+        let mut firsts = Firsts::newest(before, until, limit);
+        self.visit_memtables(slot, Timestamp::ZERO, &mut firsts);
+        let wallet = self.wallets.get(slot).id;
+        let archived = self.past.borrow().edition.archive.statement(slot, wallet, &mut firsts);
+        self.shelf.check(archived)?;
+        let mut rows = firsts.into_rows().rev().peekable();
+        let Some(&(newest, _)) = rows.peek() else { return Ok(vec![]) };
+        let mut balance = self.balance_after(slot, newest)?;
+        let line = |(position, change)| {
+            let balance_after = balance;
+            balance = balance.wrapping_sub(change);
+            StatementLine { position, change, balance_after }
+        };
+        Ok(rows.map(line).collect())
+    }
+
     #[inline]
     fn decide_packed(&mut self, decision: &PackedDecision) {
         self.refresh();
@@ -308,7 +331,7 @@ impl meridian_engine::Book for Book {
         self.shelf.check(past.edition.archive.journal(&mut firsts))?;
         past.frozen.as_ref().inspect(|(frozen, _)| frozen.decisions.journal(&mut firsts));
         self.active.decisions.journal(&mut firsts);
-        let decoded = firsts.into_rows().map(|(position, it)| codec::decision(position, &it));
+        let decoded = firsts.into_rows().map(|(at, it)| Ok((at, codec::decision(at, &it)?)));
         Ok(JournalPage::of(self.shelf.check(decoded.collect::<io::Result<Vec<_>>>())?, limit))
     }
 

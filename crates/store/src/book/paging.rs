@@ -95,11 +95,15 @@ impl Book {
                 let changed: Vec<_> = changed.take(PAGE_ROWS_MAX as usize).collect();
                 (!changed.is_empty()).then_some(Missing::Balances(changed, at))
             }
-            Scan::Journal { after } if after.timestamp <= newest => {
+            Scan::Journal { after } | Scan::Feed { after } if after.timestamp <= newest => {
                 Some(Missing::Journal(Firsts::new(after, at, limit as usize)))
             }
             Scan::Statement { wallet, after } if after.timestamp <= newest => {
                 let firsts = Firsts::new(after, at, limit as usize);
+                Some(Missing::Statement(self.wallets.find(wallet)?, wallet, firsts))
+            }
+            Scan::StatementBefore { wallet, before } => {
+                let firsts = Firsts::newest(before, at, limit as usize);
                 Some(Missing::Statement(self.wallets.find(wallet)?, wallet, firsts))
             }
             _ => None,

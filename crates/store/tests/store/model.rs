@@ -125,6 +125,11 @@ impl Model {
         assert_eq!(book.balance_at(slot as Slot, at)?, balance, "slot {slot} at {at}");
         let page: Vec<_> = lines().filter(|line| line.position > after).take(limit).collect();
         assert_eq!(book.statement(slot as Slot, after, at, limit)?, page);
+        for before in [after, Position::end_of(Timestamp::MAX)] {
+            let older: Vec<_> = lines().take_while(|line| line.position < before).collect();
+            let page: Vec<_> = older.into_iter().rev().take(limit).collect();
+            assert_eq!(book.statement_before(slot as Slot, before, at, limit)?, page);
+        }
         Ok(())
     }
 
@@ -161,14 +166,13 @@ impl Model {
         });
         let full_at = last.map(|(&position, _)| position);
         let end = full_at.unwrap_or(Position::end_of(until));
-        let commits: Vec<_> = (self.decisions.range((Excluded(after), Unbounded)))
+        let decisions: Vec<_> = (self.decisions.range((Excluded(after), Unbounded)))
             .take_while(|(position, _)| **position <= end)
             .take(limit)
-            .filter(|(_, decision)| decision.outcome.verdict == Verdict::Confirmed)
-            .map(|(at, it)| Commit { timestamp: at.timestamp, transfer: it.transfer.clone() })
+            .map(|(at, it)| (*at, it.clone()))
             .collect();
         let page = book.journal(after, until, limit)?;
-        assert_eq!((page.commits, page.full_at), (commits, full_at));
+        assert_eq!((page.decisions, page.full_at), (decisions, full_at));
         Ok(())
     }
 

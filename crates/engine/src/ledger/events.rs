@@ -1,0 +1,76 @@
+//! A page of the feed: the group's decisions and openings, in the order of their positions.
+
+use meridian_model::feed::{Event, GroupEvents, Kind};
+use meridian_model::{Page, Position, Rows, Scan};
+use meridian_time::Timestamp;
+
+use super::Ledger;
+use crate::ports::{Account, Book, Decision, JournalPage, Slot, Unreadable};
+
+impl<B: Book> Ledger<B> {
+    pub(super) fn events(
+        &self,
+        after: Position,
+        at: Timestamp,
+        limit: usize,
+    ) -> Result<Page, Unreadable> {
+        let JournalPage { decisions, full_at } = self.book.journal(after, at, limit)?;
+        let (mut events, mut rows, mut end) = (vec![], 0, full_at);
+        let until = full_at.unwrap_or(Position::end_of(at));
+        for opening in self.openings(after, until) {
+            rows += opening.rows();
+            let position = opening.position;
+            events.push(opening);
+            if rows >= limit {
+                end = Some(position);
+                break;
+            }
+        }
+        for step in 0..2 {
+            for (position, _) in &decisions {
+                self.book.prefetch_wallet(position.identity.owner, step);
+            }
+        }
+        events.reserve(decisions.len());
+        for (position, Decision { transfer, outcome, .. }) in decisions {
+            if end.is_none_or(|end| position <= end) {
+                let owner = self.book.find(position.identity.owner).ok_or(Unreadable)?;
+                let currency = self.book.account(owner).terms.currency;
+                events.push(Event::new(position, Kind::Decided { transfer, outcome, currency }));
+            }
+        }
+        if rows > 0 {
+            events.sort_by_key(|event| event.position);
+        }
+        let rows = Rows::Feed(GroupEvents { events, losses: self.state.agreement.losses.clone() });
+        Ok(Page { rows, next: end.map(|after| Scan::Feed { after }) })
+    }
+
+    /// Slots are in the order of opening, and no two openings of a group share a timestamp.
+    fn openings(&self, after: Position, until: Position) -> impl Iterator<Item = Event> {
+        let mut slot = self.first_slot_since(after.timestamp);
+        let next = move || {
+            let mut accounts = (slot..self.book.wallets()).map(|it| self.book.account(it)).peekable();
+            let &Account { terms, opened_at, .. } =
+                accounts.peek().filter(|it| it.opened_at <= until.timestamp)?;
+            let together = accounts.take_while(|it| it.opened_at == opened_at);
+            let wallets: Vec<_> = together.map(|it| it.wallet).collect();
+            slot += wallets.len() as Slot;
+            Some(Event::opened(opened_at, terms, wallets))
+        };
+        std::iter::from_fn(next).filter(move |it| after < it.position && it.position <= until)
+    }
+
+    fn first_slot_since(&self, timestamp: Timestamp) -> Slot {
+        let (mut low, mut high) = (0, self.book.wallets());
+        while low < high {
+            let middle = low.midpoint(high);
+            if self.book.account(middle).opened_at < timestamp {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        low
+    }
+}
