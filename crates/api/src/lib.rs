@@ -9,6 +9,7 @@ mod calls;
 mod codec;
 mod cursor;
 mod failure;
+mod feed;
 mod health;
 mod long;
 mod token;
@@ -18,7 +19,7 @@ pub use batch::AnswersBuilder;
 pub use calls::check_unit;
 pub use cursor::{Cursor, Cursors};
 pub use failure::{BadRequest, Malformed, failure_of, status_of};
-pub use long::{Period, journal_parts, statement_part};
+pub use long::{Lines, Period, journal_parts, statement_part};
 pub use token::{Bearer, token_of};
 pub use transit::Transit;
 

@@ -3,6 +3,7 @@
 //! With `--json` a failure is an object too, whose `outcome` is `invalid`, `conflict`, `denied`,
 //! `refused` or `unknown`. Only the last may have had an effect.
 
+mod feed;
 mod half_applied;
 mod import;
 mod json;
@@ -42,6 +43,8 @@ pub enum Command {
     Statement(list::Statement),
     /// List every confirmed transfer, on all shards, in order.
     Journal(list::Journal),
+    /// Follow every commit, decline and opening as it happens, in order.
+    Feed(feed::Feed),
     /// Add up all wallets in one snapshot, and check that money is conserved.
     Audit(list::Audit),
 }
@@ -57,6 +60,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
             Command::Balance(args) => args.run().await,
             Command::Statement(args) => args.run().await,
             Command::Journal(args) => args.run().await,
+            Command::Feed(args) => args.run().await,
             Command::Audit(args) => args.run().await,
         }
     })
@@ -141,6 +145,12 @@ fn explain(error: Error) -> anyhow::Error {
         }
         Error::Invalid(Invalid::OtherTerms { .. }) => {
             "A wallet's terms never change. Others in the list may have been opened."
+        }
+        Error::Invalid(Invalid::HistoryLost { after }) => {
+            &format!("Read again with --after {after}, and compare with what you have since then.")
+        }
+        Error::Invalid(Invalid::OtherPartition) => {
+            "Give the same --part as before, or start from the time of a watermark."
         }
         Error::Invalid(_) => "Nothing changed.",
         Error::Conflict => "`meridian lookup` shows that transfer. Give this one a new --id.",

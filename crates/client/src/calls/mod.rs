@@ -3,6 +3,7 @@
 //! Transfers and reads of balances go through a [`Pipeline`] that the client starts when it first
 //! needs one, so concurrent callers share batches. The other calls are rare and go one by one.
 
+mod feed;
 mod long;
 mod open;
 mod tries;
@@ -23,6 +24,7 @@ use crate::pipeline::{Feed, Pump};
 use crate::routes::Routes;
 use crate::seen::Seen;
 use crate::{Answer, Cause, Completion, Error, Item, Options, Pipeline, SetupError, Snapshot};
+pub use feed::Events;
 pub use long::Audit;
 pub use open::Opened;
 use tries::{Effect, Peer};

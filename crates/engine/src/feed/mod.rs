@@ -12,18 +12,16 @@ mod merge;
 mod tests;
 
 use meridian_model::feed::{Event, GroupEvents, History, Kind, Loss, Query};
-use meridian_model::{GroupId, Invalid, Page, Position, Request, Rows, Scan};
+use meridian_model::{GroupId, Invalid, Page, Position, Rows, Scan};
 use meridian_time::{Span, Timestamp};
 pub use merge::{Merge, Row, in_pages};
 
-/// Each round is [`Feed::requests`], [`Feed::add`] for their answers, and [`Feed::take`].
-/// A request that fails may be left out, and is then among those of the next round.
+/// Each round is [`Feed::begin_round`], [`Feed::add`] for each of its pages, and [`Feed::take`].
+/// A page that fails may be left out, and is then among those of the next round.
 pub struct Feed {
     /// What is yet to be sent.
     rest: Query,
-    page_rows: u32,
     merge: Merge<Event>,
-    /// The timestamp of this round's pages.
     at: Timestamp,
     /// Sorted.
     losses: Vec<Loss>,
@@ -33,7 +31,7 @@ impl Feed {
     /// `groups` is the number in the cluster. It holds up to one and a half pages of each that it reads.
     pub fn new(query: Query, groups: u32, page_rows: u32) -> Self {
         let merge = Merge::new(query.partition.groups(groups), query.after, page_rows as usize / 2);
-        Self { rest: query, page_rows, merge, at: Timestamp::ZERO, losses: vec![] }
+        Self { rest: query, merge, at: Timestamp::ZERO, losses: vec![] }
     }
 
     pub fn is_finished(&self) -> bool {
@@ -49,14 +47,17 @@ impl Feed {
         self.merge.rows()
     }
 
-    /// Begins a round that reads up to `now`, a time that has passed.
-    pub fn requests(&mut self, now: Timestamp) -> Vec<Request> {
+    /// The timestamp at which this round's pages are to be read.
+    pub fn at(&self) -> Timestamp {
+        self.at
+    }
+
+    /// It reads up to `now`, a time that has passed. Returns the pages to ask for.
+    pub fn begin_round(&mut self, now: Timestamp) -> Vec<(GroupId, Scan)> {
         self.at = now.min(self.rest.until.unwrap_or(Timestamp::MAX));
-        let (at, limit) = (self.at, self.page_rows);
-        let behind = self.merge.running_low().into_iter().filter(|it| it.1 < Position::end_of(at));
-        behind
-            .map(|(group, after)| Request::Scan { group, at, scan: Scan::Feed { after }, limit })
-            .collect()
+        let end = Position::end_of(self.at);
+        let behind = self.merge.running_low().into_iter().filter(|it| it.1 < end);
+        behind.map(|(group, after)| (group, Scan::Feed { after })).collect()
     }
 
     pub fn add(&mut self, group: GroupId, page: Page) {

@@ -13,14 +13,12 @@ pub fn event(wallet: u64, nanos: i64) -> Event {
 }
 
 fn round(feed: &mut Feed, groups: &[GroupEvents], now: Timestamp) -> Result<Vec<Event>, Invalid> {
-    for request in feed.requests(now) {
-        let Request::Scan { group, at, scan: Scan::Feed { after }, limit } = request else {
-            panic!("{request:?}")
-        };
+    for (group, scan) in feed.begin_round(now) {
+        let (Scan::Feed { after }, at) = (scan, feed.at()) else { panic!("{scan:?}") };
         let mut rows = groups[group as usize].clone();
         rows.events.retain(|it| it.position > after && it.position.timestamp <= at);
-        rows.events.truncate(limit as usize);
-        let next = rows.events.get(limit as usize - 1).map(|it| Scan::Feed { after: it.position });
+        rows.events.truncate(4);
+        let next = rows.events.get(3).map(|it| Scan::Feed { after: it.position });
         feed.add(group, Page { rows: Rows::Feed(rows), next });
     }
     feed.take()

@@ -78,6 +78,7 @@ impl pb::ledger_server::Ledger for Ledger {
     type StatementStream = Parts<pb::StatementPart>;
     type JournalStream = Parts<pb::JournalPart>;
     type AuditStream = Parts<pb::AuditPart>;
+    type FeedStream = Parts<pb::FeedReply>;
 
     async fn now(&self, call: Call<pb::NowRequest>) -> Answer<pb::Interval> {
         match caller(&call).ask_within(Request::Now, Deadline::of(&call), call.get_ref().seen).await
@@ -171,12 +172,13 @@ impl pb::ledger_server::Ledger for Ledger {
     async fn statement(&self, call: Call<pb::StatementRequest>) -> Answer<Self::StatementStream> {
         pass(&call, call.get_ref().seen).await?;
         let caller = caller(&call);
+        let lines = call.get_ref().lines(self.long_reads.cursors).map_err(status_of)?;
         let pb::StatementRequest { wallet, period, .. } = call.into_inner();
         let (read, after, cursors) =
             self.long_reads.begin_period(caller, Some(wallet), period).await?;
         let empty = |timestamp| pb::StatementPart { timestamp, ..Default::default() };
         Ok(Response::new(
-            read.stream(empty, move |read, out| read.statement(wallet, after, cursors, out)),
+            read.stream(empty, move |read, out| read.statement(wallet, after, lines, cursors, out)),
         ))
     }
 
@@ -187,6 +189,10 @@ impl pb::ledger_server::Ledger for Ledger {
         let (read, after, cursors) = self.long_reads.begin_period(caller, None, period).await?;
         let empty = |timestamp| pb::JournalPart { timestamp, ..Default::default() };
         Ok(Response::new(read.stream(empty, move |read, out| read.journal(after, cursors, out))))
+    }
+
+    async fn feed(&self, call: Call<pb::FeedRequest>) -> Answer<Self::FeedStream> {
+        super::feed::begin(&self.long_reads, caller(&call), call.into_inner()).await.map(Response::new)
     }
 
     async fn audit(&self, call: Call<pb::AuditRequest>) -> Answer<Self::AuditStream> {

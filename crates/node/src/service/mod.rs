@@ -13,15 +13,16 @@ mod bodies;
 mod connection;
 mod deadline;
 mod exchange;
+mod feed;
 mod frames;
 mod incoming;
 mod ledger;
 mod long;
-mod merge;
 mod meters;
 mod methods;
 mod open;
 mod readers;
+mod statement;
 mod totals;
 mod unary;
 

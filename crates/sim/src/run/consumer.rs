@@ -16,6 +16,7 @@ pub struct Consumer {
     rest: Query,
     /// With the lane that serves it.
     stream: Option<(Endpoint, Feed)>,
+    page_rows: u32,
     /// The pages of this round that are yet to come.
     awaited: BTreeSet<CallId>,
     /// When the next round begins. If this one has not ended by then, the stream is given up.
@@ -31,6 +32,7 @@ impl Consumer {
             dice,
             rest: Query { partition, ..Query::after_time(Timestamp::ZERO) },
             stream: None,
+            page_rows: 0,
             awaited: BTreeSet::new(),
             due: Timestamp::ZERO,
             consumed: Consumed { partition, events: vec![], refusals: vec![] },
@@ -58,12 +60,13 @@ impl Consumer {
         let (to, feed) = self.stream.get_or_insert_with(|| {
             let node = self.dice.below(world.node_ids().len()) as NodeId;
             let lane = self.dice.below(world.shape.lanes.into()) as u16;
-            let rows = self.dice.pick(&[2, 8, 500]);
-            (Endpoint { node, lane }, Feed::new(self.rest, world.shape.groups, rows))
+            self.page_rows = self.dice.pick(&[2, 8, 500]);
+            (Endpoint { node, lane }, Feed::new(self.rest, world.shape.groups, self.page_rows))
         });
         self.due = world.now() + self.dice.scaled(millis(700), secs(6));
-        let requests = feed.requests(world.now() - self.dice.scaled(micros(1), millis(50)));
-        match requests.into_iter().map(|request| world.ask(*to, request)).collect() {
+        let pages = feed.begin_round(world.now() - self.dice.scaled(micros(1), millis(50)));
+        let request = |(group, scan)| Request::Scan { group, at: feed.at(), scan, limit: self.page_rows };
+        match pages.into_iter().map(|page| world.ask(*to, request(page))).collect() {
             Some(calls) => self.awaited = calls,
             None => self.stream = None,
         }

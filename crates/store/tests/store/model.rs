@@ -95,10 +95,15 @@ impl Model {
         }
         let attempt = Serial { term: 3, sequence: self.decisions.len() as u64 };
         let decision = Decision { transfer, outcome: Outcome { verdict, timestamp }, attempt };
-        if let Some(book) = book {
-            book.decide(&decision);
+        let mut content = vec![];
+        let mut packed = decision.pack(&mut content);
+        if verdict != Verdict::Confirmed && attempt.sequence.is_multiple_of(2) {
+            packed = packed.filed_above(Timestamp::from_nanos(self.now));
         }
-        self.decisions.insert(position, decision);
+        if let Some(book) = book {
+            book.decide_packed(&packed);
+        }
+        self.decisions.insert(packed.position, decision);
     }
 
     fn lines(&self, slot: usize) -> impl Iterator<Item = StatementLine> {
