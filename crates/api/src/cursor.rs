@@ -83,7 +83,9 @@ impl fmt::Display for Cursor {
         let feed = self.feed.map(|feed| feed_word(feed).to_be_bytes());
         let bytes = bytes_of(self.position).into_iter().chain(feed.into_iter().flatten());
         bytes.chain(self.checksum.to_be_bytes()).for_each(|byte| {
-            text.extend([byte >> 4, byte & 15].map(|it| char::from(b"0123456789abcdef"[usize::from(it)])));
+            text.extend(
+                [byte >> 4, byte & 15].map(|it| char::from(b"0123456789abcdef"[usize::from(it)])),
+            );
         });
         f.write_str(&text)
     }

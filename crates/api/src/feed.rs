@@ -46,7 +46,13 @@ impl pb::FeedReply {
     pub fn listing(events: &[Event], query: Query, cursors: Cursors) -> Self {
         let listed = |event: &Event| {
             let (kind, currency) = match &event.kind {
-                Kind::Decided { .. } => (pb::event::Kind::Complete(pb::event::Complete {}), None),
+                Kind::Decided { transfer, outcome, currency } => {
+                    let decided = pb::event::Decided {
+                        transfer: Some(transfer.into()),
+                        outcome: Some((*outcome).into()),
+                    };
+                    (pb::event::Kind::Decided(decided), Some(*currency))
+                }
                 Kind::Opened { terms, wallets } => {
                     let opened = pb::event::Opened {
                         wallets: wallets.clone(),

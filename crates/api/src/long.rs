@@ -2,8 +2,9 @@
 
 use std::num::NonZeroU64;
 
-use meridian_model::{WalletId, 
+use meridian_model::{
     Commit, Currency, Identity, Invalid, Position, ReadAt, StatementLine, Total, WalletBalance,
+    WalletId,
 };
 use meridian_time::Timestamp;
 use prost::Message;

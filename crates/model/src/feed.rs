@@ -230,7 +230,10 @@ fn packed_events_come_back_and_none_that_is_cut_short_does() {
     let events = [
         Event::opened(at(70), terms, vec![0, 5, u64::MAX]),
         Event::new(position, Kind::Decided { transfer, outcome, currency }),
-        Event { history: History(u32::MAX), ..Event::new(Position::end_of(at(99)), Kind::Complete) },
+        Event {
+            history: History(u32::MAX),
+            ..Event::new(Position::end_of(at(99)), Kind::Complete)
+        },
     ];
     assert_eq!(unpack(&pack(&events)).unwrap(), events);
     for packed in events.chunks(1).map(pack) {

@@ -325,7 +325,9 @@ pub enum Invalid {
     AncientTimestamp { timestamp: Timestamp },
     #[error("this token may not debit wallet {wallet}")]
     DebitDenied { wallet: WalletId },
-    #[error("the cursor is from a history that the cluster has lost: events after {after} may differ")]
+    #[error(
+        "the cursor is from a history that the cluster has lost: events after {after} may differ"
+    )]
     HistoryLost { after: Timestamp },
     #[error("the cursor belongs to another partition of the feed")]
     OtherPartition,

@@ -46,7 +46,8 @@ impl Feed {
         let (client, _) = self.session.connect(Role::Auditor)?;
         let mut out = BufWriter::with_capacity(1 << 16, io::stdout().lock());
         let Err(error) = self.follow(&client, &mut out).await else { return Ok(()) };
-        if error.downcast_ref().is_some_and(|it: &io::Error| it.kind() == io::ErrorKind::BrokenPipe) {
+        if error.downcast_ref().is_some_and(|it: &io::Error| it.kind() == io::ErrorKind::BrokenPipe)
+        {
             std::process::exit(1);
         }
         let error: Error = error.downcast()?;
@@ -159,7 +160,9 @@ impl std::fmt::Display for Details<'_> {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
         match self {
             Self::Commit { content } => write!(f, "commit   {content}"),
-            Self::Decline { content, wallet, .. } => write!(f, "decline  {content}  (wallet {wallet})"),
+            Self::Decline { content, wallet, .. } => {
+                write!(f, "decline  {content}  (wallet {wallet})")
+            }
             Self::Open { wallets, currency, balance, overdraft } => {
                 write!(f, "open     {balance} {currency}, overdraft {overdraft}: {wallets:?}")
             }

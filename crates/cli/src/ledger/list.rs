@@ -10,7 +10,9 @@ use std::num::NonZeroU64;
 use anyhow::ensure;
 use indicatif::ProgressBar;
 use meridian_client::{Client, Cursor, Error, Lines, Period, Role};
-use meridian_model::{Commit, Currency, Position, StatementLine, Transfer, WalletBalance, WalletId};
+use meridian_model::{
+    Commit, Currency, Position, StatementLine, Transfer, WalletBalance, WalletId,
+};
 use meridian_time::Timestamp;
 use serde::Serialize;
 

@@ -92,6 +92,25 @@ fn a_resend_or_lookup_after_a_write_off_is_told_that_its_transfer_is_half_applie
 }
 
 #[test]
+fn the_feed_refuses_a_cursor_from_the_history_that_a_write_off_lost() {
+    let (mut cluster, [one, two, survivor], bob) = start_with_groups_apart();
+    let feed = |cluster: &Cluster, after: &str| {
+        cluster.run(&format!("feed --json --timeout 2m --until now --after {after}"))
+    };
+    let cursor = |event: &serde_json::Value| event["cursor"].as_str().unwrap().to_owned();
+    cluster.fleet.kill(&survivor).unwrap();
+    cluster.pay(2, &[(PAYER, -9), (bob, 9)]);
+    let before = crate::feed::lines(feed(&cluster, "0"));
+    assert!(before.iter().any(|event| event["id"] == "2"));
+    write_off(&mut cluster, [&one, &two], &survivor);
+
+    feed(&cluster, &cursor(before.last().unwrap())).fails(1, "history that the cluster has lost");
+    let after = crate::feed::lines(feed(&cluster, &cursor(&before[0])));
+    assert!(after.iter().all(|event| event["id"] != "2"));
+    feed(&cluster, &cursor(after.last().unwrap())).succeeds();
+}
+
+#[test]
 fn folders_from_different_moments_stop_payments_until_the_operator_resumes_them() {
     let (mut cluster, old, bob) = start_with_groups_apart();
     let folder = |cluster: &Cluster, name: &str| cluster.fleet.data_dir(name).unwrap();

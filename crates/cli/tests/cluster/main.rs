@@ -15,6 +15,7 @@ mod edited_file;
 mod exchange;
 mod far_ahead;
 mod faults;
+mod feed;
 mod full_disk;
 mod half_applied;
 mod harness;

@@ -82,6 +82,12 @@ impl Released {
             let then: Value = serde_json::from_str(&self.answer(name)).unwrap();
             assert_includes(&self.ask(&format!("{command} --until {}", then["ts"])), &then);
         }
+        let events = crate::feed::lines(self.run("feed --until now --timeout 120s --json"));
+        for outcome in outcomes.lines().map(|it| serde_json::from_str::<Value>(it).unwrap()) {
+            let is_its = |it: &&Value| it["id"] == outcome["id"] && it["ts"] == outcome["ts"];
+            let due = usize::from(outcome["ts"].is_number());
+            assert_eq!(events.iter().filter(is_its).count(), due, "{outcome}");
+        }
         // The transfers that were under way at the kill have ended whole too.
         self.run("audit --journal --timeout 120s").succeeds();
         self.run("audit --transfers --timeout 120s").succeeds();

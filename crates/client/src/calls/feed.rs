@@ -9,6 +9,7 @@ use super::Client;
 use super::tries::{Effect, Tries};
 use crate::Error;
 use crate::dial::Connection;
+use crate::routes::Destination;
 
 /// Made by [`Client::feed`]. Nodes read only a little ahead of it, so it may be left waiting for any time.
 pub struct Events {
@@ -42,8 +43,8 @@ impl Events {
         if rest.is_finished() && stream.is_some() {
             return Ok(None);
         }
-        let group = rest.partition.index();
-        let mut tries = Tries::new(client, client.routes().to_read_group(group), Effect::None);
+        let group = rest.partition.index() % client.routes().groups();
+        let mut tries = Tries::new(client, Destination { group, nearby: true }, Effect::None);
         let (query, cursors) = (*rest, client.0.cursors);
         let call = |mut to: Connection| async move {
             to.ledger.feed(pb::FeedRequest::new(query, cursors)).await
@@ -61,7 +62,8 @@ impl Events {
                 Err(cause) => Err(cause),
             };
             match events {
-                Ok(events) if let Some(last) = events.last() => {
+                Ok(events) if !events.is_empty() => {
+                    let last = &events[events.len() - 1];
                     *rest = rest.resumed(last);
                     client.0.seen.raise(last.position.timestamp);
                     return Ok(Some(events));

@@ -107,6 +107,11 @@ impl pb::ledger_server::Ledger for StandIn {
     type StatementStream = Parts<pb::StatementPart>;
     type JournalStream = Parts<pb::JournalPart>;
     type AuditStream = Parts<pb::AuditPart>;
+    type FeedStream = Parts<pb::FeedReply>;
+
+    async fn feed(&self, _: Request<pb::FeedRequest>) -> Answer<Parts<pb::FeedReply>> {
+        Err(Status::unimplemented("the feed is tested on real nodes"))
+    }
 
     async fn exchange(&self, request: Request<Streaming<pb::Batch>>) -> Answer<Parts<pb::Answers>> {
         let (denies, delay) = (self.denies_transfers, self.delay);

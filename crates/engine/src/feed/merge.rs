@@ -146,7 +146,8 @@ mod tests {
                 unread[rng.random_range(0..=most)].push_back(event.clone());
             }
 
-            let mut merge = Merge::new(0..groups as u32, Position::end_of(Timestamp::ZERO), PAGE / 2);
+            let mut merge =
+                Merge::new(0..groups as u32, Position::end_of(Timestamp::ZERO), PAGE / 2);
             let mut merged = Vec::new();
             while !merge.is_finished() {
                 for (group, after) in merge.running_low() {

@@ -11,10 +11,10 @@ mod merge;
 #[cfg(test)]
 mod tests;
 
+pub use merge::{Merge, Row, in_pages};
 use meridian_model::feed::{Event, GroupEvents, History, Kind, Loss, Query};
 use meridian_model::{GroupId, Invalid, Page, Position, Rows, Scan};
 use meridian_time::{Span, Timestamp};
-pub use merge::{Merge, Row, in_pages};
 
 /// Each round is [`Feed::begin_round`], [`Feed::add`] for each of its pages, and [`Feed::take`].
 /// A page that fails may be left out, and is then among those of the next round.

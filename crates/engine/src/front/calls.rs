@@ -143,8 +143,8 @@ impl Call {
                             | (Rows::Totals(_), Scan::Totals { .. })
                             | (Rows::Journal(_), Scan::Journal { .. })
                             | (Rows::Statement(_), Scan::Statement { .. })
-| (Rows::Statement(_), Scan::StatementBefore { .. })
-| (Rows::Feed(_), Scan::Feed { .. })
+                            | (Rows::Statement(_), Scan::StatementBefore { .. })
+                            | (Rows::Feed(_), Scan::Feed { .. })
                     )
                 };
                 is_of(scan) && page.next.is_none_or(is_of)

@@ -50,7 +50,8 @@ impl<B: Book> Ledger<B> {
     fn openings(&self, after: Position, until: Position) -> impl Iterator<Item = Event> {
         let mut slot = self.first_slot_since(after.timestamp);
         let next = move || {
-            let mut accounts = (slot..self.book.wallets()).map(|it| self.book.account(it)).peekable();
+            let mut accounts =
+                (slot..self.book.wallets()).map(|it| self.book.account(it)).peekable();
             let &Account { terms, opened_at, .. } =
                 accounts.peek().filter(|it| it.opened_at <= until.timestamp)?;
             let together = accounts.take_while(|it| it.opened_at == opened_at);

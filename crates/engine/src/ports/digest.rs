@@ -24,7 +24,8 @@ pub fn posting_digest(slot: Slot, position: Position, change: i64) -> u64 {
 impl PackedDecision<'_> {
     #[inline]
     pub fn digest(&self) -> u64 {
-        let Self { position: Position { timestamp, identity }, verdict, attempt, content, .. } = *self;
+        let Self { position: Position { timestamp, identity }, verdict, attempt, content, .. } =
+            *self;
         let (is_declined, wallet) = match verdict {
             Verdict::Confirmed => (0, 0),
             Verdict::Declined { wallet } => (1, wallet),

@@ -4,8 +4,8 @@
 //! differently, or have bad memory. So what does not fit is dropped as it arrives, like a lost frame.
 
 use meridian_model::{
-    GroupId, LEGS_MAX, Leg, OPEN_WALLETS_MAX, READ_WALLETS_MAX, REFERENCE_BYTES_MAX,
-    Sharding, Transfer, WalletId,
+    GroupId, LEGS_MAX, Leg, OPEN_WALLETS_MAX, READ_WALLETS_MAX, REFERENCE_BYTES_MAX, Sharding,
+    Transfer, WalletId,
 };
 use meridian_time::Timestamp;
 

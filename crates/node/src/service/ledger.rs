@@ -192,7 +192,9 @@ impl pb::ledger_server::Ledger for Ledger {
     }
 
     async fn feed(&self, call: Call<pb::FeedRequest>) -> Answer<Self::FeedStream> {
-        super::feed::begin(&self.long_reads, caller(&call), call.into_inner()).await.map(Response::new)
+        super::feed::begin(&self.long_reads, caller(&call), call.into_inner())
+            .await
+            .map(Response::new)
     }
 
     async fn audit(&self, call: Call<pb::AuditRequest>) -> Answer<Self::AuditStream> {

@@ -12,8 +12,8 @@ use meridian_api::{Cursors, Period, journal_parts, pb, status_of};
 use meridian_cluster::{ClusterFile, Role};
 use meridian_engine::feed::{Merge, in_pages};
 use meridian_model::limits::{
-    JOURNAL_ROW_BYTES, merged_page_rows, LONG_READ_BYTES, PAGE_ROWS, PAGES_AT_ONCE,
-    TOTAL_BYTES, journal_rows,
+    JOURNAL_ROW_BYTES, LONG_READ_BYTES, PAGE_ROWS, PAGES_AT_ONCE, TOTAL_BYTES, journal_rows,
+    merged_page_rows,
 };
 use meridian_model::*;
 use meridian_time::Timestamp;
@@ -292,7 +292,7 @@ impl LongRead {
                 }
                 Rows::Balances(all) => journal_rows(all.len()),
                 Rows::Feed(all) => all.events.iter().map(feed::Event::rows).sum(),
-_ => 0,
+                _ => 0,
             });
         }
         Ok(page)
@@ -326,7 +326,9 @@ _ => 0,
             let mut pages = pages.buffer_unordered(self.pages_at_once);
             while let Some((group, page)) = pages.try_next().await? {
                 match (page.rows, page.next) {
-                    (Rows::Journal(rows), Some(Scan::Journal { after })) => merge.add(group, rows, Some(after)),
+                    (Rows::Journal(rows), Some(Scan::Journal { after })) => {
+                        merge.add(group, rows, Some(after))
+                    }
                     (Rows::Journal(rows), None) => merge.add(group, rows, None),
                     _ => panic!("a journal's page belongs to another scan"),
                 }

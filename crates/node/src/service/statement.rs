@@ -39,7 +39,8 @@ impl LongRead {
             rows += lines.len() as u64;
             let mut part = statement_part(self.at, &lines, cursors);
             if wanted.with_references {
-                let lookups = stream::iter(lines).map(|line| self.reference(line.position.identity));
+                let lookups =
+                    stream::iter(lines).map(|line| self.reference(line.position.identity));
                 let references: Vec<_> = lookups.buffered(LOOKUPS_AT_ONCE).try_collect().await?;
                 part.lines.iter_mut().zip(references).for_each(|(line, it)| line.reference = it);
             }

@@ -356,7 +356,8 @@ impl Book for MemoryBook {
         self.read_history()?;
         let contents = self.contents();
         let filed = contents.filed.range(after..).skip_while(|it| **it == after);
-        let decision = |&at: &Position| Some((at, (**contents.decisions.get(&at.identity)?).clone()));
+        let decision =
+            |&at: &Position| Some((at, (**contents.decisions.get(&at.identity)?).clone()));
         let found = filed.take_while(|it| it.timestamp <= until).filter_map(decision);
         Ok(JournalPage::of(found.take(limit).collect(), limit))
     }

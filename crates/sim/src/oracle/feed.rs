@@ -42,7 +42,11 @@ pub fn events_of(book: &Contents) -> Result<Vec<Event>, Violation> {
 
 pub fn check(world: &World, ledger: &Ledger, consumed: &Consumed) -> Judgement {
     for [earlier, later] in consumed.events.array_windows() {
-        require!(earlier.position < later.position, Whole, "the feed sent {later:?} after {earlier:?}");
+        require!(
+            earlier.position < later.position,
+            Whole,
+            "the feed sent {later:?} after {earlier:?}"
+        );
     }
     let end = consumed.events.last().map_or(Position::end_of(Timestamp::ZERO), |it| it.position);
     let groups = consumed.partition.groups(world.shape.groups);

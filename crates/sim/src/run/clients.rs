@@ -40,7 +40,16 @@ impl Clients {
     pub fn new(dice: Dice) -> Self {
         let (jobs, waiting) = (BTreeMap::new(), BTreeMap::new());
         let (due, lookups_left) = (Queue::default(), usize::MAX);
-        Self { dice, jobs, submitted: 0, due, waiting, dispatchers: None, consumer: None, lookups_left }
+        Self {
+            dice,
+            jobs,
+            submitted: 0,
+            due,
+            waiting,
+            dispatchers: None,
+            consumer: None,
+            lookups_left,
+        }
     }
 
     pub fn submit(&mut self, at: Timestamp, request: Request, node: Option<NodeId>, insist: bool) {

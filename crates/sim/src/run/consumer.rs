@@ -27,7 +27,8 @@ pub struct Consumer {
 impl Consumer {
     pub fn new(mut dice: Dice) -> Self {
         let count = dice.pick(&[1, 1, 1, 2, 3]);
-        let partition = Partition::new(dice.below(count) as u32, count as u32).expect("it is below");
+        let partition =
+            Partition::new(dice.below(count) as u32, count as u32).expect("it is below");
         Self {
             dice,
             rest: Query { partition, ..Query::after_time(Timestamp::ZERO) },
@@ -65,7 +66,8 @@ impl Consumer {
         });
         self.due = world.now() + self.dice.scaled(millis(700), secs(6));
         let pages = feed.begin_round(world.now() - self.dice.scaled(micros(1), millis(50)));
-        let request = |(group, scan)| Request::Scan { group, at: feed.at(), scan, limit: self.page_rows };
+        let request =
+            |(group, scan)| Request::Scan { group, at: feed.at(), scan, limit: self.page_rows };
         match pages.into_iter().map(|page| world.ask(*to, request(page))).collect() {
             Some(calls) => self.awaited = calls,
             None => self.stream = None,
@@ -131,7 +133,8 @@ fn the_oracle_rejects_a_gap_a_repeat_and_an_event_below_a_watermark() {
     let mut run = super::Run::new(1, Default::default());
     run.play().unwrap();
     let consumed = run.clients.consumer.take().expect("the seed has one").consumed;
-    let is_last_of_round = |[a, b]: &[Event; 2]| a.kind != Kind::Complete && b.kind == Kind::Complete;
+    let is_last_of_round =
+        |[a, b]: &[Event; 2]| a.kind != Kind::Complete && b.kind == Kind::Complete;
     let at = consumed.events.array_windows().position(is_last_of_round).unwrap();
     let plants: [&dyn Fn(&mut Consumed); _] = [
         &|it| drop(it.events.remove(at)),
