@@ -53,6 +53,8 @@ type InvalidError struct {
 	Message string
 	// Wallet is the one at fault, for the kinds that name one.
 	Wallet uint64
+	// Timestamp is set likewise. After "HISTORY_LOST", read the feed again from there.
+	Timestamp Timestamp
 }
 
 func (e *InvalidError) Error() string { return e.Message }
@@ -89,7 +91,7 @@ func (n *node) said(word *pb.Failure) *failure {
 	f := &failure{message: n.address + ": " + word.GetMessage()}
 	if bad := word.GetInvalid(); bad != nil {
 		f.noEffect = true
-		f.permanent = &InvalidError{strings.TrimPrefix(bad.Kind.String(), "KIND_"), word.Message, bad.Wallet}
+		f.permanent = &InvalidError{strings.TrimPrefix(bad.Kind.String(), "KIND_"), word.Message, bad.Wallet, Timestamp(bad.Timestamp)}
 		if bad.Kind == pb.Invalid_KIND_DEBIT_DENIED {
 			f.permanent = fmt.Errorf("%w: %s", ErrDenied, word.Message)
 		}

@@ -143,7 +143,7 @@ type Snapshot struct {
 	Balances  []int64
 }
 
-// A Cursor is the place after a row of a statement or journal, as text that can be saved.
+// A Cursor is the place after a row of a statement, journal or feed, as text that can be saved.
 type Cursor string
 
 // A Period is a stretch of the commit order. The zero value is everything confirmed so far.
@@ -177,6 +177,8 @@ type Posting struct {
 	ID                   ID
 	Change, BalanceAfter int64
 	Cursor               Cursor
+	// Reference is set only by [Client.NewestPostings].
+	Reference string
 }
 
 // A WalletBalance is a row of the list of every wallet.

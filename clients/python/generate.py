@@ -15,7 +15,7 @@ class Generate(BuildHookInterface):
         proto = Path(self.root, "proto" if is_source_archive else "../../proto").resolve()
         out = Path(self.folder.name)
         outputs = [f"--{kind}_out={out}" for kind in ("python", "pyi", "grpc_python")]
-        files = [str(proto / f"meridian/v1/{name}.proto") for name in ("types", "ledger")]
+        files = [str(proto / f"meridian/v1/{name}.proto") for name in ("types", "feed", "ledger")]
         if protoc.main(["protoc", f"-I{proto}", *outputs, *files]) != 0:
             raise RuntimeError(f"cannot compile {proto}")
         (out / "meridian/v1/__init__.py").touch()

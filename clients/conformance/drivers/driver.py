@@ -17,6 +17,14 @@ def result_line(result: meridian.Outcome | meridian.Failed) -> Line:
     return "declined", result.timestamp, result.declined_wallet
 
 
+def event_words(event: meridian.Event) -> Line:
+    if isinstance(event, meridian.Decided):
+        return "commit" if event.outcome else "decline", event.currency, event.transfer.id
+    if isinstance(event, meridian.Opening):
+        return "open", event.currency, len(event.wallets)
+    return ("complete",)
+
+
 def run(client: meridian.Client, words: list[str]) -> Iterator[Line]:
     match words:
         case ["now"]:
@@ -46,6 +54,12 @@ def run(client: meridian.Client, words: list[str]) -> Iterator[Line]:
         case ["journal", *after]:
             for commit in client.journal(after[0] if after else 0):
                 yield commit.timestamp, commit.transfer.owner, commit.transfer.id, commit.cursor
+        case ["newest", wallet, most, *before]:
+            for it in client.newest_postings(int(wallet), int(most), "".join(before)):
+                yield it.timestamp, it.owner, it.id, it.cursor, it.reference
+        case ["feed", index, parts, until, *after]:
+            for event in client.feed("".join(after) or 0, int(until), (int(index), int(parts))):
+                yield event.timestamp, event.cursor, *event_words(event)
         case ["audit"]:
             yield from ((total.wallets, total.balance) for total in client.audit().totals.values())
         case ["every"]:

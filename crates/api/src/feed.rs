@@ -16,6 +16,7 @@ impl pb::FeedRequest {
             partitions: query.partition.count(),
             until: query.until.map(Timestamp::as_nanos),
             packed: true,
+            seen: 0,
         }
     }
 
@@ -38,9 +39,14 @@ impl pb::FeedRequest {
     }
 }
 
-impl pb::FeedReply {
+impl pb::FeedPart {
+    fn empty_for(events: &[Event]) -> Self {
+        let timestamp = events.last().map_or(0, |last| last.position.timestamp.as_nanos());
+        Self { timestamp, ..Self::default() }
+    }
+
     pub fn packed(events: &[Event]) -> Self {
-        Self { events: vec![], packed: feed::pack(events) }
+        Self { packed: feed::pack(events), ..Self::empty_for(events) }
     }
 
     pub fn listing(events: &[Event], query: Query, cursors: Cursors) -> Self {
@@ -70,7 +76,7 @@ impl pb::FeedReply {
                 kind: Some(kind),
             }
         };
-        Self { events: events.iter().map(listed).collect(), packed: vec![] }
+        Self { events: events.iter().map(listed).collect(), ..Self::empty_for(events) }
     }
 
     pub fn unpack(&self) -> Result<Vec<Event>, Malformed> {

@@ -5,7 +5,7 @@ use std::str::FromStr;
 use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, stream};
-use meridian_client::{Client, Credentials, Error, Options, Period, SetupError};
+use meridian_client::{Client, Credentials, Error, Lines, Options, Period, SetupError};
 use meridian_model::*;
 use meridian_time::Timestamp;
 
@@ -29,6 +29,34 @@ fn result_line(result: Result<Outcome, Error>) -> String {
 
 async fn pay(client: &Client, id: TransferId, legs: Few<Leg>) -> Result<Outcome, Error> {
     client.transfer(Transfer::new(id, None, legs, None, "".into())?).await
+}
+
+async fn read_feed(client: &Client, words: &[&str]) -> Result<Vec<String>, Error> {
+    let partition = feed::Partition::new(parse(words[0]), parse(words[1])).expect("it is valid");
+    let start = match words.get(3) {
+        Some(cursor) => client.feed_after(cursor.parse()?, partition)?,
+        None => feed::Query::after_time(Timestamp::ZERO),
+    };
+    let query =
+        feed::Query { partition, until: Some(Timestamp::from_nanos(parse(words[2]))), ..start };
+    let line = |event: feed::Event| {
+        let what = match &event.kind {
+            feed::Kind::Decided { outcome, currency, .. } => {
+                let kind = if outcome.verdict == Verdict::Confirmed { "commit" } else { "decline" };
+                format!("{kind} {currency} {}", { event.position.identity.id })
+            }
+            feed::Kind::Opened { terms, wallets } => {
+                format!("open {} {}", terms.currency, wallets.len())
+            }
+            feed::Kind::Complete => "complete".into(),
+        };
+        format!("{} {} {what}", event.position.timestamp, client.feed_cursor(query, &event))
+    };
+    let (mut events, mut lines) = (client.feed(query), vec![]);
+    while let Some(more) = events.next().await? {
+        lines.extend(more.into_iter().map(line));
+    }
+    Ok(lines)
 }
 
 async fn run(client: &Client, words: &[&str]) -> Result<Vec<String>, Error> {
@@ -96,6 +124,19 @@ async fn run(client: &Client, words: &[&str]) -> Result<Vec<String>, Error> {
             let each = |rows: Vec<Commit>| lines.extend(rows.iter().map(|it| row(it.position())));
             client.journal(period(after)?, each).await?;
         }
+        ["newest", wallet, count, ref before @ ..] => {
+            let before = (!before.is_empty()).then_some(period(before)?.after);
+            let wanted = Lines {
+                newest_first: true,
+                limit: Some(parse(count)),
+                before,
+                with_references: true,
+            };
+            let line = |(it, text): (StatementLine, _)| format!("{} {text}", row(it.position));
+            let each = |rows: Vec<_>| lines.extend(rows.into_iter().map(line));
+            client.statement_with(parse(wallet), Period::all(), wanted, each).await?;
+        }
+        ["feed", ref words @ ..] => lines = read_feed(client, words).await?,
         ["audit"] => {
             let totals = client.audit(ReadAt::Strong).await?.totals;
             lines.extend(totals.iter().map(|it| format!("{} {}", it.wallets, it.balance)));

@@ -50,6 +50,16 @@ func period(after []string) meridian.Period {
 	return meridian.Period{After: meridian.Cursor(strings.Join(after, ""))}
 }
 
+func eventWords(event meridian.Event) []any {
+	if event.Decided != nil {
+		kinds := map[meridian.State]string{meridian.Confirmed: "commit", meridian.Declined: "decline"}
+		return []any{kinds[event.Decided.State], event.Currency, event.Decided.Transfer.ID}
+	} else if event.Opened != nil {
+		return []any{"open", event.Currency, len(event.Opened.Wallets)}
+	}
+	return []any{"complete"}
+}
+
 func run(ctx context.Context, client *meridian.Client, command string, args []string) (lines [][]any, err error) {
 	switch command {
 	case "now":
@@ -105,6 +115,19 @@ func run(ctx context.Context, client *meridian.Client, command string, args []st
 				return nil, failed
 			}
 			lines = append(lines, []any{row.Timestamp, *row.Transfer.Owner, row.Transfer.ID, row.Cursor})
+		}
+	case "newest":
+		rows, err := client.NewestPostings(ctx, unsigned(args[0]), int(signed(args[1])), period(args[2:]).After)
+		for _, row := range rows {
+			lines = append(lines, []any{row.Timestamp, row.Owner, row.ID, row.Cursor, row.Reference})
+		}
+		return lines, err
+	case "feed":
+		for event, failed := range client.Feed(ctx, meridian.FeedQuery{
+			Partition: uint32(unsigned(args[0])), Partitions: uint32(unsigned(args[1])),
+			Until: meridian.Timestamp(signed(args[2])), After: period(args[3:]).After,
+		}) {
+			lines, err = append(lines, append([]any{event.Timestamp, event.Cursor}, eventWords(event)...)), failed
 		}
 	case "audit":
 		audit, err := client.Audit(ctx, meridian.Strong())

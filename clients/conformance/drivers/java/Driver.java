@@ -18,6 +18,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import meridian.client.Answers.Found;
 import meridian.client.Client;
+import meridian.client.Event;
+import meridian.client.FeedQuery;
 import meridian.client.Leg;
 import meridian.client.MeridianException;
 import meridian.client.Options;
@@ -38,18 +40,36 @@ public final class Driver {
     return new UUID(number.shiftRight(64).longValue(), number.longValue());
   }
 
-  private static String row(Instant time, long owner, UUID id, String cursor) {
+  private static BigInteger number(UUID id) {
     var bytes =
         ByteBuffer.allocate(16)
             .putLong(id.getMostSignificantBits())
             .putLong(id.getLeastSignificantBits());
-    return nanos(time)
-        + " "
-        + toUnsignedString(owner)
-        + " "
-        + new BigInteger(1, bytes.array())
-        + " "
-        + cursor;
+    return new BigInteger(1, bytes.array());
+  }
+
+  private static String row(Instant time, long owner, UUID id, String cursor) {
+    return nanos(time) + " " + toUnsignedString(owner) + " " + number(id) + " " + cursor;
+  }
+
+  private static String eventLine(Event event) {
+    String what = "complete";
+    if (event instanceof Event.Opening it) {
+      what = "open " + it.currency() + " " + it.wallets().size();
+    } else if (event instanceof Event.Decided it && it.found() instanceof Found.Confirmed found) {
+      what = "commit " + it.currency() + " " + number(found.transfer().id());
+    } else if (event instanceof Event.Decided it && it.found() instanceof Found.Declined found) {
+      what = "decline " + it.currency() + " " + number(found.transfer().id());
+    }
+    return nanos(event.time()) + " " + event.cursor() + " " + what;
+  }
+
+  private static FeedQuery feedQuery(List<String> words) {
+    var query =
+        FeedQuery.ALL
+            .partition(Integer.parseInt(words.get(1)), Integer.parseInt(words.get(2)))
+            .until(Instant.EPOCH.plusNanos(parseLong(words.get(3))));
+    return words.size() > 4 ? query.after(words.get(4)) : query;
   }
 
   private static String errorLine(Throwable error) {
@@ -136,6 +156,14 @@ public final class Driver {
               it ->
                   lines.add(
                       row(it.time(), it.transfer().owner(), it.transfer().id(), it.cursor())));
+      case "newest" -> {
+        String before = words.size() > 3 ? words.get(3) : "";
+        int count = Integer.parseInt(words.get(2));
+        for (var it : client.newestPostings(parseUnsignedLong(words.get(1)), count, before)) {
+          lines.add(row(it.time(), it.owner(), it.id(), it.cursor()) + " " + it.reference());
+        }
+      }
+      case "feed" -> client.feed(feedQuery(words), it -> lines.add(eventLine(it)));
       case "audit" ->
           client
               .audit(ReadAt.STRONG)

@@ -3,6 +3,7 @@
 from meridian._async import AsyncClient
 from meridian._client import Client
 from meridian._errors import Conflict, Denied, HalfApplied, Invalid, MeridianError, Refused, Unknown
+from meridian._feed import Complete, Decided, Event, Opening
 from meridian._values import (
     UNBLOCKED,
     After,
@@ -29,8 +30,11 @@ __all__ = [
     "Audit",
     "Client",
     "Commit",
+    "Complete",
     "Conflict",
+    "Decided",
     "Denied",
+    "Event",
     "Failed",
     "Interval",
     "HalfApplied",
@@ -38,6 +42,7 @@ __all__ = [
     "Lookup",
     "MeridianError",
     "Opened",
+    "Opening",
     "Outcome",
     "Posting",
     "ReadAt",

@@ -10,10 +10,11 @@ import time
 from collections import deque
 from collections.abc import AsyncGenerator, Iterable, Iterator, Sequence
 from dataclasses import dataclass
+from datetime import datetime
 from pathlib import Path
 from typing import Any, Literal, Self, TypeVar
 
-from meridian import _calls, _files, _wire
+from meridian import _calls, _feed, _files, _wire
 from meridian._batches import Batcher
 from meridian._cluster import Cluster
 from meridian._errors import Invalid, MeridianError, Refused, Unknown
@@ -36,6 +37,7 @@ from meridian._values import (
     Transfer,
     WalletBalance,
 )
+from meridian.v1 import feed_pb2
 from meridian.v1 import ledger_pb2 as ledger
 from meridian.v1 import types_pb2 as pb
 
@@ -250,6 +252,29 @@ class AsyncClient:
         """Every commit above `after`, in order. It ends normally only when complete."""
         return _rows(self._journal_pages(after, until))
 
+    async def newest_postings(self, wallet: int, count: int, before: str = "") -> list[Posting]:
+        """Newest first, with references. The last one's cursor, as `before`, gives the next."""
+        if count <= 0:
+            raise ValueError(f"the count of postings is {count}, and must be positive")
+        request = ledger.StatementRequest(
+            wallet=wallet, newest_first=True, limit=count, before_cursor=before, with_references=True
+        )
+        found: list[Posting] = []
+        async with self._parts(
+            "Statement", request, ledger.StatementPart, lambda part: len(part.lines)
+        ) as parts:
+            async for part in parts:
+                found += map(_wire.decode_posting, part.lines)
+                request.before_cursor = found[-1].cursor if found else before
+        return found[:count]
+
+    def feed(self, after: After = 0, until: int | datetime | None = None, partition: tuple[int, int] = (0, 1)) -> AsyncGenerator[_feed.Event, None]:
+        """Each event once and in order, as it happens, up to the watermark of `until` or for ever.
+
+        `partition` is (i, n), with i from 0 to n - 1. The n partitions split the shards.
+        """
+        return _rows(self._feed_pages(after, until, partition))
+
     def every_balance(self, at: ReadAt = None) -> AsyncGenerator[WalletBalance, None]:
         """Every wallet in one snapshot, in no order. After an error, discard what it gave."""
         return _rows(self._balance_pages(at))
@@ -291,6 +316,23 @@ class AsyncClient:
                 if part.commits:
                     request.period.after_position.CopyFrom(_wire.position_of(part.commits[-1]))
                     yield map(_wire.decode_commit, part.commits)
+
+    async def _feed_pages(
+        self, after: After, until: int | datetime | None, partition: tuple[int, int]
+    ) -> AsyncGenerator[Iterator[_feed.Event], None]:
+        end = None if until is None else _wire.encode_time(until)
+        request = feed_pb2.FeedRequest(partition=partition[0], partitions=partition[1], until=end)
+        if isinstance(after, str):
+            request.after_cursor = after
+        else:
+            request.after_timestamp = _wire.encode_time(after)
+        async with self._parts(
+            "Feed", request, ledger.FeedPart, lambda part: len(part.events)
+        ) as parts:
+            async for part in parts:
+                if part.events:
+                    request.after_cursor = part.events[-1].cursor
+                    yield _feed.decode(part)
 
     async def _balance_pages(self, at: ReadAt) -> AsyncGenerator[Iterator[WalletBalance], None]:
         def count(part: ledger.AuditPart) -> int:

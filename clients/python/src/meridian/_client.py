@@ -5,9 +5,11 @@ import os
 import threading
 import weakref
 from collections.abc import AsyncGenerator, Coroutine, Iterable, Iterator, Sequence
+from datetime import datetime
 from typing import Any, Literal, Self, TypedDict, TypeVar, Unpack
 
 from meridian._async import AsyncClient
+from meridian._feed import Event
 from meridian._values import (
     After,
     Audit,
@@ -141,6 +143,14 @@ class Client:
     def journal(self, after: After = 0, until: ReadAt = None) -> Iterator[Commit]:
         """Every commit above `after`, in order. It ends normally only when complete."""
         return _rows(self._inner._journal_pages(after, until))
+
+    def newest_postings(self, wallet: int, count: int, before: str = "") -> list[Posting]:
+        """Newest first, with references. The last one's cursor, as `before`, gives the next."""
+        return _run(self._inner.newest_postings(wallet, count, before))
+
+    def feed(self, after: After = 0, until: int | datetime | None = None, partition: tuple[int, int] = (0, 1)) -> Iterator[Event]:
+        """Each event once and in order, as it happens. See `AsyncClient.feed`."""
+        return _rows(self._inner._feed_pages(after, until, partition))
 
     def audit(self, at: ReadAt = None) -> Audit:
         """The totals of all wallets in one snapshot."""

@@ -58,7 +58,8 @@ class TryFailed(Exception):
             if kind == "DEBIT_DENIED":
                 return cls(message, no_effect=True, permanent=Denied(failure.message))
             wallet = failure.invalid.wallet if kind in _NAMES_WALLET.split() else None
-            return cls(message, no_effect=True, permanent=Invalid(failure.message, kind, wallet))
+            error = Invalid(failure.message, kind, wallet, failure.invalid.timestamp or None)
+            return cls(message, no_effect=True, permanent=error)
         if failure.HasField("half_applied"):
             return cls(message, permanent=HalfApplied(failure.message))
         if not failure.HasField("refused"):

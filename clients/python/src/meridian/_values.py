@@ -99,6 +99,8 @@ class Posting:
     balance_after: int
     cursor: str = field(default="", compare=False)
     """As in `Commit`."""
+    reference: str = ""
+    """Only `newest_postings` sets it."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -149,4 +151,4 @@ ReadAt: TypeAlias = int | datetime | Stale | Unblocked | None
 """Which snapshot to read: a time, or by default one with every transfer confirmed so far."""
 
 After: TypeAlias = str | int | datetime
-"""Where a statement or journal starts: after a row's cursor, or after a time."""
+"""Where a statement, journal or feed starts: after a row's cursor, or after a time."""

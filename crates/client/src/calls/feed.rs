@@ -15,7 +15,7 @@ use crate::routes::Destination;
 pub struct Events {
     client: Client,
     rest: Query,
-    stream: Option<(NodeId, Connection, Streaming<pb::FeedReply>)>,
+    stream: Option<(NodeId, Connection, Streaming<pb::FeedPart>)>,
 }
 
 impl Client {

@@ -107,9 +107,9 @@ impl pb::ledger_server::Ledger for StandIn {
     type StatementStream = Parts<pb::StatementPart>;
     type JournalStream = Parts<pb::JournalPart>;
     type AuditStream = Parts<pb::AuditPart>;
-    type FeedStream = Parts<pb::FeedReply>;
+    type FeedStream = Parts<pb::FeedPart>;
 
-    async fn feed(&self, _: Request<pb::FeedRequest>) -> Answer<Parts<pb::FeedReply>> {
+    async fn feed(&self, _: Request<pb::FeedRequest>) -> Answer<Parts<pb::FeedPart>> {
         Err(Status::unimplemented("the feed is tested on real nodes"))
     }
 

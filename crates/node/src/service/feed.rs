@@ -27,14 +27,14 @@ pub async fn begin(
     reads: &LongReads,
     caller: Caller,
     request: pb::FeedRequest,
-) -> Result<Parts<pb::FeedReply>, Status> {
+) -> Result<Parts<pb::FeedPart>, Status> {
     let (is_packed, cursors) = (request.packed, reads.cursors);
     let query = request.checked(cursors)?;
     // Unlike a strong timestamp, this one needs no group outside the partition.
     let read = reads.begin(Some(caller.clone()), None, ReadAt::Unblocked).await?;
     let reply = move |events: &[Event]| match is_packed {
-        true => pb::FeedReply::packed(events),
-        false => pb::FeedReply::listing(events, query, cursors),
+        true => pb::FeedPart::packed(events),
+        false => pb::FeedPart::listing(events, query, cursors),
     };
     Ok(read.stream(|_| Default::default(), |read, out| serve(read, caller, query, reply, out)))
 }
@@ -43,13 +43,13 @@ async fn serve(
     mut read: LongRead,
     caller: Caller,
     query: Query,
-    reply: impl Fn(&[Event]) -> pb::FeedReply,
-    out: Out<pb::FeedReply>,
+    reply: impl Fn(&[Event]) -> pb::FeedPart,
+    out: Out<pb::FeedPart>,
 ) -> Result<(), Status> {
     let groups = read.sharding.groups;
     let limit = merged_page_rows(query.partition.groups(groups).count() as u32);
     let (mut feed, mut period) = (Feed::new(query, groups, limit), PERIOD);
-    let mut charge = caller.place.charge(0);
+    let (mut charge, mut rows) = (caller.place.charge(0), 0);
     while !feed.is_finished() {
         let began = Instant::now();
         let pages = match caller.ask(Request::Now).await {
@@ -67,6 +67,7 @@ async fn serve(
         }
         charge.set(feed.buffered_rows() * JOURNAL_ROW_BYTES);
         let events = feed.take().map_err(status_of)?;
+        rows += events.len() as u64;
         for events in in_pages(&events, PAGE_ROWS as usize) {
             out.send(reply(events)).await?;
         }
@@ -76,5 +77,5 @@ async fn serve(
             tokio::time::sleep_until(began + period).await;
         }
     }
-    Ok(())
+    out.send(pb::FeedPart { end: Some(pb::End { rows }), ..Default::default() }).await
 }

@@ -78,7 +78,7 @@ impl pb::ledger_server::Ledger for Ledger {
     type StatementStream = Parts<pb::StatementPart>;
     type JournalStream = Parts<pb::JournalPart>;
     type AuditStream = Parts<pb::AuditPart>;
-    type FeedStream = Parts<pb::FeedReply>;
+    type FeedStream = Parts<pb::FeedPart>;
 
     async fn now(&self, call: Call<pb::NowRequest>) -> Answer<pb::Interval> {
         match caller(&call).ask_within(Request::Now, Deadline::of(&call), call.get_ref().seen).await
@@ -192,6 +192,7 @@ impl pb::ledger_server::Ledger for Ledger {
     }
 
     async fn feed(&self, call: Call<pb::FeedRequest>) -> Answer<Self::FeedStream> {
+        pass(&call, call.get_ref().seen).await?;
         super::feed::begin(&self.long_reads, caller(&call), call.into_inner())
             .await
             .map(Response::new)

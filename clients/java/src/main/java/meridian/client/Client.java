@@ -30,6 +30,7 @@ import meridian.client.Answers.Snapshot;
 import meridian.client.Answers.Total;
 import meridian.client.Answers.WalletBalance;
 import meridian.client.LongRead.Part;
+import meridian.v1.Feed.FeedRequest;
 import meridian.v1.LedgerGrpc;
 import meridian.v1.LedgerOuterClass.AuditPart;
 import meridian.v1.LedgerOuterClass.AuditRequest;
@@ -43,6 +44,7 @@ import meridian.v1.LedgerOuterClass.OpenWalletsRequest;
 import meridian.v1.LedgerOuterClass.StatementPart;
 import meridian.v1.LedgerOuterClass.StatementRequest;
 import meridian.v1.LedgerOuterClass.WalletRange;
+import meridian.v1.Types;
 
 /**
  * A handle to a cluster. Threads that share it share batches too.
@@ -233,10 +235,15 @@ public final class Client implements AutoCloseable {
           ? new Found.Nothing()
           : new Found.Pending();
     }
-    Instant time = observed(reply.getOutcome().getTimestamp());
-    Transfer transfer = Transfer.decode(reply.getTransfer());
-    return reply.getOutcome().hasDeclinedWallet()
-        ? new Found.Declined(time, transfer, reply.getOutcome().getDeclinedWallet())
+    links.observe(reply.getOutcome().getTimestamp());
+    return decided(reply.getTransfer(), reply.getOutcome());
+  }
+
+  static Found decided(Types.Transfer wire, Types.Outcome outcome) {
+    Instant time = instant(outcome.getTimestamp());
+    Transfer transfer = Transfer.decode(wire);
+    return outcome.hasDeclinedWallet()
+        ? new Found.Declined(time, transfer, outcome.getDeclinedWallet())
         : new Found.Confirmed(time, transfer);
   }
 
@@ -272,6 +279,24 @@ public final class Client implements AutoCloseable {
     return instant(read.run(period, each).getTimestamp());
   }
 
+  /**
+   * Up to {@code count} postings, newest first and with their references.
+   *
+   * @param before empty for the first page, and then the cursor of the last page's last posting
+   */
+  public List<Posting> newestPostings(long wallet, int count, String before) throws InterruptedException {
+    if (count <= 0) {
+      throw new IllegalArgumentException("the count of postings must be positive");
+    }
+    Function<Period, StatementRequest> request =
+        rest -> StatementRequest.newBuilder().setWallet(wallet).setNewestFirst(true).setLimit(count)
+                .setBeforeCursor(rest.wire.getAfterCursor()).setWithReferences(true).setSeen(links.seen.get()).build();
+    var found = new ArrayList<Posting>();
+    new LongRead<>(links, LedgerGrpc.getStatementMethod(), request, Client::postings, Posting::cursor)
+        .run(Period.ALL.after(before), found::add);
+    return found.stream().limit(count).toList();
+  }
+
   private static Part<Posting> postings(StatementPart part) {
     var rows = new ArrayList<Posting>();
     for (var line : part.getLinesList()) {
@@ -283,7 +308,7 @@ public final class Client implements AutoCloseable {
               Transfer.decode(at.getId()),
               line.getChange(),
               line.getBalanceAfter(),
-              line.getCursor()));
+              line.getCursor(), line.getReference()));
     }
     return new Part<>(part.getTimestamp(), rows, part.hasEnd() ? part.getEnd() : null);
   }
@@ -308,6 +333,16 @@ public final class Client implements AutoCloseable {
               commit.getCursor()));
     }
     return new Part<>(part.getTimestamp(), rows, part.hasEnd() ? part.getEnd() : null);
+  }
+
+  /** Gives each event once and in order, as it happens. It returns only if the query has an end. */
+  public void feed(FeedQuery query, Consumer<Event> each) throws InterruptedException {
+    Function<Period, FeedRequest> request =
+        it -> {
+          var rest = it.wire.hasAfterCursor() ? query.after(it.wire.getAfterCursor()) : query;
+          return rest.wire.toBuilder().setSeen(links.seen.get()).build();
+        };
+    new LongRead<>(links, LedgerGrpc.getFeedMethod(), request, Events::of, Event::cursor).run(Period.ALL, each);
   }
 
   /** Adds up all wallets in one snapshot. */

@@ -31,8 +31,16 @@ public abstract sealed class MeridianException extends RuntimeException {
     /** The one at fault, for the kinds that name one. */
     public final long wallet;
 
+    /** Likewise, or else null. After "HISTORY_LOST", read the feed again from there. */
+    public final Instant time;
+
     Invalid(String message, String kind, long wallet) {
+      this(message, kind, wallet, 0);
+    }
+
+    Invalid(String message, String kind, long wallet, long timestamp) {
       super(message);
+      this.time = timestamp == 0 ? null : ReadAt.instant(timestamp);
       this.kind = kind;
       this.wallet = wallet;
     }
