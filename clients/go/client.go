@@ -256,12 +256,23 @@ func (c *Client) Lookup(ctx context.Context, owner uint64, id ID) (Found, error)
 	case reply.Outcome == nil:
 		return Found{State: Pending}, nil
 	}
-	found := Found{Confirmed, decodeTransfer(reply.Transfer), Timestamp(reply.Outcome.Timestamp), reply.Outcome.GetDeclinedWallet()}
-	if reply.Outcome.DeclinedWallet != nil {
+	c.Observe(Timestamp(reply.Outcome.Timestamp))
+	return decodeFinal(reply), nil
+}
+
+// A final is any message that has an operation with its outcome.
+type final interface {
+	GetTransfer() *pb.Transfer
+	GetOutcome() *pb.Outcome
+}
+
+func decodeFinal(wire final) Found {
+	outcome := wire.GetOutcome()
+	found := Found{Confirmed, decodeTransfer(wire.GetTransfer()), Timestamp(outcome.GetTimestamp()), outcome.GetDeclinedWallet()}
+	if outcome != nil && outcome.DeclinedWallet != nil {
 		found.State = Declined
 	}
-	c.Observe(found.Timestamp)
-	return found, nil
+	return found
 }
 
 // Balances reads up to 10,000 wallets in one snapshot. With none, it only picks a timestamp.

@@ -1752,12 +1752,19 @@ func (x *End) GetRows() uint64 {
 }
 
 type StatementRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Wallet        uint64                 `protobuf:"fixed64,1,opt,name=wallet,proto3" json:"wallet,omitempty"`
-	Period        *Period                `protobuf:"bytes,2,opt,name=period,proto3" json:"period,omitempty"`
-	Seen          int64                  `protobuf:"fixed64,3,opt,name=seen,proto3" json:"seen,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Wallet      uint64                 `protobuf:"fixed64,1,opt,name=wallet,proto3" json:"wallet,omitempty"`
+	Period      *Period                `protobuf:"bytes,2,opt,name=period,proto3" json:"period,omitempty"`
+	Seen        int64                  `protobuf:"fixed64,3,opt,name=seen,proto3" json:"seen,omitempty"`
+	NewestFirst bool                   `protobuf:"varint,4,opt,name=newest_first,json=newestFirst,proto3" json:"newest_first,omitempty"`
+	// At most so many lines. Zero means all.
+	Limit uint64 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Only the lines before the one with this cursor. With `newest_first`, it gives the next page.
+	BeforeCursor string `protobuf:"bytes,6,opt,name=before_cursor,json=beforeCursor,proto3" json:"before_cursor,omitempty"`
+	// Sets each line's `reference`, which costs a lookup in its owner's group.
+	WithReferences bool `protobuf:"varint,7,opt,name=with_references,json=withReferences,proto3" json:"with_references,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StatementRequest) Reset() {
@@ -1809,6 +1816,34 @@ func (x *StatementRequest) GetSeen() int64 {
 		return x.Seen
 	}
 	return 0
+}
+
+func (x *StatementRequest) GetNewestFirst() bool {
+	if x != nil {
+		return x.NewestFirst
+	}
+	return false
+}
+
+func (x *StatementRequest) GetLimit() uint64 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *StatementRequest) GetBeforeCursor() string {
+	if x != nil {
+		return x.BeforeCursor
+	}
+	return ""
+}
+
+func (x *StatementRequest) GetWithReferences() bool {
+	if x != nil {
+		return x.WithReferences
+	}
+	return false
 }
 
 type StatementPart struct {
@@ -1877,8 +1912,10 @@ type StatementLine struct {
 	Position     *Position              `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
 	Change       int64                  `protobuf:"fixed64,2,opt,name=change,proto3" json:"change,omitempty"`
 	BalanceAfter int64                  `protobuf:"fixed64,3,opt,name=balance_after,json=balanceAfter,proto3" json:"balance_after,omitempty"`
-	// For Period.after_cursor.
-	Cursor        string `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// For Period.after_cursor or StatementRequest.before_cursor.
+	Cursor string `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// That of its transfer, if it was asked for.
+	Reference     string `protobuf:"bytes,5,opt,name=reference,proto3" json:"reference,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1937,6 +1974,13 @@ func (x *StatementLine) GetBalanceAfter() int64 {
 func (x *StatementLine) GetCursor() string {
 	if x != nil {
 		return x.Cursor
+	}
+	return ""
+}
+
+func (x *StatementLine) GetReference() string {
+	if x != nil {
+		return x.Reference
 	}
 	return ""
 }
@@ -2116,6 +2160,76 @@ func (x *Commit) GetCursor() string {
 	return ""
 }
 
+type FeedPart struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of its last event, or zero.
+	Timestamp int64    `protobuf:"fixed64,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Events    []*Event `protobuf:"bytes,2,rep,name=events,proto3" json:"events,omitempty"`
+	// Only a feed with `until` ends.
+	End           *End   `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	Packed        []byte `protobuf:"bytes,4,opt,name=packed,proto3" json:"packed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedPart) Reset() {
+	*x = FeedPart{}
+	mi := &file_meridian_v1_ledger_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedPart) ProtoMessage() {}
+
+func (x *FeedPart) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_ledger_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedPart.ProtoReflect.Descriptor instead.
+func (*FeedPart) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *FeedPart) GetTimestamp() int64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *FeedPart) GetEvents() []*Event {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+func (x *FeedPart) GetEnd() *End {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *FeedPart) GetPacked() []byte {
+	if x != nil {
+		return x.Packed
+	}
+	return nil
+}
+
 type AuditRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	At    *ReadAt                `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
@@ -2128,7 +2242,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[30]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2140,7 +2254,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[30]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2153,7 +2267,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AuditRequest) GetAt() *ReadAt {
@@ -2191,7 +2305,7 @@ type AuditPart struct {
 
 func (x *AuditPart) Reset() {
 	*x = AuditPart{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[31]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2203,7 +2317,7 @@ func (x *AuditPart) String() string {
 func (*AuditPart) ProtoMessage() {}
 
 func (x *AuditPart) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[31]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2216,7 +2330,7 @@ func (x *AuditPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditPart.ProtoReflect.Descriptor instead.
 func (*AuditPart) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AuditPart) GetTimestamp() int64 {
@@ -2261,7 +2375,7 @@ type BalanceRun struct {
 
 func (x *BalanceRun) Reset() {
 	*x = BalanceRun{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[32]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2273,7 +2387,7 @@ func (x *BalanceRun) String() string {
 func (*BalanceRun) ProtoMessage() {}
 
 func (x *BalanceRun) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[32]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2286,7 +2400,7 @@ func (x *BalanceRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceRun.ProtoReflect.Descriptor instead.
 func (*BalanceRun) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *BalanceRun) GetCurrency() string {
@@ -2324,13 +2438,18 @@ type Total struct {
 	// The sums are in decimal, as they may not fit 64 bits. Money is conserved if they are equal.
 	Balance        string `protobuf:"bytes,3,opt,name=balance,proto3" json:"balance,omitempty"`
 	OpeningBalance string `protobuf:"bytes,4,opt,name=opening_balance,json=openingBalance,proto3" json:"opening_balance,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A digest of these wallets' ids, balances, held money and terms, in 32 hexadecimal digits. It does
+	// not depend on the cluster's layout. The snapshot's is the sum over all currencies, modulo 2^128.
+	Fingerprint string `protobuf:"bytes,8,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	// The part of it that follows from the openings and the postings alone.
+	PostedFingerprint string `protobuf:"bytes,9,opt,name=posted_fingerprint,json=postedFingerprint,proto3" json:"posted_fingerprint,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Total) Reset() {
 	*x = Total{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[33]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2342,7 +2461,7 @@ func (x *Total) String() string {
 func (*Total) ProtoMessage() {}
 
 func (x *Total) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[33]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2355,7 +2474,7 @@ func (x *Total) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Total.ProtoReflect.Descriptor instead.
 func (*Total) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Total) GetCurrency() string {
@@ -2386,11 +2505,25 @@ func (x *Total) GetOpeningBalance() string {
 	return ""
 }
 
+func (x *Total) GetFingerprint() string {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return ""
+}
+
+func (x *Total) GetPostedFingerprint() string {
+	if x != nil {
+		return x.PostedFingerprint
+	}
+	return ""
+}
+
 var File_meridian_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x18meridian/v1/ledger.proto\x12\vmeridian.v1\x1a\x17meridian/v1/types.proto\" \n" +
+	"\x18meridian/v1/ledger.proto\x12\vmeridian.v1\x1a\x16meridian/v1/feed.proto\x1a\x17meridian/v1/types.proto\" \n" +
 	"\n" +
 	"NowRequest\x12\x12\n" +
 	"\x04seen\x18\x01 \x01(\x10R\x04seen\"\x83\x02\n" +
@@ -2527,20 +2660,25 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\x0fwithout_cursors\x18\x05 \x01(\bR\x0ewithoutCursorsB\a\n" +
 	"\x05after\"\x19\n" +
 	"\x03End\x12\x12\n" +
-	"\x04rows\x18\x01 \x01(\x04R\x04rows\"k\n" +
+	"\x04rows\x18\x01 \x01(\x04R\x04rows\"\xf2\x01\n" +
 	"\x10StatementRequest\x12\x16\n" +
 	"\x06wallet\x18\x01 \x01(\x06R\x06wallet\x12+\n" +
 	"\x06period\x18\x02 \x01(\v2\x13.meridian.v1.PeriodR\x06period\x12\x12\n" +
-	"\x04seen\x18\x03 \x01(\x10R\x04seen\"\x83\x01\n" +
+	"\x04seen\x18\x03 \x01(\x10R\x04seen\x12!\n" +
+	"\fnewest_first\x18\x04 \x01(\bR\vnewestFirst\x12\x14\n" +
+	"\x05limit\x18\x05 \x01(\x04R\x05limit\x12#\n" +
+	"\rbefore_cursor\x18\x06 \x01(\tR\fbeforeCursor\x12'\n" +
+	"\x0fwith_references\x18\a \x01(\bR\x0ewithReferences\"\x83\x01\n" +
 	"\rStatementPart\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\x120\n" +
 	"\x05lines\x18\x02 \x03(\v2\x1a.meridian.v1.StatementLineR\x05lines\x12\"\n" +
-	"\x03end\x18\x03 \x01(\v2\x10.meridian.v1.EndR\x03end\"\x97\x01\n" +
+	"\x03end\x18\x03 \x01(\v2\x10.meridian.v1.EndR\x03end\"\xb5\x01\n" +
 	"\rStatementLine\x121\n" +
 	"\bposition\x18\x01 \x01(\v2\x15.meridian.v1.PositionR\bposition\x12\x16\n" +
 	"\x06change\x18\x02 \x01(\x10R\x06change\x12#\n" +
 	"\rbalance_after\x18\x03 \x01(\x10R\fbalanceAfter\x12\x16\n" +
-	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"Q\n" +
+	"\x06cursor\x18\x04 \x01(\tR\x06cursor\x12\x1c\n" +
+	"\treference\x18\x05 \x01(\tR\treference\"Q\n" +
 	"\x0eJournalRequest\x12+\n" +
 	"\x06period\x18\x01 \x01(\v2\x13.meridian.v1.PeriodR\x06period\x12\x12\n" +
 	"\x04seen\x18\x02 \x01(\x10R\x04seen\"~\n" +
@@ -2551,7 +2689,12 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\x06Commit\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\x121\n" +
 	"\btransfer\x18\x02 \x01(\v2\x15.meridian.v1.TransferR\btransfer\x12\x16\n" +
-	"\x06cursor\x18\x03 \x01(\tR\x06cursor\"l\n" +
+	"\x06cursor\x18\x03 \x01(\tR\x06cursor\"\x90\x01\n" +
+	"\bFeedPart\x12\x1c\n" +
+	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\x12*\n" +
+	"\x06events\x18\x02 \x03(\v2\x12.meridian.v1.EventR\x06events\x12\"\n" +
+	"\x03end\x18\x03 \x01(\v2\x10.meridian.v1.EndR\x03end\x12\x16\n" +
+	"\x06packed\x18\x04 \x01(\fR\x06packed\"l\n" +
 	"\fAuditRequest\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.meridian.v1.ReadAtR\x02at\x12#\n" +
 	"\revery_balance\x18\x02 \x01(\bR\feveryBalance\x12\x12\n" +
@@ -2566,12 +2709,14 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\bcurrency\x18\x01 \x01(\tR\bcurrency\x12\x18\n" +
 	"\awallets\x18\x02 \x03(\x06R\awallets\x12\x1a\n" +
 	"\bbalances\x18\x03 \x03(\x10R\bbalances\x12)\n" +
-	"\x10opening_balances\x18\x04 \x03(\x12R\x0fopeningBalances\"\x80\x01\n" +
+	"\x10opening_balances\x18\x04 \x03(\x12R\x0fopeningBalances\"\xd1\x01\n" +
 	"\x05Total\x12\x1a\n" +
 	"\bcurrency\x18\x01 \x01(\tR\bcurrency\x12\x18\n" +
 	"\awallets\x18\x02 \x01(\x04R\awallets\x12\x18\n" +
 	"\abalance\x18\x03 \x01(\tR\abalance\x12'\n" +
-	"\x0fopening_balance\x18\x04 \x01(\tR\x0eopeningBalance2\x99\x05\n" +
+	"\x0fopening_balance\x18\x04 \x01(\tR\x0eopeningBalance\x12 \n" +
+	"\vfingerprint\x18\b \x01(\tR\vfingerprint\x12-\n" +
+	"\x12posted_fingerprint\x18\t \x01(\tR\x11postedFingerprint2\xd4\x05\n" +
 	"\x06Ledger\x125\n" +
 	"\x03Now\x12\x17.meridian.v1.NowRequest\x1a\x15.meridian.v1.Interval\x12M\n" +
 	"\vOpenWallets\x12\x1f.meridian.v1.OpenWalletsRequest\x1a\x1d.meridian.v1.OpenWalletsReply\x12=\n" +
@@ -2582,7 +2727,8 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\x06Routes\x12\x1a.meridian.v1.RoutesRequest\x1a\x18.meridian.v1.RoutesReply\x12H\n" +
 	"\tStatement\x12\x1d.meridian.v1.StatementRequest\x1a\x1a.meridian.v1.StatementPart0\x01\x12B\n" +
 	"\aJournal\x12\x1b.meridian.v1.JournalRequest\x1a\x18.meridian.v1.JournalPart0\x01\x12<\n" +
-	"\x05Audit\x12\x19.meridian.v1.AuditRequest\x1a\x16.meridian.v1.AuditPart0\x01B)Z'meridian.example/meridian/clients/go/pbb\x06proto3"
+	"\x05Audit\x12\x19.meridian.v1.AuditRequest\x1a\x16.meridian.v1.AuditPart0\x01\x129\n" +
+	"\x04Feed\x12\x18.meridian.v1.FeedRequest\x1a\x15.meridian.v1.FeedPart0\x01B)Z'meridian.example/meridian/clients/go/pbb\x06proto3"
 
 var (
 	file_meridian_v1_ledger_proto_rawDescOnce sync.Once
@@ -2597,7 +2743,7 @@ func file_meridian_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_meridian_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meridian_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_meridian_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_meridian_v1_ledger_proto_goTypes = []any{
 	(LookupReply_State)(0),     // 0: meridian.v1.LookupReply.State
 	(*NowRequest)(nil),         // 1: meridian.v1.NowRequest
@@ -2630,77 +2776,84 @@ var file_meridian_v1_ledger_proto_goTypes = []any{
 	(*JournalRequest)(nil),     // 28: meridian.v1.JournalRequest
 	(*JournalPart)(nil),        // 29: meridian.v1.JournalPart
 	(*Commit)(nil),             // 30: meridian.v1.Commit
-	(*AuditRequest)(nil),       // 31: meridian.v1.AuditRequest
-	(*AuditPart)(nil),          // 32: meridian.v1.AuditPart
-	(*BalanceRun)(nil),         // 33: meridian.v1.BalanceRun
-	(*Total)(nil),              // 34: meridian.v1.Total
-	(*Outcome)(nil),            // 35: meridian.v1.Outcome
-	(*TransferId)(nil),         // 36: meridian.v1.TransferId
-	(*Transfer)(nil),           // 37: meridian.v1.Transfer
-	(*ReadAt)(nil),             // 38: meridian.v1.ReadAt
-	(ReadAt_Kind)(0),           // 39: meridian.v1.ReadAt.Kind
-	(*Failure)(nil),            // 40: meridian.v1.Failure
-	(*Position)(nil),           // 41: meridian.v1.Position
-	(*Interval)(nil),           // 42: meridian.v1.Interval
+	(*FeedPart)(nil),           // 31: meridian.v1.FeedPart
+	(*AuditRequest)(nil),       // 32: meridian.v1.AuditRequest
+	(*AuditPart)(nil),          // 33: meridian.v1.AuditPart
+	(*BalanceRun)(nil),         // 34: meridian.v1.BalanceRun
+	(*Total)(nil),              // 35: meridian.v1.Total
+	(*Outcome)(nil),            // 36: meridian.v1.Outcome
+	(*TransferId)(nil),         // 37: meridian.v1.TransferId
+	(*Transfer)(nil),           // 38: meridian.v1.Transfer
+	(*ReadAt)(nil),             // 39: meridian.v1.ReadAt
+	(ReadAt_Kind)(0),           // 40: meridian.v1.ReadAt.Kind
+	(*Failure)(nil),            // 41: meridian.v1.Failure
+	(*Position)(nil),           // 42: meridian.v1.Position
+	(*Event)(nil),              // 43: meridian.v1.Event
+	(*FeedRequest)(nil),        // 44: meridian.v1.FeedRequest
+	(*Interval)(nil),           // 45: meridian.v1.Interval
 }
 var file_meridian_v1_ledger_proto_depIdxs = []int32{
 	3,  // 0: meridian.v1.OpenWalletsRequest.ranges:type_name -> meridian.v1.WalletRange
-	35, // 1: meridian.v1.TransferReply.outcome:type_name -> meridian.v1.Outcome
+	36, // 1: meridian.v1.TransferReply.outcome:type_name -> meridian.v1.Outcome
 	6,  // 2: meridian.v1.TransferReply.conflict:type_name -> meridian.v1.Conflict
-	36, // 3: meridian.v1.LookupRequest.id:type_name -> meridian.v1.TransferId
+	37, // 3: meridian.v1.LookupRequest.id:type_name -> meridian.v1.TransferId
 	0,  // 4: meridian.v1.LookupReply.state:type_name -> meridian.v1.LookupReply.State
-	37, // 5: meridian.v1.LookupReply.transfer:type_name -> meridian.v1.Transfer
-	35, // 6: meridian.v1.LookupReply.outcome:type_name -> meridian.v1.Outcome
-	38, // 7: meridian.v1.BalancesRequest.at:type_name -> meridian.v1.ReadAt
+	38, // 5: meridian.v1.LookupReply.transfer:type_name -> meridian.v1.Transfer
+	36, // 6: meridian.v1.LookupReply.outcome:type_name -> meridian.v1.Outcome
+	39, // 7: meridian.v1.BalancesRequest.at:type_name -> meridian.v1.ReadAt
 	12, // 8: meridian.v1.Batch.transfers:type_name -> meridian.v1.TransferColumns
 	13, // 9: meridian.v1.Batch.reads:type_name -> meridian.v1.ReadColumns
-	39, // 10: meridian.v1.ReadColumns.at_kinds:type_name -> meridian.v1.ReadAt.Kind
+	40, // 10: meridian.v1.ReadColumns.at_kinds:type_name -> meridian.v1.ReadAt.Kind
 	15, // 11: meridian.v1.Answers.confirmed:type_name -> meridian.v1.ConfirmedColumns
 	16, // 12: meridian.v1.Answers.declined:type_name -> meridian.v1.DeclinedColumns
 	17, // 13: meridian.v1.Answers.balances:type_name -> meridian.v1.BalanceColumns
 	18, // 14: meridian.v1.Answers.failed:type_name -> meridian.v1.FailedItems
-	40, // 15: meridian.v1.FailedItems.failure:type_name -> meridian.v1.Failure
+	41, // 15: meridian.v1.FailedItems.failure:type_name -> meridian.v1.Failure
 	21, // 16: meridian.v1.RoutesReply.members:type_name -> meridian.v1.Members
 	22, // 17: meridian.v1.Members.nodes:type_name -> meridian.v1.Member
-	41, // 18: meridian.v1.Period.after_position:type_name -> meridian.v1.Position
-	38, // 19: meridian.v1.Period.until:type_name -> meridian.v1.ReadAt
+	42, // 18: meridian.v1.Period.after_position:type_name -> meridian.v1.Position
+	39, // 19: meridian.v1.Period.until:type_name -> meridian.v1.ReadAt
 	23, // 20: meridian.v1.StatementRequest.period:type_name -> meridian.v1.Period
 	27, // 21: meridian.v1.StatementPart.lines:type_name -> meridian.v1.StatementLine
 	24, // 22: meridian.v1.StatementPart.end:type_name -> meridian.v1.End
-	41, // 23: meridian.v1.StatementLine.position:type_name -> meridian.v1.Position
+	42, // 23: meridian.v1.StatementLine.position:type_name -> meridian.v1.Position
 	23, // 24: meridian.v1.JournalRequest.period:type_name -> meridian.v1.Period
 	30, // 25: meridian.v1.JournalPart.commits:type_name -> meridian.v1.Commit
 	24, // 26: meridian.v1.JournalPart.end:type_name -> meridian.v1.End
-	37, // 27: meridian.v1.Commit.transfer:type_name -> meridian.v1.Transfer
-	38, // 28: meridian.v1.AuditRequest.at:type_name -> meridian.v1.ReadAt
-	33, // 29: meridian.v1.AuditPart.balances:type_name -> meridian.v1.BalanceRun
-	34, // 30: meridian.v1.AuditPart.totals:type_name -> meridian.v1.Total
-	24, // 31: meridian.v1.AuditPart.end:type_name -> meridian.v1.End
-	1,  // 32: meridian.v1.Ledger.Now:input_type -> meridian.v1.NowRequest
-	2,  // 33: meridian.v1.Ledger.OpenWallets:input_type -> meridian.v1.OpenWalletsRequest
-	37, // 34: meridian.v1.Ledger.Transfer:input_type -> meridian.v1.Transfer
-	7,  // 35: meridian.v1.Ledger.Lookup:input_type -> meridian.v1.LookupRequest
-	9,  // 36: meridian.v1.Ledger.Balances:input_type -> meridian.v1.BalancesRequest
-	11, // 37: meridian.v1.Ledger.Exchange:input_type -> meridian.v1.Batch
-	19, // 38: meridian.v1.Ledger.Routes:input_type -> meridian.v1.RoutesRequest
-	25, // 39: meridian.v1.Ledger.Statement:input_type -> meridian.v1.StatementRequest
-	28, // 40: meridian.v1.Ledger.Journal:input_type -> meridian.v1.JournalRequest
-	31, // 41: meridian.v1.Ledger.Audit:input_type -> meridian.v1.AuditRequest
-	42, // 42: meridian.v1.Ledger.Now:output_type -> meridian.v1.Interval
-	4,  // 43: meridian.v1.Ledger.OpenWallets:output_type -> meridian.v1.OpenWalletsReply
-	5,  // 44: meridian.v1.Ledger.Transfer:output_type -> meridian.v1.TransferReply
-	8,  // 45: meridian.v1.Ledger.Lookup:output_type -> meridian.v1.LookupReply
-	10, // 46: meridian.v1.Ledger.Balances:output_type -> meridian.v1.BalancesReply
-	14, // 47: meridian.v1.Ledger.Exchange:output_type -> meridian.v1.Answers
-	20, // 48: meridian.v1.Ledger.Routes:output_type -> meridian.v1.RoutesReply
-	26, // 49: meridian.v1.Ledger.Statement:output_type -> meridian.v1.StatementPart
-	29, // 50: meridian.v1.Ledger.Journal:output_type -> meridian.v1.JournalPart
-	32, // 51: meridian.v1.Ledger.Audit:output_type -> meridian.v1.AuditPart
-	42, // [42:52] is the sub-list for method output_type
-	32, // [32:42] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	38, // 27: meridian.v1.Commit.transfer:type_name -> meridian.v1.Transfer
+	43, // 28: meridian.v1.FeedPart.events:type_name -> meridian.v1.Event
+	24, // 29: meridian.v1.FeedPart.end:type_name -> meridian.v1.End
+	39, // 30: meridian.v1.AuditRequest.at:type_name -> meridian.v1.ReadAt
+	34, // 31: meridian.v1.AuditPart.balances:type_name -> meridian.v1.BalanceRun
+	35, // 32: meridian.v1.AuditPart.totals:type_name -> meridian.v1.Total
+	24, // 33: meridian.v1.AuditPart.end:type_name -> meridian.v1.End
+	1,  // 34: meridian.v1.Ledger.Now:input_type -> meridian.v1.NowRequest
+	2,  // 35: meridian.v1.Ledger.OpenWallets:input_type -> meridian.v1.OpenWalletsRequest
+	38, // 36: meridian.v1.Ledger.Transfer:input_type -> meridian.v1.Transfer
+	7,  // 37: meridian.v1.Ledger.Lookup:input_type -> meridian.v1.LookupRequest
+	9,  // 38: meridian.v1.Ledger.Balances:input_type -> meridian.v1.BalancesRequest
+	11, // 39: meridian.v1.Ledger.Exchange:input_type -> meridian.v1.Batch
+	19, // 40: meridian.v1.Ledger.Routes:input_type -> meridian.v1.RoutesRequest
+	25, // 41: meridian.v1.Ledger.Statement:input_type -> meridian.v1.StatementRequest
+	28, // 42: meridian.v1.Ledger.Journal:input_type -> meridian.v1.JournalRequest
+	32, // 43: meridian.v1.Ledger.Audit:input_type -> meridian.v1.AuditRequest
+	44, // 44: meridian.v1.Ledger.Feed:input_type -> meridian.v1.FeedRequest
+	45, // 45: meridian.v1.Ledger.Now:output_type -> meridian.v1.Interval
+	4,  // 46: meridian.v1.Ledger.OpenWallets:output_type -> meridian.v1.OpenWalletsReply
+	5,  // 47: meridian.v1.Ledger.Transfer:output_type -> meridian.v1.TransferReply
+	8,  // 48: meridian.v1.Ledger.Lookup:output_type -> meridian.v1.LookupReply
+	10, // 49: meridian.v1.Ledger.Balances:output_type -> meridian.v1.BalancesReply
+	14, // 50: meridian.v1.Ledger.Exchange:output_type -> meridian.v1.Answers
+	20, // 51: meridian.v1.Ledger.Routes:output_type -> meridian.v1.RoutesReply
+	26, // 52: meridian.v1.Ledger.Statement:output_type -> meridian.v1.StatementPart
+	29, // 53: meridian.v1.Ledger.Journal:output_type -> meridian.v1.JournalPart
+	33, // 54: meridian.v1.Ledger.Audit:output_type -> meridian.v1.AuditPart
+	31, // 55: meridian.v1.Ledger.Feed:output_type -> meridian.v1.FeedPart
+	45, // [45:56] is the sub-list for method output_type
+	34, // [34:45] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_ledger_proto_init() }
@@ -2708,6 +2861,7 @@ func file_meridian_v1_ledger_proto_init() {
 	if File_meridian_v1_ledger_proto != nil {
 		return
 	}
+	file_meridian_v1_feed_proto_init()
 	file_meridian_v1_types_proto_init()
 	file_meridian_v1_ledger_proto_msgTypes[4].OneofWrappers = []any{
 		(*TransferReply_Outcome)(nil),
@@ -2725,7 +2879,7 @@ func file_meridian_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_ledger_proto_rawDesc), len(file_meridian_v1_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -115,6 +115,9 @@ const (
 	// count: about how many wallets the cluster has memory for, those that are open included
 	Invalid_KIND_LEDGER_FULL Invalid_Kind = 15
 	Invalid_KIND_CURSOR      Invalid_Kind = 16
+	// timestamp: a write-off may have changed the feed's events after it, and the cursor is from before that
+	Invalid_KIND_HISTORY_LOST    Invalid_Kind = 50
+	Invalid_KIND_OTHER_PARTITION Invalid_Kind = 51
 	// timestamp: the start of the period, which is after its end
 	Invalid_KIND_PERIOD Invalid_Kind = 17
 	// timestamp
@@ -143,6 +146,8 @@ var (
 		14: "KIND_OVERSIZED",
 		15: "KIND_LEDGER_FULL",
 		16: "KIND_CURSOR",
+		50: "KIND_HISTORY_LOST",
+		51: "KIND_OTHER_PARTITION",
 		17: "KIND_PERIOD",
 		18: "KIND_ANCIENT_TIMESTAMP",
 		30: "KIND_DEBIT_DENIED",
@@ -165,6 +170,8 @@ var (
 		"KIND_OVERSIZED":          14,
 		"KIND_LEDGER_FULL":        15,
 		"KIND_CURSOR":             16,
+		"KIND_HISTORY_LOST":       50,
+		"KIND_OTHER_PARTITION":    51,
 		"KIND_PERIOD":             17,
 		"KIND_ANCIENT_TIMESTAMP":  18,
 		"KIND_DEBIT_DENIED":       30,
@@ -1138,7 +1145,7 @@ const file_meridian_v1_types_proto_rawDesc = "" +
 	"\fhalf_applied\x18\x05 \x01(\v2\x18.meridian.v1.HalfAppliedH\x00R\vhalfAppliedB\a\n" +
 	"\x05class\"+\n" +
 	"\vHalfApplied\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\"\x96\x05\n" +
+	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\"\xc7\x05\n" +
 	"\aInvalid\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.meridian.v1.Invalid.KindR\x04kind\x12\x16\n" +
 	"\x06wallet\x18\x02 \x01(\x06R\x06wallet\x12\x14\n" +
@@ -1146,7 +1153,7 @@ const file_meridian_v1_types_proto_rawDesc = "" +
 	"\x03sum\x18\x04 \x01(\tR\x03sum\x12\x14\n" +
 	"\x05holds\x18\x05 \x01(\tR\x05holds\x12\x1a\n" +
 	"\bexpected\x18\x06 \x01(\tR\bexpected\x12\x1c\n" +
-	"\ttimestamp\x18\a \x01(\x10R\ttimestamp\"\xcb\x03\n" +
+	"\ttimestamp\x18\a \x01(\x10R\ttimestamp\"\xfc\x03\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eKIND_LEG_COUNT\x10\x01\x12\x13\n" +
@@ -1166,7 +1173,9 @@ const file_meridian_v1_types_proto_rawDesc = "" +
 	"\x15KIND_FUTURE_TIMESTAMP\x10\r\x12\x12\n" +
 	"\x0eKIND_OVERSIZED\x10\x0e\x12\x14\n" +
 	"\x10KIND_LEDGER_FULL\x10\x0f\x12\x0f\n" +
-	"\vKIND_CURSOR\x10\x10\x12\x0f\n" +
+	"\vKIND_CURSOR\x10\x10\x12\x15\n" +
+	"\x11KIND_HISTORY_LOST\x102\x12\x18\n" +
+	"\x14KIND_OTHER_PARTITION\x103\x12\x0f\n" +
 	"\vKIND_PERIOD\x10\x11\x12\x1a\n" +
 	"\x16KIND_ANCIENT_TIMESTAMP\x10\x12\x12\x15\n" +
 	"\x11KIND_DEBIT_DENIED\x10\x1e\"\xf0\x03\n" +

@@ -257,7 +257,11 @@ class AsyncClient:
         if count <= 0:
             raise ValueError(f"the count of postings is {count}, and must be positive")
         request = ledger.StatementRequest(
-            wallet=wallet, newest_first=True, limit=count, before_cursor=before, with_references=True
+            wallet=wallet,
+            newest_first=True,
+            limit=count,
+            before_cursor=before,
+            with_references=True,
         )
         found: list[Posting] = []
         async with self._parts(
@@ -268,7 +272,12 @@ class AsyncClient:
                 request.before_cursor = found[-1].cursor if found else before
         return found[:count]
 
-    def feed(self, after: After = 0, until: int | datetime | None = None, partition: tuple[int, int] = (0, 1)) -> AsyncGenerator[_feed.Event, None]:
+    def feed(
+        self,
+        after: After = 0,
+        until: int | datetime | None = None,
+        partition: tuple[int, int] = (0, 1),
+    ) -> AsyncGenerator[_feed.Event, None]:
         """Each event once and in order, as it happens, up to the watermark of `until` or for ever.
 
         `partition` is (i, n), with i from 0 to n - 1. The n partitions split the shards.

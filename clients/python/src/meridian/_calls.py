@@ -19,7 +19,9 @@ from meridian.v1 import ledger_pb2 as ledger
 from meridian.v1 import types_pb2 as pb
 
 _Reply = TypeVar("_Reply", bound=Message)
-_Part = TypeVar("_Part", ledger.StatementPart, ledger.JournalPart, ledger.AuditPart, ledger.FeedPart)
+_Part = TypeVar(
+    "_Part", ledger.StatementPart, ledger.JournalPart, ledger.AuditPart, ledger.FeedPart
+)
 
 
 @contextlib.contextmanager

@@ -148,7 +148,12 @@ class Client:
         """Newest first, with references. The last one's cursor, as `before`, gives the next."""
         return _run(self._inner.newest_postings(wallet, count, before))
 
-    def feed(self, after: After = 0, until: int | datetime | None = None, partition: tuple[int, int] = (0, 1)) -> Iterator[Event]:
+    def feed(
+        self,
+        after: After = 0,
+        until: int | datetime | None = None,
+        partition: tuple[int, int] = (0, 1),
+    ) -> Iterator[Event]:
         """Each event once and in order, as it happens. See `AsyncClient.feed`."""
         return _rows(self._inner._feed_pages(after, until, partition))
 

@@ -8,7 +8,9 @@ class MeridianError(Exception):
 class Invalid(MeridianError):
     """Nothing changed, and the request will fail again as it is."""
 
-    def __init__(self, message: str, kind: str, wallet: int | None = None, timestamp: int | None = None) -> None:
+    def __init__(
+        self, message: str, kind: str, wallet: int | None = None, timestamp: int | None = None
+    ) -> None:
         super().__init__(message)
         self.kind = kind
         """As in docs/api.md, such as "UNKNOWN_WALLET"."""

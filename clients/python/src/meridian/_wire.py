@@ -38,7 +38,9 @@ def position_of(wire: ledger.Commit) -> pb.Position:
 
 def decode_posting(wire: ledger.StatementLine) -> Posting:
     at, change, balance = wire.position, wire.change, wire.balance_after
-    return Posting(at.timestamp, at.owner, decode_id(at.id), change, balance, wire.cursor, wire.reference)
+    return Posting(
+        at.timestamp, at.owner, decode_id(at.id), change, balance, wire.cursor, wire.reference
+    )
 
 
 def decode_outcome(wire: pb.Outcome) -> Outcome:

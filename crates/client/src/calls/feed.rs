@@ -16,12 +16,13 @@ pub struct Events {
     client: Client,
     rest: Query,
     stream: Option<(NodeId, Connection, Streaming<pb::FeedPart>)>,
+    calls: u32,
 }
 
 impl Client {
     /// Every event that `query` asks for, once and in order.
     pub fn feed(&self, query: Query) -> Events {
-        Events { client: self.clone(), rest: query, stream: None }
+        Events { client: self.clone(), rest: query, stream: None, calls: 0 }
     }
 
     /// The place after an event of this query's feed, to be saved as text.
@@ -36,10 +37,15 @@ impl Client {
 }
 
 impl Events {
+    /// How many streams it has begun. It rises after each break.
+    pub fn calls(&self) -> u32 {
+        self.calls
+    }
+
     /// At least one event, or `None` after the watermark of [`Query::until`].
     /// If a call fails or is cancelled, the next goes on from the same place.
     pub async fn next(&mut self) -> Result<Option<Vec<Event>>, Error> {
-        let Self { client, rest, stream } = self;
+        let Self { client, rest, stream, calls } = self;
         if rest.is_finished() && stream.is_some() {
             return Ok(None);
         }
@@ -52,7 +58,10 @@ impl Events {
         loop {
             let (node, connection, replies) = match stream {
                 Some(open) => open,
-                None => stream.insert(tries.until_answered(call).await?),
+                None => {
+                    *calls += 1;
+                    stream.insert(tries.until_answered(call).await?)
+                }
             };
             let node = *node;
             let events = match tries.watch(node, connection, replies.message()).await {

@@ -36,7 +36,13 @@ public final class Answers {
 
   /** A row of a statement. */
   public record Posting(
-      Instant time, long owner, UUID id, long change, long balanceAfter, String cursor, String reference) {}
+      Instant time,
+      long owner,
+      UUID id,
+      long change,
+      long balanceAfter,
+      String cursor,
+      String reference) {}
 
   public record WalletBalance(long wallet, String currency, long balance) {}
 

@@ -284,15 +284,24 @@ public final class Client implements AutoCloseable {
    *
    * @param before empty for the first page, and then the cursor of the last page's last posting
    */
-  public List<Posting> newestPostings(long wallet, int count, String before) throws InterruptedException {
+  public List<Posting> newestPostings(long wallet, int count, String before)
+      throws InterruptedException {
     if (count <= 0) {
       throw new IllegalArgumentException("the count of postings must be positive");
     }
     Function<Period, StatementRequest> request =
-        rest -> StatementRequest.newBuilder().setWallet(wallet).setNewestFirst(true).setLimit(count)
-                .setBeforeCursor(rest.wire.getAfterCursor()).setWithReferences(true).setSeen(links.seen.get()).build();
+        rest ->
+            StatementRequest.newBuilder()
+                .setWallet(wallet)
+                .setNewestFirst(true)
+                .setLimit(count)
+                .setBeforeCursor(rest.wire.getAfterCursor())
+                .setWithReferences(true)
+                .setSeen(links.seen.get())
+                .build();
     var found = new ArrayList<Posting>();
-    new LongRead<>(links, LedgerGrpc.getStatementMethod(), request, Client::postings, Posting::cursor)
+    new LongRead<>(
+            links, LedgerGrpc.getStatementMethod(), request, Client::postings, Posting::cursor)
         .run(Period.ALL.after(before), found::add);
     return found.stream().limit(count).toList();
   }
@@ -308,7 +317,8 @@ public final class Client implements AutoCloseable {
               Transfer.decode(at.getId()),
               line.getChange(),
               line.getBalanceAfter(),
-              line.getCursor(), line.getReference()));
+              line.getCursor(),
+              line.getReference()));
     }
     return new Part<>(part.getTimestamp(), rows, part.hasEnd() ? part.getEnd() : null);
   }
@@ -342,7 +352,8 @@ public final class Client implements AutoCloseable {
           var rest = it.wire.hasAfterCursor() ? query.after(it.wire.getAfterCursor()) : query;
           return rest.wire.toBuilder().setSeen(links.seen.get()).build();
         };
-    new LongRead<>(links, LedgerGrpc.getFeedMethod(), request, Events::of, Event::cursor).run(Period.ALL, each);
+    new LongRead<>(links, LedgerGrpc.getFeedMethod(), request, Events::of, Event::cursor)
+        .run(Period.ALL, each);
   }
 
   /** Adds up all wallets in one snapshot. */

@@ -56,7 +56,10 @@ record Failure(
           kind.equals("DEBIT_DENIED")
               ? new MeridianException.Denied(word.getMessage())
               : new MeridianException.Invalid(
-                  word.getMessage(), kind, word.getInvalid().getWallet(), word.getInvalid().getTimestamp());
+                  word.getMessage(),
+                  kind,
+                  word.getInvalid().getWallet(),
+                  word.getInvalid().getTimestamp());
       return new Failure(message, true, error, 0, 0);
     }
     if (word.hasHalfApplied()) {
