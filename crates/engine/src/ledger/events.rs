@@ -15,33 +15,29 @@ impl<B: Book> Ledger<B> {
         limit: usize,
     ) -> Result<Page, Unreadable> {
         let JournalPage { decisions, full_at } = self.book.journal(after, at, limit)?;
-        let (mut events, mut rows, mut end) = (vec![], 0, full_at);
-        let until = full_at.unwrap_or(Position::end_of(at));
-        for opening in self.openings(after, until) {
-            rows += opening.rows();
-            let position = opening.position;
-            events.push(opening);
-            if rows >= limit {
-                end = Some(position);
-                break;
-            }
-        }
+        let mut openings = self.openings(after, full_at.unwrap_or(Position::end_of(at))).peekable();
         for step in 0..2 {
             for (position, _) in &decisions {
                 self.book.prefetch_wallet(position.identity.owner, step);
             }
         }
-        events.reserve(decisions.len());
-        for (position, Decision { transfer, outcome, .. }) in decisions {
-            if end.is_none_or(|end| position <= end) {
+        let (mut events, mut rows) = (Vec::with_capacity(decisions.len()), 0);
+        let mut decisions = decisions.into_iter().peekable();
+        while rows < limit {
+            let is_next = |it: &Event| decisions.peek().is_none_or(|next| it.position <= next.0);
+            let event = if let Some(opening) = openings.next_if(is_next) {
+                opening
+            } else if let Some((position, Decision { transfer, outcome, .. })) = decisions.next() {
                 let owner = self.book.find(position.identity.owner).ok_or(Unreadable)?;
                 let currency = self.book.account(owner).terms.currency;
-                events.push(Event::new(position, Kind::Decided { transfer, outcome, currency }));
-            }
+                Event::new(position, Kind::Decided { transfer, outcome, currency })
+            } else {
+                break;
+            };
+            rows += event.rows();
+            events.push(event);
         }
-        if rows > 0 {
-            events.sort_by_key(|event| event.position);
-        }
+        let end = events.last().filter(|_| rows >= limit).map(|last| last.position).or(full_at);
         let rows = Rows::Feed(GroupEvents { events, losses: self.state.agreement.losses.clone() });
         Ok(Page { rows, next: end.map(|after| Scan::Feed { after }) })
     }

@@ -281,7 +281,7 @@ impl meridian_engine::Book for Book {
         limit: usize,
     ) -> Result<Vec<StatementLine>, Unreadable> {
         let mut firsts = Firsts::newest(before, until, limit);
-        self.visit_memtables(slot, Timestamp::ZERO, &mut firsts);
+        self.visit_memtables(slot, firsts.after.timestamp, &mut firsts);
         let wallet = self.wallets.get(slot).id;
         let archived = self.past.borrow().edition.archive.statement(slot, wallet, &mut firsts);
         self.shelf.check(archived)?;

@@ -6,7 +6,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 use meridian_engine::{Account, Book as _, Decision, Serial, Slot, Unreadable, posting_digest};
 use meridian_model::*;
 use meridian_store::Book;
-use meridian_time::Timestamp;
+use meridian_time::{Span, Timestamp};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
