@@ -212,7 +212,9 @@ impl Model {
         let postings = (0..).zip(&self.accounts).flat_map(|(slot, (_, postings))| {
             postings.iter().map(move |(&at, &change)| posting_digest(slot, at, change))
         });
-        let decisions = self.decisions.values().map(|it| it.pack(&mut Vec::new()).digest());
+        let decisions = self.decisions.iter().map(|(at, it)| {
+            it.pack(&mut Vec::new()).filed_above(at.timestamp - Span::NANOSECOND).digest()
+        });
         postings.chain(decisions).fold(0, u64::wrapping_add)
     }
 
