@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use futures_util::FutureExt;
 use meridian_api::pb;
 use meridian_cluster::{Change, Error, Role, Vote};
-use meridian_engine::{Input, Memory, WRITE_OFF, Word};
+use meridian_engine::{Input, OperatorCommand, SavedTimeTrust, WRITE_OFF};
 use meridian_model::NodeId;
 use meridian_store::sickness::{Sickness, sicken};
 use meridian_timekeeper::generation;
@@ -27,7 +27,7 @@ const RULING_POLL: Duration = Duration::from_millis(20);
 
 impl Admin {
     fn check_has_the_newest_file(&self) -> Result<(), Status> {
-        if let Some(epoch) = self.0.transport.editions.lacking() {
+        if let Some(epoch) = self.0.transport.file_versions.lacking() {
             return Err(Status::permission_denied(format!(
                 "a peer has epoch {epoch} of the cluster file, which may name a better copy; \
                  give this node that file first"
@@ -103,7 +103,7 @@ impl pb::admin_server::Admin for Admin {
                  `mark-machine` in the data folder, restart this node and try again",
             ));
         }
-        if lost.is_empty() && self.0.mark.standing().is_restored {
+        if lost.is_empty() && self.0.mark.rollback_evidence().is_restored {
             return Err(Status::permission_denied(
                 "its machine was restored from a snapshot, so its disk is an old one; bring back \
                  the missing nodes or write them off",
@@ -113,15 +113,15 @@ impl pb::admin_server::Admin for Admin {
         let (id, mut undecided, mut released) = (rand::random(), Vec::new(), Vec::new());
         let survey = self.0.survey().await;
         let tell_clock = |mark_id| {
-            let is_doubted = survey.memory() == Some(Memory::Doubted);
-            if lost.is_empty() && is_doubted && self.0.mark.standing().may_be_rewound {
+            let is_doubted = survey.memory() == Some(SavedTimeTrust::Doubted);
+            if lost.is_empty() && is_doubted && self.0.mark.rollback_evidence().may_be_rewound {
                 tracing::warn!(
                     "the clock is not released: the time masters have heard from a later state of this disk, or do not answer"
                 );
             } else if !lost.is_empty() || is_doubted {
                 tracing::warn!(write_off = ?lost, "the operator's word goes to the clock");
                 for lane in 0..self.0.lanes.count() {
-                    self.0.lanes.tell(lane, Input::ClockWord { mark_id, lost: lost.clone() });
+                    self.0.lanes.tell(lane, Input::ClockCommand { mark_id, lost: lost.clone() });
                 }
             }
         };
@@ -131,8 +131,10 @@ impl pb::admin_server::Admin for Admin {
         for group in survey.groups().map(|it| it.group) {
             if let Some(view) = views.remove(&group) {
                 tracing::warn!(group, write_off = ?lost, "the operator asks to release a waiting replica");
-                let word = Word { id, view, lost: lost.clone(), epoch };
-                self.0.lanes.tell(self.0.lanes.of_group(group), Input::Word { group, word });
+                let command = OperatorCommand { id, view, lost: lost.clone(), epoch };
+                self.0
+                    .lanes
+                    .tell(self.0.lanes.of_group(group), Input::OperatorCommand { group, command });
                 undecided.push(group);
             }
         }
@@ -145,14 +147,14 @@ impl pb::admin_server::Admin for Admin {
             }
             tokio::time::sleep(RULING_POLL).await;
             for replica in self.0.survey().await.groups() {
-                if let Some(ruling) = replica.ruling.filter(|it| it.word == id)
+                if let Some(ruling) = replica.ruling.filter(|it| it.command == id)
                     && let Ok(at) = undecided.binary_search(&replica.group)
                 {
                     released.extend(Some(undecided.remove(at)).filter(|_| ruling.has_acted));
                 }
             }
         }
-        // A replica's view shows as well as the mark's id that the word is not late.
+        // A replica's view shows as well as the mark's id that the command is not late.
         if mark_id == 0 && !released.is_empty() {
             tell_clock(survey.mark_id());
         }

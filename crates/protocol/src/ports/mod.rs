@@ -6,13 +6,13 @@
 //! 3. Answer every [`Effect::Fetch`], with a failure if need be.
 //! 4. Call `Engine::read_in_bulk` between turns, as time allows.
 //! 5. Stop the process when a write fails. Frames, by contrast, may be lost, delayed or repeated.
-//! 6. Pass on each new [`Standing`] with `Engine::stand`.
+//! 6. Pass on each new [`RollbackEvidence`] with `Engine::set_rollback_evidence`.
 
 mod digest;
 mod disk;
 mod incarnations;
+mod nonces;
 mod status;
-mod tokens;
 
 use std::sync::Arc;
 
@@ -24,8 +24,8 @@ use meridian_time::{ClockRefusal, Interval, Monotonic, Run, Span, Timestamp};
 pub use digest::{hash_words, posting_digest};
 pub use disk::*;
 pub use incarnations::*;
+pub use nonces::*;
 pub use status::*;
-pub use tokens::*;
 
 /// Chosen by the driver to match a reply with its request. Each request gets exactly one reply.
 pub type Ticket = u64;
@@ -49,7 +49,7 @@ pub struct Reading {
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
 )]
-pub struct Proof {
+pub struct ProvedPast {
     pub time: Timestamp,
     pub counter: Monotonic,
     /// The last [mark](Config::mark_id) under which the clock had joined or was released, or 0. While that lasts, the disk is no old one.
@@ -60,7 +60,7 @@ pub struct Proof {
     pub whole_at: Timestamp,
 }
 
-impl Proof {
+impl ProvedPast {
     /// The higher of the two times, with the mark of `newer`.
     #[inline]
     pub fn followed_by(self, newer: Self) -> Self {
@@ -107,8 +107,8 @@ pub struct Config {
 
 /// Whether a node's saved proof is known to be the last that it saved. The worst of its lanes counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub enum Memory {
-    /// By its mark, or by an operator's word.
+pub enum SavedTimeTrust {
+    /// By its mark, or by an operator's command.
     Sound,
     /// The disk may be an old one, but every node of its cluster file has since told it their proof.
     Refreshed,
@@ -129,18 +129,18 @@ pub struct CaughtUp {
 
 /// What shows that a node's disk or its cluster file is an old one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Standing {
+pub struct RollbackEvidence {
     /// Of the cluster file, as far as its masters have heard. None until enough have answered.
     pub newest_epoch: Option<u32>,
-    /// Its masters have heard of a later [`Proof::whole_at`] than the disk has, or are yet to say.
+    /// Its masters have heard of a later [`ProvedPast::whole_at`] than the disk has, or are yet to say.
     pub may_be_rewound: bool,
     /// Its host has reported a restore, and its replicas have not all caught up since.
     pub is_restored: bool,
 }
 
-impl Standing {
-    /// Why an operator's word that the disk is good is not taken, if it is not.
-    pub fn bars_release(self) -> Option<&'static str> {
+impl RollbackEvidence {
+    /// Why an operator's statement that the disk is good is not taken, if it is not.
+    pub fn reason_to_refuse_release(self) -> Option<&'static str> {
         if self.is_restored {
             Some("not released: its machine was restored, and its replicas have yet to catch up")
         } else if self.may_be_rewound {
@@ -203,12 +203,12 @@ impl Default for RequestTime {
     }
 }
 
-/// An operator's word to one replica of a group that has no leader. It may be late or repeated.
+/// An operator's command to one replica of a group that has no leader. It may be late or repeated.
 #[derive(Clone, Debug)]
-pub struct Word {
+pub struct OperatorCommand {
     /// Chosen by the driver, to match the ruling with.
     pub id: u64,
-    /// The [`GroupStatus::view`] that the operator had read when the word was true.
+    /// The [`GroupStatus::view`] that the operator had read when the command was issued.
     pub view: u64,
     /// A *write-off*: these nodes have no copy, or have no process.
     /// Commits that only they held are given up. With none it is a
@@ -246,17 +246,17 @@ pub enum Input<B> {
     /// For a while the lane hands over the groups that it leads, and takes no more.
     UnknownToPeer,
     /// The replica's [`GroupStatus::ruling`] says what came of it.
-    Word {
+    OperatorCommand {
         group: GroupId,
-        word: Word,
+        command: OperatorCommand,
     },
-    /// An operator's [`Word`] to the node's clock, for each lane. It holds only under the mark that the operator had read.
-    /// A release is not for a node of which any lane is [blank](Memory::Blank), and is ignored while the [standing bars it](Standing::bars_release).
-    ClockWord {
+    /// An operator's [`OperatorCommand`] to the node's clock, for each lane. It holds only under the mark that the operator had read.
+    /// A release is not for a node of which any lane is [blank](SavedTimeTrust::Blank), and is ignored while the [evidence of a rollback forbids it](RollbackEvidence::reason_to_refuse_release).
+    ClockCommand {
         mark_id: u32,
         lost: Vec<NodeId>,
     },
-    /// The operator's word that a replica may take transfers again after a [`Breach`].
+    /// The operator's command to let a replica take transfers again after a [`Breach`].
     Resume {
         group: GroupId,
     },
@@ -276,9 +276,9 @@ pub enum Effect {
         direct: bool,
     },
     Persist(LogBatch),
-    /// To be given to `Engine::recall_tokens` at the next start, unless the machine
+    /// To be given to `Engine::restore_nonces` at the next start, unless the machine
     /// reboots. It replaces the last for that peer, and must be kept before any later frame leaves.
-    Keep(KeptTokens),
+    Keep(KeptNonces),
     /// A peer has proved that this machine was put back to a snapshot. No lane may put out anything more: the node
     /// must record that on its disk, and start again.
     Forked,
@@ -340,7 +340,7 @@ pub enum Safeguard {
     Backers,
     /// Without it two write-offs that skip from the same term often land near each other.
     FarSkips,
-    /// Without it nobody looks at the tokens in frames.
+    /// Without it nobody looks at the nonces in frames.
     Tokens,
     /// Without it entries are compared by their terms and indexes alone.
     Chain,

@@ -94,10 +94,11 @@ impl fmt::Display for Reconciling {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-pub struct Ruling {
-    /// The [`Word::id`](crate::ports::Word::id).
-    pub word: u64,
-    /// Whether the replica has stopped waiting, or has taken over. If not, it never will by this word.
+pub struct CommandResult {
+    /// The [`OperatorCommand::id`](crate::ports::OperatorCommand::id).
+    #[serde(rename = "word")]
+    pub command: u64,
+    /// Whether the replica has stopped waiting, or has taken over. If not, it never will by this command.
     pub has_acted: bool,
 }
 
@@ -164,17 +165,17 @@ pub struct GroupStatus {
     /// seconds with no leader, also every other node that a write-off would have to name.
     /// Its own node, if its masters know of a newer cluster file or are yet to say.
     pub waiting_for: Vec<NodeId>,
-    /// For an operator's [`Word`](crate::ports::Word) to name. A leader takes none.
+    /// For an operator's [`OperatorCommand`](crate::ports::OperatorCommand) to name. A leader takes none.
     pub view: Option<u64>,
-    /// On the last word that it has decided.
-    pub ruling: Option<Ruling>,
+    /// On the last command that it has decided.
+    pub ruling: Option<CommandResult>,
     pub wallets: u32,
     /// What its book takes on disk.
     pub saved_bytes: u64,
     pub open_prepares: usize,
     /// Records applied since this process started: a measure of the group's load.
     pub records: u64,
-    /// It leads only because the node that is first in line, though up, is sick.
+    /// It leads only because the preferred leader, though up, is sick.
     pub on_loan: bool,
     /// It serves nothing, because its digest differs from a voter's and no majority has decided it.
     pub is_disputed: bool,
@@ -216,10 +217,10 @@ pub struct Status {
     /// If its clock has yet to be borne out: the nodes that have not lately agreed with it.
     pub clock_waits_for: Option<Vec<NodeId>>,
     #[serde(skip)]
-    pub memory: super::Memory,
+    pub memory: super::SavedTimeTrust,
     #[serde(skip)]
-    pub standing: super::Standing,
-    /// For [`Input::ClockWord`](super::Input::ClockWord).
+    pub rollback_evidence: super::RollbackEvidence,
+    /// For [`Input::ClockCommand`](super::Input::ClockCommand).
     pub mark_id: u32,
     /// By group: the last leader that announced itself, and its term.
     pub leaders: Vec<Option<(NodeId, u64)>>,

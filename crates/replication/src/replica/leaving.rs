@@ -21,7 +21,7 @@ impl Replica {
 
     /// Whether the reporter has removed us, and has all that we know to be committed. It has not if
     /// we were written off while we held more than the survivors, and then our files stay for good.
-    fn is_outlived_by(&self, report: &Report) -> bool {
+    fn is_made_redundant_by(&self, report: &Report) -> bool {
         report.members.has_removed(self.id)
             && report.log.index >= self.raft.raft.raft_log.committed
             && !self.is_given_up_by(&report.members)
@@ -29,10 +29,10 @@ impl Replica {
 
     /// Whether a full set of voters have each said that they are well, and have outlived us.
     pub fn may_be_erased(&self, lane: View) -> bool {
-        let (members, wanted) = (self.newest_members(lane), self.line(lane));
+        let (members, wanted) = (self.newest_members(lane), self.wanted_nodes(lane));
         let is_well = |&voter: &ReplicaId| {
             let report = self.answers.report_of(voter, lane.turn.now);
-            report.is_some_and(|report| report.has_rejoined && self.is_outlived_by(report))
+            report.is_some_and(|report| report.has_rejoined && self.is_made_redundant_by(report))
         };
         let is_whole =
             || members.voters.len() >= wanted.len() && members.voters.iter().all(is_well);
@@ -51,11 +51,10 @@ impl Replica {
 
     /// Whether we hold what a write-off gave up. We can neither go on as a learner nor be erased, so our
     /// files must move aside.
-    pub fn is_in_the_way(&self, lane: View) -> bool {
-        self.answers
-            .reports(lane.turn.now)
-            .any(|report| report.members.has_written_off(self.id) && !self.is_outlived_by(report))
-            || self.is_given_up_by(self.newest_members(lane))
+    pub fn holds_discarded_entries(&self, lane: View) -> bool {
+        self.answers.reports(lane.turn.now).any(|report| {
+            report.members.has_written_off(self.id) && !self.is_made_redundant_by(report)
+        }) || self.is_given_up_by(self.newest_members(lane))
     }
 
     /// Another replica that our node has after a write-off, while all our log is from before it.
@@ -68,7 +67,7 @@ impl Replica {
         let members = reported.reduce(Members::or_newer)?;
         let new = members.all().find(|it| it.node() == self.id.node() && *it != self.id)?;
         let is_since = members.written_off.iter().any(|it| self.log_end().term < it.1.term);
-        (is_since && self.is_orphaned(lane)).then_some(new)
+        (is_since && self.has_long_lacked_leader(lane)).then_some(new)
     }
 
     /// If our node has been added again, we go on as that learner. What we hold is a part of the
@@ -76,7 +75,8 @@ impl Replica {
     pub(super) fn take_new_id(&mut self, lane: &mut Context) {
         let is_ours = |it: &ReplicaId| it.node() == self.id.node() && *it > self.id;
         // One from an earlier term may know of a higher id that a write-off has given up.
-        let is_later = |it: &&Report| it.log.term >= self.log_end().term && self.is_outlived_by(it);
+        let is_later =
+            |it: &&Report| it.log.term >= self.log_end().term && self.is_made_redundant_by(it);
         let reports = self.answers.reports(lane.turn.now).filter(is_later);
         let new = reports.filter_map(|report| report.members.all().find(is_ours)).max();
         let lower = self.successor_since_write_off(lane.view()).filter(|&it| it < self.id);
@@ -93,7 +93,7 @@ impl Replica {
                 "going on as a new learner, with the same files",
             );
             (self.id, self.raft.raft.id) = (new, new.0);
-            self.start_anew(lane, Incarnation::default());
+            self.start_new_incarnation(lane, Incarnation::default());
         }
     }
 
@@ -113,7 +113,7 @@ impl Replica {
             "going back to its id as a voter: repeat the write-off",
         );
         (self.id, self.raft.raft.id) = (former, former.0);
-        self.start_anew(lane, Incarnation { count: STARTS_SKIPPED, salt: 0 });
+        self.start_new_incarnation(lane, Incarnation { count: STARTS_SKIPPED, salt: 0 });
         true
     }
 
@@ -123,6 +123,6 @@ impl Replica {
         lane.turn.note(self.group, self.term(), "once written off itself: repeat the write-off");
         let new = ReplicaId::new(self.log_end().index + 1, self.id.node());
         (self.id, self.raft.raft.id) = (new, new.0);
-        self.start_anew(lane, Incarnation::default());
+        self.start_new_incarnation(lane, Incarnation::default());
     }
 }

@@ -109,7 +109,7 @@ impl Replica {
         if self.needs_census(lane.view()) {
             lane.replication.take_census(lane.turn, lane.peers, self.group);
             nodes.extend(lane.replication.strays(lane.turn, self.group));
-        } else if lane.turn.is_retired(self.id.node()) && self.is_orphaned(lane.view()) {
+        } else if lane.turn.is_retired(self.id.node()) && self.has_long_lacked_leader(lane.view()) {
             // For `will_be_asked`.
             lane.replication.take_census(lane.turn, lane.peers, self.group);
         }
@@ -119,17 +119,17 @@ impl Replica {
         let has_waited = || lane.turn.now - self.started_at > timing::LEADERLESS;
         let is_recovering =
             self.is_recovering() && (self.may_vouch_for(lane.view(), self.id) || has_waited());
-        let claim = self.words.pending.is_some().then(|| self.log_end());
+        let claim = self.commands.pending.is_some().then(|| self.log_end());
         let poll = Poll { from: self.id, is_recovering, round: self.round, claim };
         // Only a search and a write-off need the spares, so an ordinary start does not ask them.
-        let asks_spares =
-            self.is_orphaned(lane.view()) && !self.leads() || self.is_searching(lane.view());
+        let asks_spares = self.has_long_lacked_leader(lane.view()) && !self.leads()
+            || self.is_searching(lane.view());
         let spares = lane.turn.possible_replicas(self.group, asks_spares);
         for to in
             spares.into_iter().filter(|it| !nodes.contains(&it.node) && it.node != self.id.node())
         {
             let (message, incarnations) =
-                (ReplicaMessage::Poll(poll), self.fence.incarnations.clone());
+                (ReplicaMessage::Poll(poll), self.crash_vector.incarnations.clone());
             let (group, checksum) = (self.group, self.checksum_for(&message));
             lane.peers.tell_spare(
                 lane.turn,
@@ -140,12 +140,12 @@ impl Replica {
         for node in nodes {
             self.tell(lane, node, ReplicaMessage::Poll(poll));
         }
-        self.weigh_answers(lane);
+        self.act_on_poll_answers(lane);
     }
 
     /// A blank replica may have heard of no voter, so the nodes that its file wants are asked too.
     pub fn seek_copy(&self, lane: &mut Context, leader: NodeId) {
-        let mut nodes = self.line(lane.view()).to_vec();
+        let mut nodes = self.wanted_nodes(lane.view()).to_vec();
         nodes.extend(self.known_members().voters.iter().map(|it| it.node()));
         nodes.sort_unstable();
         nodes.dedup();
@@ -159,7 +159,7 @@ impl Replica {
         // An answer could let it rejoin beside us. Once the log has removed the lost, our report says so.
         // We may have missed whole moves, and then the lost include replicas that we have never heard of.
         let is_stranger = claim.is_none() && self.members.all().all(|it| it != from);
-        if self.salvage.written_off.iter().any(|&it| it == from || is_stranger) {
+        if self.forced_recovery.written_off.iter().any(|&it| it == from || is_stranger) {
             return;
         }
         if is_recovering {
@@ -180,7 +180,7 @@ impl Replica {
         if self.pollers.is_empty() {
             return;
         }
-        let can_report = self.fence.is_saved() && self.knows_its_members();
+        let can_report = self.crash_vector.is_saved() && self.knows_its_members();
         let is_unreadable = self.log().is_damaged.get();
         // Its life ends when it withdraws, and until then it must not say that it has no copy.
         let can_answer = if is_unreadable { self.has_withdrawn } else { can_report };
@@ -207,7 +207,7 @@ impl Replica {
             has_rejoined: self.has_rejoined(),
             backing: self.backing(),
             is_damaged: self.has_withdrawn,
-            wanted: self.line(lane).to_vec(),
+            wanted: self.wanted_nodes(lane).to_vec(),
             spares: self.spares(lane).to_vec(),
             epoch: self.placement(lane).epoch,
             round,
@@ -219,7 +219,7 @@ impl Replica {
         let NoCopy { round, life, wanted, epoch } = answer;
         self.count_answer(lane.view(), (node, life), round, (epoch, &wanted));
         self.hear(Answer { node, report: None, wanted, round, life, heard_at: lane.turn.now });
-        self.weigh_answers(lane);
+        self.act_on_poll_answers(lane);
     }
 
     fn hear(&mut self, answer: Answer) {
@@ -228,16 +228,16 @@ impl Replica {
                 == (answer.node, answer.life, answer.report.is_some())
         };
         if !self.answers.0.iter().any(is_alike) {
-            self.words.end_view();
+            self.commands.end_view();
         }
         self.answers.0.retain(|earlier| earlier.node != answer.node);
         self.answers.0.push(answer);
     }
 
-    fn weigh_answers(&mut self, lane: &mut Context) {
-        self.weigh_proof(lane);
-        self.weigh_reports(lane);
-        self.weigh_write_off(lane);
+    fn act_on_poll_answers(&mut self, lane: &mut Context) {
+        self.rejoin_if_backed(lane);
+        self.rejoin_if_reports_suffice(lane);
+        self.decide_write_off(lane);
     }
 
     pub fn reported(&mut self, lane: &mut Context, report: Report, theirs: &Incarnations) {
@@ -245,7 +245,7 @@ impl Replica {
         if !self.is_known_to(lane.view(), theirs) && !report.members.has_removed(self.id) {
             return;
         }
-        if self.has_parted_from(&report) {
+        if self.has_diverged_from(&report) {
             return;
         }
         // Its log and its members are of a history that the group has given up.
@@ -271,7 +271,7 @@ impl Replica {
             heard_at: lane.turn.now,
         });
         self.count_report(lane, report);
-        self.weigh_answers(lane);
+        self.act_on_poll_answers(lane);
         self.take_new_id(lane);
     }
 }

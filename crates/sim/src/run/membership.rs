@@ -6,7 +6,7 @@ use meridian_model::{GroupId, NodeId};
 use meridian_time::{Span, Timestamp};
 
 use super::nemesis::{Later, NODES_MAX, Nemesis, Plan, sever};
-use super::operator::{Patience, words_for};
+use super::operator::{Patience, commands_for};
 use crate::dice::{millis, secs};
 use crate::{Cut, Fault, Loss, Weather, World};
 
@@ -325,13 +325,14 @@ impl Nemesis {
         self.operate(world)
     }
 
-    /// A word may be held up or repeated, and its recipient may stop or go deaf in the middle of its round.
+    /// A command may be held up or repeated, and its recipient may stop or go deaf in the middle of its round.
     pub(super) fn operate(&mut self, world: &World) -> Vec<Fault> {
         let is_damaged = |node, group| self.damaged.contains(node, group);
         let leaderless = (0..world.shape.groups).filter(|&it| world.leader_of(it).is_none());
-        let words = leaderless.flat_map(|it| words_for(world, &is_damaged, it, Patience::None));
-        let mut faults: Vec<_> = words.collect();
-        let recipients = faults.iter().filter_map(|word| match *word {
+        let commands =
+            leaderless.flat_map(|it| commands_for(world, &is_damaged, it, Patience::None));
+        let mut faults: Vec<_> = commands.collect();
+        let recipients = faults.iter().filter_map(|command| match *command {
             Fault::Release { node, .. } | Fault::WriteOff { node, .. } => Some(node),
             _ => None,
         });
@@ -341,8 +342,10 @@ impl Nemesis {
         let (length, after) = (self.outage_length(), self.dice.up_to(world.shape.lan_delay * 4));
         let soon = |fault| Fault::Later { after, fault: Box::new(fault) };
         match self.dice.below(6) {
-            0 | 1 => faults
-                .insert(0, Fault::LateWords { node, length, is_repeated: self.dice.percent(50) }),
+            0 | 1 => faults.insert(
+                0,
+                Fault::LateCommands { node, length, is_repeated: self.dice.percent(50) },
+            ),
             2 if world.other_clocks_are_right(node) => {
                 faults.push(soon(Fault::Freeze { node, length }))
             }

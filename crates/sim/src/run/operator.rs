@@ -2,9 +2,9 @@
 //!
 //! The operator sees what `meridian status --groups` shows, and knows which nodes are gone for good,
 //! which have an empty disk, and which were restored from a backup. Who holds which commit is not
-//! known, so it is for the engine to refuse a word that would lose one.
+//! known, so it is for the engine to refuse a command that would lose one.
 
-use meridian_engine::{GroupStatus, Memory, Role};
+use meridian_engine::{GroupStatus, Role, SavedTimeTrust};
 use meridian_model::{GroupId, NodeId};
 
 use crate::{Fault, Loss, World};
@@ -19,30 +19,31 @@ pub fn play_the_operator(world: &mut World, is_damaged: IsDamaged) {
             for node in to_start_empty(world, group) {
                 world.inject(Fault::Start { node, loss: Loss::Everything });
             }
-            let words = words_for(world, is_damaged, group, Patience::UntilOnlyTheLostAreAwaited);
-            words.into_iter().for_each(|word| world.inject(word));
+            let commands =
+                commands_for(world, is_damaged, group, Patience::UntilOnlyTheLostAreAwaited);
+            commands.into_iter().for_each(|command| world.inject(command));
         }
     }
-    let words = world.node_ids().filter_map(|node| word_for_clock(world, is_damaged, node));
-    Vec::from_iter(words).into_iter().for_each(|word| world.inject(word));
+    let commands = world.node_ids().filter_map(|node| command_for_clock(world, is_damaged, node));
+    Vec::from_iter(commands).into_iter().for_each(|command| world.inject(command));
 }
 
 /// If it waits only for nodes that are gone: `release` where that is true and may help, or else a write-off.
-fn word_for_clock(world: &World, is_damaged: IsDamaged, node: NodeId) -> Option<Fault> {
+fn command_for_clock(world: &World, is_damaged: IsDamaged, node: NodeId) -> Option<Fault> {
     let lost = world.lanes_of(node).find_map(|it| it.clock_waits_for);
     let lost = lost.filter(|all| all.iter().all(|&it| world.is_gone(it)))?;
     // A node without replicas may have an old disk too, and its log then says that the release was refused.
     let is_good = (0..world.shape.groups).all(|group| !is_damaged(node, group))
-        && world.lanes_of(node).all(|it| it.standing.bars_release().is_none());
+        && world.lanes_of(node).all(|it| it.rollback_evidence.reason_to_refuse_release().is_none());
     // A good disk has no reason to wait for a node that was retired before it last joined.
     let retired_in = |&it: &NodeId| world.topology().nodes[usize::from(it)].retired_in;
     let is_any_drained =
         lost.iter().filter_map(retired_in).any(|it| it > world.epoch_saved_by(node));
     match world.lanes_of(node).map(|it| it.memory).max()? {
         _ if lost.is_empty() => None,
-        Memory::Doubted if is_good => Some(Fault::ClockWord { node, lost: vec![] }),
-        Memory::Sound | Memory::Refreshed if !is_any_drained => None,
-        _ => Some(Fault::ClockWord { node, lost }),
+        SavedTimeTrust::Doubted if is_good => Some(Fault::ClockCommand { node, lost: vec![] }),
+        SavedTimeTrust::Sound | SavedTimeTrust::Refreshed if !is_any_drained => None,
+        _ => Some(Fault::ClockCommand { node, lost }),
     }
 }
 
@@ -68,7 +69,7 @@ pub enum Patience {
 }
 
 /// `release` for the replicas on good disks, and then `release --write-off` of the lost.
-pub fn words_for(
+pub fn commands_for(
     world: &World,
     is_damaged: IsDamaged,
     group: GroupId,
@@ -94,14 +95,14 @@ pub fn words_for(
     });
     let is_recovering = |it: &GroupStatus| matches!(it.role, Role::Recovering | Role::CatchingUp);
     let sound = waiting.iter().filter(|(node, it)| is_recovering(it) && !is_damaged(*node, group));
-    let mut words: Vec<_> = sound.map(|&(node, _)| Fault::Release { node, group }).collect();
+    let mut commands: Vec<_> = sound.map(|&(node, _)| Fault::Release { node, group }).collect();
     let awaited = |node: &NodeId| waiting.iter().any(|it| it.1.waiting_for.contains(node));
     let lost: Vec<_> = world.node_ids().filter(is_lost).filter(awaited).collect();
     if !lost.is_empty() {
         let write_off = |&(node, _): &_| Fault::WriteOff { node, group, lost: lost.clone() };
-        words.extend(waiting.iter().map(write_off));
+        commands.extend(waiting.iter().map(write_off));
     }
-    words
+    commands
 }
 
 fn replicas(world: &World, group: GroupId) -> Vec<(NodeId, GroupStatus)> {

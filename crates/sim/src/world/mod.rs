@@ -4,6 +4,7 @@
 
 mod calls;
 mod clocks;
+mod commands;
 mod copies;
 mod cpu;
 mod daemon;
@@ -19,7 +20,6 @@ mod sickness;
 mod store;
 mod twin;
 mod watch;
-mod words;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::hash::Hasher;

@@ -73,23 +73,23 @@ fn a_removed_replica_goes_on_as_its_successor_unless_it_holds_what_was_written_o
 /// The group may have moved to node 3, and made commits there, while we were away.
 #[test]
 fn a_write_off_waits_for_every_node_that_may_hold_a_better_copy() {
-    let bereft = || {
+    let peers_missing_frames = || {
         let mut scene = Scene::wanted_on(&[0, 2, 3], &[ME, B, C], &[]);
         scene.rejoin();
         scene.wait(timing::LEADERLESS);
         scene
     };
-    let mut scene = bereft();
+    let mut scene = peers_missing_frames();
     assert!(!scene.write_off(&[1, 2]), "node 3 is down, and was not called lost");
     assert_eq!(scene.replica.waiting_for(scene.lane.view()), [1, 2, 3]);
     scene.hear(scene.report(LEARNER, BASE.term, after_base(9)));
     assert!(!scene.write_off(&[1, 2]), "node 3 has the better log");
 
-    let mut scene = bereft();
+    let mut scene = peers_missing_frames();
     scene.has_no_copy(3);
     assert!(!scene.write_off(&[1]), "a silent voter was not named");
     assert!(scene.write_off(&[1, 2]));
-    assert!(bereft().write_off(&[1, 2, 3]));
+    assert!(peers_missing_frames().write_off(&[1, 2, 3]));
 }
 
 #[test]

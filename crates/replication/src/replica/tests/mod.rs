@@ -3,15 +3,15 @@
 
 mod chain;
 mod changes;
+mod commands;
 mod lane;
 mod starts;
-mod vetting;
-mod words;
+mod validation;
 
 use std::sync::Arc;
 
 use meridian_model::{CommitWait, Endpoint, GroupPlacement, NodeInfo, Sharding, Topology};
-use meridian_protocol::ports::{Config, Effect, Incarnation, Limits, Word};
+use meridian_protocol::ports::{Config, Effect, Incarnation, Limits, OperatorCommand};
 use meridian_protocol::timing;
 use meridian_protocol::wire::{self, Header, NoCopy, Poll, Report};
 use meridian_time::Span;
@@ -70,7 +70,7 @@ impl Scene {
             has_forked: false,
         });
         let zero = meridian_time::Timestamp::ZERO;
-        lane.turn.standing.newest_epoch = Some(1);
+        lane.turn.rollback_evidence.newest_epoch = Some(1);
         lane.begin_turn(meridian_protocol::ports::Reading {
             counter: lane.turn.now,
             interval: Ok(meridian_time::Interval { earliest: zero, latest: zero }),
@@ -103,14 +103,14 @@ impl Scene {
             panic!("no greeting")
         };
         let header = Header {
-            vitals: Default::default(),
+            health_report: Default::default(),
             echo: Default::default(),
             backlog_ms: 0,
-            has_sequel: false,
+            promises_next_frame: false,
             count: 0,
             gaps: 0,
-            token: Default::default(),
-            echoed_token: Default::default(),
+            nonce: Default::default(),
+            echoed_nonce: Default::default(),
             from_boot: 1,
             knows_boot: false,
             sequence: 0,
@@ -146,7 +146,7 @@ impl Scene {
 
     fn report(&self, from: ReplicaId, term: u64, log: LogEnd) -> Report {
         let (members, wanted) =
-            (self.replica.members.clone(), self.replica.line(self.lane.view()).into());
+            (self.replica.members.clone(), self.replica.wanted_nodes(self.lane.view()).into());
         Report {
             from,
             term,
@@ -165,13 +165,13 @@ impl Scene {
 
     /// The reporter knows of every start that we do.
     fn hear(&mut self, report: Report) {
-        let theirs = self.replica.fence.incarnations.clone();
+        let theirs = self.replica.crash_vector.incarnations.clone();
         self.replica.reported(&mut self.lane.for_replica(), report, &theirs);
     }
 
     /// A message from `peer` says that `started` is in its `count`th incarnation.
     fn accepts(&mut self, peer: ReplicaId, started: ReplicaId, count: u64) -> bool {
-        let mut theirs = self.replica.fence.incarnations.clone();
+        let mut theirs = self.replica.crash_vector.incarnations.clone();
         theirs.set(started.0, Incarnation { count, salt: 0 });
         self.replica.accepts(&mut self.lane.for_replica(), peer.node(), &theirs)
     }
@@ -198,7 +198,7 @@ impl Scene {
             if self.replica.has_rejoined() {
                 break;
             }
-            let wanted = self.replica.line(self.lane.view());
+            let wanted = self.replica.wanted_nodes(self.lane.view());
             let is_moving = voters.iter().any(|it| !wanted.contains(&it.node()));
             assert!(is_moving, "one round is enough where the file wants every voter");
         }
@@ -270,8 +270,13 @@ impl Scene {
     }
 
     fn say(&mut self, lost: &[NodeId]) {
-        let word = Word { id: 0, view: self.replica.view().unwrap(), lost: lost.into(), epoch: 1 };
-        self.replica.take_word(&mut self.lane.for_replica(), word);
+        let command = OperatorCommand {
+            id: 0,
+            view: self.replica.view().unwrap(),
+            lost: lost.into(),
+            epoch: 1,
+        };
+        self.replica.handle_command(&mut self.lane.for_replica(), command);
     }
 
     /// The nodes that have been answering say the same in its round. Returns whether we take over.

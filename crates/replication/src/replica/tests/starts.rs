@@ -31,7 +31,7 @@ fn a_twin_is_ignored_by_its_peers_and_recovers_when_it_hears_of_the_other() {
     scene.lead();
     scene.accepts(B, ME, 9);
     assert!(scene.replica.is_recovering() && !scene.replica.leads());
-    assert_eq!(scene.replica.fence.incarnations.of(ME.0).count, 10);
+    assert_eq!(scene.replica.crash_vector.incarnations.of(ME.0).count, 10);
 }
 
 #[test]
@@ -221,8 +221,8 @@ fn one_snapshot_that_is_restored_twice_takes_two_incarnations() {
             run: Default::default(),
             load: Default::default(),
         });
-        replica.start_anew(&mut lane.for_replica(), Incarnation::default());
-        replica.fence.incarnations.of(ME.0)
+        replica.start_new_incarnation(&mut lane.for_replica(), Incarnation::default());
+        replica.crash_vector.incarnations.of(ME.0)
     });
     assert_ne!(first, second);
 }
@@ -246,7 +246,7 @@ fn a_replica_goes_back_to_the_id_that_a_write_off_has_restored() {
     let mut scene = Scene::new(&[B, C], &[ME]);
     let again = ReplicaId(8 << NodeId::BITS);
     (scene.replica.id, scene.replica.raft.raft.id) = (again, again.0);
-    scene.replica.start_anew(&mut scene.lane.for_replica(), Incarnation::default());
+    scene.replica.start_new_incarnation(&mut scene.lane.for_replica(), Incarnation::default());
     scene.wait(timing::LEADERLESS);
     let end = LogEnd { term: 1 << 20, index: BASE.index + 2 };
     let written_off = vec![(C, wire::Takeover { kept: BASE, term: end.term })];
@@ -270,7 +270,7 @@ fn a_survivor_that_is_taking_over_does_not_answer_a_replica_that_it_has_never_he
     for (written_off, is_answered) in [(vec![], true), (vec![B, C], false)] {
         let mut scene = Scene::new(&[ME, B, C], &[]);
         scene.sent();
-        scene.replica.salvage.written_off = written_off;
+        scene.replica.forced_recovery.written_off = written_off;
         let poll = Poll { from: LEARNER, is_recovering: true, round: 1, claim: None };
         scene.replica.polled(&mut scene.lane.for_replica(), poll);
         assert_eq!(scene.said(|it| matches!(it, ReplicaMessage::Report(_))), is_answered);

@@ -23,7 +23,7 @@ use super::rejoin::Rejoin;
 use crate::{Context, View};
 
 #[derive(Default)]
-pub struct Proof {
+pub struct CleanRestart {
     /// This incarnation is from before the start, and the disk has all that it promised.
     pub is_held: bool,
     /// Our term when we last answered a peer that may take over.
@@ -35,7 +35,7 @@ pub struct Proof {
 impl Replica {
     pub(super) fn start_proved(&mut self, lane: &mut Context) {
         lane.turn.counters.starts_proved += 1;
-        self.proof.is_held = true;
+        self.clean_restart.is_held = true;
         self.rejoin = Some(Rejoin::default());
     }
 
@@ -52,7 +52,7 @@ impl Replica {
     }
 
     pub(super) fn backing(&self) -> Backing {
-        if self.proof.claimed_in >= Some(self.log_end().term) {
+        if self.clean_restart.claimed_in >= Some(self.log_end().term) {
             Backing::Claimed
         } else if self.has_rejoined() {
             Backing::Given
@@ -65,25 +65,26 @@ impl Replica {
     pub(super) fn hear_of_start(&mut self, lane: &mut Context, node: NodeId) {
         let Some(peer) = lane.turn.endpoint(node, self.group) else { return };
         let start = (node, lane.peers.links.boot_of(peer));
-        if !self.proof.starts.contains(&start) {
-            self.proof.starts.retain(|earlier| earlier.0 != node);
-            self.proof.starts.push(start);
+        if !self.clean_restart.starts.contains(&start) {
+            self.clean_restart.starts.retain(|earlier| earlier.0 != node);
+            self.clean_restart.starts.push(start);
             self.expect_voter(lane.view());
-            self.words.end_view();
+            self.commands.end_view();
             lane.replication.end_life_of(self.group);
         }
     }
 
-    pub(super) fn weigh_proof(&mut self, lane: &mut Context) {
-        if self.proof.is_held
+    pub(super) fn rejoin_if_backed(&mut self, lane: &mut Context) {
+        if self.clean_restart.is_held
             && !self.has_rejoined()
             && self.is_backed(lane.view())
             && !self.known_members().has_removed(self.id)
             && self.knows_its_members()
         {
             // A backer may have the first entries of a takeover, and we must not outvote those.
-            let bar = self.backers(lane.view()).map(|it| it.log).max().unwrap_or_default();
-            self.lower_bar(lane, bar);
+            let recovery_target =
+                self.backers(lane.view()).map(|it| it.log).max().unwrap_or_default();
+            self.lower_recovery_target(lane, recovery_target);
         }
     }
 }

@@ -1,6 +1,6 @@
 //! The last resort, for a group that has lost half of its voters or more for good.
 //!
-//! After a write-off (see `words`) the best log takes over, be it a voter's or not. It leaves the lost
+//! After a write-off (see `commands`) the best log takes over, be it a voter's or not. It leaves the lost
 //! voters out of its own count, is elected by the rest, and then removes the lost through the log.
 //! Commits that only they held are gone, and if they are in fact alive there may be two leaders.
 //!
@@ -37,7 +37,13 @@ fn is_a_skip(from_term: u64, to_term: u64) -> bool {
 
 /// Whether a replica that `members` went on without has been in `term` by a write-off that they know
 /// nothing of. That term may be below theirs, since the clocks that chose the two may have stepped.
-fn is_defied(members: &Members, replica: ReplicaId, its: &Members, log: LogEnd, term: u64) -> bool {
+fn has_conflicting_recovery(
+    members: &Members,
+    replica: ReplicaId,
+    its: &Members,
+    log: LogEnd,
+    term: u64,
+) -> bool {
     let is_known = |term| members.written_off.iter().any(|it| it.1.term == term);
     let ends_in = |it: Takeover| log.term.checked_sub(it.term).is_some_and(|it| it < ELECTIONS_MAX);
     members.written_off.iter().any(|&(lost, takeover)| {
@@ -62,7 +68,7 @@ fn is_defied(members: &Members, replica: ReplicaId, its: &Members, log: LogEnd, 
 
 /// None of this is saved, and all of it ends when another leads: the operator can say it again.
 #[derive(Default)]
-pub struct Salvage {
+pub struct ForcedRecovery {
     /// The members that we have left out, and are yet to remove.
     pub written_off: Vec<ReplicaId>,
     pub takeover: Takeover,
@@ -70,7 +76,7 @@ pub struct Salvage {
     pub promotes_itself: bool,
 }
 
-impl Salvage {
+impl ForcedRecovery {
     pub fn is_under_way(&self) -> bool {
         self.promotes_itself || !self.written_off.is_empty()
     }
@@ -79,16 +85,16 @@ impl Salvage {
 impl Replica {
     /// Those that count towards a majority.
     pub(super) fn electorate(&self) -> impl Iterator<Item = ReplicaId> {
-        let (voters, written_off) = (&self.members.voters, &self.salvage.written_off);
+        let (voters, written_off) = (&self.members.voters, &self.forced_recovery.written_off);
         let survivor =
-            (self.salvage.is_under_way() && !voters.contains(&self.id)).then_some(self.id);
+            (self.forced_recovery.is_under_way() && !voters.contains(&self.id)).then_some(self.id);
         voters.iter().copied().filter(|it| !written_off.contains(it)).chain(survivor)
     }
 
     /// Nothing is served meanwhile. After a restart only the members in our log would show the lost that we
     /// had gone on, and they may know of later ones than we began with.
     pub fn is_removing_the_lost(&self) -> bool {
-        self.salvage.is_under_way()
+        self.forced_recovery.is_under_way()
     }
 
     pub fn remove_the_lost(&mut self, lane: &mut Context) {
@@ -104,26 +110,32 @@ impl Replica {
     }
 
     pub fn has_written_off(&self, replica: ReplicaId) -> bool {
-        self.salvage.written_off.contains(&replica) || self.members.has_written_off(replica)
+        self.forced_recovery.written_off.contains(&replica) || self.members.has_written_off(replica)
     }
 
     /// Whether the reporter and we have each gone on by a write-off that the other has missed. Neither log
     /// shows which came later, so neither takes the other's word. But only the later side can have rejoined.
-    pub(super) fn has_parted_from(&self, report: &Report) -> bool {
+    pub(super) fn has_diverged_from(&self, report: &Report) -> bool {
         // One that is recovering takes on any term that it hears of.
         let reached =
             |log: LogEnd, term: u64, has_rejoined| if has_rejoined { term } else { log.term };
         let theirs = reached(report.log, report.term, report.has_rejoined);
         let ours = reached(self.log_end(), self.term(), self.has_rejoined());
-        let gives_way = report.has_rejoined && (!self.has_rejoined() || self.is_out_with(report));
-        is_defied(&self.members, report.from, &report.members, report.log, theirs)
-            || is_defied(&report.members, self.id, &self.members, self.log_end(), ours)
-                && !gives_way
+        let gives_way =
+            report.has_rejoined && (!self.has_rejoined() || self.is_removed_according_to(report));
+        has_conflicting_recovery(&self.members, report.from, &report.members, report.log, theirs)
+            || has_conflicting_recovery(
+                &report.members,
+                self.id,
+                &self.members,
+                self.log_end(),
+                ours,
+            ) && !gives_way
             || self.has_skipped_over(report.log)
     }
 
     /// Whether the reporter's history is ours and has put us out, and we have gone on by nothing that it lacks.
-    fn is_out_with(&self, report: &Report) -> bool {
+    fn is_removed_according_to(&self, report: &Report) -> bool {
         let theirs = &report.members;
         let is_shared = |(lost, ours): &(ReplicaId, Takeover)| {
             theirs.written_off.iter().any(|it| it.0 == *lost && it.1.term == ours.term)
@@ -136,7 +148,7 @@ impl Replica {
             && elections.is_some_and(|it| it < ELECTIONS_MAX)
             && self.term() <= report.term;
         (has_applied || has_followed)
-            && !self.salvage.is_under_way()
+            && !self.forced_recovery.is_under_way()
             && self.members.written_off.iter().all(is_shared)
     }
 
@@ -153,7 +165,7 @@ impl Replica {
 
     /// Whether a peer could have written the node off: we have no leader, and it shows no copy.
     pub fn may_be_lost(&self, lane: View, node: NodeId) -> bool {
-        self.is_orphaned(lane) && !self.shows_a_copy(lane, node)
+        self.has_long_lacked_leader(lane) && !self.shows_a_copy(lane, node)
     }
 
     pub(super) fn shows_a_copy(&self, lane: View, node: NodeId) -> bool {
@@ -167,7 +179,7 @@ impl Replica {
             return false;
         }
         let mut voters = self.newest_members(lane).voters.clone();
-        voters.retain(|it| !self.salvage.written_off.contains(it));
+        voters.retain(|it| !self.forced_recovery.written_off.contains(it));
         let answers = self.answers.recent(lane.turn.now);
         2 * self.silent(&voters, answers.clone()).count() >= voters.len()
             || self.is_needed_as_voter(&voters, answers)
@@ -212,7 +224,7 @@ impl Replica {
         let mut rivals = answers.filter_map(|it| it.report.as_ref());
         if has_majority && !promotes_itself
             || (&written_off, promotes_itself)
-                == (&self.salvage.written_off, self.salvage.promotes_itself)
+                == (&self.forced_recovery.written_off, self.forced_recovery.promotes_itself)
             || rivals.any(|it| self.is_outranked_by(it.from, it.log))
         {
             return false;
@@ -232,7 +244,7 @@ impl Replica {
         self.skip_lost_terms(lane);
         let takeover = Takeover { kept: self.log_end(), term: self.term() };
         self.pollers.retain(|it| written_off.iter().all(|lost| lost.node() != it.0));
-        self.salvage = Salvage { written_off, takeover, promotes_itself };
+        self.forced_recovery = ForcedRecovery { written_off, takeover, promotes_itself };
         self.tell_raft_the_members();
         true
     }
@@ -241,11 +253,11 @@ impl Replica {
     /// it answered us, by a late append from the lost, so our own takeover gives way if it is better.
     pub(super) fn admits_claim(&mut self, rival: ReplicaId, log: LogEnd) -> bool {
         if !self.leads() {
-            self.proof.claimed_in = Some(self.term());
+            self.clean_restart.claimed_in = Some(self.term());
         }
         if !self.leads() && self.is_outranked_by(rival, log) {
-            self.words.pending.iter_mut().for_each(|it| it.is_outranked = true);
-            if self.salvage.is_under_way() {
+            self.commands.pending.iter_mut().for_each(|it| it.is_outranked = true);
+            if self.forced_recovery.is_under_way() {
                 self.raft.raft.become_follower(self.term(), INVALID_ID);
                 self.undo_write_off();
             }
@@ -315,8 +327,10 @@ impl Replica {
         {
             return;
         }
-        self.words.refuse_pending();
-        if !self.salvage.written_off.is_empty() && self.applied.term < self.salvage.takeover.term {
+        self.commands.refuse_pending();
+        if !self.forced_recovery.written_off.is_empty()
+            && self.applied.term < self.forced_recovery.takeover.term
+        {
             self.raft.raft.become_follower(self.term(), INVALID_ID);
             self.undo_write_off();
         }
@@ -324,7 +338,7 @@ impl Replica {
 
     /// Another leads, so it is for that one to remove them.
     pub(super) fn undo_write_off(&mut self) {
-        if std::mem::take(&mut self.salvage).is_under_way() {
+        if std::mem::take(&mut self.forced_recovery).is_under_way() {
             self.tell_raft_the_members();
         }
     }

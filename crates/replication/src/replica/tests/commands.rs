@@ -3,7 +3,7 @@
 use super::*;
 
 /// B and C are gone, and node 3, where the group is wanted too, has said that it has no copy.
-fn bereft() -> Scene {
+fn peers_missing_frames() -> Scene {
     let mut scene = Scene::wanted_on(&[0, 2, 3], &[ME, B, C], &[]);
     scene.rejoin();
     scene.wait(timing::LEADERLESS);
@@ -21,7 +21,7 @@ fn a_write_off_goes_only_by_answers_to_its_own_round_from_a_life_that_began_befo
     for (is_late, life, ruling) in
         [(false, 0, Some(true)), (true, 0, None), (false, 1, Some(false))]
     {
-        let mut scene = bereft();
+        let mut scene = peers_missing_frames();
         let before = scene.replica.round;
         scene.say(&[1, 2]);
         assert_eq!(has_acted(&scene), None);
@@ -37,7 +37,7 @@ fn a_write_off_goes_only_by_answers_to_its_own_round_from_a_life_that_began_befo
 
 #[test]
 fn a_write_off_that_is_not_answered_in_time_is_refused_for_good() {
-    let mut scene = bereft();
+    let mut scene = peers_missing_frames();
     scene.say(&[1, 2]);
     let (wanted, round) = (vec![0, 3, 4], scene.replica.round);
     scene.replica.has_no_copy(
@@ -52,11 +52,11 @@ fn a_write_off_that_is_not_answered_in_time_is_refused_for_good() {
     assert_eq!((has_acted(&scene), scene.lane.turn.counters.write_offs), (Some(false), 0));
 }
 
-/// The learner's log has grown since it answered, and it has been given a word of its own.
+/// The learner's log has grown since it answered, and it has been given a command of its own.
 #[test]
 fn a_takeover_gives_way_to_a_better_copy_that_claims_the_group() {
     for is_pending in [true, false] {
-        let mut scene = bereft();
+        let mut scene = peers_missing_frames();
         scene.say(&[1, 2]);
         if !is_pending {
             scene.has_no_copy(3);
