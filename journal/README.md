@@ -112,6 +112,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [self-healing](self-healing.md): stand-ins for a dead node's replicas, on spares that the cluster file already names, and why healed is not whole.
 - [reviews-of-the-clock](reviews-of-the-clock.md): each round of attack on time, and a pause that shrank with the poll period.
 - [reviews-of-the-api](reviews-of-the-api.md): each round of attack on what a caller is told, and a frozen client that was refused for minutes.
+- [renames](renames.md): the usual words in place of private ones, with the old and new names of types, files and tests.
 - [load-generator](load-generator.md): a load that cannot hide a stall.
 - [checking-histories](checking-histories.md): checking every run, in memory.
 - [checks-that-could-not-fail](checks-that-could-not-fail.md): four impossible histories that passed, and a merge that checked nothing.
@@ -194,6 +195,7 @@ For the rules as they stand, see [Joining](../docs/design.md#joining).
 - [proof-heard-late](proof-heard-late.md): an old disk was trusted for a proof that it had heard too late.
 - [release-of-an-old-clock](release-of-an-old-clock.md): a release let a clock trust an old disk, although its replicas refused.
 - [drained-tellers](drained-tellers.md) †: draining two missing machines forgot a time.
+- [four-seeds](four-seeds.md): retired nodes resumed on a line that the others had left, and the simulator damaged more than it meant to.
 - [forgetful-sponsors](forgetful-sponsors.md): a sponsor that forgets lets the time go back.
 - [operator-and-the-founding-entry](operator-and-the-founding-entry.md) †: the simulated operator passed over a replica that had only the founding entry.
 - [step-in-a-quick-answer](step-in-a-quick-answer.md): a step hid in a quick answer between near regions.

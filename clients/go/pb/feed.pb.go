@@ -283,9 +283,11 @@ func (*Event_Complete_) isEvent_Kind() {}
 // An operation was confirmed or declined.
 type Event_Decided struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// With its owner set and its legs sorted by wallet.
-	Transfer      *Transfer `protobuf:"bytes,1,opt,name=transfer,proto3" json:"transfer,omitempty"`
-	Outcome       *Outcome  `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	// What it posts, with its owner set and its legs sorted by wallet.
+	Transfer *Transfer `protobuf:"bytes,1,opt,name=transfer,proto3" json:"transfer,omitempty"`
+	Outcome  *Outcome  `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	// Unless it is a plain transfer.
+	Operation     *RecordedOperation `protobuf:"bytes,3,opt,name=operation,proto3" json:"operation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -330,6 +332,13 @@ func (x *Event_Decided) GetTransfer() *Transfer {
 func (x *Event_Decided) GetOutcome() *Outcome {
 	if x != nil {
 		return x.Outcome
+	}
+	return nil
+}
+
+func (x *Event_Decided) GetOperation() *RecordedOperation {
+	if x != nil {
+		return x.Operation
 	}
 	return nil
 }
@@ -436,7 +445,7 @@ var File_meridian_v1_feed_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x16meridian/v1/feed.proto\x12\vmeridian.v1\x1a\x17meridian/v1/types.proto\"\xf5\x01\n" +
+	"\x16meridian/v1/feed.proto\x12\vmeridian.v1\x1a\x1cmeridian/v1/operations.proto\x1a\x17meridian/v1/types.proto\"\xf5\x01\n" +
 	"\vFeedRequest\x12#\n" +
 	"\fafter_cursor\x18\x01 \x01(\tH\x00R\vafterCursor\x12)\n" +
 	"\x0fafter_timestamp\x18\x02 \x01(\x10H\x00R\x0eafterTimestamp\x12\x1c\n" +
@@ -448,17 +457,18 @@ const file_meridian_v1_feed_proto_rawDesc = "" +
 	"\x06packed\x18\x06 \x01(\bR\x06packed\x12\x12\n" +
 	"\x04seen\x18\a \x01(\x10R\x04seenB\a\n" +
 	"\x05afterB\b\n" +
-	"\x06_until\"\xf9\x03\n" +
+	"\x06_until\"\xb8\x04\n" +
 	"\x05Event\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x126\n" +
 	"\adecided\x18\x03 \x01(\v2\x1a.meridian.v1.Event.DecidedH\x00R\adecided\x123\n" +
 	"\x06opened\x18\x04 \x01(\v2\x19.meridian.v1.Event.OpenedH\x00R\x06opened\x129\n" +
 	"\bcomplete\x18\x05 \x01(\v2\x1b.meridian.v1.Event.CompleteH\x00R\bcomplete\x12\x1a\n" +
-	"\bcurrency\x18\x06 \x01(\tR\bcurrency\x1al\n" +
+	"\bcurrency\x18\x06 \x01(\tR\bcurrency\x1a\xaa\x01\n" +
 	"\aDecided\x121\n" +
 	"\btransfer\x18\x01 \x01(\v2\x15.meridian.v1.TransferR\btransfer\x12.\n" +
-	"\aoutcome\x18\x02 \x01(\v2\x14.meridian.v1.OutcomeR\aoutcome\x1at\n" +
+	"\aoutcome\x18\x02 \x01(\v2\x14.meridian.v1.OutcomeR\aoutcome\x12<\n" +
+	"\toperation\x18\x03 \x01(\v2\x1e.meridian.v1.RecordedOperationR\toperation\x1at\n" +
 	"\x06Opened\x12\x18\n" +
 	"\awallets\x18\x01 \x03(\x06R\awallets\x12'\n" +
 	"\x0fopening_balance\x18\x02 \x01(\x10R\x0eopeningBalance\x12'\n" +
@@ -481,13 +491,14 @@ func file_meridian_v1_feed_proto_rawDescGZIP() []byte {
 
 var file_meridian_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_meridian_v1_feed_proto_goTypes = []any{
-	(*FeedRequest)(nil),    // 0: meridian.v1.FeedRequest
-	(*Event)(nil),          // 1: meridian.v1.Event
-	(*Event_Decided)(nil),  // 2: meridian.v1.Event.Decided
-	(*Event_Opened)(nil),   // 3: meridian.v1.Event.Opened
-	(*Event_Complete)(nil), // 4: meridian.v1.Event.Complete
-	(*Transfer)(nil),       // 5: meridian.v1.Transfer
-	(*Outcome)(nil),        // 6: meridian.v1.Outcome
+	(*FeedRequest)(nil),       // 0: meridian.v1.FeedRequest
+	(*Event)(nil),             // 1: meridian.v1.Event
+	(*Event_Decided)(nil),     // 2: meridian.v1.Event.Decided
+	(*Event_Opened)(nil),      // 3: meridian.v1.Event.Opened
+	(*Event_Complete)(nil),    // 4: meridian.v1.Event.Complete
+	(*Transfer)(nil),          // 5: meridian.v1.Transfer
+	(*Outcome)(nil),           // 6: meridian.v1.Outcome
+	(*RecordedOperation)(nil), // 7: meridian.v1.RecordedOperation
 }
 var file_meridian_v1_feed_proto_depIdxs = []int32{
 	2, // 0: meridian.v1.Event.decided:type_name -> meridian.v1.Event.Decided
@@ -495,11 +506,12 @@ var file_meridian_v1_feed_proto_depIdxs = []int32{
 	4, // 2: meridian.v1.Event.complete:type_name -> meridian.v1.Event.Complete
 	5, // 3: meridian.v1.Event.Decided.transfer:type_name -> meridian.v1.Transfer
 	6, // 4: meridian.v1.Event.Decided.outcome:type_name -> meridian.v1.Outcome
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	7, // 5: meridian.v1.Event.Decided.operation:type_name -> meridian.v1.RecordedOperation
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_feed_proto_init() }
@@ -507,6 +519,7 @@ func file_meridian_v1_feed_proto_init() {
 	if File_meridian_v1_feed_proto != nil {
 		return
 	}
+	file_meridian_v1_operations_proto_init()
 	file_meridian_v1_types_proto_init()
 	file_meridian_v1_feed_proto_msgTypes[0].OneofWrappers = []any{
 		(*FeedRequest_AfterCursor)(nil),

@@ -55,6 +55,7 @@ impl pb::FeedPart {
                 Kind::Decided { transfer, outcome, currency } => {
                     let decided = pb::event::Decided {
                         transfer: Some(transfer.into()),
+                        operation: pb::RecordedOperation::of(transfer),
                         outcome: Some((*outcome).into()),
                     };
                     (pb::event::Kind::Decided(decided), Some(*currency))

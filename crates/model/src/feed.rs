@@ -1,11 +1,14 @@
 //! The feed: everything that happens in the ledger, in one order.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridian_time::Timestamp;
+use meridian_time::{Span, Timestamp};
 
 use crate::limits::journal_rows;
 use crate::packing::{Unpacker, put_content, put_signed, put_sized, put_unsigned};
-use crate::{Currency, GroupId, Identity, Outcome, Position, Terms, Transfer, WalletId, scatter};
+use crate::{
+    Currency, GroupId, Identity, Outcome, Position, Reason, Terms, Transfer, Verdict, WalletId,
+    scatter,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Event {
@@ -141,8 +144,11 @@ impl Event {
         put_unsigned(out, self.history.0.into());
         match &self.kind {
             Kind::Decided { transfer, outcome, currency } => {
-                plain(out, (DECIDED, currency, outcome.verdict));
-                put_signed(out, (self.position.timestamp - outcome.timestamp).as_nanos());
+                plain(out, (DECIDED, currency, Reason::code(outcome.reason)));
+                if let Verdict::Declined { wallet } = outcome.verdict {
+                    put_unsigned(out, wallet);
+                    put_signed(out, (self.position.timestamp - outcome.timestamp).as_nanos());
+                }
                 put_sized(out, |out| put_content(out, transfer));
             }
             Kind::Opened { terms, wallets } => {
@@ -162,9 +168,15 @@ impl Event {
         let (position, history): (Position, _) = (plain(input)?, History(input.small()?));
         let kind = match plain(input)? {
             DECIDED => {
-                let (currency, verdict) = plain(input)?;
-                let nanos = position.timestamp.as_nanos().checked_sub(input.signed()?)?;
-                let outcome = Outcome { verdict, timestamp: Timestamp::from_nanos(nanos) };
+                let (currency, code) = plain(input)?;
+                let outcome = match code {
+                    0 => Outcome::confirmed(position.timestamp),
+                    code => {
+                        let (wallet, backdated) = (input.unsigned()?, input.signed()?);
+                        let timestamp = position.timestamp - Span::from_nanos(backdated);
+                        Outcome::declined(timestamp, wallet, Reason::from_code(code)?)
+                    }
+                };
                 let transfer = Unpacker(input.sized()?).transfer(position.identity)?;
                 Kind::Decided { transfer, outcome, currency }
             }
@@ -220,12 +232,12 @@ impl BorshDeserialize for GroupEvents {
 
 #[test]
 fn packed_events_come_back_and_none_that_is_cut_short_does() {
-    use crate::{Leg, Verdict};
+    use crate::Leg;
     let (currency, at) = (Currency(*b"EUR"), Timestamp::from_nanos);
     let legs = [Leg { wallet: 1, change: -5 }, Leg { wallet: u64::MAX, change: 5 }];
     let transfer = Transfer::new(7, None, legs.into_iter().collect(), None, "café".into()).unwrap();
     let position = Position { timestamp: at(90), identity: transfer.identity };
-    let outcome = Outcome { verdict: Verdict::Declined { wallet: 1 }, timestamp: at(80) };
+    let outcome = Outcome::declined(at(80), 1, Reason::Frozen);
     let terms = Terms { currency, opening_balance: -3, overdraft_limit: 9 };
     let events = [
         Event::opened(at(70), terms, vec![0, 5, u64::MAX]),

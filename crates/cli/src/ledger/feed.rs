@@ -4,12 +4,12 @@ use std::io::{self, BufWriter, Write};
 
 use meridian_client::{Client, Cursor, Error, Role};
 use meridian_model::feed::{Event, Kind, Partition, Query};
-use meridian_model::{Currency, Verdict, WalletId};
+use meridian_model::{Currency, Kind as OperationKind, Reason, Verdict, WalletId};
 use meridian_time::Timestamp;
 use serde::Serialize;
 
+use super::content::Content;
 use super::json::{all_exact, as_text, exact, ts_and_time};
-use super::list::Content;
 use super::times::{self, Moment, Start, date};
 use super::{Failed, Session, explain};
 
@@ -107,15 +107,17 @@ struct Line<'a> {
 #[derive(Serialize)]
 #[serde(tag = "kind", rename_all = "lowercase")]
 enum Details<'a> {
-    Commit {
-        #[serde(flatten)]
-        content: Content<'a>,
-    },
+    /// A transfer or a capture. No other event moves money.
+    Commit(Content<'a>),
+    Hold(Content<'a>),
+    Void(Content<'a>),
+    Terms(Content<'a>),
     Decline {
         #[serde(flatten)]
         content: Content<'a>,
         #[serde(serialize_with = "exact")]
         wallet: WalletId,
+        reason: &'static str,
         /// What the payer was told. It can be below the event's place in the feed.
         declined_ts: Timestamp,
     },
@@ -138,11 +140,15 @@ impl<'a> Details<'a> {
         match &event.kind {
             Kind::Decided { transfer, outcome, currency } => {
                 let content = Content::from(transfer).in_currency(*currency);
-                match outcome.verdict {
-                    Verdict::Confirmed => Self::Commit { content },
-                    Verdict::Declined { wallet } => {
-                        Self::Decline { content, wallet, declined_ts: outcome.timestamp }
+                match (outcome.verdict, transfer.kind()) {
+                    (Verdict::Declined { wallet }, _) => {
+                        let reason = outcome.reason.map_or("", Reason::name);
+                        Self::Decline { content, wallet, reason, declined_ts: outcome.timestamp }
                     }
+                    (_, Some(OperationKind::Hold { .. })) => Self::Hold(content),
+                    (_, Some(OperationKind::Void { .. })) => Self::Void(content),
+                    (_, Some(OperationKind::Amend { .. })) => Self::Terms(content),
+                    _ => Self::Commit(content),
                 }
             }
             Kind::Opened { terms, wallets } => Self::Open {
@@ -159,9 +165,12 @@ impl<'a> Details<'a> {
 impl std::fmt::Display for Details<'_> {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
         match self {
-            Self::Commit { content } => write!(f, "commit   {content}"),
-            Self::Decline { content, wallet, .. } => {
-                write!(f, "decline  {content}  (wallet {wallet})")
+            Self::Commit(content) => write!(f, "commit   {content}"),
+            Self::Hold(content) => write!(f, "hold     {content}"),
+            Self::Void(content) => write!(f, "void     {content}"),
+            Self::Terms(content) => write!(f, "terms    {content}"),
+            Self::Decline { content, wallet, reason, .. } => {
+                write!(f, "decline  {content}  ({reason}, wallet {wallet})")
             }
             Self::Open { wallets, currency, balance, overdraft } => {
                 write!(f, "open     {balance} {currency}, overdraft {overdraft}: {wallets:?}")

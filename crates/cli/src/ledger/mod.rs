@@ -1,16 +1,20 @@
-//! The client API as commands: `write` changes the ledger, `read` and `list` look at it.
+//! The client API as commands: `open`, `pay` and `wallet` change the ledger, `read` and `list` look at it.
 //!
 //! With `--json` a failure is an object too, whose `outcome` is `invalid`, `conflict`, `denied`,
 //! `refused` or `unknown`. Only the last may have had an effect.
 
+mod content;
 mod feed;
 mod half_applied;
 mod import;
 mod json;
 mod list;
+mod open;
+mod pay;
 mod read;
 mod reconcile;
 mod times;
+mod wallet;
 mod write;
 
 use std::time::Duration;
@@ -30,9 +34,17 @@ pub enum Command {
     /// Show an interval that contains true time.
     Now(read::Now),
     /// Open wallets. Repeating it does no harm.
-    Open(write::Open),
+    Open(open::Open),
     /// Move money between wallets, exactly once for each id.
-    Transfer(write::Transfer),
+    Transfer(pay::Transfer),
+    /// Reserve a transfer's debits, until it is captured or voided, or expires.
+    Hold(pay::Hold),
+    /// Post the money of a hold, in whole or in part.
+    Capture(pay::Capture),
+    /// Free all that is left of a hold.
+    Void(pay::Void),
+    /// Show or change a wallet's terms, or list its holds.
+    Wallet(wallet::Wallet),
     /// Send the transfers in a CSV or JSON Lines file. Repeating it does no harm.
     Import(import::Import),
     /// Find out what became of a transfer.
@@ -43,7 +55,7 @@ pub enum Command {
     Statement(list::Statement),
     /// List every confirmed transfer, on all shards, in order.
     Journal(list::Journal),
-    /// Follow every commit, decline and opening as it happens, in order.
+    /// Follow every outcome and opening as it happens, in order.
     Feed(feed::Feed),
     /// Add up all wallets in one snapshot, and check that money is conserved.
     Audit(list::Audit),
@@ -55,6 +67,10 @@ pub fn run(command: Command) -> anyhow::Result<()> {
             Command::Now(args) => args.run().await,
             Command::Open(args) => args.run().await,
             Command::Transfer(args) => args.run().await,
+            Command::Hold(args) => args.run().await,
+            Command::Capture(args) => args.run().await,
+            Command::Void(args) => args.run().await,
+            Command::Wallet(args) => args.run().await,
             Command::Import(args) => args.run().await,
             Command::Lookup(args) => args.run().await,
             Command::Balance(args) => args.run().await,
@@ -144,7 +160,10 @@ fn explain(error: Error) -> anyhow::Error {
             "`meridian now` gives the cluster's time."
         }
         Error::Invalid(Invalid::OtherTerms { .. }) => {
-            "A wallet's terms never change. Others in the list may have been opened."
+            "`meridian wallet set` changes a limit. Others in the list may have been opened."
+        }
+        Error::Invalid(Invalid::UnknownHold | Invalid::UnknownTransfer) => {
+            "Nothing changed. Check its owner and id with `meridian lookup`."
         }
         Error::Invalid(Invalid::HistoryLost { after }) => {
             &format!("Read again with --after {after}, and compare with what you have since then.")

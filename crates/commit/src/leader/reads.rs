@@ -61,7 +61,7 @@ impl Kept {
     fn new(query: &Query) -> Self {
         match query {
             Query::Balances { wallets, how }
-                if wallets.len() == 1 && *how != ReadMode::Unblocked =>
+                if wallets.len() == 1 && matches!(how, ReadMode::Waiting | ReadMode::Strong) =>
             {
                 Self::Balance(wallets[0])
             }
@@ -315,7 +315,7 @@ impl<B: Book> Leader<'_, B> {
             // A scan reads every wallet, so it waits for the safe time.
             Query::Scan { .. } if at <= self.ledger.safe_time() => Err(Obstacle::Bulk),
             Query::Balances { wallets, how } if leased => {
-                Ok((at, self.balances(wallets, at, *how != ReadMode::Unblocked)?))
+                Ok((at, self.balances(wallets, at, *how)?))
             }
             Query::Balances { .. } => Err(Obstacle::Lease),
             Query::Lookup(_) if !leased && !self.lane.turn.keeps(Safeguard::LookupRound) => {
@@ -339,7 +339,7 @@ impl<B: Book> Leader<'_, B> {
         &mut self,
         wallets: &[WalletId],
         at: Timestamp,
-        wait: bool,
+        how: ReadMode,
     ) -> Result<Answer, Obstacle> {
         let mut balances = Few::default();
         for &wallet in wallets {
@@ -349,8 +349,13 @@ impl<B: Book> Leader<'_, B> {
                 Err(unknown) => return Ok(Answer::Invalid(unknown)),
             };
             match self.leadership.escrow.oldest_claim(slot) {
-                Some(stamp) if stamp <= at && wait => return Err(Obstacle::Claim(slot)),
+                Some(stamp) if stamp <= at && how != ReadMode::Unblocked => {
+                    return Err(Obstacle::Claim(slot));
+                }
                 Some(stamp) if stamp <= at => return Ok(Answer::Blocked(stamp)),
+                _ if how == ReadMode::States => {
+                    balances.extend(self.ledger.wallet_at(slot, at)?.to_words())
+                }
                 _ => balances.push(self.leadership.served.balance(&self.ledger.book, slot, at)?),
             }
         }

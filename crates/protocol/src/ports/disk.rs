@@ -10,13 +10,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_model::limits::journal_rows;
 use meridian_model::packing::put_content;
 use meridian_model::{
-    Commit, GroupId, Identity, NodeId, Outcome, Position, Scan, StatementLine, Terms, Total,
-    Transfer, Verdict, WalletId,
+    Commit, GroupId, Identity, NodeId, Outcome, Position, Reason, Scan, StatementLine, Terms,
+    Total, Transfer, Verdict, WalletId,
 };
 use meridian_time::{Span, Timestamp};
 pub use raft::eraftpb::Entry;
 
-use super::Incarnations;
+use super::{Amendments, Incarnations, TallyKey, TallyRange};
 
 /// A wallet's number within its group: 0, 1, 2... in the order of opening. All replicas agree on
 /// it, so log records name slots and only leaders pay for looking a wallet up.
@@ -25,6 +25,7 @@ pub type Slot = u32;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Account {
     pub wallet: WalletId,
+    /// As it was opened: see [`Book::amendments`].
     pub terms: Terms,
     pub opened_at: Timestamp,
     /// The opening balance plus every posting so far, whatever its timestamp.
@@ -64,9 +65,16 @@ impl Decision {
     pub fn pack<'a>(&self, content: &'a mut Vec<u8>) -> PackedDecision<'a> {
         content.clear();
         put_content(content, &self.transfer);
-        let Outcome { verdict, timestamp } = self.outcome;
+        let Outcome { verdict, timestamp, reason } = self.outcome;
         let position = Position { timestamp, identity: self.transfer.identity };
-        PackedDecision { position, verdict, backdated: Span::ZERO, attempt: self.attempt, content }
+        PackedDecision {
+            position,
+            verdict,
+            reason,
+            backdated: Span::ZERO,
+            attempt: self.attempt,
+            content,
+        }
     }
 }
 
@@ -75,8 +83,9 @@ pub struct PackedDecision<'a> {
     /// Where it is filed, which is its place in the feed.
     pub position: Position,
     pub verdict: Verdict,
-    /// How far its outcome's timestamp is below that. Only a decline's ever is.
+    /// How far its outcome's timestamp is below its position. Only a decline's ever is.
     pub backdated: Span,
+    pub reason: Option<Reason>,
     pub attempt: Serial,
     /// As [`put_content`] writes it.
     pub content: &'a [u8],
@@ -85,7 +94,14 @@ pub struct PackedDecision<'a> {
 impl<'a> PackedDecision<'a> {
     #[inline(always)]
     pub fn confirmed(position: Position, attempt: Serial, content: &'a [u8]) -> Self {
-        Self { position, verdict: Verdict::Confirmed, backdated: Span::ZERO, attempt, content }
+        Self {
+            position,
+            verdict: Verdict::Confirmed,
+            reason: None,
+            backdated: Span::ZERO,
+            attempt,
+            content,
+        }
     }
 
     /// A decline can be dated in the `closed` past, which the feed may have passed. So it is filed above that.
@@ -96,7 +112,11 @@ impl<'a> PackedDecision<'a> {
     }
 
     pub fn outcome(&self) -> Outcome {
-        Outcome { verdict: self.verdict, timestamp: self.position.timestamp - self.backdated }
+        Outcome {
+            verdict: self.verdict,
+            reason: self.reason,
+            timestamp: self.position.timestamp - self.backdated,
+        }
     }
 }
 
@@ -104,7 +124,14 @@ impl<'a> PackedDecision<'a> {
 #[derive(Clone, Copy, Debug)]
 pub enum Read<'a> {
     Decision(Identity),
+    /// The decisions of an operation and of its original, and what has been drawn from that.
+    Draw {
+        identity: Identity,
+        original: Identity,
+    },
     Balances(&'a [WalletId], Timestamp),
+    /// The same with what is held, and the terms.
+    States(&'a [WalletId], Timestamp),
     /// So many rows at this timestamp.
     Page(Scan, Timestamp, u32),
 }
@@ -160,7 +187,7 @@ impl JournalPage {
 
     pub fn into_commits(self) -> Vec<Commit> {
         let commit = |(_, Decision { transfer, outcome, .. })| {
-            let Outcome { verdict, timestamp } = outcome;
+            let Outcome { verdict, timestamp, .. } = outcome;
             (verdict == Verdict::Confirmed).then_some(Commit { timestamp, transfer })
         };
         self.decisions.into_iter().filter_map(commit).collect()
@@ -222,6 +249,23 @@ pub trait Book {
         limit: usize,
     ) -> Result<Vec<StatementLine>, Unreadable>;
 
+    /// For a commit at `timestamp`, which has just posted to this book. The amount is not zero.
+    fn add_to_tally(&mut self, key: TallyKey, amount: i64, timestamp: Timestamp);
+    /// It needs no disk.
+    fn has_tallies(&self) -> bool;
+    /// The first `limit` in the range, in order. It must have none whose amounts have cancelled out.
+    fn tallies(&self, range: &TallyRange, limit: usize)
+    -> Result<Vec<(TallyKey, i64)>, Unreadable>;
+    /// The wrapping sum of any range, however long.
+    fn tally_sum(&self, range: &TallyRange) -> Result<i64, Unreadable>;
+    /// What every commit so far, whatever its timestamp, leaves reserved of the wallet until `at` or
+    /// longer. It needs no disk, and is right from [`Book::held_horizon`] on.
+    fn held(&self, slot: Slot, at: Timestamp) -> i64;
+    /// No later than the book's newest commit.
+    fn held_horizon(&self) -> Timestamp;
+    /// Of every commit so far. It needs no disk.
+    fn amendments(&self, slot: Slot) -> Amendments;
+
     /// Called once for an identity.
     fn decide_packed(&mut self, decision: &PackedDecision);
     fn decide(&mut self, decision: &Decision) {
@@ -244,7 +288,7 @@ pub trait Book {
     /// The `state` of the newest durable checkpoint. It is asked at every tick, which lets a book
     /// that rests give up memory and files that the background has replaced.
     fn saved(&self) -> Option<Arc<[u8]>>;
-    /// The [digest](super::posting_digest) of the postings and decisions in the checkpoint that
+    /// The [digest](super::posting_digest) of the postings, decisions and tallies in the checkpoint that
     /// [`Book::saved`] last returned, worked out from the rows that were written.
     fn saved_history(&self) -> u64;
     /// What a copy of that checkpoint takes on disk.

@@ -94,10 +94,14 @@ impl Model {
             }
         }
         let attempt = Serial { term: 3, sequence: self.decisions.len() as u64 };
-        let decision = Decision { transfer, outcome: Outcome { verdict, timestamp }, attempt };
+        let code = 1 + (attempt.sequence % 8) as u8;
+        let reason =
+            meridian_model::Reason::from_code(code).filter(|_| verdict != Verdict::Confirmed);
+        let decision =
+            Decision { transfer, outcome: Outcome { verdict, timestamp, reason }, attempt };
         let mut content = vec![];
         let mut packed = decision.pack(&mut content);
-        if verdict != Verdict::Confirmed && attempt.sequence.is_multiple_of(2) {
+        if verdict != Verdict::Confirmed && attempt.sequence.is_multiple_of(3) {
             packed = packed.filed_above(Timestamp::from_nanos(self.now));
         }
         if let Some(book) = book {
