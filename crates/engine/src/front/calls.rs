@@ -150,6 +150,8 @@ impl Call {
                             | (Rows::Totals(_), Scan::Totals { .. })
                             | (Rows::Journal(_), Scan::Journal { .. })
                             | (Rows::Statement(_), Scan::Statement { .. })
+                            | (Rows::Statement(_), Scan::StatementBefore { .. })
+                            | (Rows::Feed(_), Scan::Feed { .. })
                             | (Rows::Holds(_), Scan::Holds { .. })
                     )
                 };
