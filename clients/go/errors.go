@@ -34,14 +34,16 @@ var (
 // the transfer. A new id would post those legs twice. Tell an operator.
 var ErrHalfApplied = fmt.Errorf("half applied, so %w", ErrUnknown)
 
-// A DeclinedError names the wallet that lacked the funds.
+// A DeclinedError names the rule that was met, and the wallet that it is about, or else the owner.
 type DeclinedError struct {
 	Wallet    uint64
 	Timestamp Timestamp
+	// Reason is as in the guide to payments, such as "funds" or "frozen".
+	Reason string
 }
 
 func (e *DeclinedError) Error() string {
-	return fmt.Sprintf("declined: wallet %d lacked the funds", e.Wallet)
+	return fmt.Sprintf("declined on wallet %d, for the reason: %s", e.Wallet, e.Reason)
 }
 
 func (e *DeclinedError) Unwrap() error { return ErrDeclined }
@@ -92,7 +94,7 @@ func (n *node) said(word *pb.Failure) *failure {
 	if bad := word.GetInvalid(); bad != nil {
 		f.noEffect = true
 		f.permanent = &InvalidError{strings.TrimPrefix(bad.Kind.String(), "KIND_"), word.Message, bad.Wallet, Timestamp(bad.Timestamp)}
-		if bad.Kind == pb.Invalid_KIND_DEBIT_DENIED {
+		if bad.Kind == pb.Invalid_KIND_DEBIT_DENIED || bad.Kind == pb.Invalid_KIND_NOT_PERMITTED {
 			f.permanent = fmt.Errorf("%w: %s", ErrDenied, word.Message)
 		}
 	}

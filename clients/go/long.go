@@ -164,7 +164,7 @@ func (c *Client) Journal(ctx context.Context, period Period) iter.Seq2[Commit, e
 		rows: func(part *pb.JournalPart) []Commit {
 			rows := make([]Commit, len(part.Commits))
 			for i, commit := range part.Commits {
-				rows[i] = Commit{Timestamp(commit.Timestamp), decodeTransfer(commit.Transfer), Cursor(commit.Cursor)}
+				rows[i] = Commit{Timestamp(commit.Timestamp), decodeTransfer(commit.Transfer), Cursor(commit.Cursor), decodeDetails(commit.Operation)}
 			}
 			return rows
 		},

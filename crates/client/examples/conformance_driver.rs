@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use futures_util::{StreamExt, stream};
 use meridian_client::{Client, Credentials, Error, Lines, Options, Period, SetupError};
 use meridian_model::*;
-use meridian_time::Timestamp;
+use meridian_time::{Span, Timestamp};
 
 fn parse<T: FromStr<Err: std::fmt::Debug>>(word: &str) -> T {
     word.parse().expect("the suite sends only valid words")
@@ -31,6 +31,56 @@ fn result_line(result: Result<Outcome, Error>) -> String {
 
 async fn pay(client: &Client, id: TransferId, legs: Few<Leg>) -> Result<Outcome, Error> {
     client.transfer(Transfer::new(id, None, legs, None, "".into())?).await
+}
+
+fn operation(
+    command: &str,
+    id: TransferId,
+    first: &str,
+    rest: &[&str],
+) -> Result<Transfer, Invalid> {
+    let leg = |word: &&str| {
+        let parts = Vec::from_iter(word.split(':'));
+        let currency = parts.get(2).map(|code| parse(code));
+        AskedLeg { wallet: parse(parts[0]), change: parse(parts[1]), currency }
+    };
+    let legs = || rest.iter().map(leg).collect();
+    let original =
+        first.split_once(':').map(|(owner, id)| Identity { owner: parse(owner), id: parse(id) });
+    let amend = |amendment| Kind::Amend { wallet: parse(first), amendment };
+    let kind = match (command, original) {
+        ("freeze", _) => amend(Amendment::Status(WalletStatus::Frozen)),
+        ("limit", _) => amend(Amendment::OverdraftLimit(parse(rest[0]))),
+        ("hold", _) => {
+            Kind::Hold { legs: legs(), expiry: Expiry::After(Span::from_secs(parse(first))) }
+        }
+        ("void", Some(hold)) => Kind::Void { hold },
+        ("capture", Some(hold)) => Kind::Capture { hold, legs: legs(), keeps_rest: false },
+        (_, refunds) => Kind::Transfer { legs: legs(), refunds, is_privileged: false },
+    };
+    let deadline = (command == "until").then(|| Timestamp::from_nanos(parse(first)));
+    Transfer::of_kind(id, None, kind, deadline, "".into())
+}
+
+async fn applied(client: &Client, operation: Transfer) -> String {
+    match client.transfer(operation).await {
+        Ok(Outcome { reason: Some(reason), .. }) => format!("declined {}", reason.name()),
+        result => result_line(result),
+    }
+}
+
+async fn details(client: &Client, identity: Identity) -> Result<Vec<String>, Error> {
+    let (found, timestamp) = client.lookup_with_timestamp(identity).await?;
+    let Found::Final(found) = found else { return Ok(vec![timestamp.to_string()]) };
+    let line = |&Step { wallet, currency, action }| match action {
+        Action::Reserve(amount) => format!("{wallet} {currency} {amount}"),
+        Action::Release(amount) => format!("{wallet} {currency} {}", -amount),
+        _ => format!("{wallet} {currency} 0"),
+    };
+    let mut lines =
+        Vec::from_iter(found.0.operation.iter().flat_map(|it| &it.plan.steps).map(line));
+    lines.push(applied(client, found.0).await);
+    Ok(lines)
 }
 
 async fn read_feed(client: &Client, words: &[&str]) -> Result<Vec<String>, Error> {
@@ -86,6 +136,27 @@ async fn run(client: &Client, words: &[&str]) -> Result<Vec<String>, Error> {
             let legs = legs.iter().filter_map(|leg| leg.split_once(':'));
             let legs = legs.map(|(wallet, by)| Leg { wallet: parse(wallet), change: parse(by) });
             lines.push(result_line(pay(client, parse(id), legs.collect()).await));
+        }
+        ["hold" | "capture" | "void" | "refund" | "until" | "freeze" | "limit", id, first, ..] => {
+            lines.push(applied(client, operation(words[0], parse(id), first, &words[3..])?).await);
+        }
+        ["details", owner, id] => {
+            lines = details(client, Identity { owner: parse(owner), id: parse(id) }).await?
+        }
+        ["wallets", ref wallets @ ..] => {
+            let wallets = Vec::from_iter(wallets.iter().map(|wallet| parse(wallet)));
+            for state in client.wallets(&wallets, ReadAt::Strong).await?.wallets {
+                let WalletState { currency, posted, held, overdraft_limit, status } = state;
+                let is_frozen = status == WalletStatus::Frozen;
+                lines.push(format!("{currency} {posted} {held} {overdraft_limit} {is_frozen}"));
+            }
+        }
+        ["holds", wallet] => {
+            let line = |OpenHold { hold: Identity { owner, id }, amount, expiry }| {
+                format!("{owner} {id} {amount} {expiry}")
+            };
+            let each = |holds: Vec<OpenHold>| lines.extend(holds.into_iter().map(line));
+            client.holds(parse(wallet), ReadAt::Strong, each).await?;
         }
         ["many", first_id, count, base] => {
             let (first_id, base): (u64, u64) = (parse(first_id), parse(base));

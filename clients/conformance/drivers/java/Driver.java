@@ -22,6 +22,7 @@ import meridian.client.Event;
 import meridian.client.FeedQuery;
 import meridian.client.Leg;
 import meridian.client.MeridianException;
+import meridian.client.Operation;
 import meridian.client.Options;
 import meridian.client.Period;
 import meridian.client.ReadAt;
@@ -72,6 +73,32 @@ public final class Driver {
     return words.size() > 4 ? query.after(words.get(4)) : query;
   }
 
+  private static Operation operation(String command, UUID id, String first, List<String> rest) {
+    var legs = rest.stream().map(leg -> (leg + ":").split(":", -1)).map(it -> new Leg(parseUnsignedLong(it[0]), parseLong(it[1]), it[2]));
+    return switch (command) {
+      case "freeze" -> Operation.setStatus(id, parseUnsignedLong(first), Operation.Status.FROZEN);
+      case "limit" -> Operation.setOverdraftLimit(id, parseUnsignedLong(first), parseLong(rest.get(0)));
+      case "hold" -> Operation.hold(Transfer.of(id, legs.toList()), Duration.ofSeconds(parseLong(first)));
+      case "until" -> Operation.of(Transfer.of(id, legs.toList())).withValidUntil(Instant.EPOCH.plusNanos(parseLong(first)));
+      case "refund" -> Operation.refund(id, identity(first), legs.toList());
+      case "void" -> Operation.voidHold(id, identity(first));
+      default -> Operation.capture(id, identity(first), legs.toList(), false);
+    };
+  }
+
+  private static Operation.Identity identity(String word) {
+    String[] parts = word.split(":", 2);
+    return new Operation.Identity(parseUnsignedLong(parts[0]), id(parts[1]));
+  }
+
+  private static String applied(Client client, Operation operation) {
+    try {
+      return "confirmed " + nanos(client.apply(operation).join());
+    } catch (CompletionException error) {
+      return error.getCause() instanceof MeridianException.Declined it ? "declined " + it.reason : errorLine(error);
+    }
+  }
+
   private static String errorLine(Throwable error) {
     Throwable cause = error instanceof CompletionException ? error.getCause() : error;
     return cause instanceof MeridianException.Declined it
@@ -119,6 +146,33 @@ public final class Driver {
                 .map(leg -> leg.split(":"))
                 .map(it -> new Leg(parseUnsignedLong(it[0]), parseLong(it[1])));
         lines.add(resultLine(client.transfer(Transfer.of(id(words.get(1)), legs.toList()))));
+      }
+      case "hold", "capture", "void", "refund", "until", "freeze", "limit" -> {
+        var rest = words.subList(3, words.size());
+        lines.add(applied(client, operation(words.get(0), id(words.get(1)), words.get(2), rest)));
+      }
+      case "details" -> {
+        var found = client.lookup(parseUnsignedLong(words.get(1)), id(words.get(2))).join();
+        if (found instanceof Found.Confirmed it) {
+          var details = it.details().orElseThrow();
+          details.currencies().forEach((wallet, code) -> lines.add(wallet + " " + code + " " + details.held().getOrDefault(wallet, 0L)));
+          lines.add(applied(client, details.request()));
+        } else {
+          lines.add("" + nanos(((Found.Nothing) found).time()));
+        }
+      }
+      case "wallets" -> {
+        var wallets = words.stream().skip(1).map(Long::parseUnsignedLong).toList();
+        for (var it : client.wallets(wallets, ReadAt.STRONG).join().wallets()) {
+          String amounts = it.posted() + " " + it.held() + " " + it.overdraftLimit();
+          lines.add(it.currency() + " " + amounts + " " + (it.status() == Operation.Status.FROZEN));
+        }
+      }
+      case "holds" -> {
+        for (var it : client.holds(parseUnsignedLong(words.get(1)), ReadAt.STRONG).join()) {
+          String hold = toUnsignedString(it.hold().owner()) + " " + number(it.hold().id());
+          lines.add(hold + " " + it.amount() + " " + nanos(it.expiry()));
+        }
       }
       case "many" -> {
         var transfers = new ArrayList<Transfer>();

@@ -18,12 +18,15 @@ from meridian._values import (
     Interval,
     Lookup,
     Opened,
+    OpenHold,
+    Operation,
     Outcome,
     Posting,
     ReadAt,
     Snapshot,
     Transfer,
     WalletBalance,
+    Wallets,
 )
 
 _T = TypeVar("_T")
@@ -124,7 +127,11 @@ class Client:
         """A decline is an outcome, not an error. After `Unknown`, send the same transfer again."""
         return _run(self._inner.transfer(transfer))
 
-    def transfer_many(self, transfers: Iterable[Transfer]) -> list[Outcome | Failed]:
+    def apply(self, operation: Operation) -> Outcome:
+        """The same for a hold, a capture, a void or an amendment."""
+        return _run(self._inner.apply(operation))
+
+    def transfer_many(self, transfers: Iterable[Operation]) -> list[Outcome | Failed]:
         """The outcome or the error of each, at its place. See `AsyncClient.transfer_many`."""
         return _run(self._inner.transfer_many(list(transfers)))
 
@@ -135,6 +142,14 @@ class Client:
     def balances(self, wallets: Iterable[int], at: ReadAt = None) -> Snapshot:
         """Up to 10,000 wallets in one snapshot. With none, it only picks a timestamp."""
         return _run(self._inner.balances(list(wallets), at))
+
+    def wallets(self, wallets: Iterable[int], at: ReadAt = None) -> Wallets:
+        """The same, with what each has held and its terms."""
+        return _run(self._inner.wallets(list(wallets), at))
+
+    def holds(self, wallet: int, at: ReadAt = None) -> Iterator[OpenHold]:
+        """The wallet's open holds in one snapshot, soonest to expire first."""
+        return _rows(self._inner._hold_pages(wallet, at))
 
     def statement(self, wallet: int, after: After = 0, until: ReadAt = None) -> Iterator[Posting]:
         """The wallet's postings above `after`, in order. It ends normally only when complete."""

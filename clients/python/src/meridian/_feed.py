@@ -4,8 +4,8 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import TypeAlias
 
-from meridian import _wire
-from meridian._values import Outcome, Transfer
+from meridian import _operations, _wire
+from meridian._values import Details, Outcome, Transfer
 from meridian.v1 import ledger_pb2 as ledger
 
 
@@ -19,6 +19,7 @@ class Decided:
     """That of its owner's wallet."""
     transfer: Transfer
     outcome: Outcome
+    details: Details | None
 
 
 @dataclass(frozen=True, slots=True)
@@ -51,7 +52,8 @@ def decode(part: ledger.FeedPart) -> Iterator[Event]:
             case "decided":
                 transfer = _wire.decode_transfer(event.decided.transfer)
                 outcome = _wire.decode_outcome(event.decided.outcome)
-                yield Decided(*place, event.currency, transfer, outcome)
+                details = _operations.decode_details(event.decided.operation)
+                yield Decided(*place, event.currency, transfer, outcome, details)
             case "opened":
                 terms = event.opened.opening_balance, event.opened.overdraft_limit
                 yield Opening(*place, event.currency, list(event.opened.wallets), *terms)

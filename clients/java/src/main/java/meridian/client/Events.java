@@ -24,7 +24,7 @@ final class Events {
               time,
               wire.getCursor(),
               wire.getCurrency(),
-              Client.decided(decided.getTransfer(), decided.getOutcome()));
+              Client.decided(decided.getTransfer(), decided.getOperation(), decided.getOutcome()));
       case OPENED ->
           new Event.Opening(
               time,
