@@ -172,6 +172,7 @@ impl DecisionRow {
     ) -> io::Result<PackedDecision<'a>> {
         let ([_, owner, _, _, term, sequence, form, wallet, change], mut rest) =
             (self.0, Input(tail));
+        let backdated = Span::from_nanos(if form & IS_BACKDATED == 0 { 0 } else { rest.signed()? });
         let (mut verdict, mut reason) = (Verdict::Confirmed, None);
         if form & IS_DECLINED != 0 {
             verdict = Verdict::Declined { wallet: rest.unsigned()? };

@@ -129,14 +129,15 @@ impl Model {
         let account = self.accounts[slot].0;
         assert_eq!(book.find(account.wallet), Some(slot as Slot));
         assert_eq!(book.account(slot as Slot), account);
-        let lines = || self.lines(slot).take_while(|line| line.position.timestamp <= at);
+        let all = Vec::from_iter(self.lines(slot).take_while(|line| line.position.timestamp <= at));
+        let lines = || all.iter().copied();
         let balance = lines().last().map_or(account.terms.opening_balance, |l| l.balance_after);
         assert_eq!(book.balance_at(slot as Slot, at)?, balance, "slot {slot} at {at}");
         let page: Vec<_> = lines().filter(|line| line.position > after).take(limit).collect();
         assert_eq!(book.statement(slot as Slot, after, at, limit)?, page);
         for before in [after, Position::end_of(Timestamp::MAX)] {
-            let older: Vec<_> = lines().take_while(|line| line.position < before).collect();
-            let page: Vec<_> = older.into_iter().rev().take(limit).collect();
+            let older = &all[..all.partition_point(|line| line.position < before)];
+            let page: Vec<_> = older.iter().copied().rev().take(limit).collect();
             assert_eq!(book.statement_before(slot as Slot, before, at, limit)?, page);
         }
         Ok(())
