@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"meridian.example/meridian/clients/go/pb"
 )
 
@@ -20,10 +22,10 @@ const (
 
 // An item is a transfer with its owner set, an operation, or else a read of balances.
 type item struct {
-	transfer *Transfer
+	transfer  *Transfer
 	operation *pb.Operation
-	wallets  []uint64
-	at       ReadAt
+	wallets   []uint64
+	at        ReadAt
 }
 
 func (i *item) weight() int {

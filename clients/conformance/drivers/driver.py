@@ -41,7 +41,9 @@ def operation(command: str, id: int, first: str, rest: list[str]) -> meridian.Op
     original = meridian.Identity(*map(int, first.split(":")))
     if command == "refund":
         return meridian.Transfer(id, legs, refunds=original)
-    return meridian.Void(id, original) if command == "void" else meridian.Capture(id, original, legs)
+    return (
+        meridian.Void(id, original) if command == "void" else meridian.Capture(id, original, legs)
+    )
 
 
 def applied(client: meridian.Client, operation: meridian.Operation) -> Line:

@@ -74,12 +74,19 @@ public final class Driver {
   }
 
   private static Operation operation(String command, UUID id, String first, List<String> rest) {
-    var legs = rest.stream().map(leg -> (leg + ":").split(":", -1)).map(it -> new Leg(parseUnsignedLong(it[0]), parseLong(it[1]), it[2]));
+    var legs =
+        rest.stream()
+            .map(leg -> (leg + ":").split(":", -1))
+            .map(it -> new Leg(parseUnsignedLong(it[0]), parseLong(it[1]), it[2]));
     return switch (command) {
       case "freeze" -> Operation.setStatus(id, parseUnsignedLong(first), Operation.Status.FROZEN);
-      case "limit" -> Operation.setOverdraftLimit(id, parseUnsignedLong(first), parseLong(rest.get(0)));
-      case "hold" -> Operation.hold(Transfer.of(id, legs.toList()), Duration.ofSeconds(parseLong(first)));
-      case "until" -> Operation.of(Transfer.of(id, legs.toList())).withValidUntil(Instant.EPOCH.plusNanos(parseLong(first)));
+      case "limit" ->
+          Operation.setOverdraftLimit(id, parseUnsignedLong(first), parseLong(rest.get(0)));
+      case "hold" ->
+          Operation.hold(Transfer.of(id, legs.toList()), Duration.ofSeconds(parseLong(first)));
+      case "until" ->
+          Operation.of(Transfer.of(id, legs.toList()))
+              .withValidUntil(Instant.EPOCH.plusNanos(parseLong(first)));
       case "refund" -> Operation.refund(id, identity(first), legs.toList());
       case "void" -> Operation.voidHold(id, identity(first));
       default -> Operation.capture(id, identity(first), legs.toList(), false);
@@ -95,7 +102,9 @@ public final class Driver {
     try {
       return "confirmed " + nanos(client.apply(operation).join());
     } catch (CompletionException error) {
-      return error.getCause() instanceof MeridianException.Declined it ? "declined " + it.reason : errorLine(error);
+      return error.getCause() instanceof MeridianException.Declined it
+          ? "declined " + it.reason
+          : errorLine(error);
     }
   }
 
@@ -155,7 +164,12 @@ public final class Driver {
         var found = client.lookup(parseUnsignedLong(words.get(1)), id(words.get(2))).join();
         if (found instanceof Found.Confirmed it) {
           var details = it.details().orElseThrow();
-          details.currencies().forEach((wallet, code) -> lines.add(wallet + " " + code + " " + details.held().getOrDefault(wallet, 0L)));
+          details
+              .currencies()
+              .forEach(
+                  (wallet, code) ->
+                      lines.add(
+                          wallet + " " + code + " " + details.held().getOrDefault(wallet, 0L)));
           lines.add(applied(client, details.request()));
         } else {
           lines.add("" + nanos(((Found.Nothing) found).time()));

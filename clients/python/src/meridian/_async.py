@@ -267,13 +267,15 @@ class AsyncClient:
         """The wallet's open holds in one snapshot, soonest to expire first."""
         return _rows(self._hold_pages(wallet, at))
 
-    async def _hold_pages(self, wallet: int, at: ReadAt) -> AsyncGenerator[list[OpenHold], None]:
+    async def _hold_pages(
+        self, wallet: int, at: ReadAt
+    ) -> AsyncGenerator[Iterator[OpenHold], None]:
         request = operations.HoldsRequest(wallet=wallet, at=_wire.encode_at(at))
         while True:
             links, tries = self._session().links, Tries(wallet, self._deadline())
             page = await _calls.read(links, tries, "Holds", request, operations.HoldsReply)
             self._note(page.timestamp)
-            yield [_operations.decode_open_hold(hold) for hold in page.holds]
+            yield map(_operations.decode_open_hold, page.holds)
             if not page.HasField("next"):
                 return
             request.at.CopyFrom(_wire.encode_at(page.timestamp))

@@ -29,7 +29,9 @@ public final class Answers {
 
     record Confirmed(Instant time, Transfer transfer, Optional<Details> details) implements Found {}
 
-    record Declined(Instant time, Transfer transfer, long wallet, String reason, Optional<Details> details) implements Found {}
+    record Declined(
+        Instant time, Transfer transfer, long wallet, String reason, Optional<Details> details)
+        implements Found {}
   }
 
   /** A row of the journal. */
@@ -43,7 +45,8 @@ public final class Answers {
   public record Details(Operation request, Map<Long, String> currencies, Map<Long, Long> held) {}
 
   /** It can spend what is posted, less what is held, plus its overdraft limit. */
-  public record Wallet(String currency, long posted, long held, long overdraftLimit, Operation.Status status) {}
+  public record Wallet(
+      String currency, long posted, long held, long overdraftLimit, Operation.Status status) {}
 
   /** In the order in which they were asked for. */
   public record Wallets(Instant time, List<Wallet> wallets) {}

@@ -24,7 +24,11 @@ final class Batches {
 
   /** A try of a transfer, an operation or a read. A write's snapshot has only its time. */
   record Item(
-      Requests.Request<Snapshot>.Try sent, Transfer transfer, Operations.Operation operation, List<Long> wallets, ReadAt at) {}
+      Requests.Request<Snapshot>.Try sent,
+      Transfer transfer,
+      Operations.Operation operation,
+      List<Long> wallets,
+      ReadAt at) {}
 
   /** Reads and transfers go apart, since a token may be denied the one and not the other. */
   private record Destination(Node node, boolean writes) {}
@@ -92,7 +96,11 @@ final class Batches {
         (int) Math.min(Math.max(item.sent.leftNanos() / 1_000_000, 1), Integer.MAX_VALUE);
     long seen = links.seen.get();
     if (item.operation != null) {
-      batch.addOperationsBuilder().setTag(tag).setOperation(item.operation.toBuilder().setSeen(seen)).setMillisLeft(millisLeft);
+      batch
+          .addOperationsBuilder()
+          .setTag(tag)
+          .setOperation(item.operation.toBuilder().setSeen(seen))
+          .setMillisLeft(millisLeft);
       // A batch may have only half as many operations as wallets.
       return 1 + OperationCodec.legsOf(item.operation).size();
     }
@@ -133,10 +141,15 @@ final class Batches {
     }
     var declined = answers.getDeclined();
     for (int i = 0; i < declined.getTagsCount(); i++) {
-      var reason = i < declined.getReasonsCount() ? declined.getReasons(i) : DeclineReason.DECLINE_REASON_UNSPECIFIED;
+      var reason =
+          i < declined.getReasonsCount()
+              ? declined.getReasons(i)
+              : DeclineReason.DECLINE_REASON_UNSPECIFIED;
       var error =
           new MeridianException.Declined(
-              declined.getWallets(i), snapshot(declined.getTimestamps(i), List.of()).time(), OperationCodec.reason(reason));
+              declined.getWallets(i),
+              snapshot(declined.getTimestamps(i), List.of()).time(),
+              OperationCodec.reason(reason));
       take(items, declined.getTags(i)).answerWithError(error);
     }
     answers

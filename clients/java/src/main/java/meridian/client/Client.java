@@ -189,7 +189,12 @@ public final class Client implements AutoCloseable {
     if (transfer.legs().stream().anyMatch(leg -> !leg.currency().isEmpty())) {
       return apply(Operation.of(transfer));
     }
-    return write(transfer.owner(), transfer.legs().size(), transfer.reference(), transfer.currency().length(), it -> new Batches.Item(it, transfer, null, null, null));
+    return write(
+        transfer.owner(),
+        transfer.legs().size(),
+        transfer.reference(),
+        transfer.currency().length(),
+        it -> new Batches.Item(it, transfer, null, null, null));
   }
 
   /** The same for a hold, a capture, a void, a refund or a change of terms. */
@@ -197,10 +202,20 @@ public final class Client implements AutoCloseable {
     var wire = OperationCodec.encode(operation);
     var legs = OperationCodec.legsOf(wire);
     int longestCode = legs.stream().mapToInt(it -> it.getCurrency().length()).max().orElse(0);
-    return write(operation.owner(), legs.size(), operation.reference(), longestCode, it -> new Batches.Item(it, null, wire, null, null));
+    return write(
+        operation.owner(),
+        legs.size(),
+        operation.reference(),
+        longestCode,
+        it -> new Batches.Item(it, null, wire, null, null));
   }
 
-  private CompletableFuture<Instant> write(long owner, int legs, String reference, int longestCode, Function<Requests.Request<Snapshot>.Try, Batches.Item> item) {
+  private CompletableFuture<Instant> write(
+      long owner,
+      int legs,
+      String reference,
+      int longestCode,
+      Function<Requests.Request<Snapshot>.Try, Batches.Item> item) {
     // A node would refuse these too, but they may not even fit in a message.
     if (legs > LEGS_MAX) {
       return invalid("LEG_COUNT", "a transfer has 2 to " + LEGS_MAX + " legs");
@@ -210,7 +225,9 @@ public final class Client implements AutoCloseable {
     } else if (longestCode > REFERENCE_BYTES_MAX) {
       return invalid("CURRENCY_CODE", "a currency is a short code, such as EUR");
     }
-    return requests.<Snapshot>start(owner, true, false, it -> batches.add(item.apply(it))).thenApply(Snapshot::time);
+    return requests
+        .<Snapshot>start(owner, true, false, it -> batches.add(item.apply(it)))
+        .thenApply(Snapshot::time);
   }
 
   /**
@@ -252,12 +269,18 @@ public final class Client implements AutoCloseable {
     return decided(reply.getTransfer(), reply.getOperation(), reply.getOutcome());
   }
 
-  static Found decided(Types.Transfer wire, Operations.RecordedOperation operation, Types.Outcome outcome) {
+  static Found decided(
+      Types.Transfer wire, Operations.RecordedOperation operation, Types.Outcome outcome) {
     Instant time = instant(outcome.getTimestamp());
     Transfer transfer = Transfer.decode(wire);
     var details = OperationCodec.details(operation);
     return outcome.hasDeclinedWallet()
-        ? new Found.Declined(time, transfer, outcome.getDeclinedWallet(), OperationCodec.reason(outcome.getReason()), details)
+        ? new Found.Declined(
+            time,
+            transfer,
+            outcome.getDeclinedWallet(),
+            OperationCodec.reason(outcome.getReason()),
+            details)
         : new Found.Confirmed(time, transfer, details);
   }
 
@@ -280,11 +303,26 @@ public final class Client implements AutoCloseable {
     if (wallets.size() > READ_WALLETS_MAX) {
       return invalid("OVERSIZED", "a read has at most " + READ_WALLETS_MAX + " wallets");
     }
-    var request = Operations.WalletsRequest.newBuilder().addAllWallets(wallets).setAt(at.wire).setSeen(links.seen.get());
+    var request =
+        Operations.WalletsRequest.newBuilder()
+            .addAllWallets(wallets)
+            .setAt(at.wire)
+            .setSeen(links.seen.get());
     Function<Operations.Wallet, Wallet> decode =
-        it -> new Wallet(it.getCurrency(), it.getPosted(), it.getHeld(), it.getOverdraftLimit(), OperationCodec.status(it.getStatus()));
-    return read(wallets.isEmpty() ? 0 : wallets.get(0), LedgerGrpc.getWalletsMethod(), request.build())
-        .thenApply(it -> new Wallets(observed(it.getTimestamp()), it.getWalletsList().stream().map(decode).toList()));
+        it ->
+            new Wallet(
+                it.getCurrency(),
+                it.getPosted(),
+                it.getHeld(),
+                it.getOverdraftLimit(),
+                OperationCodec.status(it.getStatus()));
+    return read(
+            wallets.isEmpty() ? 0 : wallets.get(0), LedgerGrpc.getWalletsMethod(), request.build())
+        .thenApply(
+            it ->
+                new Wallets(
+                    observed(it.getTimestamp()),
+                    it.getWalletsList().stream().map(decode).toList()));
   }
 
   /** A wallet's open holds in one snapshot, soonest to expire first. */
@@ -293,7 +331,8 @@ public final class Client implements AutoCloseable {
     return holds(first.setSeen(links.seen.get()), new ArrayList<>());
   }
 
-  private CompletableFuture<List<OpenHold>> holds(Operations.HoldsRequest.Builder request, List<OpenHold> all) {
+  private CompletableFuture<List<OpenHold>> holds(
+      Operations.HoldsRequest.Builder request, List<OpenHold> all) {
     return read(request.getWallet(), LedgerGrpc.getHoldsMethod(), request.build())
         .thenCompose(
             page -> {
@@ -301,7 +340,9 @@ public final class Client implements AutoCloseable {
                 var hold = OperationCodec.identity(it.getHold());
                 all.add(new OpenHold(hold, it.getAmount(), instant(it.getExpiresAt())));
               }
-              request.setAt(ReadAt.time(observed(page.getTimestamp())).wire).setAfter(page.getNext());
+              request
+                  .setAt(ReadAt.time(observed(page.getTimestamp())).wire)
+                  .setAfter(page.getNext());
               return page.hasNext() ? holds(request, all) : CompletableFuture.completedFuture(all);
             });
   }
@@ -385,7 +426,8 @@ public final class Client implements AutoCloseable {
           new Commit(
               instant(commit.getTimestamp()),
               Transfer.decode(commit.getTransfer()),
-              commit.getCursor(), OperationCodec.details(commit.getOperation())));
+              commit.getCursor(),
+              OperationCodec.details(commit.getOperation())));
     }
     return new Part<>(part.getTimestamp(), rows, part.hasEnd() ? part.getEnd() : null);
   }

@@ -34,11 +34,16 @@ final class OperationCodec {
       wire.getTransferBuilder().addAllLegs(encode(it.legs())).setPrivileged(it.privileged());
       it.refunds().ifPresent(original -> wire.getTransferBuilder().setRefunds(encode(original)));
     } else if (kind instanceof Kind.HoldFor it) {
-      wire.getHoldBuilder().addAllLegs(encode(it.legs())).setExpiresAfterNanos(it.length().toNanos());
+      wire.getHoldBuilder()
+          .addAllLegs(encode(it.legs()))
+          .setExpiresAfterNanos(it.length().toNanos());
     } else if (kind instanceof Kind.HoldUntil it) {
       wire.getHoldBuilder().addAllLegs(encode(it.legs())).setExpiresAt(ReadAt.nanos(it.expiry()));
     } else if (kind instanceof Kind.Capture it) {
-      wire.getCaptureBuilder().addAllLegs(encode(it.legs())).setHold(encode(it.hold())).setKeepRest(it.keepRest());
+      wire.getCaptureBuilder()
+          .addAllLegs(encode(it.legs()))
+          .setHold(encode(it.hold()))
+          .setKeepRest(it.keepRest());
     } else if (kind instanceof Kind.VoidHold it) {
       wire.getVoidBuilder().setHold(encode(it.hold()));
     } else if (kind instanceof Kind.SetOverdraftLimit it) {
@@ -51,13 +56,21 @@ final class OperationCodec {
   }
 
   private static Operations.Identity encode(Identity identity) {
-    return Operations.Identity.newBuilder().setOwner(identity.owner()).setId(Transfer.encode(identity.id())).build();
+    return Operations.Identity.newBuilder()
+        .setOwner(identity.owner())
+        .setId(Transfer.encode(identity.id()))
+        .build();
   }
 
   private static List<Operations.Operation.Leg> encode(List<Leg> legs) {
     var wire = Operations.Operation.Leg.newBuilder();
     return legs.stream()
-        .map(it -> wire.setWallet(it.wallet()).setChange(it.change()).setCurrency(it.currency()).build())
+        .map(
+            it ->
+                wire.setWallet(it.wallet())
+                    .setChange(it.change())
+                    .setCurrency(it.currency())
+                    .build())
         .toList();
   }
 
@@ -79,7 +92,10 @@ final class OperationCodec {
 
   /** Spells it as the commands do. */
   static String reason(DeclineReason wire) {
-    var known = wire == DeclineReason.DECLINE_REASON_UNSPECIFIED ? DeclineReason.DECLINE_REASON_FUNDS : wire;
+    var known =
+        wire == DeclineReason.DECLINE_REASON_UNSPECIFIED
+            ? DeclineReason.DECLINE_REASON_FUNDS
+            : wire;
     return known.name().replace("DECLINE_REASON_", "").replace('_', '-').toLowerCase(Locale.ROOT);
   }
 
@@ -99,26 +115,40 @@ final class OperationCodec {
     }
     var sent = wire.getRequest();
     var deadline = Optional.of(instant(sent.getValidUntil())).filter(it -> sent.hasValidUntil());
-    var request = new Operation(Transfer.decode(sent.getId()), sent.getOwner(), kind(sent), deadline, sent.getReference());
+    var request =
+        new Operation(
+            Transfer.decode(sent.getId()),
+            sent.getOwner(),
+            kind(sent),
+            deadline,
+            sent.getReference());
     return Optional.of(new Details(request, Map.copyOf(currencies), Map.copyOf(held)));
   }
 
   private static Kind kind(Operations.Operation wire) {
-    var legs = legsOf(wire).stream().map(it -> new Leg(it.getWallet(), it.getChange(), it.getCurrency())).toList();
+    var legs =
+        legsOf(wire).stream()
+            .map(it -> new Leg(it.getWallet(), it.getChange(), it.getCurrency()))
+            .toList();
     var hold = wire.getHold();
     var transfer = wire.getTransfer();
     var amendment = wire.getAmendment();
     return switch (wire.getKindCase()) {
-      case HOLD -> hold.hasExpiresAt()
-          ? new Kind.HoldUntil(legs, instant(hold.getExpiresAt()))
-          : new Kind.HoldFor(legs, Duration.ofNanos(hold.getExpiresAfterNanos()));
-      case CAPTURE -> new Kind.Capture(identity(wire.getCapture().getHold()), legs, wire.getCapture().getKeepRest());
+      case HOLD ->
+          hold.hasExpiresAt()
+              ? new Kind.HoldUntil(legs, instant(hold.getExpiresAt()))
+              : new Kind.HoldFor(legs, Duration.ofNanos(hold.getExpiresAfterNanos()));
+      case CAPTURE ->
+          new Kind.Capture(
+              identity(wire.getCapture().getHold()), legs, wire.getCapture().getKeepRest());
       case VOID -> new Kind.VoidHold(identity(wire.getVoid().getHold()));
-      case AMENDMENT -> amendment.hasStatus()
-          ? new Kind.SetStatus(status(amendment.getStatus()))
-          : new Kind.SetOverdraftLimit(amendment.getOverdraftLimit());
+      case AMENDMENT ->
+          amendment.hasStatus()
+              ? new Kind.SetStatus(status(amendment.getStatus()))
+              : new Kind.SetOverdraftLimit(amendment.getOverdraftLimit());
       default -> {
-        var refunds = Optional.of(identity(transfer.getRefunds())).filter(it -> transfer.hasRefunds());
+        var refunds =
+            Optional.of(identity(transfer.getRefunds())).filter(it -> transfer.hasRefunds());
         yield new Kind.Post(legs, refunds, transfer.getPrivileged());
       }
     };

@@ -43,7 +43,9 @@ public record Transfer(UUID id, List<Leg> legs, long owner, String currency, Str
   }
 
   List<Leg> legsWithCurrency() {
-    return legs.stream().map(it -> it.currency().isEmpty() ? new Leg(it.wallet(), it.change(), currency) : it).toList();
+    return legs.stream()
+        .map(it -> it.currency().isEmpty() ? new Leg(it.wallet(), it.change(), currency) : it)
+        .toList();
   }
 
   static Transfer decode(Types.Transfer wire) {
