@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use meridian_model::{CommitWait, GroupId, NodeId, Sharding, Topology};
 use serde::{Deserialize, Serialize};
 
+use crate::write_off::Fence;
 use crate::{Address, Error, Result, Secrets, pieces, placement, validate};
 
 const HEADER: &str = "\
@@ -26,7 +27,7 @@ pub struct ClusterFile {
     pub path: PathBuf,
     /// Random. Data folders and peers carry it, so that clusters cannot be mixed up.
     pub id: String,
-    /// Starts at 0 and rises with each change to the nodes, the pins or the credentials.
+    /// Starts at 0 and rises with each change to the nodes, the pins or the credentials, and with each write-off.
     pub epoch: u32,
     pub regions: u32,
     pub shards: u32,
@@ -51,6 +52,8 @@ pub struct ClusterFile {
     pub tokens: Vec<crate::Grant>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub revocations: Vec<crate::Revocation>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub write_offs: Vec<Fence>,
 }
 
 /// What a later piece of a long file may have.
@@ -63,6 +66,7 @@ struct Lists {
     pins: Vec<Pin>,
     tokens: Vec<crate::Grant>,
     revocations: Vec<crate::Revocation>,
+    write_offs: Vec<Fence>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -184,7 +188,7 @@ pub struct Node {
     pub joined: u32,
     /// The epoch from which it is given no replicas.
     pub retired: Option<u32>,
-    /// The epoch from which it may take a group over in a write-off, although it is retired.
+    /// The epoch in which a write-off needed its copy. That undoes an earlier revocation of its certificate.
     pub survivor: Option<u32>,
     /// Drawn at random when it is added, so that no other node is ever taken for it. A founder has none.
     pub tag: Option<String>,
@@ -227,6 +231,7 @@ impl ClusterFile {
             cluster.pins.extend(more.pins);
             cluster.tokens.extend(more.tokens);
             cluster.revocations.extend(more.revocations);
+            cluster.write_offs.extend(more.write_offs);
         };
         let mut cluster = pieces::parse(text, extend)
             .map_err(|problem| Error::Faulty { path: path.to_owned(), problem })?;

@@ -84,6 +84,7 @@ impl ClusterFile {
             pins: Vec::new(),
             tokens: Vec::new(),
             revocations: Vec::new(),
+            write_offs: Vec::new(),
         }
     }
 

@@ -282,13 +282,19 @@ impl<D: Disk> Engine<D> {
                 lane.profile = timing::Profile::of(&topology);
                 lane.config.topology = topology;
                 self.front.topology_changed(lane);
+                self.groups.each(|group| group.follow_fence(lane));
             }
             Input::Topology(_) => {}
             Input::Leave => lane.is_leaving = true,
             Input::UnknownToPeer => lane.unknown_until = lane.now + timing::UNKNOWN_TO_PEER,
-            Input::Word { group, word } => {
+            Input::Release { group, release } => {
                 if let Some(group) = self.groups.stir(group) {
-                    group.replica.take_word(lane, word);
+                    group.replica.release(lane, release);
+                }
+            }
+            Input::WriteOff { group, order } => {
+                if let Some(group) = self.groups.stir(group) {
+                    group.take_order(lane, order);
                 }
             }
             Input::ClockWord { mark_id, lost } => lane.take_clock_word(mark_id, lost),

@@ -42,9 +42,7 @@ pub use batching::Period;
 pub use engine::Engine;
 pub use ports::*;
 pub use sizes::FRAME_BYTES_MAX;
-pub use timing::{
-    LEADERLESS, LOGGED_AHEAD_MAX, PROVED_SAVING, SAVING_LATE, STAMP_AHEAD_MAX, WRITE_OFF,
-};
+pub use timing::{LEADERLESS, LOGGED_AHEAD_MAX, PROVED_SAVING, SAVING_LATE, STAMP_AHEAD_MAX};
 
 /// Runs every decoder of peers' and disks' bytes over `bytes`, for fuzzing. None may panic.
 #[cfg(feature = "sabotage")]

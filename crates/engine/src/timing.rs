@@ -110,8 +110,6 @@ pub const LEADERLESS: Span = ms(5_000);
 /// When most of a group's voters have restarted, each node that they ask has this long to be offered a newer
 /// cluster file. It is the only defence against hosts that were all restored with their old ones.
 pub const NEWER_FILE: Span = ms(2_000);
-/// A write-off is refused if its round of polls takes longer.
-pub const WRITE_OFF: Span = ms(2_000);
 /// How often a leader that has lost a voter asks its peers, the region and a spare how they are.
 pub const ROLL_CALL: Span = ms(500);
 /// A checkpoint that takes longer shows that the store is not keeping up.

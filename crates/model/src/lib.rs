@@ -11,6 +11,7 @@ mod request;
 mod settings;
 mod topology;
 mod transfer;
+mod write_off;
 
 pub use currency::Currency;
 pub use few::Few;
@@ -20,3 +21,4 @@ pub use request::*;
 pub use settings::*;
 pub use topology::*;
 pub use transfer::*;
+pub use write_off::*;

@@ -31,8 +31,6 @@ pub struct NodeInfo {
     pub retired: bool,
     /// The epoch that retired it.
     pub retired_in: Option<u32>,
-    /// It was retired, and a write-off has since been said to it. So it may have taken a group over.
-    pub is_survivor: bool,
 }
 
 impl NodeInfo {
@@ -104,6 +102,8 @@ pub struct GroupPlacement {
     pub epoch: u32,
     /// The nodes that are no longer listed, each with the epoch that last dropped it or has retired it since.
     pub dropped: Vec<(NodeId, u32)>,
+    /// Of its newest write-off, or 0. No replica takes part in an earlier one.
+    pub generation: u32,
 }
 
 impl GroupPlacement {

@@ -62,7 +62,6 @@ impl Cluster {
             joined: 0,
             retired: false,
             retired_in: None,
-            is_survivor: false,
         };
         let (nodes, placement) = ((0..NODES).map(node).collect(), (0..groups).map(place).collect());
         let topology = Arc::new(Topology { epoch: 0, sharding, nodes, placement, stripe: 3 });

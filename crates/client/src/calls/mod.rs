@@ -241,13 +241,18 @@ impl Client {
         node: NodeId,
         request: pb::ReleaseRequest,
     ) -> Result<Vec<u32>, Error> {
-        // So that the node can say at once if that is too short for a write-off.
-        let mut request = tonic::Request::new(request);
-        request.set_timeout(self.0.options.deadline);
         let reply = self.call_once(node, Effect::Writes, |mut to| async move {
             to.admin.release(request).await
         });
         Ok(reply.await?.released)
+    }
+
+    /// Gives `node` the orders of one step of a write-off.
+    pub async fn write_off(&self, node: NodeId, request: pb::WriteOffRequest) -> Result<(), Error> {
+        let reply = self.call_once(node, Effect::Writes, |mut to| async move {
+            to.admin.write_off(request).await
+        });
+        reply.await.map(drop)
     }
 
     /// Lets the replica of `group` on `node` take transfers again, after one of them broke a rule.

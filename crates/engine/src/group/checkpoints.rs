@@ -204,7 +204,6 @@ impl<B: Book> Group<B> {
     ) {
         let leader = self.replica.leader().map(ReplicaId::node);
         let is_from_leader = leader.is_some() && self.copying.asked == leader;
-        let may_be_lost = self.copying.asked.is_some_and(|it| self.replica.may_be_lost(lane, it));
         let source = self.copying.asked;
         self.copying.end_round(lane.now, progress, book.is_some() && !is_from_leader);
         self.copying.has_failed = book.is_none();
@@ -215,8 +214,7 @@ impl<B: Book> Group<B> {
         }
         // A replica that was written off may have saved entries that its group has since replaced.
         // An entry of the present term shows that all before it is in the leader's log too.
-        // But we may not have heard of the write-off, which went by what we had without this copy.
-        let is_ours = (is_from_leader || base.applied.term == self.replica.term()) && !may_be_lost;
+        let is_ours = is_from_leader || base.applied.term == self.replica.term();
         if !self.copying.is_recent_enough(base.applied.index) || !is_ours {
             lane.counters.fetches_outdated += 1;
             return;

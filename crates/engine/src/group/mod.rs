@@ -13,7 +13,7 @@ mod room;
 mod set;
 
 use meridian_model::limits::BULK_WALLETS;
-use meridian_model::{Endpoint, GroupId, NodeId, WalletId};
+use meridian_model::{Endpoint, GroupId, NodeId, WalletId, WriteOffOrder};
 use meridian_time::{ERROR_BOUND_MAX, Timestamp};
 
 use crate::lane::{Books, Caller, Lane};
@@ -206,9 +206,6 @@ impl<B: Book> Group<B> {
     }
 
     pub fn step(&mut self, lane: &mut Lane, message: raft::eraftpb::Message) {
-        if self.replica.has_written_off(ReplicaId(message.from)) {
-            return;
-        }
         // To the leader this is a lost append: it goes on with the others, and sends it again.
         // Heartbeats and votes still pass, so a stuck store causes no election.
         if !message.entries.is_empty() && lane.books == Books::Stuck {
@@ -240,6 +237,18 @@ impl<B: Book> Group<B> {
         if self.tenure.is_some() && lane.clock.is_ok() && self.replica.is_newly_elected(lane) {
             lane.send(to, Message::Leading { group: self.id(), term: self.replica.term() });
         }
+    }
+
+    pub fn take_order(&mut self, lane: &mut Lane, order: WriteOffOrder) {
+        self.replica.take_order(lane, order);
+        self.end_lost_tenure(lane);
+    }
+
+    /// Returns whether the replica is frozen.
+    pub fn follow_fence(&mut self, lane: &mut Lane) -> bool {
+        self.replica.follow_fence(lane);
+        self.end_lost_tenure(lane);
+        self.replica.is_frozen()
     }
 
     /// Called after all that can unseat a leader, so a tenure never sees another term's entries.
@@ -288,7 +297,6 @@ impl<B: Book> Group<B> {
         };
         if self.tenure.is_none()
             && self.replica.is_established()
-            && !self.replica.is_removing_the_lost()
             && self.is_trusted()
             && lane.clock.map_or(true, |own| waited(own.latest))
         {
@@ -418,9 +426,6 @@ impl<B: Book> Group<B> {
         }
         self.end_lost_tenure(lane);
         if self.tenure.is_none() {
-            if self.is_trusted() {
-                self.replica.remove_the_lost(lane);
-            }
             return true;
         }
         let book = &self.ledger.book;
@@ -470,8 +475,12 @@ impl<B: Book> Group<B> {
             lost_voter: replica.lost_voter(lane).map(ReplicaId::node),
             logged_epoch: replica.members.epoch,
             waiting_for: replica.waiting_for(lane),
-            view: replica.view(),
-            ruling: replica.ruling(),
+            view: replica.view,
+            ruling: replica.ruling,
+            replica_id: replica.id.0,
+            applied_term: replica.applied.term,
+            is_intact: replica.is_intact(),
+            freeze: replica.saved_freeze(),
             wallets: self.ledger.book.wallets(),
             saved_bytes: self.ledger.book.saved_bytes(),
             open_prepares: self.ledger.state.prepared.len(),

@@ -225,7 +225,8 @@ impl<D: Disk> Groups<D> {
         let Some(group) = self.stir(id) else {
             return self.receive_vacant(lane, from, id, message);
         };
-        let is_accepted = group.replica.accepts(lane, from.node, theirs)
+        let is_accepted = !group.replica.ignores(&message)
+            && group.replica.accepts(lane, from.node, theirs)
             && group.has_same_log(lane, from.node, &message, checksum);
         group.end_lost_tenure(lane);
         let (me, replica) = (group.replica.id, &mut group.replica);

@@ -38,17 +38,6 @@ impl Lane {
         self.standing.newest_epoch.is_none_or(|it| it > ours)
     }
 
-    /// Whether every census that goes by a file of `epoch` or a later one asks a node that has our file.
-    /// It asks those that are active by that file, although they may have been retired since.
-    pub fn has_spread_since(&self, group: GroupId, epoch: u32) -> bool {
-        let topology = &self.config.topology;
-        let told = self.epochs(group).filter(|it| it.1 == Some(topology.epoch));
-        let told = Vec::from_iter(told.map(|it| it.0.node).chain([self.config.me.node]));
-        (epoch..=topology.epoch).all(|epoch| {
-            told.iter().any(|&node| topology.nodes[usize::from(node)].is_active_in(epoch))
-        })
-    }
-
     /// What each other node has last said.
     fn epochs(&self, group: GroupId) -> impl Iterator<Item = (Endpoint, Option<u32>)> {
         let topology = &self.config.topology;
@@ -57,9 +46,8 @@ impl Lane {
         lanes.map(|it| (it, self.census.epochs.get(&it).copied()))
     }
 
-    /// Only a retired node asks the retired too, for `has_spread_since`.
     pub fn take_census(&mut self, group: GroupId) {
-        let is_asked = |node| !self.is_retired(node) || self.is_retired(self.config.me.node);
+        let is_asked = |node| !self.is_retired(node);
         let differing = self.epochs(group).filter(|it| it.1 != Some(self.config.topology.epoch));
         for peer in Vec::from_iter(differing.map(|it| it.0).filter(|it| is_asked(it.node))) {
             let ask_at = self.census.ask_at.entry(peer).or_default();

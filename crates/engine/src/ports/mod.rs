@@ -18,7 +18,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use meridian_model::{CommitWait, Endpoint, GroupId, NodeId, Reply, Request, Topology};
+use meridian_model::{
+    CommitWait, Endpoint, GroupId, NodeId, Reply, Request, Topology, WriteOffOrder,
+};
 use meridian_time::{ClockRefusal, Interval, Monotonic, Run, Span, Timestamp};
 
 pub(crate) use digest::hash_words;
@@ -204,19 +206,14 @@ impl Default for RequestTime {
     }
 }
 
-/// An operator's word to one replica of a group that has no leader. It may be late or repeated.
-#[derive(Clone, Debug)]
-pub struct Word {
+/// An operator's statement that a replica's disk is no old copy, so that it may do without a minority of the
+/// voters. It may be late or repeated.
+#[derive(Clone, Copy, Debug)]
+pub struct Release {
     /// Chosen by the driver, to match the ruling with.
     pub id: u64,
-    /// The [`GroupStatus::view`] that the operator had read when the word was true.
+    /// The [`GroupStatus::view`] that the operator had read when the statement was true.
     pub view: u64,
-    /// A *write-off*: these nodes have no copy, or have no process.
-    /// Commits that only they held are given up. With none it is a
-    /// *release*: this replica's disk is not an old one, so it may do without a minority of the voters.
-    pub lost: Vec<NodeId>,
-    /// Of the operator's cluster file. A lane with an older one may not know of a better copy.
-    pub epoch: u32,
 }
 
 pub enum Input<B> {
@@ -247,11 +244,15 @@ pub enum Input<B> {
     /// For a while the lane hands over the groups that it leads, and takes no more.
     UnknownToPeer,
     /// The replica's [`GroupStatus::ruling`] says what came of it.
-    Word {
+    Release {
         group: GroupId,
-        word: Word,
+        release: Release,
     },
-    /// An operator's [`Word`] to the node's clock, for each lane. It holds only under the mark that the operator had read.
+    WriteOff {
+        group: GroupId,
+        order: WriteOffOrder,
+    },
+    /// A release of the node's clock, or with `lost` a write-off, for each lane. It holds only under the mark that the operator had read.
     /// A release is not for a node of which any lane is [blank](Memory::Blank), and is ignored while the [standing bars it](Standing::bars_release).
     ClockWord {
         mark_id: u32,
@@ -329,18 +330,14 @@ pub enum Safeguard {
     AskWanted,
     /// Without it a replica is erased as soon as it hears of its removal.
     KeepCopies,
-    /// Without it a write-off waits only for the members that the survivor knows of.
-    BestCopy,
     /// Without it a leader moves its group by its own cluster file alone.
     AgreedMoves,
     /// Without it any number of a group's voters may be stand-ins.
     FewStandIns,
-    /// Without it neither a search nor a write-off asks the spares.
+    /// Without it no search asks the spares.
     AskSpares,
     /// Without it a start that proves its disk asks nobody.
     Backers,
-    /// Without it two write-offs that skip from the same term often land near each other.
-    FarSkips,
     /// Without it nobody looks at the tokens in frames.
     Tokens,
     /// Without it entries are compared by their terms and indexes alone.

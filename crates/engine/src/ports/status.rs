@@ -4,7 +4,7 @@ use std::fmt;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridian_model::{GroupId, NodeId, WalletId};
+use meridian_model::{Freeze, GroupId, NodeId, WalletId};
 use meridian_time::{Span, Timestamp};
 use serde::Serialize;
 
@@ -95,9 +95,9 @@ impl fmt::Display for Reconciling {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct Ruling {
-    /// The [`Word::id`](crate::Word::id).
-    pub word: u64,
-    /// Whether the replica has stopped waiting, or has taken over. If not, it never will by this word.
+    /// The [`Release::id`](crate::Release::id).
+    pub release: u64,
+    /// Whether the replica has stopped waiting. If not, it never will by this release.
     pub has_acted: bool,
 }
 
@@ -160,14 +160,20 @@ pub struct GroupStatus {
     pub lost_voter: Option<NodeId>,
     /// The epoch of the cluster file that its log follows. A start asks every node that was listed since.
     pub logged_epoch: u32,
-    /// The silent peers that keep it from rejoining, or its group from having a majority. After some
-    /// seconds with no leader, also every other node that a write-off would have to name.
+    /// The silent peers that keep it from rejoining, or its group from having a majority.
     /// Its own node, if its masters know of a newer cluster file or are yet to say.
     pub waiting_for: Vec<NodeId>,
-    /// For an operator's [`Word`](crate::Word) to name. A leader takes none.
-    pub view: Option<u64>,
-    /// On the last word that it has decided.
+    /// For a release or a freeze to name.
+    pub view: u64,
+    /// On the last release that it was given.
     pub ruling: Option<Ruling>,
+    /// Raft's.
+    pub replica_id: u64,
+    /// Of the entry at `applied_index`.
+    pub applied_term: u64,
+    /// It is known to have all that it ever acknowledged.
+    pub is_intact: bool,
+    pub freeze: Option<Freeze>,
     pub wallets: u32,
     /// What its book takes on disk.
     pub saved_bytes: u64,

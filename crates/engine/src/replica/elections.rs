@@ -248,7 +248,8 @@ impl Replica {
             return true;
         }
         self.electorate().any(|voter| voter == self.id)
-            && (!self.newest_members(lane).has_removed(self.id) || self.salvage.is_under_way())
+            && !self.newest_members(lane).has_removed(self.id)
+            && !self.is_frozen()
     }
 
     fn beat(&mut self, lane: &mut Lane) {
@@ -447,8 +448,7 @@ impl Replica {
         match kind {
             _ if term != self.term() => {}
             MessageType::MsgAppend | MessageType::MsgHeartbeat => {
-                self.undo_write_off();
-                self.words.end_view();
+                self.view += u64::from(self.is_orphaned(lane));
                 (self.leader_heard_at, self.failed_candidacies) = (Some(lane.now), 0);
                 self.await_leader(lane);
             }

@@ -50,8 +50,8 @@ impl Replica {
         // What the last one was about to say must not go out in the name of this one.
         self.recall(|_| true);
         self.raft.raft.become_follower(self.term(), INVALID_ID);
-        self.undo_write_off();
-        self.words.end_view();
+        self.freeze = None;
+        self.view += 1;
         self.rejoin = Some(Rejoin::default());
         self.proof.is_held = false;
         self.answers = Default::default();
@@ -102,7 +102,6 @@ impl Replica {
     pub fn peer_restarted(&mut self, node: NodeId) {
         self.recall(|message| ReplicaId(message.to).node() == node);
         self.roster.forget(node);
-        self.end_takeover_beside(node);
         let raft = &mut self.raft.raft;
         let next = raft.raft_log.last_index() + 1;
         for replica in self.members.all().filter(|replica| replica.node() == node) {

@@ -1,21 +1,23 @@
 //! What becomes of a replica that its group has removed. Its files may be one of the few copies of
 //! some commit for a while yet, and its reports tell stragglers where the group has gone. So it
 //! stays until the group is whole without it, or until its node is given a new replica to go on as.
+//!
+//! One that a write-off has left behind never goes on. It is quarantined, and its node is filled anew.
+
+use meridian_model::generation_of;
 
 use super::Replica;
 use crate::lane::Lane;
 use crate::ports::{Incarnation, Safeguard};
 use crate::wire::{Members, ReplicaId, Report};
 
-/// A replica forgets the starts of its former id, and a peer that remembers a later one would make it recover again.
-const STARTS_SKIPPED: u64 = 1 << 16;
-
 impl Replica {
-    /// Whether they have gone on without us and our last entries. The survivor may never have heard of us,
-    /// and then they neither remove us nor name us as written off.
+    /// Whether they have gone on without us by a write-off. They may never have heard of us.
     fn is_given_up_by(&self, members: &Members) -> bool {
-        members.all().all(|it| it != self.id)
-            && members.written_off.iter().any(|it| it.1.gave_up(self.log_end()))
+        let is_behind = generation_of(self.log_end().term) < generation_of(members.changed_in);
+        // A write-off of format 24 began no generation.
+        let is_cut_off = || members.written_off.iter().any(|it| it.1.gave_up(self.log_end()));
+        !self.is_blank() && members.all().all(|it| it != self.id) && (is_behind || is_cut_off())
     }
 
     /// Whether the reporter has removed us, and has all that we know to be committed. It has not if
@@ -36,9 +38,7 @@ impl Replica {
         let is_whole =
             || members.voters.len() >= wanted.len() && members.voters.iter().all(is_well);
         // A damaged replica's files are kept in quarantine whatever becomes of it.
-        if self.has_withdrawn
-            && (self.successor_since_write_off(lane).is_some() || self.is_given_up_by(members))
-        {
+        if self.has_withdrawn && self.is_given_up_by(members) {
             return true;
         }
         !self.leads()
@@ -48,26 +48,10 @@ impl Replica {
                 || !lane.keeps(Safeguard::KeepCopies))
     }
 
-    /// Whether we hold what a write-off gave up. We can neither go on as a learner nor be erased, so our
-    /// files must move aside.
+    /// Whether our files must move aside. A new learner's copy may be from before the write-off too, and a
+    /// follower may not know of it yet. But that one hears its leader.
     pub fn is_in_the_way(&self, lane: &Lane) -> bool {
-        self.answers
-            .reports(lane.now)
-            .any(|report| report.members.has_written_off(self.id) && !self.is_outlived_by(report))
-            || self.is_given_up_by(self.newest_members(lane))
-    }
-
-    /// Another replica that our node has after a write-off, while all our log is from before it.
-    ///
-    /// The survivor may have lacked the entry that added us. Then that id may be below ours, and nothing
-    /// will ever say that we were removed. If instead the report is old, our id is from after the
-    /// write-off too, and with such a log it has never counted.
-    fn successor_since_write_off(&self, lane: &Lane) -> Option<ReplicaId> {
-        let reported = self.answers.reports(lane.now).map(|report| &report.members);
-        let members = reported.reduce(Members::or_newer)?;
-        let new = members.all().find(|it| it.node() == self.id.node() && *it != self.id)?;
-        let is_since = members.written_off.iter().any(|it| self.log_end().term < it.1.term);
-        (is_since && self.is_orphaned(lane)).then_some(new)
+        self.is_given_up_by(self.newest_members(lane)) && self.is_orphaned(lane)
     }
 
     /// If our node has been added again, we go on as that learner. What we hold is a part of the
@@ -78,42 +62,12 @@ impl Replica {
         let is_later = |it: &&Report| it.log.term >= self.log_end().term && self.is_outlived_by(it);
         let reports = self.answers.reports(lane.now).filter(is_later);
         let new = reports.filter_map(|report| report.members.all().find(is_ours)).max();
-        let lower = self.successor_since_write_off(lane).filter(|&it| it < self.id);
-        // The survivor may never have heard of us, and then no list of the written off names us.
-        let has_given_up = |report: &Report| {
-            report.members.written_off.iter().any(|it| it.1.gave_up(self.log_end()))
-        };
-        let new = new.or(lower).filter(|_| !self.answers.reports(lane.now).any(has_given_up));
+        let new = new.filter(|_| !self.is_given_up_by(self.newest_members(lane)));
         if let Some(new) = new.filter(|_| !self.leads() && !self.has_withdrawn) {
             lane.counters.replicas_reused += 1;
             lane.note(self.group, self.term(), "going on as a new learner, with the same files");
             (self.id, self.raft.raft.id) = (new, new.0);
             self.start_anew(lane, Incarnation::default());
         }
-    }
-
-    /// For a new learner that is told of a write-off while its log still counts its node's former id as a voter.
-    /// Nobody else can give that vote, so it goes back to that id, under which it is an old disk like any other.
-    /// Returns whether it did, and then the operator must repeat the write-off.
-    pub(super) fn take_former_id(&mut self, lane: &mut Lane) -> bool {
-        let newest = self.newest_members(lane);
-        let is_former = |it: &ReplicaId| it.node() == self.id.node() && newest.voters.contains(it);
-        let former = self.members.voters.iter().copied().find(is_former);
-        let Some(former) = former.filter(|_| newest.all().all(|it| it != self.id)) else {
-            return false;
-        };
-        lane.note(self.group, self.term(), "going back to its id as a voter: repeat the write-off");
-        (self.id, self.raft.raft.id) = (former, former.0);
-        self.start_anew(lane, Incarnation { count: STARTS_SKIPPED, salt: 0 });
-        true
-    }
-
-    /// For a survivor that its own log has written off. Whoever applied that log would ignore it for good, so
-    /// it starts again as a learner that nobody has heard of. The operator must repeat the write-off.
-    pub(super) fn take_unused_id(&mut self, lane: &mut Lane) {
-        lane.note(self.group, self.term(), "once written off itself: repeat the write-off");
-        let new = ReplicaId::new(self.log_end().index + 1, self.id.node());
-        (self.id, self.raft.raft.id) = (new, new.0);
-        self.start_anew(lane, Incarnation::default());
     }
 }

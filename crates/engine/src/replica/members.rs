@@ -15,9 +15,10 @@ use raft::{GetEntriesContext, INVALID_ID, Progress, ProgressState, StateRole};
 
 use super::Replica;
 use super::log::LAG_MAX;
+use super::write_off::{BEGIN_GENERATION, NewGeneration};
 use crate::lane::Lane;
 use crate::ports::Safeguard;
-use crate::wire::{LogEnd, Members, ReplicaId, ReplicaMessage, Report, StandIn, Takeover};
+use crate::wire::{Cutoff, LogEnd, ReplicaId, ReplicaMessage, Report, StandIn};
 
 /// The change that names no replica logs the epoch of the leader's file.
 const LOG_THE_EPOCH: (ConfChangeType, ReplicaId) = (ConfChangeType::AddNode, ReplicaId(INVALID_ID));
@@ -46,6 +47,10 @@ fn change_in(entry: &Entry) -> ConfChange {
 }
 
 impl Replica {
+    pub(super) fn electorate(&self) -> impl Iterator<Item = ReplicaId> {
+        self.members.voters.iter().copied()
+    }
+
     /// The changes in our log that are not applied.
     pub(super) fn changes_up_to(&self, index: u64) -> Vec<ConfChange> {
         let (log, context) = (&self.raft.raft.raft_log, GetEntriesContext::empty(false));
@@ -60,40 +65,33 @@ impl Replica {
     pub(super) fn apply_change(&mut self, entry: &Entry) {
         let change = change_in(entry);
         let (kind, replica) = (change.change_type, ReplicaId(change.node_id));
-        let Members {
-            changed_at,
-            changed_in,
-            voters,
-            learners,
-            written_off,
-            stand_ins,
-            left,
-            epoch,
-        } = &mut self.members;
-        (*changed_at, *changed_in) = (entry.index, entry.term);
-        voters.retain(|&voter| voter != replica);
-        learners.retain(|&learner| learner != replica);
+        let members = &mut self.members;
+        (members.changed_at, members.changed_in) = (entry.index, entry.term);
+        members.voters.retain(|&voter| voter != replica);
+        members.learners.retain(|&learner| learner != replica);
         match kind {
             _ if (kind, replica) == LOG_THE_EPOCH => {
-                *epoch = borsh::from_slice(&change.context).unwrap_or(*epoch);
+                members.epoch = borsh::from_slice(&change.context).unwrap_or(members.epoch);
             }
-            ConfChangeType::AddNode => voters.push(replica),
+            _ if (kind, replica) == BEGIN_GENERATION => {
+                if let Ok(generation) = borsh::from_slice::<NewGeneration>(&change.context) {
+                    generation.apply_to(members);
+                }
+            }
+            ConfChangeType::AddNode => members.voters.push(replica),
             ConfChangeType::AddLearnerNode => {
-                learners.push(replica);
+                members.learners.push(replica);
                 let relieved = borsh::from_slice::<ReplicaId>(&change.context);
-                stand_ins.extend(relieved.map(|relieves| StandIn { replica, relieves }));
+                members.stand_ins.extend(relieved.map(|relieves| StandIn { replica, relieves }));
             }
             ConfChangeType::RemoveNode => {
-                stand_ins.retain(|it| it.replica != replica);
-                left.retain(|&node| node != replica.node());
-                left.push(replica.node());
-                let takeover = borsh::from_slice::<Takeover>(&change.context);
-                written_off.extend(takeover.map(|takeover| (replica, takeover)));
-                self.salvage.written_off.retain(|&lost| lost != replica);
+                members.remove(replica);
+                // A log of format 24 has one such entry for each replica that was written off.
+                let cutoff = borsh::from_slice::<Cutoff>(&change.context);
+                members.written_off.extend(cutoff.map(|cutoff| (replica, cutoff)));
             }
         }
         let (members, me) = (&self.members, self.id);
-        self.salvage.promotes_itself &= !members.voters.contains(&me);
         self.fence.incarnations.retain(|id| id == me.0 || !members.has_removed(ReplicaId(id)));
         self.tell_raft_the_members();
         // No leader proposes its own removal, but it may inherit one. Raft would let it lead on.
@@ -146,12 +144,6 @@ impl Replica {
     pub fn next_change(&mut self, lane: &mut Lane) -> Option<(ConfChangeType, ReplicaId)> {
         if self.raft.raft.has_pending_conf() {
             return None;
-        }
-        if self.salvage.is_under_way() && !self.members.voters.contains(&self.id) {
-            return Some((ConfChangeType::AddNode, self.id));
-        }
-        if let Some(&lost) = self.salvage.written_off.first() {
-            return Some((ConfChangeType::RemoveNode, lost));
         }
         if self.members.epoch > lane.config.topology.epoch {
             return None;
@@ -259,10 +251,6 @@ impl Replica {
             ConfChangeType::AddNode => {
                 lane.counters.promotions += 1;
                 "promoting a learner that has caught up"
-            }
-            ConfChangeType::RemoveNode if self.salvage.written_off.contains(&replica) => {
-                change.context = borsh::to_vec(&self.salvage.takeover).expect("it encodes").into();
-                "removing a replica that an operator has written off"
             }
             ConfChangeType::RemoveNode => {
                 let left = self.members.voters.iter().filter(|&&it| it != replica).count();

@@ -17,26 +17,27 @@ mod members;
 mod polls;
 mod proof;
 mod rejoin;
-mod salvage;
+mod release;
 mod search;
 mod shortcut;
+mod terms;
 #[cfg(test)]
 mod tests;
 pub mod vetting;
 mod withdrawal;
-mod words;
+mod write_off;
 
 use std::collections::VecDeque;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridian_model::{GroupId, NodeId};
+use meridian_model::{Freeze, GroupId, NodeId};
 use meridian_time::Monotonic;
 use raft::eraftpb::{Entry, EntryType, Message, MessageType};
 use raft::{INVALID_ID, RawNode, StateRole};
 use rand::Rng;
 
 use crate::lane::Lane;
-use crate::ports::{EntryInfo, LogWrite, ReplicaState, Safeguard};
+use crate::ports::{EntryInfo, LogWrite, ReplicaState, Ruling, Safeguard};
 use crate::timing;
 use crate::wire::{self, LogEnd, Members, Poll, RaftMessage, ReplicaId, ReplicaMessage};
 pub use chain::Likeness;
@@ -48,10 +49,8 @@ use members::Roster;
 use polls::Answers;
 use proof::Proof;
 use rejoin::Rejoin;
-use salvage::Salvage;
-pub use salvage::{may_have_gone_back, may_have_lost_entries};
 use shortcut::Shortcut;
-use words::Words;
+pub use terms::{may_have_gone_back, may_have_lost_entries};
 
 /// Appends that may be unacknowledged: enough for a turn every half millisecond across regions.
 const IN_FLIGHT: usize = 512;
@@ -98,8 +97,10 @@ pub struct Replica {
     pollers: Vec<(NodeId, Poll)>,
     roster: Roster,
     healing: Healing,
-    words: Words,
-    salvage: Salvage,
+    /// See `release`. No two replicas may have one in common, so the first is random.
+    pub view: u64,
+    pub ruling: Option<Ruling>,
+    freeze: Option<Freeze>,
     shortcut: Shortcut,
     /// The last term that we led.
     led: u64,
@@ -206,8 +207,9 @@ impl Replica {
             pollers: vec![],
             roster: Roster::default(),
             healing: Healing::default(),
-            words: Words::new(first),
-            salvage: Salvage::default(),
+            view: first,
+            ruling: None,
+            freeze: None,
             shortcut: Shortcut::default(),
             led,
             started_at: lane.now,
@@ -229,7 +231,7 @@ impl Replica {
             last_backer: None,
             heard: vec![],
         };
-        replica.pass_unsaved_term();
+        replica.follow_fence(lane);
         replica.await_leader(lane);
         if is_proved {
             replica.start_proved(lane);
@@ -252,8 +254,7 @@ impl Replica {
         (self.applied, self.members) = (base.applied, base.members);
         self.applied_checksum = base.checksum;
         self.unpersisted.clear();
-        self.salvage = Salvage::default();
-        self.words.end_view();
+        self.view += 1;
         self.shortcut = Shortcut::default();
         self.rewrite(lane);
         self.await_leader(lane);
@@ -277,7 +278,7 @@ impl Replica {
         let raft = &self.raft.raft;
         // A write-off may leave a sole voter, which leads terms that it has not saved.
         let has_all_voters = self.electorate().count() >= self.line(lane).len().max(2);
-        let is_whole = (self.has_rejoined() || self.proof.is_held) && has_all_voters;
+        let is_whole = self.is_intact() && has_all_voters;
         ReplicaState {
             replica: raft.id,
             term: raft.term,
@@ -398,7 +399,7 @@ impl Replica {
         }
         if ready.ss().is_some_and(|soft| soft.raft_state == StateRole::Leader) {
             self.roster = Roster::default();
-            self.words.end_view();
+            self.view += 1;
             lane.note(self.group, self.term(), "elected");
         }
         self.send(lane, ready.take_messages());

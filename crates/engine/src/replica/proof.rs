@@ -4,12 +4,9 @@
 //! did while the process was gone: an operator may have written it off, and a majority of such replicas
 //! would form a second group. So it recovers until enough voters *back* it to make a majority with it.
 //!
-//! A takeover leaves out half of the voters or more, and none of those has a process. A voter backs another
-//! only if it has rejoined. So the first of them to come back has no backers but the survivors, and:
-//!
-//! - a survivor that has taken over does not answer it until the log has removed it;
-//! - one that has answered another's claim backs nobody until it has an entry from a later leader;
-//! - and if it was backed before either, that has ended the views on which a write-off could rest.
+//! A voter backs another only if it has rejoined, and the nodes that a write-off names have no process. So the
+//! first of them to come back has no backers but the survivors. A survivor that is frozen does not answer it, and
+//! one that has answered has ended its view, and so refuses the freeze.
 //!
 //! An operator's release takes the place of the proof, and not of the backers.
 //! The ordinary ways of `rejoin` stay open too. `models/rejoin.pml` has this under `PROOFS`.
@@ -20,14 +17,12 @@ use super::Replica;
 use super::rejoin::Rejoin;
 use crate::lane::Lane;
 use crate::ports::Safeguard;
-use crate::wire::{Backing, Report};
+use crate::wire::Report;
 
 #[derive(Default)]
 pub struct Proof {
     /// This incarnation is from before the start, and the disk has all that it promised.
     pub is_held: bool,
-    /// Our term when we last answered a peer that may take over.
-    pub claimed_in: Option<u64>,
     /// The boot from which each recovering peer last polled us.
     starts: Vec<(NodeId, u64)>,
 }
@@ -39,10 +34,15 @@ impl Replica {
         self.rejoin = Some(Rejoin::default());
     }
 
+    /// Whether it is known to have all that it ever acknowledged.
+    pub fn is_intact(&self) -> bool {
+        self.has_rejoined() || self.proof.is_held
+    }
+
     fn backers(&self, lane: &Lane) -> impl Iterator<Item = &Report> {
         let voters = &self.known_members().voters;
         let reports = self.answers.reports(lane.now);
-        reports.filter(|it| matches!(it.backing, Backing::Given) && voters.contains(&it.from))
+        reports.filter(|it| it.has_rejoined && voters.contains(&it.from))
     }
 
     pub(super) fn is_backed(&self, lane: &Lane) -> bool {
@@ -51,17 +51,7 @@ impl Replica {
         2 * count > voters.len() || !lane.keeps(Safeguard::Backers)
     }
 
-    pub(super) fn backing(&self) -> Backing {
-        if self.proof.claimed_in >= Some(self.log_end().term) {
-            Backing::Claimed
-        } else if self.has_rejoined() {
-            Backing::Given
-        } else {
-            Backing::Withheld
-        }
-    }
-
-    /// Our answer may let the poller rejoin, so no write-off that was said before its start may act.
+    /// Our answer may let the poller rejoin, so no write-off that was planned before its start may act.
     pub(super) fn hear_of_start(&mut self, lane: &mut Lane, node: NodeId) {
         let Some(peer) = lane.endpoint(node, self.group) else { return };
         let start = (node, lane.links.boot_of(peer));
@@ -69,7 +59,7 @@ impl Replica {
             self.proof.starts.retain(|earlier| earlier.0 != node);
             self.proof.starts.push(start);
             self.expect_voter(lane);
-            self.words.end_view();
+            self.view += 1;
             lane.end_life_of(self.group);
         }
     }
@@ -81,7 +71,7 @@ impl Replica {
             && !self.known_members().has_removed(self.id)
             && self.knows_its_members()
         {
-            // A backer may have the first entries of a takeover, and we must not outvote those.
+            // A backer may have the first entries of a new generation, and we must not outvote those.
             let bar = self.backers(lane).map(|it| it.log).max().unwrap_or_default();
             self.lower_bar(lane, bar);
         }

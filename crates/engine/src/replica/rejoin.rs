@@ -9,7 +9,7 @@
 //!   twice from one life, with a moment in between that is common to all. If those voters may have been
 //!   replaced, it must also hear every node that the group may have moved to: see `search`;
 //! - or a leader that *vouches* for it, having committed an entry without it since it started;
-//! - or an operator, who can excuse it from hearing some voters: see `words`.
+//! - or an operator, who can excuse it from hearing some voters: see `release` and `write_off`.
 //!
 //! In each case those peers have saved its new incarnation, so `fence` voids what was still under way.
 
@@ -20,7 +20,8 @@ use super::Replica;
 use super::search::Search;
 use crate::lane::Lane;
 use crate::ports::{Incarnations, Safeguard};
-use crate::wire::{Backing, LogEnd, Members, ReplicaId, ReplicaMessage, Report};
+use crate::timing;
+use crate::wire::{LogEnd, Members, ReplicaId, ReplicaMessage, Report};
 
 /// Present from a start until the replica's log has reached the bar.
 #[derive(Default)]
@@ -117,12 +118,6 @@ impl Replica {
         2 * reports.filter(|it| it.has_rejoined).count() > self.known_members().voters.len()
     }
 
-    /// Whether a node has reported that it has answered a write-off, and has had no leader since.
-    pub(super) fn has_heard_of_a_claim(&self) -> bool {
-        let mut reports = self.rejoin.iter().flat_map(|rejoin| &rejoin.reports);
-        reports.any(|it| matches!(it.backing, Backing::Claimed))
-    }
-
     /// Where the group seems to be in place, the voters' reports decide that, and the spares are left in peace.
     pub(super) fn is_searching(&self, lane: &Lane) -> bool {
         let Some(rejoin) = &self.rejoin else { return false };
@@ -152,17 +147,17 @@ impl Replica {
     }
 
     /// A good disk says nothing of what the group did while we had no process: see `proof`. A silent node
-    /// that has had a copy may have taken over, and only a write-off of that node says that it is gone.
+    /// that has had a copy may have gone on without us, and only a write-off of that node says that it is gone.
     fn may_be_written_off(&self, lane: &Lane, rejoin: &Rejoin) -> bool {
         let members = self.known_members();
-        // A voter that has no copy now may have taken over, and have given the group to any node.
+        // A voter that has no copy now may have survived a write-off, and have given the group to any node.
         let knows_all = self.unreported(lane, rejoin).is_empty()
             && self.changes_up_to(self.log_end().index).is_empty();
         let may_have_a_copy = |node: &NodeId| {
             !knows_all || members.left.contains(node) || members.all().any(|it| it.node() == *node)
         };
         let mut silent = [self.unsearched(lane), self.quiet_ahead(lane)].concat();
-        // The census could yet lead us to a node that was dropped long ago: see `will_be_asked`.
+        // The census could yet lead us to a node that was dropped long ago.
         if self.needs_census(lane) && lane.uncounted(self.group).next().is_some() {
             let has_answered = |node| self.answers.recent(lane.now).any(|it| it.node == node);
             let holders = members.all().map(ReplicaId::node).chain(members.left.iter().copied());
@@ -183,12 +178,11 @@ impl Replica {
             .collect()
     }
 
-    /// The peers whose silence keeps us from rejoining, or our group from having a majority. Once
-    /// there has been no leader for a while, also the others that a write-off would have to name.
+    /// The peers whose silence keeps us from rejoining, or our group from having a majority.
     pub fn waiting_for(&self, lane: &Lane) -> Vec<NodeId> {
         let recent = || self.answers.recent(lane.now);
         let mut nodes = match self.rejoin.as_ref().map(|rejoin| rejoin.bar) {
-            None if self.lacks_a_majority(lane) => return self.missing(lane, recent()),
+            None if self.lacks_a_majority(lane) => self.silent_voters(lane).collect(),
             None => vec![],
             Some(_) if self.has_withdrawn => vec![],
             Some(None) => self.unheard(lane),
@@ -198,11 +192,19 @@ impl Replica {
             Some(Some(_)) => [self.unheard(lane), self.quiet_ahead(lane)].concat(),
         };
         if !nodes.is_empty() && self.is_orphaned(lane) {
-            nodes.extend(self.missing(lane, recent()));
+            nodes.extend(self.silent_voters(lane));
         }
         nodes.sort_unstable();
         nodes.dedup();
         nodes
+    }
+
+    /// Whether so many voters are silent that there has long been no leader.
+    fn lacks_a_majority(&self, lane: &Lane) -> bool {
+        let leaderless = lane.now - self.leader_heard_at.unwrap_or(self.started_at);
+        !self.leads()
+            && leaderless > timing::LEADERLESS
+            && 2 * self.silent_voters(lane).count() >= self.newest_members(lane).voters.len()
     }
 
     pub(super) fn count_report(&mut self, lane: &mut Lane, report: Report) {
@@ -237,18 +239,9 @@ impl Replica {
             && lane.now - self.started_at >= self.time_for_a_newer_file()
         {
             let best = rejoin.binding(&self.members).map(|report| report.log).max();
-            // A sole voter needs no vote, so it may have led a term that it never saved.
-            let members = rejoin.members(&self.members);
-            let has_peers = !members.learners.is_empty() || self.line(lane).len() > 1;
-            let is_sole_voter = members.voters == [self.id] && has_peers;
-            if self.is_recovering() && is_sole_voter {
-                // The terms that it skips are counted from the time.
-                if lane.rough_time().is_none() {
-                    return;
-                }
-                self.skip_lost_terms(lane);
+            if self.skip_unsaved_terms(lane) {
+                self.lower_bar(lane, best.unwrap_or_default());
             }
-            self.lower_bar(lane, best.unwrap_or_default());
         }
     }
 
@@ -296,7 +289,7 @@ impl Replica {
     }
 
     pub fn vouched(&mut self, lane: &mut Lane, entry: LogEnd) {
-        // A leader from below our own log can commit only by a write-off of us: see `has_parted_from`.
+        // A leader from below our own log is of another history.
         if entry.term < self.log_end().term {
             return;
         }

@@ -57,50 +57,11 @@ impl Replica {
         };
         let mut nodes = BTreeSet::from_iter(listed.filter(is_asked));
         nodes.extend(members.voters.iter().map(|it| it.node()));
-        // Any copy may have taken over, even on a node that is no longer listed: see `will_be_asked`.
-        let retired = members.voters.iter().filter(|it| lane.is_retired(it.node())).count();
-        let is_claimed = self.has_heard_of_a_claim();
-        if is_claimed || retired > 0 && 2 * retired >= members.voters.len() {
-            // A node that was retired before the log's epoch can have done so only as a survivor.
-            let may_have_acted = |&node: &NodeId| {
-                let it = &lane.config.topology.nodes[usize::from(node)];
-                is_claimed || it.is_survivor || it.retired_in.is_none_or(|it| it > members.epoch)
-            };
-            nodes.extend(self.placement(lane).holders().filter(may_have_acted));
-            nodes.extend(members.learners.iter().map(|it| it.node()));
-        }
         nodes.extend(lane.strays(self.group).filter(|_| self.may_all_be_old()));
         // A file that is older than the log does not say where the group may be.
         let has_the_file = members.epoch <= lane.config.topology.epoch;
         let has_answered = |node: &NodeId| has_the_file && rejoin.search.searched.contains(node);
         nodes.into_iter().filter(|it| *it != self.id.node() && !has_answered(it)).collect()
-    }
-
-    /// Whether these silent nodes would wait for us if they were started with their data. Their census finds
-    /// any active node, but they cannot wait for every retired one. They do if a listed node tells them of our
-    /// claim, or if their census is sure to find the file that shows that they have been retired themselves,
-    /// and that has us as a survivor.
-    /// Even one may be a majority, after a write-off that we have missed.
-    pub(super) fn will_be_asked(&self, lane: &Lane, silent: &[NodeId]) -> bool {
-        let is_listed = |node| self.placement(lane).listed().any(|it| it == node);
-        let voters = &self.known_members().voters;
-        let mut reports = self.answers.reports(lane.now);
-        // By a file from before we were dropped they ask us anyway.
-        let dropped = self.placement(lane).dropped.iter().find(|it| it.0 == self.id.node());
-        let will_be_told = || lane.has_spread_since(self.group, dropped.map_or(0, |it| it.1));
-        !lane.is_retired(self.id.node())
-            || reports.any(|it| is_listed(it.from.node()) && voters.contains(&it.from))
-            || silent.is_empty()
-            || silent.iter().all(|&it| lane.is_retired(it))
-                && self.may_take_over(lane)
-                && will_be_told()
-            || !lane.keeps(Safeguard::Backers)
-    }
-
-    /// The lost look for their group on a retired node only if the file has it as a survivor.
-    pub(super) fn may_take_over(&self, lane: &Lane) -> bool {
-        let me = &lane.config.topology.nodes[usize::from(self.id.node())];
-        !me.retired || me.is_survivor || !lane.keeps(Safeguard::Backers)
     }
 
     /// Whether most of the voters that we know of are to go, or are only the few that a write-off left,

@@ -24,7 +24,7 @@ impl Damaged {
     fn would_count(&self, world: &World, node: NodeId, group: GroupId) -> bool {
         let log = &world.logs[group as usize];
         // One that was written off is replaced only when its group has all its voters again.
-        let is_short = log.voters_left() < world.shape.replicas as usize;
+        let is_short = log.members.voters.len() < world.shape.replicas as usize;
         log.has_member_on(node)
             || is_short && log.last_removal_from(node).is_some()
             || world.has_own_file(node)

@@ -99,7 +99,6 @@ pub enum Later {
         set_forward: Span,
     },
     WriteOffIfDown {
-        node: NodeId,
         group: GroupId,
         lost: Vec<NodeId>,
     },
@@ -193,10 +192,7 @@ impl Nemesis {
                 Later::RestartUnheard(group) => self.restart_unheard_in(world, group),
                 Later::SwapTwins(node) => vec![Fault::SwapTwins { node }],
                 Later::Revert { node, set_forward } => self.revert(world, node, set_forward),
-                Later::WriteOffIfDown { node, group, lost } => {
-                    let is_true = lost.iter().all(|&it| !world.is_up(it));
-                    Vec::from_iter(is_true.then_some(Fault::WriteOff { node, group, lost }))
-                }
+                Later::WriteOffIfDown { group, lost } => self.write_off_if_down(world, group, lost),
                 Later::KillTwin(node) => {
                     self.damaged.add(world, node);
                     vec![Fault::KillTwin { node }]

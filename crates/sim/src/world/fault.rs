@@ -4,9 +4,10 @@
 
 use std::sync::Arc;
 
+use meridian_cluster::write_off::Request;
 use meridian_cluster::{ClusterFile, Pin};
-use meridian_engine::{Damage, GroupStatus, Input};
-use meridian_model::{Endpoint, GroupId, Identity, NodeId, Topology, WalletId};
+use meridian_engine::{Damage, Input};
+use meridian_model::{GroupId, Identity, NodeId, Topology, WalletId};
 use meridian_time::{Span, Timestamp};
 
 use super::clocks::raw;
@@ -307,18 +308,13 @@ pub enum Fault {
     Erase {
         node: NodeId,
     },
-    /// The operator's word for a group whose majority is gone.
+    /// The operator starts `release --write-off`, for these groups or with none for all.
     WriteOff {
-        node: NodeId,
-        group: GroupId,
+        groups: Vec<GroupId>,
         lost: Vec<NodeId>,
     },
-    /// The same from a caller of the API, which marks no survivor in the cluster file.
-    BareWriteOff {
-        node: NodeId,
-        group: GroupId,
-        lost: Vec<NodeId>,
-    },
+    /// Every write-off that is under way stops where it is.
+    InterruptWriteOffs,
     /// The operator's words to the node arrive only after `length`, or at once and then again.
     LateWords {
         node: NodeId,
@@ -492,12 +488,9 @@ impl World {
                 self.crash(node, Loss::Unsynced, Span::MAX);
                 self.nodes[usize::from(node)].disk = self.disk_after(node, Loss::Everything, 0);
             }
-            Fault::WriteOff { node, group, lost } => {
-                self.mark_survivor(node, group);
-                self.write_off(node, group, lost)
-            }
-            Fault::BareWriteOff { node, group, lost } => self.write_off(node, group, lost),
-            Fault::Release { node, group } => self.say(node, group, vec![]),
+            Fault::WriteOff { groups, lost } => self.write_off(&Request { lost, groups }),
+            Fault::InterruptWriteOffs => self.interrupt_write_offs(),
+            Fault::Release { node, group } => self.release(node, group),
             Fault::ClockWord { node, lost } => self.say_to_clock(node, lost),
             Fault::LateWords { node, length, is_repeated } => {
                 self.nodes[usize::from(node)].late_words = (now + length, is_repeated);
@@ -600,28 +593,8 @@ impl World {
         self.schedule(at, id, Event::Start { after: 0 });
     }
 
-    /// As the command does before it tells a retired node of a write-off. It hands that file to all that answer.
-    fn mark_survivor(&mut self, node: NodeId, group: GroupId) {
-        let waits = |it: &GroupStatus| it.group == group && !it.waiting_for.is_empty();
-        let info = &self.topology.nodes[usize::from(node)];
-        if !info.retired || info.is_survivor || !self.replicas_on(node).iter().any(waits) {
-            return;
-        }
-        self.count("survivors marked");
-        self.file.nodes[usize::from(node)].survivor = Some(self.file.epoch + 1);
-        self.publish_file();
-        for node in self.node_ids() {
-            if self.is_running(node) && self.nodes[usize::from(node)].own_file.is_none() {
-                self.give_newest_file(node);
-                for lane in 0..self.shape.lanes {
-                    self.deliver(Endpoint { node, lane }, Input::Topology(self.topology.clone()));
-                }
-            }
-        }
-    }
-
     /// Each node notices the new cluster file in its own time.
-    fn publish_file(&mut self) {
+    pub(super) fn publish_file(&mut self) {
         self.file.epoch += 1;
         self.topology = Arc::new(self.file.topology());
         let wanted: Vec<_> = self.topology.placement.iter().map(|it| &it.wanted).collect();

@@ -14,12 +14,13 @@ mod narrate;
 mod network;
 mod node;
 mod queue;
+mod releases;
 mod restores;
 mod sickness;
 mod store;
 mod twin;
 mod watch;
-mod words;
+mod write_offs;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::hash::Hasher;
@@ -49,6 +50,7 @@ use node::Node;
 pub(crate) use queue::Queue;
 pub use sickness::Sickness;
 pub(crate) use twin::Rehearsal;
+use write_offs::WriteOffRun;
 
 /// Round, so that a timestamp can be read against the trace by eye.
 pub const START: Timestamp = Timestamp::from_nanos(1_800_000_000_000_000_000);
@@ -94,6 +96,7 @@ enum Event {
     Saved(MemoryBook),
     Store(store::StoreStep),
     Fault(Box<Fault>),
+    WriteOffStep(usize),
     Outside(Box<daemon::Outside>),
     Inside(Box<daemon::Inside>),
     Fetch {
@@ -144,6 +147,7 @@ pub struct World {
     scheduler: daemon::Scheduler,
     options: Options,
     file: ClusterFile,
+    write_offs: Vec<Result<WriteOffRun, meridian_cluster::write_off::Refusal>>,
     now: Timestamp,
     /// With the life of the node that the event belongs to, if it cannot outlast a crash.
     queue: Queue<(NodeId, Option<u32>, Event)>,
@@ -208,6 +212,7 @@ impl World {
             scheduler: daemon::Scheduler::default(),
             options,
             file,
+            write_offs: Vec::new(),
             now: START,
             queue: Queue::default(),
             dice,
@@ -334,6 +339,7 @@ impl World {
                 | Event::DriftEnds
                 | Event::NewestFile
                 | Event::Fault(_)
+                | Event::WriteOffStep(_)
                 | Event::Outside(_),
             ) => self.now,
             (Some(process), _) if life.is_none_or(|it| it == state.life) => process.paused_until,
@@ -372,6 +378,7 @@ impl World {
                 }
             }
             Event::Fault(fault) => self.inject(*fault),
+            Event::WriteOffStep(number) => self.step_write_off(number),
             Event::Outside(event) => self.handle_outside(*event),
             Event::Inside(event) => self.handle_inside(node, *event),
             Event::Input { lane, input } => self.deliver(at(lane), input),

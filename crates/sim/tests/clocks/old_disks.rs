@@ -368,8 +368,7 @@ fn a_release_lets_a_node_without_replicas_count_unless_its_disk_is_empty() -> Re
         bank.world.inject(Fault::ClockWord { node: 1, lost: vec![2] });
         // The two voters restarted together, so neither has backed the other.
         bank.world.run_for(ms(6_000))?;
-        bank.world.inject(Fault::WriteOff { node: 0, group: 0, lost: vec![2] });
-        bank.world.inject(Fault::WriteOff { node: 1, group: 0, lost: vec![2] });
+        bank.world.inject(Fault::WriteOff { groups: vec![0], lost: vec![2] });
         bank.insist(3, &bank.payment(1, 2))?;
     }
     Ok(())
@@ -509,11 +508,9 @@ fn the_clocks_need_no_operator_after_restarts_around_the_replacement_of_the_dead
             let patience = ms(if dead.len() > 1 { 65_000 } else { 5_000 });
             let told = bank.try_for(patience, 0, &Request::Now)?;
             assert!(told.is_some(), "{nodes} nodes, {restarts_first}, {gap} ms");
-            for node in live {
+            for _ in live {
                 bank.world.run_for(ms(3_000))?;
-                for group in 0..Shape::default().groups {
-                    bank.world.inject(Fault::WriteOff { node, group, lost: dead.to_vec() });
-                }
+                bank.world.inject(Fault::WriteOff { groups: vec![], lost: dead.to_vec() });
             }
             let paid = bank.try_for(ms(5_000), 0, &bank.payment(1, 2))?;
             assert!(paid > told, "after the write-off");

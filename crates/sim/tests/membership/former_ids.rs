@@ -18,7 +18,7 @@ fn left_under_new_ids(count: usize) -> Result<(Story, [NodeId; 3]), Violation> {
     story.wait(secs(3))?;
     [second, third].into_iter().for_each(|node| story.stop(node));
     story.wait(secs(7))?;
-    assert!(story.write_off(&[first], &[second, third])?);
+    assert!(story.write_off(&[second, third])?);
     assert!(story.wait_until(secs(10), |it| it.replica(first).unwrap().learners.len() == 2)?);
     story.wait(secs(1))?;
     for (before, &node) in nodes[1..=count].iter().enumerate() {
@@ -40,7 +40,7 @@ fn left_under_new_ids(count: usize) -> Result<(Story, [NodeId; 3]), Violation> {
 /// As the runbook says, the write-off is repeated for a survivor that was once written off itself.
 fn take_over(story: &mut Story, survivors: &[NodeId], lost: &[NodeId]) -> Ending {
     for _ in 0..2 {
-        story.write_off(survivors, lost)?;
+        story.write_off(lost)?;
         story.wait(secs(8))?;
     }
     // One machine alone does not serve, so it is enough that it is elected.
@@ -96,7 +96,7 @@ fn one_of_two_new_learners_that_have_had_no_entry_can_be_the_next_survivor() -> 
 fn a_new_learner_follows_lost_voters_that_return_before_the_second_write_off() -> Ending {
     for is_restarted in [false, true] {
         let (mut story, [first, second, third]) = left_under_new_ids(1)?;
-        story.write_off(&[second], &[first, third])?;
+        story.write_off(&[first, third])?;
         story.wait(secs(3))?;
         if is_restarted {
             story.restart(second, Loss::Unsynced);
@@ -111,7 +111,7 @@ fn a_new_learner_follows_lost_voters_that_return_before_the_second_write_off() -
 #[test]
 fn former_ids_form_no_group_by_a_restart_or_a_release() -> Ending {
     let (mut story, [first, second, third]) = left_under_new_ids(2)?;
-    story.write_off(&[second, third], &[first])?;
+    story.write_off(&[first])?;
     story.part(&[first], &[second, third]);
     story.start(first);
     for _ in 0..2 {
@@ -149,9 +149,9 @@ fn lost_voters_may_return_with_their_data_during_a_takeover_under_a_former_id() 
     for step in [None, Some(Step::Elected), Some(Step::CommitsChange)] {
         for loss in [Loss::Everything, Loss::Unsynced] {
             let (mut story, [first, second, third]) = left_under_new_ids(1)?;
-            story.write_off(&[second], &[first, third])?;
+            story.write_off(&[first, third])?;
             story.wait(secs(8))?;
-            assert!(story.write_off(&[second], &[first, third])?);
+            assert!(story.write_off(&[first, third])?);
             if let Some(step) = step {
                 assert!(story.wait_for(second, step, secs(5))?);
             }
@@ -173,7 +173,7 @@ fn an_old_disk_with_the_new_id_changes_nothing() -> Ending {
     for is_late in [false, true] {
         let (mut story, [first, second, third]) = left_under_new_ids(1)?;
         story.then(Fault::BackUp { node: second });
-        story.write_off(&[second], &[first, third])?;
+        story.write_off(&[first, third])?;
         story.wait(secs(1))?;
         story.restart(second, Loss::SinceBackup);
         story.wait(secs(8))?;
@@ -197,7 +197,7 @@ fn a_new_learner_keeps_its_new_id_beside_a_survivor_that_knows_it() -> Ending {
     assert!(story.pay(first, 2, secs(1))?);
     gone.into_iter().for_each(|node| story.stop(node));
     story.wait(secs(8))?;
-    story.write_off(&[first, second], &gone)?;
+    story.write_off(&gone)?;
     assert!(story.wait_until(secs(10), |it| it.replica(second).unwrap().learners.len() == 3)?);
     assert_eq!(story.replica(second).unwrap().leader, Some(first));
     story.part(&[first], &gone);
@@ -207,7 +207,7 @@ fn a_new_learner_keeps_its_new_id_beside_a_survivor_that_knows_it() -> Ending {
     story.stop(first);
     story.then(Fault::Mend);
     story.wait(secs(8))?;
-    story.write_off(&[gone[0], second], &[first, gone[1], gone[2]])?;
+    story.write_off(&[first, gone[1], gone[2]])?;
     story.wait(secs(10))?;
     assert_eq!(story.replica(gone[0]).unwrap().leader, Some(second));
     assert_eq!(reused(&story), Some(1));
@@ -260,7 +260,7 @@ fn a_former_id_does_not_pass_over_what_the_first_survivor_confirmed() -> Ending 
         let [first, second, third] = story.nodes();
         [second, third].into_iter().for_each(|node| story.stop(node));
         story.wait(secs(7))?;
-        assert!(story.write_off(&[first], &[second, third])?);
+        assert!(story.write_off(&[second, third])?);
         story.wait(secs(3))?;
         cut_off_under_new_ids(&mut story, &[second])?;
         story.start(third);
@@ -270,14 +270,14 @@ fn a_former_id_does_not_pass_over_what_the_first_survivor_confirmed() -> Ending 
         story.stop(first);
         story.wait(secs(8))?;
         for _ in 0..2 {
-            story.then(Fault::WriteOff { node: second, group: 0, lost: vec![first] });
+            story.begin_write_off(&[first]);
             story.wait(secs(8))?;
         }
         let before = reused(&story);
         story.then(Fault::Mend);
         story.wait(secs(8))?;
         assert_eq!(reused(&story), before + 1, "it had gone back, and has its new id again");
-        story.write_off(&[second, third], &[first])?;
+        story.write_off(&[first])?;
         story.wait(secs(8))?;
         story.then(Fault::Start { node: first, loss });
         serve_and_refill(story, third)?;
@@ -292,7 +292,7 @@ fn former_ids_back_nobody_while_the_survivors_are_cut_off() -> Ending {
     let [first, second, gone @ ..] = story.nodes::<5>();
     gone.into_iter().for_each(|node| story.stop(node));
     story.wait(secs(8))?;
-    story.write_off(&[first, second], &gone)?;
+    story.write_off(&gone)?;
     assert!(story.wait_until(secs(10), |it| it.replica(second).unwrap().learners.len() == 3)?);
     cut_off_under_new_ids(&mut story, &gone[..2])?;
     story.then(Fault::Mend);
@@ -300,7 +300,7 @@ fn former_ids_back_nobody_while_the_survivors_are_cut_off() -> Ending {
     story.wait(secs(10))?;
     assert!(story.pay(first, 2, secs(5))?);
     for _ in 0..2 {
-        assert!(!story.write_off(&gone[..2], &gone[2..])?);
+        assert!(!story.write_off(&gone[2..])?);
         story.wait(secs(5))?;
     }
     story.start(gone[2]);
@@ -331,7 +331,7 @@ fn beside_the_first_survivor(has_new_id: bool) -> Result<(Story, [NodeId; 3]), V
     story.wait(secs(1))?;
     [second, third].into_iter().for_each(|node| story.stop(node));
     story.wait(secs(7))?;
-    assert!(story.write_off(&[first], &[second, third])?);
+    assert!(story.write_off(&[second, third])?);
     story.wait(secs(3))?;
     if has_new_id {
         cut_off_under_new_ids(&mut story, &[second])?;
@@ -343,7 +343,7 @@ fn beside_the_first_survivor(has_new_id: bool) -> Result<(Story, [NodeId; 3]), V
     }
     story.wait(secs(8))?;
     for _ in 0..=usize::from(has_new_id) {
-        story.write_off(&[second], &[first, third])?;
+        story.write_off(&[first, third])?;
         story.wait(secs(8))?;
     }
     story.start(first);

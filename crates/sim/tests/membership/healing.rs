@@ -59,7 +59,7 @@ fn a_healed_group_outlives_another_lost_disk_and_a_restart_of_all() -> Ending {
     for node in [b, c, stand_in] {
         assert_eq!(story.replica(node).unwrap().waiting_for, [a]);
     }
-    assert!(story.write_off(&[b, c, stand_in], &[a])?);
+    assert!(story.write_off(&[a])?);
     story.wait(secs(2))?;
     story.stop(b);
     story.wait(secs(2))?;
@@ -186,7 +186,7 @@ fn a_write_off_while_the_stand_in_is_away(options: Options) -> Ending {
     }
     story.start(c);
     story.wait(secs(7))?;
-    let has_acted = story.write_off(&[c], &[a, b])?;
+    let has_acted = story.write_off(&[a, b])?;
     story.wait(secs(3))?;
     assert!(!has_acted && story.replica(c).unwrap().waiting_for.contains(&stand_in));
     [a, b, stand_in].into_iter().for_each(|node| story.start(node));

@@ -144,7 +144,7 @@ fn a_start_waits_for_a_spare_that_may_be_the_only_voter() -> Ending {
     story.wait(secs(1))?;
     [a, b].into_iter().for_each(|node| story.stop(node));
     story.wait(secs(7))?;
-    assert!(story.write_off(&[stand_in], &founders)?);
+    assert!(story.write_off(&founders)?);
     story.await_voters(&[stand_in])?;
 
     story.part(&[stand_in], &founders);
@@ -297,7 +297,7 @@ fn a_write_off_ends_the_wait_for_a_node_that_was_retired_after_a_power_cut() -> 
     story.restart_all(&voters, Loss::Unsynced);
     story.then(Fault::Retire { node: former });
     story.hold(&voters, former)?;
-    story.write_off(&voters, &[former])?;
+    story.write_off(&[former])?;
     assert!(story.wait_until(secs(5), |it| it.world.leader_of(0).is_some())?);
     story.end(&[former])
 }

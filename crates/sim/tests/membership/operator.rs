@@ -1,6 +1,6 @@
 //! An operator who tells the truth and follows the runbook must lose nothing that still exists.
 
-use meridian_engine::{Role, Safeguard};
+use meridian_engine::Role;
 use meridian_sim::{Check, Fault, Loss, Options, Shape, Step, Violation, World};
 use meridian_time::Span;
 
@@ -36,7 +36,7 @@ fn a_write_off_after_a_missed_move(options: Options, why: Newcomer) -> Ending {
     story.wait(secs(7))?;
     story.then(Fault::Release { node: survivor, group: 0 });
     story.wait(secs(7))?;
-    story.then(Fault::WriteOff { node: survivor, group: 0, lost: vec![lost, scrapped] });
+    story.begin_write_off(&[lost, scrapped]);
     story.wait(secs(3))?;
     story.read(survivor);
 
@@ -66,7 +66,7 @@ fn a_write_off_waits_for_a_better_copy_on_a_node_that_is_being_drained() -> Endi
     story.start(survivor);
     for _ in 0..2 {
         story.wait(secs(7))?;
-        story.then(Fault::WriteOff { node: survivor, group: 0, lost: vec![first, second] });
+        story.begin_write_off(&[first, second]);
     }
     story.wait(secs(3))?;
     assert!(story.replica(survivor).unwrap().waiting_for.contains(&drained));
@@ -91,9 +91,7 @@ fn a_write_off_frees_no_recovering_replica_while_a_better_copy_may_exist() -> En
     story.restart(replaced, Loss::SinceBackup);
     story.start(survivor);
     story.wait(secs(7))?;
-    for node in [survivor, replaced] {
-        story.then(Fault::WriteOff { node, group: 0, lost: vec![lost] });
-    }
+    story.begin_write_off(&[lost]);
     story.wait(secs(3))?;
     for replica in [survivor, replaced].map(|node| story.replica(node).unwrap()) {
         assert_eq!((replica.role, replica.waiting_for), (Role::Recovering, vec![lost, newcomer]));
@@ -118,7 +116,7 @@ fn a_copy_outlives_its_source(hears_of_the_takeover: bool) -> Ending {
         story.then(Fault::Crash { node, loss: Loss::Everything, length: Span::MAX });
     }
     story.wait(secs(7))?;
-    assert!(story.write_off(&[survivor], &[source, replaced])?);
+    assert!(story.write_off(&[source, replaced])?);
     if !hears_of_the_takeover {
         assert_ne!(story.replica(survivor).unwrap().leader, Some(survivor));
         story.part(&[survivor], &[learner]);
@@ -159,9 +157,7 @@ fn half_of_the_voters_that_the_survivors_know_of_may_be_written_off() -> Ending 
     story.wait(secs(7))?;
     assert_eq!(story.replica(second).unwrap().voters.len(), 6);
     story.then(Fault::SlowDisk { node: newcomer, length: secs(3) });
-    for node in [second, third, newcomer] {
-        story.then(Fault::WriteOff { node, group: 0, lost: gone.to_vec() });
-    }
+    story.begin_write_off(&gone);
     story.replace(leader);
     story.replace(lost);
     story.end(&gone)
@@ -177,7 +173,7 @@ fn a_leader_that_has_not_heard_of_a_promotion_commits_with_the_voters_before_it(
         story.then(Fault::Crash { node, loss: Loss::Everything, length: Span::MAX });
     }
     story.wait(secs(7))?;
-    story.then(Fault::WriteOff { node: first, group: 0, lost: gone.to_vec() });
+    story.begin_write_off(&gone);
     story.wait(secs(3))?;
     story.start(third);
     story.wait(secs(5))?;
@@ -207,7 +203,7 @@ fn a_survivor_that_has_not_heard_of_a_promotion_commits_alone() -> Ending {
     story.wait(secs(7))?;
     assert_eq!(story.replica(survivor).unwrap().voters.len(), 3);
     story.then(Fault::SlowDisk { node: newcomer, length: secs(3) });
-    story.then(Fault::WriteOff { node: survivor, group: 0, lost: gone.to_vec() });
+    story.begin_write_off(&gone);
     story.replace(leader);
     story.end(&gone)
 }
@@ -226,7 +222,7 @@ fn outlive_a_write_off() -> Result<Story, meridian_sim::Violation> {
     for node in held {
         assert_eq!(story.replica(node).unwrap().waiting_for, [refilled]);
     }
-    assert!(story.write_off(&held, &[refilled])?);
+    assert!(story.write_off(&[refilled])?);
     story.part(&[believer], &[first, second, third, refilled]);
     story.wait(secs(30))?;
     assert_eq!(story.replica(refilled).unwrap().role, Role::Follower);
@@ -258,7 +254,7 @@ fn a_takeover_waits_for_a_voter_that_only_an_earlier_write_off_named() -> Ending
         story.then(Fault::Crash { node, loss: Loss::Everything, length: Span::MAX });
     }
     story.wait(secs(7))?;
-    story.then(Fault::WriteOff { node: believer, group: 0, lost: gone.to_vec() });
+    story.begin_write_off(&gone);
     story.wait(secs(3))?;
     assert!(story.replica(believer).unwrap().waiting_for.contains(&refilled));
     gone.into_iter().for_each(|node| story.start(node));
@@ -274,7 +270,7 @@ fn a_backup_from_just_after_a_write_off_does_not_lead_alone() -> Ending {
         story.then(Fault::Crash { node, loss: Loss::Everything, length: Span::MAX });
     }
     story.wait(secs(7))?;
-    story.then(Fault::WriteOff { node: survivor, group: 0, lost: vec![second, third] });
+    story.begin_write_off(&[second, third]);
     let is_alone =
         |story: &Story| story.replica(survivor).is_some_and(|it| it.voters == [survivor]);
     assert!(story.wait_until(secs(5), is_alone)?);
@@ -339,14 +335,6 @@ fn no_group_moves_to_nodes_that_only_its_leaders_file_has() -> Ending {
     erase(Options::default())
 }
 
-#[test]
-fn without_seeking_the_best_copy_a_write_off_passes_over_it() {
-    for why in [Newcomer::MissingFromItsFile, Newcomer::Down] {
-        let story = |options| a_write_off_after_a_missed_move(options, why);
-        assert_eq!(without(Safeguard::BestCopy, story), Some(Check::OneLog));
-    }
-}
-
 /// The release does without two silent voters. The write-off, which names only one, must not undo that.
 #[test]
 fn a_refused_write_off_does_not_take_back_a_release() -> Ending {
@@ -364,7 +352,7 @@ fn a_refused_write_off_does_not_take_back_a_release() -> Ending {
     story.start(behind);
     story.wait(secs(7))?;
     story.then(Fault::Release { node: behind, group: 0 });
-    story.then(Fault::WriteOff { node: behind, group: 0, lost: vec![lost] });
+    story.begin_write_off(&[lost]);
     story.wait(secs(3))?;
     let replica = story.replica(behind).unwrap();
     assert_eq!((replica.role, replica.waiting_for), (Role::CatchingUp, vec![]));
@@ -384,7 +372,7 @@ fn a_repeated_write_off_does_not_outlast_the_refill() -> Ending {
     story.wait(secs(7))?;
     let retried_at = story.world.now() + secs(40);
     story.then(Fault::LateWords { node: survivor, length: secs(40), is_repeated: true });
-    assert!(story.write_off(&[survivor], &gone)?);
+    assert!(story.write_off(&gone)?);
     gone.into_iter().for_each(|node| story.start(node));
     assert!(story.wait_until(secs(25), |it| it.world.unsettled().is_none())?);
 
@@ -407,7 +395,7 @@ fn a_sole_survivor_leads_only_once_its_log_is_saved() -> Ending {
         story.then(Fault::Crash { node, loss: Loss::Everything, length: Span::MAX });
     }
     story.wait(secs(7))?;
-    assert!(story.write_off(&[survivor], &[leader, other])?);
+    assert!(story.write_off(&[leader, other])?);
     story.wait(secs(8))?;
     assert_eq!(story.replica(survivor).unwrap().leader, Some(survivor));
     [leader, other].into_iter().for_each(|node| story.start(node));

@@ -159,7 +159,7 @@ fn only_a_retired_node_is_left(story: &mut Story) -> Result<(NodeId, [NodeId; 3]
 fn a_retired_node_does_not_take_over_from_voters_that_are_still_wanted() -> Ending {
     let mut story = Story::begin(6, 3, Options::default())?;
     let (retired, voters) = only_a_retired_node_is_left(&mut story)?;
-    assert!(!story.write_off(&[retired], &voters)?);
+    assert!(!story.write_off(&voters)?);
 
     story.part(&[retired], &voters);
     voters.into_iter().for_each(|node| story.start(node));
@@ -181,7 +181,7 @@ fn written_off_voters_that_are_retired_too_wait_for_a_survivor_on_a_retired_node
         let successors = voters.map(|node| story.replace(node));
         let wanted = story.nodes::<3>();
         story.wait(secs(7))?;
-        assert!(story.write_off(&[retired], &voters)?);
+        assert!(story.write_off(&voters)?);
         story.part(&[retired], &[voters, successors, wanted].concat());
         await_voters(&mut story, &[retired])?;
 
@@ -206,7 +206,7 @@ fn a_retired_node_does_not_take_over_unless_the_file_has_it_as_a_survivor() -> E
     let (retired, voters) = only_a_retired_node_is_left(&mut story)?;
     voters.into_iter().for_each(|node| _ = story.replace(node));
     story.wait(secs(7))?;
-    story.then(Fault::BareWriteOff { node: retired, group: 0, lost: voters.to_vec() });
+    story.begin_write_off(&voters);
     story.wait(secs(3))?;
     assert!(!story.replica(retired).unwrap().ruling.unwrap().has_acted);
 
@@ -225,7 +225,7 @@ fn drained_voters_that_are_written_off_wait_for_a_survivor_that_was_marked_while
     voters.into_iter().for_each(|node| _ = story.replace(node));
     voters.into_iter().for_each(|node| story.then(Fault::StaleFile { node, length: secs(30) }));
     story.wait(secs(7))?;
-    assert!(story.write_off(&[retired], &voters)?);
+    assert!(story.write_off(&voters)?);
     story.part(&[retired], &Vec::from_iter(story.world.node_ids().filter(|&it| it != retired)));
     await_voters(&mut story, &[retired])?;
 
@@ -271,7 +271,7 @@ fn survivor_is_retired_after_its_takeover(are_replaced: bool) -> Ending {
     voters.into_iter().for_each(|node| story.stop(node));
     story.start(survivor);
     story.wait(secs(7))?;
-    assert!(story.write_off(&[survivor], &voters)?);
+    assert!(story.write_off(&voters)?);
     story.part(&[survivor], &Vec::from_iter((0..9).filter(|&it| it != survivor)));
     await_voters(&mut story, &[survivor])?;
 
@@ -299,7 +299,7 @@ fn known_bug_a_power_cut_during_a_drain_waits_for_a_former_survivor() {
         let (survivor, lost) = only_a_retired_node_is_left(&mut story)?;
         lost.into_iter().for_each(|node| _ = story.replace(node));
         story.wait(secs(7))?;
-        assert!(story.write_off(&[survivor], &lost)?);
+        assert!(story.write_off(&lost)?);
         let voters @ [first, second, stays] = story.nodes();
         await_voters(&mut story, &voters)?;
         story.wait(secs(5))?;
@@ -335,13 +335,13 @@ fn a_survivor_that_had_missed_every_move_does_not_lead_once_it_is_written_off_in
     voters.into_iter().for_each(|node| story.stop(node));
     story.start(survivor);
     story.wait(secs(7))?;
-    assert!(story.write_off(&[survivor], &[&voters[..], &[second, third]].concat())?);
+    assert!(story.write_off(&[&voters[..], &[second, third]].concat())?);
     await_voters(&mut story, &[survivor])?;
 
     story.stop(survivor);
     voters.into_iter().for_each(|node| story.start(node));
     story.wait(secs(10))?;
-    assert!(story.write_off(&voters, &[survivor])?);
+    assert!(story.write_off(&[survivor])?);
     story.wait(secs(3))?;
     assert!(story.pay(voters[0], 2, secs(5))?);
     story.start(survivor);
@@ -361,7 +361,7 @@ fn written_off_voters_give_way_to_a_survivor_that_has_only_just_taken_over() -> 
     let (retired, voters) = only_a_retired_node_is_left(&mut story)?;
     let successors = voters.map(|node| story.replace(node));
     story.wait(secs(7))?;
-    assert!(story.write_off(&[retired], &voters)?);
+    assert!(story.write_off(&voters)?);
     assert!(story.pay(retired, 2, secs(3))?);
     story.restart(retired, Loss::Unsynced);
     voters.into_iter().for_each(|node| story.start(node));
@@ -388,7 +388,7 @@ fn a_retired_node_does_not_take_over_from_voters_that_no_newer_file_need_reach()
         let successors = voters.map(|node| story.replace(node));
         story.part(&voters, &[&successors[..], &[retired]].concat());
         story.wait(secs(7))?;
-        assert!(!story.write_off(&[retired], &voters)?, "the voters could form a second group");
+        assert!(!story.write_off(&voters)?, "the voters could form a second group");
 
         voters.into_iter().for_each(|node| story.then(Fault::Start { node, loss }));
         story.wait(secs(6))?;
@@ -400,7 +400,7 @@ fn a_retired_node_does_not_take_over_from_voters_that_no_newer_file_need_reach()
         assert!(!has_data || stock_masters || voters.iter().all(waits_for_the_file));
         story.then(Fault::Mend);
         story.wait(secs(15))?;
-        assert!(has_data || story.write_off(&[retired], &voters)?);
+        assert!(has_data || story.write_off(&voters)?);
         await_voters(&mut story, &successors)?;
         assert_eq!(story.pay(successors[0], 3, secs(2))?, !has_paid);
         story.end(&[])?;
@@ -415,7 +415,7 @@ fn a_group_comes_back_from_a_retired_node_after_every_other_node_is_destroyed() 
     let (retired, voters) = only_a_retired_node_is_left(&mut story)?;
     voters.into_iter().for_each(|node| _ = story.replace(node));
     story.wait(secs(7))?;
-    assert!(!story.write_off(&[retired], &voters)?);
+    assert!(!story.write_off(&voters)?);
     story.end(&voters)
 }
 
@@ -429,7 +429,7 @@ fn a_retired_node_takes_over_from_voters_that_are_up_on_empty_disks() -> Ending 
     story.replace(survivor);
     lost.into_iter().for_each(|node| story.then(Fault::Start { node, loss: Loss::Everything }));
     story.wait(secs(7))?;
-    assert!(story.write_off(&[survivor], &lost)?);
+    assert!(story.write_off(&lost)?);
     story.end(&[])
 }
 
@@ -447,11 +447,11 @@ fn a_retired_node_takes_over_if_another_retired_node_would_tell_the_lost() -> En
     let successors = [lost[0], lost[1], teller].map(|node| story.replace(node));
     story.wait(secs(7))?;
     let named = [lost[0], lost[1], teller];
-    assert!(!story.write_off(&[survivor], &named)?, "nobody would tell the lost");
+    assert!(!story.write_off(&named)?, "nobody would tell the lost");
 
     story.start(teller);
     story.wait(secs(7))?;
-    assert!(story.write_off(&[survivor], &lost)?);
+    assert!(story.write_off(&lost)?);
     await_voters(&mut story, &successors)?;
     story.part(&lost, &[&successors[..], &[survivor]].concat());
     lost.into_iter().for_each(|node| story.start(node));
@@ -468,7 +468,7 @@ fn a_retired_node_does_not_take_over_from_a_single_node_that_is_still_wanted() -
     story.stop(retired);
     story.start(sole);
     story.wait(secs(7))?;
-    assert!(story.write_off(&[sole], &[second, third, retired])?);
+    assert!(story.write_off(&[second, third, retired])?);
     await_voters(&mut story, &[sole])?;
     story.wait(secs(3))?;
     story.stop(sole);
@@ -477,7 +477,7 @@ fn a_retired_node_does_not_take_over_from_a_single_node_that_is_still_wanted() -
     }
     story.start(retired);
     story.wait(secs(7))?;
-    let has_taken_over = story.write_off(&[retired], &[sole, second, third])?;
+    let has_taken_over = story.write_off(&[sole, second, third])?;
 
     story.part(&[retired], &Vec::from_iter((0..6).filter(|&it| it != retired)));
     story.start(sole);
@@ -497,7 +497,7 @@ fn a_voter_that_is_still_wanted_does_not_show_that_no_retired_node_has_taken_ove
     story.then(Fault::Start { node: wanted, loss: Loss::Everything });
     [first, second].into_iter().for_each(|node| _ = story.replace(node));
     story.wait(secs(7))?;
-    assert!(story.write_off(&[retired], &voters)?);
+    assert!(story.write_off(&voters)?);
     story.part(&[retired], &Vec::from_iter(story.world.node_ids().filter(|&it| it != retired)));
     await_voters(&mut story, &[retired])?;
 
@@ -518,7 +518,7 @@ fn voters_with_an_old_file_are_not_released_while_a_retired_node_may_have_taken_
     let rest: Vec<_> = story.world.node_ids().filter(|it| !voters.contains(it)).collect();
     story.part(&voters, &rest);
     story.wait(secs(7))?;
-    assert!(story.write_off(&[retired], &voters)?);
+    assert!(story.write_off(&voters)?);
     assert!(story.wait_until(secs(10), |it| it.world.leader_of(0).is_some())?);
 
     voters.into_iter().for_each(|node| story.start(node));
@@ -551,7 +551,7 @@ fn written_off_voters_give_way_to_a_survivor_that_has_never_heard_of_them() -> E
         let successors = story.nodes::<3>();
         story.start(survivor);
         story.wait(secs(7))?;
-        assert!(story.write_off(&[survivor], &lost)?);
+        assert!(story.write_off(&lost)?);
         story.part(&[survivor], &successors);
         match is_at_once {
             true => story.then(Fault::SlowDisk { node: survivor, length: secs(4) }),

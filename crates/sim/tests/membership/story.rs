@@ -1,5 +1,6 @@
 //! What the stories share: one group with three wallets, and short words for what is done to it.
 
+use meridian_cluster::write_off::Refusal;
 use meridian_engine::{GroupStatus, Role, Safeguard};
 use meridian_model::*;
 use meridian_sim::{
@@ -130,17 +131,27 @@ impl Story {
         self.wait_until(Span::from_millis(300), is_free).map(drop)
     }
 
-    /// Tells all of `nodes` at once, and returns as soon as they have ruled: whether all have acted.
-    pub fn write_off(&mut self, nodes: &[NodeId], lost: &[NodeId]) -> Result<bool, Violation> {
-        let ruling = |story: &Self, node| story.replica(node).and_then(|it| it.ruling);
-        let before: Vec<_> = nodes.iter().map(|&node| (node, ruling(self, node))).collect();
-        for &node in nodes {
-            self.then(Fault::WriteOff { node, group: 0, lost: lost.to_vec() });
+    /// Starts the command, which goes on by itself.
+    pub fn begin_write_off(&mut self, lost: &[NodeId]) {
+        self.then(Fault::WriteOff { groups: vec![0], lost: lost.to_vec() });
+    }
+
+    /// Runs the command until it ends, or a replica has installed its log. Returns whether one has.
+    pub fn write_off(&mut self, lost: &[NodeId]) -> Result<bool, Violation> {
+        let before = self.installs();
+        self.begin_write_off(lost);
+        while self.world.is_writing_off() && self.installs() == before {
+            self.world.run_to(Span::from_millis(20), |it| it.step == Step::BeginsGeneration)?;
         }
-        assert!(
-            self.wait_until(secs(3), |it| before.iter().all(|&(n, old)| ruling(it, n) != old))?
-        );
-        Ok(nodes.iter().all(|&node| ruling(self, node).is_some_and(|it| it.has_acted)))
+        Ok(self.installs() > before)
+    }
+
+    pub fn installs(&self) -> u64 {
+        self.world.coverage().get("write_offs").copied().unwrap_or(0)
+    }
+
+    pub fn refusal(&self) -> Option<Refusal> {
+        self.world.last_write_off()?.as_ref().err().cloned()
     }
 
     /// As `meridian replace` does. Returns the new node.

@@ -25,7 +25,7 @@ fn a_write_off_that_only_ends_a_hold_uses_no_term_again() -> Ending {
     story.restart(forgetful, Loss::SinceBackup);
     story.then(Fault::Mend);
     story.wait(secs(7))?;
-    story.then(Fault::WriteOff { node: forgetful, group: 0, lost: vec![lost] });
+    story.begin_write_off(&[lost]);
     story.wait(secs(3))?;
     assert!(story.pay(unaware, 2, secs(1))?);
     story.replace(lost);
@@ -42,7 +42,7 @@ fn a_survivor_that_has_forgotten_its_takeover_takes_a_higher_term() -> Ending {
         story.wait(secs(7))?;
         story.then(Fault::BackUp { node: survivor });
         let take_over = |story: &mut Story| {
-            story.then(Fault::WriteOff { node: survivor, group: 0, lost: vec![second, third] });
+            story.begin_write_off(&[second, third]);
             assert!(story.wait_for(survivor, Step::Elected, secs(3))?);
             Ok(story.replica(survivor).unwrap().term)
         };
@@ -64,7 +64,7 @@ fn an_ordinary_election_does_not_reuse_the_term_of_a_forgotten_takeover() -> End
     [second, third].into_iter().for_each(|node| story.stop(node));
     story.restart(survivor, Loss::Unsynced);
     story.wait(secs(9))?;
-    story.then(Fault::WriteOff { node: survivor, group: 0, lost: vec![second, third] });
+    story.begin_write_off(&[second, third]);
     assert!(story.wait_for(survivor, Step::Elected, secs(3))?);
     story.restart(survivor, Loss::Unsynced);
     [second, third].into_iter().for_each(|node| story.start(node));
@@ -94,7 +94,7 @@ fn a_replica_that_has_applied_what_was_given_up_is_refilled() -> Ending {
     story.wait(ms(500))?;
     [source, replaced].into_iter().for_each(|node| lose(&mut story, node));
     story.wait(secs(7))?;
-    assert!(story.write_off(&[survivor], &[source, replaced])?);
+    assert!(story.write_off(&[source, replaced])?);
     story.delay(survivor, learner, secs(3));
 
     // The world objects for as long as the learner has that entry, and then to nothing more.
@@ -120,7 +120,7 @@ fn a_sole_voter_that_has_forgotten_its_election_takes_a_higher_term() -> Ending 
     let [survivor, second, third] = story.nodes();
     [second, third].into_iter().for_each(|node| lose(&mut story, node));
     story.wait(secs(7))?;
-    story.then(Fault::WriteOff { node: survivor, group: 0, lost: vec![second, third] });
+    story.begin_write_off(&[second, third]);
     story.wait(secs(2))?;
     story.stop(survivor);
     [second, third].into_iter().for_each(|node| story.start(node));
@@ -162,7 +162,7 @@ fn written_off_in_turn(
         let step = |offset| Fault::StepSources { offset, within: Span::ZERO };
         story.then(step(if early == Some(which) { secs(-120) } else { Span::ZERO }));
         story.wait(secs(10))?;
-        assert!(story.write_off(nodes, lost)?);
+        assert!(story.write_off(lost)?);
         story.wait(secs(3))?;
         story.then(step(Span::ZERO));
         Ok(())

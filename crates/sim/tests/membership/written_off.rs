@@ -24,7 +24,7 @@ fn written_off_and_started(options: Options, is_survivor_in_reach: bool) -> Endi
     let gone = [second, third];
     kill(&mut story, &gone);
     story.wait(secs(7))?;
-    assert!(story.write_off(&[survivor], &gone)?);
+    assert!(story.write_off(&gone)?);
     let new = gone.map(|node| story.replace(node));
     story.wait(secs(15))?;
     assert!(story.pay(survivor, 2, secs(1))?);
@@ -55,7 +55,7 @@ fn written_off_nodes_form_no_second_group_before_the_survivor_removes_them() -> 
     let gone = [second, third];
     gone.into_iter().for_each(|node| story.stop(node));
     story.wait(secs(7))?;
-    assert!(story.write_off(&[survivor], &gone)?);
+    assert!(story.write_off(&gone)?);
     // Its timers stand still, and it goes on answering.
     story.then(Fault::Stall { node: survivor, length: secs(1) });
     gone.into_iter().for_each(|node| story.start(node));
@@ -81,7 +81,7 @@ fn written_off_nodes_with_longer_logs_quarantine_them_and_are_refilled() -> Endi
     kill(&mut story, &gone);
     story.then(Fault::Mend);
     story.wait(secs(7))?;
-    assert!(story.write_off(&[survivor], &gone)?);
+    assert!(story.write_off(&gone)?);
     story.replace(second);
     story.wait(secs(2))?;
     gone.into_iter().for_each(|node| story.start(node));
@@ -100,7 +100,7 @@ fn a_write_off_is_refused_once_the_survivor_has_heard_of_their_start() -> Ending
     kill(&mut story, &gone);
     story.wait(secs(7))?;
     story.then(Fault::LateWords { node: survivor, length: secs(5), is_repeated: false });
-    story.then(Fault::WriteOff { node: survivor, group: 0, lost: gone.to_vec() });
+    story.begin_write_off(&gone);
     gone.into_iter().for_each(|node| story.start(node));
     let is_free = |story: &Story, node| story.replica(node).unwrap().role != Role::Recovering;
     assert!(story.wait_until(secs(2), |it| is_free(it, second) && is_free(it, third))?);
@@ -127,7 +127,7 @@ fn brief_restarts_around_a_write_off_do_not_hide_it() -> Ending {
         for down in [BRIEFLY, secs(6), BRIEFLY, BRIEFLY] {
             kill(&mut story, &gone);
             story.wait(down)?;
-            assert!(down == BRIEFLY || story.write_off(&[survivor], &gone)?);
+            assert!(down == BRIEFLY || story.write_off(&gone)?);
             gone.into_iter().for_each(|node| story.start(node));
             story.wait(Span::from_millis(500))?;
             gone.into_iter().for_each(|node| story.then(trouble(node, secs(3))));
@@ -157,7 +157,7 @@ fn written_off_nodes_do_not_back_each_other_whatever_their_counters_say() -> End
     kill(&mut story, &gone);
     story.then(Fault::Stall { node: gone[0], length: secs(10) });
     story.wait(secs(11))?;
-    assert!(story.write_off(&[survivor], &gone)?);
+    assert!(story.write_off(&gone)?);
     story.part(&[survivor], &gone);
     gone.into_iter().for_each(|node| story.start(node));
     story.then(Fault::Jump { node: gone[0], by: secs(10) });
@@ -178,7 +178,7 @@ fn two_voters_that_were_down_together_wait_for_the_third_or_for_its_write_off() 
         story.wait(secs(10))?;
         assert_eq!(story.replica(second).unwrap().waiting_for, [absent]);
     }
-    assert!(story.write_off(&[second, third], &[absent])?);
+    assert!(story.write_off(&[absent])?);
     assert!(story.wait_until(secs(5), |it| it.world.leader_of(0).is_some())?);
     story.start(absent);
     story.end(&[])
@@ -201,11 +201,11 @@ fn a_voter_that_missed_a_move_and_a_restarted_newcomer_keep_a_transfer_by_a_writ
     kill(&mut story, &[newcomer]);
     story.start(late);
     story.wait(secs(7))?;
-    assert!(!story.write_off(&[late], &lost)?, "it has passed over the silent newcomer");
+    assert!(!story.write_off(&lost)?, "it has passed over the silent newcomer");
     story.start(newcomer);
     story.wait(secs(10))?;
     assert_eq!(story.world.leader_of(0), None);
-    assert!(story.write_off(&[late, newcomer], &lost)?);
+    assert!(story.write_off(&lost)?);
     story.replace(leader);
     story.wait(secs(30))?;
     assert!(story.world.leader_of(0).is_some());
@@ -251,11 +251,11 @@ fn a_write_off_that_leaves_most_voters_does_not_pass_over_a_learner() -> Ending 
     story.then(Fault::Start { node: forgetful, loss: Loss::SinceBackup });
     story.start(replaced);
     story.wait(secs(8))?;
-    assert!(story.write_off(&[forgetful, replaced], &[lost])?);
+    assert!(story.write_off(&[lost])?);
     story.wait(secs(3))?;
     assert_eq!(story.world.leader_of(0), None);
     assert_eq!(story.replica(learner).unwrap().waiting_for, [lost]);
-    assert!(story.write_off(&[learner], &[lost])?);
+    assert!(story.write_off(&[lost])?);
     assert!(story.wait_until(secs(5), |it| it.world.leader_of(0).is_some())?);
     assert!(!story.pay(learner, 3, secs(1))?, "the money is spent");
     story.replace(lost);
@@ -278,7 +278,7 @@ fn a_learners_takeover_ends_when_the_voter_beside_it_restarts() -> Ending {
     kill(&mut story, &[first]);
     story.then(Fault::Mend);
     story.wait(secs(8))?;
-    assert!(story.write_off(&[learner], &gone)?);
+    assert!(story.write_off(&gone)?);
 
     story.part(&[learner], &gone);
     kill(&mut story, &[voter]);
@@ -302,7 +302,7 @@ fn written_off_and_cut_off() -> Result<(Story, NodeId, [NodeId; 2]), Violation> 
     story.wait(secs(1))?;
     kill(&mut story, &gone);
     story.wait(secs(7))?;
-    assert!(story.write_off(&[survivor], &gone)?);
+    assert!(story.write_off(&gone)?);
     story.wait(secs(3))?;
     story.part(&[survivor], &gone);
     gone.into_iter().for_each(|node| story.start(node));
@@ -330,7 +330,7 @@ fn released_written_off_nodes_form_no_second_group_when_a_step_back_hides_a_free
         let (gone, killed_at) = ([frozen, third], story.world.now());
         kill(&mut story, &gone);
         story.wait(secs(7))?;
-        assert!(story.write_off(&[survivor], &gone)?);
+        assert!(story.write_off(&gone)?);
         story.part(&gone, &[survivor]);
         let lost = killed_at - story.world.now();
         story.then(Fault::Jump { node: frozen, by: lost });
@@ -359,7 +359,7 @@ fn a_survivor_that_is_written_off_in_turn_does_not_go_on_when_it_is_started() ->
             kill(&mut story, &[survivor])
         }
         story.wait(secs(6))?;
-        assert!(story.write_off(&gone, &[survivor])?);
+        assert!(story.write_off(&[survivor])?);
         assert!(story.wait_until(secs(5), |it| it.world.leader_of(0).is_some())?);
         story.then(Fault::Mend);
         story.start(survivor);
@@ -382,7 +382,7 @@ fn a_sole_voter_is_not_released_while_its_learner_may_have_taken_over() -> Endin
     story.stop(sole);
     story.then(Fault::Pin { group: 0, node: sole });
     story.wait(secs(8))?;
-    assert!(story.write_off(&[heir], &[sole])?);
+    assert!(story.write_off(&[sole])?);
     assert!(story.pay(heir, 2, secs(5))?);
 
     story.part(&[sole], &[heir]);
@@ -410,7 +410,7 @@ fn a_write_off_without_a_clock_takes_a_higher_term_than_an_earlier_one() -> Endi
     story.stop(survivor);
     silence_the_masters(&mut story, secs(100));
     story.wait(secs(90))?;
-    assert!(story.write_off(&gone, &[survivor])?);
+    assert!(story.write_off(&[survivor])?);
     assert!(gone.iter().all(|&it| story.replica(it).unwrap().term > first));
     Ok(())
 }
@@ -425,7 +425,7 @@ fn written_off_in_turn(
     let gone = [second, third];
     kill(&mut story, &gone);
     story.wait(secs(7))?;
-    assert!(story.write_off(&[survivor], &gone)?);
+    assert!(story.write_off(&gone)?);
     assert!(story.wait_for(survivor, Step::Elected, secs(3))?);
     story.wait(led_for)?;
     let first = story.replica(survivor).unwrap().term;
@@ -433,7 +433,7 @@ fn written_off_in_turn(
     story.then(Fault::StepSources { offset: step, within: Span::ZERO });
     gone.into_iter().for_each(|node| story.start(node));
     story.wait(secs(10))?;
-    assert!(story.write_off(&gone, &[survivor])?);
+    assert!(story.write_off(&[survivor])?);
     assert_eq!(story.replica(second).unwrap().term < first, step < Span::ZERO);
     story.wait(secs(5))?;
     story.then(Fault::StepSources { offset: Span::ZERO, within: Span::ZERO });
@@ -464,7 +464,7 @@ fn meet(mut story: Story, survivor: NodeId, gone: [NodeId; 2], restarts: usize) 
     story.restart(survivor, Loss::Everything);
     story.wait(secs(15))?;
     if story.world.leader_of(0).is_none() {
-        assert!(story.write_off(&gone[..restarts], &[survivor])?);
+        assert!(story.write_off(&[survivor])?);
         story.wait(secs(15))?;
     }
     assert!(!story.pay(survivor, 3, secs(2))?, "the money was spent twice");
@@ -518,7 +518,7 @@ fn a_written_off_voter_that_catches_up_before_its_removal_is_refilled() -> Endin
     let [first, second, lost @ ..] = story.nodes::<5>();
     lost.into_iter().for_each(|node| story.stop(node));
     story.wait(secs(7))?;
-    story.write_off(&[first, second], &lost)?;
+    story.write_off(&lost)?;
     let has_removed_one = |it: &Story| it.replica(first).is_some_and(|it| it.voters.len() == 4);
     assert!(story.wait_until(secs(5), has_removed_one)?);
     story.stop(second);
@@ -540,7 +540,7 @@ fn two_skips_from_one_term(
     let [survivor, gone @ ..] = story.nodes::<3>();
     kill(&mut story, &gone);
     story.wait(secs(7))?;
-    assert!(story.write_off(&[survivor], &gone)?);
+    assert!(story.write_off(&gone)?);
     story.wait(secs(3))?;
     gone.into_iter().for_each(|node| story.restart(node, Loss::Everything));
     story.wait(secs(20))?;
@@ -548,13 +548,13 @@ fn two_skips_from_one_term(
     kill(&mut story, &gone);
     story.then(Fault::StepSources { offset: secs(-120), within: Span::ZERO });
     story.wait(secs(10))?;
-    assert!(story.write_off(&[survivor], &gone)?);
+    assert!(story.write_off(&gone)?);
     story.wait_for(survivor, Step::Elected, secs(3))?;
     lead(&mut story, survivor)?;
     story.stop(survivor);
     gone.into_iter().for_each(|node| story.start(node));
     story.wait(secs(10))?;
-    assert!(story.write_off(&gone, &[survivor])?);
+    assert!(story.write_off(&[survivor])?);
     story.wait(secs(5))?;
     story.then(Fault::StepSources { offset: Span::ZERO, within: Span::ZERO });
     story.wait(secs(90))?;
@@ -562,14 +562,11 @@ fn two_skips_from_one_term(
     Ok((story, survivor, gone))
 }
 
-/// The safeguard only makes that rare.
 #[test]
-fn a_write_off_to_a_term_nearby_is_not_taken_for_catching_up() -> Ending {
-    let without = Some(meridian_sim::Safeguard::Engine(Safeguard::FarSkips));
+fn a_survivor_does_not_lead_after_two_write_offs_during_one_step_back() -> Ending {
     (0..=2).try_for_each(|restarts| {
-        let options = Options { without, ..Options::default() };
         let (story, survivor, gone) =
-            two_skips_from_one_term(1, options, |it, _| it.wait(secs(3)))?;
+            two_skips_from_one_term(1, Options::default(), |it, _| it.wait(secs(3)))?;
         meet(story, survivor, gone, restarts)
     })
 }
@@ -603,7 +600,6 @@ fn a_survivor_that_skipped_from_the_same_term_does_not_depose_those_that_went_on
     };
     assert_eq!(tell(Options::default(), false), Ok(()));
     assert_eq!(tell(Options::default(), true), Ok(()));
-    assert_eq!(without(Safeguard::FarSkips, |options| tell(options, true)), Some(Check::WriteOff));
 }
 
 /// The survivor stops before its first removal is committed, and takes over again. The learner gets the first
@@ -620,7 +616,7 @@ fn a_learner_that_followed_two_takeovers_has_not_parted_from_the_survivor() -> E
     story.wait(secs(3))?;
     story.then(Fault::Mend);
     story.wait(secs(8))?;
-    assert!(story.write_off(&[survivor], &gone)?);
+    assert!(story.write_off(&gone)?);
     assert!(story.wait_for(survivor, Step::Removes(gone[0]), secs(3))?);
     story.wait(Span::from_micros(150))?;
     story.restart(survivor, Loss::Unsynced);
@@ -628,7 +624,7 @@ fn a_learner_that_followed_two_takeovers_has_not_parted_from_the_survivor() -> E
 
     let last_term = |it: &Story| it.replica(learner).unwrap().last_term;
     let (first, limit) = (last_term(&story), story.world.now() + secs(3));
-    assert!(story.write_off(&[survivor], &gone)?);
+    assert!(story.write_off(&gone)?);
     while last_term(&story) == first && story.world.now() < limit {
         story.wait(Span::from_micros(20))?;
     }
@@ -658,10 +654,10 @@ fn sent_its_own_write_off() -> Result<(Story, u64), Violation> {
     story.wait(secs(8))?;
     let term = |it: &Story, node| it.replica(node).unwrap().term;
     let before = term(&story, survivor);
-    story.then(Fault::WriteOff { node: survivor, group: 0, lost: gone.to_vec() });
+    story.begin_write_off(&gone);
     assert!(story.wait_until(secs(3), |it| term(it, survivor) > before)?);
     let takeover = term(&story, survivor);
-    assert!(story.write_off(&[second], &gone)?);
+    assert!(story.write_off(&gone)?);
     story.delay(second, survivor, secs(3));
     story.start(back);
 
@@ -736,14 +732,14 @@ fn a_replica_that_its_own_log_writes_off_can_be_the_next_survivor() -> Ending {
         let [lost @ .., back] = story.nodes::<5>();
         lost.into_iter().for_each(|node| story.restart(node, Loss::Everything));
         story.wait(secs(8))?;
-        assert!(story.write_off(&[back], &lost)?);
+        assert!(story.write_off(&lost)?);
         story.wait(secs(3))?;
         if story.world.leader_of(0).is_none() {
             if is_restarted {
                 story.restart(back, Loss::Unsynced);
             }
             story.wait(secs(8))?;
-            assert!(story.write_off(&[back], &lost)?);
+            assert!(story.write_off(&lost)?);
         }
         assert!(story.pay(back, 2, secs(5))?);
         story.wait(secs(30))?;
@@ -759,7 +755,7 @@ fn the_lost_return_before_the_second_write_off(has_applied: bool, is_restarted: 
     let mut story = left_with_its_own_write_off(has_applied)?;
     let [lost @ .., back] = story.nodes::<5>();
     story.wait(secs(8))?;
-    story.write_off(&[back], &lost)?;
+    story.write_off(&lost)?;
     story.wait(secs(3))?;
     if is_restarted {
         story.restart(back, Loss::Unsynced);
@@ -797,9 +793,9 @@ fn a_replica_that_is_moved_away_during_a_takeover_is_dropped() -> Ending {
     story.restart(moved, Loss::Unsynced);
     story.then(Fault::Mend);
     story.wait(secs(8))?;
-    assert!(story.write_off(&[survivor], &gone)?);
+    assert!(story.write_off(&gone)?);
     story.wait(Span::from_millis(200))?;
-    assert!(story.write_off(&[moved], &gone)?);
+    assert!(story.write_off(&gone)?);
     assert!(story.wait_until(secs(5), |it| it.replica(survivor).unwrap().voters == [survivor])?);
     let it = story.replica(moved).unwrap();
     assert!(it.written_off.is_empty() && it.last_term == story.replica(survivor).unwrap().term);
@@ -836,7 +832,7 @@ fn a_second_write_off_ends_a_rebooted_survivors_wait_for_a_written_off_replica()
     with_a_reboot_after_an_own_write_off(|story, second, back| {
         story.stop(back);
         story.wait(secs(10))?;
-        story.write_off(&[second], &[back])?;
+        story.write_off(&[back])?;
         story.wait(secs(10))?;
         story.start(back);
         Ok(())
@@ -873,7 +869,7 @@ fn behind_a_learner_that_is_behind_the_lost() -> Result<(Story, [NodeId; 3]), Vi
 #[should_panic(expected = "it says that it was released")]
 fn known_bug_a_voter_that_a_write_off_frees_for_a_learner_shows_the_same_wait() {
     let (mut story, [lost, voter, _]) = behind_a_learner_that_is_behind_the_lost().unwrap();
-    story.write_off(&[voter], &[lost]).unwrap();
+    story.write_off(&[lost]).unwrap();
 }
 
 /// The check objects on the way, as above.
@@ -881,10 +877,10 @@ fn known_bug_a_voter_that_a_write_off_frees_for_a_learner_shows_the_same_wait() 
 fn a_learner_takes_over_with_the_vote_of_a_voter_that_a_write_off_has_freed() -> Ending {
     let (mut story, [lost, voter, learner]) = behind_a_learner_that_is_behind_the_lost()?;
     let before = story.replica(voter).unwrap().ruling;
-    let objection = story.write_off(&[voter], &[lost]).unwrap_err();
+    let objection = story.write_off(&[lost]).unwrap_err();
     assert!(objection.what.contains("it says that it was released"));
     assert_ne!(story.replica(voter).unwrap().ruling, before);
-    assert!(story.write_off(&[learner], &[lost])?);
+    assert!(story.write_off(&[lost])?);
     assert!(story.wait_until(secs(5), |it| it.world.leader_of(0).is_some())?);
     story.start(lost);
     story.end(&[])
@@ -903,7 +899,7 @@ fn with_the_last_written_off_voter_elected() -> Ending {
     let lost = [first, second, last];
     kill(&mut story, &lost);
     story.wait(secs(7))?;
-    assert!(story.write_off(&[survivor], &lost)?);
+    assert!(story.write_off(&lost)?);
     // Each removal then takes long enough for the lost to start.
     story.then(Fault::SlowSyncs { node: other, by: Span::from_millis(300), length: secs(3) });
     assert!(story.wait_for(survivor, Step::Elected, secs(5))?);
@@ -929,7 +925,7 @@ fn the_check_of_write_offs_does_not_object_to_a_deposed_leader() -> Ending {
     kill(&mut story, &[leader, second]);
     story.wait(secs(5))?;
     story.then(Fault::LateWords { node: third, length: LONG, is_repeated: false });
-    story.then(Fault::WriteOff { node: third, group: 0, lost: vec![leader, second] });
+    story.begin_write_off(&[leader, second]);
     [leader, second].into_iter().for_each(|node| story.start(node));
     story.wait(secs(10))?;
 

@@ -266,7 +266,7 @@ fn the_dead_voter_or_its_write_off_ends_the_wait_of_two_restarts_that_overlap() 
             let [first, second, dead] = story.nodes();
             assert_eq!(story.replica(second).unwrap().waiting_for, [dead]);
             match is_written_off {
-                true => assert!(story.write_off(&[first, second], &[dead])?),
+                true => assert!(story.write_off(&[dead])?),
                 false => story.start(dead),
             }
             story.wait(secs(5))?;

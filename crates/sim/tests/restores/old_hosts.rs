@@ -51,7 +51,7 @@ fn a_release_or_a_write_off_on_a_moved_folder_would_let_its_old_host_form_a_seco
     for is_written_off in [false, true] {
         let (mut story, nodes @ [leader, moved, absent]) = moved_beside_a_process_that_is_down()?;
         match is_written_off {
-            true => assert!(story.write_off(&[moved], &[absent])?),
+            true => assert!(story.write_off(&[absent])?),
             false => story.then(Fault::Release { node: moved, group: 0 }),
         }
         story.wait(secs(3))?;

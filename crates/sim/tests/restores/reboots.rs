@@ -94,10 +94,10 @@ fn a_retired_survivor_takes_over_only_once_the_lost_are_replaced() -> Ending {
     story.restart(leader, Loss::Unsynced);
     story.replace(leader);
     story.wait(secs(15))?;
-    assert!(!story.write_off(&[leader], &peers)?);
+    assert!(!story.write_off(&peers)?);
     peers.into_iter().for_each(|node| _ = story.replace(node));
     story.wait(secs(10))?;
-    assert!(story.write_off(&[leader], &peers)?);
+    assert!(story.write_off(&peers)?);
     assert!(story.wait_until(secs(5), |it| it.world.leader_of(0).is_some())?);
     peers.into_iter().for_each(|node| story.start(node));
     story.end(&[])

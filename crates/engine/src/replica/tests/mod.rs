@@ -5,7 +5,7 @@ mod chain;
 mod changes;
 mod starts;
 mod vetting;
-mod words;
+mod write_off;
 
 use std::sync::Arc;
 
@@ -14,7 +14,7 @@ use meridian_time::Span;
 use raft::eraftpb::{ConfChange, ConfChangeType};
 
 use super::*;
-use crate::ports::{Config, Effect, Incarnation, Limits, Word};
+use crate::ports::{Config, Effect, Incarnation, Limits, Release};
 use crate::timing;
 use crate::wire::{self, Header, NoCopy, Poll, Report};
 
@@ -48,7 +48,6 @@ impl Scene {
             joined: 0,
             retired: false,
             retired_in: None,
-            is_survivor: false,
         };
         let (founders, wanted) = (vec![0, 1, 2], wanted.to_vec());
         let topology = Arc::new(Topology {
@@ -149,7 +148,6 @@ impl Scene {
             log,
             members,
             has_rejoined: true,
-            backing: wire::Backing::Given,
             is_damaged: false,
             wanted,
             spares: self.replica.spares(&self.lane).into(),
@@ -250,7 +248,7 @@ impl Scene {
     }
 
     fn vouches_for(&mut self, replica: ReplicaId) -> bool {
-        self.polled(replica, None);
+        self.polled(replica);
         self.said(|message| matches!(message, ReplicaMessage::Vouch { .. }))
     }
 
@@ -258,27 +256,13 @@ impl Scene {
         self.lane.now += span + Span::from_secs(1);
     }
 
-    fn polled(&mut self, from: ReplicaId, claim: Option<LogEnd>) {
-        self.replica.polled(&mut self.lane, Poll { from, is_recovering: true, round: 0, claim });
+    fn polled(&mut self, from: ReplicaId) {
+        self.replica
+            .polled(&mut self.lane, Poll { from, is_recovering: true, round: 0, generation: 0 });
     }
 
-    fn say(&mut self, lost: &[NodeId]) {
-        let word = Word { id: 0, view: self.replica.view().unwrap(), lost: lost.into(), epoch: 1 };
-        self.replica.take_word(&mut self.lane, word);
-    }
-
-    /// The nodes that have been answering say the same in its round. Returns whether we take over.
-    fn write_off(&mut self, lost: &[NodeId]) -> bool {
-        let recent = self.replica.answers.recent(self.lane.now);
-        let answers: Vec<_> = recent.map(|it| (it.node, it.report.clone())).collect();
-        self.say(lost);
-        for (node, report) in answers {
-            match report {
-                Some(report) => self.hear(Report { round: self.replica.round, ..report }),
-                None => self.has_no_copy(node),
-            }
-        }
-        self.lane.counters.write_offs > 0
+    fn release(&mut self) {
+        self.replica.release(&mut self.lane, Release { id: 0, view: self.replica.view });
     }
 }
 

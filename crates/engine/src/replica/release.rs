@@ -1,0 +1,35 @@
+//! A *release* is an operator's statement that a replica's disk is no old copy. The replica may then end its
+//! recovery without a minority of the voters.
+//!
+//! It may arrive any amount later, when it has ceased to be true. So it names the replica's *view*, which the
+//! operator has read from its status, and so does a freeze. A view ends when the replica starts, is elected, hears
+//! a leader after a time without one, installs a copy, or hears of a peer's start.
+
+use super::Replica;
+use crate::lane::Lane;
+use crate::ports::{Release, Ruling};
+
+impl Replica {
+    pub fn release(&mut self, lane: &mut Lane, Release { id, view }: Release) {
+        let applies = self.view == view && !self.is_blank() && !self.has_withdrawn;
+        let has_acted = applies && !self.is_frozen() && self.trust_own_disk(lane);
+        self.ruling = Some(Ruling { release: id, has_acted });
+    }
+
+    fn trust_own_disk(&mut self, lane: &mut Lane) -> bool {
+        if !self.may_be_released(lane) {
+            return false;
+        }
+        if let Some(why) = lane.standing.bars_release() {
+            lane.note(self.group, self.term(), why);
+            return false;
+        }
+        let bar = self.best_voters_log(self.answers.recent(lane.now));
+        let has_acted = self.skip_unsaved_terms(lane) && self.lower_bar(lane, bar);
+        if has_acted {
+            lane.counters.releases += 1;
+            lane.note(self.group, self.term(), "released by an operator, without every voter");
+        }
+        has_acted
+    }
+}
