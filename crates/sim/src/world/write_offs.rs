@@ -1,6 +1,8 @@
 //! Runs of `meridian release --write-off`, by the command's own logic. Any number may be under way at once.
 
-use meridian_cluster::write_off::{Answers, Command, Loss, Plan, Refusal, Replica, Request, Step};
+use meridian_cluster::write_off::{
+    Answers, Command, Fence, Loss, Plan, Refusal, Replica, Request, Step,
+};
 use meridian_engine::{GroupStatus, Input, Role};
 use meridian_model::{Endpoint, NodeId, WriteOffOrder};
 use meridian_time::{Span, Timestamp};
@@ -70,8 +72,10 @@ impl World {
                 for &gone in change.write_offs.iter().flat_map(|it| &it.nodes) {
                     self.nodes[usize::from(gone)].is_written_off |= self.is_gone(gone);
                 }
-                let next = self.file.with(&change).expect("the change is sound");
-                (self.file.nodes, self.file.write_offs) = (next.nodes, next.write_offs);
+                let epoch = self.file.epoch + 1;
+                self.file
+                    .write_offs
+                    .extend(change.write_offs.into_iter().map(|it| Fence { epoch, ..it }));
                 self.publish_file();
                 self.offer_file();
             }

@@ -1,0 +1,77 @@
+//! What becomes of a replica that its group has removed. Its files may be one of the few copies of
+//! some commit for a while yet, and its reports tell stragglers where the group has gone. So it
+//! stays until the group is whole without it, or until its node is given a new replica to go on as.
+//!
+//! One that a write-off has left behind never goes on. It is quarantined, and its node is filled anew.
+
+use meridian_model::generation_of;
+use meridian_protocol::ports::{Incarnation, Safeguard};
+use meridian_protocol::wire::{Members, ReplicaId, Report};
+
+use super::Replica;
+use crate::{Context, View};
+
+impl Replica {
+    /// Whether they have gone on without us by a write-off. They may never have heard of us.
+    fn is_given_up_by(&self, members: &Members) -> bool {
+        let is_behind = generation_of(self.log_end().term) < generation_of(members.changed_in);
+        // A write-off of format 24 began no generation.
+        let is_cut_off = || members.written_off.iter().any(|it| it.1.gave_up(self.log_end()));
+        !self.is_blank() && members.all().all(|it| it != self.id) && (is_behind || is_cut_off())
+    }
+
+    /// Whether the reporter has removed us, and has all that we know to be committed. It has not if
+    /// we were written off while we held more than the survivors, and then our files stay for good.
+    fn is_outlived_by(&self, report: &Report) -> bool {
+        report.members.has_removed(self.id)
+            && report.log.index >= self.raft.raft.raft_log.committed
+            && !self.is_given_up_by(&report.members)
+    }
+
+    /// Whether a full set of voters have each said that they are well, and have outlived us.
+    pub fn may_be_erased(&self, lane: View) -> bool {
+        let (members, wanted) = (self.newest_members(lane), self.line(lane));
+        let is_well = |&voter: &ReplicaId| {
+            let report = self.answers.report_of(voter, lane.turn.now);
+            report.is_some_and(|report| report.has_rejoined && self.is_outlived_by(report))
+        };
+        let is_whole =
+            || members.voters.len() >= wanted.len() && members.voters.iter().all(is_well);
+        // A damaged replica's files are kept in quarantine whatever becomes of it.
+        if self.has_withdrawn && self.is_given_up_by(members) {
+            return true;
+        }
+        !self.leads()
+            && members.has_removed(self.id)
+            && (self.has_withdrawn
+                || !wanted.contains(&self.id.node()) && is_whole()
+                || !lane.turn.keeps(Safeguard::KeepCopies))
+    }
+
+    /// Whether our files must move aside. A new learner's copy may be from before the write-off too, and a
+    /// follower may not know of it yet. But that one hears its leader.
+    pub fn is_in_the_way(&self, lane: View) -> bool {
+        self.is_given_up_by(self.newest_members(lane)) && self.is_orphaned(lane)
+    }
+
+    /// If our node has been added again, we go on as that learner. What we hold is a part of the
+    /// same log, so it is kept, and under the new id it counts for no more than an old disk does.
+    pub(super) fn take_new_id(&mut self, lane: &mut Context) {
+        let is_ours = |it: &ReplicaId| it.node() == self.id.node() && *it > self.id;
+        // One from an earlier term may know of a higher id that a write-off has given up.
+        let is_later = |it: &&Report| it.log.term >= self.log_end().term && self.is_outlived_by(it);
+        let reports = self.answers.reports(lane.turn.now).filter(is_later);
+        let new = reports.filter_map(|report| report.members.all().find(is_ours)).max();
+        let new = new.filter(|_| !self.is_given_up_by(self.newest_members(lane.view())));
+        if let Some(new) = new.filter(|_| !self.leads() && !self.has_withdrawn) {
+            lane.turn.counters.replicas_reused += 1;
+            lane.turn.note(
+                self.group,
+                self.term(),
+                "going on as a new learner, with the same files",
+            );
+            (self.id, self.raft.raft.id) = (new, new.0);
+            self.start_anew(lane, Incarnation::default());
+        }
+    }
+}

@@ -1,0 +1,79 @@
+//! How a replica comes back when its node has proved that the disk lost nothing (see the store's `Mark`).
+//!
+//! It keeps its incarnation, and need not hear every voter. But the proof says nothing of what the group
+//! did while the process was gone: an operator may have written it off, and a majority of such replicas
+//! would form a second group. So it recovers until enough voters *back* it to make a majority with it.
+//!
+//! A voter backs another only if it has rejoined, and the nodes that a write-off names have no process. So the
+//! first of them to come back has no backers but the survivors. A survivor that is frozen does not answer it, and
+//! one that has answered has ended its view, and so refuses the freeze.
+//!
+//! An operator's release takes the place of the proof, and not of the backers.
+//! The ordinary ways of `rejoin` stay open too. `models/rejoin.pml` has this under `PROOFS`.
+
+use meridian_model::NodeId;
+use meridian_protocol::ports::Safeguard;
+use meridian_protocol::wire::Report;
+
+use super::Replica;
+use super::rejoin::Rejoin;
+use crate::{Context, View};
+
+#[derive(Default)]
+pub struct Proof {
+    /// This incarnation is from before the start, and the disk has all that it promised.
+    pub is_held: bool,
+    /// The boot from which each recovering peer last polled us.
+    starts: Vec<(NodeId, u64)>,
+}
+
+impl Replica {
+    pub(super) fn start_proved(&mut self, lane: &mut Context) {
+        lane.turn.counters.starts_proved += 1;
+        self.proof.is_held = true;
+        self.rejoin = Some(Rejoin::default());
+    }
+
+    /// Whether it is known to have all that it ever acknowledged.
+    pub fn is_intact(&self) -> bool {
+        self.has_rejoined() || self.proof.is_held
+    }
+
+    fn backers(&self, lane: View) -> impl Iterator<Item = &Report> {
+        let voters = &self.known_members().voters;
+        let reports = self.answers.reports(lane.turn.now);
+        reports.filter(|it| it.has_rejoined && voters.contains(&it.from))
+    }
+
+    pub(super) fn is_backed(&self, lane: View) -> bool {
+        let voters = &self.known_members().voters;
+        let count = self.backers(lane).count() + usize::from(voters.contains(&self.id));
+        2 * count > voters.len() || !lane.turn.keeps(Safeguard::Backers)
+    }
+
+    /// Our answer may let the poller rejoin, so no write-off that was planned before its start may act.
+    pub(super) fn hear_of_start(&mut self, lane: &mut Context, node: NodeId) {
+        let Some(peer) = lane.turn.endpoint(node, self.group) else { return };
+        let start = (node, lane.peers.links.boot_of(peer));
+        if !self.proof.starts.contains(&start) {
+            self.proof.starts.retain(|earlier| earlier.0 != node);
+            self.proof.starts.push(start);
+            self.expect_voter(lane.view());
+            self.view += 1;
+            lane.replication.end_life_of(self.group);
+        }
+    }
+
+    pub(super) fn weigh_proof(&mut self, lane: &mut Context) {
+        if self.proof.is_held
+            && !self.has_rejoined()
+            && self.is_backed(lane.view())
+            && !self.known_members().has_removed(self.id)
+            && self.knows_its_members()
+        {
+            // A backer may have the first entries of a new generation, and we must not outvote those.
+            let bar = self.backers(lane.view()).map(|it| it.log).max().unwrap_or_default();
+            self.lower_bar(lane, bar);
+        }
+    }
+}
