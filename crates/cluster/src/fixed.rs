@@ -24,21 +24,21 @@ type Digest = [u8; 6];
 
 /// How far a copy of the file has got, in a few bytes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Edition {
+pub struct FileVersion {
     pub epoch: u32,
     pub nodes: u16,
     pub digest: Digest,
 }
 
 impl Roster {
-    pub fn edition(&self) -> Edition {
+    pub fn file_version(&self) -> FileVersion {
         let digest = self.digests.last().copied().unwrap_or_default();
-        Edition { epoch: self.epoch, nodes: self.digests.len() as u16, digest }
+        FileVersion { epoch: self.epoch, nodes: self.digests.len() as u16, digest }
     }
 
     /// Whether the other copy has another shape, or means another node by some number. Of two
     /// copies, only the one with more nodes can tell.
-    pub fn contradicts(&self, other: Edition) -> bool {
+    pub fn contradicts(&self, other: FileVersion) -> bool {
         let ours = usize::from(other.nodes).checked_sub(1).and_then(|last| self.digests.get(last));
         ours.is_some_and(|&ours| ours != other.digest)
     }

@@ -21,7 +21,7 @@ pub use address::Address;
 pub use ballot::{Electorate, Vote};
 pub use change::{Change, Lead};
 pub use file::*;
-pub use fixed::{Edition, Roster};
+pub use fixed::{FileVersion, Roster};
 pub use layout::*;
 pub use lookup::Lookup;
 pub use secrets::*;

@@ -17,7 +17,7 @@ use meridian_time::{Monotonic, Span, Timestamp};
 
 use crate::group::Groups;
 use crate::lane::Lane;
-use crate::paging::{Letter, POLL};
+use crate::paging::{DeferredMessage, POLL};
 
 /// Few, because a wallet with a long history costs hundreds of times what one without does.
 const STEP_WALLETS: usize = 4;
@@ -181,7 +181,7 @@ impl BulkReads {
     }
 
     /// Sends the answers that are ready. Returns the questions that are for their groups.
-    pub fn begin_turn(&mut self, lane: &mut Lane) -> Vec<Letter> {
+    pub fn begin_turn(&mut self, lane: &mut Lane) -> Vec<DeferredMessage> {
         for (_, job) in self.at_disk.extract_if(.., |(is_done, _)| is_done()) {
             self.queues[queue_of(&job.query)].push_front(Job { is_paged_in: true, ..job });
         }
@@ -197,7 +197,7 @@ impl BulkReads {
                         deadline: Timestamp::MAX,
                         query,
                     };
-                    letters.push(Letter { from: caller.front, group, message });
+                    letters.push(DeferredMessage { from: caller.front, group, message });
                 }
             }
         }

@@ -15,7 +15,7 @@ use crate::bulk::BulkReads;
 use crate::front::Front;
 use crate::group::{self, Groups};
 use crate::lane::Lane;
-use crate::paging::{Letter, Paging};
+use crate::paging::{DeferredMessage, Paging};
 
 const PREFETCH_BATCH: usize = 32;
 
@@ -95,7 +95,7 @@ impl<D: Disk> Engine<D> {
         effects: &mut Vec<Effect>,
     ) -> Span {
         self.lane.begin_turn(reading);
-        self.front.stir_ids(reading.counter);
+        self.front.reseed_call_ids(reading.counter);
         if !self.is_caught_up() {
             self.watch_memory();
         }
@@ -103,8 +103,8 @@ impl<D: Disk> Engine<D> {
         let bulk = self.bulk.begin_turn(&mut self.lane);
         let mut bulk = bulk.into_iter();
         self.paging.begin_turn();
-        while let Some(letter) = self.paging.take_ready().or_else(|| bulk.next()) {
-            let Letter { from, group, message } = letter;
+        while let Some(deferred) = self.paging.take_ready().or_else(|| bulk.next()) {
+            let DeferredMessage { from, group, message } = deferred;
             self.hand_to_group(from, group, &message);
         }
         self.run_timers();
@@ -118,7 +118,7 @@ impl<D: Disk> Engine<D> {
         self.lane.end_turn(effects);
 
         self.busy |= self.front.under_way() > 0;
-        if self.groups.any_stirred()
+        if self.groups.any_dirty()
             || !self.lane.peers.inbox.is_empty()
             || self.lane.peers.routes.found
         {
@@ -150,21 +150,21 @@ impl<D: Disk> Engine<D> {
 
     /// The highest time that two machines have proved past. It is to be saved every
     /// [`PROVED_SAVING`](crate::PROVED_SAVING), and given to [`Self::recall_past`] at the next start.
-    pub fn proved_past(&self) -> Proof {
+    pub fn proved_past(&self) -> ProvedPast {
         let is_whole = self.groups.iter().all(|it| it.replica.has_saved_its_rejoining());
         let whole_at =
             if is_whole { self.lane.order.proved_past(&self.lane.turn) } else { Timestamp::ZERO };
-        Proof { whole_at, ..self.lane.order.proof_to_save(&self.lane.turn) }
+        ProvedPast { whole_at, ..self.lane.order.proof_to_save(&self.lane.turn) }
     }
 
     /// Before the first turn. `counter` is what the counter reads now.
-    pub fn recall_past(&mut self, saved: Proof, counter: Monotonic) {
+    pub fn recall_past(&mut self, saved: ProvedPast, counter: Monotonic) {
         self.lane.order.recall_past(saved, counter);
     }
 
     /// Before the first turn, with the last [`Effect::Keep`] for each peer.
-    pub fn recall_tokens(&mut self, kept: KeptTokens) {
-        self.lane.peers.links.recall_tokens(kept, self.lane.turn.config.mark_id);
+    pub fn restore_nonces(&mut self, kept: KeptNonces) {
+        self.lane.peers.links.restore_nonces(kept, self.lane.turn.config.mark_id);
     }
 
     /// Before each turn: the time of the newest proof that is on the node's disk. One that is
@@ -203,8 +203,8 @@ impl<D: Disk> Engine<D> {
 
     /// Before the first turn, and whenever it has changed.
     #[inline]
-    pub fn stand(&mut self, standing: Standing) {
-        self.lane.turn.standing = standing;
+    pub fn set_rollback_evidence(&mut self, rollback_evidence: RollbackEvidence) {
+        self.lane.turn.rollback_evidence = rollback_evidence;
     }
 
     /// As of the last turn.
@@ -247,7 +247,7 @@ impl<D: Disk> Engine<D> {
             load: self.lane.turn.load.wanted,
             sickness: self.lane.peers.health.sickness,
             clock_waits_for: self.lane.order.clock_waits_for(&self.lane.turn),
-            standing: self.lane.turn.standing,
+            rollback_evidence: self.lane.turn.rollback_evidence,
             memory: self.lane.order.memory(&self.lane.turn),
             mark_id: self.lane.turn.config.mark_id,
             leaders: self.lane.peers.routes.announced.clone(),
@@ -309,20 +309,20 @@ impl<D: Disk> Engine<D> {
                 lane.replication.unknown_until = lane.turn.now + timing::UNKNOWN_TO_PEER
             }
             Input::Release { group, release } => {
-                if let Some(group) = self.groups.stir(group) {
+                if let Some(group) = self.groups.mark_dirty(group) {
                     group.replica.release(&mut lane.for_replica(), release);
                 }
             }
             Input::WriteOff { group, order } => {
-                if let Some(group) = self.groups.stir(group) {
+                if let Some(group) = self.groups.mark_dirty(group) {
                     group.take_order(lane, order);
                 }
             }
-            Input::ClockWord { mark_id, lost } => {
-                lane.order.take_clock_word(&lane.turn, mark_id, lost)
+            Input::ClockCommand { mark_id, lost } => {
+                lane.order.handle_clock_command(&lane.turn, mark_id, lost)
             }
             Input::Resume { group } => {
-                if let Some(group) = self.groups.stir(group) {
+                if let Some(group) = self.groups.mark_dirty(group) {
                     group.resume(lane);
                 }
             }
@@ -375,8 +375,8 @@ impl<D: Disk> Engine<D> {
                 }
             }
             Message::Leading { group, term } => lane.peers.hear_announcement(group, from, term),
-            Message::NotLeading { group, heir } => {
-                lane.peers.redirect(&mut lane.turn, group, from, heir)
+            Message::NotLeading { group, handover_target } => {
+                lane.peers.redirect(&mut lane.turn, group, from, handover_target)
             }
             Message::Answer { group, call, after, ref mut answer } => {
                 let answer = std::mem::replace(answer, Answer::Again);
@@ -420,8 +420,8 @@ impl<D: Disk> Engine<D> {
                 match self.paging.defers(lane, &self.groups, group, message) {
                     None => self.hand_to_group(from, group, message),
                     Some(deferral) => {
-                        let letter = Letter { from, group, message: message.clone() };
-                        self.paging.set_aside(lane, deferral, letter);
+                        let deferred = DeferredMessage { from, group, message: message.clone() };
+                        self.paging.set_aside(lane, deferral, deferred);
                     }
                 }
             }
@@ -432,7 +432,7 @@ impl<D: Disk> Engine<D> {
     fn hand_to_group(&mut self, from: Endpoint, id: GroupId, message: &LedgerMessage) {
         let lane = &mut self.lane;
         self.busy = true;
-        match self.groups.stir(id) {
+        match self.groups.mark_dirty(id) {
             Some(group) => group.receive(lane, from, message),
             None => group::turn_away(lane, from, id, None, message),
         }
@@ -444,7 +444,7 @@ impl<D: Disk> Engine<D> {
         if ticks {
             lane.turn.tick_at = lane.turn.now + timing::TICK;
             self.groups.tick(lane);
-            for peer in std::mem::take(&mut lane.peers.links.bereft) {
+            for peer in std::mem::take(&mut lane.peers.links.peers_missing_frames) {
                 self.groups.iter().for_each(|group| group.announce_again(lane, peer));
             }
             self.front.keep_in_touch(lane);
@@ -473,27 +473,27 @@ impl<D: Disk> Engine<D> {
 
     /// Applies first and proposes last, so that all that a turn causes in a group shares one entry.
     fn finish_turn(&mut self) {
-        self.groups.each_stirred(|group| group.advance(&mut self.lane));
+        self.groups.each_dirty(|group| group.advance(&mut self.lane));
         loop {
             self.empty_inbox();
             self.front.stamp_checked(&mut self.lane);
             self.front.open_gate(&mut self.lane);
             self.front.admit_queued(&mut self.lane);
-            self.groups.each_stirred(|group| group.wake(&mut self.lane));
+            self.groups.each_dirty(|group| group.wake(&mut self.lane));
             if self.lane.peers.inbox.is_empty() {
                 break;
             }
         }
         let lane = &mut self.lane;
         if lane.turn.batching.declines() {
-            self.groups.each(|group| group.give_up_hopes(lane));
+            self.groups.each(|group| group.flush_deferred_declines(lane));
         }
         let proposes = lane.turn.batching.proposes();
         if proposes {
-            self.groups.stir_lingering();
-            self.groups.each_stirred(|group| group.propose(lane));
+            self.groups.mark_lingering_dirty();
+            self.groups.each_dirty(|group| group.propose(lane));
         }
-        self.groups.each_stirred(|group| {
+        self.groups.each_dirty(|group| {
             group.advance(lane);
             // What that applied may have left more to do, and there may be no input to prompt it.
             group.wake(lane);
@@ -501,7 +501,7 @@ impl<D: Disk> Engine<D> {
                 group.propose(lane);
             }
         });
-        if self.groups.calm() {
+        if self.groups.retain_dirty() {
             lane.turn.batching.records_wait();
         }
     }

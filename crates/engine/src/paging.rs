@@ -17,7 +17,7 @@ use crate::lane::Lane;
 /// About as long as a few reads of a solid-state disk take.
 pub const POLL: Span = Span::from_micros(500);
 
-pub struct Letter {
+pub struct DeferredMessage {
     pub from: Endpoint,
     pub group: GroupId,
     pub message: LedgerMessage,
@@ -26,7 +26,7 @@ pub struct Letter {
 #[derive(Default)]
 pub struct Paging {
     /// Oldest first, each with the time at which it began to wait.
-    waiting: VecDeque<(PagingIn, Monotonic, Letter)>,
+    waiting: VecDeque<(PagingIn, Monotonic, DeferredMessage)>,
     unpolled: usize,
 }
 
@@ -71,17 +71,17 @@ impl Paging {
     }
 
     #[cold]
-    pub fn set_aside(&mut self, lane: &mut Lane, deferral: Deferral, letter: Letter) {
-        match (deferral, &letter.message) {
+    pub fn set_aside(&mut self, lane: &mut Lane, deferral: Deferral, deferred: DeferredMessage) {
+        match (deferral, &deferred.message) {
             (Deferral::Until(paging_in), _) => {
                 lane.turn.counters.paged_in += 1;
-                self.waiting.push_back((paging_in, lane.turn.now, letter));
+                self.waiting.push_back((paging_in, lane.turn.now, deferred));
             }
             (Deferral::Refused, &LedgerMessage::Ask { call, stamp, .. }) => {
                 lane.order.answer(
                     &mut lane.peers,
-                    Caller { front: letter.from, call },
-                    letter.group,
+                    Caller { front: deferred.from, call },
+                    deferred.group,
                     stamp,
                     Answer::Again,
                 );
@@ -93,14 +93,14 @@ impl Paging {
 
     /// Each is to be delivered before the next is taken, since a book keeps only what it last found.
     /// They are not deferred a second time, so each gets through however little the cache keeps.
-    pub fn take_ready(&mut self) -> Option<Letter> {
+    pub fn take_ready(&mut self) -> Option<DeferredMessage> {
         while self.unpolled > 0 {
             self.unpolled -= 1;
-            let (mut is_done, since, letter) = self.waiting.pop_front().expect("it is counted");
+            let (mut is_done, since, deferred) = self.waiting.pop_front().expect("it is counted");
             if is_done() {
-                return Some(letter);
+                return Some(deferred);
             }
-            self.waiting.push_back((is_done, since, letter));
+            self.waiting.push_back((is_done, since, deferred));
         }
         None
     }
@@ -112,7 +112,7 @@ impl Paging {
 
     /// Since when the oldest has waited, and for which group.
     pub fn oldest(&self) -> Option<(Monotonic, GroupId)> {
-        self.waiting.front().map(|(_, since, letter)| (*since, letter.group))
+        self.waiting.front().map(|(_, since, deferred)| (*since, deferred.group))
     }
 
     /// How long the lane may sleep.

@@ -37,7 +37,7 @@ impl Survey<'_> {
         let mut pairs = files().flat_map(|ours| files().map(move |theirs| (ours, theirs)));
         let apart = pairs.find(|((node, ours), (_, theirs))| {
             let is_unknown = usize::from(*node) >= theirs.nodes.len()
-                || ours.roster().contradicts(theirs.roster().edition());
+                || ours.roster().contradicts(theirs.roster().file_version());
             is_unknown && ours.extended_by(theirs).is_err()
         });
         Ok(apart.map(|((one, _), (other, _))| {

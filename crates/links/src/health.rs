@@ -19,7 +19,7 @@ use std::collections::BTreeMap;
 
 use meridian_model::{Endpoint, GroupId, NodeId};
 use meridian_protocol::ports::{Percent, Sickness, Symptom};
-use meridian_protocol::wire::{Brief, Message, Vitals};
+use meridian_protocol::wire::{CompactSpan, HealthReport, Message};
 use meridian_protocol::{Turn, timing};
 use meridian_time::{Monotonic, Span};
 
@@ -53,8 +53,8 @@ const DISTANCE_CREEP: Span = Span::from_micros(25);
 
 /// The round trips to one peer, and what it last said of itself.
 #[derive(Default)]
-pub struct Trips {
-    pub told: Vitals,
+pub struct PeerLatency {
+    pub told: HealthReport,
     /// Of this window's samples.
     sum: Span,
     count: i64,
@@ -64,34 +64,34 @@ pub struct Trips {
     /// Each window's mean, or its longest stall, newest first.
     /// A stall shows only at the end that it kept waiting, so
     /// each end tells the other.
-    ours: [Brief; WINDOWS],
-    theirs: [Brief; WINDOWS],
+    ours: [CompactSpan; WINDOWS],
+    theirs: [CompactSpan; WINDOWS],
     /// A bit for each window in which either end said that it had lately stood still itself.
     pauses: u32,
     /// Whether it has lately stalled in a way that no such pause explains.
     pub is_unsteady: bool,
 }
 
-impl Trips {
+impl PeerLatency {
     #[inline]
-    pub fn hear(&mut self, sample: Option<Span>, told: Vitals) {
+    pub fn hear(&mut self, sample: Option<Span>, told: HealthReport) {
         self.told = told;
         self.sum += sample.unwrap_or(Span::ZERO);
         self.longest = self.longest.max(sample.unwrap_or(Span::ZERO));
         self.count += i64::from(sample.is_some());
     }
 
-    fn newest(&self) -> Brief {
+    fn newest(&self) -> CompactSpan {
         self.ours[0]
     }
 
     /// Adds what concerns this peer alone.
     #[inline]
-    pub fn tell(&self, vitals: Vitals) -> Vitals {
-        Vitals {
+    pub fn tell(&self, health_report: HealthReport) -> HealthReport {
+        HealthReport {
             round_trip: self.newest(),
             distance: self.distance.unwrap_or(Span::ZERO).into(),
-            ..vitals
+            ..health_report
         }
     }
 
@@ -100,7 +100,7 @@ impl Trips {
         self.distance.map(|it| it.max(self.told.distance.into()))
     }
 
-    pub fn end_window(&mut self, is_far: bool, own: Vitals) {
+    pub fn end_window(&mut self, is_far: bool, own: HealthReport) {
         let has_paused = Span::from(own.turns.max(self.told.turns)) > STALL;
         self.pauses = self.pauses << 1 | u32::from(has_paused);
         let (sum, count) = (std::mem::take(&mut self.sum), std::mem::take(&mut self.count));
@@ -114,7 +114,7 @@ impl Trips {
             self.distance = Some(Span::ZERO);
         } else if count > 0 {
             // Not the least, since a counter that stalls or leaps makes round trips look short.
-            let means = self.ours.iter().filter(|&&it| it > Brief::ZERO).map(|&it| it.into());
+            let means = self.ours.iter().filter(|&&it| it > CompactSpan::ZERO).map(|&it| it.into());
             let means = Vec::from_iter(means);
             if means.len() > 2 * LATE_WINDOWS {
                 let crept = self.distance.map_or(Span::MAX, |it| it + DISTANCE_CREEP);
@@ -130,7 +130,7 @@ impl Trips {
         worst.filter(|&it| it > STALL).unwrap_or(Span::ZERO)
     }
 
-    fn excess(&self, trip: Brief) -> Span {
+    fn excess(&self, trip: CompactSpan) -> Span {
         self.distance().map_or(Span::ZERO, |it| (Span::from(trip) - it).max(Span::ZERO))
     }
 
@@ -143,7 +143,7 @@ impl Trips {
 
     /// `excused` has a bit for each window that is not to count.
     fn lateness(&self, excused: u32) -> Span {
-        let of = |windows: &[Brief]| windows[..self.late_windows()].iter().copied().min();
+        let of = |windows: &[CompactSpan]| windows[..self.late_windows()].iter().copied().min();
         let least = of(&self.ours).max(of(&self.theirs));
         least
             .filter(|_| excused.trailing_zeros() as usize >= LATE_WINDOWS)
@@ -162,12 +162,12 @@ impl Trips {
 #[derive(Default)]
 struct Stalls {
     by_peer: BTreeMap<NodeId, (u32, Span)>,
-    /// The most [`Trips::late_windows`] of those links.
+    /// The most [`PeerLatency::late_windows`] of those links.
     late_windows: usize,
 }
 
 impl Stalls {
-    fn add(&mut self, peer: NodeId, trips: &Trips) {
+    fn add(&mut self, peer: NodeId, trips: &PeerLatency) {
         let longest = trips.longest_stall();
         if longest > Span::ZERO {
             let known = self.by_peer.entry(peer).or_default();
@@ -195,7 +195,7 @@ impl Stalls {
 }
 
 /// What the lane's groups tell of it at each tick.
-pub struct Examination {
+pub struct GroupsHealth {
     /// The age of the oldest write that the store is behind with.
     pub writes: Span,
     /// Whether that will soon keep callers waiting.
@@ -216,7 +216,7 @@ struct Ticks {
 #[derive(Default)]
 pub struct Health {
     /// What it tells its peers.
-    pub vitals: Vitals,
+    pub health_report: HealthReport,
     pub sickness: Option<Sickness>,
     /// The usual round trip to the nearest other region, or zero.
     pub nearest_region: Span,
@@ -231,7 +231,7 @@ pub struct Health {
     /// Whether another lane of the node is sick by stalls of the connections that they share.
     has_stalling_sibling: bool,
     /// The lanes that it exchanges heartbeats with.
-    fellows: Vec<Endpoint>,
+    heartbeat_peers: Vec<Endpoint>,
     /// How late its answers were at the ends of the last windows: in all, and with no excuse.
     answers: [Span; 3],
     unexcused: [Span; 2],
@@ -260,8 +260,8 @@ pub struct Health {
 
 impl Health {
     #[inline]
-    pub fn hear(&mut self, from: NodeId, told: Vitals, now: Monotonic) {
-        if told.sick_by > Brief::ZERO {
+    pub fn hear(&mut self, from: NodeId, told: HealthReport, now: Monotonic) {
+        if told.sick_by > CompactSpan::ZERO {
             let nodes = self.sick_nodes.len().max(usize::from(from) + 1);
             self.sick_nodes.resize(nodes, Monotonic::ZERO);
             self.sick_nodes[usize::from(from)] = now + timing::STEADY;
@@ -274,9 +274,9 @@ impl Health {
     pub fn begin_turn(&mut self, passed: Span) {
         if passed > STALL {
             self.answers[2] = self.answers[2].max(passed);
-            self.vitals.answers = self.vitals.answers.max(passed.into());
+            self.health_report.answers = self.health_report.answers.max(passed.into());
             self.stood_still[0] = passed;
-            self.vitals.turns = self.vitals.turns.max(passed.into());
+            self.health_report.turns = self.health_report.turns.max(passed.into());
         }
     }
 
@@ -295,7 +295,7 @@ impl Health {
     }
 
     /// Whether `group` should go to a peer that is well, and tells this of itself.
-    pub fn would_lend(&self, group: GroupId, peer: Vitals) -> bool {
+    pub fn would_lend(&self, group: GroupId, peer: HealthReport) -> bool {
         let is_spare = self.is_overloaded && !self.has_lent && self.busiest != Some(group);
         self.sickness.is_some() && (!self.is_sick_by_load() || is_spare && self.finds_room_at(peer))
     }
@@ -313,8 +313,8 @@ impl Health {
 
     /// Lending begins only between unequal loads. But a peer's load leaps with a shorter period, however much
     /// room it has, so from then on it is enough that the peer is prompt.
-    fn finds_room_at(&self, peer: Vitals) -> bool {
-        Percent::from(self.vitals.load) > BUSY.max(Percent::from(peer.load) * 3 / 2)
+    fn finds_room_at(&self, peer: HealthReport) -> bool {
+        Percent::from(self.health_report.load) > BUSY.max(Percent::from(peer.load) * 3 / 2)
             || self.is_sick_by_load() && Span::from(peer.answers) < LATE
     }
 
@@ -339,7 +339,7 @@ impl Health {
         } else if Some(now) >= self.sick_until {
             self.sickness = None;
         }
-        self.vitals.sick_by = self.sickness.map_or(Span::ZERO, |it| it.by).into();
+        self.health_report.sick_by = self.sickness.map_or(Span::ZERO, |it| it.by).into();
         was_well && found.is_some()
     }
 }
@@ -354,7 +354,7 @@ impl Peers {
     /// Whether `peer` has little to do by its own word, and yet has long been late, while a third node answers
     /// us promptly. Its word that it is sick may wait in the same queue for seconds more.
     pub fn seems_sick(&self, turn: &Turn, peer: Endpoint) -> bool {
-        let is_late = |(queue, told): (Span, Vitals)| {
+        let is_late = |(queue, told): (Span, HealthReport)| {
             queue > timing::DELAY_BEARABLE && Percent::from(told.load) < BUSY
         };
         let region = |node| turn.config.topology.nodes.get(usize::from(node)).map(|it| it.region);
@@ -367,31 +367,31 @@ impl Peers {
                 && self.links.lasting_queue(other, turn.now).is_some_and(|it| it.0 < PEERS_LATE)
         };
         self.links.lasting_queue(peer, turn.now).is_some_and(is_late)
-            && self.health.fellows.iter().any(is_prompt)
+            && self.health.heartbeat_peers.iter().any(is_prompt)
     }
 
-    /// `fellows` are the lanes that it exchanges heartbeats with, and `others` its groups' other voters.
+    /// `heartbeat_peers` are the lanes that it exchanges heartbeats with, and `others` its groups' other voters.
     /// `led` has the groups that it leads, each with its records in this window.
     pub fn end_window(
         &mut self,
         turn: &Turn,
-        mut fellows: Vec<Endpoint>,
+        mut heartbeat_peers: Vec<Endpoint>,
         others: Vec<Endpoint>,
         led: &[(u64, GroupId)],
     ) {
-        fellows.sort_unstable();
-        fellows.dedup();
+        heartbeat_peers.sort_unstable();
+        heartbeat_peers.dedup();
         // With one peer alone, neither could tell which of them is late.
-        if fellows.len() == 1
-            && let Some(&other) = others.iter().find(|&&it| it != fellows[0])
+        if heartbeat_peers.len() == 1
+            && let Some(&other) = others.iter().find(|&&it| it != heartbeat_peers[0])
         {
             self.send(other, Message::Ping);
-            fellows.push(other);
+            heartbeat_peers.push(other);
         }
         self.consult_siblings(turn);
         let (topology, me) = (&turn.config.topology, turn.config.me.node);
         let region = |node: NodeId| topology.nodes.get(usize::from(node)).map(|it| it.region);
-        self.links.end_window(|peer| region(peer) != region(me), self.health.vitals);
+        self.links.end_window(|peer| region(peer) != region(me), self.health.health_report);
 
         let health = &mut self.health;
         let distances = self.links.all_trips().filter_map(|it| it.1.distance());
@@ -401,11 +401,11 @@ impl Peers {
         let ticks = std::mem::take(&mut health.ticks);
         health.flat_out = health.flat_out << 1 | u32::from(ticks.flat_out * 2 > ticks.count);
         health.excused = health.excused << 1 | health.flat_out & 1;
-        health.vitals.load = (ticks.wanted / ticks.count.max(1)).min(u8::MAX.into()) as u8;
+        health.health_report.load = (ticks.wanted / ticks.count.max(1)).min(u8::MAX.into()) as u8;
         health.turns.rotate_right(1);
         health.turns[0] = wait_for_a_core(ticks.withheld, ticks.count);
         let turns = health.turns.into_iter().chain(health.stood_still);
-        health.vitals.turns = turns.fold(Span::ZERO, Span::max).into();
+        health.health_report.turns = turns.fold(Span::ZERO, Span::max).into();
         health.stood_still.rotate_right(1);
         health.stood_still[0] = Span::ZERO;
 
@@ -420,13 +420,13 @@ impl Peers {
 
         // The gauge tells of a window in the next, and so do the peers.
         let excused = health.excused | health.excused >> 1 | health.excused << 1;
-        let median = |of: &dyn Fn(&Trips) -> Span| {
-            let heard = fellows.iter().filter_map(|&it| self.links.trips(it, turn.now));
+        let median = |of: &dyn Fn(&PeerLatency) -> Span| {
+            let heard = heartbeat_peers.iter().filter_map(|&it| self.links.trips(it, turn.now));
             middle(heard.map(of).collect(), false).unwrap_or(Span::ZERO)
         };
         // A relay's stalls would look like those of many peers.
         let is_direct =
-            |peer| topology.nodes.len() <= DIRECT_PEERS_MAX + 1 || fellows.contains(&peer);
+            |peer| topology.nodes.len() <= DIRECT_PEERS_MAX + 1 || heartbeat_peers.contains(&peer);
         let mut stalls = Stalls::default();
         let links = self.links.all_trips().filter(|it| it.0.node != me && is_direct(it.0));
         links.for_each(|(peer, trips)| stalls.add(peer.node, trips));
@@ -440,7 +440,8 @@ impl Peers {
         let told =
             median(&|it| it.lateness(0).max(it.excess(it.newest()))).max(stalls.lateness(1, 0));
         health.answers = [health.answers[1], health.answers[2], told];
-        health.vitals.answers = health.answers.into_iter().fold(Span::ZERO, Span::max).into();
+        health.health_report.answers =
+            health.answers.into_iter().fold(Span::ZERO, Span::max).into();
         // One that leads nothing sends fewer packets, and so stalls less often.
         let occasions =
             if health.sickness.is_some() || health.has_stalling_sibling { 1 } else { 2 };
@@ -448,7 +449,7 @@ impl Peers {
         health.unexcused = [health.unexcused[1], unexcused];
         health.newest.rotate_right(1);
         health.newest[0] = median(&|it| it.excess(it.newest()));
-        health.fellows = fellows;
+        health.heartbeat_peers = heartbeat_peers;
     }
 
     /// A stall can cost a lane its lead. It then catches up, which excuses the stalls so far, and sees few
@@ -458,9 +459,9 @@ impl Peers {
         let lanes = turn.config.topology.nodes[usize::from(me.node)].lanes;
         let siblings = (0..lanes).map(|lane| Endpoint { lane, ..me }).filter(|&it| it != me);
         // A lane that has stood still itself says nothing of the connections.
-        let stalls = |it: Vitals| {
+        let stalls = |it: HealthReport| {
             let has_paused = Span::from(it.turns) > STALL;
-            it.sick_by > Brief::ZERO && Span::from(it.answers) > STALL && !has_paused
+            it.sick_by > CompactSpan::ZERO && Span::from(it.answers) > STALL && !has_paused
         };
         let mut heard = siblings.clone().filter_map(|it| self.links.trips(it, turn.now));
         self.health.has_stalling_sibling = heard.any(|it| stalls(it.told));
@@ -468,13 +469,13 @@ impl Peers {
             self.health.excused = self.health.flat_out;
         }
         // Lanes that lead nothing have nothing else to say to each other.
-        if stalls(self.health.vitals) {
+        if stalls(self.health.health_report) {
             siblings.for_each(|it| self.send(it, Message::Ping));
         }
     }
 
-    pub fn examine(&mut self, turn: &mut Turn, examination: Examination) {
-        let Examination { writes, is_store_stalled, is_returning } = examination;
+    pub fn examine(&mut self, turn: &mut Turn, examination: GroupsHealth) {
+        let GroupsHealth { writes, is_store_stalled, is_returning } = examination;
         let (counter, health) = (turn.counter(), &mut self.health);
         health.watch_core(turn.load.withheld, counter);
         health.ticks.count += 1;
@@ -482,14 +483,14 @@ impl Peers {
         health.ticks.wanted += i64::from(turn.load.wanted);
         health.ticks.withheld += i64::from(turn.load.withheld);
         // It fades, since a disk that is as slow as ours may just have finished a write.
-        let faded = Span::from(health.vitals.writes) - timing::TICK;
-        health.vitals.writes = writes.max(faded).into();
+        let faded = Span::from(health.health_report.writes) - timing::TICK;
+        health.health_report.writes = writes.max(faded).into();
         if is_returning && health.sickness.is_none() && !health.has_stalling_sibling {
             (health.excused, health.unexcused, health.busiest) = (u32::MAX, [Span::ZERO; 2], None);
         }
-        let heard = health.fellows.iter().filter_map(|&it| self.links.trips(it, turn.now));
+        let heard = health.heartbeat_peers.iter().filter_map(|&it| self.links.trips(it, turn.now));
         let told = Vec::from_iter(heard.map(|it| it.told));
-        let compare = |symptom, by: Span, theirs: fn(&Vitals) -> Brief| {
+        let compare = |symptom, by: Span, theirs: fn(&HealthReport) -> CompactSpan| {
             let peers = middle(told.iter().map(|it| theirs(it).into()).collect(), true)?;
             (by > peers * RATIO).then_some(Sickness { symptom, by, peers })
         };
@@ -510,22 +511,22 @@ impl Peers {
         let has_room = 2 * with_room >= told.len().max(1);
         let peers_load = middle(loads, true).unwrap_or(u8::MAX);
         let is_worth_it = !health.has_hot_group
-            || 100 * u32::from(peers_load) > SPARE * u32::from(health.vitals.load);
+            || 100 * u32::from(peers_load) > SPARE * u32::from(health.health_report.load);
         let of_load = if_late(Symptom::Load, &health.newest, |it| it.answers)
             .filter(|_| was_flat_out && has_room && is_worth_it && health.busiest.is_some());
         health.is_overloaded = of_load.is_some();
         if health.is_overloaded {
-            health.load_when_late = health.vitals.load;
+            health.load_when_late = health.health_report.load;
         }
         // It would be late again if it had back what it has lent. Its peers' load is no guide, since
         // that doubles with a shorter period.
-        let is_full = was_flat_out || health.vitals.load > health.load_when_late / 2;
+        let is_full = was_flat_out || health.health_report.load > health.load_when_late / 2;
         let lacks_room = health.sickness.filter(|_| health.is_sick_by_load() && is_full);
         // A starved lane shows both. The worse must count, since it decides whether a lead goes abroad.
         let of_delay = of_answers.into_iter().chain(of_turns).max_by_key(|it| it.by);
         let found = of_writes.or(of_delay).or(of_load).or(lacks_room);
         turn.counters.fell_sick += u64::from(health.judge(found, turn.now));
-        health.hear(turn.config.me.node, health.vitals, turn.now);
+        health.hear(turn.config.me.node, health.health_report, turn.now);
     }
 }
 

@@ -6,8 +6,8 @@
 mod health;
 mod lag;
 mod links;
+mod liveness;
 pub mod relay;
-mod roll;
 mod routes;
 
 use std::collections::BTreeMap;
@@ -20,7 +20,7 @@ use meridian_time::{Monotonic, Span};
 use rand::Rng;
 
 use health::Health;
-pub use health::{Examination, Trips};
+pub use health::{GroupsHealth, PeerLatency};
 use links::Links;
 use routes::Routes;
 pub use routes::Sent;
@@ -29,7 +29,7 @@ pub use routes::Sent;
 pub struct Peers {
     me: Endpoint,
     /// When each region was last pinged.
-    roll_called_at: BTreeMap<u16, Monotonic>,
+    region_pinged_at: BTreeMap<u16, Monotonic>,
     pub links: Links,
     pub routes: Routes,
     pub health: Health,
@@ -44,7 +44,7 @@ impl Peers {
         Self {
             me: turn.config.me,
             wallets_of: BTreeMap::new(),
-            roll_called_at: BTreeMap::new(),
+            region_pinged_at: BTreeMap::new(),
             links: Links::new(turn.rng.random::<u64>() | 1, turn.profile.silence),
             routes: Routes::new(&turn.config.topology),
             health: Health::default(),
@@ -65,11 +65,11 @@ impl Peers {
         fitness: Fitness,
         effects: &mut Vec<Effect>,
     ) {
-        self.links.end_dry_streams(turn.now);
-        self.links.draw_tokens(turn.now, turn.counter());
-        self.links.flush_tokens(turn.config.mark_id, effects);
+        self.links.end_idle_streams(turn.now);
+        self.links.draw_nonces(turn.now, turn.counter());
+        self.links.flush_nonces(turn.config.mark_id, effects);
         let (frames, bytes) =
-            self.links.flush(turn.now, time, fitness, self.health.vitals, effects);
+            self.links.flush(turn.now, time, fitness, self.health.health_report, effects);
         turn.counters.frames_sent += frames;
         turn.counters.frame_bytes_sent += bytes;
     }

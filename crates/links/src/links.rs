@@ -10,19 +10,21 @@
 //! Frames are counted too. The first to pass after a cut so tells both ends that some were lost, and
 //! their questions need not wait for a timeout.
 
-mod tokens;
+mod nonces;
 
 use meridian_model::{Endpoint, NodeId, prefetch_end};
 use meridian_protocol::ports::Effect;
 use meridian_protocol::sizes::FRAME_BYTES_FULL;
 use meridian_protocol::timing;
-use meridian_protocol::wire::{self, BootId, Fitness, Header, Message, Sequence, Time, Vitals};
+use meridian_protocol::wire::{
+    self, BootId, Fitness, Header, HealthReport, Message, Sequence, Time,
+};
 use meridian_time::{Monotonic, Span};
 use rustc_hash::FxHashMap;
 
-use super::health::Trips;
+use super::health::PeerLatency;
 use super::lag::{Lags, RoundTrips};
-use tokens::Tokens;
+use nonces::Nonces;
 
 const FRAME_BYTES_FIRST: usize = 1 << 10;
 /// So many urgent frames, each within a sweep of the last, make a stream. Its end costs one more.
@@ -45,7 +47,7 @@ struct Link {
     newest_sequence: Sequence,
     /// The newest frame of the boot that was last heard, whether or not that boot is believed. Ours name it.
     heard: (BootId, Sequence),
-    tokens: Tokens,
+    nonces: Nonces,
     greet_after: Monotonic,
     /// The first and the last ping since it was last heard.
     pinged: Option<(Monotonic, Monotonic)>,
@@ -65,7 +67,7 @@ struct Link {
     lost_at: Monotonic,
     round_trips: RoundTrips,
     fitness: Fitness,
-    trips: Trips,
+    trips: PeerLatency,
     /// Since when its frames have come without a gap, and said that it is fit.
     fit_since: Option<Monotonic>,
 }
@@ -88,12 +90,12 @@ pub struct Links {
     pub lags: Lags,
     sequence: Sequence,
     /// The peers that have said since the last tick that they missed frames of ours.
-    pub bereft: Vec<Endpoint>,
+    pub peers_missing_frames: Vec<Endpoint>,
     links: FxHashMap<Endpoint, Link>,
-    /// Those whose tokens have changed in this turn, and are to be kept.
+    /// Those whose nonces have changed in this turn, and are to be kept.
     unkept: Vec<Endpoint>,
-    /// The line of tokens in which each kept link begins.
-    kept_line: u32,
+    /// The series of nonces in which each kept link begins.
+    kept_series: u32,
     filling: Vec<Endpoint>,
     /// Those that were promised a sequel, and when we next see to it.
     streams: Vec<Endpoint>,
@@ -111,10 +113,10 @@ impl Links {
             listened: Span::ZERO,
             lags: Lags::new(Span::from_nanos(silence.as_nanos() / 4)),
             sequence: boot >> 1,
-            bereft: vec![],
+            peers_missing_frames: vec![],
             links: FxHashMap::default(),
             unkept: vec![],
-            kept_line: tokens::new_line(boot, true),
+            kept_series: nonces::new_series(boot, true),
             filling: vec![],
             streams: vec![],
             streams_at: Monotonic::ZERO,
@@ -144,7 +146,7 @@ impl Links {
             self.filling.push(to);
         }
         if matches!(message, Message::Replica { .. } | Message::Digests { .. }) {
-            link.tokens.keep();
+            link.nonces.keep();
         }
         link.urgent |= is_urgent;
         link.must_leave |= matches!(message, Message::Replica { .. });
@@ -183,8 +185,8 @@ impl Links {
         if has_gap || header.gaps != gaps {
             link.lost_at = now;
         }
-        if header.gaps != gaps && !self.bereft.contains(&from) {
-            self.bereft.push(from);
+        if header.gaps != gaps && !self.peers_missing_frames.contains(&from) {
+            self.peers_missing_frames.push(from);
         }
         link.fitness = header.fitness;
         // A handback just after a cut would stop again the transfers that have waited through it.
@@ -197,12 +199,15 @@ impl Links {
         link.heard_at = now;
         // A link that loses packets cannot keep the promise of a sequel. Were it held to that, a network
         // that loses them everywhere would unseat one leader after another.
-        let has_sequel = header.has_sequel && !link.trips.is_unsteady;
-        link.due = self.listened + if has_sequel { timing::SEQUEL } else { timing::HEARTBEAT };
+        let promises_next_frame = header.promises_next_frame && !link.trips.is_unsteady;
+        link.due = self.listened
+            + if promises_next_frame { timing::NEXT_FRAME } else { timing::HEARTBEAT };
         link.pinged = None;
         link.heard = (header.from_boot, header.sequence);
-        link.trips
-            .hear(self.lags.hear(from.node, &mut link.round_trips, header, now), header.vitals);
+        link.trips.hear(
+            self.lags.hear(from.node, &mut link.round_trips, header, now),
+            header.health_report,
+        );
         let current = header.from_boot == link.boot && is_for_this_boot;
         let fresh = current && header.sequence > link.newest_sequence;
         if fresh {
@@ -238,7 +243,7 @@ impl Links {
     }
 
     #[inline]
-    pub fn end_dry_streams(&mut self, now: Monotonic) {
+    pub fn end_idle_streams(&mut self, now: Monotonic) {
         if now < self.streams_at {
             return;
         }
@@ -347,7 +352,7 @@ impl Links {
     }
 
     /// What the peer's delay has lately been beyond its distance, and what it last said of itself, however long ago.
-    pub fn lasting_queue(&self, peer: Endpoint, now: Monotonic) -> Option<(Span, Vitals)> {
+    pub fn lasting_queue(&self, peer: Endpoint, now: Monotonic) -> Option<(Span, HealthReport)> {
         let link = self.links.get(&peer)?;
         Some((link.round_trips.lasting(now) - link.trips.distance()?, link.trips.told))
     }
@@ -372,15 +377,16 @@ impl Links {
 
     /// What the peer says of itself, if it has spoken lately, and for how long it has been fit.
     pub fn fitness(&self, peer: Endpoint, now: Monotonic) -> (Fitness, Span) {
-        match self.links.get(&peer).filter(|link| now - link.heard_at < timing::LOYALTY) {
+        match self.links.get(&peer).filter(|link| now - link.heard_at < timing::LEADER_STICKINESS) {
             Some(link) => (link.fitness, now - link.fit_since.unwrap_or(now)),
             None => (Fitness::Unfit, Span::ZERO),
         }
     }
 
     /// Of a peer that has spoken lately.
-    pub fn trips(&self, peer: Endpoint, now: Monotonic) -> Option<&Trips> {
-        let link = self.links.get(&peer).filter(|link| now - link.heard_at < timing::LOYALTY)?;
+    pub fn trips(&self, peer: Endpoint, now: Monotonic) -> Option<&PeerLatency> {
+        let link =
+            self.links.get(&peer).filter(|link| now - link.heard_at < timing::LEADER_STICKINESS)?;
         Some(&link.trips)
     }
 
@@ -390,11 +396,11 @@ impl Links {
         self.links.get(&peer).map(|link| link.trips.told.room).unwrap_or_default()
     }
 
-    pub fn all_trips(&self) -> impl Iterator<Item = (Endpoint, &Trips)> {
+    pub fn all_trips(&self) -> impl Iterator<Item = (Endpoint, &PeerLatency)> {
         self.links.iter().map(|(&peer, link)| (peer, &link.trips))
     }
 
-    pub fn end_window(&mut self, is_far: impl Fn(NodeId) -> bool, own: Vitals) {
+    pub fn end_window(&mut self, is_far: impl Fn(NodeId) -> bool, own: HealthReport) {
         for (peer, link) in &mut self.links {
             link.trips.end_window(is_far(peer.node), own);
         }
@@ -406,7 +412,7 @@ impl Links {
         now: Monotonic,
         time: Time,
         fitness: Fitness,
-        vitals: Vitals,
+        health_report: HealthReport,
         effects: &mut Vec<Effect>,
     ) -> (u64, u64) {
         self.filling.retain(|&to| {
@@ -439,14 +445,14 @@ impl Links {
                 knows_boot: link.boot == link.heard.0,
                 time,
                 fitness,
-                vitals: link.trips.tell(vitals),
+                health_report: link.trips.tell(health_report),
                 echo: link.round_trips.echo(now),
                 backlog_ms,
-                has_sequel: link.streak == STREAM_FRAMES,
+                promises_next_frame: link.streak == STREAM_FRAMES,
                 count: link.ours.0,
                 gaps: link.ours.1,
-                token: link.tokens.own,
-                echoed_token: link.tokens.heard,
+                nonce: link.nonces.own,
+                echoed_nonce: link.nonces.heard,
             };
             borsh::to_writer(&mut frame[..Header::BYTES], &header).expect("room was reserved");
             frames += 1;
@@ -464,7 +470,7 @@ fn a_frame_counts_only_for_the_boot_that_its_sender_believes() {
     let frame_of = |links: &mut Links| {
         let mut effects = Vec::new();
         links.send(peer, &Message::Alive);
-        links.flush(now, Time::default(), Fitness::Fit, Vitals::default(), &mut effects);
+        links.flush(now, Time::default(), Fitness::Fit, HealthReport::default(), &mut effects);
         let [Effect::Send { frame, .. }] = &effects[..] else { panic!("one frame was filled") };
         Header::split(frame).unwrap().0
     };

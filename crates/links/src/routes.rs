@@ -15,7 +15,7 @@ use super::Peers;
 
 /// An answer may itself wait for a round of replication, and that for another transfer's.
 const DELAYS: i64 = 4;
-/// Word of a handover can reach us this much sooner than the handover reaches the heir.
+/// Word of a handover can reach us this much sooner than the handover reaches the handover target.
 const OVERTAKING: Span = Span::from_millis(1);
 
 #[derive(Clone, Copy)]
@@ -29,7 +29,7 @@ struct Route {
     probe_after: Monotonic,
     /// Since the leader was lost.
     probes: u32,
-    /// Until then the leader is an heir that may not have heard of that yet.
+    /// Until then the leader is a handover target that may not have heard of that yet.
     early_until: Monotonic,
     /// When the other replicas may next be asked whether a sick or deaf leader still leads.
     check_after: Monotonic,
@@ -239,19 +239,19 @@ impl Peers {
         }
     }
 
-    /// `peer` has handed the group to `heir`, which keeps what it is sent until it serves.
+    /// `peer` has handed the group to `handover_target`, which keeps what it is sent until it serves.
     pub fn redirect(
         &mut self,
         turn: &mut Turn,
         group: GroupId,
         peer: Endpoint,
-        heir: Option<NodeId>,
+        handover_target: Option<NodeId>,
     ) {
-        match heir.and_then(|node| turn.endpoint(node, group)) {
-            Some(heir) if self.routes.leader(group) == Some(peer) => {
+        match handover_target.and_then(|node| turn.endpoint(node, group)) {
+            Some(handover_target) if self.routes.leader(group) == Some(peer) => {
                 // Its announcement would do this, but we send it requests before that comes.
-                self.links.forget_round_trips(heir);
-                self.routes.learn(group, heir);
+                self.links.forget_round_trips(handover_target);
+                self.routes.learn(group, handover_target);
                 self.routes.routes[group as usize].early_until = turn.now + OVERTAKING;
             }
             _ => self.doubt(turn, group, peer),
@@ -269,7 +269,7 @@ impl Peers {
     pub fn hear_announcement(&mut self, group: GroupId, leader: Endpoint, term: u64) {
         let current = self.routes.leader(group).map(|it| it.node);
         let known = &mut self.routes.announced[group as usize];
-        // A leader that has called off a handover claims the group again, though its heir may have won.
+        // A leader that has called off a handover claims the group again, though its handover target may have won.
         if known.is_some_and(|(node, newest)| term < newest && current == Some(node)) {
             return;
         }

@@ -20,6 +20,7 @@ mod leave;
 mod log_output;
 mod mark;
 mod moved;
+mod nonces;
 mod observe;
 mod pace;
 mod past;
@@ -29,7 +30,6 @@ mod reload;
 mod service;
 mod spread;
 mod start;
-mod tokens;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};

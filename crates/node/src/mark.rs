@@ -13,7 +13,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::Context;
 use arc_swap::ArcSwap;
 use meridian_cluster::ClusterFile;
-use meridian_engine::{Proof, Standing};
+use meridian_engine::{ProvedPast, RollbackEvidence};
 use meridian_model::NodeId;
 use meridian_store::{Mark, Remembered, Rememberers, Store, Unproved};
 use meridian_time::{Generation, Monotonic, Reminder};
@@ -32,9 +32,9 @@ pub struct MarkFile {
     mark: Mutex<Mark>,
     remembered: Mutex<Remembered>,
     /// A turn reads it, and so takes no lock.
-    standing: ArcSwap<Standing>,
+    rollback_evidence: ArcSwap<RollbackEvidence>,
     /// The proof that this start goes by.
-    pub past: Proof,
+    pub past: ProvedPast,
     store: Store,
 }
 
@@ -46,7 +46,7 @@ impl MarkFile {
         is_ignored: bool,
         generation: Generation,
         store: &Store,
-        on_disk: Proof,
+        on_disk: ProvedPast,
     ) -> anyhow::Result<Arc<Self>> {
         let path = &cluster.mark_path(me);
         remove_abandoned(path.parent().expect("it is a file"), &cluster.id);
@@ -81,7 +81,9 @@ impl MarkFile {
         let taken = Self {
             file,
             mark: mark.into(),
-            standing: ArcSwap::from_pointee(remembered.standing(restore.stands())),
+            rollback_evidence: ArcSwap::from_pointee(
+                remembered.rollback_evidence(restore.stands()),
+            ),
             remembered: remembered.into(),
             past,
             store: store.clone(),
@@ -105,8 +107,8 @@ impl MarkFile {
     }
 
     #[inline]
-    pub fn standing(&self) -> Standing {
-        **self.standing.load()
+    pub fn rollback_evidence(&self) -> RollbackEvidence {
+        **self.rollback_evidence.load()
     }
 
     /// Whether all the replicas have rejoined since this start.
@@ -123,7 +125,7 @@ impl MarkFile {
     }
 
     /// Must come between the saving of a proof and any lane's hearing of it. It may wait for the disk.
-    pub fn keep_past(&self, saved: Proof) {
+    pub fn keep_past(&self, saved: ProvedPast) {
         let mut mark = self.mark.lock();
         mark.past = mark.past.followed_by(saved);
         self.save(&mut mark);
@@ -152,9 +154,9 @@ impl MarkFile {
     fn remember(&self, change: impl FnOnce(&mut Remembered)) {
         let remembered = &mut *self.remembered.lock();
         change(remembered);
-        let standing = remembered.standing(self.store.restore_record().stands());
-        if standing != self.standing() {
-            self.standing.store(standing.into());
+        let rollback_evidence = remembered.rollback_evidence(self.store.restore_record().stands());
+        if rollback_evidence != self.rollback_evidence() {
+            self.rollback_evidence.store(rollback_evidence.into());
         }
     }
 }

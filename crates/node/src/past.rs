@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::thread::Thread;
 
-use meridian_engine::{PROVED_SAVING, Proof, SAVING_LATE};
+use meridian_engine::{PROVED_SAVING, ProvedPast, SAVING_LATE};
 use meridian_time::{Monotonic, Timestamp};
 
 use crate::lane::Lanes;
@@ -57,7 +57,7 @@ impl PastFile {
         }
     }
 
-    fn record(&self, proof: Proof, boot: i64) -> Vec<u8> {
+    fn record(&self, proof: ProvedPast, boot: i64) -> Vec<u8> {
         let joined = i64::from(proof.epoch) << 32 | i64::from(proof.mark_id);
         let words = [
             proof.time.as_nanos(),
@@ -72,10 +72,10 @@ impl PastFile {
     }
 
     /// Its time is zero if there is none.
-    pub fn read(&self) -> Proof {
+    pub fn read(&self) -> ProvedPast {
         let bytes = fs::read(&self.path).unwrap_or_default();
         let word = |at: usize| bytes.as_chunks().0.get(at).map_or(0, |&it| i64::from_le_bytes(it));
-        let proof = Proof {
+        let proof = ProvedPast {
             time: Timestamp::from_nanos(word(0)),
             counter: Monotonic::from_nanos(word(1)),
             mark_id: word(3) as u32,
@@ -84,22 +84,22 @@ impl PastFile {
         };
         if self.record(proof, word(2)) == bytes {
             let counter = if word(2) == self.boot { proof.counter } else { Monotonic::MAX };
-            return Proof { counter, ..proof };
+            return ProvedPast { counter, ..proof };
         }
         if !bytes.is_empty() {
             tracing::warn!(path = %self.path.display(), "ignoring a damaged file");
         }
-        Proof::default()
+        ProvedPast::default()
     }
 
     fn open(&self) -> io::Result<File> {
         let file = File::options().write(true).create(true).truncate(false).open(&self.path)?;
-        file.set_len(self.record(Proof::default(), self.boot).len() as u64)?;
+        file.set_len(self.record(ProvedPast::default(), self.boot).len() as u64)?;
         File::open(self.path.with_file_name("."))?.sync_all()?;
         Ok(file)
     }
 
-    fn write(&self, file: &mut Option<File>, proof: Proof) -> io::Result<()> {
+    fn write(&self, file: &mut Option<File>, proof: ProvedPast) -> io::Result<()> {
         meridian_store::sickness::before_sync();
         let open = file.take().map_or_else(|| self.open(), Ok)?;
         open.write_all_at(&self.record(proof, self.boot), 0)?;
@@ -123,8 +123,12 @@ impl PastFile {
                 let is_higher = newest.time > saved.time;
                 let (mark_id, epoch) = (newest.mark_id, newest.epoch.max(saved.epoch));
                 let whole_at = newest.whole_at.max(saved.whole_at);
-                let proved =
-                    Proof { mark_id, epoch, whole_at, ..if is_higher { newest } else { saved } };
+                let proved = ProvedPast {
+                    mark_id,
+                    epoch,
+                    whole_at,
+                    ..if is_higher { newest } else { saved }
+                };
                 if proved == saved {
                     continue;
                 }
@@ -150,21 +154,21 @@ impl PastFile {
 fn only_an_intact_record_of_this_cluster_is_believed() {
     let folder = tempfile::tempdir().unwrap();
     let past = PastFile::new(folder.path(), "ours");
-    let proof = Proof {
+    let proof = ProvedPast {
         time: Timestamp::from_nanos(1 << 60),
         counter: Monotonic::from_nanos(7),
         mark_id: 9,
         epoch: 4,
         whole_at: Timestamp::from_nanos(8),
     };
-    assert_eq!(past.read(), Proof::default());
+    assert_eq!(past.read(), ProvedPast::default());
     past.write(&mut None, proof).unwrap();
     assert_eq!(past.read(), proof);
-    assert_eq!(PastFile::new(folder.path(), "theirs").read(), Proof::default());
+    assert_eq!(PastFile::new(folder.path(), "theirs").read(), ProvedPast::default());
     fs::write(&past.path, past.record(proof, past.boot + 1)).unwrap();
-    assert_eq!(past.read(), Proof { counter: Monotonic::MAX, ..proof });
+    assert_eq!(past.read(), ProvedPast { counter: Monotonic::MAX, ..proof });
     let mut bytes = past.record(proof, past.boot);
     bytes[7] ^= 0x20;
     fs::write(&past.path, bytes).unwrap();
-    assert_eq!(past.read(), Proof::default());
+    assert_eq!(past.read(), ProvedPast::default());
 }

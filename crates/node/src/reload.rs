@@ -100,7 +100,7 @@ impl Node {
         let followed = self.cluster.load_full();
         let next = followed.extended_by(&offered).inspect_err(|error| {
             if matches!(error, meridian_cluster::Error::Parted { .. }) {
-                self.transport.editions.give_up_on(offered.epoch);
+                self.transport.file_versions.give_up_on(offered.epoch);
             }
         })?;
         if next.epoch > followed.epoch {
@@ -150,7 +150,7 @@ impl Node {
         self.expire_tokens();
         let topology = Arc::new(next.topology());
         // Before the engines, so that nothing they send by it reaches a node that contradicts it.
-        self.transport.editions.follow(next.roster());
+        self.transport.file_versions.follow(next.roster());
         for lane in 0..self.lanes.count() {
             self.lanes.tell(lane, Input::Topology(topology.clone()));
         }
@@ -160,7 +160,7 @@ impl Node {
         tracing::info!(epoch = next.epoch, "following the changed cluster file");
         let next = Arc::new(next);
         self.cluster.store(next.clone());
-        self.transport.editions.followed(next.epoch);
+        self.transport.file_versions.followed(next.epoch);
         if next.nodes.len() > current.nodes.len()
             && let Err(error) = next.remember_in(&self.folder)
         {

@@ -62,7 +62,7 @@ pub async fn ask_the_suspect(node: Arc<Node>) {
         let mut retired = if with_retired { watched_by(&ours, node.id) } else { Vec::new() };
         retired.shuffle(&mut rand::rng());
         under_way.retain(|_, task| !task.is_finished());
-        for peer in node.transport.editions.take_suspects().into_iter().chain(retired) {
+        for peer in node.transport.file_versions.take_suspects().into_iter().chain(retired) {
             let is_known = usize::from(peer) < ours.nodes.len();
             if !is_known || under_way.contains_key(&peer) || under_way.len() >= SUSPECTS_AT_ONCE {
                 continue;
@@ -109,7 +109,7 @@ async fn reconcile(
         {
             (0..node.lanes.count()).for_each(|lane| node.lanes.tell(lane, Input::UnknownToPeer));
             // The lanes soon forget it, so we keep asking.
-            node.transport.editions.refused_by(peer);
+            node.transport.file_versions.refused_by(peer);
         }
         let refused = node.files_refused.fetch_add(1, Relaxed) + 1;
         if refused <= 16 || refused.is_multiple_of(64) {

@@ -19,12 +19,12 @@ use crate::crew::Crew;
 use crate::keys::Keys;
 use crate::lane::{Driver, Lanes, Surroundings};
 use crate::mark::MarkFile;
+use crate::nonces::TokenFile;
 use crate::pace::{SharedPeriod, spawn_runtime};
 use crate::past::PastFile;
 use crate::peers::{Credentials, Duplex, Receiver, Transport};
 use crate::port::{self, Ports};
 use crate::service::Access;
-use crate::tokens::TokenFile;
 use crate::{LogOutput, Node, Options, folder, leave, moved, observe, reload, service, spread};
 
 /// Over all lanes: the log kept for replicas that fall behind, and the log to replay at a restart.
@@ -181,13 +181,13 @@ fn start_lanes(
     let complain = |error: &io::Error| {
         tracing::warn!(path = %path.display(), %error, "cannot keep the links' tokens, so a restart forgets them");
     };
-    let tokens = mark
+    let nonces = mark
         .is_kept()
         .then(|| TokenFile::open(&path, &node.folder).inspect_err(complain).ok())
         .flatten();
-    tokens.clone().map_or(Ok(()), TokenFile::keep_copying)?;
+    nonces.clone().map_or(Ok(()), TokenFile::keep_copying)?;
     let surroundings = Surroundings {
-        tokens,
+        nonces,
         lanes: node.lanes.clone(),
         transport: node.transport.clone(),
         store: node.store.clone(),

@@ -34,10 +34,10 @@ impl TimeOrder {
                 .is_ok_and(|own| self.first_stamp(turn, own) <= self.proved_past(turn) + AHEAD_MAX)
     }
 
-    /// As the front. The participant may be blind to a step back, so our own bar counts too.
+    /// As the front. The participant may be blind to a step back, so our own minimum timestamp counts too.
     #[inline]
     pub fn first_stamp(&self, turn: &Turn, own: Interval) -> Timestamp {
-        if self.keeps_floor(turn) { own.latest.max(self.past.bar()) } else { own.latest }
+        if self.keeps_floor(turn) { own.latest.max(self.past.min_timestamp()) } else { own.latest }
     }
 
     pub fn pause_haste(&mut self, turn: &Turn, pause: Span) {

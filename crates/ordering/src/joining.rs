@@ -4,21 +4,21 @@
 //! Invariant: all right machines that have joined are on one line, and no line serves below an
 //! answer that was given on another. `models/joining.pml` has the rules.
 //!
-//! A lane that is past its pause and above its bar asks other nodes for their readings. A node
+//! A lane that is past its pause and above its minimum timestamp asks other nodes for their readings. A node
 //! *agrees* if it is so too, and its reading passes a witness's check. The lane joins if:
 //!
 //! 1. Two machines that have joined agree. One of them is right, so we are on their line.
 //! 2. All nodes agree but those of one machine, within a span that is shorter than the pause. So all
 //!    were on our line at one moment, and one machine alone can serve no other. Two machines let out
-//!    each earlier answer, so one of them has agreed, from above its bar.
-//! 3. A quorum agrees, each from a run in which it has been above its bar for so long that no other
+//!    each earlier answer, so one of them has agreed, from above its minimum timestamp.
+//! 3. A quorum agrees, each from a run in which it has been above its minimum timestamp for so long that no other
 //!    line still has support. One of them had saved a time not far below each answer of such a line.
 //! 4. It has only lost its support, and two machines agree that are support and have kept their line since
 //!    they joined. Any other line would have taken one of them away.
 //!
 //! The second and third rules rest on what disks remember, and `models/memory.pml` has that:
 //!
-//! - A node whose [`Memory`] is in doubt counts for them only if no other is missing.
+//! - A node whose [`SavedTimeTrust`] is in doubt counts for them only if no other is missing.
 //! - They must also hold by each earlier file that is not *closed*, if a node that it lists is silent and has been
 //!   retired since. A lane that has joined closes a file once those that may still go by it cannot serve by themselves.
 //! - One that agrees must be a *sponsor*, unless even the retired all agree. That is a node whose memory is sound, or
@@ -43,7 +43,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use meridian_links::Peers;
 use meridian_links::relay::DIRECT_PEERS_MAX;
 use meridian_model::{Endpoint, NodeId, Topology};
-use meridian_protocol::ports::{CaughtUp, Config, Memory, Proof, Reading, Safeguard};
+use meridian_protocol::ports::{CaughtUp, Config, ProvedPast, Reading, Safeguard, SavedTimeTrust};
 use meridian_protocol::wire::{ClockAnswer, ClockQuestion, Message, Sequence, Support};
 use meridian_protocol::{Turn, timing};
 use meridian_time::{ClockRefusal, Interval, Monotonic, Run, Span, Timestamp};
@@ -65,7 +65,7 @@ struct Heard {
     hidden: Option<Span>,
     has_joined: bool,
     has_kept_line: bool,
-    memory: Memory,
+    memory: SavedTimeTrust,
     saved: Timestamp,
     is_sponsor: bool,
     has_seen_no_step: bool,
@@ -90,14 +90,14 @@ pub struct Joining {
     run: Run,
     /// By the lane's time, as are all our waits: a leap of the counter must not shorten them.
     run_began: Monotonic,
-    /// When we were first past our pause and above our bar in this run.
+    /// When we were first past our pause and above our minimum timestamp in this run.
     settled_at: Option<Monotonic>,
     has_joined: bool,
     doubt: Span,
     supporters: Supporters,
     epochs: Epochs,
     newcomers: Newcomers,
-    /// As in [`Proof::mark_id`] and [`Proof::epoch`].
+    /// As in [`ProvedPast::mark_id`] and [`ProvedPast::epoch`].
     joined_in: u32,
     joined_with: u32,
     is_formatted: bool,
@@ -288,7 +288,7 @@ impl TimeOrder {
         self.joining.has_joined || !self.needs_joining(turn)
     }
 
-    /// Our reading if we are past our pause and above our bar.
+    /// Our reading if we are past our pause and above our minimum timestamp.
     fn settled_reading(&self, turn: &Turn) -> Option<Interval> {
         self.joining
             .clock
@@ -322,24 +322,24 @@ impl TimeOrder {
         self.joining.joined_in == turn.config.mark_id
     }
 
-    pub fn memory(&self, turn: &Turn) -> Memory {
+    pub fn memory(&self, turn: &Turn) -> SavedTimeTrust {
         if self.has_lost_nothing_since_joining(turn) || !self.needs_joining(turn) {
-            Memory::Sound
+            SavedTimeTrust::Sound
         } else if self.is_caught_up(turn) && self.is_past_what_it_heard() {
-            Memory::Refreshed
+            SavedTimeTrust::Refreshed
         } else if self.joining.newcomers.has_past || self.joining.is_formatted {
-            Memory::Doubted
+            SavedTimeTrust::Doubted
         } else {
-            Memory::Blank
+            SavedTimeTrust::Blank
         }
     }
 
     fn is_sponsor(&self, turn: &Turn) -> bool {
-        (self.memory(turn) == Memory::Sound || self.is_past_what_it_heard())
+        (self.memory(turn) == SavedTimeTrust::Sound || self.is_past_what_it_heard())
             && !self.is_newcomer(turn)
     }
 
-    /// Answers may have gone beyond the proof that we caught up with. That does not raise our bar, if it came
+    /// Answers may have gone beyond the proof that we caught up with. That does not raise our minimum timestamp, if it came
     /// after our wait and was not ahead of our clock.
     fn is_past_what_it_heard(&self) -> bool {
         let both = self.caught_up().zip(self.joining.clock);
@@ -395,7 +395,7 @@ impl TimeOrder {
             self.catch_up(turn, offered);
         }
         let (Config { me, topology, .. }, is_sound) =
-            (&turn.config, self.memory(turn) == Memory::Sound);
+            (&turn.config, self.memory(turn) == SavedTimeTrust::Sound);
         let joining = &mut self.joining;
         joining.is_formatted = is_formatted;
         if is_sound || has_recovered || joining.caught_up.is_some() {
@@ -418,11 +418,11 @@ impl TimeOrder {
         self.has_kept_line() && self.joining.supporters.have_agreed_since(self.joining.deaf_at)
     }
 
-    pub fn take_clock_word(&mut self, turn: &Turn, mark_id: u32, lost: Vec<NodeId>) {
+    pub fn handle_clock_command(&mut self, turn: &Turn, mark_id: u32, lost: Vec<NodeId>) {
         if mark_id != turn.config.mark_id {
             return;
         }
-        if lost.is_empty() && turn.standing.bars_release().is_none() {
+        if lost.is_empty() && turn.rollback_evidence.reason_to_refuse_release().is_none() {
             self.joining.joined_in = mark_id;
         }
         self.joining.given_up.extend(&lost);
@@ -431,13 +431,13 @@ impl TimeOrder {
     }
 
     /// A newcomer saves none, since a proof on its disk says that it has been let in.
-    pub fn proof_to_save(&self, turn: &Turn) -> Proof {
+    pub fn proof_to_save(&self, turn: &Turn) -> ProvedPast {
         let Joining { joined_in: mark_id, joined_with: epoch, .. } = self.joining;
-        let proof = Proof { mark_id, epoch, ..self.past.proof() };
-        if self.is_newcomer(turn) { Proof { time: Timestamp::ZERO, ..proof } } else { proof }
+        let proof = ProvedPast { mark_id, epoch, ..self.past.proof() };
+        if self.is_newcomer(turn) { ProvedPast { time: Timestamp::ZERO, ..proof } } else { proof }
     }
 
-    pub fn recall_past(&mut self, saved: Proof, counter: Monotonic) {
+    pub fn recall_past(&mut self, saved: ProvedPast, counter: Monotonic) {
         self.past.recall(saved, counter);
         (self.joining.joined_in, self.joining.joined_with) = (saved.mark_id, saved.epoch);
         self.joining.newcomers.has_past = saved.time > Timestamp::ZERO;
@@ -451,7 +451,7 @@ impl TimeOrder {
         }
     }
 
-    /// Whether a stamp from this reading would be below the bar after a restart, whoever then takes part.
+    /// Whether a stamp from this reading would be below the minimum timestamp after a restart, whoever then takes part.
     #[inline]
     pub fn is_remembered(&self, turn: &Turn, own: Interval) -> bool {
         let remembered = self.joining.remembered;
@@ -486,7 +486,7 @@ impl TimeOrder {
             (None, Some(own)) if is_due && self.is_used_time(turn, own.latest, own) => {
                 // Their frames are the votes that end the wait of a counter that has jumped.
                 self.joining.ask_at = turn.now + timing::ASKING_GAP;
-                // Other lanes may have joined, and their proofs raise our bar. Ours may all be waiting for us.
+                // Other lanes may have joined, and their proofs raise our minimum timestamp. Ours may all be waiting for us.
                 self.joining.strangers_asked += 1;
                 for to in self.joining.witnesses.clone() {
                     let lanes = turn.config.topology.nodes[usize::from(to.node)].lanes;
@@ -606,7 +606,7 @@ impl TimeOrder {
             saved: self.joining.saved,
         };
         if reading.is_some() && turn.is_other_machine(from.node) {
-            // It may join on this answer. The proofs that it then makes must not raise our bar.
+            // It may join on this answer. The proofs that it then makes must not raise our minimum timestamp.
             self.past.end_wait();
         }
         peers.send(from, Message::ClockAnswer(Box::new(answer)));
@@ -660,7 +660,7 @@ impl TimeOrder {
             knows_more: answer.epoch > turn.config.topology.epoch,
         };
         self.joining.heard.insert(from, heard);
-        let Some(doubt) = self.borne_out_within(turn, own) else { return };
+        let Some(doubt) = self.agreed_within(turn, own) else { return };
         if self.joining.has_joined {
             self.joining.doubt = self.joining.doubt.min(doubt);
         } else if self.count_support(turn, own) {
@@ -767,7 +767,7 @@ impl TimeOrder {
     }
 
     /// The least doubt that any of the rules leaves, if one is met.
-    fn borne_out_within(&mut self, turn: &mut Turn, own: Interval) -> Option<Span> {
+    fn agreed_within(&mut self, turn: &mut Turn, own: Interval) -> Option<Span> {
         // Only first lanes keep count of whom they have let in.
         if self.is_newcomer(turn) && turn.config.me.lane != 0 {
             return None;
@@ -816,7 +816,7 @@ impl TimeOrder {
         let all = theirs.map(|(node, it)| (node, it.memory, it.epoch));
         let all = all.chain([(turn.config.me.node, self.memory(turn), ours)]);
         let is_trusted = move |memory, epoch| {
-            memory == Memory::Sound || memory == Memory::Refreshed && epoch == ours
+            memory == SavedTimeTrust::Sound || memory == SavedTimeTrust::Refreshed && epoch == ours
         };
         all.filter(move |it| !is_trusted(it.1, it.2)).map(|it| it.0)
     }
@@ -892,7 +892,7 @@ impl TimeOrder {
     }
 
     /// A retired node is missed only if it says that it serves, or if its masters may be yet to step:
-    /// nobody in its region agrees, and we have been above our bar for less long than sources may be apart.
+    /// nobody in its region agrees, and we have been above our minimum timestamp for less long than sources may be apart.
     fn missing(&self, turn: &Turn, agreed: &BTreeSet<NodeId>) -> impl Iterator<Item = NodeId> {
         let serves = |node| {
             let mut recent = self.joining.within(timing::ANSWERS_KEPT, turn.counter());

@@ -1,13 +1,13 @@
 //! Ordering by time: whether a lane's clock may be used, which stamps it may give, and when a reply
 //! may leave. [`TimeOrder`] holds all of that. It knows nothing of logs or money.
 
-mod company;
 mod gate;
 mod haste;
 mod joining;
 mod newcomers;
 mod past;
 mod support;
+mod third_clock;
 
 use meridian_links::Peers;
 use meridian_model::{Endpoint, GroupId};
@@ -16,10 +16,10 @@ use meridian_protocol::wire::{Answer, Header, Message, Sequence, Time};
 use meridian_protocol::{Caller, Turn};
 use meridian_time::{ClockRefusal, Interval, Monotonic, Timestamp};
 
-use company::Company;
 use gate::Gate;
 use joining::Joining;
 use past::Past;
+use third_clock::ThirdClockRule;
 
 /// A lane's clock, judged against what other machines have said of theirs.
 pub struct TimeOrder {
@@ -37,7 +37,7 @@ pub struct TimeOrder {
     pub has_other_machines: bool,
     /// The last lane on another machine whose frame had a reading.
     pub last_told_time: Option<Endpoint>,
-    pub company: Company,
+    pub third_clock: ThirdClockRule,
 }
 
 impl Default for TimeOrder {
@@ -53,7 +53,7 @@ impl Default for TimeOrder {
             is_behind: false,
             has_other_machines: true,
             last_told_time: None,
-            company: Company::default(),
+            third_clock: ThirdClockRule::default(),
         }
     }
 }
@@ -61,7 +61,7 @@ impl Default for TimeOrder {
 impl TimeOrder {
     /// Judges this turn's reading, and so sets [`Self::clock`].
     pub fn begin_turn(&mut self, turn: &mut Turn, peers: &Peers, reading: Reading) {
-        self.company.watch(reading);
+        self.third_clock.watch(reading);
         self.past.watch(reading, peers.links.next_sequence());
         (self.clock, self.may_witness) = (reading.interval, reading.may_witness);
         if self.keeps_floor(turn) {
@@ -102,7 +102,7 @@ impl TimeOrder {
         let has_reading = earliest != Timestamp::ZERO;
         let Some(machine) = turn.other_machine(from.node).filter(|_| has_reading) else { return };
         self.last_told_time = Some(from);
-        self.company.hear(from.node, &turn.config.topology, turn.config.me.node);
+        self.third_clock.hear(from.node, &turn.config.topology, turn.config.me.node);
         if let Ok(own) = self.clock {
             self.time_hop(turn, peers, from.node, earliest, own);
         }

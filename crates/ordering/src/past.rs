@@ -2,7 +2,7 @@
 //! the next, so it can hold a reply back but never lets one out.
 //!
 //! If all time sources step back together, every clock follows and they still agree. So a lane takes
-//! no stamp, and is no second clock, below its *bar*, which is the lower of two upper bounds on all
+//! no stamp, and is no second clock, below its *minimum timestamp*, which is the lower of two upper bounds on all
 //! that has been answered:
 //!
 //! - The *reach* is where the line that our clock left stood when our pause ended. By then every
@@ -14,7 +14,7 @@
 //! Only the proof is passed on, so no counter can hold up another machine.
 //!
 //! Both bounds can be too low for a lane that took no part in the last answers. So a new line serves
-//! only once a machine that did is above its bar too: see `joining`.
+//! only once a machine that did is above its minimum timestamp too: see `joining`.
 //!
 //! A counter that has jumped leaves a reach that is too high, so others' *votes* can end a wait early.
 //! With no vote, proofs that go on rising behind our clock at most double it.
@@ -26,10 +26,10 @@
 //! 3. The reach is lowered only to a time that our clock has passed. So any proof that we then see
 //!    ahead is beyond the reach too, and that makes the reach unknown.
 //!
-//! From then on the bar is at least the lower of the two bounds for that proof, until the clock has
+//! From then on the minimum timestamp is at least the lower of the two bounds for that proof, until the clock has
 //! passed it. `models/step.pml` has these rules.
 
-use meridian_protocol::ports::{Proof, Reading};
+use meridian_protocol::ports::{ProvedPast, Reading};
 use meridian_protocol::timing;
 use meridian_protocol::wire::Sequence;
 use meridian_time::{ClockRefusal, ERROR_BOUND_MAX, Interval, Monotonic, Span, Timestamp};
@@ -39,7 +39,7 @@ fn drift(counted: Span) -> Span {
     Span::from_nanos(counted.as_nanos() / 1_000 + 1)
 }
 
-/// How many other machines it takes to show that our reach is too high, by being above their own bars.
+/// How many other machines it takes to show that our reach is too high, by being above their own minimum timestamps.
 #[derive(Clone, Copy, PartialEq)]
 enum Outvoted {
     /// Our counter has run steadily, and they may all be blind.
@@ -129,7 +129,7 @@ impl Past {
     }
 
     #[inline]
-    pub fn bar(&self) -> Timestamp {
+    pub fn min_timestamp(&self) -> Timestamp {
         self.proved.max(self.high_water())
     }
 
@@ -139,7 +139,7 @@ impl Past {
         self.refused_below.min(self.reach).min(self.proved)
     }
 
-    /// Whether it is too soon to say how far this stamp must rise. The bar rests on our counter, so
+    /// Whether it is too soon to say how far this stamp must rise. The minimum timestamp rests on our counter, so
     /// it goes into no log until it has been proved past.
     #[inline]
     pub fn must_wait(&self, stamp: Timestamp) -> bool {
@@ -151,16 +151,16 @@ impl Past {
         if self.reach > self.line { Span::MAX } else { self.line - self.proved }
     }
 
-    pub fn proof(&self) -> Proof {
+    pub fn proof(&self) -> ProvedPast {
         let age = self.line.max(self.reach) - self.proved;
-        Proof {
+        ProvedPast {
             time: self.proved,
             counter: self.counter.unwrap_or_default() - age,
-            ..Proof::default()
+            ..ProvedPast::default()
         }
     }
 
-    pub fn recall(&mut self, saved: Proof, counter: Monotonic) {
+    pub fn recall(&mut self, saved: ProvedPast, counter: Monotonic) {
         if saved.time == Timestamp::ZERO {
             return;
         }
@@ -241,14 +241,14 @@ impl Past {
         }
     }
 
-    /// Turns a reading into a refusal if the clock has stayed below the bar. Until then it may just
+    /// Turns a reading into a refusal if the clock has stayed below the minimum timestamp. Until then it may just
     /// be the one wrong clock, which the masters will soon correct.
     pub fn judge(
         &mut self,
         own: Result<Interval, ClockRefusal>,
         now: Monotonic,
     ) -> Result<Interval, ClockRefusal> {
-        let by = own.map_or(Span::MAX, |own| self.bar() - own.latest);
+        let by = own.map_or(Span::MAX, |own| self.min_timestamp() - own.latest);
         if by <= Span::ZERO {
             self.patience_ends = now + timing::CLOCK_GRACE;
         }
@@ -267,7 +267,7 @@ impl Past {
     }
 
     /// Another machine read `earliest` after our frame `heard` had left. It had then taken the proof
-    /// in that frame, and was above its bar.
+    /// in that frame, and was above its minimum timestamp.
     ///
     /// A proof of a time that has not come would stop everyone. So it counts only if our own clock
     /// has run steadily meanwhile: two clocks must be wrong at the same moment, and not just in turn.
@@ -277,7 +277,7 @@ impl Past {
         if own.latest < self.reach && earliest <= own.latest.min(self.left_line_at) {
             self.take_vote(machine, own);
         }
-        if own.latest >= self.bar() {
+        if own.latest >= self.min_timestamp() {
             self.end_wait();
             self.raise(earliest.min(own.earliest));
             if own.earliest - earliest <= timing::LEAP_MAX {
@@ -286,7 +286,7 @@ impl Past {
         }
     }
 
-    /// Our clock is above the bar, so later proofs need not raise that.
+    /// Our clock is above the minimum timestamp, so later proofs need not raise that.
     #[inline]
     pub fn end_wait(&mut self) {
         self.reach = self.high_water();
@@ -328,7 +328,7 @@ fn a_jump_that_was_taken_for_a_pause_does_not_keep_the_bar_ahead_for_good() {
             past.hear(1, 1, at(now));
         }
         past.raise(at(now - 70));
-        assert!(now < 1_200 || past.bar() <= at(now), "after {now} ms");
+        assert!(now < 1_200 || past.min_timestamp() <= at(now), "after {now} ms");
     }
 }
 
@@ -345,6 +345,6 @@ fn votes_still_count_after_a_pause_that_votes_cut_short() {
         past.watch(Reading { counter, interval, may_witness, run, load }, 1);
         [1, 2].into_iter().for_each(|machine| past.hear(machine, 1, at(now)));
         past.raise(at(if now == 2_000 { now + 10 } else { now }));
-        assert!(now < 5_000 || past.bar() <= at(now + 1), "after {now} ms");
+        assert!(now < 5_000 || past.min_timestamp() <= at(now + 1), "after {now} ms");
     }
 }

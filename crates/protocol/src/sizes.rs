@@ -16,7 +16,7 @@ const NUMBER: usize = 10;
 
 /// The most that [`Limits::requests`](crate::ports::Limits::requests) may be.
 pub const REQUESTS_MAX: usize = 32_768;
-/// A leader takes no guest once it has four times its lane's requests under way.
+/// A leader takes no remote attempt once it has four times its lane's requests under way.
 pub const OPEN_PREPARES_MAX: usize = 4 * REQUESTS_MAX;
 
 /// The legs, and beside them the group's own postings.
@@ -32,7 +32,7 @@ pub const ENTRY_BYTES_FULL: usize = 256 << 10;
 pub const ENTRY_BYTES_MAX: usize = ENTRY_BYTES_FULL + RECORDS_BYTES_MAX;
 
 /// A leader starts no transfer while its open Prepares and the entries that it has yet to apply
-/// take this much, and takes no guest at twice this. That bounds what a burst puts on the links,
+/// take this much, and takes no remote attempt at twice this. That bounds what a burst puts on the links,
 /// and the Prepares that a checkpoint carries.
 pub const UNFINISHED_BYTES_MAX: usize = 16 << 20;
 

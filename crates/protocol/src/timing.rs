@@ -69,15 +69,15 @@ pub const LEAP_MAX: Span = ms(200);
 
 pub const HEARTBEAT: Span = ms(100);
 /// A frame in a steady stream promises the next within this.
-pub const SEQUEL: Span = Span::from_nanos(2 * SWEEP.as_nanos());
+pub const NEXT_FRAME: Span = Span::from_nanos(2 * SWEEP.as_nanos());
 /// A leader is taken for gone when its lane's next frame, promised or a heartbeat, is this late.
 /// On a busy host a healthy thread can be 100 ms late.
 pub const OVERDUE: Span = ms(110);
 /// Followers do not miss their leader at the same instant, so they support a challenger this much sooner.
 pub const OVERDUE_SKEW: Span = ms(10);
 /// Otherwise a follower that heard its leader this recently supports no challenger.
-pub const LOYALTY: Span = ms(300);
-/// If the leader's lane speaks, but not of this group, the first in line campaigns after this long...
+pub const LEADER_STICKINESS: Span = ms(300);
+/// If the leader's lane speaks, but not of this group, the preferred leader campaigns after this long...
 pub const ELECTION: Span = ms(400);
 /// ...and each of the others this much later, so that votes rarely split.
 pub const ELECTION_STAGGER: Span = ms(120);
@@ -111,7 +111,7 @@ pub const LEADERLESS: Span = ms(5_000);
 /// cluster file. It is the only defence against hosts that were all restored with their old ones.
 pub const NEWER_FILE: Span = ms(2_000);
 /// How often a leader that has lost a voter asks its peers, the region and a spare how they are.
-pub const ROLL_CALL: Span = ms(500);
+pub const LIVENESS_CHECK: Span = ms(500);
 /// A checkpoint that takes longer shows that the store is not keeping up.
 pub const SAVING_SLOW: Span = ms(1_000);
 /// A lane with a write this old that is not yet durable is handed no group...
@@ -130,7 +130,7 @@ pub const CHECKING: Span = ms(40_000);
 pub const LEASE_MAX: Span = ms(450);
 const _: () =
     assert!(Profile::ONE_REGION.has_sound_lease() && Profile::ACROSS_REGIONS.has_sound_lease());
-const _: () = assert!(LOYALTY.as_nanos() + TICK.as_nanos() < ELECTION.as_nanos());
+const _: () = assert!(LEADER_STICKINESS.as_nanos() + TICK.as_nanos() < ELECTION.as_nanos());
 
 /// How far one wrong clock can put a stamp ahead of true time: its interval must touch a right one.
 pub const WITNESSED_AHEAD_MAX: Span = Span::from_nanos(4 * ERROR_BOUND_MAX.as_nanos());

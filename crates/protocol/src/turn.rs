@@ -7,7 +7,9 @@ use rand::{Rng, SeedableRng};
 
 use crate::batching::Batching;
 use crate::counters::Counters;
-use crate::ports::{Config, Effect, Load, LogBatch, LogWrite, Note, Reading, Safeguard, Standing};
+use crate::ports::{
+    Config, Effect, Load, LogBatch, LogWrite, Note, Reading, RollbackEvidence, Safeguard,
+};
 use crate::timing::{self, Profile};
 use crate::wire::CallId;
 
@@ -26,7 +28,7 @@ pub struct Turn {
     last_counter: Option<Monotonic>,
     /// The counter and the `earliest` of the last reading that had a time.
     last_time: Option<(Monotonic, Timestamp)>,
-    pub standing: Standing,
+    pub rollback_evidence: RollbackEvidence,
     /// When replicas next look at their timers. One that cannot wait brings it forward.
     pub tick_at: Monotonic,
     /// A peer has proved that this machine was put back, so nothing more leaves the lane.
@@ -54,7 +56,7 @@ impl Turn {
             now: Monotonic::ZERO,
             last_counter: None,
             last_time: None,
-            standing: Standing::default(),
+            rollback_evidence: RollbackEvidence::default(),
             tick_at: Monotonic::ZERO,
             is_forked: false,
             batching: Batching::default(),

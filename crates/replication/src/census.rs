@@ -36,7 +36,7 @@ impl Replication {
     /// Whether the masters have heard of a newer file than ours, or are yet to say.
     pub fn may_lack_the_newest_file(&self, turn: &Turn) -> bool {
         let ours = turn.config.topology.epoch;
-        turn.standing.newest_epoch.is_none_or(|it| it > ours)
+        turn.rollback_evidence.newest_epoch.is_none_or(|it| it > ours)
     }
 
     /// What each other node has last said.
@@ -54,7 +54,7 @@ impl Replication {
         for peer in Vec::from_iter(differing.map(|it| it.0).filter(|it| is_asked(it.node))) {
             let ask_at = self.census.ask_at.entry(peer).or_default();
             if turn.now >= *ask_at {
-                *ask_at = turn.now + timing::ROLL_CALL;
+                *ask_at = turn.now + timing::LIVENESS_CHECK;
                 peers.tell_spare(turn, peer, &Message::Census);
             }
         }

@@ -5,7 +5,7 @@ use meridian_protocol::wire::Fitness;
 use meridian_protocol::{Turn, timing};
 use meridian_time::{ClockRefusal, Interval, Monotonic};
 
-use crate::{Books, Replication};
+use crate::{Replication, StoreBacklog};
 
 pub struct Context<'a> {
     pub turn: &'a mut Turn,
@@ -55,7 +55,7 @@ impl View<'_> {
     pub fn own_fitness(self) -> Fitness {
         match self.replication.books {
             _ if self.replication.is_leaving || self.clock.is_err() => Fitness::Unfit,
-            Books::Current if !self.replication.is_catching_up(self.turn) => Fitness::Fit,
+            StoreBacklog::Current if !self.replication.is_catching_up(self.turn) => Fitness::Fit,
             _ => Fitness::Strained,
         }
     }

@@ -21,7 +21,7 @@ use unsynced::Unsynced;
 
 /// How far the store has fallen behind. All but the first mean that a checkpoint or a sync is overdue too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Books {
+pub enum StoreBacklog {
     Current,
     /// The lane wants no more groups to lead.
     Behind,
@@ -33,7 +33,7 @@ pub enum Books {
 
 /// What the replicas of one lane share.
 pub struct Replication {
-    pub books: Books,
+    pub books: StoreBacklog,
     pub unsynced: Unsynced,
     /// Until then, one of its replicas counts as far behind its leader.
     catching_up_until: Monotonic,
@@ -51,7 +51,7 @@ pub struct Replication {
 impl Default for Replication {
     fn default() -> Self {
         Self {
-            books: Books::Current,
+            books: StoreBacklog::Current,
             unsynced: Unsynced::default(),
             catching_up_until: Monotonic::ZERO,
             is_leaving: false,
@@ -99,7 +99,7 @@ impl Replication {
 
     /// Catching up fills the lane and the disk, for all its groups and not only the one.
     pub fn mark_catching_up(&mut self, turn: &Turn) {
-        self.catching_up_until = turn.now + timing::LOYALTY;
+        self.catching_up_until = turn.now + timing::LEADER_STICKINESS;
     }
 
     pub fn send_to_replica(

@@ -10,7 +10,7 @@ use meridian_protocol::ports::{LogBatch, LogWrite};
 use meridian_protocol::{Turn, timing};
 use meridian_time::{Monotonic, Span};
 
-use super::{Books, Replication};
+use super::{Replication, StoreBacklog};
 use crate::replica::cost;
 
 #[derive(Default)]
@@ -110,12 +110,14 @@ impl Replication {
 
     /// A lane gives leads only to a peer that has been fit for a while, and is itself unfit well before
     /// it wants to. So among disks that are slow alike nothing moves. To be idle does not make one fit.
-    pub fn log_backlog(&self, turn: &Turn) -> Books {
+    pub fn log_backlog(&self, turn: &Turn) -> StoreBacklog {
         match () {
-            () if self.is_log_full(turn) => Books::Stuck,
-            () if self.is_disk_stalled(turn) => Books::Overflowing,
-            () if self.disk_wait(turn).max(self.unsynced.took) > timing::DISK_SLOW => Books::Behind,
-            () => Books::Current,
+            () if self.is_log_full(turn) => StoreBacklog::Stuck,
+            () if self.is_disk_stalled(turn) => StoreBacklog::Overflowing,
+            () if self.disk_wait(turn).max(self.unsynced.took) > timing::DISK_SLOW => {
+                StoreBacklog::Behind
+            }
+            () => StoreBacklog::Current,
         }
     }
 }

@@ -10,7 +10,7 @@
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridian_engine::Proof;
+use meridian_engine::ProvedPast;
 use meridian_time::Generation;
 
 use crate::LogPosition;
@@ -22,7 +22,7 @@ pub struct Mark {
     pub generation: Generation,
     pub log: LogPosition,
     /// The last that the node has saved. A backup may have all of an idle log, and yet an older proof.
-    pub past: Proof,
+    pub past: ProvedPast,
 }
 
 /// Why a start is treated as one from an old disk.
@@ -47,7 +47,7 @@ impl fmt::Display for Unproved {
 impl Mark {
     /// For a start that is not proved. No snapshot of the machine may make it draw `random` again.
     pub fn new(random: u32, generation: Generation, log: LogPosition) -> Self {
-        Self { id: random.max(1), generation, log, past: Proof::default() }
+        Self { id: random.max(1), generation, log, past: ProvedPast::default() }
     }
 
     /// Returns the mark that a start has `found`, if that proves its disk.
@@ -65,7 +65,7 @@ impl Mark {
     }
 
     /// The proof that a start goes by.
-    pub fn past_or(&self, on_disk: Proof) -> Proof {
+    pub fn past_or(&self, on_disk: ProvedPast) -> ProvedPast {
         if self.past.time > on_disk.time { self.past } else { on_disk }
     }
 }

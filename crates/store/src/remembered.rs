@@ -4,13 +4,13 @@
 //!
 //! - The epoch of the cluster file, under an id that the whole cluster shares. Hosts that are restored with an old
 //!   file know only each other, but cannot serve without their masters. `models/old_file.pml` has the argument.
-//! - The saved [`Proof::whole_at`]. It is told only once it is on the disk, so only an old disk has less than they do.
+//! - The saved [`ProvedPast::whole_at`]. It is told only once it is on the disk, so only an old disk has less than they do.
 //!
 //! One master is believed, since a lie costs only a wait.
 
 use std::collections::BTreeMap;
 
-use meridian_engine::{Proof, Standing};
+use meridian_engine::{ProvedPast, RollbackEvidence};
 use meridian_model::NodeId;
 use meridian_time::{Monotonic, Reminder, Span};
 
@@ -55,7 +55,7 @@ impl Remembered {
     pub fn new(
         (cluster_id, me): (&str, NodeId),
         epoch: u32,
-        saved: Proof,
+        saved: ProvedPast,
         masters: Rememberers,
         random: u64,
     ) -> Self {
@@ -77,7 +77,7 @@ impl Remembered {
         (self.masters, self.asked_at) = (masters, None);
     }
 
-    pub fn note_saved(&mut self, proof: Proof) {
+    pub fn note_saved(&mut self, proof: ProvedPast) {
         self.whole_at.own = self.whole_at.own.max(whole_at(proof));
     }
 
@@ -86,9 +86,9 @@ impl Remembered {
         self.whole_at.own > self.whole_at_start
     }
 
-    pub fn standing(&self, is_restored: bool) -> Standing {
+    pub fn rollback_evidence(&self, is_restored: bool) -> RollbackEvidence {
         let [epoch, whole_at] = [&self.epoch, &self.whole_at].map(|it| it.highest(&self.masters));
-        Standing {
+        RollbackEvidence {
             newest_epoch: epoch.map(|it| it.try_into().unwrap_or(u32::MAX)),
             may_be_rewound: whole_at.is_none_or(|it| it > self.whole_at.own),
             is_restored,
@@ -121,7 +121,7 @@ impl Remembered {
     }
 }
 
-fn whole_at(proof: Proof) -> u64 {
+fn whole_at(proof: ProvedPast) -> u64 {
     proof.whole_at.as_nanos().try_into().unwrap_or(0)
 }
 
@@ -154,8 +154,8 @@ mod tests {
 
     use super::*;
 
-    fn whole_at(nanos: i64) -> Proof {
-        Proof { whole_at: Timestamp::from_nanos(nanos), ..Proof::default() }
+    fn whole_at(nanos: i64) -> ProvedPast {
+        ProvedPast { whole_at: Timestamp::from_nanos(nanos), ..ProvedPast::default() }
     }
 
     fn start(masters: &[&str], random: u64) -> Remembered {
@@ -170,11 +170,11 @@ mod tests {
             [&mut first, &mut second].map(|it| it.reminders(Monotonic::ZERO).unwrap());
         ["a", "b", "c"].iter().for_each(|master| second.hear(master, old));
         second.hear("a", epoch);
-        assert_eq!(second.standing(false).newest_epoch, None);
+        assert_eq!(second.rollback_evidence(false).newest_epoch, None);
         second.hear("b", epoch);
-        assert_eq!(second.standing(false).newest_epoch, Some(1));
+        assert_eq!(second.rollback_evidence(false).newest_epoch, Some(1));
         second.hear("c", Reminder { count: 4, ..epoch });
-        assert_eq!(second.standing(false).newest_epoch, Some(4));
+        assert_eq!(second.rollback_evidence(false).newest_epoch, Some(4));
     }
 
     #[test]
@@ -184,7 +184,7 @@ mod tests {
         ["a", "b"].iter().for_each(|master| it.hear(master, Reminder { count: 9, ..told }));
         for (saved, is_rewound, has_caught_up) in [(5, true, false), (9, false, true)] {
             it.note_saved(whole_at(saved));
-            assert_eq!(it.standing(false).may_be_rewound, is_rewound);
+            assert_eq!(it.rollback_evidence(false).may_be_rewound, is_rewound);
             assert_eq!(it.has_caught_up(), has_caught_up);
         }
     }
@@ -193,6 +193,9 @@ mod tests {
     fn a_node_under_stock_servers_waits_for_no_answer() {
         let mut it = start(&[], 0);
         assert_eq!(it.reminders(Monotonic::ZERO), None);
-        assert_eq!(it.standing(false), Standing { newest_epoch: Some(0), ..Standing::default() });
+        assert_eq!(
+            it.rollback_evidence(false),
+            RollbackEvidence { newest_epoch: Some(0), ..RollbackEvidence::default() }
+        );
     }
 }

@@ -22,7 +22,7 @@ use meridian_protocol::wire::{AgreementMessage, LedgerMessage, Listing, Sum};
 use meridian_time::{Monotonic, Span, Timestamp};
 use rustc_hash::FxHashMap;
 
-use super::{Leader, Rare, Tenure};
+use super::{Leader, Leadership, RareAfterCommit};
 use crate::ledger::{
     AgreementRecord, Baseline, Record, Second, second_at_or_above, second_at_or_below, timestamp_of,
 };
@@ -49,7 +49,7 @@ pub enum AgreementStep {
 }
 
 #[derive(Default)]
-pub struct Comparisons {
+pub struct SumChecks {
     /// The second at which this tenure began to compare.
     began: Option<Second>,
     begins_urgently: bool,
@@ -73,7 +73,7 @@ struct Question {
     is_urgent: bool,
 }
 
-impl Comparisons {
+impl SumChecks {
     /// A peer that never answers gives up its place to the others.
     fn ask(&mut self, peer: GroupId, at_least: Second, is_urgent: bool) {
         if let Some(question) = self.asking.iter_mut().find(|it| it.peer == peer) {
@@ -87,14 +87,14 @@ impl Comparisons {
     }
 }
 
-impl Tenure {
+impl Leadership {
     pub fn compare_urgently(&mut self) {
-        self.comparisons = Comparisons { begins_urgently: true, ..Comparisons::default() };
+        self.comparisons = SumChecks { begins_urgently: true, ..SumChecks::default() };
     }
 
     /// Whether an urgent question is yet to be asked or answered.
     pub fn is_comparing(&self) -> bool {
-        let Comparisons { began, begins_urgently, asking, .. } = &self.comparisons;
+        let SumChecks { began, begins_urgently, asking, .. } = &self.comparisons;
         *begins_urgently && began.is_none() || asking.iter().any(|it| it.is_urgent)
     }
 
@@ -103,7 +103,7 @@ impl Tenure {
     }
 
     fn log_agreement_then(&mut self, record: AgreementRecord, then: AgreementStep) {
-        self.log_then(&Record::Agreement(record), Rare::Agreement(Box::new(then)));
+        self.log_then(&Record::Agreement(record), RareAfterCommit::Agreement(Box::new(then)));
     }
 }
 
@@ -111,8 +111,8 @@ impl<B: Book> Leader<'_, B> {
     /// At every tick.
     pub fn check_agreement(&mut self) {
         if self.ledger.state.agreement.must_skip_terms {
-            let has_skipped = self.tenure.has_unlogged_loss(self.ledger);
-            self.tenure.term_to_pass = (!has_skipped).then_some(self.tenure.term);
+            let has_skipped = self.leadership.has_unlogged_loss(self.ledger);
+            self.leadership.term_to_pass = (!has_skipped).then_some(self.leadership.term);
             return;
         }
         self.ask_for_lists();
@@ -123,12 +123,12 @@ impl<B: Book> Leader<'_, B> {
                 self.choose_peers(present);
                 self.send_sums(present);
             }
-        } else if !self.tenure.comparisons.is_restarting_sums
+        } else if !self.leadership.comparisons.is_restarting_sums
             && let Some(start) = self.second_above_all_postings()
         {
-            self.tenure.comparisons.is_restarting_sums = true;
+            self.leadership.comparisons.is_restarting_sums = true;
             let record = AgreementRecord::SumsRestarted { start };
-            self.tenure.log_agreement_then(record, AgreementStep::CompareAfresh);
+            self.leadership.log_agreement_then(record, AgreementStep::CompareAfresh);
         }
     }
 
@@ -157,7 +157,7 @@ impl<B: Book> Leader<'_, B> {
 
     pub(super) fn follow_up_agreement(&mut self, step: AgreementStep) {
         match step {
-            AgreementStep::CompareAfresh => self.tenure.compare_urgently(),
+            AgreementStep::CompareAfresh => self.leadership.compare_urgently(),
             AgreementStep::Answer(to, peer, theirs) => self.answer_sum(to, peer, theirs),
             AgreementStep::List(to, peer, listing) => self.list(to, peer, listing),
             AgreementStep::Nothing => {}
@@ -172,36 +172,37 @@ impl<B: Book> Leader<'_, B> {
         let agreement = &self.ledger.state.agreement;
         let is_explained = agreement.disagreement.is_some()
             || agreement.must_skip_terms
-            || may_have_gone_back(self.tenure.term, term);
+            || may_have_gone_back(self.leadership.term, term);
         if !is_explained
-            && !std::mem::replace(&mut self.tenure.comparisons.has_heard_of_lost_term, true)
+            && !std::mem::replace(&mut self.leadership.comparisons.has_heard_of_lost_term, true)
         {
-            let at = second_at_or_above(self.tenure.floor).max(agreement.valid_from);
-            self.tenure.log_agreement(AgreementRecord::Disagreed { peer, at });
+            let at = second_at_or_above(self.leadership.floor).max(agreement.valid_from);
+            self.leadership.log_agreement(AgreementRecord::Disagreed { peer, at });
         }
     }
 
-    /// The operator's word: it ends a disagreement, or else a wait for groups that are silent.
+    /// The operator's command: it ends a disagreement, or else a wait for groups that are silent.
     pub fn resume(&mut self) {
         let agreement = &self.ledger.state.agreement;
         if agreement.disagreement.is_none() {
             if agreement.is_read_only() {
-                self.tenure.log_agreement(AgreementRecord::Waived);
+                self.leadership.log_agreement(AgreementRecord::Waived);
             }
         } else if let Some(until) = self.second_above_all_postings() {
-            self.tenure.log_agreement(AgreementRecord::Accepted { until });
+            self.leadership.log_agreement(AgreementRecord::Accepted { until });
         }
     }
 
-    /// Before a record that posts a guest otherwise than its owner did.
+    /// Before a record that posts a remote attempt otherwise than its owner did.
     pub(super) fn spoil_sums(&mut self) {
-        self.tenure.log_agreement(AgreementRecord::SumsSpoiled);
+        self.leadership.log_agreement(AgreementRecord::SumsSpoiled);
     }
 
     /// It is dropped if too much waits already. Its sender asks again.
     pub(super) fn close_then(&mut self, at: Timestamp, then: AgreementStep) {
-        if self.tenure.then.len() < self.lane.turn.config.limits.requests {
-            self.tenure.log_then(&Record::Close(at), Rare::Agreement(Box::new(then)));
+        if self.leadership.then.len() < self.lane.turn.config.limits.requests {
+            self.leadership
+                .log_then(&Record::Close(at), RareAfterCommit::Agreement(Box::new(then)));
         }
     }
 
@@ -215,20 +216,22 @@ impl<B: Book> Leader<'_, B> {
     }
 
     pub(super) fn has_usable_sums(&self) -> bool {
-        !self.ledger.state.agreement.are_sums_spoiled && !self.tenure.has_unlogged_loss(self.ledger)
+        !self.ledger.state.agreement.are_sums_spoiled
+            && !self.leadership.has_unlogged_loss(self.ledger)
     }
 
     /// Also above those that the group has lost, so the log cannot tell. That takes a recent proof.
     fn second_above_all_postings(&self) -> Option<Second> {
         let (own, proved) =
             (self.lane.order.clock.ok()?, self.lane.order.proved_past(self.lane.turn));
-        let second = second_at_or_above(proved.max(self.tenure.floor)).saturating_add(1);
+        let second = second_at_or_above(proved.max(self.leadership.floor)).saturating_add(1);
         (own.earliest - proved < STEP).then_some(second.max(self.ledger.state.agreement.start + 1))
     }
 
     fn choose_peers(&mut self, present: Second) {
         let (group, groups) = (self.group(), self.ledger.sharding.groups);
-        let (agreement, comparisons) = (&self.ledger.state.agreement, &mut self.tenure.comparisons);
+        let (agreement, comparisons) =
+            (&self.ledger.state.agreement, &mut self.leadership.comparisons);
         let is_first = comparisons.began.is_none();
         if is_first {
             comparisons.last = group;
@@ -254,11 +257,11 @@ impl<B: Book> Leader<'_, B> {
     }
 
     fn send_sums(&mut self, present: Second) {
-        if self.tenure.comparisons.asking.is_empty() {
+        if self.leadership.comparisons.asking.is_empty() {
             return;
         }
         let at = second_at_or_below(self.ledger.safe_time()).min(present);
-        let mut asking = std::mem::take(&mut self.tenure.comparisons.asking);
+        let mut asking = std::mem::take(&mut self.leadership.comparisons.asking);
         asking.retain_mut(|question| {
             let peer = question.peer;
             if question.sent.is_some() {
@@ -270,7 +273,7 @@ impl<B: Book> Leader<'_, B> {
             }
             if at < question.at_least {
                 if self.is_idle()
-                    && self.tenure.closing < timestamp_of(question.at_least.min(present))
+                    && self.leadership.closing < timestamp_of(question.at_least.min(present))
                 {
                     self.close_then(timestamp_of(present), AgreementStep::Nothing);
                 }
@@ -286,7 +289,7 @@ impl<B: Book> Leader<'_, B> {
             }
             question.is_urgent
         });
-        self.tenure.comparisons.asking = asking;
+        self.leadership.comparisons.asking = asking;
     }
 
     /// None unless it is final, and may be compared.
@@ -303,7 +306,7 @@ impl<B: Book> Leader<'_, B> {
         let Some(ours) = self.sum_at(peer, theirs.at) else { return };
         // It may be from a leader that has been written off since, with commits that we have then aborted.
         if !self.agree(peer, ours, theirs) && self.ledger.state.agreement.disagreement.is_none() {
-            self.tenure.comparisons.ask(peer, theirs.at, true);
+            self.leadership.comparisons.ask(peer, theirs.at, true);
         }
         let message = self.agreement_message(AgreementMessage::Compared(ours));
         self.lane.peers.tell(to, peer, message);
@@ -318,10 +321,10 @@ impl<B: Book> Leader<'_, B> {
         // The question stays until the record is applied, so that the group does not pass for whole.
         match self.ledger.state.agreement.disagreement {
             None => {
-                self.tenure.comparisons.ask(peer, theirs.at, true);
-                self.tenure.log_agreement(AgreementRecord::Disagreed { peer, at: theirs.at });
+                self.leadership.comparisons.ask(peer, theirs.at, true);
+                self.leadership.log_agreement(AgreementRecord::Disagreed { peer, at: theirs.at });
             }
-            Some(_) => self.tenure.comparisons.asking.retain(|it| it.peer != peer),
+            Some(_) => self.leadership.comparisons.asking.retain(|it| it.peer != peer),
         }
     }
 
@@ -337,10 +340,10 @@ impl<B: Book> Leader<'_, B> {
         let gap = BASELINE_GAP.max(2 * self.ledger.sharding.groups);
         if is_new || pair.newest() > known.at && at - known.at >= gap {
             let baseline = Baseline { at, their_start: theirs.start, offset };
-            self.tenure.log_agreement(AgreementRecord::Baseline { peer, baseline });
+            self.leadership.log_agreement(AgreementRecord::Baseline { peer, baseline });
         }
         self.lane.turn.counters.sums_agreed += 1;
-        let Comparisons { agreed, asking, .. } = &mut self.tenure.comparisons;
+        let SumChecks { agreed, asking, .. } = &mut self.leadership.comparisons;
         agreed.entry(peer).and_modify(|it| *it = at.max(*it)).or_insert(at);
         asking.retain(|it| it.peer != peer || it.at_least > at);
         true

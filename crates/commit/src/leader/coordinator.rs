@@ -3,7 +3,7 @@
 //! **An attempt is committed when every Prepare is committed in its log and the owner's log commits
 //! no Abort.** Its timestamp is the highest stamp. So the client can be answered after one round of
 //! replication, and a successor can work out the same result by asking the participants. An attempt
-//! that [rides](crate::ledger::Standing) also needs the credits that it spends to commit, and lands above them.
+//! that [rides](crate::ledger::DependencyState) also needs the credits that it spends to commit, and lands above them.
 //!
 //! Two rules keep the two from disagreeing. Nobody hears of an Abort until it is committed, and its
 //! proposer never commits that attempt. A successor aborts only on a participant's durable word
@@ -20,11 +20,11 @@ use meridian_protocol::timing;
 use meridian_protocol::wire::{Answer, AttemptId, LedgerMessage, Prepare, Trace, Vote, digest};
 use meridian_time::{Monotonic, Span, Timestamp};
 
-use super::escrow::{Claimant, Ruling};
-use super::transfers::{Backing, Underway};
-use super::{Leader, Rare, Then};
+use super::escrow::{Claimant, EscrowVerdict};
+use super::transfers::{FundsCheck, PendingTransfer};
+use super::{AfterCommit, Leader, RareAfterCommit};
 use crate::Context;
-use crate::ledger::{Posting, PrepareNumber, Record, Standing};
+use crate::ledger::{DependencyState, Posting, PrepareNumber, Record};
 
 pub struct Attempt {
     prepare: PrepareNumber,
@@ -65,14 +65,14 @@ enum Ending {
     Passed,
     Declined(Outcome),
     /// A participant declined it before the others had shown that it is valid.
-    Unvetted,
+    Unchecked,
     Invalid(Invalid),
 }
 
 impl<B: Book> Leader<'_, B> {
     pub(super) fn next_serial(&mut self) -> Serial {
-        self.tenure.next_sequence += 1;
-        Serial { term: self.tenure.term, sequence: self.tenure.next_sequence - 1 }
+        self.leadership.next_sequence += 1;
+        Serial { term: self.leadership.term, sequence: self.leadership.next_sequence - 1 }
     }
 
     fn participants(&self, transfer: &Transfer) -> Few<Participant> {
@@ -96,9 +96,9 @@ impl<B: Book> Leader<'_, B> {
     /// block readers of its other wallets.
     pub(super) fn begin(
         &mut self,
-        underway: &mut Underway,
+        underway: &mut PendingTransfer,
         stamp: Timestamp,
-        ruling: Ruling,
+        ruling: EscrowVerdict,
     ) -> bool {
         let participants = self.participants(&underway.transfer);
         if participants
@@ -106,56 +106,61 @@ impl<B: Book> Leader<'_, B> {
             .any(|other| self.lane.peers.route(self.lane.turn, other.group).is_none())
         {
             return false;
-        } else if ruling == Ruling::Unbacked || underway.backing == Backing::Wanted {
+        } else if ruling == EscrowVerdict::Unbacked || underway.backing == FundsCheck::Wanted {
             self.begin_trial(underway, stamp, participants);
             return true;
         }
         let (serial, identity) = (self.next_serial(), underway.transfer.identity);
-        self.tenure.batch.begin(serial, stamp, &underway.postings, &underway.transfer);
-        let prepare = self.tenure.await_prepare(stamp, Then::Begun(serial));
+        self.leadership.batch.begin(serial, stamp, &underway.postings, &underway.transfer);
+        let prepare = self.leadership.await_prepare(stamp, AfterCommit::Begun(serial));
         let attempt = Attempt::new(prepare, identity, stamp, participants, self.lane.turn.now);
-        let mut attempt = self.tenure.spare_attempts.boxed(attempt);
-        let (age, is_funded) = (underway.bid().age, attempt.payers_missing == 0);
+        let mut attempt = self.leadership.spare_attempts.boxed(attempt);
+        let (age, is_funded) = (underway.claim_request().age, attempt.payers_missing == 0);
         let mut claimant = Claimant { prepare, stamp, age, is_funded, depth: 0 };
         underway.place = self.claim(&underway.postings, &mut claimant, ruling);
         attempt.depth = claimant.depth;
         // A credit whose debit then has to wait can be neither spent nor ruled out, and holds up
         // its wallet's own debits. But care costs two hops, so it is taken only after a loss.
-        attempt.is_careful =
-            !is_funded && (underway.has_lost() || self.lane.turn.now < self.tenure.careful_until);
+        attempt.is_careful = !is_funded
+            && (underway.has_lost() || self.lane.turn.now < self.leadership.careful_until);
         attempt.is_harmless = attempt.is_careful
             && attempt.payers_missing == 1
-            && !self.tenure.escrow.is_sought(&underway.postings);
+            && !self.leadership.escrow.has_recent_waiters(&underway.postings);
         self.lane.turn.counters.careful_attempts += u64::from(attempt.is_careful);
         self.lane.turn.counters.harmless_attempts += u64::from(attempt.is_harmless);
         attempt.send_prepares(
             &mut self.lane,
             underway,
             self.ledger.own(serial),
-            self.tenure.watermark,
+            self.leadership.watermark,
         );
-        self.tenure.attempts.insert(serial, attempt);
+        self.leadership.attempts.insert(serial, attempt);
         true
     }
 
     /// Every participant is asked as a payer would be, since a transfer that any one of them is
     /// bound to refuse costs its sender nothing.
     #[cold]
-    fn begin_trial(&mut self, underway: &Underway, stamp: Timestamp, mut asked: Few<Participant>) {
+    fn begin_trial(
+        &mut self,
+        underway: &PendingTransfer,
+        stamp: Timestamp,
+        mut asked: Few<Participant>,
+    ) {
         self.lane.turn.counters.trials += 1;
         asked.iter_mut().for_each(|it| it.is_payer_missing = true);
         let (serial, identity) = (self.next_serial(), underway.transfer.identity);
-        self.tenure.batch.begin(serial, stamp, &[], &underway.transfer);
-        let prepare = self.tenure.await_prepare(stamp, Then::Begun(serial));
+        self.leadership.batch.begin(serial, stamp, &[], &underway.transfer);
+        let prepare = self.leadership.await_prepare(stamp, AfterCommit::Begun(serial));
         let mut attempt = Attempt::new(prepare, identity, stamp, asked, self.lane.turn.now);
         (attempt.is_trial, attempt.is_careful, attempt.is_harmless) = (true, true, true);
         attempt.send_prepares(
             &mut self.lane,
             underway,
             self.ledger.own(serial),
-            self.tenure.watermark,
+            self.leadership.watermark,
         );
-        self.tenure.attempts.insert(serial, Box::new(attempt));
+        self.leadership.attempts.insert(serial, Box::new(attempt));
     }
 
     pub(super) fn inherit_attempt(&mut self, prepare: PrepareNumber) {
@@ -174,18 +179,21 @@ impl<B: Book> Leader<'_, B> {
         );
         // Any other attempt has the owner's own leg.
         (attempt.inherited, attempt.is_trial) = (true, postings.is_empty());
-        self.tenure.attempts.insert(serial, Box::new(attempt));
-        let other =
-            self.tenure.transfers.insert(identity, Underway::inherited(stamp, transfer, postings));
+        self.leadership.attempts.insert(serial, Box::new(attempt));
+        let other = self
+            .leadership
+            .transfers
+            .insert(identity, PendingTransfer::inherited(stamp, transfer, postings));
         assert!(other.is_none(), "P5: two attempts are open for {identity:?}");
         self.begun(serial);
     }
 
     pub(super) fn begun(&mut self, serial: Serial) {
-        let attempt = self.tenure.attempts.get_mut(&serial).expect("nothing ends before its Begin");
+        let attempt =
+            self.leadership.attempts.get_mut(&serial).expect("nothing ends before its Begin");
         attempt.begun = true;
         if attempt.has_all_votes()
-            || self.ledger.state.rides.standing(attempt.prepare) == Standing::Void
+            || self.ledger.state.rides.dependency_state(attempt.prepare) == DependencyState::Void
         {
             self.conclude(serial);
         }
@@ -194,14 +202,14 @@ impl<B: Book> Leader<'_, B> {
     /// Ends the attempt if its result is known.
     #[inline]
     pub(super) fn conclude(&mut self, serial: Serial) {
-        let Some(attempt) = self.tenure.attempts.get_mut(&serial) else { return };
-        match self.ledger.state.rides.standing(attempt.prepare) {
-            Standing::Covered(earliest) if attempt.has_all_votes() => {
+        let Some(attempt) = self.leadership.attempts.get_mut(&serial) else { return };
+        match self.ledger.state.rides.dependency_state(attempt.prepare) {
+            DependencyState::Covered(earliest) if attempt.has_all_votes() => {
                 attempt.timestamp = attempt.timestamp.max(earliest);
                 self.commit(serial);
             }
             // The credit's abort is a fact, so no earlier leader can have confirmed this.
-            Standing::Void if attempt.ending.is_none() => {
+            DependencyState::Void if attempt.ending.is_none() => {
                 self.lane.turn.counters.rides_void += 1;
                 let ending = if attempt.inherited { Ending::Retry } else { Ending::Lost };
                 self.abort(serial, ending);
@@ -211,7 +219,7 @@ impl<B: Book> Leader<'_, B> {
     }
 
     pub(super) fn count(&mut self, serial: Serial, participant: GroupId, vote: Vote) {
-        let Some(attempt) = self.tenure.attempts.get_mut(&serial) else { return };
+        let Some(attempt) = self.leadership.attempts.get_mut(&serial) else { return };
         let Ok(at) = attempt.participants.binary_search_by_key(&participant, |p| p.group) else {
             return;
         };
@@ -222,7 +230,8 @@ impl<B: Book> Leader<'_, B> {
             && std::mem::take(&mut attempt.participants[at].is_payer_missing)
         {
             attempt.payers_missing -= 1;
-            let underway = self.tenure.transfers.get_mut(&attempt.identity).expect("it is open");
+            let underway =
+                self.leadership.transfers.get_mut(&attempt.identity).expect("it is open");
             if let Vote::Claimed { since, depth, term } = vote {
                 self.lane.peers.routes.hear_term(participant, term);
                 attempt.depth = attempt.depth.max(depth);
@@ -233,7 +242,7 @@ impl<B: Book> Leader<'_, B> {
                     &mut self.lane,
                     underway,
                     self.ledger.own(serial),
-                    self.tenure.watermark,
+                    self.leadership.watermark,
                 );
             }
         }
@@ -265,8 +274,8 @@ impl<B: Book> Leader<'_, B> {
             Vote::Recalled(found) if attempt.inherited => {
                 self.lane.turn.counters.attempts_recalled += 1;
                 let vote = found.map_or(Vote::Fenced, Vote::Prepared);
-                let then = Rare::Recalled(serial, participant, vote);
-                self.tenure.log_then(&Record::Close(Timestamp::ZERO), then);
+                let then = RareAfterCommit::Recalled(serial, participant, vote);
+                self.leadership.log_then(&Record::Close(Timestamp::ZERO), then);
             }
             Vote::Recalled(_) | Vote::Outdated(_) => {}
             _ if attempt.inherited => {}
@@ -278,12 +287,12 @@ impl<B: Book> Leader<'_, B> {
             }
             Vote::Contended => {
                 self.lane.turn.counters.contended_votes += 1;
-                self.tenure.careful_until = self.lane.turn.now + timing::CAREFUL;
+                self.leadership.careful_until = self.lane.turn.now + timing::CAREFUL;
                 self.abort(serial, Ending::Lost);
             }
             Vote::Unbacked => {
-                let underway = self.tenure.transfers.get_mut(&attempt.identity);
-                underway.expect("it is open").backing = Backing::Wanted;
+                let underway = self.leadership.transfers.get_mut(&attempt.identity);
+                underway.expect("it is open").backing = FundsCheck::Wanted;
                 self.abort(serial, Ending::Lost);
             }
             Vote::Declined { wallet, at } => {
@@ -296,12 +305,12 @@ impl<B: Book> Leader<'_, B> {
     }
 
     fn commit(&mut self, serial: Serial) {
-        let attempt = self.tenure.attempts.remove(&serial).expect("it has just committed");
+        let attempt = self.leadership.attempts.remove(&serial).expect("it has just committed");
         let (id, timestamp) = (self.ledger.own(serial), attempt.timestamp);
         self.lane.turn.counters.inherited_commits += u64::from(attempt.inherited);
         self.post(attempt.prepare, timestamp);
         let underway = self.release(id, &attempt, Some(timestamp));
-        self.tenure.spare_attempts.give_back(attempt);
+        self.leadership.spare_attempts.give_back(attempt);
         self.reply(
             underway,
             timestamp,
@@ -310,50 +319,51 @@ impl<B: Book> Leader<'_, B> {
     }
 
     fn abort(&mut self, serial: Serial, ending: Ending) {
-        let attempt = self.tenure.attempts.get_mut(&serial).expect("it is open");
-        let underway = &self.tenure.transfers[&attempt.identity];
+        let attempt = self.leadership.attempts.get_mut(&serial).expect("it is open");
+        let underway = &self.leadership.transfers[&attempt.identity];
         // A verdict is as of the request's stamp, and one clock does not vouch for that.
         let ending = match ending {
             Ending::Declined(_) | Ending::Invalid(_) if underway.second_clock.is_some() => {
                 Ending::Retry
             }
             // The one vote that may be missing is that of the participant that declined it.
-            Ending::Declined(_) if !underway.is_vetted && attempt.votes_missing > 1 => {
-                Ending::Unvetted
+            Ending::Declined(_) if !underway.are_wallets_checked && attempt.votes_missing > 1 => {
+                Ending::Unchecked
             }
             ending => ending,
         };
         attempt.ending = Some(ending);
         let claims = attempt.claims(underway);
-        self.lane.turn.counters.claims_forgone += u64::from(self.tenure.escrow.is_sought(claims));
-        self.tenure.escrow.forgo(claims, attempt.stamp);
+        self.lane.turn.counters.claims_forgone +=
+            u64::from(self.leadership.escrow.has_recent_waiters(claims));
+        self.leadership.escrow.forgo(claims, attempt.stamp);
         let verdict = match ending {
             Ending::Declined(outcome) => {
                 let transfer = underway.transfer.clone();
                 vec![Record::Decline(Decision { transfer, outcome, attempt: serial })]
             }
             Ending::Invalid(why) => underway.rejections(serial, why),
-            Ending::Retry | Ending::Lost | Ending::Passed | Ending::Unvetted => vec![],
+            Ending::Retry | Ending::Lost | Ending::Passed | Ending::Unchecked => vec![],
         };
         // All go in one entry, so they commit together.
         let abort = Record::Abort { prepare: attempt.prepare };
-        self.tenure.log_then(&abort, Rare::Aborted(serial));
-        verdict.iter().for_each(|record| self.tenure.attach(record));
+        self.leadership.log_then(&abort, RareAfterCommit::Aborted(serial));
+        verdict.iter().for_each(|record| self.leadership.attach(record));
     }
 
     pub(super) fn aborted(&mut self, serial: Serial) {
         let attempt =
-            self.tenure.attempts.remove(&serial).expect("it stays until its Abort commits");
+            self.leadership.attempts.remove(&serial).expect("it stays until its Abort commits");
         self.lane.turn.counters.inherited_aborts += u64::from(attempt.inherited);
         let mut underway = self.release(self.ledger.own(serial), &attempt, None);
         let (after, answer) = match attempt.ending {
             Some(Ending::Declined(outcome)) => (outcome.timestamp, Answer::Outcome(outcome)),
             Some(Ending::Invalid(why)) => (attempt.stamp, Answer::Invalid(why)),
-            Some(Ending::Lost) => return self.step_aside(underway),
-            Some(Ending::Unvetted) => return self.begin_vetting(underway),
+            Some(Ending::Lost) => return self.back_off(underway),
+            Some(Ending::Unchecked) => return self.begin_wallet_check(underway),
             Some(Ending::Passed) if !attempt.inherited && self.lane.order.clock.is_ok() => {
-                underway.backing = Backing::Shown;
-                return self.rule_on_own(underway);
+                underway.backing = FundsCheck::Shown;
+                return self.schedule_own(underway);
             }
             _ => (attempt.stamp, Answer::Again),
         };
@@ -366,16 +376,20 @@ impl<B: Book> Leader<'_, B> {
         id: AttemptId,
         attempt: &Attempt,
         committed: Option<Timestamp>,
-    ) -> Box<Underway> {
-        let underway = self.tenure.transfers.remove(&attempt.identity).expect("it has an attempt");
-        self.tenure.escrow.release(
+    ) -> Box<PendingTransfer> {
+        let underway =
+            self.leadership.transfers.remove(&attempt.identity).expect("it has an attempt");
+        self.leadership.escrow.release(
             attempt.claims(&underway),
             attempt.stamp,
             underway.place,
             committed,
         );
-        underway.postings.iter().for_each(|posting| self.tenure.reads.stir_wallet(posting.slot));
-        self.tenure.reads_stirred = true;
+        underway
+            .postings
+            .iter()
+            .for_each(|posting| self.leadership.reads.mark_wallet_dirty(posting.slot));
+        self.leadership.reads_dirty = true;
         for &Participant { group, .. } in attempt.participants.iter() {
             // A leader that we cannot hear may have the Prepare, and its readers wait for this.
             if let Some(leader) = self
@@ -399,12 +413,12 @@ impl<B: Book> Leader<'_, B> {
         identity: Identity,
     ) {
         // Of a later term's attempt, knowing nothing proves nothing.
-        if serial.term > self.tenure.term {
+        if serial.term > self.leadership.term {
             self.hear_of_term(serial.term);
             return self.tell_not_leading(from, None);
         }
         self.lane.peers.take_for_leader(self.lane.turn, participant, from);
-        if self.tenure.attempts.contains_key(&serial) {
+        if self.leadership.attempts.contains_key(&serial) {
             return;
         }
         let Ok(decision) = self.ledger.book.decision(identity) else {
@@ -423,11 +437,12 @@ impl<B: Book> Leader<'_, B> {
 
     pub(super) fn sweep_attempts(&mut self) {
         let mut timed_out = vec![];
-        let open = self.tenure.attempts.iter_mut().filter(|(_, attempt)| attempt.ending.is_none());
+        let open =
+            self.leadership.attempts.iter_mut().filter(|(_, attempt)| attempt.ending.is_none());
         for (&serial, attempt) in open {
             let id = self.ledger.own(serial);
-            let mut stranded =
-                self.ledger.state.rides.standing(attempt.prepare) == Standing::Waiting;
+            let mut stranded = self.ledger.state.rides.dependency_state(attempt.prepare)
+                == DependencyState::Waiting;
             for at in 0..attempt.participants.len() {
                 let Participant { group, sent, .. } = attempt.participants[at];
                 if !attempt.awaits(at) {
@@ -440,11 +455,17 @@ impl<B: Book> Leader<'_, B> {
                 ) {
                     stranded |= self.lane.peers.routes.leader(group).is_none();
                 } else if attempt.inherited {
-                    let transfer = &self.tenure.transfers[&attempt.identity].transfer;
-                    attempt.send_fence(&mut self.lane, transfer, id, self.tenure.term, at);
+                    let transfer = &self.leadership.transfers[&attempt.identity].transfer;
+                    attempt.send_fence(&mut self.lane, transfer, id, self.leadership.term, at);
                 } else {
-                    let underway = &self.tenure.transfers[&attempt.identity];
-                    attempt.send_prepare(&mut self.lane, underway, id, self.tenure.watermark, at);
+                    let underway = &self.leadership.transfers[&attempt.identity];
+                    attempt.send_prepare(
+                        &mut self.lane,
+                        underway,
+                        id,
+                        self.leadership.watermark,
+                        at,
+                    );
                 }
             }
             let patience = if stranded { timing::ATTEMPT_STRANDED } else { timing::ATTEMPT };
@@ -500,7 +521,7 @@ impl Attempt {
     }
 
     #[inline]
-    fn claims<'a>(&self, underway: &'a Underway) -> &'a [Posting] {
+    fn claims<'a>(&self, underway: &'a PendingTransfer) -> &'a [Posting] {
         if self.is_trial { &[] } else { &underway.postings }
     }
 
@@ -527,7 +548,7 @@ impl Attempt {
     fn send_prepares(
         &mut self,
         lane: &mut Context,
-        underway: &Underway,
+        underway: &PendingTransfer,
         id: AttemptId,
         watermark: Serial,
     ) {
@@ -560,7 +581,7 @@ impl Attempt {
     fn send_prepare(
         &mut self,
         lane: &mut Context,
-        underway: &Underway,
+        underway: &PendingTransfer,
         id: AttemptId,
         watermark: Serial,
         at: usize,
@@ -584,7 +605,7 @@ impl Attempt {
             may_ride: is_in_order && underway.may_ride(),
             term: if self.is_careful { lane.peers.routes.term(to.group) } else { 0 },
             is_harmless: self.is_harmless,
-            is_backed: underway.backing == Backing::Shown,
+            is_backed: underway.backing == FundsCheck::Shown,
             is_trial: self.is_trial,
             depth: self.depth,
             needs_clock: underway.second_clock == Some(to.group),

@@ -8,7 +8,7 @@ use super::Leader;
 use crate::ledger::Posting;
 
 /// Why a transfer's legs cannot be looked up.
-pub enum Unfit {
+pub enum LookupError {
     /// A wallet may be among those being opened.
     NotYet,
     Invalid(Invalid),
@@ -23,7 +23,7 @@ impl<B: Book> Leader<'_, B> {
         legs: impl Iterator<Item = &'l Leg>,
         stamp: Timestamp,
         currency: &mut Option<Currency>,
-    ) -> Result<Few<Posting>, Unfit> {
+    ) -> Result<Few<Posting>, LookupError> {
         let mut unfit = None;
         // Collecting a `Result` is not inlined, and costs more than the look-up.
         let postings = legs.map_while(|&Leg { wallet, change }| {
@@ -41,18 +41,18 @@ impl<B: Book> Leader<'_, B> {
         wallet: WalletId,
         stamp: Timestamp,
         currency: &mut Option<Currency>,
-    ) -> Result<Slot, Unfit> {
+    ) -> Result<Slot, LookupError> {
         let (slot, account) = match self.ledger.find_at(wallet, stamp) {
             Ok(found) => found,
-            Err(_) if self.tenure.openings.any_by(stamp) => return Err(Unfit::NotYet),
+            Err(_) if self.leadership.openings.any_by(stamp) => return Err(LookupError::NotYet),
             Err(unknown) => {
-                return Err(Unfit::Invalid(self.opened_later(wallet).unwrap_or(unknown)));
+                return Err(LookupError::Invalid(self.opened_later(wallet).unwrap_or(unknown)));
             }
         };
         let holds = account.terms.currency;
         let expected = *currency.get_or_insert(holds);
         if holds != expected {
-            return Err(Unfit::Invalid(Invalid::WrongCurrency { wallet, holds, expected }));
+            return Err(LookupError::Invalid(Invalid::WrongCurrency { wallet, holds, expected }));
         }
         Ok(slot)
     }

@@ -29,7 +29,7 @@ type Pages = BTreeMap<GroupId, (Endpoint, Listing, Vec<Position>)>;
 impl<B: Book> Leader<'_, B> {
     /// A leader that has been deposed may lack postings, so it first commits an entry.
     pub(super) fn list_once_confirmed(&mut self, to: Endpoint, peer: GroupId, listing: Listing) {
-        if self.tenure.listings.get(&peer) != Some(&(to, listing)) {
+        if self.leadership.listings.get(&peer) != Some(&(to, listing)) {
             self.close_then(Timestamp::ZERO, AgreementStep::List(to, peer, listing));
         }
     }
@@ -40,7 +40,7 @@ impl<B: Book> Leader<'_, B> {
             return;
         }
         if self.ledger.state.agreement.may_have_posted(peer, asked.after) {
-            self.tenure.listings.insert(peer, (to, asked));
+            self.leadership.listings.insert(peer, (to, asked));
         } else {
             self.send_page(peer, (to, asked, vec![]), None);
         }
@@ -48,9 +48,9 @@ impl<B: Book> Leader<'_, B> {
 
     /// At every tick. It takes what it reads from the lane's `budget`.
     pub fn send_lists(&mut self, budget: &mut usize) {
-        let cursors = self.tenure.listings.values().map(|it| it.1.cursor);
+        let cursors = self.leadership.listings.values().map(|it| it.1.cursor);
         let Some(cursor) = cursors.min().filter(|_| *budget > 0) else { return };
-        let due = self.tenure.listings.extract_if(.., |_, it| it.1.cursor == cursor);
+        let due = self.leadership.listings.extract_if(.., |_, it| it.1.cursor == cursor);
         let mut pages: Pages = due.map(|(peer, (to, asked))| (peer, (to, asked, vec![]))).collect();
         // If not, the tenure is about to end.
         if let Ok(next) = self.fill_pages(&mut pages, cursor, budget) {

@@ -13,7 +13,7 @@ use meridian_protocol::ports::Book;
 use meridian_protocol::wire::{AttemptId, LedgerMessage, Vote};
 use meridian_time::Timestamp;
 
-use super::{Guest, Leader};
+use super::{Leader, RemoteAttempt};
 use crate::ledger::{AgreementRecord, PrepareNumber, Second, timestamp_of};
 
 impl<B: Book> Leader<'_, B> {
@@ -21,7 +21,7 @@ impl<B: Book> Leader<'_, B> {
     fn lost_until(&self) -> Option<Timestamp> {
         let agreement = &self.ledger.state.agreement;
         let until = if self.has_usable_sums() { agreement.valid_from } else { Second::MAX };
-        (agreement.round > 0 || self.tenure.has_unlogged_loss(self.ledger))
+        (agreement.round > 0 || self.leadership.has_unlogged_loss(self.ledger))
             .then(|| timestamp_of(until))
     }
 
@@ -42,8 +42,10 @@ impl<B: Book> Leader<'_, B> {
     }
 
     #[cold]
-    pub(super) fn abort_guest_after_loss(&mut self, attempt: AttemptId, until: Timestamp) {
-        if let Some(prepare) = self.tenure.guests.get(&attempt).and_then(Guest::prepare) {
+    pub(super) fn abort_remote_after_loss(&mut self, attempt: AttemptId, until: Timestamp) {
+        if let Some(prepare) =
+            self.leadership.remote_attempts.get(&attempt).and_then(RemoteAttempt::prepare)
+        {
             self.reconcile_if_in_doubt(prepare, until, false);
         }
         self.resolve(attempt, None);
@@ -58,14 +60,15 @@ impl<B: Book> Leader<'_, B> {
         has_third_group: bool,
     ) {
         let state = &self.ledger.state;
-        let is_in_doubt = prepare < self.tenure.inherited_below
+        let is_in_doubt = prepare < self.leadership.inherited_below
             && self.ledger.prepared(prepare).stamp < lost_until
             && (has_third_group || state.rides.first_rider(prepare).is_some());
         // The record would pass for the skip of terms, and hide the difference from the other group.
         let is_due_anyway =
             state.agreement.disagreement.is_some() || state.agreement.must_skip_terms;
         if is_in_doubt && !is_due_anyway {
-            self.tenure.log_agreement(AgreementRecord::HistoryLost { term: self.tenure.term });
+            self.leadership
+                .log_agreement(AgreementRecord::HistoryLost { term: self.leadership.term });
         }
     }
 }

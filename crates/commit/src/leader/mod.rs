@@ -22,7 +22,7 @@ mod reconcile;
 mod strong;
 mod tables;
 mod transfers;
-mod vetting;
+mod wallet_check;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -37,40 +37,42 @@ use rustc_hash::FxHashMap;
 
 use crate::Context;
 use crate::ledger::{Draft, Ledger, Posting, PrepareNumber, Prepared, Record};
-use agreement::{AgreementStep, Comparisons};
+use agreement::{AgreementStep, SumChecks};
 use coordinator::Attempt;
-use escrow::{Age, Bid, Claimant, Escrow, Horizon, Place, Ruling, Seniority, Waiter};
+use escrow::{
+    Age, ClaimRequest, Claimant, Escrow, EscrowVerdict, Horizon, Place, RetryAges, Waiter,
+};
 use hashing::{IdentityMap, identity_map};
-use legs::Unfit;
+use legs::LookupError;
 pub use listing::LISTING_PER_TICK;
 use listing::Listings;
 use opening::Openings;
-use participant::{Aging, Guest};
+use participant::{Aging, RemoteAttempt};
 use reads::{BlockedReads, Served};
 use recall::Search;
 use reconcile::Lists;
 use strong::{Overshoots, Unconfirmed};
 use tables::{Spares, shrink_after_burst};
-use transfers::Underway;
-use vetting::Vetting;
+use transfers::PendingTransfer;
+use wallet_check::PendingWalletCheck;
 
 /// What to do once a record is committed.
-enum Then {
+enum AfterCommit {
     Begun(Serial),
     Prepared(AttemptId),
     /// Boxed, so that the common two take little room.
-    Rarely(Box<Rare>),
+    Rarely(Box<RareAfterCommit>),
 }
 
-enum Rare {
+enum RareAfterCommit {
     Aborted(Serial),
     Declined(Identity),
-    SteppedAside(Identity),
+    BackedOff(Identity),
     Rejected(Identity, Invalid),
     Fenced(AttemptId),
     Recalled(Serial, GroupId, Vote),
     Vote(Endpoint, AttemptId, Vote),
-    Denied(Endpoint, wire::Vet, Invalid),
+    Denied(Endpoint, wire::WalletCheck, Invalid),
     Answer(Caller, Timestamp, Answer),
     Opened,
     Leased(Timestamp),
@@ -78,19 +80,19 @@ enum Rare {
     Agreement(Box<AgreementStep>),
 }
 
-impl Then {
+impl AfterCommit {
     /// Who waits for it, if no table of the tenure says so.
     fn waiter(&self) -> Option<Endpoint> {
         let Self::Rarely(rare) = self else { return None };
         match **rare {
-            Rare::Answer(caller, ..) => Some(caller.front),
-            Rare::Vote(to, ..) | Rare::Denied(to, ..) => Some(to),
+            RareAfterCommit::Answer(caller, ..) => Some(caller.front),
+            RareAfterCommit::Vote(to, ..) | RareAfterCommit::Denied(to, ..) => Some(to),
             _ => None,
         }
     }
 }
 
-pub struct Tenure {
+pub struct Leadership {
     term: u64,
     /// The highest term that another group knows ours by, and the highest that we have committed an entry after.
     term_heard_of: u64,
@@ -107,26 +109,26 @@ pub struct Tenure {
     inherited_below: PrepareNumber,
     watermark: Serial,
     /// Whether the group has less than its share of what the lane has yet to save. If so, turning
-    /// its guests away would not relieve the lane.
+    /// its remote attempts away would not relieve the lane.
     pub is_saved_enough: bool,
     escrow: Escrow,
-    seniority: Seniority,
-    transfers: IdentityMap<Box<Underway>>,
+    seniority: RetryAges,
+    transfers: IdentityMap<Box<PendingTransfer>>,
     /// Transfers that will be declined in a moment, and the debit that each cannot pay.
-    hopes: Vec<(Identity, Posting)>,
-    vettings: BTreeMap<u64, Vetting>,
+    deferred_declines: Vec<(Identity, Posting)>,
+    wallet_checks: BTreeMap<u64, PendingWalletCheck>,
     attempts: FxHashMap<Serial, Box<Attempt>>,
     /// Until then, attempts send their credits only once other groups have claimed their debits.
     careful_until: Monotonic,
-    guests: FxHashMap<AttemptId, Guest>,
+    remote_attempts: FxHashMap<AttemptId, RemoteAttempt>,
     aging: Aging,
     searches: VecDeque<Search>,
-    comparisons: Comparisons,
+    comparisons: SumChecks,
     lists: Lists,
     listings: Listings,
-    spare_transfers: Spares<Underway>,
+    spare_transfers: Spares<PendingTransfer>,
     spare_attempts: Spares<Attempt>,
-    /// The careful guests that were parked, when each is next held to wait-die, and how many times
+    /// The careful remote attempts that were parked, when each is next held to wait-die, and how many times
     /// it will be let off.
     patient: VecDeque<(Monotonic, AttemptId, u8)>,
     /// Transfers that have lost, and when each is tried again.
@@ -144,7 +146,7 @@ pub struct Tenure {
     /// New transfers and openings are rejected.
     pub lacks_disk_room: bool,
     /// Something has happened that a blocked read may have been waiting for.
-    reads_stirred: bool,
+    reads_dirty: bool,
     /// Records not yet proposed. Unless something waits for one, they ride on the next that is.
     batch: Draft,
     batch_awaited: bool,
@@ -154,22 +156,22 @@ pub struct Tenure {
     /// When each batch that is yet to be applied was proposed, its bytes, and `closing` then.
     unapplied: VecDeque<(Monotonic, usize, Timestamp)>,
     unapplied_bytes: usize,
-    then: VecDeque<(u64, Then)>,
+    then: VecDeque<(u64, AfterCommit)>,
 }
 
 /// A tenure, with the ledger and the lane that it acts on.
 pub struct Leader<'a, B> {
-    pub tenure: &'a mut Tenure,
+    pub leadership: &'a mut Leadership,
     pub ledger: &'a mut Ledger<B>,
     pub lane: Context<'a>,
 }
 
-impl Tenure {
+impl Leadership {
     pub fn begin<B: Book>(term: u64, ledger: &mut Ledger<B>, lane: Context) -> Box<Self> {
         let state = &ledger.state;
         let leased =
             if lane.turn.keeps(Safeguard::Lease) { state.lease_end } else { Timestamp::ZERO };
-        let mut tenure = Box::new(Self {
+        let mut leadership = Box::new(Self {
             term,
             term_heard_of: term,
             term_to_pass: None,
@@ -187,16 +189,16 @@ impl Tenure {
             watermark: ledger.watermark(),
             is_saved_enough: true,
             escrow: Escrow::new(lane.turn.profile.starving, lane.turn.config.seed),
-            seniority: Seniority::new(lane.turn.config.seed),
+            seniority: RetryAges::new(lane.turn.config.seed),
             transfers: identity_map(lane.turn.config.seed),
-            hopes: vec![],
-            vettings: BTreeMap::new(),
+            deferred_declines: vec![],
+            wallet_checks: BTreeMap::new(),
             attempts: FxHashMap::default(),
             careful_until: Monotonic::ZERO,
-            guests: FxHashMap::default(),
+            remote_attempts: FxHashMap::default(),
             aging: Aging::new(lane.turn.now, state.prepared.next_number()),
             searches: VecDeque::new(),
-            comparisons: Comparisons::default(),
+            comparisons: SumChecks::default(),
             lists: Lists::default(),
             listings: Listings::new(),
             spare_transfers: Spares::default(),
@@ -212,7 +214,7 @@ impl Tenure {
             unconfirmed: Unconfirmed::default(),
             announced_ahead: 0,
             lacks_disk_room: false,
-            reads_stirred: false,
+            reads_dirty: false,
             batch: Draft::default(),
             batch_awaited: false,
             batches_proposed: 0,
@@ -222,8 +224,8 @@ impl Tenure {
             unapplied_bytes: 0,
             then: VecDeque::new(),
         });
-        Leader { tenure: &mut tenure, ledger, lane }.inherit();
-        tenure
+        Leader { leadership: &mut leadership, ledger, lane }.inherit();
+        leadership
     }
 
     pub fn term(&self) -> u64 {
@@ -232,7 +234,7 @@ impl Tenure {
 
     /// Whether a sweep could find anything to do.
     pub fn is_busy(&self) -> bool {
-        self.attempts.len() + self.guests.len() + self.reads.len() + self.batch.len() > 0
+        self.attempts.len() + self.remote_attempts.len() + self.reads.len() + self.batch.len() > 0
             || !self.transfers.is_empty()
             || !self.searches.is_empty()
             || self.escrow.has_alarms()
@@ -261,7 +263,8 @@ impl Tenure {
         self.batches_proposed += 1;
         self.unapplied.push_back((now, entry.len(), self.closing));
         self.unapplied_bytes += entry.len();
-        self.most_under_way = self.most_under_way.max(self.transfers.len() + self.guests.len());
+        self.most_under_way =
+            self.most_under_way.max(self.transfers.len() + self.remote_attempts.len());
         Some(entry)
     }
 
@@ -282,13 +285,13 @@ impl Tenure {
         self.batch.attach(record);
     }
 
-    fn log_then(&mut self, record: &Record, then: Rare) {
+    fn log_then(&mut self, record: &Record, then: RareAfterCommit) {
         self.log(record);
-        self.await_batch(Then::Rarely(Box::new(then)));
+        self.await_batch(AfterCommit::Rarely(Box::new(then)));
     }
 
     #[inline]
-    fn await_batch(&mut self, then: Then) {
+    fn await_batch(&mut self, then: AfterCommit) {
         self.batch_awaited = true;
         self.then.push_back((self.batches_proposed + self.batch.entries_ahead() + 1, then));
     }
@@ -301,7 +304,7 @@ impl Tenure {
 
     /// For a Begin or a Prepare just put in the batch. Returns the number the ledger will give it.
     #[inline]
-    fn await_prepare(&mut self, stamp: Timestamp, then: Then) -> PrepareNumber {
+    fn await_prepare(&mut self, stamp: Timestamp, then: AfterCommit) -> PrepareNumber {
         self.close_at(stamp);
         self.await_batch(then);
         self.next_prepare += 1;
@@ -333,11 +336,11 @@ impl<B: Book> Leader<'_, B> {
             }
             let claimant =
                 Claimant { prepare, stamp, age: Age::default(), is_funded: false, depth: 0 };
-            self.tenure.escrow.claim(&body.postings(), claimant);
+            self.leadership.escrow.claim(&body.postings(), claimant);
             if attempt.owner == self.group() {
                 self.inherit_attempt(prepare);
             } else {
-                self.tenure.guests.insert(attempt, Guest::inherited(prepare));
+                self.leadership.remote_attempts.insert(attempt, RemoteAttempt::inherited(prepare));
             }
         }
         self.sweep(true);
@@ -348,7 +351,8 @@ impl<B: Book> Leader<'_, B> {
             LedgerMessage::WhoLeads => unreachable!("the group answers this itself"),
             LedgerMessage::Ask { call, stamp, ref query, .. } => {
                 let caller = Caller { front: from, call };
-                self.tenure.floor = self.tenure.floor.max(self.lane.order.past.least_stamp());
+                self.leadership.floor =
+                    self.leadership.floor.max(self.lane.order.past.least_stamp());
                 match query {
                     Query::Transfer(transfer) => self.transfer(caller, stamp, transfer),
                     Query::HastyTransfer(transfer) => self.hasty_transfer(caller, stamp, transfer),
@@ -359,27 +363,27 @@ impl<B: Book> Leader<'_, B> {
                 }
             }
             LedgerMessage::Prepare(ref prepare) => self.prepare(from, prepare),
-            LedgerMessage::Vet(ref vet) => self.vet(from, vet),
-            LedgerMessage::Vetted { id, participant, finding } => {
-                self.vetted(id, participant, finding)
+            LedgerMessage::WalletCheck(ref wallet_check) => self.wallet_check(from, wallet_check),
+            LedgerMessage::WalletsChecked { id, participant, finding } => {
+                self.wallets_checked(id, participant, finding)
             }
             LedgerMessage::Fence { attempt, trace } => self.fence(from, attempt, trace),
             LedgerMessage::Resolve { attempt, committed } => self.resolve(attempt, committed),
             LedgerMessage::AbortedAfterLoss { attempt, until } => {
-                self.abort_guest_after_loss(attempt, until)
+                self.abort_remote_after_loss(attempt, until)
             }
             LedgerMessage::Vote { vote: Vote::Outdated(term), .. } => self.hear_of_term(term),
             // It may be for another transfer, if that term's leader was restored from a snapshot.
             LedgerMessage::Vote { serial, vote: Vote::Prepared(_), .. }
-                if serial.term != self.tenure.term => {}
+                if serial.term != self.leadership.term => {}
             // It answers a Fence from before the write-off. We ask again, for the wallet's history.
             LedgerMessage::Vote { serial, vote: Vote::Upheld(_), .. }
-                if may_have_lost_entries(serial.term, self.tenure.term) => {}
+                if may_have_lost_entries(serial.term, self.leadership.term) => {}
             LedgerMessage::Vote { serial, participant, vote } => {
                 self.count(serial, participant, vote)
             }
             LedgerMessage::Inquire { serial, participant, identity } => {
-                if serial.term > self.tenure.term {
+                if serial.term > self.leadership.term {
                     self.hear_of_lost_term(participant, serial.term);
                 }
                 self.inquired(from, serial, participant, identity);
@@ -394,71 +398,77 @@ impl<B: Book> Leader<'_, B> {
     /// which a write-off has given up, and other groups will ignore our attempts until we are above it.
     #[cold]
     fn hear_of_term(&mut self, term: u64) {
-        if term > self.tenure.term_heard_of && may_have_gone_back(self.tenure.term, term) {
-            self.tenure.term_heard_of = term;
-            self.tenure.log_then(&Record::Close(Timestamp::ZERO), Rare::Outdated(term));
+        if term > self.leadership.term_heard_of && may_have_gone_back(self.leadership.term, term) {
+            self.leadership.term_heard_of = term;
+            self.leadership
+                .log_then(&Record::Close(Timestamp::ZERO), RareAfterCommit::Outdated(term));
         }
     }
 
     /// The oldest batch that this tenure proposed has been applied to the ledger.
     pub fn applied(&mut self) {
-        self.tenure.batches_applied += 1;
-        self.tenure.unapplied_bytes -= self.tenure.unapplied.pop_front().map_or(0, |it| it.1);
-        self.tenure.reads_stirred = true;
-        let applied = self.tenure.batches_applied;
-        let due = self.tenure.then.partition_point(|(batch, _)| *batch <= applied);
-        self.tenure.prefetch_then(self.ledger, due);
-        while let Some((_, then)) = self.tenure.then.pop_front_if(|(batch, _)| *batch <= applied) {
+        self.leadership.batches_applied += 1;
+        self.leadership.unapplied_bytes -=
+            self.leadership.unapplied.pop_front().map_or(0, |it| it.1);
+        self.leadership.reads_dirty = true;
+        let applied = self.leadership.batches_applied;
+        let due = self.leadership.then.partition_point(|(batch, _)| *batch <= applied);
+        self.leadership.prefetch_then(self.ledger, due);
+        while let Some((_, then)) =
+            self.leadership.then.pop_front_if(|(batch, _)| *batch <= applied)
+        {
             match then {
-                Then::Begun(serial) => self.begun(serial),
-                Then::Prepared(attempt) => self.prepared(attempt),
-                Then::Rarely(rare) => self.follow_up(*rare),
+                AfterCommit::Begun(serial) => self.begun(serial),
+                AfterCommit::Prepared(attempt) => self.prepared(attempt),
+                AfterCommit::Rarely(rare) => self.follow_up(*rare),
             }
         }
         self.answer_confirmed();
     }
 
-    fn follow_up(&mut self, then: Rare) {
+    fn follow_up(&mut self, then: RareAfterCommit) {
         match then {
-            Rare::Aborted(serial) => self.aborted(serial),
-            Rare::Declined(identity) => self.declined(identity),
-            Rare::SteppedAside(identity) => self.stepped_aside(identity),
-            Rare::Rejected(identity, why) => self.rejected(identity, why),
-            Rare::Fenced(attempt) => self.fenced(attempt),
-            Rare::Recalled(serial, participant, vote) => self.count(serial, participant, vote),
-            Rare::Vote(to, attempt, vote) => self.vote(to, attempt, vote),
-            Rare::Denied(to, vet, why) => self.deny(to, &vet, why),
-            Rare::Answer(caller, after, answer) => self.answer(caller, after, answer),
-            Rare::Opened => self.tenure.openings.finish_oldest(),
-            Rare::Leased(end) => self.tenure.lease_end = end,
-            Rare::Outdated(term) => self.tenure.term_to_pass = Some(term),
-            Rare::Agreement(step) => self.follow_up_agreement(*step),
+            RareAfterCommit::Aborted(serial) => self.aborted(serial),
+            RareAfterCommit::Declined(identity) => self.declined(identity),
+            RareAfterCommit::BackedOff(identity) => self.backed_off(identity),
+            RareAfterCommit::Rejected(identity, why) => self.rejected(identity, why),
+            RareAfterCommit::Fenced(attempt) => self.fenced(attempt),
+            RareAfterCommit::Recalled(serial, participant, vote) => {
+                self.count(serial, participant, vote)
+            }
+            RareAfterCommit::Vote(to, attempt, vote) => self.vote(to, attempt, vote),
+            RareAfterCommit::Denied(to, wallet_check, why) => self.deny(to, &wallet_check, why),
+            RareAfterCommit::Answer(caller, after, answer) => self.answer(caller, after, answer),
+            RareAfterCommit::Opened => self.leadership.openings.finish_oldest(),
+            RareAfterCommit::Leased(end) => self.leadership.lease_end = end,
+            RareAfterCommit::Outdated(term) => self.leadership.term_to_pass = Some(term),
+            RareAfterCommit::Agreement(step) => self.follow_up_agreement(*step),
         }
     }
 
     /// Gives another chance to whatever waited for this turn's events.
     pub fn wake(&mut self) {
-        if self.tenure.escrow.has_alarms() {
+        if self.leadership.escrow.has_alarms() {
             let horizon = self.horizon();
-            self.tenure.escrow.ring_alarms(horizon);
+            self.leadership.escrow.ring_alarms(horizon);
         }
         loop {
             if let Some(rider) = self.ledger.state.rides.news.pop() {
                 self.ride_ended(rider);
-            } else if let Some(slot) = self.tenure.escrow.woken.pop() {
+            } else if let Some(slot) = self.leadership.escrow.woken.pop() {
                 self.serve_queue(slot);
-            } else if !self.review_hopes() {
+            } else if !self.review_deferred_declines() {
                 break;
             }
         }
-        if std::mem::take(&mut self.tenure.reads_stirred) {
+        if std::mem::take(&mut self.leadership.reads_dirty) {
             self.retry_reads();
         }
     }
 
     fn serve_queue(&mut self, slot: Slot) {
         let time = self.lane.order.clock.map_or(Timestamp::ZERO, |own| own.earliest);
-        self.tenure.escrow.review(
+        self.leadership.escrow.review(
             &self.ledger.book,
             slot,
             (self.lane.turn.now, time),
@@ -466,76 +476,81 @@ impl<B: Book> Leader<'_, B> {
         );
         let (horizon, mut after) = (self.horizon(), None);
         while let Some(turn) =
-            self.tenure.escrow.next_affordable(&self.ledger.book, slot, horizon, after)
+            self.leadership.escrow.next_affordable(&self.ledger.book, slot, horizon, after)
         {
             self.retry(turn.1);
             after = Some(turn);
         }
-        let short = self.tenure.escrow.survey(&self.ledger.book, slot, self.tenure.floor, horizon);
+        let short =
+            self.leadership.escrow.survey(&self.ledger.book, slot, self.leadership.floor, horizon);
         short.into_iter().for_each(|waiter| self.retry(waiter));
         let mut tried = None;
         while let Some(first) =
-            self.tenure.escrow.first_waiter(slot).filter(|&it| Some(it) != tried)
+            self.leadership.escrow.first_waiter(slot).filter(|&it| Some(it) != tried)
         {
             self.retry(first);
             tried = Some(first);
         }
-        let overtaken = self.tenure.escrow.overtaken_guests(slot);
-        overtaken.into_iter().for_each(|attempt| self.evict_guest(attempt));
+        let overtaken = self.leadership.escrow.overtaken_remote_attempts(slot);
+        overtaken.into_iter().for_each(|attempt| self.evict_remote(attempt));
     }
 
     fn retry(&mut self, waiter: Waiter) {
         match waiter {
             Waiter::Own(identity) => self.retry_own(identity),
-            Waiter::Guest(attempt) => self.retry_guest(attempt),
+            Waiter::RemoteAttempt(attempt) => self.retry_remote(attempt),
         }
     }
 
     /// Logs what was left to ride. If `thorough`, it also looks over all that is under way, to send
     /// again what seems lost and give up on what is too old.
     pub fn sweep(&mut self, thorough: bool) {
-        self.tenure.watermark = self.ledger.watermark();
-        self.tenure.overshoots.forget(self.ledger.safe_time());
-        self.end_patience();
-        self.end_rests();
+        self.leadership.watermark = self.ledger.watermark();
+        self.leadership.overshoots.forget(self.ledger.safe_time());
+        self.apply_deferred_wait_die();
+        self.retry_after_backoff();
         self.search_history();
         if thorough {
             self.sweep_attempts();
-            self.sweep_guests();
-            self.sweep_vettings();
+            self.sweep_remote_attempts();
+            self.sweep_wallet_checks();
             self.expire_parked();
-            self.tenure.reads.stir_all();
-            self.tenure.reads_stirred = true;
-            let needed = std::mem::take(&mut self.tenure.most_under_way);
-            shrink_after_burst(&mut self.tenure.transfers, needed);
-            shrink_after_burst(&mut self.tenure.attempts, needed);
-            shrink_after_burst(&mut self.tenure.guests, needed);
-            self.tenure.escrow.shrink(needed);
-            self.tenure.unconfirmed.shrink();
-            self.tenure.spare_transfers.shrink(needed);
-            self.tenure.spare_attempts.shrink(needed);
+            self.leadership.reads.mark_all_dirty();
+            self.leadership.reads_dirty = true;
+            let needed = std::mem::take(&mut self.leadership.most_under_way);
+            shrink_after_burst(&mut self.leadership.transfers, needed);
+            shrink_after_burst(&mut self.leadership.attempts, needed);
+            shrink_after_burst(&mut self.leadership.remote_attempts, needed);
+            self.leadership.escrow.shrink(needed);
+            self.leadership.unconfirmed.shrink();
+            self.leadership.spare_transfers.shrink(needed);
+            self.leadership.spare_attempts.shrink(needed);
         }
         // In a busy group the next entry is about to come anyway.
-        let tenure = &mut self.tenure;
-        let earlier = std::mem::replace(&mut tenure.batches_at_sweep, tenure.batches_proposed);
-        tenure.batch_awaited |= earlier == tenure.batches_proposed && !tenure.batch.is_empty();
+        let leadership = &mut self.leadership;
+        let earlier =
+            std::mem::replace(&mut leadership.batches_at_sweep, leadership.batches_proposed);
+        leadership.batch_awaited |=
+            earlier == leadership.batches_proposed && !leadership.batch.is_empty();
     }
 
     /// Ends the tenure, and tells everyone who waits on it to look for the next. Returns its last
     /// records, which cut the lease back so that a chosen successor need not wait it out.
-    pub fn resign(mut self, heir: Option<NodeId>) -> Draft {
-        self.tenure.log(&Record::CutLease { end: self.tenure.floor });
-        let mut fronts: Vec<Endpoint> = self.tenure.reads.fronts().collect();
-        fronts.extend(self.tenure.unconfirmed.fronts());
-        fronts.extend(self.tenure.transfers.values().flat_map(|underway| underway.fronts()));
-        fronts.extend(self.tenure.guests.values().filter_map(Guest::coordinator));
-        fronts.extend(self.tenure.then.iter().filter_map(|(_, then)| then.waiter()));
+    pub fn resign(mut self, handover_target: Option<NodeId>) -> Draft {
+        self.leadership.log(&Record::CutLease { end: self.leadership.floor });
+        let mut fronts: Vec<Endpoint> = self.leadership.reads.fronts().collect();
+        fronts.extend(self.leadership.unconfirmed.fronts());
+        fronts.extend(self.leadership.transfers.values().flat_map(|underway| underway.fronts()));
+        fronts.extend(
+            self.leadership.remote_attempts.values().filter_map(RemoteAttempt::coordinator),
+        );
+        fronts.extend(self.leadership.then.iter().filter_map(|(_, then)| then.waiter()));
         fronts.sort_unstable();
         fronts.dedup();
         for front in fronts {
-            self.tell_not_leading(front, heir);
+            self.tell_not_leading(front, handover_target);
         }
-        std::mem::take(&mut self.tenure.batch)
+        std::mem::take(&mut self.leadership.batch)
     }
 
     /// Acts on a commit at once. Its record goes ahead of whatever is claimed because of it.
@@ -547,13 +562,15 @@ impl<B: Book> Leader<'_, B> {
     #[inline]
     fn log_posted(&mut self, prepare: PrepareNumber, timestamp: Timestamp) {
         if let Some(prepared) = self.ledger.state.prepared.get(prepare) {
-            self.tenure.overshoots.add(prepared.stamp, timestamp);
+            self.leadership.overshoots.add(prepared.stamp, timestamp);
         }
-        self.tenure.log_commit(prepare, timestamp);
+        self.leadership.log_commit(prepare, timestamp);
     }
 
-    fn tell_not_leading(&mut self, to: Endpoint, heir: Option<NodeId>) {
-        self.lane.peers.send(to, wire::Message::NotLeading { group: self.group(), heir });
+    fn tell_not_leading(&mut self, to: Endpoint, handover_target: Option<NodeId>) {
+        self.lane
+            .peers
+            .send(to, wire::Message::NotLeading { group: self.group(), handover_target });
     }
 
     fn answer(&mut self, caller: Caller, after: Timestamp, answer: Answer) {
@@ -561,8 +578,8 @@ impl<B: Book> Leader<'_, B> {
     }
 
     #[inline]
-    fn rule(&self, bid: Bid) -> Ruling {
-        self.tenure.escrow.rule(&self.ledger.book, bid, || self.horizon())
+    fn rule(&self, claim_request: ClaimRequest) -> EscrowVerdict {
+        self.leadership.escrow.rule(&self.ledger.book, claim_request, || self.horizon())
     }
 
     fn horizon(&self) -> Horizon {
@@ -570,25 +587,26 @@ impl<B: Book> Leader<'_, B> {
         let round = Span::from_nanos(starving.as_nanos() / 3);
         let overdue = self.lane.order.clock.map_or(Timestamp::MAX, |own| own.latest - round);
         Horizon {
-            lately: self.tenure.floor - starving * 2,
-            overdue: overdue.max(self.tenure.escrow.rung),
+            lately: self.leadership.floor - starving * 2,
+            overdue: overdue.max(self.leadership.escrow.rung),
         }
     }
 
     /// For a Begin or a Prepare just put in the batch.
     #[inline]
-    fn claim(&mut self, postings: &[Posting], by: &mut Claimant, ruling: Ruling) -> Place {
-        if ruling == Ruling::Ride {
+    fn claim(&mut self, postings: &[Posting], by: &mut Claimant, ruling: EscrowVerdict) -> Place {
+        if ruling == EscrowVerdict::Ride {
             self.lane.turn.counters.rides += 1;
-            let (credits, depth) = self.tenure.escrow.draw(&self.ledger.book, postings, by.stamp);
+            let (credits, depth) =
+                self.leadership.escrow.draw(&self.ledger.book, postings, by.stamp);
             by.depth = by.depth.max(depth);
-            self.tenure.attach(&Record::Ride { rider: by.prepare, credits });
+            self.leadership.attach(&Record::Ride { rider: by.prepare, credits });
         }
-        self.tenure.escrow.claim(postings, *by)
+        self.leadership.escrow.claim(postings, *by)
     }
 
     fn inherited_age(&mut self, postings: &[Posting], since: Timestamp) -> Timestamp {
-        let inherited = self.tenure.escrow.inherited_age(postings, since);
+        let inherited = self.leadership.escrow.inherited_age(postings, since);
         self.lane.turn.counters.ages_inherited += u64::from(inherited < since);
         inherited
     }
@@ -601,8 +619,13 @@ impl<B: Book> Leader<'_, B> {
         }
     }
 
-    fn park(&mut self, bid: Bid, waiter: Waiter) {
-        self.tenure.escrow.park(bid, waiter, self.lane.turn.now, self.tenure.floor);
+    fn park(&mut self, claim_request: ClaimRequest, waiter: Waiter) {
+        self.leadership.escrow.park(
+            claim_request,
+            waiter,
+            self.lane.turn.now,
+            self.leadership.floor,
+        );
     }
 
     /// Whether new writes must wait. Those that finish old ones never do.
@@ -610,15 +633,16 @@ impl<B: Book> Leader<'_, B> {
         self.is_beyond(1, self.lane.unsaved_bytes)
     }
 
-    /// Guests are let in for longer. Their owners have logged them already, so were they turned away
+    /// Remote attempts are let in for longer. Their owners have logged them already, so were they turned away
     /// as soon as our own, busy groups would fill each other's logs with Aborts and commit nothing.
-    fn is_full_for_guests(&mut self) -> bool {
-        self.is_beyond(2, if self.tenure.is_saved_enough { 0 } else { self.lane.unsaved_bytes })
+    fn is_full_for_remote_attempts(&mut self) -> bool {
+        self.is_beyond(2, if self.leadership.is_saved_enough { 0 } else { self.lane.unsaved_bytes })
     }
 
     fn is_beyond(&mut self, times_the_limit: u64, unsaved_bytes: u64) -> bool {
-        let (tenure, limits) = (&self.tenure, self.lane.turn.config.limits);
-        let underway = tenure.transfers.len() + tenure.guests.len() + tenure.then.len();
+        let (leadership, limits) = (&self.leadership, self.lane.turn.config.limits);
+        let underway =
+            leadership.transfers.len() + leadership.remote_attempts.len() + leadership.then.len();
         let full = unsaved_bytes > times_the_limit * 3 * limits.unsaved_bytes
             || underway as u64 >= times_the_limit * 2 * limits.requests as u64;
         self.lane.turn.counters.congested += u64::from(full);
@@ -629,7 +653,7 @@ impl<B: Book> Leader<'_, B> {
 
     #[inline]
     fn has_too_much_unfinished(&mut self, times_the_limit: usize) -> bool {
-        let unapplied = self.tenure.batch.len() + self.tenure.unapplied_bytes;
+        let unapplied = self.leadership.batch.len() + self.leadership.unapplied_bytes;
         let full = unapplied + self.ledger.prepared_bytes >= times_the_limit * UNFINISHED_BYTES_MAX;
         self.lane.turn.counters.congested += u64::from(full);
         full

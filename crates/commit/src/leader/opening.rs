@@ -8,7 +8,7 @@ use meridian_protocol::ports::{Book, Config};
 use meridian_protocol::wire::Answer;
 use meridian_time::Timestamp;
 
-use super::{Leader, Rare};
+use super::{Leader, RareAfterCommit};
 use crate::ledger::Record;
 
 /// Each is searched for every wallet of the next, so there must be few.
@@ -48,7 +48,7 @@ impl<B: Book> Leader<'_, B> {
                 least.min(topology.wallets_max(peer.0, peer.1))
             });
         let share = topology.share_of(group, wallets_max);
-        let proposed: usize = self.tenure.openings.0.iter().map(|it| it.1.len()).sum();
+        let proposed: usize = self.leadership.openings.0.iter().map(|it| it.1.len()).sum();
         let total = u64::from(self.ledger.book.wallets()) + (proposed + new) as u64;
         // Slots have 32 bits.
         let fits = new == 0 || total <= share.min(u64::from(u32::MAX / 2));
@@ -64,14 +64,14 @@ impl<B: Book> Leader<'_, B> {
     ) {
         wallets.sort_unstable();
         wallets.dedup();
-        let openings = &self.tenure.openings;
+        let openings = &self.leadership.openings;
         if openings.0.len() >= OPENINGS_MAX || openings.overlap(&wallets) || self.is_full() {
             return self.answer(caller, stamp, Answer::Again);
         }
         if let Some(answer) = self.ledger.state.rejections.recall(stamp, caller.call) {
             return self.answer(caller, stamp, answer);
         }
-        let (asked_at, stamp) = (stamp, self.tenure.stamp_above_floor(stamp));
+        let (asked_at, stamp) = (stamp, self.leadership.stamp_above_floor(stamp));
         let book = &self.ledger.book;
         let mut other_terms = None;
         wallets.retain(|&wallet| {
@@ -84,24 +84,26 @@ impl<B: Book> Leader<'_, B> {
         if let Some(invalid) = other_terms {
             return self.answer(caller, stamp, Answer::Invalid(invalid));
         }
-        if self.tenure.lacks_disk_room && !wallets.is_empty() {
+        if self.leadership.lacks_disk_room && !wallets.is_empty() {
             // A copy of the request must not open them once there is room. Until the log says
             // so, it overlaps this one.
             let (serial, why) = (self.next_serial(), Invalid::DiskFull);
             let rejection = Record::Reject { serial, stamp: asked_at, call: caller.call, why };
-            self.tenure.openings.0.push_back((stamp, wallets));
-            self.tenure.log_then(&rejection, Rare::Opened);
-            let then = Rare::Answer(caller, stamp, Answer::Invalid(why));
-            return self.tenure.log_then(&Record::Close(stamp), then);
+            self.leadership.openings.0.push_back((stamp, wallets));
+            self.leadership.log_then(&rejection, RareAfterCommit::Opened);
+            let then = RareAfterCommit::Answer(caller, stamp, Answer::Invalid(why));
+            return self.leadership.log_then(&Record::Close(stamp), then);
         }
         if let Err(full) = self.check_room_for(wallets.len()) {
             return self.answer(caller, stamp, Answer::Invalid(full));
         }
         let opened = Answer::Opened { created: wallets.len() as u32 };
         if !wallets.is_empty() {
-            self.tenure.openings.0.push_back((stamp, wallets.clone()));
-            self.tenure.log_then(&Record::Open { stamp, terms, wallets }, Rare::Opened);
+            self.leadership.openings.0.push_back((stamp, wallets.clone()));
+            self.leadership
+                .log_then(&Record::Open { stamp, terms, wallets }, RareAfterCommit::Opened);
         }
-        self.tenure.log_then(&Record::Close(stamp), Rare::Answer(caller, stamp, opened));
+        self.leadership
+            .log_then(&Record::Close(stamp), RareAfterCommit::Answer(caller, stamp, opened));
     }
 }

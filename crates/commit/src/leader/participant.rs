@@ -1,7 +1,7 @@
-//! The part that a group plays in other groups' attempts, its *guests*.
+//! The part that a group plays in other groups' attempts, its *remote attempts*.
 //!
 //! A participant never decides. Once it has proposed a Prepare it keeps the claim until the
-//! owner's group tells it the result, and it asks if that takes long. A guest that rides gets
+//! owner's group tells it the result, and it asks if that takes long. A remote attempt that rides gets
 //! its vote only once the credits that it spends are committed.
 
 use meridian_links::Sent;
@@ -12,20 +12,20 @@ use meridian_protocol::timing;
 use meridian_protocol::wire::{AttemptId, LedgerMessage, Prepare, Trace, Vote, digest};
 use meridian_time::{Monotonic, Span, Timestamp};
 
-use super::escrow::{Age, Bid, Claimant, Place, Ruling, Waiter};
-use super::{Leader, Rare, Tenure, Then, Unfit};
-use crate::ledger::{Memory, Posting, PrepareNumber, Prepared, Record, Standing};
+use super::escrow::{Age, ClaimRequest, Claimant, EscrowVerdict, Place, Waiter};
+use super::{AfterCommit, Leader, Leadership, LookupError, RareAfterCommit};
+use crate::ledger::{DependencyState, Posting, PrepareNumber, Prepared, Record, VoteState};
 
 /// An owner that says nothing is waiting for a third group, which more asking does not hurry.
 const INQUIRY_DOUBLINGS: u8 = 2;
-/// How many more times than another a harmless guest is let off wait-die. That outlasts a drain.
+/// How many more times than another a harmless remote attempt is let off wait-die. That outlasts a drain.
 const HARMLESS_PATIENCE: u8 = 6;
 const POSTED_LATE: &str =
     "posted a committed transfer late, as it was prepared twice: run `meridian audit --transfers`";
 const LEFT_OUT: &str =
     "left out a committed transfer that spends a lost one: run `meridian audit --transfers`";
 
-pub struct Guest {
+pub struct RemoteAttempt {
     /// Who waits for our vote.
     coordinator: Option<Endpoint>,
     /// The [`Trace::digest`] of a successor that has asked.
@@ -51,7 +51,7 @@ enum Stage {
     },
 }
 
-impl Guest {
+impl RemoteAttempt {
     fn new(coordinator: Option<Endpoint>, stage: Stage) -> Self {
         Self { coordinator, asked_about: None, stage, place: Place::default() }
     }
@@ -73,9 +73,9 @@ impl Guest {
     }
 }
 
-fn bid<'a>(prepare: &Prepare, postings: &'a [Posting]) -> Bid<'a> {
+fn claim_request<'a>(prepare: &Prepare, postings: &'a [Posting]) -> ClaimRequest<'a> {
     let age = Age::new(prepare.since, prepare.identity);
-    Bid {
+    ClaimRequest {
         postings,
         age,
         stamp: prepare.stamp,
@@ -94,7 +94,7 @@ impl<B: Book> Leader<'_, B> {
     }
 
     /// Whether an open Prepare is what a successor means. If not, that one's was never sent in the present.
-    pub(super) fn is_meant(&self, prepare: PrepareNumber, asked_about: u64) -> bool {
+    pub(super) fn matches_trace(&self, prepare: PrepareNumber, asked_about: u64) -> bool {
         let (body, book) = (&self.ledger.prepared(prepare).body, &self.ledger.book);
         let leg = |it: &Posting| Leg { wallet: book.account(it.slot).wallet, change: it.change };
         digest(body.identity(), body.postings().iter().map(leg)) == asked_about
@@ -104,9 +104,9 @@ impl<B: Book> Leader<'_, B> {
     fn prepared_vote(&self, attempt: AttemptId, stamp: Timestamp, asked: Option<u64>) -> Vote {
         let Some(asked) = asked else { return Vote::Prepared(stamp) };
         // One that is no longer open was ended by the owner's log, so its Begin is the one in that log.
-        match self.tenure.guests.get(&attempt).map(|guest| &guest.stage) {
+        match self.leadership.remote_attempts.get(&attempt).map(|remote| &remote.stage) {
             Some(&Stage::Prepared { prepare, .. } | &Stage::Proposed { prepare, .. })
-                if !self.is_meant(prepare, asked) =>
+                if !self.matches_trace(prepare, asked) =>
             {
                 Vote::Fenced
             }
@@ -116,20 +116,23 @@ impl<B: Book> Leader<'_, B> {
 
     /// Repeats the durable vote if there is one. Returns whether the attempt is new to the log.
     fn is_unseen(&mut self, from: Endpoint, attempt: AttemptId, asked: Option<u64>) -> bool {
-        match self.ledger.state.visitors.recall(attempt) {
-            Memory::Unseen => return true,
-            Memory::Past => {
+        match self.ledger.state.participant_votes.recall(attempt) {
+            VoteState::Unseen => return true,
+            VoteState::Past => {
                 self.lane.turn.counters.late_prepares += 1;
-                let term = self.ledger.state.visitors.watermark(attempt.owner).term;
+                let term = self.ledger.state.participant_votes.watermark(attempt.owner).term;
                 if may_have_gone_back(attempt.serial.term, term) {
                     self.vote(from, attempt, Vote::Outdated(term));
                 }
             }
-            Memory::Riding => {
-                self.tenure.guests.entry(attempt).and_modify(|it| it.coordinator = Some(from));
+            VoteState::Riding => {
+                self.leadership
+                    .remote_attempts
+                    .entry(attempt)
+                    .and_modify(|it| it.coordinator = Some(from));
             }
-            Memory::Fenced => self.vote(from, attempt, Vote::Fenced),
-            Memory::Prepared(stamp) => {
+            VoteState::Fenced => self.vote(from, attempt, Vote::Fenced),
+            VoteState::Prepared(stamp) => {
                 self.lane.turn.counters.repeated_prepares += 1;
                 self.vote(from, attempt, self.prepared_vote(attempt, stamp, asked));
             }
@@ -139,24 +142,25 @@ impl<B: Book> Leader<'_, B> {
 
     pub(super) fn prepare(&mut self, from: Endpoint, prepare: &Prepare) {
         let attempt = prepare.attempt;
-        if !self.is_unseen(from, attempt, None) || self.tenure.guests.contains_key(&attempt) {
+        if !self.is_unseen(from, attempt, None)
+            || self.leadership.remote_attempts.contains_key(&attempt)
+        {
             return;
         }
-        if self.is_full_for_guests() {
+        if self.is_full_for_remote_attempts() {
             return self.vote(from, attempt, Vote::Busy);
         }
-        if self.tenure.lacks_disk_room {
+        if self.leadership.lacks_disk_room {
             return self.vote_as_of(prepare.stamp, from, attempt, Vote::Invalid(Invalid::DiskFull));
         }
         match self.look_up(prepare.legs.iter(), prepare.stamp, &mut Some(prepare.currency)) {
             // It may be a copy of one that we claimed and lost in an earlier term, whose credits have
             // been drawn on since. One that names this term was sent after the earlier ones had ended.
-            Ok(ref postings) if prepare.is_careful && prepare.term != self.tenure.term => {
-                self.rule_on_guest(from, &Prepare { may_ride: false, ..prepare.clone() }, postings)
-            }
-            Ok(ref postings) => self.rule_on_guest(from, prepare, postings),
-            Err(Unfit::NotYet) => self.vote(from, attempt, Vote::Busy),
-            Err(Unfit::Invalid(why)) => {
+            Ok(ref postings) if prepare.is_careful && prepare.term != self.leadership.term => self
+                .schedule_remote(from, &Prepare { may_ride: false, ..prepare.clone() }, postings),
+            Ok(ref postings) => self.schedule_remote(from, prepare, postings),
+            Err(LookupError::NotYet) => self.vote(from, attempt, Vote::Busy),
+            Err(LookupError::Invalid(why)) => {
                 self.vote_as_of(prepare.stamp, from, attempt, Vote::Invalid(why))
             }
         }
@@ -165,7 +169,7 @@ impl<B: Book> Leader<'_, B> {
     /// A refusal is a read at `stamp`. Committing that stamp proves that we still led, and keeps
     /// anything that would have changed the verdict from landing below it.
     fn vote_as_of(&mut self, stamp: Timestamp, to: Endpoint, attempt: AttemptId, vote: Vote) {
-        self.tenure.log_then(&Record::Close(stamp), Rare::Vote(to, attempt, vote));
+        self.leadership.log_then(&Record::Close(stamp), RareAfterCommit::Vote(to, attempt, vote));
     }
 
     #[inline]
@@ -184,118 +188,130 @@ impl<B: Book> Leader<'_, B> {
     #[inline]
     fn would_hold_up_reads(&self, owner: Endpoint, postings: &[Posting]) -> bool {
         self.lane.peers.is_laggard(self.lane.turn, owner, self.lane.disk_wait)
-            && postings.iter().any(|it| self.tenure.reads.wait_for(it.slot))
+            && postings.iter().any(|it| self.leadership.reads.wait_for(it.slot))
     }
 
-    fn rule_on_guest(&mut self, from: Endpoint, prepare: &Prepare, postings: &[Posting]) {
+    fn schedule_remote(&mut self, from: Endpoint, prepare: &Prepare, postings: &[Posting]) {
         let Prepare { attempt, watermark, identity, since, is_funded, depth, is_careful, .. } =
             *prepare;
         if self.has_too_much_unfinished(2) || self.would_hold_up_reads(from, postings) {
             return self.vote(from, attempt, Vote::Busy);
         }
-        let bid = bid(prepare, postings);
+        let claim_request = claim_request(prepare, postings);
         let Some(stamp) = self.witnessed_stamp(from, prepare) else {
             self.lane.turn.counters.hasty_refused += 1;
             return self.vote(from, attempt, Vote::Busy);
         };
-        let stamp = self.tenure.stamp_above_floor(stamp);
+        let stamp = self.leadership.stamp_above_floor(stamp);
         let coordinator = Some(from);
-        match self.rule(bid) {
-            Ruling::Claim | Ruling::Ride if prepare.is_trial => {
-                self.vote(from, attempt, Vote::Claimed { since, depth, term: self.tenure.term });
+        match self.rule(claim_request) {
+            EscrowVerdict::Claim | EscrowVerdict::Ride if prepare.is_trial => {
+                self.vote(
+                    from,
+                    attempt,
+                    Vote::Claimed { since, depth, term: self.leadership.term },
+                );
             }
-            Ruling::Unbacked => self.vote(from, attempt, Vote::Unbacked),
-            ruling @ (Ruling::Claim | Ruling::Ride) => {
-                self.tenure.batch.prepare(attempt, watermark, stamp, postings, identity);
-                let prepare = self.tenure.await_prepare(stamp, Then::Prepared(attempt));
-                let mut claimant = Claimant { prepare, stamp, age: bid.age, is_funded, depth };
+            EscrowVerdict::Unbacked => self.vote(from, attempt, Vote::Unbacked),
+            ruling @ (EscrowVerdict::Claim | EscrowVerdict::Ride) => {
+                self.leadership.batch.prepare(attempt, watermark, stamp, postings, identity);
+                let prepare = self.leadership.await_prepare(stamp, AfterCommit::Prepared(attempt));
+                let mut claimant =
+                    Claimant { prepare, stamp, age: claim_request.age, is_funded, depth };
                 let place = self.claim(postings, &mut claimant, ruling);
                 let stage = Stage::Proposed { prepare, result: None };
-                self.tenure
-                    .guests
-                    .insert(attempt, Guest { coordinator, asked_about: None, stage, place });
+                self.leadership.remote_attempts.insert(
+                    attempt,
+                    RemoteAttempt { coordinator, asked_about: None, stage, place },
+                );
                 if is_careful {
-                    let (depth, term) = (claimant.depth, self.tenure.term);
+                    let (depth, term) = (claimant.depth, self.leadership.term);
                     self.vote(from, attempt, Vote::Claimed { since, depth, term });
                 }
             }
-            Ruling::Wait if is_careful || self.tenure.escrow.may_park(bid) => {
+            EscrowVerdict::Wait if is_careful || self.leadership.escrow.may_park(claim_request) => {
                 if is_careful {
-                    self.be_patient(
+                    self.defer_wait_die(
                         attempt,
                         if prepare.is_harmless { HARMLESS_PATIENCE } else { 0 },
                     );
                 }
                 self.lane.turn.counters.legs_parked += 1;
-                self.park(bid, Waiter::Guest(attempt));
+                self.park(claim_request, Waiter::RemoteAttempt(attempt));
                 let stage =
                     Stage::Parked(Box::new((prepare.clone(), postings.iter().copied().collect())));
-                self.tenure.guests.insert(attempt, Guest::new(coordinator, stage));
+                self.leadership
+                    .remote_attempts
+                    .insert(attempt, RemoteAttempt::new(coordinator, stage));
             }
-            Ruling::Wait | Ruling::Yield => self.vote(from, attempt, Vote::Contended),
-            Ruling::Decline(slot) => {
+            EscrowVerdict::Wait | EscrowVerdict::Yield => self.vote(from, attempt, Vote::Contended),
+            EscrowVerdict::Decline(slot) => {
                 let wallet = self.ledger.book.account(slot).wallet;
                 self.vote_as_of(stamp, from, attempt, Vote::Declined { wallet, at: stamp });
             }
-            Ruling::DeclineAt(slot, at) => {
+            EscrowVerdict::DeclineAt(slot, at) => {
                 self.lane.turn.counters.past_declines += 1;
                 let wallet = self.ledger.book.account(slot).wallet;
                 self.vote_as_of(at, from, attempt, Vote::Declined { wallet, at });
             }
-            Ruling::Overflow(slot) => {
+            EscrowVerdict::Overflow(slot) => {
                 let wallet = self.ledger.book.account(slot).wallet;
                 self.vote_as_of(stamp, from, attempt, Vote::Invalid(Invalid::Overflow { wallet }));
             }
         }
     }
 
-    pub(super) fn retry_guest(&mut self, attempt: AttemptId) {
-        if let Stage::Parked(parked) = &self.tenure.guests[&attempt].stage
-            && self.rule(bid(&parked.0, &parked.1)) != Ruling::Wait
-            && let Some((from, prepare, postings)) = self.unpark_guest(attempt)
+    pub(super) fn retry_remote(&mut self, attempt: AttemptId) {
+        if let Stage::Parked(parked) = &self.leadership.remote_attempts[&attempt].stage
+            && self.rule(claim_request(&parked.0, &parked.1)) != EscrowVerdict::Wait
+            && let Some((from, prepare, postings)) = self.unpark_remote(attempt)
         {
-            self.rule_on_guest(from, &prepare, &postings);
+            self.schedule_remote(from, &prepare, &postings);
         }
     }
 
-    pub(super) fn evict_guest(&mut self, attempt: AttemptId) {
-        let (from, ..) = self.unpark_guest(attempt).expect("only parked guests are queued");
+    pub(super) fn evict_remote(&mut self, attempt: AttemptId) {
+        let (from, ..) =
+            self.unpark_remote(attempt).expect("only parked remote attempts are queued");
         self.vote(from, attempt, Vote::Contended);
     }
 
-    /// A careful guest has claimed little elsewhere, so it is seldom part of a deadlock, and is
+    /// A careful remote attempt has claimed little elsewhere, so it is seldom part of a deadlock, and is
     /// held to wait-die only once it has waited for a round or two.
-    pub(super) fn end_patience(&mut self) {
+    pub(super) fn apply_deferred_wait_die(&mut self) {
         let now = self.lane.turn.now;
         while let Some((_, attempt, more)) =
-            self.tenure.patient.pop_front_if(|first| first.0 <= now)
+            self.leadership.patient.pop_front_if(|first| first.0 <= now)
         {
-            let stage = self.tenure.guests.get(&attempt).map(|guest| &guest.stage);
+            let stage = self.leadership.remote_attempts.get(&attempt).map(|remote| &remote.stage);
             let Some(Stage::Parked(parked)) = stage else { continue };
-            if more > 0 || self.tenure.escrow.may_park(bid(&parked.0, &parked.1)) {
-                self.be_patient(attempt, more.saturating_sub(1));
+            if more > 0 || self.leadership.escrow.may_park(claim_request(&parked.0, &parked.1)) {
+                self.defer_wait_die(attempt, more.saturating_sub(1));
             } else {
                 self.lane.turn.counters.patience_lost += 1;
-                self.evict_guest(attempt);
+                self.evict_remote(attempt);
             }
         }
     }
 
-    fn be_patient(&mut self, attempt: AttemptId, more: u8) {
+    fn defer_wait_die(&mut self, attempt: AttemptId, more: u8) {
         let patience = Span::from_nanos(self.lane.turn.profile.starving.as_nanos() / 2);
-        self.tenure.patient.push_back((self.lane.turn.now + patience, attempt, more));
+        self.leadership.patient.push_back((self.lane.turn.now + patience, attempt, more));
     }
 
-    /// Does nothing to a guest that is not parked.
-    pub(super) fn unpark_guest(
+    /// Does nothing to a remote attempt that is not parked.
+    pub(super) fn unpark_remote(
         &mut self,
         attempt: AttemptId,
     ) -> Option<(Endpoint, Prepare, Few<Posting>)> {
-        self.tenure.guests.get(&attempt).filter(|it| matches!(it.stage, Stage::Parked(_)))?;
-        let Some(Guest { coordinator: Some(from), stage: Stage::Parked(parked), .. }) =
-            self.tenure.guests.remove(&attempt)
+        self.leadership
+            .remote_attempts
+            .get(&attempt)
+            .filter(|it| matches!(it.stage, Stage::Parked(_)))?;
+        let Some(RemoteAttempt { coordinator: Some(from), stage: Stage::Parked(parked), .. }) =
+            self.leadership.remote_attempts.remove(&attempt)
         else {
-            unreachable!("a parked guest has a coordinator");
+            unreachable!("a parked remote attempt has a coordinator");
         };
         let (mut prepare, postings) = *parked;
         let age = Age::new(prepare.since, prepare.identity);
@@ -303,43 +319,48 @@ impl<B: Book> Leader<'_, B> {
         if prepare.is_careful {
             prepare.since = self.inherited_age(&postings, prepare.since);
         }
-        self.tenure.escrow.unpark(&postings, age, Waiter::Guest(attempt));
+        self.leadership.escrow.unpark(&postings, age, Waiter::RemoteAttempt(attempt));
         Some((from, prepare, postings))
     }
 
     pub(super) fn prepared(&mut self, attempt: AttemptId) {
-        let guest =
-            self.tenure.guests.get_mut(&attempt).expect("a guest stays until it is resolved");
-        let Stage::Proposed { prepare, result } = guest.stage else {
-            unreachable!("a guest is proposed once");
+        let remote = self
+            .leadership
+            .remote_attempts
+            .get_mut(&attempt)
+            .expect("a remote attempt stays until it is resolved");
+        let Stage::Proposed { prepare, result } = remote.stage else {
+            unreachable!("a remote attempt is proposed once");
         };
         let stamp = self.ledger.prepared(prepare).stamp;
         let asked = Some(self.lane.peers.sent_now(self.lane.turn, attempt.owner));
-        guest.stage = Stage::Prepared { prepare, asked, inquiries: 0, committed: None };
+        remote.stage = Stage::Prepared { prepare, asked, inquiries: 0, committed: None };
         if let Some(committed) = result {
             self.lane.turn.counters.results_ahead += u64::from(committed.is_some());
             self.resolve(attempt, committed);
-        } else if self.ledger.state.rides.standing(prepare) != Standing::Covered(Timestamp::ZERO) {
+        } else if self.ledger.state.rides.dependency_state(prepare)
+            != DependencyState::Covered(Timestamp::ZERO)
+        {
             self.give_vote(attempt);
-        } else if let Some(to) = guest.coordinator.take() {
-            let asked = guest.asked_about;
+        } else if let Some(to) = remote.coordinator.take() {
+            let asked = remote.asked_about;
             self.vote(to, attempt, self.prepared_vote(attempt, stamp, asked));
         }
     }
 
     /// For a rider, if its credits are decided.
     pub(super) fn give_vote(&mut self, attempt: AttemptId) {
-        let Some(guest) = self.tenure.guests.get_mut(&attempt) else { return };
-        if let Stage::Prepared { committed: committed @ Some(_), .. } = guest.stage {
+        let Some(remote) = self.leadership.remote_attempts.get_mut(&attempt) else { return };
+        if let Stage::Prepared { committed: committed @ Some(_), .. } = remote.stage {
             return self.resolve(attempt, committed);
         }
-        let stamp = match self.ledger.state.visitors.recall(attempt) {
-            Memory::Prepared(stamp) => Some(stamp),
-            Memory::Fenced => None,
-            Memory::Riding | Memory::Past | Memory::Unseen => return,
+        let stamp = match self.ledger.state.participant_votes.recall(attempt) {
+            VoteState::Prepared(stamp) => Some(stamp),
+            VoteState::Fenced => None,
+            VoteState::Riding | VoteState::Past | VoteState::Unseen => return,
         };
-        if let Some(to) = guest.coordinator.take() {
-            let asked = guest.asked_about;
+        if let Some(to) = remote.coordinator.take() {
+            let asked = remote.asked_about;
             let vote = stamp.map_or(Vote::Fenced, |it| self.prepared_vote(attempt, it, asked));
             self.vote(to, attempt, vote);
         }
@@ -347,72 +368,80 @@ impl<B: Book> Leader<'_, B> {
 
     pub(super) fn fence(&mut self, from: Endpoint, attempt: AttemptId, trace: Trace) {
         // If we have missed its Abort, our vote still stands, though a later attempt has been posted.
-        let needs_history = match self.ledger.state.visitors.recall(attempt) {
-            Memory::Past => true,
-            Memory::Prepared(_) | Memory::Riding => trace.may_have_ended,
-            Memory::Unseen | Memory::Fenced => false,
+        let needs_history = match self.ledger.state.participant_votes.recall(attempt) {
+            VoteState::Past => true,
+            VoteState::Prepared(_) | VoteState::Riding => trace.may_have_ended,
+            VoteState::Unseen | VoteState::Fenced => false,
         };
         if needs_history {
             return self.recall(from, attempt, trace);
         }
-        self.tenure.guests.entry(attempt).and_modify(|it| it.asked_about = Some(trace.digest));
+        self.leadership
+            .remote_attempts
+            .entry(attempt)
+            .and_modify(|it| it.asked_about = Some(trace.digest));
         if !self.is_unseen(from, attempt, Some(trace.digest)) {
             return;
         }
-        self.unpark_guest(attempt);
-        if let Some(guest) = self.tenure.guests.get_mut(&attempt) {
-            guest.coordinator = Some(from);
+        self.unpark_remote(attempt);
+        if let Some(remote) = self.leadership.remote_attempts.get_mut(&attempt) {
+            remote.coordinator = Some(from);
         } else {
             self.lane.turn.counters.fences += 1;
-            self.tenure.guests.insert(attempt, Guest::new(Some(from), Stage::Fencing));
-            self.tenure.log_then(&Record::Fence { attempt }, Rare::Fenced(attempt));
+            self.leadership
+                .remote_attempts
+                .insert(attempt, RemoteAttempt::new(Some(from), Stage::Fencing));
+            self.leadership.log_then(&Record::Fence { attempt }, RareAfterCommit::Fenced(attempt));
         }
     }
 
     pub(super) fn fenced(&mut self, attempt: AttemptId) {
-        if let Some(to) = self.tenure.guests.remove(&attempt).and_then(|guest| guest.coordinator) {
+        if let Some(to) =
+            self.leadership.remote_attempts.remove(&attempt).and_then(|remote| remote.coordinator)
+        {
             self.vote(to, attempt, Vote::Fenced);
         }
     }
 
     pub(super) fn resolve(&mut self, attempt: AttemptId, committed: Option<Timestamp>) {
-        let Some(guest) = self.tenure.guests.get_mut(&attempt) else { return };
-        match &mut guest.stage {
+        let Some(remote) = self.leadership.remote_attempts.get_mut(&attempt) else { return };
+        match &mut remote.stage {
             Stage::Prepared { prepare, committed: kept, .. }
                 if committed.is_some()
-                    && self.ledger.state.rides.standing(*prepare) == Standing::Waiting =>
+                    && self.ledger.state.rides.dependency_state(*prepare)
+                        == DependencyState::Waiting =>
             {
                 *kept = committed
             }
             &mut Stage::Prepared { prepare, .. } => {
-                let place = guest.place;
-                self.tenure.guests.remove(&attempt);
+                let place = remote.place;
+                self.leadership.remote_attempts.remove(&attempt);
                 let committed = committed.and_then(|at| self.posting_time(prepare, at));
                 match committed {
                     Some(timestamp) => self.post(prepare, timestamp),
                     None => {
-                        self.tenure.log(&Record::Abort { prepare });
-                        self.tenure.batch_awaited |=
+                        self.leadership.log(&Record::Abort { prepare });
+                        self.leadership.batch_awaited |=
                             self.ledger.state.rides.first_rider(prepare).is_some();
                     }
                 }
                 let prepared = self.ledger.prepared(prepare);
-                let Tenure { escrow, reads, .. } = &mut *self.tenure;
+                let Leadership { escrow, reads, .. } = &mut *self.leadership;
                 prepared.body.for_each_posting(|posting| {
                     escrow.release(&[posting], prepared.stamp, place, committed);
-                    reads.stir_wallet(posting.slot);
+                    reads.mark_wallet_dirty(posting.slot);
                 });
-                self.tenure.reads_stirred = true;
+                self.leadership.reads_dirty = true;
             }
             Stage::Proposed { result, .. } => *result = Some(committed),
             // A commit of what we have not even proposed means that we no longer lead.
             _ if committed.is_some() => {}
-            Stage::Parked(_) => drop(self.unpark_guest(attempt)),
+            Stage::Parked(_) => drop(self.unpark_remote(attempt)),
             Stage::Fencing => {}
         }
     }
 
-    /// When to post a guest that its owner has committed `at`. That is `at`, unless a write-off has
+    /// When to post a remote attempt that its owner has committed `at`. That is `at`, unless a write-off has
     /// made a group forget what it had said. If we prepared it a second time, it lands at the new stamp.
     /// If a credit that it spends was lost, its legs here are left out, since they would overdraw.
     #[inline]
@@ -425,20 +454,20 @@ impl<B: Book> Leader<'_, B> {
         };
         *counter += 1;
         self.spoil_sums();
-        self.lane.turn.note(self.ledger.group, self.tenure.term, what);
+        self.lane.turn.note(self.ledger.group, self.leadership.term, what);
         earliest
     }
 
     /// A hot group has tens of thousands, and nearly all are too young to ask after. Those that came
     /// before a given moment are a prefix of the open Prepares.
-    pub(super) fn sweep_guests(&mut self) {
+    pub(super) fn sweep_remote_attempts(&mut self) {
         let (participant, prepared) = (self.group(), &self.ledger.state.prepared);
-        let Tenure { guests, aging, .. } = &mut *self.tenure;
+        let Leadership { remote_attempts, aging, .. } = &mut *self.leadership;
         let old_below = aging.old_below(self.lane.turn.now, prepared.next_number());
         let old = prepared.iter().take_while(|&(number, _)| number < old_below);
         for (_, Prepared { attempt, body, .. }) in old {
             let Some(Stage::Prepared { asked, inquiries, .. }) =
-                guests.get_mut(attempt).map(|guest| &mut guest.stage)
+                remote_attempts.get_mut(attempt).map(|remote| &mut remote.stage)
             else {
                 continue;
             };

@@ -9,10 +9,10 @@ use meridian_protocol::ports::{Book, Serial, Slot};
 use meridian_protocol::wire::AttemptId;
 
 use super::escrow::Place;
-use super::{Tenure, Then};
+use super::{AfterCommit, Leadership};
 use crate::ledger::{Ledger, PrepareNumber};
 
-impl Tenure {
+impl Leadership {
     /// For a vote.
     #[inline]
     pub fn prefetch_attempt(&self, ledger: &Ledger<impl Book>, serial: Serial, step: u8) {
@@ -27,11 +27,11 @@ impl Tenure {
 
     /// For a Resolve.
     #[inline]
-    pub fn prefetch_guest(&self, ledger: &Ledger<impl Book>, attempt: AttemptId, step: u8) {
-        let Some(guest) = self.guests.get(&attempt) else { return };
-        match guest.prepare() {
+    pub fn prefetch_remote(&self, ledger: &Ledger<impl Book>, attempt: AttemptId, step: u8) {
+        let Some(remote) = self.remote_attempts.get(&attempt) else { return };
+        match remote.prepare() {
             Some(prepare) if step == 0 => ledger.state.prepared.prefetch(prepare),
-            Some(prepare) => self.prefetch_postings(ledger, prepare, guest.place),
+            Some(prepare) => self.prefetch_postings(ledger, prepare, remote.place),
             None => {}
         }
     }
@@ -40,9 +40,9 @@ impl Tenure {
     pub(super) fn prefetch_then(&self, ledger: &Ledger<impl Book>, count: usize) {
         for (_, then) in self.then.range(..count) {
             match *then {
-                Then::Begun(serial) => self.prefetch_attempt(ledger, serial, 0),
-                Then::Prepared(attempt) => self.prefetch_guest(ledger, attempt, 0),
-                Then::Rarely(_) => {}
+                AfterCommit::Begun(serial) => self.prefetch_attempt(ledger, serial, 0),
+                AfterCommit::Prepared(attempt) => self.prefetch_remote(ledger, attempt, 0),
+                AfterCommit::Rarely(_) => {}
             }
         }
     }

@@ -11,13 +11,13 @@ use std::collections::hash_map::Entry;
 
 use meridian_model::{Endpoint, Few, Found, WalletId};
 use meridian_protocol::ports::{Book, Safeguard, Slot, Unreadable};
-use meridian_protocol::wire::{Answer, MovedUp, Query, Reading};
+use meridian_protocol::wire::{Answer, MovedUp, Query, ReadMode};
 use meridian_protocol::{Caller, timing};
 use meridian_time::{Monotonic, Timestamp};
 
 use super::hashing::{SmallKeyMap, small_key_map};
 use super::strong::Confirmation;
-use super::{Leader, Rare, Tenure};
+use super::{Leader, Leadership, RareAfterCommit};
 use crate::ledger::Record;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -61,7 +61,7 @@ impl Kept {
     fn new(query: &Query) -> Self {
         match query {
             Query::Balances { wallets, how }
-                if wallets.len() == 1 && *how != Reading::Unblocked =>
+                if wallets.len() == 1 && *how != ReadMode::Unblocked =>
             {
                 Self::Balance(wallets[0])
             }
@@ -76,12 +76,12 @@ pub struct BlockedReads {
     /// A strong read that is sent again would wait for later Prepares, and so get another place.
     strong: SmallKeyMap<Caller, ()>,
     /// The obstacles that may have moved. A busy group has hundreds that have not.
-    stirred: Vec<Obstacle>,
+    dirty: Vec<Obstacle>,
 }
 
 impl BlockedReads {
     pub fn new(seed: u64) -> Self {
-        Self { queues: small_key_map(seed), len: 0, strong: small_key_map(seed), stirred: vec![] }
+        Self { queues: small_key_map(seed), len: 0, strong: small_key_map(seed), dirty: vec![] }
     }
 
     pub fn len(&self) -> usize {
@@ -110,36 +110,36 @@ impl BlockedReads {
 
     /// A claim on this wallet has ended.
     #[inline]
-    pub fn stir_wallet(&mut self, slot: Slot) {
-        self.stir(Obstacle::Claim(slot));
+    pub fn mark_wallet_dirty(&mut self, slot: Slot) {
+        self.mark_dirty(Obstacle::Claim(slot));
     }
 
     /// For those that wait for the log and not for a wallet.
-    fn stir_others(&mut self) {
-        self.stir(Obstacle::Lease);
-        self.stir(Obstacle::Other);
+    fn mark_others_dirty(&mut self) {
+        self.mark_dirty(Obstacle::Lease);
+        self.mark_dirty(Obstacle::Other);
     }
 
-    pub fn stir_all(&mut self) {
+    pub fn mark_all_dirty(&mut self) {
         super::tables::shrink_after_burst(&mut self.queues, 0);
         super::tables::shrink_after_burst(&mut self.strong, self.len);
-        self.stirred.extend(self.queues.keys());
+        self.dirty.extend(self.queues.keys());
     }
 
     #[inline]
-    fn stir(&mut self, obstacle: Obstacle) {
-        if self.stirred.last() != Some(&obstacle) && self.queues.contains_key(&obstacle) {
-            self.stirred.push(obstacle);
+    fn mark_dirty(&mut self, obstacle: Obstacle) {
+        if self.dirty.last() != Some(&obstacle) && self.queues.contains_key(&obstacle) {
+            self.dirty.push(obstacle);
         }
     }
 
-    /// Takes reads from the front of each stirred queue for as long as they are `due`.
+    /// Takes reads from the front of each dirty queue for as long as they are `due`.
     fn take_due(
         &mut self,
         due: impl Fn(Obstacle, Timestamp, &BlockedRead) -> bool,
     ) -> Vec<(Place, BlockedRead)> {
         let mut taken = vec![];
-        for obstacle in self.stirred.drain(..) {
+        for obstacle in self.dirty.drain(..) {
             let Entry::Occupied(mut queue) = self.queues.entry(obstacle) else { continue };
             while let Some(first) = queue.get_mut().first_entry()
                 && due(obstacle, first.key().0, first.get())
@@ -183,27 +183,27 @@ impl Served {
 
 impl<B: Book> Leader<'_, B> {
     pub(super) fn read(&mut self, caller: Caller, at: Timestamp, query: &Query) {
-        if query.is_strong() && self.tenure.reads.strong.contains_key(&caller) {
+        if query.is_strong() && self.leadership.reads.strong.contains_key(&caller) {
             return;
         }
-        self.tenure.floor = self.tenure.floor.max(at);
+        self.leadership.floor = self.leadership.floor.max(at);
         // The scans that follow a strong timestamp would each need an entry for this.
         if matches!(query, Query::Scan { .. } | Query::Newest) {
             self.close(at);
-        } else if at + self.lane.turn.profile.lease_renewal > self.tenure.lease_asked {
+        } else if at + self.lane.turn.profile.lease_renewal > self.leadership.lease_asked {
             self.renew_lease(at);
         }
         let mut read = Read { at, confirmation: query.is_strong().then(|| self.ask_majority()) };
         match self.try_read(&mut read, query) {
             Ok((after, answer)) => self.answer_read(caller, read, after, answer),
             Err(Obstacle::Bulk) => self.read_later(caller, at, query),
-            Err(_) if self.tenure.reads.len() >= self.lane.turn.config.limits.requests => {
+            Err(_) if self.leadership.reads.len() >= self.lane.turn.config.limits.requests => {
                 self.answer(caller, at, Answer::Again);
             }
             Err(obstacle) => {
                 let blocked =
                     BlockedRead { query: Kept::new(query), read, since: self.lane.turn.now };
-                let is_new = self.tenure.reads.insert(obstacle, caller, blocked);
+                let is_new = self.leadership.reads.insert(obstacle, caller, blocked);
                 self.lane.turn.counters.reads_blocked += u64::from(is_new);
             }
         }
@@ -225,10 +225,11 @@ impl<B: Book> Leader<'_, B> {
             self.answer_once_confirmed(confirmation, caller, after, answer);
         } else if !denies || !self.lane.turn.keeps(Safeguard::LookupRound) {
             self.answer(caller, after, answer);
-        } else if self.tenure.then.len() >= self.lane.turn.config.limits.requests {
+        } else if self.leadership.then.len() >= self.lane.turn.config.limits.requests {
             self.answer(caller, after, Answer::Again);
         } else {
-            self.tenure.log_then(&Record::Close(after), Rare::Answer(caller, after, answer));
+            self.leadership
+                .log_then(&Record::Close(after), RareAfterCommit::Answer(caller, after, answer));
         }
     }
 
@@ -240,17 +241,17 @@ impl<B: Book> Leader<'_, B> {
     /// Returns that stamp, which two clocks vouch for.
     fn close(&mut self, at: Timestamp) -> Timestamp {
         let stamp = at.max(self.lane.order.proved_past(self.lane.turn));
-        if at > self.tenure.closing {
-            self.tenure.log(&Record::Close(stamp));
-            self.tenure.batch_awaited = true;
+        if at > self.leadership.closing {
+            self.leadership.log(&Record::Close(stamp));
+            self.leadership.batch_awaited = true;
         }
         stamp
     }
 
     fn renew_lease(&mut self, at: Timestamp) {
         let end = self.close(at) + self.lane.turn.profile.lease;
-        self.tenure.lease_asked = end;
-        self.tenure.log_then(&Record::Lease { end }, Rare::Leased(end));
+        self.leadership.lease_asked = end;
+        self.leadership.log_then(&Record::Lease { end }, RareAfterCommit::Leased(end));
         self.lane.turn.counters.leases += 1;
     }
 
@@ -258,13 +259,13 @@ impl<B: Book> Leader<'_, B> {
     /// timestamp may be ahead of the clocks, but the log is about to reach it.
     #[inline]
     fn readable(&self) -> Timestamp {
-        self.tenure.lease_end.max(self.ledger.state.closed)
+        self.leadership.lease_end.max(self.ledger.state.closed)
     }
 
     pub(super) fn retry_reads(&mut self) {
         let (now, readable) = (self.lane.turn.now, self.readable());
-        let Tenure { reads, escrow, .. } = &mut *self.tenure;
-        reads.stir_others();
+        let Leadership { reads, escrow, .. } = &mut *self.leadership;
+        reads.mark_others_dirty();
         let expired = |it: &BlockedRead| now - it.since > timing::REQUEST_DEADLINE;
         let due = reads.take_due(|obstacle, at, blocked| match obstacle {
             _ if expired(blocked) => true,
@@ -276,7 +277,7 @@ impl<B: Book> Leader<'_, B> {
             let query = match blocked.query {
                 Kept::Balance(wallet) => &Query::Balances {
                     wallets: [wallet].into_iter().collect(),
-                    how: Reading::Waiting,
+                    how: ReadMode::Waiting,
                 },
                 Kept::Other(ref query) => query,
             };
@@ -286,7 +287,7 @@ impl<B: Book> Leader<'_, B> {
                 Err(Obstacle::Bulk) => self.read_later(caller, read.at, query),
                 Err(_) if expired(&blocked) => self.answer(caller, read.at, Answer::Again),
                 Err(obstacle) => {
-                    self.tenure.reads.insert(obstacle, caller, blocked);
+                    self.leadership.reads.insert(obstacle, caller, blocked);
                 }
             }
         }
@@ -314,17 +315,17 @@ impl<B: Book> Leader<'_, B> {
             // A scan reads every wallet, so it waits for the safe time.
             Query::Scan { .. } if at <= self.ledger.safe_time() => Err(Obstacle::Bulk),
             Query::Balances { wallets, how } if leased => {
-                Ok((at, self.balances(wallets, at, *how != Reading::Unblocked)?))
+                Ok((at, self.balances(wallets, at, *how != ReadMode::Unblocked)?))
             }
             Query::Balances { .. } => Err(Obstacle::Lease),
             Query::Lookup(_) if !leased && !self.lane.turn.keeps(Safeguard::LookupRound) => {
                 Err(Obstacle::Lease)
             }
-            Query::Lookup(identity) => match self.tenure.transfers.get(identity) {
+            Query::Lookup(identity) => match self.leadership.transfers.get(identity) {
                 None => Ok(self
                     .ledger
                     .final_outcome(*identity)?
-                    .or_else(|| Some((at, self.doubt_about(*identity)?)))
+                    .or_else(|| Some((at, self.uncertain_lookup_answer(*identity)?)))
                     .unwrap_or((at, Answer::Found(Found::Nothing)))),
                 // An earlier leader may have confirmed it, so "pending" could be stale.
                 Some(underway) if underway.is_inherited() => Err(Obstacle::Other),
@@ -344,13 +345,13 @@ impl<B: Book> Leader<'_, B> {
         for &wallet in wallets {
             let slot = match self.ledger.find_at(wallet, at) {
                 Ok((slot, _)) => slot,
-                Err(_) if self.tenure.openings.any_by(at) => return Err(Obstacle::Other),
+                Err(_) if self.leadership.openings.any_by(at) => return Err(Obstacle::Other),
                 Err(unknown) => return Ok(Answer::Invalid(unknown)),
             };
-            match self.tenure.escrow.oldest_claim(slot) {
+            match self.leadership.escrow.oldest_claim(slot) {
                 Some(stamp) if stamp <= at && wait => return Err(Obstacle::Claim(slot)),
                 Some(stamp) if stamp <= at => return Ok(Answer::Blocked(stamp)),
-                _ => balances.push(self.tenure.served.balance(&self.ledger.book, slot, at)?),
+                _ => balances.push(self.leadership.served.balance(&self.ledger.book, slot, at)?),
             }
         }
         Ok(Answer::Balances(balances))

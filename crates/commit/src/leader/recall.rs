@@ -15,8 +15,8 @@ use meridian_protocol::ports::{Book, Slot};
 use meridian_protocol::wire::{AttemptId, Trace, Vote};
 use meridian_time::{Span, Timestamp};
 
-use super::{Guest, Leader, Rare};
-use crate::ledger::{PrepareNumber, Record, Standing};
+use super::{Leader, RareAfterCommit, RemoteAttempt};
+use crate::ledger::{DependencyState, PrepareNumber, Record};
 
 const PAGE_ROWS: usize = 256;
 const PAGES_PER_SWEEP: usize = 8;
@@ -36,12 +36,12 @@ pub struct Search {
 
 impl<B: Book> Leader<'_, B> {
     pub(super) fn recall(&mut self, to: Endpoint, attempt: AttemptId, trace: Trace) {
-        self.unpark_guest(attempt);
+        self.unpark_remote(attempt);
         let Some(slot) = self.ledger.book.find(trace.leg.wallet) else {
             return self.vote(to, attempt, Vote::Recalled(None));
         };
-        let open = self.tenure.guests.get(&attempt).and_then(Guest::prepare);
-        let (searches, until) = (&mut self.tenure.searches, self.tenure.floor);
+        let open = self.leadership.remote_attempts.get(&attempt).and_then(RemoteAttempt::prepare);
+        let (searches, until) = (&mut self.leadership.searches, self.leadership.floor);
         if let Some(search) = searches.iter_mut().find(|it| it.attempt == attempt) {
             search.to = to;
         } else if searches.len() < SEARCHES_MAX {
@@ -52,13 +52,13 @@ impl<B: Book> Leader<'_, B> {
 
     pub(super) fn search_history(&mut self) {
         for _ in 0..PAGES_PER_SWEEP {
-            let Some(&Search { slot, mut after, mut until, .. }) = self.tenure.searches.front()
+            let Some(&Search { slot, mut after, mut until, .. }) = self.leadership.searches.front()
             else {
                 return;
             };
-            let all = std::mem::take(&mut self.tenure.searches).into_iter();
+            let all = std::mem::take(&mut self.leadership.searches).into_iter();
             let (of_wallet, others): (VecDeque<_>, _) = all.partition(|it| it.slot == slot);
-            self.tenure.searches = others;
+            self.leadership.searches = others;
             for search in &of_wallet {
                 (after, until) = (after.min(search.after), until.max(search.until));
             }
@@ -75,7 +75,7 @@ impl<B: Book> Leader<'_, B> {
                 match (found, page.get(PAGE_ROWS - 1)) {
                     (None, Some(last)) => {
                         let after = after.max(last.position);
-                        self.tenure.searches.push_back(Search { after, ..search });
+                        self.leadership.searches.push_back(Search { after, ..search });
                     }
                     _ => self.end_search(search, found.map(|it| it.position.timestamp)),
                 }
@@ -93,19 +93,21 @@ impl<B: Book> Leader<'_, B> {
                 posted
             }
             (None, Some(prepare)) => {
-                let is_open = self.tenure.guests.contains_key(&attempt)
+                let is_open = self.leadership.remote_attempts.contains_key(&attempt)
                     && self.ledger.state.prepared.get(prepare).is_some();
                 // The owner will ask again.
-                if !is_open || self.ledger.state.rides.standing(prepare) == Standing::Waiting {
+                if !is_open
+                    || self.ledger.state.rides.dependency_state(prepare) == DependencyState::Waiting
+                {
                     return;
                 }
                 self.ledger
                     .earliest_commit(prepare)
-                    .filter(|_| self.is_meant(prepare, trace.digest))
+                    .filter(|_| self.matches_trace(prepare, trace.digest))
             }
         };
         // Were an Abort of ours lost with this tenure, the next would post the attempt on this vote.
-        let vote = Rare::Vote(to, attempt, Vote::Recalled(found));
-        self.tenure.log_then(&Record::Close(Timestamp::ZERO), vote);
+        let vote = RareAfterCommit::Vote(to, attempt, Vote::Recalled(found));
+        self.leadership.log_then(&Record::Close(Timestamp::ZERO), vote);
     }
 }

@@ -17,7 +17,7 @@ use meridian_protocol::terms::may_have_lost_entries;
 use meridian_protocol::wire::{AgreementMessage, Answer, Cursor, Listing};
 
 use super::agreement::PATIENCE;
-use super::{Leader, Tenure};
+use super::{Leader, Leadership};
 use crate::ledger::{AgreementRecord, Ledger};
 
 /// So many groups are asked at a time. Every asker takes them in the same order, and so shares their pages.
@@ -33,7 +33,7 @@ pub struct Lists {
     pages: BTreeMap<GroupId, Option<(Listing, Option<Sent>)>>,
 }
 
-impl Tenure {
+impl Leadership {
     /// Whether it follows a write-off that the ledger has yet to hear of. A lone group has nobody to ask.
     #[inline]
     pub fn has_unlogged_loss<B>(&self, ledger: &Ledger<B>) -> bool {
@@ -44,20 +44,21 @@ impl Tenure {
 impl<B: Book> Leader<'_, B> {
     /// Before any other record of the tenure, since those would move the safe time.
     pub(super) fn log_any_loss(&mut self) {
-        if self.tenure.has_unlogged_loss(self.ledger) {
-            self.tenure.compare_urgently();
-            self.tenure.log_agreement(AgreementRecord::HistoryLost { term: self.tenure.term });
+        if self.leadership.has_unlogged_loss(self.ledger) {
+            self.leadership.compare_urgently();
+            self.leadership
+                .log_agreement(AgreementRecord::HistoryLost { term: self.leadership.term });
         }
     }
 
     #[inline]
     pub(super) fn is_read_only(&self) -> bool {
-        self.ledger.state.agreement.is_read_only() || self.tenure.has_unlogged_loss(self.ledger)
+        self.ledger.state.agreement.is_read_only() || self.leadership.has_unlogged_loss(self.ledger)
     }
 
     /// For a transfer with no outcome: the answer, if it must not be attempted.
     #[inline]
-    pub(super) fn bar_to(&self, transfer: &Transfer) -> Option<Answer> {
+    pub(super) fn refusal_for(&self, transfer: &Transfer) -> Option<Answer> {
         let (agreement, sharding) = (&self.ledger.state.agreement, self.ledger.sharding);
         if let Some(&at) = agreement.half_applied.get(&transfer.identity) {
             return Some(Answer::HalfApplied(at));
@@ -68,7 +69,7 @@ impl<B: Book> Leader<'_, B> {
     }
 
     /// For a lookup that has found no outcome: the answer, unless "nothing" is sure to be true.
-    pub(super) fn doubt_about(&self, identity: Identity) -> Option<Answer> {
+    pub(super) fn uncertain_lookup_answer(&self, identity: Identity) -> Option<Answer> {
         let agreement = &self.ledger.state.agreement;
         let may_be_lost = self.is_read_only() || !agreement.awaited.is_empty();
         let known = agreement.half_applied.get(&identity).map(|&at| Answer::HalfApplied(at));
@@ -76,12 +77,12 @@ impl<B: Book> Leader<'_, B> {
     }
 
     pub(super) fn ask_for_lists(&mut self) {
-        let (agreement, term) = (&self.ledger.state.agreement, self.tenure.term);
+        let (agreement, term) = (&self.ledger.state.agreement, self.leadership.term);
         let round = agreement.round;
-        if self.tenure.lists.round != round {
-            self.tenure.lists = Lists { round, ..Lists::default() };
+        if self.leadership.lists.round != round {
+            self.leadership.lists = Lists { round, ..Lists::default() };
         }
-        let mut pages = std::mem::take(&mut self.tenure.lists.pages);
+        let mut pages = std::mem::take(&mut self.leadership.lists.pages);
         pages.retain(|peer, _| agreement.awaited.contains_key(peer));
         // A group with no leader takes up no place.
         let asking =
@@ -100,7 +101,7 @@ impl<B: Book> Leader<'_, B> {
                 *sent = self.ask_for_page(peer, *listing);
             }
         }
-        self.tenure.lists.pages = pages;
+        self.leadership.lists.pages = pages;
     }
 
     fn ask_for_page(&mut self, peer: GroupId, listing: Listing) -> Option<Sent> {
@@ -116,9 +117,11 @@ impl<B: Book> Leader<'_, B> {
         next: Option<Cursor>,
     ) {
         let is_awaited =
-            matches!(self.tenure.lists.pages.get(&peer), Some(Some(it)) if it.0 == asked);
+            matches!(self.leadership.lists.pages.get(&peer), Some(Some(it)) if it.0 == asked);
         // An attempt that we have inherited may yet give it an outcome. We ask again.
-        if !is_awaited || found.iter().any(|it| self.tenure.transfers.contains_key(&it.identity)) {
+        if !is_awaited
+            || found.iter().any(|it| self.leadership.transfers.contains_key(&it.identity))
+        {
             return;
         }
         let mut lost = vec![];
@@ -130,16 +133,16 @@ impl<B: Book> Leader<'_, B> {
         }
         if !lost.is_empty() {
             self.lane.turn.counters.half_applied_legs += lost.len() as u64;
-            if !std::mem::replace(&mut self.tenure.lists.has_noted, true) {
-                self.lane.turn.note(self.ledger.group, self.tenure.term, FOUND);
+            if !std::mem::replace(&mut self.leadership.lists.has_noted, true) {
+                self.lane.turn.note(self.ledger.group, self.leadership.term, FOUND);
             }
-            self.tenure.log_agreement(AgreementRecord::HalfApplied(lost));
+            self.leadership.log_agreement(AgreementRecord::HalfApplied(lost));
         }
         let page = next.map(|cursor| Listing { cursor, ..asked });
         let page = page.map(|listing| (listing, self.ask_for_page(peer, listing)));
         if page.is_none() {
-            self.tenure.log_agreement(AgreementRecord::Reconciled { peer, round: asked.round });
+            self.leadership.log_agreement(AgreementRecord::Reconciled { peer, round: asked.round });
         }
-        self.tenure.lists.pages.insert(peer, page);
+        self.leadership.lists.pages.insert(peer, page);
     }
 }

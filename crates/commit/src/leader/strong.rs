@@ -94,18 +94,23 @@ impl<B: Book> Leader<'_, B> {
     /// For a strong read that has just arrived.
     #[inline]
     pub(super) fn ask_majority(&mut self) -> Confirmation {
-        let tenure = &mut *self.tenure;
-        if tenure.batch.is_empty() {
-            tenure.log(&Record::Close(Timestamp::ZERO));
+        let leadership = &mut *self.leadership;
+        if leadership.batch.is_empty() {
+            leadership.log(&Record::Close(Timestamp::ZERO));
         }
         // A group that is busy will soon propose anyway, and a sweep does if it does not. Entries
         // for reads alone would add a third to those of a loaded cluster.
-        let is_busy = self.lane.turn.batching.period.0 > Span::ZERO && !tenure.unapplied.is_empty();
-        tenure.batch_awaited |= !is_busy;
+        let is_busy =
+            self.lane.turn.batching.period.0 > Span::ZERO && !leadership.unapplied.is_empty();
+        leadership.batch_awaited |= !is_busy;
         // Stamps rise along the log. We vote for what we have applied, and followers for what we have announced.
-        let announced = tenure.unapplied.iter().take(tenure.announced_ahead).next_back();
+        let announced = leadership.unapplied.iter().take(leadership.announced_ahead).next_back();
         let voted = announced.map_or(self.ledger.state.closed, |it| it.2);
-        Confirmation { batch: tenure.batches_proposed + 1, has_moved_up: false, voted: Some(voted) }
+        Confirmation {
+            batch: leadership.batches_proposed + 1,
+            has_moved_up: false,
+            voted: Some(voted),
+        }
     }
 
     /// At or above the wallets' openings, and their commits that were prepared up to `voted`.
@@ -118,13 +123,13 @@ impl<B: Book> Leader<'_, B> {
         let book = &self.ledger.book;
         let (mut posted, mut opened) = (Timestamp::ZERO, Timestamp::ZERO);
         for slot in wallets.iter().filter_map(|&wallet| book.find(wallet)) {
-            if self.tenure.escrow.oldest_claim(slot).is_some_and(|stamp| stamp <= voted) {
+            if self.leadership.escrow.oldest_claim(slot).is_some_and(|stamp| stamp <= voted) {
                 return Err(Obstacle::Claim(slot));
             }
             posted = posted.max(book.ceiling(slot));
             opened = opened.max(book.account(slot).opened_at);
         }
-        Ok(posted.min(self.tenure.overshoots.prepared_by(voted)).max(opened))
+        Ok(posted.min(self.leadership.overshoots.prepared_by(voted)).max(opened))
     }
 
     /// The same for all the group's wallets.
@@ -141,19 +146,19 @@ impl<B: Book> Leader<'_, B> {
         after: Timestamp,
         answer: Answer,
     ) {
-        if batch <= self.tenure.batches_applied {
+        if batch <= self.leadership.batches_applied {
             self.answer(caller, after, answer);
-        } else if self.tenure.unconfirmed.0.len() >= self.lane.turn.config.limits.requests {
+        } else if self.leadership.unconfirmed.0.len() >= self.lane.turn.config.limits.requests {
             self.answer(caller, after, Answer::Again);
         } else {
-            self.tenure.unconfirmed.0.push_back((batch, caller, after, answer));
+            self.leadership.unconfirmed.0.push_back((batch, caller, after, answer));
         }
     }
 
     pub(super) fn answer_confirmed(&mut self) {
-        let applied = self.tenure.batches_applied;
+        let applied = self.leadership.batches_applied;
         while let Some((_, caller, after, answer)) =
-            self.tenure.unconfirmed.0.pop_front_if(|first| first.0 <= applied)
+            self.leadership.unconfirmed.0.pop_front_if(|first| first.0 <= applied)
         {
             self.answer(caller, after, answer);
         }

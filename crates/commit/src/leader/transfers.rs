@@ -11,8 +11,8 @@ use meridian_protocol::wire::Answer;
 use meridian_protocol::{Caller, timing};
 use meridian_time::{Span, Timestamp};
 
-use super::escrow::{Age, Bid, Place, Ruling, Waiter};
-use super::{Leader, Rare, Unfit};
+use super::escrow::{Age, ClaimRequest, EscrowVerdict, Place, Waiter};
+use super::{Leader, LookupError, RareAfterCommit};
 use crate::ledger::{Posting, Record};
 
 /// Further requests for an identity that is under way are told to come back.
@@ -25,7 +25,7 @@ const RIDING_LOSSES_MAX: u8 = 2;
 
 /// Whether a transfer's payers in other groups have been seen to hold the money.
 #[derive(Clone, Copy, PartialEq)]
-pub enum Backing {
+pub enum FundsCheck {
     Unknown,
     /// A participant wants to know, so the next attempt is a trial.
     Wanted,
@@ -34,7 +34,7 @@ pub enum Backing {
 }
 
 /// A transfer that is parked or being attempted. There is one at a time for an identity.
-pub struct Underway {
+pub struct PendingTransfer {
     /// None if an earlier tenure began it.
     caller: Option<Caller>,
     pub stamp: Timestamp,
@@ -42,12 +42,12 @@ pub struct Underway {
     pub since: Timestamp,
     /// Set if `stamp` is from one clock: the participant that adds the second.
     pub second_clock: Option<GroupId>,
-    pub backing: Backing,
-    /// Whether all its wallets are known to exist, in one currency. See [`vetting`](super::vetting).
-    pub is_vetted: bool,
+    pub backing: FundsCheck,
+    /// Whether all its wallets are known to exist, in one currency. See [`wallet_check`](super::wallet_check).
+    pub are_wallets_checked: bool,
     losses: u8,
     /// Whether it is yet to be found unaffordable for the first time.
-    may_hope: bool,
+    may_defer_decline: bool,
     pub transfer: Transfer,
     pub currency: Option<Currency>,
     pub postings: Few<Posting>,
@@ -58,7 +58,7 @@ pub struct Underway {
     early_joiners: usize,
 }
 
-impl Underway {
+impl PendingTransfer {
     pub fn inherited(stamp: Timestamp, transfer: Transfer, postings: Few<Posting>) -> Box<Self> {
         Box::new(Self::new(None, stamp, transfer, postings))
     }
@@ -77,10 +77,10 @@ impl Underway {
             stamp,
             since: stamp,
             second_clock: None,
-            backing: if pays_here { Backing::Shown } else { Backing::Unknown },
-            is_vetted: postings.len() == transfer.legs.len(),
+            backing: if pays_here { FundsCheck::Shown } else { FundsCheck::Unknown },
+            are_wallets_checked: postings.len() == transfer.legs.len(),
             losses: 0,
-            may_hope: true,
+            may_defer_decline: true,
             transfer,
             currency: None,
             postings,
@@ -91,10 +91,10 @@ impl Underway {
     }
 
     #[inline]
-    pub fn bid(&self) -> Bid<'_> {
+    pub fn claim_request(&self) -> ClaimRequest<'_> {
         let (age, may_ride) = (Age::new(self.since, self.transfer.identity), self.may_ride());
-        let (postings, is_backed) = (&self.postings, self.backing == Backing::Shown);
-        Bid { postings, age, stamp: self.stamp, may_ride, is_backed, is_watched: false }
+        let (postings, is_backed) = (&self.postings, self.backing == FundsCheck::Shown);
+        ClaimRequest { postings, age, stamp: self.stamp, may_ride, is_backed, is_watched: false }
     }
 
     #[inline]
@@ -134,7 +134,7 @@ impl Underway {
 impl<B: Book> Leader<'_, B> {
     pub(super) fn transfer(&mut self, caller: Caller, stamp: Timestamp, transfer: &Transfer) {
         if let Some(underway) = self.take_transfer(caller, stamp, None, transfer) {
-            self.rule_on_own(underway);
+            self.schedule_own(underway);
         }
     }
 
@@ -151,7 +151,7 @@ impl<B: Book> Leader<'_, B> {
             None => self.answer(caller, stamp, Answer::NeedsWitness),
             second_clock => {
                 if let Some(underway) = self.take_transfer(caller, stamp, second_clock, transfer) {
-                    self.rule_on_own(underway);
+                    self.schedule_own(underway);
                 }
             }
         }
@@ -165,9 +165,9 @@ impl<B: Book> Leader<'_, B> {
         stamp: Timestamp,
         second_clock: Option<GroupId>,
         transfer: &Transfer,
-    ) -> Option<Box<Underway>> {
+    ) -> Option<Box<PendingTransfer>> {
         let (identity, is_hasty) = (transfer.identity, second_clock.is_some());
-        if let Some(underway) = self.tenure.transfers.get_mut(&identity) {
+        if let Some(underway) = self.leadership.transfers.get_mut(&identity) {
             if underway.caller == Some(caller) || underway.joiners.iter().any(|j| j.0 == caller) {
                 return None;
             } else if is_hasty {
@@ -191,7 +191,7 @@ impl<B: Book> Leader<'_, B> {
             self.answer(caller, decision.outcome.timestamp, answer);
             return None;
         }
-        if let Some(answer) = self.bar_to(transfer) {
+        if let Some(answer) = self.refusal_for(transfer) {
             self.answer(caller, stamp, answer);
             return None;
         }
@@ -209,52 +209,53 @@ impl<B: Book> Leader<'_, B> {
         let mut currency = transfer.currency;
         match self.look_up(own_legs, stamp, &mut currency) {
             Ok(postings) => {
-                let underway = Underway::new(Some(caller), stamp, transfer.clone(), postings);
-                let mut underway = self.tenure.spare_transfers.boxed(underway);
-                underway.since = self.tenure.seniority.since(identity, stamp);
+                let underway =
+                    PendingTransfer::new(Some(caller), stamp, transfer.clone(), postings);
+                let mut underway = self.leadership.spare_transfers.boxed(underway);
+                underway.since = self.leadership.seniority.since(identity, stamp);
                 self.lane.turn.counters.ages_kept += u64::from(underway.since < stamp);
                 (underway.currency, underway.second_clock) = (currency, second_clock);
                 return Some(underway);
             }
             Err(_) if is_hasty => self.answer(caller, stamp, Answer::NeedsWitness),
-            Err(Unfit::NotYet) => self.answer(caller, stamp, Answer::Again),
+            Err(LookupError::NotYet) => self.answer(caller, stamp, Answer::Again),
             // Committing the stamp proves that no newer leader has opened the wallet.
-            Err(Unfit::Invalid(why)) => {
-                let then = Rare::Answer(caller, stamp, Answer::Invalid(why));
-                self.tenure.log_then(&Record::Close(stamp), then);
+            Err(LookupError::Invalid(why)) => {
+                let then = RareAfterCommit::Answer(caller, stamp, Answer::Invalid(why));
+                self.leadership.log_then(&Record::Close(stamp), then);
             }
         }
         None
     }
 
     pub(super) fn retry_own(&mut self, identity: Identity) {
-        if self.rule(self.tenure.transfers[&identity].bid()) != Ruling::Wait {
+        if self.rule(self.leadership.transfers[&identity].claim_request()) != EscrowVerdict::Wait {
             let underway = self.unpark_own(identity);
-            self.rule_on_own(underway);
+            self.schedule_own(underway);
         }
     }
 
-    fn unpark_own(&mut self, identity: Identity) -> Box<Underway> {
-        let mut underway = self.tenure.transfers.remove(&identity).expect("it was parked");
-        let age = underway.bid().age;
+    fn unpark_own(&mut self, identity: Identity) -> Box<PendingTransfer> {
+        let mut underway = self.leadership.transfers.remove(&identity).expect("it was parked");
+        let age = underway.claim_request().age;
         underway.since = self.inherited_age(&underway.postings, underway.since);
-        self.tenure.escrow.unpark(&underway.postings, age, Waiter::Own(identity));
+        self.leadership.escrow.unpark(&underway.postings, age, Waiter::Own(identity));
         underway
     }
 
     /// A wallet can be undecided for as long as another group is out of reach. What waits for it goes
     /// back to its front, which knows whether anyone still wants it.
     pub(super) fn expire_parked(&mut self) {
-        if self.lane.turn.now < self.tenure.expire_at {
+        if self.lane.turn.now < self.leadership.expire_at {
             return;
         }
-        self.tenure.expire_at = self.lane.turn.now + timing::EXPIRY;
+        self.leadership.expire_at = self.lane.turn.now + timing::EXPIRY;
         for waiter in
-            self.tenure.escrow.parked_before(self.lane.turn.now - timing::REQUEST_DEADLINE)
+            self.leadership.escrow.parked_before(self.lane.turn.now - timing::REQUEST_DEADLINE)
         {
             self.lane.turn.counters.parked_expired += 1;
             match waiter {
-                Waiter::Guest(attempt) => self.evict_guest(attempt),
+                Waiter::RemoteAttempt(attempt) => self.evict_remote(attempt),
                 Waiter::Own(identity) => {
                     let mut underway = self.unpark_own(identity);
                     // Starting afresh here would park them for as long again.
@@ -268,132 +269,145 @@ impl<B: Book> Leader<'_, B> {
         }
     }
 
-    pub(super) fn rule_on_own(&mut self, mut underway: Box<Underway>) {
+    pub(super) fn schedule_own(&mut self, mut underway: Box<PendingTransfer>) {
         let identity = underway.transfer.identity;
-        let stamp = self.tenure.stamp_above_floor(underway.stamp);
+        let stamp = self.leadership.stamp_above_floor(underway.stamp);
         // Thousands that were parked can have their turn at once.
         if self.has_too_much_unfinished(1) {
             return self.reply(underway, stamp, Answer::Again);
         }
-        let may_hope = std::mem::take(&mut underway.may_hope);
-        match self.rule(underway.bid()) {
-            _ if self.tenure.lacks_disk_room && underway.second_clock.is_some() => {
+        let may_defer_decline = std::mem::take(&mut underway.may_defer_decline);
+        match self.rule(underway.claim_request()) {
+            _ if self.leadership.lacks_disk_room && underway.second_clock.is_some() => {
                 return self.reply(underway, stamp, Answer::NeedsWitness);
             }
-            _ if self.tenure.lacks_disk_room => self.reject(&underway, stamp, Invalid::DiskFull),
-            ruling if ruling > Ruling::Ride && underway.second_clock.is_some() => {
+            _ if self.leadership.lacks_disk_room => {
+                self.reject(&underway, stamp, Invalid::DiskFull)
+            }
+            ruling if ruling > EscrowVerdict::Ride && underway.second_clock.is_some() => {
                 return self.reply(underway, stamp, Answer::NeedsWitness);
             }
-            ruling @ (Ruling::Claim | Ruling::Ride | Ruling::Unbacked) => {
+            ruling @ (EscrowVerdict::Claim | EscrowVerdict::Ride | EscrowVerdict::Unbacked) => {
                 if !self.begin(&mut underway, stamp, ruling) {
                     return self.reply(underway, stamp, Answer::Again);
                 }
             }
-            Ruling::Wait => {
+            EscrowVerdict::Wait => {
                 self.lane.turn.counters.debits_parked += 1;
-                self.park(underway.bid(), Waiter::Own(identity));
+                self.park(underway.claim_request(), Waiter::Own(identity));
             }
-            Ruling::Yield => {
+            EscrowVerdict::Yield => {
                 self.lane.turn.counters.credits_yielded += 1;
-                return self.step_aside(underway);
+                return self.back_off(underway);
             }
-            Ruling::Decline(_) | Ruling::DeclineAt(..) if !underway.is_vetted => {
-                underway.may_hope = may_hope;
-                return self.begin_vetting(underway);
+            EscrowVerdict::Decline(_) | EscrowVerdict::DeclineAt(..)
+                if !underway.are_wallets_checked =>
+            {
+                underway.may_defer_decline = may_defer_decline;
+                return self.begin_wallet_check(underway);
             }
-            Ruling::Decline(slot) if may_hope => {
+            EscrowVerdict::Decline(slot) if may_defer_decline => {
                 let debit = underway.postings.iter().find(|posting| posting.slot == slot);
-                self.tenure.hopes.push((identity, *debit.expect("the ruling names one")));
+                self.leadership
+                    .deferred_declines
+                    .push((identity, *debit.expect("the ruling names one")));
                 self.lane.turn.batching.decline_waits();
             }
-            Ruling::Decline(slot) => self.decline(&underway, slot, stamp),
-            Ruling::DeclineAt(slot, at) => {
+            EscrowVerdict::Decline(slot) => self.decline(&underway, slot, stamp),
+            EscrowVerdict::DeclineAt(slot, at) => {
                 self.lane.turn.counters.past_declines += 1;
                 self.decline(&underway, slot, at);
             }
-            Ruling::Overflow(slot) => {
+            EscrowVerdict::Overflow(slot) => {
                 let wallet = self.ledger.book.account(slot).wallet;
                 // Like a decline it is a read at `stamp`, below which no debit may now make room.
                 self.reject(&underway, stamp, Invalid::Overflow { wallet });
             }
         }
-        self.tenure.transfers.insert(identity, underway);
+        self.leadership.transfers.insert(identity, underway);
     }
 
     /// The answer waits until the log keeps a late copy of the request from taking effect.
-    pub(super) fn reject(&mut self, underway: &Underway, stamp: Timestamp, why: Invalid) {
+    pub(super) fn reject(&mut self, underway: &PendingTransfer, stamp: Timestamp, why: Invalid) {
         let records = underway.rejections(self.next_serial(), why);
-        let then = Rare::Rejected(underway.transfer.identity, why);
-        self.tenure.log_then(&Record::Close(stamp), then);
-        records.iter().for_each(|record| self.tenure.attach(record));
+        let then = RareAfterCommit::Rejected(underway.transfer.identity, why);
+        self.leadership.log_then(&Record::Close(stamp), then);
+        records.iter().for_each(|record| self.leadership.attach(record));
     }
 
-    fn decline(&mut self, underway: &Underway, slot: Slot, timestamp: Timestamp) {
+    fn decline(&mut self, underway: &PendingTransfer, slot: Slot, timestamp: Timestamp) {
         let verdict = Verdict::Declined { wallet: self.ledger.book.account(slot).wallet };
         let (transfer, attempt) = (underway.transfer.clone(), self.next_serial());
         let decision = Decision { transfer, outcome: Outcome { verdict, timestamp }, attempt };
-        self.tenure
-            .log_then(&Record::Decline(decision), Rare::Declined(underway.transfer.identity));
+        self.leadership.log_then(
+            &Record::Decline(decision),
+            RareAfterCommit::Declined(underway.transfer.identity),
+        );
     }
 
     /// The money for a payment may have come in the same batch, and be a hop behind it. A decline
     /// would wait for the lane's linger anyway, so until then its transfer hopes for that money.
     /// Returns whether any has come.
-    pub(super) fn review_hopes(&mut self) -> bool {
-        let (escrow, book) = (&self.tenure.escrow, &self.ledger.book);
-        let met: Vec<_> =
-            self.tenure.hopes.extract_if(.., |it| !escrow.is_short(book, it.1)).collect();
+    pub(super) fn review_deferred_declines(&mut self) -> bool {
+        let (escrow, book) = (&self.leadership.escrow, &self.ledger.book);
+        let met: Vec<_> = self
+            .leadership
+            .deferred_declines
+            .extract_if(.., |it| !escrow.is_short(book, it.1))
+            .collect();
         self.lane.turn.counters.hopes_met += met.len() as u64;
-        met.iter().for_each(|&(identity, _)| self.stop_hoping(identity));
+        met.iter().for_each(|&(identity, _)| self.end_deferral(identity));
         !met.is_empty()
     }
 
     /// Returns whether it had any.
-    pub fn give_up_hopes(&mut self) -> bool {
-        let hopes = std::mem::take(&mut self.tenure.hopes);
-        hopes.iter().for_each(|&(identity, _)| self.stop_hoping(identity));
-        !hopes.is_empty()
+    pub fn flush_deferred_declines(&mut self) -> bool {
+        let deferred_declines = std::mem::take(&mut self.leadership.deferred_declines);
+        deferred_declines.iter().for_each(|&(identity, _)| self.end_deferral(identity));
+        !deferred_declines.is_empty()
     }
 
-    fn stop_hoping(&mut self, identity: Identity) {
-        let underway = self.tenure.transfers.remove(&identity).expect("it stays while it hopes");
-        self.rule_on_own(underway);
+    fn end_deferral(&mut self, identity: Identity) {
+        let underway =
+            self.leadership.transfers.remove(&identity).expect("it stays while it hopes");
+        self.schedule_own(underway);
     }
 
     /// Waits for a round of replication with nothing claimed. If it took its money back at once,
     /// those queued behind it would starve, and drain this wallet too.
-    pub(super) fn step_aside(&mut self, underway: Box<Underway>) {
+    pub(super) fn back_off(&mut self, underway: Box<PendingTransfer>) {
         let identity = underway.transfer.identity;
         self.lane.turn.counters.steps_aside += 1;
-        self.tenure.log_then(&Record::Close(underway.stamp), Rare::SteppedAside(identity));
-        self.tenure.transfers.insert(identity, underway);
+        self.leadership
+            .log_then(&Record::Close(underway.stamp), RareAfterCommit::BackedOff(identity));
+        self.leadership.transfers.insert(identity, underway);
     }
 
     /// What it lost to lasts a few rounds, and under overload rounds are long. Trying again at once
     /// would then multiply the load on all its participants, which keeps the rounds long. So a
     /// transfer that is late already rests for half as long as it has been under way.
-    pub(super) fn stepped_aside(&mut self, identity: Identity) {
-        let stamp = self.tenure.transfers[&identity].stamp;
+    pub(super) fn backed_off(&mut self, identity: Identity) {
+        let stamp = self.leadership.transfers[&identity].stamp;
         let age = self.lane.order.clock.map_or(Span::ZERO, |own| own.earliest - stamp);
         if age <= self.lane.turn.profile.starving * 2 {
             return self.try_again(identity);
         }
         let rest = Span::from_nanos(age.as_nanos() / 2).min(timing::REST_MAX);
         self.lane.turn.counters.rests += 1;
-        self.tenure.resting.insert((self.lane.turn.now + rest, identity));
+        self.leadership.resting.insert((self.lane.turn.now + rest, identity));
     }
 
-    pub(super) fn end_rests(&mut self) {
-        while let Some(&(until, identity)) = self.tenure.resting.first()
+    pub(super) fn retry_after_backoff(&mut self) {
+        while let Some(&(until, identity)) = self.leadership.resting.first()
             && until <= self.lane.turn.now
         {
-            self.tenure.resting.pop_first();
+            self.leadership.resting.pop_first();
             self.try_again(identity);
         }
     }
 
     fn try_again(&mut self, identity: Identity) {
-        let mut underway = self.tenure.transfers.remove(&identity).expect("it stepped aside");
+        let mut underway = self.leadership.transfers.remove(&identity).expect("it stepped aside");
         underway.losses += 1;
         self.lane.turn.counters.rides_given_up += u64::from(underway.losses == RIDING_LOSSES_MAX);
         underway.since = self.inherited_age(&underway.postings, underway.since);
@@ -401,7 +415,7 @@ impl<B: Book> Leader<'_, B> {
             let stamp = underway.stamp;
             return self.reply(underway, stamp, Answer::Again);
         }
-        self.rule_on_own(underway);
+        self.schedule_own(underway);
     }
 
     pub(super) fn declined(&mut self, identity: Identity) {
@@ -409,21 +423,26 @@ impl<B: Book> Leader<'_, B> {
         let Ok(decided) = self.ledger.book.decision(identity) else { return };
         let outcome = decided.expect("it was just applied").outcome;
         let underway =
-            self.tenure.transfers.remove(&identity).expect("it stays until it is decided");
+            self.leadership.transfers.remove(&identity).expect("it stays until it is decided");
         self.reply(underway, outcome.timestamp, Answer::Outcome(outcome));
     }
 
     pub(super) fn rejected(&mut self, identity: Identity, why: Invalid) {
-        let underway = self.tenure.transfers.remove(&identity).expect("it stays until then");
+        let underway = self.leadership.transfers.remove(&identity).expect("it stays until then");
         let stamp = underway.stamp;
         self.reply(underway, stamp, Answer::Invalid(why));
     }
 
     /// Answers the first caller, and the joiners that were rejected with it. The others start afresh:
     /// they find the outcome, or one makes a try and the rest join that.
-    pub(super) fn reply(&mut self, mut underway: Box<Underway>, after: Timestamp, answer: Answer) {
+    pub(super) fn reply(
+        &mut self,
+        mut underway: Box<PendingTransfer>,
+        after: Timestamp,
+        answer: Answer,
+    ) {
         if matches!(answer, Answer::Again) {
-            self.tenure.seniority.keep(
+            self.leadership.seniority.keep(
                 underway.transfer.identity,
                 underway.since,
                 self.lane.turn.now,
@@ -443,11 +462,11 @@ impl<B: Book> Leader<'_, B> {
         if let Some(caller) = underway.caller {
             self.answer(caller, after, answer);
         }
-        self.tenure.spare_transfers.give_back(underway);
+        self.leadership.spare_transfers.give_back(underway);
         while let Some((caller, stamp, transfer)) = joiners.next() {
             if let Some(mut next) = self.take_transfer(caller, stamp, None, &transfer) {
                 (next.early_joiners, next.joiners) = (joiners.len(), joiners.collect());
-                return self.rule_on_own(next);
+                return self.schedule_own(next);
             }
         }
     }

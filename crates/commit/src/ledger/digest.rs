@@ -142,7 +142,7 @@ impl<B: Book> Ledger<B> {
     }
 
     /// The same on every replica that has applied the same entries. So it leaves out what has been
-    /// posted ahead of the log, and the visitors and rides, which follow such postings.
+    /// posted ahead of the log, and the participant votes and rides, which follow such postings.
     pub fn digest(&self) -> u64 {
         let State { closed, lease_end, next_serial, prepared, digests, .. } = &self.state;
         let mut balances = digests.segments.iter().copied().fold(0, u128::wrapping_add) as u64;

@@ -57,7 +57,7 @@ pub enum Item<'a> {
 struct Latest {
     stamp: u64,
     own: Serial,
-    guest: Option<(AttemptId, Serial)>,
+    remote: Option<(AttemptId, Serial)>,
     prepare: u64,
     timestamp: u64,
 }
@@ -163,7 +163,7 @@ impl Draft {
         self.make_room();
         let (Self { bytes, latest, .. }, mut serial) = (&mut *self, attempt.serial);
         prefetch_end(bytes);
-        let last = latest.guest.replace((attempt, watermark));
+        let last = latest.remote.replace((attempt, watermark));
         let alike = last.filter(|last| (last.0.owner, last.1) == (attempt.owner, watermark));
         if !put_kind(bytes, PREPARE, alike.and_then(|last| step_within_term(last.0.serial, serial)))
         {
@@ -238,9 +238,9 @@ impl<'a> Items<'a> {
                     let mut watermark = serial;
                     step(input, &mut watermark.term)?;
                     step(input, &mut watermark.sequence)?;
-                    latest.guest = Some((AttemptId { owner, serial }, watermark));
+                    latest.remote = Some((AttemptId { owner, serial }, watermark));
                 }
-                let (attempt, watermark) = latest.guest.as_mut()?;
+                let (attempt, watermark) = latest.remote.as_mut()?;
                 attempt.serial.sequence = attempt.serial.sequence.wrapping_add(short);
                 let stamp = time(step(input, &mut latest.stamp)?);
                 Item::Prepare {
@@ -325,9 +325,9 @@ fn numbers_come_back_on_both_sides_of_a_short_step() {
     let mut items = Items::of(&entry);
     for it @ (AttemptId { serial: own, .. }, _) in written {
         assert!(matches!(items.next(), Some(Item::Begin { serial, .. }) if serial == own));
-        let guest = items.next();
+        let remote = items.next();
         assert!(
-            matches!(guest, Some(Item::Prepare { attempt, watermark, .. }) if (attempt, watermark) == it)
+            matches!(remote, Some(Item::Prepare { attempt, watermark, .. }) if (attempt, watermark) == it)
         );
         assert!(
             matches!(items.next(), Some(Item::Commit { prepare, .. }) if prepare == own.sequence)

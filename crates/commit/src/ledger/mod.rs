@@ -13,12 +13,12 @@ mod checks;
 mod digest;
 mod entry;
 mod pairs;
+mod participant_votes;
 mod reads;
 mod record;
 mod rejections;
 mod rides;
 mod ring;
-mod visitors;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_model::{GroupId, Leg, Position, Sharding};
@@ -38,13 +38,13 @@ pub use entry::Draft;
 pub use entry::decode_all;
 use entry::{Item, Items};
 pub use pairs::{Baseline, Second, second_at_or_above, second_at_or_below, timestamp_of};
+use participant_votes::ParticipantVotes;
+pub use participant_votes::VoteState;
 pub use record::{PrepareNumber, Record};
 use rejections::Rejections;
+pub use rides::DependencyState;
 use rides::Rides;
-pub use rides::Standing;
 use ring::Ring;
-pub use visitors::Memory;
-use visitors::Visitors;
 
 const COMMITS_AT_ONCE: usize = 64;
 const NOT_OPEN: Flaw = "its log names a Prepare that is not open";
@@ -68,7 +68,7 @@ pub struct State {
     pub next_serial: Serial,
     /// By [`PrepareNumber`], which is also the order of their stamps.
     pub prepared: Ring<Prepared>,
-    pub visitors: Visitors,
+    pub participant_votes: ParticipantVotes,
     pub rejections: Rejections,
     pub rides: Rides,
     pub digests: Digests,
@@ -138,7 +138,11 @@ impl<B: Book> Ledger<B> {
                     self.prepare(self.own(serial), stamp, body)?
                 }
                 Item::Prepare { attempt, watermark, stamp, body } => {
-                    self.state.visitors.remember(attempt, Memory::Prepared(stamp), watermark)?;
+                    self.state.participant_votes.remember(
+                        attempt,
+                        VoteState::Prepared(stamp),
+                        watermark,
+                    )?;
                     self.prepare(attempt, stamp, body)?
                 }
                 Item::Commit { prepare, timestamp } => {
@@ -186,7 +190,7 @@ impl<B: Book> Ledger<B> {
                 require(committed.is_none(), "an attempt is both committed and aborted")?;
                 // A write-off may make its owner ask again. Our vote would then commit it there alone.
                 if attempt.owner != self.group {
-                    self.state.visitors.revise(attempt, Memory::Past);
+                    self.state.participant_votes.revise(attempt, VoteState::Past);
                 }
                 self.forget(prepare);
                 self.state.decided(self.group, prepare, None)?;
@@ -207,7 +211,11 @@ impl<B: Book> Ledger<B> {
                 self.state.rejections.remember(stamp, call, why);
             }
             Record::Fence { attempt } => {
-                self.state.visitors.remember(attempt, Memory::Fenced, Serial::default())?;
+                self.state.participant_votes.remember(
+                    attempt,
+                    VoteState::Fenced,
+                    Serial::default(),
+                )?;
             }
             Record::Open { stamp, terms, wallets } => {
                 require(stamp > self.state.closed, "its log opens wallets in the closed past")?;
@@ -255,7 +263,9 @@ impl<B: Book> Ledger<B> {
     /// The lowest timestamp at which an open Prepare may be posted, if its credits have committed.
     #[inline]
     pub fn earliest_commit(&self, number: PrepareNumber) -> Option<Timestamp> {
-        let Standing::Covered(earliest) = self.state.rides.standing(number) else { return None };
+        let DependencyState::Covered(earliest) = self.state.rides.dependency_state(number) else {
+            return None;
+        };
         Some(earliest.max(self.prepared(number).stamp))
     }
 

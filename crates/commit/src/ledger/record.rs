@@ -10,7 +10,7 @@ use meridian_time::Timestamp;
 
 use super::AgreementRecord;
 
-/// A group numbers its Prepares, its own and its guests', in the order of its log.
+/// A group numbers its Prepares, its own and its remote attempts', in the order of its log.
 pub type PrepareNumber = u64;
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]

@@ -1,6 +1,6 @@
 //! The requests that a group has called invalid for a reason that may not last, such as a balance
 //! about to overflow. Their clients were told that nothing changed, so a late copy of the same
-//! request must not be judged afresh. Like visitors, what is forgotten is refused wholesale.
+//! request must not be judged afresh. Like participant votes, what is forgotten is refused wholesale.
 
 use std::collections::BTreeMap;
 

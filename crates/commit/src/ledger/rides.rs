@@ -11,7 +11,7 @@ use meridian_model::GroupId;
 use meridian_time::{Span, Timestamp};
 
 use super::checks::require;
-use super::{Flaw, Memory, PrepareNumber, State};
+use super::{Flaw, PrepareNumber, State, VoteState};
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct Rides {
@@ -31,7 +31,7 @@ struct Ride {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Standing {
+pub enum DependencyState {
     /// It may commit at this timestamp or above.
     Covered(Timestamp),
     Waiting,
@@ -45,12 +45,12 @@ impl Rides {
     }
 
     #[inline]
-    pub fn standing(&self, prepare: PrepareNumber) -> Standing {
+    pub fn dependency_state(&self, prepare: PrepareNumber) -> DependencyState {
         match self.riders.get(&prepare) {
-            None => Standing::Covered(Timestamp::ZERO),
-            Some(Ride { is_void: true, .. }) => Standing::Void,
-            Some(&Ride { undecided: 0, earliest, .. }) => Standing::Covered(earliest),
-            Some(_) => Standing::Waiting,
+            None => DependencyState::Covered(Timestamp::ZERO),
+            Some(Ride { is_void: true, .. }) => DependencyState::Void,
+            Some(&Ride { undecided: 0, earliest, .. }) => DependencyState::Covered(earliest),
+            Some(_) => DependencyState::Waiting,
         }
     }
 
@@ -64,8 +64,9 @@ impl Rides {
     }
 
     fn end(&mut self, rider: PrepareNumber, committed: Option<Timestamp>) -> Result<(), Flaw> {
-        let standing = self.standing(rider);
-        let is_covered = |at| matches!(standing, Standing::Covered(earliest) if earliest <= at);
+        let dependency_state = self.dependency_state(rider);
+        let is_covered =
+            |at| matches!(dependency_state, DependencyState::Covered(earliest) if earliest <= at);
         self.riders.remove(&rider);
         require(committed.is_none_or(is_covered), "a rider commits without its credits")
     }
@@ -116,16 +117,16 @@ impl State {
         }
     }
 
-    /// A guest's vote outlives its Prepare, so it is the visitors that keep it.
+    /// A remote attempt's vote outlives its Prepare, so it is the participant votes that keep it.
     fn revise_vote(&mut self, group: GroupId, rider: PrepareNumber) {
         let prepared = self.prepared.get(rider).expect("a ride ends with its Prepare");
-        let memory = match self.rides.standing(rider) {
-            Standing::Covered(earliest) => Memory::Prepared(prepared.stamp.max(earliest)),
-            Standing::Waiting => Memory::Riding,
-            Standing::Void => Memory::Fenced,
+        let memory = match self.rides.dependency_state(rider) {
+            DependencyState::Covered(earliest) => VoteState::Prepared(prepared.stamp.max(earliest)),
+            DependencyState::Waiting => VoteState::Riding,
+            DependencyState::Void => VoteState::Fenced,
         };
         if prepared.attempt.owner != group {
-            self.visitors.revise(prepared.attempt, memory);
+            self.participant_votes.revise(prepared.attempt, memory);
         }
     }
 }

@@ -14,15 +14,16 @@ impl<D: Disk> Engine<D> {
             return;
         };
         let lane = &mut self.lane;
-        let heeds_tokens = lane.turn.keeps(Safeguard::Tokens);
-        if heeds_tokens && lane.peers.links.is_forked_by(from, &header) {
+        let checks_nonces = lane.turn.keeps(Safeguard::Tokens);
+        if checks_nonces && lane.peers.links.is_forked_by(from, &header) {
             lane.turn.is_forked = true;
             return;
         }
-        lane.peers.health.hear(from.node, header.vitals, lane.turn.now);
+        lane.peers.health.hear(from.node, header.health_report, lane.turn.now);
         lane.order.hear_time(&lane.turn, &lane.peers, from, &header);
         let fresh = lane.peers.links.receive(from, &header, lane.turn.now);
-        let fresh = (lane.peers.links.take_tokens(from, &header, fresh) || !heeds_tokens) && fresh;
+        let fresh =
+            (lane.peers.links.check_nonces(from, &header, fresh) || !checks_nonces) && fresh;
         let mut rest = Unpacker(messages);
         while self.unpack(from, &mut rest) {
             self.take_unpacked(from, &header, fresh);
@@ -76,7 +77,7 @@ impl<D: Disk> Engine<D> {
                 self.welcomed(from, header, challenge);
             }
             Message::Replica { group, message, incarnations, checksum } => {
-                lane.peers.links.keep_tokens(from);
+                lane.peers.links.keep_nonces(from);
                 self.groups.receive(lane, from, group, message, (&incarnations, checksum))
             }
             _ => self.deliver(from, &mut message),

@@ -5,7 +5,7 @@ use meridian_model::{
     Few, GroupId, ReadAt, Reply, Request, Rows, Scan, Sharding, Transfer, prefetch_whole,
 };
 use meridian_protocol::ports::Ticket;
-use meridian_protocol::wire::{Answer, CallId, MovedUp, Query, Reading, Sequence};
+use meridian_protocol::wire::{Answer, CallId, MovedUp, Query, ReadMode, Sequence};
 use meridian_time::{Monotonic, Timestamp};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -196,9 +196,9 @@ impl Asking {
                 let places = &self.places[self.places_in(group)];
                 let wallets = places.iter().map(|place| wallets[usize::from(place.1)]).collect();
                 let how = match at {
-                    ReadAt::Unblocked => Reading::Unblocked,
-                    _ if is_strong => Reading::Strong,
-                    _ => Reading::Waiting,
+                    ReadAt::Unblocked => ReadMode::Unblocked,
+                    _ if is_strong => ReadMode::Strong,
+                    _ => ReadMode::Waiting,
                 };
                 Query::Balances { wallets, how }
             }
@@ -232,7 +232,7 @@ impl Calls {
     /// In each turn. A machine that is restored from a snapshot must not give out the ids of the undone
     /// time again, and its turns do not come in the same nanoseconds.
     #[inline]
-    pub fn stir(&mut self, counter: Monotonic) {
+    pub fn reseed_ids(&mut self, counter: Monotonic) {
         self.count = xxh3_64_with_seed(&counter.as_nanos().to_le_bytes(), self.count);
     }
 

@@ -25,7 +25,7 @@ use meridian_time::{ERROR_BOUND_MAX, Interval, Monotonic, Span, Timestamp};
 use rand::Rng;
 
 use crate::lane::Lane;
-use admission::{Admission, Decision, leaders};
+use admission::{Admission, AdmissionDecision, leaders};
 use advance::Advance;
 use asking::{backoff, resend_if_due, send};
 use calls::{CALLS_MAX, Call, Calls, Stage};
@@ -82,10 +82,10 @@ impl Front {
         self.calls.prefetch(id);
     }
 
-    /// See [`Calls::stir`].
+    /// See [`Calls::reseed_ids`].
     #[inline]
-    pub fn stir_ids(&mut self, counter: Monotonic) {
-        self.calls.stir(counter);
+    pub fn reseed_call_ids(&mut self, counter: Monotonic) {
+        self.calls.reseed_ids(counter);
     }
 
     pub fn topology_changed(&mut self, lane: &mut Lane) {
@@ -134,12 +134,12 @@ impl Front {
         let waited = (counter - time.sent).max(Span::ZERO);
         let arrival = Arrival { ticket, request, deadline, seen: time.seen };
         match self.admission.decide(lane.turn.now, window, waited, self.calls.len()) {
-            Decision::Start => self.admit(lane, window, arrival),
-            Decision::Queue => {
+            AdmissionDecision::Start => self.admit(lane, window, arrival),
+            AdmissionDecision::Queue => {
                 lane.turn.counters.queued += 1;
                 self.admission.queue(lane.turn.now, window, waited, arrival);
             }
-            Decision::Refuse(cause) => refuse(lane, ticket, cause.refusal()),
+            AdmissionDecision::Refuse(cause) => refuse(lane, ticket, cause.refusal()),
         }
     }
 

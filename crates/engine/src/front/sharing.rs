@@ -8,7 +8,7 @@
 
 use meridian_model::{GroupId, WalletId};
 use meridian_protocol::timing;
-use meridian_protocol::wire::{CallId, Reading};
+use meridian_protocol::wire::{CallId, ReadMode};
 use meridian_time::{Monotonic, Timestamp};
 use rustc_hash::FxHashMap;
 
@@ -20,7 +20,7 @@ const RECENT: usize = 128;
 pub struct Question {
     pub wallet: WalletId,
     pub at: Timestamp,
-    pub how: Reading,
+    pub how: ReadMode,
     /// A strong read is confirmed only by what is asked after it began, and a clock that stands
     /// still gives later reads the same timestamp.
     pub turn: u64,
@@ -82,7 +82,7 @@ impl Sharing {
 fn only_the_very_same_question_is_shared_and_only_until_it_is_answered() {
     let (mut sharing, now) = (Sharing::new(), Monotonic::ZERO);
     let question =
-        Question { wallet: 7, at: Timestamp::from_nanos(5), how: Reading::Strong, turn: 0 };
+        Question { wallet: 7, at: Timestamp::from_nanos(5), how: ReadMode::Strong, turn: 0 };
     let joined = [1, 2, 3, 4].map(|call| sharing.joins(question, (call, 9), now));
     assert_eq!(joined, [false, false, true, true]);
     let taken = [(1, 9), (2, 8), (2, 9), (2, 9)].map(|part| sharing.take(part));
@@ -91,7 +91,7 @@ fn only_the_very_same_question_is_shared_and_only_until_it_is_answered() {
     for other in [
         Question { wallet: 7 + RECENT as WalletId, ..question },
         Question { at: Timestamp::from_nanos(6), ..question },
-        Question { how: Reading::Waiting, ..question },
+        Question { how: ReadMode::Waiting, ..question },
         Question { turn: 1, ..question },
     ] {
         assert!([6, 7, 8].map(|call| sharing.joins(question, (call, 9), now))[2]);

@@ -32,7 +32,7 @@ const QUESTIONS_BEHIND: usize = 256;
 const QUESTIONS_MAX: usize = 1 << 16;
 
 /// A transfer that has two clocks of three.
-struct Halfway {
+struct AwaitingThirdClock {
     /// The first that began after it arrived.
     round: u64,
     call: CallId,
@@ -61,9 +61,9 @@ pub struct Witnesses {
     waiting: VecDeque<(u64, CallId)>,
     /// Those that first wait out the [doubt](meridian_ordering::TimeOrder::clock_doubt), each with when it came.
     held: VecDeque<(Monotonic, CallId)>,
-    halfway: VecDeque<Halfway>,
+    awaiting_third_clock: VecDeque<AwaitingThirdClock>,
     /// The last that was a third clock. Without a near one, all the usual witnesses are asked.
-    deputy: Option<Endpoint>,
+    last_third_clock: Option<Endpoint>,
     /// The last round that a transfer needs it in.
     third_wanted_in: u64,
     seek_third_at: Monotonic,
@@ -97,8 +97,8 @@ impl Witnesses {
             questions: VecDeque::new(),
             waiting: VecDeque::new(),
             held: VecDeque::new(),
-            halfway: VecDeque::new(),
-            deputy: None,
+            awaiting_third_clock: VecDeque::new(),
+            last_third_clock: None,
             third_wanted_in: 0,
             seek_third_at: Monotonic::ZERO,
             was_third_near: true,
@@ -120,7 +120,7 @@ impl Witnesses {
         self.candidates = Candidates::new(&lane.turn.config.topology, lane.turn.config.me);
         self.favourite = self.candidates.first().unwrap_or(lane.turn.config.me);
         lane.order.has_other_machines = self.candidates.first().is_some();
-        lane.order.company.count_machines(&lane.turn.config.topology, lane.turn.config.me.node);
+        lane.order.third_clock.count_machines(&lane.turn.config.topology, lane.turn.config.me.node);
         lane.order.joining.witnesses = self.candidates.usual().to_vec();
     }
 
@@ -195,7 +195,7 @@ impl Witnesses {
     ) {
         let machine = lane.turn.other_machine(from.node);
         self.lacks_check = true;
-        self.halfway.push_back(Halfway {
+        self.awaiting_third_clock.push_back(AwaitingThirdClock {
             round,
             call,
             machine,
@@ -214,10 +214,10 @@ impl Witnesses {
         stamp: Timestamp,
     ) -> Vec<(CallId, Timestamp)> {
         let (machine, mut done) = (lane.turn.other_machine(from.node), vec![]);
-        self.halfway.retain(|it| {
+        self.awaiting_third_clock.retain(|it| {
             let is_third = it.round <= round && it.machine != machine;
             if is_third && from != self.favourite {
-                self.deputy = Some(from);
+                self.last_third_clock = Some(from);
             }
             if is_third {
                 self.was_third_near = lane.turn.is_in_our_region(from.node);
@@ -231,8 +231,9 @@ impl Witnesses {
     /// The next transfer for which the masters have taken the place of a third clock, with its stamp so far.
     #[inline]
     pub fn take_checked(&mut self, lane: &Lane) -> Option<(CallId, Timestamp)> {
-        let checked =
-            self.halfway.pop_front_if(|it| lane.order.company.is_checked_after(it.counter))?;
+        let checked = self
+            .awaiting_third_clock
+            .pop_front_if(|it| lane.order.third_clock.is_checked_after(it.counter))?;
         self.was_third_near = false;
         Some((checked.call, checked.stamp))
     }
@@ -240,7 +241,7 @@ impl Witnesses {
     /// Puts the last question to more witnesses if the deputy is slow. Returns when to be called again.
     #[inline]
     pub fn seek_third(&mut self, lane: &mut Lane) -> Span {
-        let Some(oldest) = self.halfway.front() else { return Span::MAX };
+        let Some(oldest) = self.awaiting_third_clock.front() else { return Span::MAX };
         let due = oldest.since + self.patience(lane);
         if lane.turn.now >= self.seek_third_at.max(due) {
             self.seek_third_at = lane.turn.now + timing::TICK;
@@ -255,13 +256,13 @@ impl Witnesses {
             }
         }
         let wait = self.seek_third_at.max(due) - lane.turn.now;
-        let is_near = lane.order.company.has_two_near() && self.was_third_near;
+        let is_near = lane.order.third_clock.has_two_near() && self.was_third_near;
         if is_near { wait } else { wait.min(self.hurry_masters(lane)) }
     }
 
     /// Returns when to look for their answers.
     fn hurry_masters(&mut self, lane: &mut Lane) -> Span {
-        let Some(newest) = self.halfway.back() else { return Span::MAX };
+        let Some(newest) = self.awaiting_third_clock.back() else { return Span::MAX };
         if std::mem::take(&mut self.lacks_check) {
             lane.turn.effects.push(Effect::CheckClock);
         }
@@ -291,7 +292,7 @@ impl Witnesses {
     pub fn retain(&mut self, mut keep: impl FnMut(CallId) -> bool) {
         self.waiting.retain(|&(_, call)| keep(call));
         self.held.retain(|&(_, call)| keep(call));
-        self.halfway.retain(|it| keep(it.call));
+        self.awaiting_third_clock.retain(|it| keep(it.call));
     }
 
     /// Starts a round if one is due. Returns when to be called again at the latest.
@@ -346,7 +347,7 @@ impl Witnesses {
         self.last_question = Some(own);
         // The masters are nearer than any deputy then, which is left to `seek_third`.
         let is_last_near =
-            !lane.order.company.has_two_near() && lane.turn.is_in_our_region(witness.node);
+            !lane.order.third_clock.has_two_near() && lane.turn.is_in_our_region(witness.node);
         // Not with each hedge too, which would flood a witness that is merely slow.
         if self.third_wanted_in == self.round && !is_last_near {
             let machine = lane.turn.other_machine(witness.node);
@@ -355,12 +356,17 @@ impl Witnesses {
             let suits = |lane: &Lane, it: Endpoint| {
                 lane.turn.other_machine(it.node) != machine
                     && !lane.peers.is_sick(&lane.turn, it.node)
-                    && (lane.order.company.has_two_near() || !lane.turn.is_in_our_region(it.node))
+                    && (lane.order.third_clock.has_two_near()
+                        || !lane.turn.is_in_our_region(it.node))
             };
-            let deputy =
-                self.deputy.filter(|&it| suits(lane, it) && lane.turn.is_in_our_region(it.node));
-            for &other in if deputy.is_some() { deputy.as_slice() } else { self.candidates.usual() }
-            {
+            let last_third_clock = self
+                .last_third_clock
+                .filter(|&it| suits(lane, it) && lane.turn.is_in_our_region(it.node));
+            for &other in if last_third_clock.is_some() {
+                last_third_clock.as_slice()
+            } else {
+                self.candidates.usual()
+            } {
                 if suits(lane, other) {
                     self.ask_again(lane, other);
                 }
@@ -406,7 +412,10 @@ impl Witnesses {
         {
             return None;
         }
-        let needed = self.halfway.front().map_or(0, |it| round.saturating_sub(it.round) as usize);
+        let needed = self
+            .awaiting_third_clock
+            .front()
+            .map_or(0, |it| round.saturating_sub(it.round) as usize);
         self.questions.drain(..place.saturating_sub(QUESTIONS_BEHIND.max(needed)));
         // The deputy's answer to the same round says nothing of which witness is best.
         let is_second = round <= self.answered && lane.order.needs_third_clock(&lane.turn);
@@ -424,8 +433,9 @@ impl Witnesses {
                 && lane.turn.is_in_our_region(self.favourite.node)
                 && fitness(self.favourite) == Fitness::Fit;
             if fitness(from) >= fitness(self.favourite) && !is_worse {
-                if self.deputy == Some(from) && self.favourite != from && !self.has_hedged {
-                    self.deputy = Some(self.favourite);
+                if self.last_third_clock == Some(from) && self.favourite != from && !self.has_hedged
+                {
+                    self.last_third_clock = Some(self.favourite);
                 }
                 self.favourite = from;
             }

@@ -17,7 +17,7 @@ const STEP_WALLETS: i64 = 4_096;
 
 /// The next step.
 #[derive(Default)]
-pub struct Checking {
+pub struct Scrub {
     /// Among the lane's groups.
     place: usize,
     segment: usize,
@@ -26,7 +26,7 @@ pub struct Checking {
 }
 
 impl<D: Disk> Groups<D> {
-    pub(super) fn check_wallets(&mut self, lane: &mut Lane) {
+    pub(super) fn scrub_wallets(&mut self, lane: &mut Lane) {
         let work = |it: &Group<D::Book>| {
             i64::from(it.ledger.book.wallets())
                 + STEP_WALLETS * it.ledger.state.digests.segments() as i64
@@ -37,7 +37,7 @@ impl<D: Disk> Groups<D> {
         };
         let gap = Span::from_nanos(gap).clamp(Span::NANOSECOND, WALLET_GAP_MAX);
         while self.checking.due_at <= lane.turn.now {
-            let Checking { place, segment, due_at } = self.checking;
+            let Scrub { place, segment, due_at } = self.checking;
             let place = place % self.hosted.len();
             let ledger = &mut self.get_mut(self.hosted[place]).expect("it is hosted").ledger;
             lane.turn.counters.segments_checked += 1;
@@ -46,7 +46,7 @@ impl<D: Disk> Groups<D> {
             let due_at = due_at + gap * (STEP_WALLETS + digests.slots(segment).len() as i64);
             let goes_on = segment + 1 < digests.segments();
             let (place, segment) = if goes_on { (place, segment + 1) } else { (place + 1, 0) };
-            self.checking = Checking { place, segment, due_at };
+            self.checking = Scrub { place, segment, due_at };
         }
     }
 
@@ -76,7 +76,7 @@ impl<B: Book> Group<B> {
     /// A leader is read-only from its first moment, before its log says so.
     pub(super) fn reconciling(&self) -> Option<Reconciling> {
         let (agreement, groups) = (&self.ledger.state.agreement, self.ledger.sharding.groups);
-        if self.tenure.as_ref().is_some_and(|it| it.has_unlogged_loss(&self.ledger)) {
+        if self.leadership.as_ref().is_some_and(|it| it.has_unlogged_loss(&self.ledger)) {
             let first = u32::from(self.id() == 0);
             return Some(Reconciling { first, groups: groups as usize - 1, is_waived: false });
         }
@@ -94,7 +94,7 @@ impl<B: Book> Group<B> {
         }
         self.leader(lane).is_some_and(|mut leader| {
             leader.check_agreement();
-            leader.tenure.has_proposal()
+            leader.leadership.has_proposal()
         })
     }
 

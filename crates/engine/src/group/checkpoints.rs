@@ -83,15 +83,15 @@ impl<B: Book> Group<B> {
             has_reported_disagreement: false,
             loaded_until: Some(loaded),
             records_seen: 0,
-            tenure: None,
+            leadership: None,
             damage: None,
             checkpoints: Checkpoints { saved_index: index, ..Checkpoints::default() },
             copying: Copying::default(),
             askers: vec![],
             kept: vec![],
-            has_far_guest: false,
+            has_far_coordinator: false,
             is_disk_stalled: false,
-            stirred: false,
+            dirty: false,
             lingering: false,
         };
         group.check_for_damage(lane);
@@ -187,7 +187,7 @@ impl<B: Book> Group<B> {
     pub(super) fn offer_copy(&mut self, lane: &mut Lane, to: NodeId) {
         let is_sound = self.damage.is_none()
             && self.is_trusted()
-            && self.comparison.is_borne_out
+            && self.comparison.is_confirmed_by_majority
             && self.replica.has_rejoined();
         if is_sound && self.replica.log().has_checkpoint {
             lane.replication.send_to_replica(

@@ -15,7 +15,7 @@ use meridian_model::NodeId;
 use meridian_protocol::ports::{Book, Breach};
 use meridian_protocol::timing;
 use meridian_protocol::wire::{Checksum, Digest, Digests, Message, ReplicaId, ReplicaMessage};
-use meridian_replication::replica::Likeness;
+use meridian_replication::replica::LogMatch;
 use meridian_time::{Monotonic, Timestamp};
 
 use super::Group;
@@ -46,7 +46,7 @@ pub struct Comparison {
     /// The breach in the last digests that it sent.
     told_breach: Option<Breach>,
     /// The last finding was that a majority has our digest, there or later.
-    pub is_borne_out: bool,
+    pub is_confirmed_by_majority: bool,
     /// The last that an operator has let us go on from. The others may not have been told yet.
     pub resumed_from: Option<Breach>,
 }
@@ -89,7 +89,7 @@ impl Comparison {
         sources.sort_unstable();
         sources.dedup();
         (self.loaded, self.copied_from) = (loaded, sources);
-        (self.is_borne_out, self.outvoted_at) = (false, None);
+        (self.is_confirmed_by_majority, self.outvoted_at) = (false, None);
         self.own.clear();
     }
 
@@ -189,7 +189,7 @@ impl<B: Book> Group<B> {
 
     /// A leader whose memory was wrong only while it admitted a transfer finds nothing itself.
     fn take_breach_from_peers(&mut self, lane: &mut Lane) {
-        if self.tenure.is_some() && self.ledger.state.breach.is_none() {
+        if self.leadership.is_some() && self.ledger.state.breach.is_none() {
             self.ledger.state.breach = self.comparison.proved_breach(&self.replica.members.voters);
             self.report_breach(lane);
         }
@@ -241,10 +241,10 @@ impl<B: Book> Group<B> {
         theirs: Option<Checksum>,
     ) -> bool {
         let likeness = self.replica.compare_log(&mut lane.for_replica(), node, message, theirs);
-        if likeness == Likeness::Overruled && self.comparison.outvoted_at.is_none() {
+        if likeness == LogMatch::Overruled && self.comparison.outvoted_at.is_none() {
             self.outvote(lane);
         }
-        likeness == Likeness::Alike
+        likeness == LogMatch::Alike
     }
 
     fn outvote(&mut self, lane: &mut Lane) {
@@ -268,9 +268,12 @@ impl<B: Book> Group<B> {
         let (group, term, comparison) = (self.id(), self.replica.term(), &mut self.comparison);
         let finding = comparison.judge(self.replica.id, term, &self.replica.members.voters);
         if let Some((index, finding)) = finding {
-            comparison.is_borne_out = finding == Finding::Agreed && index >= comparison.loaded;
+            comparison.is_confirmed_by_majority =
+                finding == Finding::Agreed && index >= comparison.loaded;
         }
-        if comparison.is_borne_out && !std::mem::take(&mut comparison.copied_from).is_empty() {
+        if comparison.is_confirmed_by_majority
+            && !std::mem::take(&mut comparison.copied_from).is_empty()
+        {
             self.checkpoints.is_due = true;
         }
         match finding.map(|it| it.1) {

@@ -2,7 +2,7 @@
 //! a tenure. This module keeps the three in step.
 //!
 //! A handover leaves a few round trips with no tenure. So that nobody searches or tries again later
-//! meanwhile, the old leader names its heir, and the heir keeps what comes until it can serve.
+//! meanwhile, the old leader names its handover target, and the handover target keeps what comes until it can serve.
 
 mod checking;
 mod checkpoints;
@@ -12,16 +12,18 @@ mod quarantine;
 mod room;
 mod set;
 
-use meridian_commit::leader::{Leader, Tenure};
-use meridian_commit::ledger::{Draft, Ledger, Memory, PrepareNumber, Prepared};
+use meridian_commit::leader::{Leader, Leadership};
+use meridian_commit::ledger::{Draft, Ledger, PrepareNumber, Prepared, VoteState};
 use meridian_model::limits::BULK_WALLETS;
 use meridian_model::{Endpoint, GroupId, NodeId, WalletId, WriteOffOrder};
 use meridian_protocol::ports::{
     Book, BookSize, Damage, GroupStatus, PagingIn, Read, Role, Safeguard,
 };
-use meridian_protocol::wire::{Answer, Finding, LedgerMessage, Message, Query, ReplicaId, Vote};
+use meridian_protocol::wire::{
+    Answer, LedgerMessage, Message, Query, ReplicaId, Vote, WalletCheckResult,
+};
 use meridian_protocol::{Caller, timing};
-use meridian_replication::Books;
+use meridian_replication::StoreBacklog;
 use meridian_replication::replica::{self, Replica};
 use meridian_time::{ERROR_BOUND_MAX, Timestamp};
 
@@ -41,7 +43,7 @@ const UNPACKING: u64 = 32;
 pub struct Group<B> {
     pub replica: Replica,
     ledger: Ledger<B>,
-    tenure: Option<Box<Tenure>>,
+    leadership: Option<Box<Leadership>>,
     checkpoints: Checkpoints,
     /// Once set, the ledger stands still and means nothing.
     damage: Option<Damage>,
@@ -59,11 +61,11 @@ pub struct Group<B> {
     /// What came while we were taking over.
     kept: Vec<(Endpoint, LedgerMessage)>,
     /// Whether the next entry has a Prepare for a coordinator in another region.
-    has_far_guest: bool,
+    has_far_coordinator: bool,
     /// As of the last tick.
     is_disk_stalled: bool,
     /// Whether it is in the engine's list for this turn.
-    pub stirred: bool,
+    pub dirty: bool,
     /// Whether it is in the list of those that propose when the lane has lingered.
     lingering: bool,
 }
@@ -75,9 +77,9 @@ impl<B: Book> Group<B> {
 
     #[inline]
     fn leader<'a>(&'a mut self, lane: &'a mut Lane) -> Option<Leader<'a, B>> {
-        let tenure = self.tenure.as_mut().filter(|_| self.ledger.flaw.is_none())?;
-        tenure.announced_ahead = self.replica.announced_ahead();
-        Some(Leader { tenure, ledger: &mut self.ledger, lane: lane.for_leader() })
+        let leadership = self.leadership.as_mut().filter(|_| self.ledger.flaw.is_none())?;
+        leadership.announced_ahead = self.replica.announced_ahead();
+        Some(Leader { leadership, ledger: &mut self.ledger, lane: lane.for_leader() })
     }
 
     /// Whether anything may be answered from its ledger.
@@ -100,15 +102,25 @@ impl<B: Book> Group<B> {
             );
         }
         let group = self.id();
-        if let (LedgerMessage::Vet(vet), None) = (message, &self.tenure) {
-            if self.is_sound() && self.ledger.passes(vet) {
-                return lane.for_leader().answer_vet(vet, from, group, Finding::Valid);
+        if let (LedgerMessage::WalletCheck(wallet_check), None) = (message, &self.leadership) {
+            if self.is_sound() && self.ledger.passes(wallet_check) {
+                return lane.for_leader().answer_wallet_check(
+                    wallet_check,
+                    from,
+                    group,
+                    WalletCheckResult::Valid,
+                );
             }
-            lane.for_leader().answer_vet(vet, from, group, Finding::Unsure);
+            lane.for_leader().answer_wallet_check(
+                wallet_check,
+                from,
+                group,
+                WalletCheckResult::Unsure,
+            );
         }
         // P4: without a clock we start nothing. Finishing what others decided needs none.
         let starts_work = matches!(message, LedgerMessage::Ask { .. } | LedgerMessage::Prepare(_));
-        self.has_far_guest |=
+        self.has_far_coordinator |=
             matches!(message, LedgerMessage::Prepare(_)) && !lane.turn.is_in_our_region(from.node);
         if matches!(message, LedgerMessage::WhoLeads) {
             if self.askers.len() < ASKERS_MAX && !self.askers.contains(&from) {
@@ -118,7 +130,7 @@ impl<B: Book> Group<B> {
             turn_away(lane, from, group, None, message);
         } else if let Some(mut leader) = self.leader(lane) {
             leader.receive(from, message);
-            if self.tenure.as_ref().is_some_and(|tenure| tenure.batch_is_full()) {
+            if self.leadership.as_ref().is_some_and(|leadership| leadership.batch_is_full()) {
                 self.propose(lane);
             }
         } else if self.replica.is_taking_over(lane.view())
@@ -127,7 +139,7 @@ impl<B: Book> Group<B> {
             lane.turn.counters.messages_kept += 1;
             self.kept.push((from, message.clone()));
         } else {
-            turn_away(lane, from, group, self.replica.heir(), message);
+            turn_away(lane, from, group, self.replica.handover_target(), message);
         }
     }
 
@@ -135,14 +147,14 @@ impl<B: Book> Group<B> {
     #[inline]
     pub fn page_in(&self, read: Read) -> Option<PagingIn> {
         let is_ours =
-            self.tenure.is_some() || self.is_readable() && !matches!(read, Read::Decision(_));
+            self.leadership.is_some() || self.is_readable() && !matches!(read, Read::Decision(_));
         is_ours.then(|| self.ledger.book.page_in(read))?
     }
 
     /// A follower whose disk has stalled sends readers on at once, and lets none wait for history.
     #[inline]
     fn is_readable(&self) -> bool {
-        self.damage.is_none() && (!self.is_disk_stalled || self.tenure.is_some())
+        self.damage.is_none() && (!self.is_disk_stalled || self.leadership.is_some())
     }
 
     /// See [`Book::prefetch_wallet`].
@@ -154,7 +166,7 @@ impl<B: Book> Group<B> {
             LedgerMessage::Prepare(prepare) => {
                 prepare.legs.iter().for_each(|leg| wallet(leg.wallet));
                 if step == 0 {
-                    self.ledger.state.visitors.prefetch(prepare.attempt.owner);
+                    self.ledger.state.participant_votes.prefetch(prepare.attempt.owner);
                 }
             }
             LedgerMessage::Ask { query: Query::Balances { wallets, .. }, .. } => {
@@ -169,11 +181,11 @@ impl<B: Book> Group<B> {
                     book.prefetch_decision(transfer.identity);
                 }
             }
-            &LedgerMessage::Vote { serial, .. } if let Some(tenure) = &self.tenure => {
-                tenure.prefetch_attempt(&self.ledger, serial, step);
+            &LedgerMessage::Vote { serial, .. } if let Some(leadership) = &self.leadership => {
+                leadership.prefetch_attempt(&self.ledger, serial, step);
             }
-            &LedgerMessage::Resolve { attempt, .. } if let Some(tenure) = &self.tenure => {
-                tenure.prefetch_guest(&self.ledger, attempt, step);
+            &LedgerMessage::Resolve { attempt, .. } if let Some(leadership) = &self.leadership => {
+                leadership.prefetch_remote(&self.ledger, attempt, step);
             }
             _ => {}
         }
@@ -182,9 +194,9 @@ impl<B: Book> Group<B> {
     #[inline(always)]
     fn prefetch_wallet(&self, wallet: WalletId, step: u8) {
         if let Some(slot) = self.ledger.book.prefetch_wallet(wallet, step)
-            && let Some(tenure) = &self.tenure
+            && let Some(leadership) = &self.leadership
         {
-            tenure.prefetch_claims(slot);
+            leadership.prefetch_claims(slot);
         }
     }
 
@@ -209,7 +221,9 @@ impl<B: Book> Group<B> {
 
     #[inline]
     fn read_safe(&mut self, lane: &mut Lane, at: Timestamp, query: &Query) -> Option<Answer> {
-        let (None, Query::Balances { wallets, .. }) = (&self.tenure, query) else { return None };
+        let (None, Query::Balances { wallets, .. }) = (&self.leadership, query) else {
+            return None;
+        };
         let answer = self.safe_at(at).filter(|_| !query.is_strong())?.balances(wallets, at).ok()?;
         lane.turn.counters.reads_from_followers += 1;
         Some(answer)
@@ -218,7 +232,7 @@ impl<B: Book> Group<B> {
     pub fn step(&mut self, lane: &mut Lane, message: raft::eraftpb::Message) {
         // To the leader this is a lost append: it goes on with the others, and sends it again.
         // Heartbeats and votes still pass, so a stuck store causes no election.
-        if !message.entries.is_empty() && lane.replication.books == Books::Stuck {
+        if !message.entries.is_empty() && lane.replication.books == StoreBacklog::Stuck {
             lane.turn.counters.appends_refused += 1;
             return;
         }
@@ -231,20 +245,20 @@ impl<B: Book> Group<B> {
         if let Some(leader) = self.replica.step(&mut lane.for_replica(), message) {
             self.fetch(lane, leader, offered_index);
         }
-        self.end_lost_tenure(lane);
+        self.end_lost_leadership(lane);
     }
 
     pub fn peer_restarted(&mut self, lane: &mut Lane, node: NodeId) {
         self.replica.peer_restarted(node);
-        // It takes every group to be led by the first in line, and for some that is the node itself.
-        if self.tenure.is_some() && lane.order.clock.is_ok() {
+        // It takes every group to be led by the preferred leader, and for some that is the node itself.
+        if self.leadership.is_some() && lane.order.clock.is_ok() {
             lane.peers.announce_to(&lane.turn, node, self.id(), self.replica.term());
         }
     }
 
     /// For a lane that has missed some of our frames. Its next question would go to the old leader.
     pub fn announce_again(&self, lane: &mut Lane, to: Endpoint) {
-        if self.tenure.is_some()
+        if self.leadership.is_some()
             && lane.order.clock.is_ok()
             && self.replica.is_newly_elected(lane.view())
         {
@@ -254,37 +268,40 @@ impl<B: Book> Group<B> {
 
     pub fn take_order(&mut self, lane: &mut Lane, order: WriteOffOrder) {
         self.replica.take_order(&mut lane.for_replica(), order);
-        self.end_lost_tenure(lane);
+        self.end_lost_leadership(lane);
     }
 
     /// Returns whether the replica is frozen.
     pub fn follow_fence(&mut self, lane: &mut Lane) -> bool {
         self.replica.follow_fence(&mut lane.for_replica());
-        self.end_lost_tenure(lane);
+        self.end_lost_leadership(lane);
         self.replica.is_frozen()
     }
 
     /// Called after all that can unseat a leader, so a tenure never sees another term's entries.
-    fn end_lost_tenure(&mut self, lane: &mut Lane) {
+    fn end_lost_leadership(&mut self, lane: &mut Lane) {
         let replica = &self.replica;
         if self
-            .tenure
+            .leadership
             .as_ref()
-            .is_some_and(|tenure| !replica.leads() || tenure.term() != replica.term())
+            .is_some_and(|leadership| !replica.leads() || leadership.term() != replica.term())
         {
             self.resign(lane, None);
         }
     }
 
     /// Ends the tenure if there is one, and returns its last records.
-    fn resign(&mut self, lane: &mut Lane, heir: Option<NodeId>) -> Option<Draft> {
-        let tenure = &mut self.tenure.take()?;
-        Some(Leader { tenure, ledger: &mut self.ledger, lane: lane.for_leader() }.resign(heir))
+    fn resign(&mut self, lane: &mut Lane, handover_target: Option<NodeId>) -> Option<Draft> {
+        let leadership = &mut self.leadership.take()?;
+        Some(
+            Leader { leadership, ledger: &mut self.ledger, lane: lane.for_leader() }
+                .resign(handover_target),
+        )
     }
 
     /// Ends the tenure if there is one, although the replica still leads.
-    fn stop_serving(&mut self, lane: &mut Lane, heir: Option<NodeId>) {
-        let mut last_records = self.resign(lane, heir).unwrap_or_default();
+    fn stop_serving(&mut self, lane: &mut Lane, handover_target: Option<NodeId>) {
+        let mut last_records = self.resign(lane, handover_target).unwrap_or_default();
         while !last_records.is_empty() {
             self.replica.propose(&mut lane.for_replica(), last_records.take());
         }
@@ -304,14 +321,14 @@ impl<B: Book> Group<B> {
             .extend(kept.map(|(from, message)| (from, Message::Ledger { group, message })));
     }
 
-    fn begin_tenure_if_due(&mut self, lane: &mut Lane) {
+    fn begin_leadership_if_due(&mut self, lane: &mut Lane) {
         // Waiting out the old lease is not what makes it safe: the floor does. But stamps far ahead
         // of the clock would hold up every reply that depends on them, in every group they reach.
         let waited = |latest| {
             self.ledger.state.lease_end < latest + ERROR_BOUND_MAX
                 || !lane.turn.keeps(Safeguard::Lease)
         };
-        if self.tenure.is_none()
+        if self.leadership.is_none()
             && self.replica.is_established()
             && self.is_trusted()
             && lane.order.clock.map_or(true, |own| waited(own.latest))
@@ -321,12 +338,13 @@ impl<B: Book> Group<B> {
             if lane.order.clock.is_ok() {
                 lane.peers.announce(&lane.turn, self.id(), self.replica.term());
             }
-            let mut tenure =
-                Tenure::begin(self.replica.term(), &mut self.ledger, lane.for_leader());
+            let mut leadership =
+                Leadership::begin(self.replica.term(), &mut self.ledger, lane.for_leader());
             if self.loaded_until.take().is_some() {
-                tenure.compare_urgently();
+                leadership.compare_urgently();
             }
-            self.tenure.insert(tenure).lacks_disk_room = self.replica.lacks_disk_room(lane.view());
+            self.leadership.insert(leadership).lacks_disk_room =
+                self.replica.lacks_disk_room(lane.view());
         }
     }
 
@@ -360,13 +378,13 @@ impl<B: Book> Group<B> {
                 self.tell_of_breach(lane);
             }
         }
-        self.begin_tenure_if_due(lane);
+        self.begin_leadership_if_due(lane);
         if !self.kept.is_empty()
-            && (self.tenure.is_some() || !self.replica.is_taking_over(lane.view()))
+            && (self.leadership.is_some() || !self.replica.is_taking_over(lane.view()))
         {
             self.receive_kept_again(lane);
         }
-        if self.tenure.is_some() && lane.order.clock.is_ok() {
+        if self.leadership.is_some() && lane.order.clock.is_ok() {
             let (group, term) = (self.id(), self.replica.term());
             for asker in self.askers.drain(..) {
                 lane.peers.send(asker, Message::Leading { group, term });
@@ -382,7 +400,8 @@ impl<B: Book> Group<B> {
         for &Prepared { attempt, .. } in open.filter(|it| it.attempt.owner != participant) {
             let coordinator = lane.peers.routes.leader(attempt.owner);
             if let Some(to) = coordinator.filter(|to| lane.turn.is_in_our_region(to.node))
-                && let Memory::Prepared(stamp) = self.ledger.state.visitors.recall(attempt)
+                && let VoteState::Prepared(stamp) =
+                    self.ledger.state.participant_votes.recall(attempt)
             {
                 lane.turn.counters.votes_from_followers += 1;
                 let (serial, vote) = (attempt.serial, Vote::Prepared(stamp));
@@ -402,23 +421,24 @@ impl<B: Book> Group<B> {
     }
 
     /// Returns whether it had any.
-    pub fn give_up_hopes(&mut self, lane: &mut Lane) -> bool {
-        self.leader(lane).is_some_and(|mut leader| leader.give_up_hopes())
+    pub fn flush_deferred_declines(&mut self, lane: &mut Lane) -> bool {
+        self.leader(lane).is_some_and(|mut leader| leader.flush_deferred_declines())
     }
 
     pub fn propose(&mut self, lane: &mut Lane) {
-        while let Some(entry) = self.tenure.as_mut().and_then(|it| it.take_batch(lane.turn.now)) {
+        while let Some(entry) = self.leadership.as_mut().and_then(|it| it.take_batch(lane.turn.now))
+        {
             self.replica.propose(&mut lane.for_replica(), entry);
-            let is_last = !self.tenure.as_ref().is_some_and(|it| it.has_proposal());
-            if is_last && std::mem::take(&mut self.has_far_guest) {
+            let is_last = !self.leadership.as_ref().is_some_and(|it| it.has_proposal());
+            if is_last && std::mem::take(&mut self.has_far_coordinator) {
                 self.replica.announce_when_saved();
             }
         }
     }
 
     pub fn needs_sweeping(&self) -> bool {
-        match &self.tenure {
-            Some(tenure) => tenure.is_busy() || !self.askers.is_empty(),
+        match &self.leadership {
+            Some(leadership) => leadership.is_busy() || !self.askers.is_empty(),
             None => self.replica.leads() || !self.kept.is_empty(),
         }
     }
@@ -432,8 +452,8 @@ impl<B: Book> Group<B> {
     /// Returns whether it did anything. `handovers` is how many more the lane allows in this tick.
     pub fn tick(&mut self, lane: &mut Lane, handovers: &mut usize) -> bool {
         self.is_disk_stalled = lane.replication.is_disk_stalled(&lane.turn);
-        if let Some(tenure) = &mut self.tenure {
-            tenure.lacks_disk_room = self.replica.lacks_disk_room(lane.view());
+        if let Some(leadership) = &mut self.leadership {
+            leadership.lacks_disk_room = self.replica.lacks_disk_room(lane.view());
         }
         let mut has_compared = false;
         if self.check_for_damage(lane) {
@@ -444,11 +464,11 @@ impl<B: Book> Group<B> {
         if !self.replica.tick(&mut lane.for_replica()) {
             return has_compared;
         }
-        if let Some(term) = self.tenure.as_ref().and_then(|it| it.term_to_pass) {
+        if let Some(term) = self.leadership.as_ref().and_then(|it| it.term_to_pass) {
             self.replica.pass_given_up_term(&mut lane.for_replica(), term);
         }
-        self.end_lost_tenure(lane);
-        if self.tenure.is_none() {
+        self.end_lost_leadership(lane);
+        if self.leadership.is_none() {
             return true;
         }
         let book = &self.ledger.book;
@@ -474,7 +494,7 @@ impl<B: Book> Group<B> {
             () if self.damage.is_some() && !lane.replication.awaits_book(self.id()) => {
                 Role::Damaged
             }
-            () if self.tenure.is_some() && lane.order.clock.is_ok() => Role::Leader,
+            () if self.leadership.is_some() && lane.order.clock.is_ok() => Role::Leader,
             () if replica.leads() => Role::Elected,
             () if replica.is_recovering() => Role::Recovering,
             () if !replica.has_rejoined() || self.copying.asked.is_some() => Role::CatchingUp,
@@ -512,14 +532,14 @@ impl<B: Book> Group<B> {
             records: self.ledger.records_applied,
             on_loan: role == Role::Leader && replica.is_on_loan(lane.view()),
             is_disputed: self.comparison.is_disputed,
-            lacks_disk_room: self.tenure.as_ref().is_some_and(|it| it.lacks_disk_room),
+            lacks_disk_room: self.leadership.as_ref().is_some_and(|it| it.lacks_disk_room),
             breach: self.ledger.state.breach,
             disagreement: self.ledger.state.agreement.disagreement,
             reconciling: self.reconciling(),
             half_applied: self.ledger.state.agreement.half_applied.len(),
-            is_comparing: self.tenure.as_ref().is_some_and(|it| it.is_comparing()),
-            is_stalled: match &self.tenure {
-                Some(tenure) => tenure.backlog(lane.turn.now) > timing::COMMIT_OVERDUE,
+            is_comparing: self.leadership.as_ref().is_some_and(|it| it.is_comparing()),
+            is_stalled: match &self.leadership {
+                Some(leadership) => leadership.backlog(lane.turn.now) > timing::COMMIT_OVERDUE,
                 None => replica.is_unled(lane.view()),
             },
         }
@@ -531,14 +551,16 @@ pub fn turn_away(
     lane: &mut Lane,
     from: Endpoint,
     group: GroupId,
-    heir: Option<NodeId>,
+    handover_target: Option<NodeId>,
     message: &LedgerMessage,
 ) {
     match *message {
-        LedgerMessage::WhoLeads | LedgerMessage::Vetted { .. } | LedgerMessage::Vote { .. } => {}
+        LedgerMessage::WhoLeads
+        | LedgerMessage::WalletsChecked { .. }
+        | LedgerMessage::Vote { .. } => {}
         LedgerMessage::Ask { call, stamp, .. } => {
-            if heir.is_some() {
-                lane.peers.send(from, Message::NotLeading { group, heir });
+            if handover_target.is_some() {
+                lane.peers.send(from, Message::NotLeading { group, handover_target });
             }
             lane.order.answer(
                 &mut lane.peers,
@@ -548,6 +570,6 @@ pub fn turn_away(
                 Answer::NotLeader,
             );
         }
-        _ => lane.peers.send(from, Message::NotLeading { group, heir }),
+        _ => lane.peers.send(from, Message::NotLeading { group, handover_target }),
     }
 }

@@ -56,7 +56,7 @@ impl<D: Disk> Groups<D> {
         let has_room = wallets + u64::from(size.wallets) <= limits.wallets / lanes
             && bytes <= self.disk().free_bytes() / lanes;
         if has_room {
-            self.offered = Some((id, lane.turn.now + timing::ROLL_CALL * 2));
+            self.offered = Some((id, lane.turn.now + timing::LIVENESS_CHECK * 2));
         } else {
             lane.turn.counters.room_refused += 1;
         }

@@ -4,23 +4,23 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
 
-use meridian_links::Examination;
+use meridian_links::GroupsHealth;
 use meridian_model::{Endpoint, GroupId};
 use meridian_protocol::ports::{Damage, Disk, Incarnations, LogWrite, ReplicaState, Stored};
 use meridian_protocol::timing;
 use meridian_protocol::wire::{Checksum, ReplicaId, ReplicaMessage};
-use meridian_replication::Books;
-use meridian_replication::replica::{EntryReader, vetting};
+use meridian_replication::StoreBacklog;
+use meridian_replication::replica::{EntryReader, validation};
 use meridian_time::{Monotonic, Span};
 use raft::eraftpb::MessageType;
 
-use super::checking::Checking;
+use super::checking::Scrub;
 use super::{Copying, Group};
 use crate::lane::Lane;
 
 /// In times the limit: what a slow store has yet to save. Leaders refuse work at three.
-const BACKLOGS: [(u64, Books); 3] =
-    [(8, Books::Stuck), (2, Books::Overflowing), (1, Books::Behind)];
+const BACKLOGS: [(u64, StoreBacklog); 3] =
+    [(8, StoreBacklog::Stuck), (2, StoreBacklog::Overflowing), (1, StoreBacklog::Behind)];
 
 pub struct Groups<D: Disk> {
     /// Shared only with the readers of this lane's own logs, so the lock is never contended.
@@ -29,11 +29,11 @@ pub struct Groups<D: Disk> {
     /// Indexed by group.
     groups: Vec<Option<Box<Group<D::Book>>>>,
     pub(super) hosted: Vec<GroupId>,
-    stirred: Vec<GroupId>,
+    dirty: Vec<GroupId>,
     lingering: Vec<GroupId>,
     /// The groups that wait for each log batch.
     writing: VecDeque<(u64, GroupId)>,
-    pub(super) checking: Checking,
+    pub(super) checking: Scrub,
     /// The group that was last offered room for a stand-in, and until when.
     pub(super) offered: Option<(GroupId, Monotonic)>,
 }
@@ -50,10 +50,10 @@ impl<D: Disk> Groups<D> {
             }),
             groups: (0..lane.turn.config.topology.sharding.groups).map(|_| None).collect(),
             hosted: vec![],
-            stirred: vec![],
+            dirty: vec![],
             lingering: vec![],
             writing: VecDeque::new(),
-            checking: Checking::default(),
+            checking: Scrub::default(),
             offered: None,
         };
         groups.recall_quarantined(lane);
@@ -68,7 +68,7 @@ impl<D: Disk> Groups<D> {
                 group.copying = Copying::new(lock(&self.disk).copy_progress(id));
                 self.groups[id as usize] = Some(Box::new(group));
                 self.hosted.push(id);
-                self.stir(id);
+                self.mark_dirty(id);
             }
             None => self.erase(lane, id, "dropping a replica whose book and log do not meet"),
         }
@@ -108,17 +108,17 @@ impl<D: Disk> Groups<D> {
         self.groups[id as usize].as_deref()
     }
 
-    /// For what needs no turn of its own: the group is not stirred.
+    /// For what needs no turn of its own: the group is not marked dirty.
     pub fn get_mut(&mut self, id: GroupId) -> Option<&mut Group<D::Book>> {
         self.groups[id as usize].as_deref_mut()
     }
 
     /// The group, which will be advanced before the turn ends.
     #[inline]
-    pub fn stir(&mut self, id: GroupId) -> Option<&mut Group<D::Book>> {
+    pub fn mark_dirty(&mut self, id: GroupId) -> Option<&mut Group<D::Book>> {
         let group = self.groups.get_mut(id as usize)?.as_deref_mut()?;
-        if !std::mem::replace(&mut group.stirred, true) {
-            self.stirred.push(id);
+        if !std::mem::replace(&mut group.dirty, true) {
+            self.dirty.push(id);
         }
         Some(group)
     }
@@ -137,45 +137,45 @@ impl<D: Disk> Groups<D> {
         self.iter().any(|group| group.replica.leads())
     }
 
-    pub fn any_stirred(&self) -> bool {
-        !self.stirred.is_empty()
+    pub fn any_dirty(&self) -> bool {
+        !self.dirty.is_empty()
     }
 
-    pub fn each_stirred(&mut self, mut act: impl FnMut(&mut Group<D::Book>)) {
-        for &id in &self.stirred {
+    pub fn each_dirty(&mut self, mut act: impl FnMut(&mut Group<D::Book>)) {
+        for &id in &self.dirty {
             self.groups[id as usize].as_deref_mut().map(&mut act);
         }
     }
 
     /// Keeps in the list only those that Raft has more for. Returns whether any have yet to propose.
-    pub fn calm(&mut self) -> bool {
-        self.stirred.retain(|&id| {
+    pub fn retain_dirty(&mut self) -> bool {
+        self.dirty.retain(|&id| {
             self.groups[id as usize].as_mut().is_some_and(|group| {
-                let has_proposal = group.tenure.as_ref().is_some_and(|it| it.has_proposal());
+                let has_proposal = group.leadership.as_ref().is_some_and(|it| it.has_proposal());
                 if has_proposal && !std::mem::replace(&mut group.lingering, true) {
                     self.lingering.push(id);
                 }
-                group.stirred = group.replica.has_ready();
-                group.stirred
+                group.dirty = group.replica.has_ready();
+                group.dirty
             })
         });
         !self.lingering.is_empty()
     }
 
-    pub fn stir_lingering(&mut self) {
+    pub fn mark_lingering_dirty(&mut self) {
         while let Some(id) = self.lingering.pop() {
-            if let Some(group) = self.stir(id) {
+            if let Some(group) = self.mark_dirty(id) {
                 group.lingering = false;
             }
         }
     }
 
-    /// Stirs each group for which `act` returns true.
+    /// Marks as dirty each group for which `act` returns true.
     pub fn each(&mut self, mut act: impl FnMut(&mut Group<D::Book>) -> bool) {
         for at in 0..self.hosted.len() {
             let id = self.hosted[at];
             if self.groups[id as usize].as_deref_mut().is_some_and(&mut act) {
-                self.stir(id);
+                self.mark_dirty(id);
             }
         }
     }
@@ -189,7 +189,7 @@ impl<D: Disk> Groups<D> {
     pub fn persisted(&mut self, lane: &mut Lane, batch: u64) {
         lane.replication.unsynced.confirm(batch, lane.turn.now);
         while let Some((_, id)) = self.writing.pop_front_if(|(number, _)| *number <= batch) {
-            if let Some(group) = self.stir(id) {
+            if let Some(group) = self.mark_dirty(id) {
                 group.replica.persisted(&mut lane.for_replica(), batch);
             }
         }
@@ -197,7 +197,7 @@ impl<D: Disk> Groups<D> {
 
     pub fn fetched(&mut self, lane: &mut Lane, id: GroupId, book: Option<D::Book>) {
         let (reader, disk) = (self.reader.clone(), self.disk.clone());
-        if let Some(group) = self.stir(id) {
+        if let Some(group) = self.mark_dirty(id) {
             // To install it would only silence the replica. It stays staged for the next round.
             let book = book.filter(|_| !lane.replication.may_disk_hang(&lane.turn));
             let progress = lock(&disk).copy_progress(id);
@@ -213,8 +213,8 @@ impl<D: Disk> Groups<D> {
         message: ReplicaMessage,
         (theirs, checksum): (&Incarnations, Option<Checksum>),
     ) {
-        if !vetting::is_well_formed(&message, from.node, lane.turn.config.me.node) {
-            return vetting::refuse(&mut lane.for_replica(), id);
+        if !validation::is_well_formed(&message, from.node, lane.turn.config.me.node) {
+            return validation::refuse(&mut lane.for_replica(), id);
         }
         if lane.replication.awaits_book(id) {
             return;
@@ -231,13 +231,13 @@ impl<D: Disk> Groups<D> {
                 Incarnations::default(),
             );
         }
-        let Some(group) = self.stir(id) else {
+        let Some(group) = self.mark_dirty(id) else {
             return self.receive_vacant(lane, from, id, message);
         };
         let is_accepted = !group.replica.ignores(&message)
             && group.replica.accepts(&mut lane.for_replica(), from.node, theirs)
             && group.has_same_log(lane, from.node, &message, checksum);
-        group.end_lost_tenure(lane);
+        group.end_lost_leadership(lane);
         let (me, replica) = (group.replica.id, &mut group.replica);
         match message {
             _ if !is_accepted => {}
@@ -260,7 +260,7 @@ impl<D: Disk> Groups<D> {
                 replica.reported(&mut lane.for_replica(), *report, theirs);
                 if replica.may_be_erased(lane.view()) {
                     self.drop_replica(lane, id, "dropping a replica that its group has removed");
-                } else if replica.is_in_the_way(lane.view()) {
+                } else if replica.holds_discarded_entries(lane.view()) {
                     group.quarantine(lane, Damage::Diverged);
                 }
             }
@@ -337,15 +337,15 @@ impl<D: Disk> Groups<D> {
     }
 
     pub fn tick(&mut self, lane: &mut Lane) {
-        lane.peers.health.vitals.room = self.disk().room();
+        lane.peers.health.health_report.room = self.disk().room();
         self.examine(lane);
         // A handover disturbs the group's transfers for a moment, so they are spread out.
         let can_wait = lane.order.clock.is_ok() && lane.peers.health.sickness.is_none();
         let mut handovers = if can_wait { 1 + self.hosted.len() / 32 } else { usize::MAX };
-        let tenures = self.iter().filter_map(|group| group.tenure.as_ref());
-        let backlog = tenures.map(|tenure| tenure.backlog(lane.turn.now)).max();
+        let tenures = self.iter().filter_map(|group| group.leadership.as_ref());
+        let backlog = tenures.map(|leadership| leadership.backlog(lane.turn.now)).max();
         lane.peers.links.lags.set_own_backlog(backlog.unwrap_or(Span::ZERO), lane.turn.now);
-        self.check_wallets(lane);
+        self.scrub_wallets(lane);
         self.each(|group| group.tick(lane, &mut handovers));
         self.send_lists(lane);
         self.checkpoint(lane);
@@ -358,11 +358,11 @@ impl<D: Disk> Groups<D> {
 
     fn examine(&mut self, lane: &mut Lane) {
         if lane.peers.health.is_window_over(lane.turn.now) {
-            let (mut fellows, mut others) = (vec![], vec![]);
+            let (mut heartbeat_peers, mut others) = (vec![], vec![]);
             for Group { replica, .. } in self.iter() {
                 for &voter in replica.members.voters.iter().filter(|&&it| it != replica.id) {
                     let beats = replica.leads() || replica.leader() == Some(voter);
-                    let list = if beats { &mut fellows } else { &mut others };
+                    let list = if beats { &mut heartbeat_peers } else { &mut others };
                     list.extend(lane.turn.endpoint(voter.node(), replica.group));
                 }
             }
@@ -371,18 +371,19 @@ impl<D: Disk> Groups<D> {
                 let before =
                     std::mem::replace(&mut group.records_seen, group.ledger.records_applied);
                 let records = group.records_seen.saturating_sub(before);
-                led.extend(group.tenure.as_ref().map(|_| (records, group.id())));
+                led.extend(group.leadership.as_ref().map(|_| (records, group.id())));
                 false
             });
-            lane.peers.end_window(&lane.turn, fellows, others, &led);
+            lane.peers.end_window(&lane.turn, heartbeat_peers, others, &led);
         }
         let saving = self.iter().map(|group| group.saving_for(lane.turn.now)).max();
         let holds_up_a_move = self.iter().any(|group| group.keeps_a_learner_waiting(lane.turn.now));
-        let is_behind = lane.replication.books > Books::Current || holds_up_a_move;
+        let is_behind = lane.replication.books > StoreBacklog::Current || holds_up_a_move;
         let books = saving.filter(|_| is_behind).unwrap_or(Span::ZERO);
-        let examination = Examination {
+        let examination = GroupsHealth {
             writes: books.max(lane.replication.disk_wait(&lane.turn)),
-            is_store_stalled: lane.replication.books >= Books::Overflowing || holds_up_a_move,
+            is_store_stalled: lane.replication.books >= StoreBacklog::Overflowing
+                || holds_up_a_move,
             is_returning: lane.replication.is_catching_up(&lane.turn) && !self.leads_any(),
         };
         lane.peers.examine(&mut lane.turn, examination);
@@ -399,13 +400,14 @@ impl<D: Disk> Groups<D> {
         let is_slow =
             self.iter().any(|group| group.saving_for(lane.turn.now) > timing::SAVING_SLOW);
         let passed = BACKLOGS.iter().find(|it| is_slow && lane.unsaved_bytes > it.0 * limit);
-        lane.replication.books =
-            passed.map_or(Books::Current, |it| it.1).max(lane.replication.log_backlog(&lane.turn));
+        lane.replication.books = passed
+            .map_or(StoreBacklog::Current, |it| it.1)
+            .max(lane.replication.log_backlog(&lane.turn));
         let share = (waiting + saving) / self.hosted.len().max(1) as u64;
         self.each(|group| {
             let (waiting, saving) = group.unsaved_bytes();
-            if let Some(tenure) = &mut group.tenure {
-                tenure.is_saved_enough = waiting + saving < share;
+            if let Some(leadership) = &mut group.leadership {
+                leadership.is_saved_enough = waiting + saving < share;
             }
             false
         });

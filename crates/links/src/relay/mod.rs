@@ -49,13 +49,13 @@ const RELAYS_MAX: u8 = 4;
 
 /// What a frame carries for the nodes that pass it on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Way {
+pub struct RelayHeader {
     /// It waits for no company, and its sender does not use the grid.
     pub is_urgent: bool,
     pub relays_left: u8,
 }
 
-impl Way {
+impl RelayHeader {
     pub fn new(is_urgent: bool) -> Self {
         Self { is_urgent, relays_left: RELAYS_MAX }
     }
@@ -89,12 +89,12 @@ impl Signal {
 
 /// What a router wants done on the link to one neighbour.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Errand {
+pub enum LinkAction {
     /// Write to it even if no frame is waiting, since a receipt is due.
     Write,
     Signal {
         to: NodeId,
-        way: Way,
+        way: RelayHeader,
         signal: Signal,
     },
     /// Give up the connection, and what waits for it.
@@ -153,7 +153,7 @@ impl Router {
     /// The neighbour to hand a frame to. `last` is the one that it came from, or we if it is new.
     /// It counts the step.
     #[inline]
-    pub fn route(&mut self, last: NodeId, to: NodeId, way: &mut Way) -> NodeId {
+    pub fn route(&mut self, last: NodeId, to: NodeId, way: &mut RelayHeader) -> NodeId {
         let is_direct = way.is_urgent && last == self.me;
         if is_direct {
             self.link(to).direct_until = self.ticks + DIRECT_TICKS;
@@ -228,7 +228,7 @@ impl Router {
     }
 
     /// Takes a signal for us, which came by the link to `neighbour`. Returns what to do on that link.
-    pub fn hear(&mut self, neighbour: NodeId, from: NodeId, signal: Signal) -> Option<Errand> {
+    pub fn hear(&mut self, neighbour: NodeId, from: NodeId, signal: Signal) -> Option<LinkAction> {
         match signal {
             Signal::Knock => None,
             Signal::Sick => {
@@ -250,7 +250,7 @@ impl Router {
     }
 
     /// Every [`LINK_TICK`]. Returns what to do, and on the link to which neighbour.
-    pub fn tick(&mut self) -> Vec<(NodeId, Errand)> {
+    pub fn tick(&mut self) -> Vec<(NodeId, LinkAction)> {
         let mut errands = vec![];
         self.ticks += 1;
         for at in 0..self.neighbours.len() {
@@ -259,12 +259,12 @@ impl Router {
             [&mut link.awaited, &mut link.owed].into_iter().flatten().for_each(|it| *it += 1);
             link.is_late |= link.awaited >= Some(LATE_TICKS);
             if link.is_connected && link.awaited >= Some(HANG_UP_TICKS) {
-                errands.push((peer, Errand::HangUp));
+                errands.push((peer, LinkAction::HangUp));
                 self.broke(peer);
                 continue;
             }
             if link.owed >= Some(RECEIPT_TICKS) {
-                errands.push((peer, Errand::Write));
+                errands.push((peer, LinkAction::Write));
             }
             let every = if link.is_late { RETRY_TICKS } else { RELAY_CHECK_TICKS };
             if (link.is_relay || link.detour.is_some()) && now % every == 1 {
@@ -284,7 +284,7 @@ impl Router {
     }
 
     /// A detour is kept only for as long as seeks come back by it.
-    fn seek(&mut self, peer: NodeId, errands: &mut Vec<(NodeId, Errand)>) {
+    fn seek(&mut self, peer: NodeId, errands: &mut Vec<(NodeId, LinkAction)>) {
         let works = |node: &NodeId| self.known(*node).is_some_and(Link::works);
         let mut ways: Vec<_> = self.neighbours.iter().copied().filter(works).collect();
         let (now, tried) = (self.ticks, self.tried);
@@ -307,9 +307,13 @@ impl Router {
         }
     }
 
-    fn signal(&mut self, neighbour: NodeId, to: NodeId, relays: u8, signal: Signal) -> Errand {
+    fn signal(&mut self, neighbour: NodeId, to: NodeId, relays: u8, signal: Signal) -> LinkAction {
         self.link(neighbour).awaited.get_or_insert(0);
-        Errand::Signal { to, way: Way { is_urgent: false, relays_left: relays - 1 }, signal }
+        LinkAction::Signal {
+            to,
+            way: RelayHeader { is_urgent: false, relays_left: relays - 1 },
+            signal,
+        }
     }
 
     /// The peers that are alive but out of reach by their own link, each with its detour.

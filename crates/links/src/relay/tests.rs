@@ -42,7 +42,7 @@ impl Net {
     }
 
     /// Returns whether it arrived.
-    fn carry(&mut self, path: [NodeId; 3], mut way: Way, signal: Option<Signal>) -> bool {
+    fn carry(&mut self, path: [NodeId; 3], mut way: RelayHeader, signal: Option<Signal>) -> bool {
         let [from, mut next, to] = path;
         let mut at = from;
         loop {
@@ -58,13 +58,13 @@ impl Net {
         }
     }
 
-    fn perform(&mut self, node: NodeId, neighbour: NodeId, errand: Errand) {
+    fn perform(&mut self, node: NodeId, neighbour: NodeId, errand: LinkAction) {
         match errand {
-            Errand::Write => _ = self.write(node, neighbour, false),
-            Errand::Signal { to, way, signal } => {
+            LinkAction::Write => _ = self.write(node, neighbour, false),
+            LinkAction::Signal { to, way, signal } => {
                 self.carry([node, neighbour, to], way, Some(signal));
             }
-            Errand::HangUp => {}
+            LinkAction::HangUp => {}
         }
     }
 
@@ -73,7 +73,7 @@ impl Net {
         let mut lost = 0;
         for _ in 0..ticks {
             for &(from, to, is_urgent) in pairs {
-                let mut way = Way::new(is_urgent);
+                let mut way = RelayHeader::new(is_urgent);
                 let next = self.router(from).route(from, to, &mut way);
                 lost += usize::from(!self.carry([from, next, to], way, None));
             }

@@ -14,8 +14,8 @@ use super::inbox::Mail;
 use super::{Callers, Lanes, Report};
 use crate::crew::Work;
 use crate::mark::MarkFile;
+use crate::nonces::{LaneTokens, TokenFile};
 use crate::peers::{Outgoing, Transport};
-use crate::tokens::{LaneTokens, TokenFile};
 
 /// An engine's wait is measured on a counter that may jump, so it is never trusted for long.
 const WAIT_MAX: Duration = Duration::from_millis(100);
@@ -30,7 +30,7 @@ pub struct Surroundings {
     pub store: Store,
     pub clock: Clock,
     pub mark: Arc<MarkFile>,
-    pub tokens: Option<Arc<TokenFile>>,
+    pub nonces: Option<Arc<TokenFile>>,
 }
 
 pub struct Driver {
@@ -43,7 +43,7 @@ pub struct Driver {
     outgoing: Vec<Outgoing>,
     callers: Callers,
     bulk: BulkShare,
-    tokens: LaneTokens,
+    nonces: LaneTokens,
     /// What waits for the end of the crew's round.
     batches: Vec<LogBatch>,
     has_replied: bool,
@@ -66,7 +66,7 @@ impl Work for Driver {
         // Rule 1 needs a reading taken after these requests and frames arrived.
         let clock = self.node.clock.read();
         let now = (Instant::now(), clock.counter);
-        self.engine.stand(self.node.mark.standing());
+        self.engine.set_rollback_evidence(self.node.mark.rollback_evidence());
         let load = lanes.crew.gauge.load(self.me.lane.into());
         let reading = Reading {
             counter: clock.counter,
@@ -139,10 +139,10 @@ impl Driver {
         let (me, lanes, mark) = (config.me, node.lanes.clone(), node.mark.clone());
         let mut engine = Engine::new(config, node.store.disk(), stored);
         engine.recall_past(mark.past, node.clock.read().counter);
-        let tokens = LaneTokens::new(node.tokens.clone(), me.lane, |it| engine.recall_tokens(it));
+        let nonces = LaneTokens::new(node.nonces.clone(), me.lane, |it| engine.restore_nonces(it));
         Self {
             me,
-            tokens,
+            nonces,
             log: node.store.log(move |batch| {
                 mark.advance();
                 lanes.tell(me.lane.into(), Input::Persisted { batch });
@@ -189,7 +189,7 @@ impl Driver {
                 self.outgoing.push(Outgoing { to, frame, direct })
             }
             Effect::Persist(batch) => self.batches.push(batch),
-            Effect::Keep(tokens) => self.tokens.keep(tokens),
+            Effect::Keep(nonces) => self.nonces.keep(nonces),
             Effect::Forked => crate::forked::start_again(&self.node.store),
             Effect::Fetch { group, from } => self.fetch(group, from),
             Effect::Resync => self.node.clock.resync(),

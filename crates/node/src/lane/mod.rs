@@ -15,7 +15,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicIsize, AtomicU64};
 use std::time::{Duration, Instant};
 
-use meridian_engine::{CaughtUp, Input, Proof, Status};
+use meridian_engine::{CaughtUp, Input, ProvedPast, Status};
 use meridian_model::{Endpoint, GroupId, NodeId, Overload, Refusal, Reply, Request, Topology};
 use meridian_store::Book;
 use parking_lot::Mutex;
@@ -58,7 +58,7 @@ struct Lane {
     is_best_avoided: AtomicBool,
     /// Absent until the engine has replayed its log.
     report: watch::Sender<Option<Arc<Report>>>,
-    proved_past: Mutex<Proof>,
+    proved_past: Mutex<ProvedPast>,
     caught_up: Mutex<Option<CaughtUp>>,
 }
 
@@ -98,9 +98,9 @@ impl Lanes {
     }
 
     /// The highest time that any of them knows to be past.
-    pub fn proved_past(&self) -> Proof {
+    pub fn proved_past(&self) -> ProvedPast {
         let proofs = self.lanes.iter().map(|lane| *lane.proved_past.lock());
-        proofs.reduce(Proof::beside).unwrap_or_default()
+        proofs.reduce(ProvedPast::beside).unwrap_or_default()
     }
 
     pub fn is_any_sick(&self) -> bool {

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use meridian_api::pb;
 use meridian_cluster::ClusterFile;
 use meridian_engine::{
-    CopyProgress, Damage, Disk as _, GroupStatus, Limits, Memory, Role, Sickness,
+    CopyProgress, Damage, Disk as _, GroupStatus, Limits, Role, SavedTimeTrust, Sickness,
 };
 use meridian_model::limits::STATUS_GAP;
 use meridian_model::{Failure, GroupId, NodeId, Refusal, Reply, Request};
@@ -114,7 +114,7 @@ impl Survey {
     }
 
     /// None until a lane has reported.
-    pub fn memory(&self) -> Option<Memory> {
+    pub fn memory(&self) -> Option<SavedTimeTrust> {
         self.lanes().map(|lane| lane.status.memory).max()
     }
 
@@ -181,7 +181,7 @@ impl Node {
         if !self.lanes.have_started() {
             return Err("it is replaying its log".into());
         }
-        if self.transport.editions.is_awaiting_file() {
+        if self.transport.file_versions.is_awaiting_file() {
             return Err(
                 "it waits for a peer's newer cluster file; if that lasts, copy it here".into()
             );
@@ -318,7 +318,7 @@ impl Node {
             sick_because: survey.sickness().map(|it| it.to_string()).unwrap_or_default(),
             era: survey.mark_id(),
             clock_waits_for: awaited.iter().map(|&node| node.into()).collect(),
-            saved_time_in_doubt: survey.memory() == Some(Memory::Doubted),
+            saved_time_in_doubt: survey.memory() == Some(SavedTimeTrust::Doubted),
             cpu_seconds: cpu_seconds(),
             resident_bytes: resident_bytes(),
             clock: clock.agreed.map(Into::into),

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
 use bytes::Buf;
-use meridian_cluster::{Edition, PeerTls};
+use meridian_cluster::{FileVersion, PeerTls};
 use meridian_model::NodeId;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -72,7 +72,7 @@ impl Credentials {
         &self,
         socket: TcpStream,
         peer: &Peer,
-        edition: Edition,
+        file_version: FileVersion,
         purpose: Purpose,
     ) -> io::Result<Connection> {
         let exchange = async {
@@ -85,7 +85,7 @@ impl Credentials {
                 }
             };
             let hello =
-                Hello { cluster: self.cluster, edition, from: self.me, to: peer.id, purpose };
+                Hello { cluster: self.cluster, file_version, from: self.me, to: peer.id, purpose };
             connection.write_all(&hello.encode()).await?;
             connection.flush().await?;
             match connection.read_u8().await {

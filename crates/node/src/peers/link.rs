@@ -11,7 +11,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use meridian_engine::relay::Way;
+use meridian_engine::relay::RelayHeader;
 use meridian_model::{Endpoint, NodeId};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -21,7 +21,7 @@ use tokio::time::Instant;
 use super::Transport;
 use super::handshake;
 use super::wire::{
-    Decoder, EDITIONS, Frame, Purpose, RECEIPT, ROUTER, decode_edition, encode_edition,
+    Decoder, EDITIONS, Frame, Purpose, RECEIPT, ROUTER, decode_file_version, encode_file_version,
 };
 use crate::port::Connection;
 
@@ -156,7 +156,7 @@ impl Link {
         }
         self.wait_for_queued().await;
         // The peer may have been given another file since, and will check ours.
-        transport.editions.forget(self.peer);
+        transport.file_versions.forget(self.peer);
         let peers = transport.peers();
         let peer = &peers[usize::from(self.peer)];
         let socket = handshake::connect(peer).await?;
@@ -206,12 +206,14 @@ impl Link {
             transport.counters.bytes_received.fetch_add(bytes as u64, Relaxed);
             let is_cut = transport.slot(self.peer).cut_from.load(Relaxed);
             let mut has_frames = bytes > RECEIPT.len();
-            transport.editions.check(self.peer)?;
+            transport.file_versions.check(self.peer)?;
             while let Some(frame) = decoder.next_frame().map_err(io::Error::other)? {
                 has_frames = true;
                 if frame.to.lane == EDITIONS {
-                    let edition = decode_edition(&mut &frame.payload[..]);
-                    transport.editions.hear(self.peer, edition.map_err(io::Error::other)?)?;
+                    let file_version = decode_file_version(&mut &frame.payload[..]);
+                    transport
+                        .file_versions
+                        .hear(self.peer, file_version.map_err(io::Error::other)?)?;
                 } else if !is_cut {
                     transport.arrived(self.peer, frame);
                 } else if frame.to.lane != ROUTER {
@@ -245,14 +247,14 @@ impl Link {
             std::mem::swap(&mut bytes, &mut self.queued.lock());
             let is_cut = transport.slot(self.peer).cut_to.load(Relaxed);
             // After the frames are taken, so that none made under a newer file goes unannounced.
-            transport.editions.check(self.peer)?;
-            let edition = transport.editions.ours();
-            if !bytes.is_empty() && announced.replace(edition) != Some(edition) {
+            transport.file_versions.check(self.peer)?;
+            let file_version = transport.file_versions.ours();
+            if !bytes.is_empty() && announced.replace(file_version) != Some(file_version) {
                 let [from, to] = [transport.credentials.me, self.peer]
                     .map(|node| Endpoint { node, lane: EDITIONS });
                 let mut first = Vec::new();
-                let payload = encode_edition(edition);
-                Frame { from, to, way: Way::new(false), payload }.encode(&mut first);
+                let payload = encode_file_version(file_version);
+                Frame { from, to, way: RelayHeader::new(false), payload }.encode(&mut first);
                 bytes.splice(0..0, first);
             }
             if transport.router.lock().take_receipt(self.peer) && !is_cut {

@@ -8,7 +8,7 @@
 
 mod copy;
 mod delay;
-mod editions;
+mod file_versions;
 mod handshake;
 mod link;
 #[cfg(test)]
@@ -26,7 +26,7 @@ use arc_swap::ArcSwap;
 use bytes::Bytes;
 use meridian_cluster::{Address, Lookup, Roster};
 use meridian_engine::FRAME_BYTES_MAX;
-use meridian_engine::relay::{Errand, LINK_TICK, Relays, Router, Signal, Way};
+use meridian_engine::relay::{LINK_TICK, LinkAction, RelayHeader, Relays, Router, Signal};
 use meridian_model::{Endpoint, GroupId, NodeId};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -35,7 +35,7 @@ use crate::pace::{SharedPeriod, spawn_runtime};
 use crate::port::{self, Accepted, Connection, Place, Port, Socket};
 pub use copy::Duplex;
 use delay::DelayLine;
-use editions::Editions;
+use file_versions::FileVersions;
 pub use handshake::Credentials;
 use handshake::HANDSHAKE_TIMEOUT;
 pub use link::GAP_MIN;
@@ -95,7 +95,7 @@ struct Slot {
 
 pub struct Transport {
     pub credentials: Credentials,
-    pub editions: Editions,
+    pub file_versions: FileVersions,
     /// Indexed by [`NodeId`]. It only ever grows.
     peers: ArcSwap<Vec<Peer>>,
     /// One for every possible [`NodeId`].
@@ -125,7 +125,7 @@ impl Transport {
         let listener = port::adopt(listener)?;
         let transport = Arc::new(Self {
             credentials,
-            editions: Editions::new(roster),
+            file_versions: FileVersions::new(roster),
             peers: ArcSwap::default(),
             router: Mutex::default(),
             slots: (0..=NodeId::MAX).map(|_| Slot::default()).collect(),
@@ -211,7 +211,7 @@ impl Transport {
         };
         frames.sort_by_key(|it| it.to.node);
         for alike in frames.chunk_by(|a, b| (a.to.node, a.direct) == (b.to.node, b.direct)) {
-            let (node, mut way) = (alike[0].to.node, Way::new(alike[0].direct));
+            let (node, mut way) = (alike[0].to.node, RelayHeader::new(alike[0].direct));
             let frames = alike.iter().filter(fits);
             let taken = match peers.get(usize::from(node)).map(|peer| peer.delay + injected) {
                 None => 0,
@@ -243,7 +243,7 @@ impl Transport {
         mut frame: Frame<impl Deref<Target = [u8]>>,
     ) -> bool {
         let next = self.router.lock().route(last, frame.to.node, &mut frame.way);
-        self.editions.may_relay_for(last) && self.queue(next, [frame]) == 1
+        self.file_versions.may_relay_for(last) && self.queue(next, [frame]) == 1
     }
 
     /// Returns how many were not dropped.
@@ -284,16 +284,17 @@ impl Transport {
             if way.is_urgent && from.node == neighbour {
                 self.router.lock().heard_directly(neighbour);
             }
-            !self.editions.is_awaiting_file() && self.receiver.frame(from, to.lane, frame.payload)
+            !self.file_versions.is_awaiting_file()
+                && self.receiver.frame(from, to.lane, frame.payload)
         };
         self.count_drop(taken || to.lane == ROUTER);
     }
 
-    fn perform(self: &Arc<Self>, neighbour: NodeId, errand: Errand) {
+    fn perform(self: &Arc<Self>, neighbour: NodeId, errand: LinkAction) {
         match errand {
-            Errand::Write => self.link(neighbour).prompt(),
-            Errand::HangUp => self.link(neighbour).hang_up(),
-            Errand::Signal { to, way, signal } => {
+            LinkAction::Write => self.link(neighbour).prompt(),
+            LinkAction::HangUp => self.link(neighbour).hang_up(),
+            LinkAction::Signal { to, way, signal } => {
                 let [from, to] =
                     [self.credentials.me, to].map(|node| Endpoint { node, lane: ROUTER });
                 self.queue(neighbour, [Frame { from, to, way, payload: signal.encode() }]);
@@ -355,9 +356,10 @@ impl Transport {
         peer: &Peer,
         purpose: Purpose,
     ) -> io::Result<Connection> {
-        let greeted = self.credentials.greet(socket, peer, self.editions.ours(), purpose).await;
+        let greeted =
+            self.credentials.greet(socket, peer, self.file_versions.ours(), purpose).await;
         if greeted.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::PermissionDenied) {
-            self.editions.refused_by(peer.id);
+            self.file_versions.refused_by(peer.id);
         }
         greeted
     }
@@ -381,7 +383,7 @@ impl Transport {
         let greeting = self.credentials.receive(socket);
         let (hello, connection) = tokio::time::timeout(HANDSHAKE_TIMEOUT, greeting).await??;
         self.peers().get(usize::from(hello.from)).map_or(Ok(()), Peer::check_not_revoked)?;
-        self.editions.greeted(hello.from, hello.edition)?;
+        self.file_versions.greeted(hello.from, hello.file_version)?;
         if usize::from(hello.from) >= self.peers().len() {
             return Err(handshake::refusal(format!(
                 "node {} is not in our cluster file",

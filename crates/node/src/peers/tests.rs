@@ -10,7 +10,7 @@ use tempfile::TempDir;
 
 use super::*;
 
-mod editions;
+mod file_versions;
 mod names;
 
 const PATIENCE: Duration = Duration::from_secs(60);

@@ -1,16 +1,16 @@
 //! The bytes on a connection between two nodes: a greeting, its answer, and then frames.
 //!
 //! A frame is its length (4 bytes), the node and lane of its sender and of its receiver (2 bytes
-//! each), its [`Way`] (1 byte) and the engine's payload, all little-endian. An empty one is a
+//! each), its [`RelayHeader`] (1 byte) and the engine's payload, all little-endian. An empty one is a
 //! receipt, one for [`ROUTER`] is a signal, and one for [`EDITIONS`] says which cluster file its sender
 //! now follows. None of those goes to a lane.
 
 use std::ops::Deref;
 
 use bytes::{Buf, Bytes, BytesMut};
-use meridian_cluster::Edition;
+use meridian_cluster::FileVersion;
 use meridian_engine::FRAME_BYTES_MAX;
-use meridian_engine::relay::Way;
+use meridian_engine::relay::RelayHeader;
 use meridian_model::{Endpoint, GroupId, NodeId};
 
 const HEADER_BYTES: usize = 13;
@@ -46,7 +46,7 @@ pub enum Purpose {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Hello {
     pub cluster: u32,
-    pub edition: Edition,
+    pub file_version: FileVersion,
     pub from: NodeId,
     pub to: NodeId,
     pub purpose: Purpose,
@@ -59,32 +59,34 @@ impl Hello {
             Purpose::Copy(group) => (1, group),
         };
         let (from, to) = (self.from.to_le_bytes(), self.to.to_le_bytes());
-        let (cluster, edition) = (self.cluster.to_le_bytes(), encode_edition(self.edition));
-        [&MAGIC[..], &cluster, &edition, &from, &to, &[kind], &group.to_le_bytes()].concat()
+        let (cluster, file_version) =
+            (self.cluster.to_le_bytes(), encode_file_version(self.file_version));
+        [&MAGIC[..], &cluster, &file_version, &from, &to, &[kind], &group.to_le_bytes()].concat()
     }
 
     pub fn decode(bytes: &[u8; HELLO_BYTES]) -> Result<Self, Malformed> {
         let mut rest = bytes.strip_prefix(&MAGIC).ok_or(Malformed::Protocol)?;
-        let (cluster, edition) = (rest.get_u32_le(), decode_edition(&mut rest)?);
+        let (cluster, file_version) = (rest.get_u32_le(), decode_file_version(&mut rest)?);
         let (from, to) = (rest.get_u16_le(), rest.get_u16_le());
         let purpose = match (rest.get_u8(), rest.get_u32_le()) {
             (0, 0) => Purpose::Frames,
             (1, group) => Purpose::Copy(group),
             _ => return Err(Malformed::Protocol),
         };
-        Ok(Self { cluster, edition, from, to, purpose })
+        Ok(Self { cluster, file_version, from, to, purpose })
     }
 }
 
-pub fn encode_edition(edition: Edition) -> Vec<u8> {
-    [&edition.epoch.to_le_bytes()[..], &edition.nodes.to_le_bytes(), &edition.digest].concat()
+pub fn encode_file_version(file_version: FileVersion) -> Vec<u8> {
+    [&file_version.epoch.to_le_bytes()[..], &file_version.nodes.to_le_bytes(), &file_version.digest]
+        .concat()
 }
 
-pub fn decode_edition(bytes: &mut &[u8]) -> Result<Edition, Malformed> {
+pub fn decode_file_version(bytes: &mut &[u8]) -> Result<FileVersion, Malformed> {
     let mut read = || {
         let (epoch, nodes) = (bytes.try_get_u32_le()?, bytes.try_get_u16_le()?);
-        let mut edition = Edition { epoch, nodes, ..Edition::default() };
-        bytes.try_copy_to_slice(&mut edition.digest).map(|()| edition)
+        let mut file_version = FileVersion { epoch, nodes, ..FileVersion::default() };
+        bytes.try_copy_to_slice(&mut file_version.digest).map(|()| file_version)
     };
     read().map_err(|_| Malformed::Protocol)
 }
@@ -95,7 +97,7 @@ const URGENT: u8 = 0x80;
 pub struct Frame<Payload = Bytes> {
     pub from: Endpoint,
     pub to: Endpoint,
-    pub way: Way,
+    pub way: RelayHeader,
     pub payload: Payload,
 }
 
@@ -134,7 +136,7 @@ impl Decoder {
             let mut endpoint = || Endpoint { node: header.get_u16_le(), lane: header.get_u16_le() };
             let (from, to) = (endpoint(), endpoint());
             let way = header.get_u8();
-            let way = Way { is_urgent: way & URGENT != 0, relays_left: way & !URGENT };
+            let way = RelayHeader { is_urgent: way & URGENT != 0, relays_left: way & !URGENT };
             if length > FRAME_BYTES_MAX {
                 return Err(Malformed::TooLong(length));
             }
@@ -166,7 +168,8 @@ mod tests {
             let mut payload = vec![0; rng.random_range(1..longest)];
             rng.fill(&mut payload[..]);
             let [from, to] = [(); 2].map(|()| Endpoint { node: rng.random(), lane: rng.random() });
-            let way = Way { is_urgent: rng.random(), relays_left: rng.random_range(0..URGENT) };
+            let way =
+                RelayHeader { is_urgent: rng.random(), relays_left: rng.random_range(0..URGENT) };
             let frame = Frame { from, to, way, payload: payload.into() };
             frame.encode(&mut stream);
             frames.push(frame);
@@ -223,10 +226,10 @@ mod tests {
         let rng = &mut SmallRng::seed_from_u64(0);
         for _ in 0..50_000 {
             let purpose = if rng.random() { Purpose::Frames } else { Purpose::Copy(rng.random()) };
-            let edition =
-                Edition { epoch: rng.random(), nodes: rng.random(), digest: rng.random() };
+            let file_version =
+                FileVersion { epoch: rng.random(), nodes: rng.random(), digest: rng.random() };
             let (cluster, from, to) = (rng.random(), rng.random(), rng.random());
-            let hello = Hello { cluster, edition, from, to, purpose };
+            let hello = Hello { cluster, file_version, from, to, purpose };
             let mut bytes: [u8; HELLO_BYTES] = hello.encode().try_into().unwrap();
             assert_eq!(Hello::decode(&bytes), Ok(hello));
             bytes[rng.random_range(0..HELLO_BYTES)] = rng.random();

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use futures_util::FutureExt;
 use meridian_api::pb;
 use meridian_cluster::{Change, Error, Role, Vote};
-use meridian_engine::{Input, Memory, Release};
+use meridian_engine::{Input, Release, SavedTimeTrust};
 use meridian_model::{GENERATION_MAX, NodeId, WriteOffOrder};
 use meridian_store::sickness::{Sickness, sicken};
 use meridian_timekeeper::generation;
@@ -28,7 +28,7 @@ const RULING_WAIT: Duration = Duration::from_secs(4);
 
 impl Admin {
     fn check_has_the_newest_file(&self) -> Result<(), Status> {
-        if let Some(epoch) = self.0.transport.editions.lacking() {
+        if let Some(epoch) = self.0.transport.file_versions.lacking() {
             return Err(Status::permission_denied(format!(
                 "a peer has epoch {epoch} of the cluster file, which may name a better copy; \
                  give this node that file first"
@@ -114,7 +114,7 @@ impl pb::admin_server::Admin for Admin {
             ));
         }
         self.check_has_not_moved(lost.is_empty())?;
-        if lost.is_empty() && self.0.mark.standing().is_restored {
+        if lost.is_empty() && self.0.mark.rollback_evidence().is_restored {
             return Err(Status::permission_denied(
                 "its machine was restored from a snapshot, so its disk is an old one; bring back \
                  the missing nodes or write them off",
@@ -124,15 +124,15 @@ impl pb::admin_server::Admin for Admin {
         let (id, mut undecided, mut released) = (rand::random(), Vec::new(), Vec::new());
         let survey = self.0.survey().await;
         let tell_clock = |mark_id| {
-            let is_doubted = survey.memory() == Some(Memory::Doubted);
-            if lost.is_empty() && is_doubted && self.0.mark.standing().may_be_rewound {
+            let is_doubted = survey.memory() == Some(SavedTimeTrust::Doubted);
+            if lost.is_empty() && is_doubted && self.0.mark.rollback_evidence().may_be_rewound {
                 tracing::warn!(
                     "the clock is not released: the time masters have heard from a later state of this disk, or do not answer"
                 );
             } else if !lost.is_empty() || is_doubted {
                 tracing::warn!(write_off = ?lost, "the operator's word goes to the clock");
                 for lane in 0..self.0.lanes.count() {
-                    self.0.lanes.tell(lane, Input::ClockWord { mark_id, lost: lost.clone() });
+                    self.0.lanes.tell(lane, Input::ClockCommand { mark_id, lost: lost.clone() });
                 }
             }
         };
@@ -163,7 +163,7 @@ impl pb::admin_server::Admin for Admin {
                 }
             }
         }
-        // A replica's view shows as well as the mark's id that the word is not late.
+        // A replica's view shows as well as the mark's id that the command is not late.
         if mark_id == 0 && !released.is_empty() {
             tell_clock(survey.mark_id());
         }

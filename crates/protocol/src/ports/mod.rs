@@ -6,13 +6,13 @@
 //! 3. Answer every [`Effect::Fetch`], with a failure if need be.
 //! 4. Call `Engine::read_in_bulk` between turns, as time allows.
 //! 5. Stop the process when a write fails. Frames, by contrast, may be lost, delayed or repeated.
-//! 6. Pass on each new [`Standing`] with `Engine::stand`.
+//! 6. Pass on each new [`RollbackEvidence`] with `Engine::set_rollback_evidence`.
 
 mod digest;
 mod disk;
 mod incarnations;
+mod nonces;
 mod status;
-mod tokens;
 
 use std::sync::Arc;
 
@@ -26,8 +26,8 @@ use meridian_time::{ClockRefusal, Interval, Monotonic, Run, Span, Timestamp};
 pub use digest::{hash_words, posting_digest};
 pub use disk::*;
 pub use incarnations::*;
+pub use nonces::*;
 pub use status::*;
-pub use tokens::*;
 
 /// Chosen by the driver to match a reply with its request. Each request gets exactly one reply.
 pub type Ticket = u64;
@@ -51,7 +51,7 @@ pub struct Reading {
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
 )]
-pub struct Proof {
+pub struct ProvedPast {
     pub time: Timestamp,
     pub counter: Monotonic,
     /// The last [mark](Config::mark_id) under which the clock had joined or was released, or 0. While that lasts, the disk is no old one.
@@ -62,7 +62,7 @@ pub struct Proof {
     pub whole_at: Timestamp,
 }
 
-impl Proof {
+impl ProvedPast {
     /// The higher of the two times, with the mark of `newer`.
     #[inline]
     pub fn followed_by(self, newer: Self) -> Self {
@@ -109,8 +109,8 @@ pub struct Config {
 
 /// Whether a node's saved proof is known to be the last that it saved. The worst of its lanes counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub enum Memory {
-    /// By its mark, or by an operator's word.
+pub enum SavedTimeTrust {
+    /// By its mark, or by an operator's command.
     Sound,
     /// The disk may be an old one, but every node of its cluster file has since told it their proof.
     Refreshed,
@@ -131,18 +131,18 @@ pub struct CaughtUp {
 
 /// What shows that a node's disk or its cluster file is an old one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Standing {
+pub struct RollbackEvidence {
     /// Of the cluster file, as far as its masters have heard. None until enough have answered.
     pub newest_epoch: Option<u32>,
-    /// Its masters have heard of a later [`Proof::whole_at`] than the disk has, or are yet to say.
+    /// Its masters have heard of a later [`ProvedPast::whole_at`] than the disk has, or are yet to say.
     pub may_be_rewound: bool,
     /// Its host has reported a restore, and its replicas have not all caught up since.
     pub is_restored: bool,
 }
 
-impl Standing {
-    /// Why an operator's word that the disk is good is not taken, if it is not.
-    pub fn bars_release(self) -> Option<&'static str> {
+impl RollbackEvidence {
+    /// Why an operator's statement that the disk is good is not taken, if it is not.
+    pub fn reason_to_refuse_release(self) -> Option<&'static str> {
         if self.is_restored {
             Some("not released: its machine was restored, and its replicas have yet to catch up")
         } else if self.may_be_rewound {
@@ -252,12 +252,12 @@ pub enum Input<B> {
         order: WriteOffOrder,
     },
     /// A release of the node's clock, or with `lost` a write-off, for each lane. It holds only under the mark that the operator had read.
-    /// A release is not for a node of which any lane is [blank](Memory::Blank), and is ignored while the [standing bars it](Standing::bars_release).
-    ClockWord {
+    /// A release is not for a node of which any lane is [blank](SavedTimeTrust::Blank), and is ignored while the [evidence of a rollback forbids it](RollbackEvidence::reason_to_refuse_release).
+    ClockCommand {
         mark_id: u32,
         lost: Vec<NodeId>,
     },
-    /// The operator's word that a replica may take transfers again after a [`Breach`].
+    /// The operator's command to let a replica take transfers again after a [`Breach`].
     Resume {
         group: GroupId,
     },
@@ -277,9 +277,9 @@ pub enum Effect {
         direct: bool,
     },
     Persist(LogBatch),
-    /// To be given to `Engine::recall_tokens` at the next start, unless the machine
+    /// To be given to `Engine::restore_nonces` at the next start, unless the machine
     /// reboots. It replaces the last for that peer, and must be kept before any later frame leaves.
-    Keep(KeptTokens),
+    Keep(KeptNonces),
     /// A peer has proved that this machine was put back to a snapshot. No lane may put out anything more: the node
     /// must record that on its disk, and start again.
     Forked,
@@ -337,7 +337,7 @@ pub enum Safeguard {
     AskSpares,
     /// Without it a start that proves its disk asks nobody.
     Backers,
-    /// Without it nobody looks at the tokens in frames.
+    /// Without it nobody looks at the nonces in frames.
     Tokens,
     /// Without it entries are compared by their terms and indexes alone.
     Chain,

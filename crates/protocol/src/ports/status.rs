@@ -94,7 +94,7 @@ impl fmt::Display for Reconciling {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-pub struct Ruling {
+pub struct CommandResult {
     /// The [`Release::id`](crate::ports::Release::id).
     pub release: u64,
     /// Whether the replica has stopped waiting. If not, it never will by this release.
@@ -166,7 +166,7 @@ pub struct GroupStatus {
     /// For a release or a freeze to name.
     pub view: u64,
     /// On the last release that it was given.
-    pub ruling: Option<Ruling>,
+    pub ruling: Option<CommandResult>,
     /// Raft's.
     pub replica_id: u64,
     /// Of the entry at `applied_index`.
@@ -180,7 +180,7 @@ pub struct GroupStatus {
     pub open_prepares: usize,
     /// Records applied since this process started: a measure of the group's load.
     pub records: u64,
-    /// It leads only because the node that is first in line, though up, is sick.
+    /// It leads only because the preferred leader, though up, is sick.
     pub on_loan: bool,
     /// It serves nothing, because its digest differs from a voter's and no majority has decided it.
     pub is_disputed: bool,
@@ -222,10 +222,10 @@ pub struct Status {
     /// If its clock has yet to be borne out: the nodes that have not lately agreed with it.
     pub clock_waits_for: Option<Vec<NodeId>>,
     #[serde(skip)]
-    pub memory: super::Memory,
+    pub memory: super::SavedTimeTrust,
     #[serde(skip)]
-    pub standing: super::Standing,
-    /// For [`Input::ClockWord`](super::Input::ClockWord).
+    pub rollback_evidence: super::RollbackEvidence,
+    /// For [`Input::ClockCommand`](super::Input::ClockCommand).
     pub mark_id: u32,
     /// By group: the last leader that announced itself, and its term.
     pub leaders: Vec<Option<(NodeId, u64)>>,

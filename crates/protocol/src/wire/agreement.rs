@@ -54,7 +54,7 @@ impl AgreementMessage {
         let Self::Listed { found, .. } = self else { return true };
         let is_ours = |it: &Position| {
             sharding.group_of(it.identity.owner) == recipient
-                && super::fitting::is_stamp(it.timestamp)
+                && super::validation::is_stamp(it.timestamp)
         };
         found.len() <= LISTED_MAX && found.iter().all(is_ours)
     }

@@ -9,11 +9,12 @@ use super::{Fitness, Header};
 impl BorshSerialize for Header {
     #[inline]
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let small =
-            (self.fitness as u8) << 2 | u8::from(self.has_sequel) << 1 | u8::from(self.knows_boot);
+        let small = (self.fitness as u8) << 2
+            | u8::from(self.promises_next_frame) << 1
+            | u8::from(self.knows_boot);
         (self.from_boot, self.sequence, self.heard, self.time).serialize(writer)?;
-        (self.vitals, self.echo, self.backlog_ms, small).serialize(writer)?;
-        (self.count, self.gaps, self.token, self.echoed_token).serialize(writer)
+        (self.health_report, self.echo, self.backlog_ms, small).serialize(writer)?;
+        (self.count, self.gaps, self.nonce, self.echoed_nonce).serialize(writer)
     }
 }
 
@@ -21,10 +22,10 @@ impl BorshDeserialize for Header {
     #[inline]
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (from_boot, sequence, heard, time) = BorshDeserialize::deserialize_reader(reader)?;
-        let (vitals, echo, backlog_ms, small): (_, _, _, u8) =
+        let (health_report, echo, backlog_ms, small): (_, _, _, u8) =
             BorshDeserialize::deserialize_reader(reader)?;
-        let (count, gaps, token, echoed_token) = BorshDeserialize::deserialize_reader(reader)?;
-        let [knows_boot, has_sequel] = [0, 1].map(|bit| small >> bit & 1 == 1);
+        let (count, gaps, nonce, echoed_nonce) = BorshDeserialize::deserialize_reader(reader)?;
+        let [knows_boot, promises_next_frame] = [0, 1].map(|bit| small >> bit & 1 == 1);
         let fitness = [Fitness::Unfit, Fitness::Unknown, Fitness::Strained, Fitness::Fit];
         Ok(Self {
             from_boot,
@@ -33,14 +34,14 @@ impl BorshDeserialize for Header {
             knows_boot,
             time,
             fitness: fitness[usize::from(small >> 2 & 3)],
-            vitals,
+            health_report,
             echo,
             backlog_ms,
-            has_sequel,
+            promises_next_frame,
             count,
             gaps,
-            token,
-            echoed_token,
+            nonce,
+            echoed_nonce,
         })
     }
 }

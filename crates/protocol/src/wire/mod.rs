@@ -4,10 +4,10 @@
 //! on twice, so they need no more. Those between replicas are fenced by the header (see `Links`).
 
 mod agreement;
-mod fitting;
 mod header;
 mod packed;
 mod replication;
+mod validation;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_model::{
@@ -17,7 +17,7 @@ use meridian_model::{
 use meridian_time::{Interval, Monotonic, Span, Timestamp};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::ports::{Incarnations, Memory, Serial, Token};
+use crate::ports::{Incarnations, Nonce, SavedTimeTrust, Serial};
 use crate::timing;
 pub use agreement::*;
 pub use packed::{put, take};
@@ -41,19 +41,19 @@ pub struct Header {
     pub knows_boot: bool,
     pub time: Time,
     pub fitness: Fitness,
-    pub vitals: Vitals,
+    pub health_report: HealthReport,
     pub echo: Echo,
     /// How much longer than usual the sender's entries take to commit.
     pub backlog_ms: u16,
-    /// Another frame will follow within `timing::SEQUEL`.
-    pub has_sequel: bool,
+    /// Another frame will follow within `timing::NEXT_FRAME`.
+    pub promises_next_frame: bool,
     /// How many frames the sender has sent to this receiver, and how many gaps it has seen in those
     /// that came the other way. Both wrap, and only decide when to send a question again.
     pub count: u16,
     pub gaps: u8,
     /// The sender's for this link, and the newest that it has had of the receiver's.
-    pub token: Token,
-    pub echoed_token: Token,
+    pub nonce: Nonce,
+    pub echoed_nonce: Nonce,
 }
 
 /// What a frame says of the time.
@@ -80,18 +80,18 @@ impl Echo {
 
 /// How late a lane is: see `Health`.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
-pub struct Vitals {
+pub struct HealthReport {
     /// To the receiver, as the sender has lately measured it.
-    pub round_trip: Brief,
+    pub round_trip: CompactSpan,
     /// What it takes that to be usually, between regions.
-    pub distance: Brief,
-    pub answers: Brief,
-    pub writes: Brief,
-    pub turns: Brief,
+    pub distance: CompactSpan,
+    pub answers: CompactSpan,
+    pub writes: CompactSpan,
+    pub turns: CompactSpan,
     /// The percent of a core that it wants.
     pub load: u8,
     /// The latest that it has been since it fell sick. Zero if it is well.
-    pub sick_by: Brief,
+    pub sick_by: CompactSpan,
     pub room: crate::ports::Room,
 }
 
@@ -99,22 +99,22 @@ pub struct Vitals {
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
 )]
-pub struct Brief(u16);
+pub struct CompactSpan(u16);
 
-impl Brief {
+impl CompactSpan {
     pub const ZERO: Self = Self(0);
     const MICROS: i64 = 125;
 }
 
-impl From<Span> for Brief {
+impl From<Span> for CompactSpan {
     fn from(span: Span) -> Self {
         Self((span.as_micros() / Self::MICROS).clamp(0, u16::MAX.into()) as u16)
     }
 }
 
-impl From<Brief> for Span {
-    fn from(brief: Brief) -> Self {
-        Self::from_micros(i64::from(brief.0) * Brief::MICROS)
+impl From<CompactSpan> for Span {
+    fn from(brief: CompactSpan) -> Self {
+        Self::from_micros(i64::from(brief.0) * CompactSpan::MICROS)
     }
 }
 
@@ -196,10 +196,10 @@ pub enum Message {
         group: GroupId,
         term: u64,
     },
-    /// `heir` is the node that the sender handed the group to.
+    /// `handover_target` is the node that the sender handed the group to.
     NotLeading {
         group: GroupId,
-        heir: Option<NodeId>,
+        handover_target: Option<NodeId>,
     },
     /// `after` is the timestamp that the answer names or depends on: what the gate must wait for.
     Answer {
@@ -278,24 +278,24 @@ impl Support {
 pub struct ClockAnswer {
     /// It comes back unchanged.
     pub question: ClockQuestion,
-    /// None in the sender's pause, or below its bar.
+    /// None in the sender's pause, or below its minimum timestamp.
     pub reading: Option<Interval>,
     pub has_joined: bool,
     /// It has joined without doubt in its present run, though it may have lost support since.
     pub has_kept_line: bool,
-    pub memory: Memory,
+    pub memory: SavedTimeTrust,
     pub is_sponsor: bool,
     /// It has kept its line, and has heard its masters without a break since that had support.
     pub has_seen_no_step: bool,
     /// Of the last cluster file with which it had joined.
     pub joined_with: u32,
-    /// By an operator's word to its sender. The asker may have started since.
+    /// By an operator's command to its sender. The asker may have started since.
     pub written_off: Vec<NodeId>,
     pub is_fresh: bool,
     /// How far other lines that serve may be from its own.
     pub doubt: Span,
     pub support: Support,
-    /// Since it was first past its pause and above its bar in its present run.
+    /// Since it was first past its pause and above its minimum timestamp in its present run.
     pub settled_for: Span,
     /// Of its cluster file.
     pub epoch: u32,
@@ -357,11 +357,11 @@ pub enum LedgerMessage {
         message: Box<AgreementMessage>,
     },
     /// From an owner that is about to decline a transfer.
-    Vet(Vet),
-    Vetted {
+    WalletCheck(WalletCheck),
+    WalletsChecked {
         id: u64,
         participant: GroupId,
-        finding: Finding,
+        finding: WalletCheckResult,
     },
     /// [`Self::Resolve`] for an abort, from a group that may have lost commits from before `until`.
     AbortedAfterLoss {
@@ -372,7 +372,7 @@ pub enum LedgerMessage {
 
 /// Asks whether the wallets of these legs are open at `stamp`, and hold `currency`.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Vet {
+pub struct WalletCheck {
     pub owner: GroupId,
     pub id: u64,
     pub stamp: Timestamp,
@@ -381,7 +381,7 @@ pub struct Vet {
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub enum Finding {
+pub enum WalletCheckResult {
     Valid,
     Invalid(Invalid),
     /// A wallet may be among those being opened.
@@ -402,7 +402,7 @@ pub enum Query {
     Lookup(Identity),
     Balances {
         wallets: Few<WalletId>,
-        how: Reading,
+        how: ReadMode,
     },
     Scan {
         scan: Scan,
@@ -416,12 +416,12 @@ impl Query {
     /// Whether only a leader may answer it, once a majority has confirmed that it still leads.
     #[inline]
     pub fn is_strong(&self) -> bool {
-        matches!(self, Self::Balances { how: Reading::Strong, .. } | Self::Newest)
+        matches!(self, Self::Balances { how: ReadMode::Strong, .. } | Self::Newest)
     }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Reading {
+pub enum ReadMode {
     /// A read that would wait for a Prepare is answered [`Answer::Blocked`].
     Unblocked,
     Waiting,

@@ -12,7 +12,7 @@ use meridian_model::{Currency, Few, GroupId, Identity, Leg, Outcome, Verdict};
 use meridian_time::Timestamp;
 
 use super::{
-    Answer, AttemptId, CallId, LedgerMessage, Message, Prepare, Query, Reading, Vote, encode,
+    Answer, AttemptId, CallId, LedgerMessage, Message, Prepare, Query, ReadMode, Vote, encode,
 };
 use crate::ports::Serial;
 
@@ -59,7 +59,7 @@ macro_rules! put {
     }};
 }
 
-const READINGS: [Reading; 3] = [Reading::Unblocked, Reading::Waiting, Reading::Strong];
+const READ_MODES: [ReadMode; 3] = [ReadMode::Unblocked, ReadMode::Waiting, ReadMode::Strong];
 
 macro_rules! take {
     ($input:expr, $number:ty) => {
@@ -201,7 +201,7 @@ pub fn take(input: &mut Unpacker, place: &mut Message) -> Option<()> {
         }
         READ => {
             let (call, how) = ((take!(input, u64), take!(input, i64)), take!(input, u8));
-            let how = *READINGS.get(usize::from(how))?;
+            let how = *READ_MODES.get(usize::from(how))?;
             let wallets = take_list(input, |input| Some(take!(input, u64)))?;
             *place = ask(call, Query::Balances { wallets, how });
         }
@@ -321,7 +321,7 @@ mod tests {
             answer(Answer::Outcome(confirmed(time))),
             ask(Query::Balances {
                 wallets: (0..5).map(|at| n >> at).collect(),
-                how: READINGS[n as usize % 3],
+                how: READ_MODES[n as usize % 3],
             }),
             answer(Answer::Balances([i64::MIN, n as i64].into_iter().collect())),
             answer(Answer::Outcome(confirmed(other))),

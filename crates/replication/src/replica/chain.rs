@@ -69,7 +69,7 @@ pub fn without_own_tail<'a>(
 
 /// What follows from comparing a message with our log.
 #[derive(PartialEq)]
-pub enum Likeness {
+pub enum LogMatch {
     Alike,
     /// The message must not be acted on.
     Unlike,
@@ -132,7 +132,7 @@ impl Replica {
     }
 
     /// Raft skips the entries of an append that we seem to have. Returns the index of the first that is not ours.
-    fn first_unlike(&self, append: &Message, before: Option<Checksum>) -> Option<u64> {
+    fn first_mismatch(&self, append: &Message, before: Option<Checksum>) -> Option<u64> {
         // A deposed leader's last appends may leave after it has replaced the entry that they follow.
         let before = before.filter(|it| it.entry.term == append.log_term);
         let mut last = (append.log_term, before.map_or(UNCHAINED, |it| it.value));
@@ -152,17 +152,17 @@ impl Replica {
         node: meridian_model::NodeId,
         message: &ReplicaMessage,
         theirs: Option<Checksum>,
-    ) -> Likeness {
+    ) -> LogMatch {
         if self.has_withdrawn || !lane.turn.keeps(Safeguard::Chain) {
-            return Likeness::Alike;
+            return LogMatch::Alike;
         }
         self.chain_new_entries();
         let named = theirs.filter(|&it| self.differs_from(it)).map(|it| it.entry.index);
         let carried = || match message {
-            ReplicaMessage::Raft(raft) => self.first_unlike(&raft.0, theirs),
+            ReplicaMessage::Raft(raft) => self.first_mismatch(&raft.0, theirs),
             _ => None,
         };
-        let Some(index) = named.or_else(carried) else { return Likeness::Alike };
+        let Some(index) = named.or_else(carried) else { return LogMatch::Alike };
         lane.turn.counters.entries_differed += 1;
         if lane.turn.counters.entries_differed.is_power_of_two() {
             lane.turn.note(
@@ -179,12 +179,12 @@ impl Replica {
             ReplicaMessage::Differs { is_decided: true, .. }
                 if !self.leads() && !lane.turn.is_forked =>
             {
-                return Likeness::Overruled;
+                return LogMatch::Overruled;
             }
             ReplicaMessage::Differs { is_decided: theirs, .. } if *theirs || !is_decided => {}
             _ => self.tell(lane, node, ReplicaMessage::Differs { index, is_decided }),
         }
-        Likeness::Unlike
+        LogMatch::Unlike
     }
 
     /// For a start that has left out its own tail. An entry that is written again replaces all those after it.

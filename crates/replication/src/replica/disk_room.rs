@@ -18,7 +18,7 @@ impl Replica {
     /// As that node last told it.
     pub(super) fn room_of(&self, lane: View, node: NodeId) -> Room {
         if node == self.id.node() {
-            return lane.peers.health.vitals.room;
+            return lane.peers.health.health_report.room;
         }
         let peer = lane.turn.endpoint(node, self.group);
         peer.map_or(Room::Ample, |peer| lane.peers.links.room_of(peer))
@@ -45,7 +45,7 @@ impl Replica {
         let is_ample = |it: &&ReplicaId| self.room_of(lane, it.node()) == Room::Ample;
         let keeps_up = |it: &&ReplicaId| **it == self.id || self.keeps_up(lane, **it);
         let ample = || voters.iter().filter(is_ample);
-        lane.peers.health.vitals.room == Room::Full
+        lane.peers.health.health_report.room == Room::Full
             || ample().count() < voters.len()
                 && 2 * ample().filter(keeps_up).count() <= voters.len()
     }

@@ -29,8 +29,8 @@ const IN_FLIGHT_DOUBLING: Span = Span::from_secs(1);
 impl Replica {
     /// Returns whether it did anything.
     pub fn tick(&mut self, lane: &mut Context) -> bool {
-        let beat = lane.turn.now >= self.beat_at;
-        if beat {
+        let send_heartbeats = lane.turn.now >= self.beat_at;
+        if send_heartbeats {
             // Early by half a tick, so that it is every second tick and not sometimes the third.
             self.beat_at =
                 lane.turn.now + timing::HEARTBEAT - Span::from_nanos(timing::TICK.as_nanos() / 2);
@@ -38,17 +38,17 @@ impl Replica {
         if self.leads() {
             self.failed_candidacies = 0;
             let has_abandoned = self.abandon_overdue_handover(lane);
-            if beat {
-                self.beat(lane);
+            if send_heartbeats {
+                self.send_heartbeats(lane);
             }
-            return beat || has_abandoned;
+            return send_heartbeats || has_abandoned;
         }
-        if beat {
-            self.meet_voters(lane);
+        if send_heartbeats {
+            self.greet_voters(lane);
             self.excuse_vote(lane);
         }
-        let orphaned = self.is_orphaned(lane.view());
-        let polls = self.is_recovering() || beat && (!self.has_rejoined() || orphaned);
+        let orphaned = self.has_long_lacked_leader(lane.view());
+        let polls = self.is_recovering() || send_heartbeats && (!self.has_rejoined() || orphaned);
         if polls && lane.turn.now - self.polled_at >= lane.peers.links.lags.backoff() {
             self.polled_at = lane.turn.now;
             self.poll(lane);
@@ -75,7 +75,9 @@ impl Replica {
                 self.failed_candidacies = (self.failed_candidacies + 1).min(DOUBLINGS_MAX);
             }
             self.stood_at = lane.turn.now;
-            self.election_at = lane.turn.now + timing::LOYALTY + lane.turn.jitter(timing::LOYALTY);
+            self.election_at = lane.turn.now
+                + timing::LEADER_STICKINESS
+                + lane.turn.jitter(timing::LEADER_STICKINESS);
             if misses_leader {
                 self.insists_until = lane.turn.now + timing::HEARTBEAT + timing::TICK;
             }
@@ -119,30 +121,32 @@ impl Replica {
     pub(super) fn vote_saved(&mut self, lane: View, took: Span) {
         let wait = match self.raft.raft.state {
             _ if took <= timing::YOUNG => return,
-            StateRole::Candidate => timing::LOYALTY + took.min(timing::LAG_MAX),
+            StateRole::Candidate => timing::LEADER_STICKINESS + took.min(timing::LAG_MAX),
             _ => self.election_timeout(lane, Span::ZERO),
         };
         self.election_at = self.election_at.max(lane.turn.now + wait);
     }
 
-    /// The leader, or else the heir that has our vote. An heir may die before we hear that it has won.
+    /// The leader, or else the handover target that has our vote. A handover target may die before we hear that it has won.
     fn awaited(&self) -> Option<ReplicaId> {
         let raft = &self.raft.raft;
-        let heir =
-            self.backed_heir.filter(|&(heir, term)| raft.vote == heir.0 && raft.term == term);
-        self.leader().or(heir.filter(|_| raft.state == StateRole::Follower).map(|it| it.0))
+        let handover_target = self
+            .backed_handover_target
+            .filter(|&(handover_target, term)| raft.vote == handover_target.0 && raft.term == term);
+        self.leader()
+            .or(handover_target.filter(|_| raft.state == StateRole::Follower).map(|it| it.0))
     }
 
     /// How much longer the leader's lane may stay silent.
     fn patience_left(&self, lane: View) -> Option<Span> {
         let awaited = self.awaited()?;
         let left = self.patience_left_with(lane, awaited)?;
-        Some(if self.is_hopeless(lane, awaited) { left.min(Span::ZERO) } else { left })
+        Some(if self.is_leader_too_slow(lane, awaited) { left.min(Span::ZERO) } else { left })
     }
 
-    /// Fronts send such a leader nothing, and its word to an heir expires on the way. So it counts as
+    /// Fronts send such a leader nothing, and its word to a handover target expires on the way. So it counts as
     /// silent. Sickness is judged against the peers, so none is hopeless where all are slow alike.
-    fn is_hopeless(&self, lane: View, leader: ReplicaId) -> bool {
+    fn is_leader_too_slow(&self, lane: View, leader: ReplicaId) -> bool {
         self.lag_of(lane, leader) > timing::DELAY_HOPELESS
             && !lane.peers.is_sick(lane.turn, self.id.node())
             && (lane.peers.is_sick(lane.turn, leader.node())
@@ -163,25 +167,25 @@ impl Replica {
         let left = self.patience_left(lane.view()).filter(|&left| left < timing::TICK);
         let Some(left) = left.filter(|_| lane.turn.now >= self.defers_until) else { return false };
         let left = left
-            + (lane.turn.profile.stagger + self.lag(lane.view())) * self.place_in_line(lane.view());
+            + (lane.turn.profile.stagger + self.lag(lane.view())) * self.election_rank(lane.view());
         if left > Span::ZERO {
             lane.turn.tick_at = lane.turn.tick_at.min(lane.turn.now + left);
         }
         left <= Span::ZERO
     }
 
-    /// Two that both stand would split the vote. The better log goes first, and then the line decides.
-    fn meet_rival(&mut self, lane: &mut Context, request: &Message) {
+    /// Two that both stand would split the vote. The better log goes first, and then the order of preference decides.
+    fn break_candidate_tie(&mut self, lane: &mut Context, request: &Message) {
         let place = |replica: ReplicaId| {
-            let line = &lane.turn.config.topology.placement[self.group as usize].wanted;
-            Reverse(line.iter().take_while(|&&node| node != replica.node()).count())
+            let preference = &lane.turn.config.topology.placement[self.group as usize].wanted;
+            Reverse(preference.iter().take_while(|&&node| node != replica.node()).count())
         };
         let theirs = LogEnd { term: request.log_term, index: request.index };
         let gives_way = (theirs, place(ReplicaId(request.from))) > (self.log_end(), place(self.id));
         if theirs < self.log_end() {
             (self.election_at, lane.turn.tick_at) = (lane.turn.now, lane.turn.now);
         } else if self.raft.raft.state == StateRole::Follower {
-            self.defers_until = lane.turn.now + timing::LOYALTY;
+            self.defers_until = lane.turn.now + timing::LEADER_STICKINESS;
         } else if gives_way {
             self.raft.raft.become_follower(self.term(), INVALID_ID);
         }
@@ -190,14 +194,14 @@ impl Replica {
     /// Voters that gave their pre-votes are there, and perhaps only slow. To stand again would void
     /// the votes that are on their way, and a group that is slow enough would never get a leader.
     fn awaits_votes(&self, lane: View) -> bool {
-        let doubled = timing::LOYALTY * ((1 << self.failed_candidacies) - 1);
+        let doubled = timing::LEADER_STICKINESS * ((1 << self.failed_candidacies) - 1);
         // A slower voter is not needed, and after a split vote the group would stand still for its lag.
-        // An heir has had no pre-votes.
+        // A handover target has had no pre-votes.
         let backer = self.last_backer.filter(|it| it.1 == self.term());
         let lag = || backer.map_or(lane.peers.links.lags.usual(), |it| self.lag_of(lane, it.0));
         // A disk that has hung seems slow for seconds more, and no vote may be left to wait for.
         let disks = || if self.is_vote_split(lane) { Span::ZERO } else { self.disk_lag(lane) };
-        let extra = || doubled + (lag() + disks()) * (1 + 2 * self.place_in_line(lane));
+        let extra = || doubled + (lag() + disks()) * (1 + 2 * self.election_rank(lane));
         self.raft.raft.state == StateRole::Candidate && lane.turn.now < self.election_at + extra()
     }
 
@@ -215,7 +219,7 @@ impl Replica {
 
     /// The first message to a stranger is lost to the greeting. Followers have nothing to say to
     /// each other before an election, so without this it would be a request for a vote.
-    fn meet_voters(&self, lane: &mut Context) {
+    fn greet_voters(&self, lane: &mut Context) {
         for voter in self.members.voters.iter().filter(|voter| voter.node() != self.id.node()) {
             if let Some(peer) = lane.turn.endpoint(voter.node(), self.group)
                 && !lane.peers.links.knows_boot(peer)
@@ -230,7 +234,7 @@ impl Replica {
         lane.turn.now - self.led_since < timing::QUORUM
     }
 
-    pub(super) fn is_orphaned(&self, lane: View) -> bool {
+    pub(super) fn has_long_lacked_leader(&self, lane: View) -> bool {
         lane.turn.now - self.leader_heard_at.unwrap_or(self.started_at) > timing::ORPHANED
     }
 
@@ -238,7 +242,7 @@ impl Replica {
     pub fn is_unled(&self, lane: View) -> bool {
         match self.leads() {
             true => !self.is_handing_over() && lane.turn.now - self.led_since > timing::ORPHANED,
-            false => self.is_orphaned(lane),
+            false => self.has_long_lacked_leader(lane),
         }
     }
 
@@ -257,7 +261,7 @@ impl Replica {
             && !self.is_frozen()
     }
 
-    fn beat(&mut self, lane: &mut Context) {
+    fn send_heartbeats(&mut self, lane: &mut Context) {
         let patience = timing::QUORUM + self.lag(lane.view()) * 2;
         let heard = self.electorate().filter(|&it| self.heard_within(lane.view(), it, patience));
         if heard.count() <= self.electorate().count() / 2
@@ -331,7 +335,7 @@ impl Replica {
     /// hears nothing is no part of a majority, however quick its disk. Nor is one that has refused us its vote.
     fn disk_lag(&self, lane: View) -> Span {
         let vitals_of = |voter: ReplicaId| match voter == self.id {
-            true => Some(lane.peers.health.vitals),
+            true => Some(lane.peers.health.health_report),
             false => {
                 let peer = lane.turn.endpoint(voter.node(), self.group)?;
                 let hears_us = lane.peers.links.heard_at(peer) - lane.peers.links.named_at(peer)
@@ -361,7 +365,7 @@ impl Replica {
     }
 
     pub(super) fn is_live(&self, lane: View, peer: ReplicaId) -> bool {
-        self.heard_within(lane, peer, timing::LOYALTY)
+        self.heard_within(lane, peer, timing::LEADER_STICKINESS)
     }
 
     /// Empty unless we lead.
@@ -371,11 +375,11 @@ impl Replica {
         self.members.voters.iter().filter(is_unheard).map(|it| it.node()).collect()
     }
 
-    fn place_in_line(&self, lane: View) -> i64 {
+    fn election_rank(&self, lane: View) -> i64 {
         let wanted = &lane.turn.config.topology.placement[self.group as usize].wanted;
         let leader = self.awaited().map(ReplicaId::node);
-        let line = wanted.iter().filter(|&&node| Some(node) != leader);
-        line.take_while(|&&node| node != self.id.node()).count() as i64
+        let preference = wanted.iter().filter(|&&node| Some(node) != leader);
+        preference.take_while(|&&node| node != self.id.node()).count() as i64
     }
 
     pub(super) fn await_leader(&mut self, lane: &mut Context) {
@@ -392,7 +396,7 @@ impl Replica {
     }
 
     fn election_timeout(&self, lane: View, lag: Span) -> Span {
-        timing::ELECTION + lag * 2 + (timing::ELECTION_STAGGER + lag) * self.place_in_line(lane)
+        timing::ELECTION + lag * 2 + (timing::ELECTION_STAGGER + lag) * self.election_rank(lane)
     }
 
     /// The seconds that a late leader was granted end with its term. Ours may be the only log that can win.
@@ -402,10 +406,10 @@ impl Replica {
         self.election_at = self.election_at.min(lane.turn.now + timeout);
     }
 
-    /// After a start there may be no leader to wait for, so the first in line tries at once. If
+    /// After a start there may be no leader to wait for, so the preferred leader tries at once. If
     /// there is one, its followers' loyalty makes that harmless.
     pub(super) fn expect_election(&mut self, lane: &mut Context) {
-        let place = self.place_in_line(lane.view());
+        let place = self.election_rank(lane.view());
         let wait = if place == 0 {
             timing::TICK
         } else {
@@ -417,7 +421,7 @@ impl Replica {
     pub(super) fn may_consider_vote(&mut self, lane: &mut Context, request: &Message) -> bool {
         let is_gone =
             self.patience_left(lane.view()).is_some_and(|left| left <= timing::OVERDUE_SKEW);
-        let recently = |at| lane.turn.now - at < timing::LOYALTY && !is_gone;
+        let recently = |at| lane.turn.now - at < timing::LEADER_STICKINESS && !is_gone;
         let loyal =
             self.leads() || self.leader().is_some() && self.leader_heard_at.is_some_and(recently);
         // One that has raised its term on our word unseats the leader anyway, so it had better win.
@@ -439,14 +443,14 @@ impl Replica {
         let supported = self.may_support(LogEnd { term: request.log_term, index: request.index });
         lane.turn.counters.votes_withheld += u64::from(!supported);
         if request.context == raft::CAMPAIGN_TRANSFER {
-            self.backed_heir = candidacy;
+            self.backed_handover_target = candidacy;
         }
         if supported
             && is_pre_vote
             && request.term > self.term()
             && (is_gone || is_first_word || self.raft.raft.state == StateRole::PreCandidate)
         {
-            self.meet_rival(lane, request);
+            self.break_candidate_tie(lane, request);
         }
         supported
     }
@@ -462,7 +466,7 @@ impl Replica {
         match kind {
             _ if term != self.term() => {}
             MessageType::MsgAppend | MessageType::MsgHeartbeat => {
-                self.view += u64::from(self.is_orphaned(lane.view()));
+                self.view += u64::from(self.has_long_lacked_leader(lane.view()));
                 (self.leader_heard_at, self.failed_candidacies) = (Some(lane.turn.now), 0);
                 self.await_leader(lane);
             }
@@ -476,7 +480,7 @@ impl Replica {
             MessageType::MsgAppendResponse | MessageType::MsgHeartbeatResponse => {
                 self.heard.retain(|(id, _)| id.node() != from.node());
                 self.heard.push((from, lane.turn.now));
-                self.roster.forget(from.node());
+                self.recovering_members.forget(from.node());
             }
             _ => {}
         }

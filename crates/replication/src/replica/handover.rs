@@ -1,11 +1,11 @@
-//! Giving the lead to a chosen peer: back to the node that is first in line, or away from one that
+//! Giving the lead to a chosen peer: back to the preferred leader, or away from one that
 //! is unfit or sick. Raft's election still decides, so nothing here can do worse than
 //! cost time.
 
-use meridian_links::Trips;
+use meridian_links::PeerLatency;
 use meridian_model::{GroupId, NodeId};
 use meridian_protocol::timing;
-use meridian_protocol::wire::{Brief, Fitness, LogEnd, ReplicaId};
+use meridian_protocol::wire::{CompactSpan, Fitness, LogEnd, ReplicaId};
 use meridian_time::{Monotonic, Span, Timestamp};
 use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
@@ -28,14 +28,14 @@ fn fraction_of(group: GroupId) -> i64 {
 }
 
 /// A node that returns is given its groups one by one.
-fn turn_in_spread(group: GroupId) -> Span {
+fn handback_delay(group: GroupId) -> Span {
     Span::from_nanos((timing::HANDBACK_SPREAD.as_nanos() * fraction_of(group)) >> 16)
 }
 
 /// A `MsgTimeoutNow` that lay in a socket through a pause is for a handover long called off. To stand
 /// then would unseat the leader for an election that we cannot win.
-fn is_overtaken(lane: View, word: &Message) -> bool {
-    let expires = Timestamp::from_nanos(word.commit as i64);
+fn has_expired(lane: View, timeout_now: &Message) -> bool {
+    let expires = Timestamp::from_nanos(timeout_now.commit as i64);
     lane.clock.map_or(true, |now| now.earliest > expires)
 }
 
@@ -47,9 +47,10 @@ impl Replica {
     }
 
     /// Puts an expiry into a `MsgTimeoutNow`, in a field that Raft does not use there.
-    pub(super) fn date(&self, lane: View, word: &mut Message) {
-        let patience = self.handover_patience(lane, ReplicaId(word.to));
-        word.commit = lane.clock.map_or(i64::MAX, |now| (now.latest + patience).as_nanos()) as u64;
+    pub(super) fn set_expiry(&self, lane: View, timeout_now: &mut Message) {
+        let patience = self.handover_patience(lane, ReplicaId(timeout_now.to));
+        timeout_now.commit =
+            lane.clock.map_or(i64::MAX, |now| (now.latest + patience).as_nanos()) as u64;
     }
 
     /// The voter on `node`, if it is caught up and has been at least this fit for so long.
@@ -63,35 +64,36 @@ impl Replica {
     }
 
     /// The nodes that should hold the group, its preferred leader first.
-    pub fn line<'a>(&self, lane: View<'a>) -> &'a [NodeId] {
+    pub fn wanted_nodes<'a>(&self, lane: View<'a>) -> &'a [NodeId] {
         &lane.turn.config.topology.placement[self.group as usize].wanted
     }
 
-    fn trips<'a>(&self, lane: View<'a>, node: NodeId) -> Option<&'a Trips> {
+    fn trips<'a>(&self, lane: View<'a>, node: NodeId) -> Option<&'a PeerLatency> {
         lane.peers.links.trips(lane.turn.endpoint(node, self.group)?, lane.turn.now)
     }
 
     /// How much later transfers would be with the lead on `node` than with it here. Each takes a round
     /// trip longer if the lead is away from its home region.
-    fn loss_by_moving(&self, lane: View, node: NodeId) -> Option<Span> {
+    fn latency_cost_of_moving(&self, lane: View, node: NodeId) -> Option<Span> {
         let trips = self.trips(lane, node)?;
         let distance = trips.distance()?;
-        let home = lane.turn.region_of(self.line(lane)[0]);
-        let cost = |node, sick_by: Brief| {
+        let home = lane.turn.region_of(self.wanted_nodes(lane)[0]);
+        let cost = |node, sick_by: CompactSpan| {
             Span::from(sick_by)
                 + if lane.turn.region_of(node) == home { Span::ZERO } else { distance }
         };
         Some(
-            cost(node, trips.told.sick_by) - cost(self.id.node(), lane.peers.health.vitals.sick_by),
+            cost(node, trips.told.sick_by)
+                - cost(self.id.node(), lane.peers.health.health_report.sick_by),
         )
     }
 
     /// Who should lead in our place, if anyone should and can.
     pub fn successor(&self, lane: View) -> Option<ReplicaId> {
-        let (me, line) = (self.id.node(), self.acting_line(lane));
-        let others = line.iter().copied().filter(|&node| node != me);
+        let (me, preference) = (self.id.node(), self.leader_preference(lane));
+        let others = preference.iter().copied().filter(|&node| node != me);
         let steady = |node| self.ready(lane, node, Fitness::Fit, timing::STEADY);
-        let loss = |node| self.loss_by_moving(lane, node).unwrap_or(Span::MAX);
+        let loss = |node| self.latency_cost_of_moving(lane, node).unwrap_or(Span::MAX);
         let well = others.clone().filter(|&node| !lane.peers.is_sick(lane.turn, node));
         if lane.must_give_up_leads() {
             let strained = |node| self.ready(lane, node, Fitness::Strained, Span::ZERO);
@@ -106,28 +108,32 @@ impl Replica {
                 .or_else(|| others.filter(is_better).find_map(unknown));
         }
         let has_more_room = |&node: &NodeId| self.compare_room(lane, node).is_gt();
-        if let Some(heir) = well.clone().chain(others).filter(has_more_room).find_map(steady) {
-            return Some(heir);
+        if let Some(handover_target) =
+            well.clone().chain(others).filter(has_more_room).find_map(steady)
+        {
+            return Some(handover_target);
         }
         let well = well.filter(|&node| self.compare_room(lane, node).is_ge());
         // One follower alone should not get them all.
-        let favoured = (fraction_of(self.group) * (line.len() as i64 - 1)) >> 16;
-        let would_lend = |it: &Trips| lane.peers.health.would_lend(self.group, it.told);
-        let heirs = (0..).zip(well).filter(|it| self.trips(lane, it.1).is_some_and(would_lend));
-        let heirs =
-            heirs.filter_map(|(at, node)| Some((loss(node), at != favoured, steady(node)?)));
-        let relief = heirs.filter(|it| it.0 < Span::ZERO).min().map(|it| it.2);
+        let favoured = (fraction_of(self.group) * (preference.len() as i64 - 1)) >> 16;
+        let would_lend = |it: &PeerLatency| lane.peers.health.would_lend(self.group, it.told);
+        let handover_targets =
+            (0..).zip(well).filter(|it| self.trips(lane, it.1).is_some_and(would_lend));
+        let handover_targets = handover_targets
+            .filter_map(|(at, node)| Some((loss(node), at != favoured, steady(node)?)));
+        let relief = handover_targets.filter(|it| it.0 < Span::ZERO).min().map(|it| it.2);
 
-        // Among those that lead for the first in line, only the region matters.
-        let is_home = |node| lane.turn.region_of(node) == lane.turn.region_of(line[0]);
-        let is_better =
-            |node| node == line[0] || !line.contains(&me) || is_home(node) && !is_home(me);
-        let ahead = line.iter().copied().take_while(|&node| node != me);
+        // Among those that lead for the preferred leader, only the region matters.
+        let is_home = |node| lane.turn.region_of(node) == lane.turn.region_of(preference[0]);
+        let is_better = |node| {
+            node == preference[0] || !preference.contains(&me) || is_home(node) && !is_home(me)
+        };
+        let ahead = preference.iter().copied().take_while(|&node| node != me);
         let mut ahead = ahead.filter(|&node| is_better(node) && self.may_return_to(lane, node));
-        let wait = timing::STEADY + turn_in_spread(self.group);
+        let wait = timing::STEADY + handback_delay(self.group);
         // A node whose frames are ever later still seems fit, since its word of sickness is late too.
         let is_prompt = |&it: &ReplicaId| {
-            let distance = self.trips(lane, it.node()).and_then(Trips::distance);
+            let distance = self.trips(lane, it.node()).and_then(PeerLatency::distance);
             let excused = lane.peers.links.lags.usual() + distance.unwrap_or(Span::ZERO) * 2;
             self.lag_of(lane, it) <= excused + timing::DELAY_BEARABLE
         };
@@ -138,15 +144,15 @@ impl Replica {
     /// A sick node is better only than one in the wrong region. It must be better by far, since it
     /// may measure the distance otherwise than we do, and would then hand the group back.
     fn may_return_to(&self, lane: View, node: NodeId) -> bool {
-        let is_worth_it = |it: &Trips| Some(Span::from(it.told.sick_by) * 2) < it.distance();
+        let is_worth_it = |it: &PeerLatency| Some(Span::from(it.told.sick_by) * 2) < it.distance();
         self.compare_room(lane, node).is_ge()
             && (!lane.peers.is_sick(lane.turn, node)
                 || self.trips(lane, node).is_some_and(is_worth_it))
     }
 
-    /// Whether nothing but its sickness or its full disk keeps the group from the first in line.
+    /// Whether nothing but its sickness or its full disk keeps the group from the preferred leader.
     pub fn is_on_loan(&self, lane: View) -> bool {
-        let first = self.line(lane)[0];
+        let first = self.wanted_nodes(lane)[0];
         first != self.id.node() && !self.may_return_to(lane, first)
     }
 
@@ -181,7 +187,7 @@ impl Replica {
         });
     }
 
-    /// Nobody serves meanwhile, so an heir is missed as soon as a leader would be. Returns whether it did.
+    /// Nobody serves meanwhile, so a handover target is missed as soon as a leader would be. Returns whether it did.
     pub(super) fn abandon_overdue_handover(&mut self, lane: &mut Context) -> bool {
         if !self.is_handing_over() {
             return false;
@@ -203,22 +209,22 @@ impl Replica {
     }
 
     /// The node that we are giving the lead to, or that has it from us.
-    pub fn heir(&self) -> Option<NodeId> {
+    pub fn handover_target(&self) -> Option<NodeId> {
         let Handover { to, term, .. } = *self.handover.as_ref()?;
         let has_taken_it = self.term() == term + 1 && self.raft.raft.vote == to.0;
         (self.is_handing_over() || has_taken_it).then(|| to.node())
     }
 
     /// Returns whether to obey a leader's word to stand at once.
-    pub(super) fn accept_lead(&mut self, lane: View, word: &Message) -> bool {
-        let accepts = word.term == self.term()
-            && !is_overtaken(lane, word)
+    pub(super) fn accept_lead(&mut self, lane: View, timeout_now: &Message) -> bool {
+        let accepts = timeout_now.term == self.term()
+            && !has_expired(lane, timeout_now)
             && self.has_rejoined()
-            && self.log_end() >= LogEnd { term: word.log_term, index: word.index };
+            && self.log_end() >= LogEnd { term: timeout_now.log_term, index: timeout_now.index };
         if accepts {
             self.stood_at = lane.turn.now;
             self.taking_over_until =
-                lane.turn.now + self.handover_patience(lane, ReplicaId(word.from));
+                lane.turn.now + self.handover_patience(lane, ReplicaId(timeout_now.from));
         }
         accepts
     }

@@ -37,7 +37,7 @@ impl Replica {
 
     /// One whose node the file has come to want is a member like any other.
     pub fn stand_ins(&self, lane: View) -> impl Iterator<Item = StandIn> {
-        let wanted = self.line(lane);
+        let wanted = self.wanted_nodes(lane);
         self.members.stand_ins.iter().copied().filter(|it| !wanted.contains(&it.replica.node()))
     }
 
@@ -46,17 +46,17 @@ impl Replica {
     }
 
     /// A stand-in takes a missing node's place in line too, so that the lead is as near and as spread.
-    pub(super) fn acting_line<'a>(&self, lane: View<'a>) -> Cow<'a, [NodeId]> {
+    pub(super) fn leader_preference<'a>(&self, lane: View<'a>) -> Cow<'a, [NodeId]> {
         let votes = |node: NodeId| self.members.voters.iter().any(|it| it.node() == node);
-        let mut line = Cow::Borrowed(self.line(lane));
+        let mut preference = Cow::Borrowed(self.wanted_nodes(lane));
         for node in self.stand_ins(lane).map(|it| it.replica.node()).filter(|&it| votes(it)) {
             let is_vacant =
                 |&it: &NodeId| !votes(it) && lane.turn.region_of(it) == lane.turn.region_of(node);
-            if let Some(place) = line.iter().position(is_vacant) {
-                line.to_mut()[place] = node;
+            if let Some(place) = preference.iter().position(is_vacant) {
+                preference.to_mut()[place] = node;
             }
         }
-        line
+        preference
     }
 
     /// Since it last showed that it hears us, for a node that only sends is of no more use than a dead one.
@@ -85,7 +85,7 @@ impl Replica {
     fn expects_a_wanted_voter(&self, lane: View) -> bool {
         let learners = self.members.learners.iter();
         let mut started = learners.filter(|it| !self.healing.without_room.contains(it));
-        started.any(|&it| self.line(lane).contains(&it.node()) && !self.is_absent(lane, it))
+        started.any(|&it| self.wanted_nodes(lane).contains(&it.node()) && !self.is_absent(lane, it))
     }
 
     pub fn note_room_for(&mut self, learner: ReplicaId, lacks_room: bool) {
@@ -112,14 +112,14 @@ impl Replica {
     /// With one stand-in too many, the next voter to go must be one, whatever the file says by then.
     pub(super) fn may_go_first(&self, lane: View, voter: ReplicaId) -> bool {
         let stand_ins = self.members.voters.iter().filter(|&&it| self.is_stand_in(lane, it));
-        2 * stand_ins.count() < self.line(lane).len()
+        2 * stand_ins.count() < self.wanted_nodes(lane).len()
             || self.is_stand_in(lane, voter)
             || !lane.turn.keeps(Safeguard::FewStandIns)
     }
 
     /// The other voters must be well, and enough of them wanted to be a majority by themselves.
     fn may_relieve(&self, lane: View, lost: ReplicaId) -> bool {
-        let (voters, wanted) = (&self.members.voters, self.line(lane));
+        let (voters, wanted) = (&self.members.voters, self.wanted_nodes(lane));
         let mut others = voters.iter().copied().filter(|&it| it != lost);
         let at_home = others.clone().filter(|it| wanted.contains(&it.node())).count();
         voters.len() == wanted.len()
@@ -136,7 +136,7 @@ impl Replica {
         others.all(|&voter| {
             let report = self.answers.report_of(voter, lane.turn.now);
             report.is_some_and(|it| {
-                it.wanted == self.line(lane)
+                it.wanted == self.wanted_nodes(lane)
                     && it.spares.contains(&stand_in.node())
                     && (!has_come || it.members.changed_at >= stand_in.added_at())
             })
@@ -158,7 +158,7 @@ impl Replica {
         else {
             return;
         };
-        self.healing.ask_at = lane.turn.now + timing::ROLL_CALL;
+        self.healing.ask_at = lane.turn.now + timing::LIVENESS_CHECK;
         self.poll(lane);
         let spares = self.fitting_spares(lane.view(), lost);
         if learner.is_none()
@@ -182,7 +182,7 @@ impl Replica {
             Some(_) => return None,
             None => {
                 let (spare, _) = self.healing.offer.filter(|&(spare, at)| {
-                    lane.turn.now - at < timing::ROLL_CALL
+                    lane.turn.now - at < timing::LIVENESS_CHECK
                         && self.fitting_spares(lane, lost).contains(&spare)
                 })?;
                 (ConfChangeType::AddLearnerNode, ReplicaId::new(self.log_end().index + 1, spare))

@@ -22,7 +22,7 @@ impl Replica {
 
     /// Whether the reporter has removed us, and has all that we know to be committed. It has not if
     /// we were written off while we held more than the survivors, and then our files stay for good.
-    fn is_outlived_by(&self, report: &Report) -> bool {
+    fn is_made_redundant_by(&self, report: &Report) -> bool {
         report.members.has_removed(self.id)
             && report.log.index >= self.raft.raft.raft_log.committed
             && !self.is_given_up_by(&report.members)
@@ -30,10 +30,10 @@ impl Replica {
 
     /// Whether a full set of voters have each said that they are well, and have outlived us.
     pub fn may_be_erased(&self, lane: View) -> bool {
-        let (members, wanted) = (self.newest_members(lane), self.line(lane));
+        let (members, wanted) = (self.newest_members(lane), self.wanted_nodes(lane));
         let is_well = |&voter: &ReplicaId| {
             let report = self.answers.report_of(voter, lane.turn.now);
-            report.is_some_and(|report| report.has_rejoined && self.is_outlived_by(report))
+            report.is_some_and(|report| report.has_rejoined && self.is_made_redundant_by(report))
         };
         let is_whole =
             || members.voters.len() >= wanted.len() && members.voters.iter().all(is_well);
@@ -50,8 +50,8 @@ impl Replica {
 
     /// Whether our files must move aside. A new learner's copy may be from before the write-off too, and a
     /// follower may not know of it yet. But that one hears its leader.
-    pub fn is_in_the_way(&self, lane: View) -> bool {
-        self.is_given_up_by(self.newest_members(lane)) && self.is_orphaned(lane)
+    pub fn holds_discarded_entries(&self, lane: View) -> bool {
+        self.is_given_up_by(self.newest_members(lane)) && self.has_long_lacked_leader(lane)
     }
 
     /// If our node has been added again, we go on as that learner. What we hold is a part of the
@@ -59,7 +59,8 @@ impl Replica {
     pub(super) fn take_new_id(&mut self, lane: &mut Context) {
         let is_ours = |it: &ReplicaId| it.node() == self.id.node() && *it > self.id;
         // One from an earlier term may know of a higher id that a write-off has given up.
-        let is_later = |it: &&Report| it.log.term >= self.log_end().term && self.is_outlived_by(it);
+        let is_later =
+            |it: &&Report| it.log.term >= self.log_end().term && self.is_made_redundant_by(it);
         let reports = self.answers.reports(lane.turn.now).filter(is_later);
         let new = reports.filter_map(|report| report.members.all().find(is_ours)).max();
         let new = new.filter(|_| !self.is_given_up_by(self.newest_members(lane.view())));
@@ -71,7 +72,7 @@ impl Replica {
                 "going on as a new learner, with the same files",
             );
             (self.id, self.raft.raft.id) = (new, new.0);
-            self.start_anew(lane, Incarnation::default());
+            self.start_new_incarnation(lane, Incarnation::default());
         }
     }
 }

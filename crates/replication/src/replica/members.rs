@@ -25,9 +25,9 @@ const LOG_THE_EPOCH: (ConfChangeType, ReplicaId) = (ConfChangeType::AddNode, Rep
 
 /// The members that a leader knows to be recovering, and the entry that is to vouch for each.
 #[derive(Default)]
-pub struct Roster(Vec<(ReplicaId, LogEnd)>);
+pub struct RecoveringMembers(Vec<(ReplicaId, LogEnd)>);
 
-impl Roster {
+impl RecoveringMembers {
     pub fn entry_for(&self, replica: ReplicaId) -> Option<LogEnd> {
         self.0.iter().find(|it| it.0 == replica).map(|it| it.1)
     }
@@ -92,7 +92,9 @@ impl Replica {
             }
         }
         let (members, me) = (&self.members, self.id);
-        self.fence.incarnations.retain(|id| id == me.0 || !members.has_removed(ReplicaId(id)));
+        self.crash_vector
+            .incarnations
+            .retain(|id| id == me.0 || !members.has_removed(ReplicaId(id)));
         self.tell_raft_the_members();
         // No leader proposes its own removal, but it may inherit one. Raft would let it lead on.
         // And the votes that a candidate has were asked of other voters.
@@ -158,7 +160,7 @@ impl Replica {
         if let Some(replica) = self.surplus(lane.view()) {
             return Some((ConfChangeType::RemoveNode, replica));
         }
-        let (members, wanted) = (&self.members, self.line(lane.view()));
+        let (members, wanted) = (&self.members, self.wanted_nodes(lane.view()));
         let has_room = members.voters.len() <= wanted.len();
         let ready = |it: &&ReplicaId| {
             has_room && wanted.contains(&it.node()) && self.is_caught_up(lane.view(), **it)
@@ -182,7 +184,7 @@ impl Replica {
 
     /// A member that the file does not want, and that the group can do without.
     fn surplus(&self, lane: View) -> Option<ReplicaId> {
-        let (members, wanted) = (&self.members, self.line(lane));
+        let (members, wanted) = (&self.members, self.wanted_nodes(lane));
         let is_one_too_many = members.voters.len() > wanted.len();
         let voters =
             members.voters.iter().filter(|&&it| is_one_too_many && self.may_go_first(lane, it));
@@ -192,7 +194,8 @@ impl Replica {
             !wanted.contains(&it.node()) && lane.turn.endpoint(it.node(), self.group).is_some()
                 || self.is_relieved(lane, it)
         });
-        let long_recovering = self.roster.0.iter().filter(|it| !self.may_vouch_for(lane, it.0));
+        let long_recovering =
+            self.recovering_members.0.iter().filter(|it| !self.may_vouch_for(lane, it.0));
         // The change must leave a majority that is alive.
         let removable = |replica: &ReplicaId| {
             let others = members.voters.iter().filter(|&voter| voter != replica);
@@ -243,7 +246,9 @@ impl Replica {
                 change.context = borsh::to_vec(&epoch).expect("it encodes").into();
                 "logging the epoch of a cluster file that lists other nodes for the group"
             }
-            ConfChangeType::AddLearnerNode if !self.line(lane.view()).contains(&replica.node()) => {
+            ConfChangeType::AddLearnerNode
+                if !self.wanted_nodes(lane.view()).contains(&replica.node()) =>
+            {
                 let lost = self.lost_voter(lane.view()).expect("only a stand-in is not wanted");
                 change.context = borsh::to_vec(&lost).expect("it encodes").into();
                 lane.turn.counters.stand_ins_added += 1;
@@ -257,13 +262,13 @@ impl Replica {
             ConfChangeType::RemoveNode => {
                 let left = self.members.voters.iter().filter(|&&it| it != replica).count();
                 assert!(
-                    left >= self.line(lane.view()).len()
+                    left >= self.wanted_nodes(lane.view()).len()
                         || self.members.learners.contains(&replica)
                         || !lane.turn.keeps(Safeguard::VoterFloor),
                     "P1: a removal would leave group {} with {left} voters",
                     self.group
                 );
-                self.roster.forget(replica.node());
+                self.recovering_members.forget(replica.node());
                 lane.turn.counters.removals += 1;
                 lane.turn.counters.voters_relieved +=
                     u64::from(self.is_relieved(lane.view(), replica));

@@ -6,24 +6,24 @@
 //! disks it is on, so it is applied without waiting for our own.
 
 mod chain;
+mod clean_restart;
+mod crash_vector;
 mod disk_room;
+mod early_commit;
 mod elections;
-mod fence;
 mod handover;
 mod healing;
 mod leaving;
 mod log;
 mod members;
 mod polls;
-mod proof;
 mod rejoin;
 mod release;
 mod search;
-mod shortcut;
 mod terms;
 #[cfg(test)]
 mod tests;
-pub mod vetting;
+pub mod validation;
 mod withdrawal;
 mod write_off;
 
@@ -31,7 +31,7 @@ use std::collections::VecDeque;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_model::{Freeze, GroupId, NodeId};
-use meridian_protocol::ports::{EntryInfo, LogWrite, ReplicaState, Ruling, Safeguard};
+use meridian_protocol::ports::{CommandResult, EntryInfo, LogWrite, ReplicaState, Safeguard};
 use meridian_protocol::timing;
 use meridian_protocol::wire::{
     self, LogEnd, Members, Poll, RaftMessage, ReplicaId, ReplicaMessage,
@@ -42,16 +42,16 @@ use raft::{INVALID_ID, RawNode, StateRole};
 use rand::Rng;
 
 use crate::{Context, View};
-pub use chain::Likeness;
-use fence::Fence;
+pub use chain::LogMatch;
+use clean_restart::CleanRestart;
+use crash_vector::CrashVector;
+use early_commit::EarlyCommit;
 use handover::Handover;
 use healing::Healing;
 pub use log::{EntryReader, Log, cost};
-use members::Roster;
+use members::RecoveringMembers;
 use polls::Answers;
-use proof::Proof;
 use rejoin::Rejoin;
-use shortcut::Shortcut;
 
 /// Appends that may be unacknowledged: enough for a turn every half millisecond across regions.
 const IN_FLIGHT: usize = 512;
@@ -87,22 +87,22 @@ pub struct Replica {
     pub members: Members,
     unpersisted: VecDeque<Unpersisted>,
     rejoin: Option<Rejoin>,
-    proof: Proof,
+    clean_restart: CleanRestart,
     /// It is damaged, and so never ends its recovery.
     has_withdrawn: bool,
-    fence: Fence,
+    crash_vector: CrashVector,
     answers: Answers,
     /// Numbers our polls, so that a late answer is not taken for one to a later poll.
     round: u64,
     /// The nodes whose polls we have yet to answer, and what they asked.
     pollers: Vec<(NodeId, Poll)>,
-    roster: Roster,
+    recovering_members: RecoveringMembers,
     healing: Healing,
     /// See `release`. No two replicas may have one in common, so the first is random.
     pub view: u64,
-    pub ruling: Option<Ruling>,
+    pub ruling: Option<CommandResult>,
     freeze: Option<Freeze>,
-    shortcut: Shortcut,
+    early_commit: EarlyCommit,
     /// The last term that we led.
     led: u64,
     started_at: Monotonic,
@@ -125,8 +125,8 @@ pub struct Replica {
     led_since: Monotonic,
     handover: Option<Handover>,
     taking_over_until: Monotonic,
-    /// The last heir that asked for our vote, and in which term.
-    backed_heir: Option<(ReplicaId, u64)>,
+    /// The last handover target that asked for our vote, and in which term.
+    backed_handover_target: Option<(ReplicaId, u64)>,
     /// The last candidate whose pre-vote we considered, and its term.
     encouraged: Option<(ReplicaId, u64)>,
     /// The voter whose pre-vote completed our majority, and for which term.
@@ -201,17 +201,17 @@ impl Replica {
             unpersisted: VecDeque::new(),
             has_withdrawn: false,
             rejoin: None,
-            proof: Proof::default(),
-            fence: Fence { incarnations, ..Fence::default() },
+            clean_restart: CleanRestart::default(),
+            crash_vector: CrashVector { incarnations, ..CrashVector::default() },
             answers: Answers::default(),
             round: first,
             pollers: vec![],
-            roster: Roster::default(),
+            recovering_members: RecoveringMembers::default(),
             healing: Healing::default(),
             view: first,
             ruling: None,
             freeze: None,
-            shortcut: Shortcut::default(),
+            early_commit: EarlyCommit::default(),
             led,
             started_at: lane.turn.now,
             beat_at: lane.turn.now,
@@ -227,7 +227,7 @@ impl Replica {
             led_since: lane.turn.now,
             handover: None,
             taking_over_until: Monotonic::ZERO,
-            backed_heir: None,
+            backed_handover_target: None,
             encouraged: None,
             last_backer: None,
             heard: vec![],
@@ -237,7 +237,7 @@ impl Replica {
         if is_proved {
             replica.start_proved(lane);
         } else {
-            replica.start_anew(lane, replica.fence.incarnations.of(id.0));
+            replica.start_new_incarnation(lane, replica.crash_vector.incarnations.of(id.0));
         }
         if trusted.len() < entries.len() {
             replica.erase_own_tail(lane);
@@ -256,7 +256,7 @@ impl Replica {
         self.applied_checksum = base.checksum;
         self.unpersisted.clear();
         self.view += 1;
-        self.shortcut = Shortcut::default();
+        self.early_commit = EarlyCommit::default();
         self.rewrite(lane);
         self.await_leader(lane);
     }
@@ -278,7 +278,7 @@ impl Replica {
     fn state(&self, lane: View) -> ReplicaState {
         let raft = &self.raft.raft;
         // A write-off may leave a sole voter, which leads terms that it has not saved.
-        let has_all_voters = self.electorate().count() >= self.line(lane).len().max(2);
+        let has_all_voters = self.electorate().count() >= self.wanted_nodes(lane).len().max(2);
         let is_whole = self.is_intact() && has_all_voters;
         ReplicaState {
             replica: raft.id,
@@ -286,7 +286,7 @@ impl Replica {
             vote: raft.vote,
             commit: raft.raft_log.committed,
             led: self.led,
-            incarnations: self.fence.incarnations.clone(),
+            incarnations: self.crash_vector.incarnations.clone(),
             rejoined_in: if is_whole { lane.turn.config.mark_id } else { 0 },
         }
     }
@@ -347,7 +347,7 @@ impl Replica {
         match message.msg_type {
             _ if self.is_recovering() => return None,
             _ if self.is_contradicted_by(&message) => {
-                vetting::refuse(lane, self.group);
+                validation::refuse(lane, self.group);
                 return None;
             }
             MessageType::MsgRequestVote | MessageType::MsgRequestPreVote
@@ -388,7 +388,7 @@ impl Replica {
     }
 
     pub fn has_ready(&self) -> bool {
-        !self.log().is_damaged.get() && (self.raft.has_ready() || self.fence.is_changed)
+        !self.log().is_damaged.get() && (self.raft.has_ready() || self.crash_vector.is_changed)
     }
 
     /// Writes and sends what Raft has ready. Returns newly committed entries for [`Replica::apply`].
@@ -399,7 +399,7 @@ impl Replica {
             return vec![];
         }
         if ready.ss().is_some_and(|soft| soft.raft_state == StateRole::Leader) {
-            self.roster = Roster::default();
+            self.recovering_members = RecoveringMembers::default();
             self.view += 1;
             lane.turn.note(self.group, self.term(), "elected");
         }
@@ -425,7 +425,7 @@ impl Replica {
             committed.iter().any(|entry| entry.entry_type == EntryType::EntryConfChange);
         let (number, mut messages) = (ready.number(), ready.take_persisted_messages());
         // A removed replica is erased on our word that we have the change, so no report goes before it is saved.
-        let has_news = std::mem::take(&mut self.fence.is_changed) || changes_members;
+        let has_news = std::mem::take(&mut self.crash_vector.is_changed) || changes_members;
         let writes = ready.must_sync() || has_news;
         let votes = messages.iter().any(|it| match it.msg_type {
             MessageType::MsgRequestVoteResponse => !it.reject,
@@ -434,7 +434,7 @@ impl Replica {
         self.raft.advance_append_async(ready);
         if writes {
             let batch = lane.turn.write(self.group, LogWrite::State(self.state(lane.view())));
-            self.fence.saving = has_news.then_some(batch).or(self.fence.saving);
+            self.crash_vector.saving = has_news.then_some(batch).or(self.crash_vector.saving);
             self.unsaved_vote = votes.then_some((batch, lane.turn.now)).or(self.unsaved_vote);
             self.unpersisted.push_back(Unpersisted { batch, ready: number, messages });
         } else if let Some(newest) = self.unpersisted.back_mut() {
@@ -464,12 +464,12 @@ impl Replica {
             self.raft.on_persist_ready(done.ready);
             self.send(lane, done.messages);
         }
-        self.fence.saving.take_if(|saving| *saving <= batch);
+        self.crash_vector.saving.take_if(|saving| *saving <= batch);
         if let Some((_, at)) = self.unsaved_vote.take_if(|it| it.0 <= batch) {
             self.vote_saved(lane.view(), lane.turn.now - at);
         }
         self.answer_polls(lane);
-        self.take_shortcut(lane);
+        self.advance_early_commit(lane);
     }
 
     /// Returns whether the entry holds records for the ledger.
@@ -513,7 +513,7 @@ impl Replica {
                     (offer.get_metadata().index, offer.get_metadata().term);
             }
             if message.msg_type == MessageType::MsgTimeoutNow {
-                self.date(lane.view(), &mut message);
+                self.set_expiry(lane.view(), &mut message);
             }
             let node = ReplicaId(message.to).node();
             self.tell(lane, node, ReplicaMessage::Raft(RaftMessage(Box::new(message))));

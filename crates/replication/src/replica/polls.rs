@@ -94,14 +94,14 @@ impl Replica {
         let poll =
             Poll { from: self.id, is_recovering, round: self.round, generation: self.generation() };
         // Only a search and a replica with no leader need the spares, so an ordinary start does not ask them.
-        let asks_spares =
-            self.is_orphaned(lane.view()) && !self.leads() || self.is_searching(lane.view());
+        let asks_spares = self.has_long_lacked_leader(lane.view()) && !self.leads()
+            || self.is_searching(lane.view());
         let spares = lane.turn.possible_replicas(self.group, asks_spares);
         for to in
             spares.into_iter().filter(|it| !nodes.contains(&it.node) && it.node != self.id.node())
         {
             let (message, incarnations) =
-                (ReplicaMessage::Poll(poll), self.fence.incarnations.clone());
+                (ReplicaMessage::Poll(poll), self.crash_vector.incarnations.clone());
             let (group, checksum) = (self.group, self.checksum_for(&message));
             lane.peers.tell_spare(
                 lane.turn,
@@ -112,12 +112,12 @@ impl Replica {
         for node in nodes {
             self.tell(lane, node, ReplicaMessage::Poll(poll));
         }
-        self.weigh_answers(lane);
+        self.act_on_poll_answers(lane);
     }
 
     /// A blank replica may have heard of no voter, so the nodes that its file wants are asked too.
     pub fn seek_copy(&self, lane: &mut Context, leader: NodeId) {
-        let mut nodes = self.line(lane.view()).to_vec();
+        let mut nodes = self.wanted_nodes(lane.view()).to_vec();
         nodes.extend(self.known_members().voters.iter().map(|it| it.node()));
         nodes.sort_unstable();
         nodes.dedup();
@@ -144,7 +144,7 @@ impl Replica {
         if self.pollers.is_empty() {
             return;
         }
-        let can_report = self.fence.is_saved() && self.knows_its_members();
+        let can_report = self.crash_vector.is_saved() && self.knows_its_members();
         let is_unreadable = self.log().is_damaged.get();
         // Its life ends when it withdraws, and until then it must not say that it has no copy.
         let can_answer = if is_unreadable { self.has_withdrawn } else { can_report };
@@ -170,7 +170,7 @@ impl Replica {
             members: self.members.clone(),
             has_rejoined: self.has_rejoined(),
             is_damaged: self.has_withdrawn,
-            wanted: self.line(lane).to_vec(),
+            wanted: self.wanted_nodes(lane).to_vec(),
             spares: self.spares(lane).to_vec(),
             epoch: self.placement(lane).epoch,
             round,
@@ -182,7 +182,7 @@ impl Replica {
         let NoCopy { round, life, wanted, epoch } = answer;
         self.count_answer(lane.view(), (node, life), round, (epoch, &wanted));
         self.hear(Answer { node, report: None, heard_at: lane.turn.now });
-        self.weigh_answers(lane);
+        self.act_on_poll_answers(lane);
     }
 
     fn hear(&mut self, answer: Answer) {
@@ -190,9 +190,9 @@ impl Replica {
         self.answers.0.push(answer);
     }
 
-    fn weigh_answers(&mut self, lane: &mut Context) {
-        self.weigh_proof(lane);
-        self.weigh_reports(lane);
+    fn act_on_poll_answers(&mut self, lane: &mut Context) {
+        self.rejoin_if_backed(lane);
+        self.rejoin_if_reports_suffice(lane);
     }
 
     pub fn reported(&mut self, lane: &mut Context, report: Report, theirs: &Incarnations) {
@@ -216,7 +216,7 @@ impl Replica {
         });
         self.rejoin_after_freeze(lane, &report);
         self.count_report(lane, report);
-        self.weigh_answers(lane);
+        self.act_on_poll_answers(lane);
         self.take_new_id(lane);
     }
 }

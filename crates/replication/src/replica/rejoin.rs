@@ -1,8 +1,8 @@
 //! Rule 4: a restarted replica is silent until it knows what it may have forgotten.
 //!
 //! An old disk looks like a good one, so a start that cannot prove otherwise is treated as one from an
-//! old disk, and an empty disk is the oldest of all. The replica is *recovering* until it has a term and a *bar*. From then on it
-//! acts as if its vote in that term were spent, and its log as long as the bar. It gets them from:
+//! old disk, and an empty disk is the oldest of all. The replica is *recovering* until it has a term and a *recovery target*. From then on it
+//! acts as if its vote in that term were spent, and its log as long as the recovery target. It gets them from:
 //!
 //! - *every other voter*. Whatever it helped to elect or commit, one of them with a good disk did too.
 //!   Of five replicas another may be bad as well, and not always the same. So there each must report
@@ -11,7 +11,7 @@
 //! - or a leader that *vouches* for it, having committed an entry without it since it started;
 //! - or an operator, who can excuse it from hearing some voters: see `release` and `write_off`.
 //!
-//! In each case those peers have saved its new incarnation, so `fence` voids what was still under way.
+//! In each case those peers have saved its new incarnation, so `crash_vector` voids what was still under way.
 
 use meridian_model::NodeId;
 use meridian_protocol::ports::{Incarnations, Safeguard};
@@ -23,7 +23,7 @@ use super::Replica;
 use super::search::Search;
 use crate::{Context, View};
 
-/// Present from a start until the replica's log has reached the bar.
+/// Present from a start until the replica's log has reached the recovery target.
 #[derive(Default)]
 pub struct Rejoin {
     /// The newest from each peer. All were made after this start.
@@ -34,7 +34,7 @@ pub struct Rejoin {
     newest: Members,
     pub(super) search: Search,
     /// None while the replica is recovering.
-    bar: Option<LogEnd>,
+    recovery_target: Option<LogEnd>,
 }
 
 impl Rejoin {
@@ -42,7 +42,7 @@ impl Rejoin {
         own.or_newer(&self.newest)
     }
 
-    /// The reports that set the bar. Every commit is on a majority of the voters. A learner or a
+    /// The reports that set the recovery target. Every commit is on a majority of the voters. A learner or a
     /// removed replica may hold entries that no voter has, and that no leader could ever reach.
     fn binding<'a>(&'a self, own: &'a Members) -> impl Iterator<Item = &'a Report> {
         let voters = &self.members(own).voters;
@@ -52,7 +52,7 @@ impl Rejoin {
 
 impl Replica {
     pub fn is_recovering(&self) -> bool {
-        self.rejoin.as_ref().is_some_and(|rejoin| rejoin.bar.is_none())
+        self.rejoin.as_ref().is_some_and(|rejoin| rejoin.recovery_target.is_none())
     }
 
     pub fn has_rejoined(&self) -> bool {
@@ -61,7 +61,7 @@ impl Replica {
 
     /// Whether it has rejoined, and a power cut would not undo that.
     pub fn has_saved_its_rejoining(&self) -> bool {
-        self.has_rejoined() && self.fence.is_saved()
+        self.has_rejoined() && self.crash_vector.is_saved()
     }
 
     /// The newest that we have applied, or that any peer has reported since our start.
@@ -107,9 +107,9 @@ impl Replica {
         early.map(|it| it.from.node()).filter(|&node| node != self.id.node()).collect()
     }
 
-    /// Otherwise either ours is good, and any bar will do, or all the others are.
+    /// Otherwise either ours is good, and any recovery target will do, or all the others are.
     fn allows_two_bad_disks(&self, lane: View) -> bool {
-        self.line(lane).len() > 3
+        self.wanted_nodes(lane).len() > 3
     }
 
     /// Whether most of the voters have reported that they have rejoined.
@@ -127,7 +127,7 @@ impl Replica {
 
     /// Not until the voters have had time to report, so that an ordinary start leaves the cluster in peace.
     pub(super) fn needs_census(&self, lane: View) -> bool {
-        let is_due = |it| self.unreported(lane, it).is_empty() || self.is_orphaned(lane);
+        let is_due = |it| self.unreported(lane, it).is_empty() || self.has_long_lacked_leader(lane);
         self.rejoin.as_ref().is_some_and(is_due)
             && !self.is_blank()
             && self.may_all_be_old()
@@ -146,7 +146,7 @@ impl Replica {
             && !self.waiting_for(lane).is_empty()
     }
 
-    /// A good disk says nothing of what the group did while we had no process: see `proof`. A silent node
+    /// A good disk says nothing of what the group did while we had no process: see `clean_restart`. A silent node
     /// that has had a copy may have gone on without us, and only a write-off of that node says that it is gone.
     fn may_be_written_off(&self, lane: View, rejoin: &Rejoin) -> bool {
         let members = self.known_members();
@@ -156,7 +156,8 @@ impl Replica {
         let may_have_a_copy = |node: &NodeId| {
             !knows_all || members.left.contains(node) || members.all().any(|it| it.node() == *node)
         };
-        let mut silent = [self.unsearched(lane), self.quiet_ahead(lane)].concat();
+        let mut silent =
+            [self.unsearched(lane), self.silent_voters_with_longer_logs(lane)].concat();
         // The census could yet lead us to a node that was dropped long ago.
         if self.needs_census(lane)
             && lane.replication.uncounted(lane.turn, self.group).next().is_some()
@@ -171,7 +172,7 @@ impl Replica {
     }
 
     /// The voters that reported a log which we have yet to reach, and have since gone quiet.
-    fn quiet_ahead(&self, lane: View) -> Vec<NodeId> {
+    fn silent_voters_with_longer_logs(&self, lane: View) -> Vec<NodeId> {
         let reports = self.rejoin.iter().flat_map(|rejoin| rejoin.binding(&self.members));
         let ahead = reports.filter(|report| report.log > self.log_end()).map(|report| report.from);
         ahead
@@ -183,17 +184,22 @@ impl Replica {
     /// The peers whose silence keeps us from rejoining, or our group from having a majority.
     pub fn waiting_for(&self, lane: View) -> Vec<NodeId> {
         let recent = || self.answers.recent(lane.turn.now);
-        let mut nodes = match self.rejoin.as_ref().map(|rejoin| rejoin.bar) {
+        let mut nodes = match self.rejoin.as_ref().map(|rejoin| rejoin.recovery_target) {
             None if self.lacks_a_majority(lane) => self.silent_voters(lane).collect(),
             None => vec![],
             Some(_) if self.has_withdrawn => vec![],
             Some(None) => self.unheard(lane),
-            Some(Some(bar)) if !self.is_orphaned(lane) || self.best_voters_log(recent()) >= bar => {
+            Some(Some(recovery_target))
+                if !self.has_long_lacked_leader(lane)
+                    || self.best_voters_log(recent()) >= recovery_target =>
+            {
                 vec![]
             }
-            Some(Some(_)) => [self.unheard(lane), self.quiet_ahead(lane)].concat(),
+            Some(Some(_)) => {
+                [self.unheard(lane), self.silent_voters_with_longer_logs(lane)].concat()
+            }
         };
-        if !nodes.is_empty() && self.is_orphaned(lane) {
+        if !nodes.is_empty() && self.has_long_lacked_leader(lane) {
             nodes.extend(self.silent_voters(lane));
         }
         nodes.sort_unstable();
@@ -232,7 +238,7 @@ impl Replica {
         }
     }
 
-    pub(super) fn weigh_reports(&mut self, lane: &mut Context) {
+    pub(super) fn rejoin_if_reports_suffice(&mut self, lane: &mut Context) {
         if let Some(rejoin) = &self.rejoin
             && !rejoin.members(&self.members).voters.is_empty()
             && !self.has_withdrawn
@@ -242,20 +248,25 @@ impl Replica {
         {
             let best = rejoin.binding(&self.members).map(|report| report.log).max();
             if self.skip_unsaved_terms(lane) {
-                self.lower_bar(lane, best.unwrap_or_default());
+                self.lower_recovery_target(lane, best.unwrap_or_default());
             }
         }
     }
 
-    /// Ends the recovery. Every bar that we are given is enough by itself, so the lowest stands.
+    /// Ends the recovery. Every recovery target that we are given is enough by itself, so the lowest stands.
     /// Returns whether that is this one.
-    pub(super) fn lower_bar(&mut self, lane: &mut Context, bar: LogEnd) -> bool {
-        let is_higher = |it: &&mut Rejoin| it.bar.is_none_or(|before| before > bar);
+    pub(super) fn lower_recovery_target(
+        &mut self,
+        lane: &mut Context,
+        recovery_target: LogEnd,
+    ) -> bool {
+        let is_higher =
+            |it: &&mut Rejoin| it.recovery_target.is_none_or(|before| before > recovery_target);
         let Some(rejoin) = self.rejoin.as_mut().filter(is_higher) else {
             self.check_caught_up(lane);
             return false;
         };
-        if rejoin.bar.replace(bar).is_none() {
+        if rejoin.recovery_target.replace(recovery_target).is_none() {
             let raft = &mut self.raft.raft;
             if raft.vote == INVALID_ID {
                 raft.vote = raft.id;
@@ -272,14 +283,14 @@ impl Replica {
             return;
         }
         let committed = self.raft.raft.raft_log.committed;
-        match self.roster.entry_for(replica).filter(|entry| entry.term == self.term()) {
+        match self.recovering_members.entry_for(replica).filter(|entry| entry.term == self.term()) {
             Some(entry) if entry.index <= committed && self.may_vouch_for(lane.view(), replica) => {
                 self.tell(lane, replica.node(), ReplicaMessage::Vouch { to: replica, entry });
             }
             Some(_) => {}
             // It fails during a handover.
             None if self.raft.propose(vec![], vec![]).is_ok() => {
-                self.roster.await_entry(replica, self.log_end());
+                self.recovering_members.await_entry(replica, self.log_end());
             }
             None => {}
         }
@@ -305,21 +316,23 @@ impl Replica {
         if entry.term > self.term() {
             self.raft.raft.become_follower(entry.term, INVALID_ID);
         }
-        self.lower_bar(lane, entry);
+        self.lower_recovery_target(lane, entry);
     }
 
     pub(super) fn check_caught_up(&mut self, lane: &mut Context) {
-        let bar = self.rejoin.as_ref().and_then(|rejoin| rejoin.bar);
-        if bar.is_some_and(|bar| self.log_end() >= bar) {
+        let recovery_target = self.rejoin.as_ref().and_then(|rejoin| rejoin.recovery_target);
+        if recovery_target.is_some_and(|recovery_target| self.log_end() >= recovery_target) {
             self.rejoin = None;
             // Saved now, or an idle group's next start would not know of it.
-            self.fence.is_changed = true;
+            self.crash_vector.is_changed = true;
             lane.turn.counters.rejoined += 1;
         }
     }
 
     /// Whether we may vote for a candidate whose log ends there.
     pub(super) fn may_support(&self, log: LogEnd) -> bool {
-        self.rejoin.as_ref().is_none_or(|rejoin| rejoin.bar.is_some_and(|bar| log >= bar))
+        self.rejoin.as_ref().is_none_or(|rejoin| {
+            rejoin.recovery_target.is_some_and(|recovery_target| log >= recovery_target)
+        })
     }
 }

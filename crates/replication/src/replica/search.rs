@@ -35,7 +35,7 @@ impl Replica {
 
     /// Whether the voters that we know of are just the nodes that the file wants.
     pub(super) fn is_in_place(&self, lane: View) -> bool {
-        let (voters, wanted) = (&self.known_members().voters, self.line(lane));
+        let (voters, wanted) = (&self.known_members().voters, self.wanted_nodes(lane));
         voters.len() == wanted.len() && voters.iter().all(|it| wanted.contains(&it.node()))
     }
 
@@ -70,7 +70,7 @@ impl Replica {
     /// Whether most of the voters that we know of are to go, or are only the few that a write-off left,
     /// and a node that the group was sent to is silent. It is then likely to be there.
     pub(super) fn has_likely_moved(&self, lane: View) -> bool {
-        let (voters, wanted) = (&self.known_members().voters, self.line(lane));
+        let (voters, wanted) = (&self.known_members().voters, self.wanted_nodes(lane));
         let staying = voters.iter().filter(|voter| wanted.contains(&voter.node())).count();
         let is_destination = |&node: &NodeId| {
             self.placement(lane).homes().any(|home| home == node)
@@ -132,7 +132,7 @@ impl Replica {
     pub(super) fn expects(&self, lane: View, wanted_by_peer: &[NodeId]) -> bool {
         let voters = &self.known_members().voters;
         let is_expected = |node: &NodeId| {
-            self.line(lane).contains(node) || voters.iter().any(|it| it.node() == *node)
+            self.wanted_nodes(lane).contains(node) || voters.iter().any(|it| it.node() == *node)
         };
         wanted_by_peer.iter().all(is_expected) || !lane.turn.keeps(Safeguard::AskWanted)
     }

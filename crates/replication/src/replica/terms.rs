@@ -21,7 +21,7 @@ impl Replica {
     /// Returns false if it must first learn the time.
     pub(super) fn skip_unsaved_terms(&mut self, lane: &mut Context) -> bool {
         let members = self.known_members();
-        let has_peers = !members.learners.is_empty() || self.line(lane.view()).len() > 1;
+        let has_peers = !members.learners.is_empty() || self.wanted_nodes(lane.view()).len() > 1;
         if self.is_recovering() && members.voters == [self.id] && has_peers {
             if lane.turn.rough_time().is_none() {
                 return false;

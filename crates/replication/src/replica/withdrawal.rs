@@ -2,7 +2,7 @@
 //! none, so it neither votes nor acknowledges, until it is dropped and filled anew.
 //!
 //! While its log is sound it answers polls, as any recovering replica does. That is no vote: it can only
-//! raise the bar of the peer that asks. Without it, a peer that restarted before the repair would
+//! raise the recovery target of the peer that asks. Without it, a peer that restarted before the repair would
 //! wait for an operator.
 
 use super::Replica;
@@ -12,7 +12,7 @@ impl Replica {
     pub fn withdraw(&mut self, lane: &mut Context) {
         self.has_withdrawn = true;
         lane.replication.end_life_of(self.group);
-        self.start_anew(lane, self.fence.incarnations.of(self.id.0));
+        self.start_new_incarnation(lane, self.crash_vector.incarnations.of(self.id.0));
         self.handover = None;
         self.taking_over_until = Default::default();
     }

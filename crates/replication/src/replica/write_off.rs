@@ -64,8 +64,9 @@ impl Replica {
 
     /// Once the command may go by it: it is on the disk, and all that is known to be committed is applied.
     pub fn saved_freeze(&self) -> Option<Freeze> {
-        let is_settled =
-            || self.fence.is_saved() && self.applied.index == self.raft.raft.raft_log.committed;
+        let is_settled = || {
+            self.crash_vector.is_saved() && self.applied.index == self.raft.raft.raft_log.committed
+        };
         self.freeze.filter(|_| self.is_frozen() && is_settled())
     }
 
@@ -96,8 +97,8 @@ impl Replica {
             self.recall(|_| true);
             self.pollers.clear();
             self.raft.raft.become_follower(first_term_of(generation), INVALID_ID);
-            (self.freeze, self.handover, self.shortcut) = Default::default();
-            self.fence.is_changed = true;
+            (self.freeze, self.handover, self.early_commit) = Default::default();
+            self.crash_vector.is_changed = true;
             self.await_leader(lane);
         }
         is_new
@@ -142,7 +143,7 @@ impl Replica {
         log.commit_to(index);
         self.freeze = None;
         self.answers = Default::default();
-        self.lower_bar(lane, LogEnd::default());
+        self.lower_recovery_target(lane, LogEnd::default());
         self.election_at = lane.turn.now;
         self.expect_voter(lane.view());
         lane.turn.counters.write_offs += 1;
@@ -157,7 +158,10 @@ impl Replica {
     /// had forgotten of the old. So it need only hear that a peer with the new log knows of its start.
     pub(super) fn rejoin_after_freeze(&mut self, lane: &mut Context, report: &Report) {
         if self.freeze.is_some() && generation_of(report.log.term) == self.generation() {
-            self.lower_bar(lane, LogEnd { term: first_term_of(self.generation()), index: 0 });
+            self.lower_recovery_target(
+                lane,
+                LogEnd { term: first_term_of(self.generation()), index: 0 },
+            );
         }
     }
 

@@ -6,7 +6,7 @@ use meridian_model::{GroupId, LEASE_WAIT, NodeId};
 use meridian_time::{Span, Timestamp};
 
 use super::nemesis::{Later, NODES_MAX, Nemesis, Plan, sever};
-use super::operator::{Patience, words_for};
+use super::operator::{Patience, commands_for};
 use crate::dice::{millis, secs};
 use crate::{Cut, Fault, Loss, Weather, World};
 
@@ -350,27 +350,28 @@ impl Nemesis {
         self.operate(world)
     }
 
-    /// A word may be held up or repeated, and its recipient may stop or go deaf in the middle of a write-off.
+    /// A command may be held up or repeated, and its recipient may stop or go deaf in the middle of a write-off.
     pub(super) fn operate(&mut self, world: &World) -> Vec<Fault> {
         let is_damaged = |node, group| self.damaged.contains(node, group);
         let leaderless = (0..world.shape.groups).filter(|&it| world.leader_of(it).is_none());
-        let words = leaderless.flat_map(|it| words_for(world, &is_damaged, it, Patience::None));
+        let commands =
+            leaderless.flat_map(|it| commands_for(world, &is_damaged, it, Patience::None));
         let (mut faults, mut recipients) = (Vec::new(), Vec::new());
-        for word in Vec::from_iter(words) {
-            match &word {
+        for command in Vec::from_iter(commands) {
+            match &command {
                 Fault::WriteOff { lost, .. } => {
                     recipients.extend(world.node_ids().filter(|it| !lost.contains(it)));
                     // Another operator may look while this one's command is under way.
                     if self.dice.percent(20) {
                         self.later.push(world.now() + self.dice.up_to(secs(2)), Later::Operate);
                     }
-                    faults.extend(self.disturb(word));
+                    faults.extend(self.disturb(command));
                 }
                 &Fault::Release { node, .. } => {
                     recipients.push(node);
-                    faults.push(word);
+                    faults.push(command);
                 }
-                _ => faults.push(word),
+                _ => faults.push(command),
             }
         }
         let Some(&node) = self.dice.some(&recipients, 1).first() else {
@@ -379,8 +380,10 @@ impl Nemesis {
         let (length, after) = (self.outage_length(), self.dice.up_to(world.shape.lan_delay * 4));
         let soon = |fault| Fault::Later { after, fault: Box::new(fault) };
         match self.dice.below(6) {
-            0 | 1 => faults
-                .insert(0, Fault::LateWords { node, length, is_repeated: self.dice.percent(50) }),
+            0 | 1 => faults.insert(
+                0,
+                Fault::LateCommands { node, length, is_repeated: self.dice.percent(50) },
+            ),
             2 if world.other_clocks_are_right(node) => {
                 faults.push(soon(Fault::Freeze { node, length }))
             }

@@ -2,10 +2,10 @@
 //!
 //! The operator sees what `meridian status --groups` shows, and knows which nodes are gone for good,
 //! which have an empty disk, and which were restored from a backup. Who holds which commit is not
-//! known, so it is for the engine to refuse a word that would lose one.
+//! known, so it is for the engine to refuse a command that would lose one.
 
 use meridian_cluster::write_off::Refusal;
-use meridian_engine::{GroupStatus, Memory, Role};
+use meridian_engine::{GroupStatus, Role, SavedTimeTrust};
 use meridian_model::{GroupId, NodeId, generation_of};
 
 use crate::{Fault, Loss, World};
@@ -20,33 +20,34 @@ pub fn play_the_operator(world: &mut World, is_damaged: IsDamaged) {
         let is_stuck =
             world.leader_of(group).is_none() && !has_a_fit_majority(world, is_damaged, group);
         if (is_stuck || is_left_frozen(world, group)) && !was_writing_off {
-            let words = words_for(world, is_damaged, group, Patience::UntilOnlyTheLostAreAwaited);
-            words.into_iter().for_each(|word| world.inject(word));
+            let commands =
+                commands_for(world, is_damaged, group, Patience::UntilOnlyTheLostAreAwaited);
+            commands.into_iter().for_each(|command| world.inject(command));
             for node in to_start_empty(world) {
                 world.inject(Fault::Start { node, loss: Loss::Everything });
             }
         }
     }
-    let words = world.node_ids().filter_map(|node| word_for_clock(world, is_damaged, node));
-    Vec::from_iter(words).into_iter().for_each(|word| world.inject(word));
+    let commands = world.node_ids().filter_map(|node| command_for_clock(world, is_damaged, node));
+    Vec::from_iter(commands).into_iter().for_each(|command| world.inject(command));
 }
 
 /// If it waits only for nodes that are gone: `release` where that is true and may help, or else a write-off.
-fn word_for_clock(world: &World, is_damaged: IsDamaged, node: NodeId) -> Option<Fault> {
+fn command_for_clock(world: &World, is_damaged: IsDamaged, node: NodeId) -> Option<Fault> {
     let lost = world.lanes_of(node).find_map(|it| it.clock_waits_for);
     let lost = lost.filter(|all| all.iter().all(|&it| world.is_gone(it)))?;
     // A node without replicas may have an old disk too, and its log then says that the release was refused.
     let is_good = (0..world.shape.groups).all(|group| !is_damaged(node, group))
-        && world.lanes_of(node).all(|it| it.standing.bars_release().is_none());
+        && world.lanes_of(node).all(|it| it.rollback_evidence.reason_to_refuse_release().is_none());
     // A good disk has no reason to wait for a node that was retired before it last joined.
     let retired_in = |&it: &NodeId| world.topology().nodes[usize::from(it)].retired_in;
     let is_any_drained =
         lost.iter().filter_map(retired_in).any(|it| it > world.epoch_saved_by(node));
     match world.lanes_of(node).map(|it| it.memory).max()? {
         _ if lost.is_empty() => None,
-        Memory::Doubted if is_good => Some(Fault::ClockWord { node, lost: vec![] }),
-        Memory::Sound | Memory::Refreshed if !is_any_drained => None,
-        _ => Some(Fault::ClockWord { node, lost }),
+        SavedTimeTrust::Doubted if is_good => Some(Fault::ClockCommand { node, lost: vec![] }),
+        SavedTimeTrust::Sound | SavedTimeTrust::Refreshed if !is_any_drained => None,
+        _ => Some(Fault::ClockCommand { node, lost }),
     }
 }
 
@@ -71,7 +72,7 @@ pub enum Patience {
 }
 
 /// `release` for the replicas on good disks, and then `release --write-off` of the lost.
-pub fn words_for(
+pub fn commands_for(
     world: &World,
     is_damaged: IsDamaged,
     group: GroupId,
@@ -97,7 +98,7 @@ pub fn words_for(
     });
     let is_recovering = |it: &GroupStatus| matches!(it.role, Role::Recovering | Role::CatchingUp);
     let sound = waiting.iter().filter(|(node, it)| is_recovering(it) && !is_damaged(*node, group));
-    let mut words: Vec<_> = sound.map(|&(node, _)| Fault::Release { node, group }).collect();
+    let mut commands: Vec<_> = sound.map(|&(node, _)| Fault::Release { node, group }).collect();
     let has_copy = |node: &NodeId| {
         let copy = world.replicas_on(*node).into_iter().find(|it| it.group == group);
         copy.is_some_and(|it| !it.voters.is_empty() && it.role != Role::Damaged)
@@ -106,9 +107,9 @@ pub fn words_for(
     let lost = world.node_ids().filter(is_lost).filter(|it| !has_copy(it));
     let lost = Vec::from_iter(lost);
     if lost.iter().any(awaited) || is_left_frozen(world, group) {
-        words.push(Fault::WriteOff { groups: vec![group], lost });
+        commands.push(Fault::WriteOff { groups: vec![group], lost });
     }
-    words
+    commands
 }
 
 fn replicas(world: &World, group: GroupId) -> Vec<(NodeId, GroupStatus)> {

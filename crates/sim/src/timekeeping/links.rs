@@ -233,12 +233,12 @@ fn a_standby_does_not_drop_its_time_for_a_far_vaguer_one() {
 #[test]
 fn a_standby_does_not_wait_for_ever_for_a_third_that_is_far_away() {
     tell(3, |run| {
-        let ([victim, heir, standby], raw) = (run.cast(), run.hosts.raw());
+        let ([victim, handover_target, standby], raw) = (run.cast(), run.hosts.raw());
         (run.only_victim, run.hosts.machines[victim].disk_is_dead) = (Some(victim), true);
         run.break_clock(victim, None);
         run.hosts.machines[victim].cut_from = !(1 << victim | 1 << standby);
         run.hosts.machines[standby].lag_to[victim] = micros(9_600);
-        for (machine, ppm) in [(victim, 610), (heir, 80), (standby, 150)] {
+        for (machine, ppm) in [(victim, 610), (handover_target, 80), (standby, 150)] {
             run.hosts.machines[machine].oscillator.set_drift(raw, ppm * 1_000);
         }
         run.hosts.machines[victim].oscillator.jump(micros(-1_300));

@@ -10,7 +10,7 @@ use meridian_clock::{
     Client, ClientOptions, Drift, Estimate, Master, Moment, Oscillator, Role, SourceOptions,
     reminders,
 };
-use meridian_engine::{Load, PROVED_SAVING, Proof, Reading, SAVING_LATE};
+use meridian_engine::{Load, PROVED_SAVING, ProvedPast, Reading, SAVING_LATE};
 use meridian_model::NodeId;
 use meridian_time::{ClockRefusal, ERROR_BOUND_MAX, Interval, Monotonic, Span, Timestamp};
 
@@ -320,7 +320,7 @@ impl World {
         self.nodes[usize::from(node)].saved_past.0.epoch
     }
 
-    pub(super) fn keep_proved_past(&mut self, id: NodeId, proof: Proof) {
+    pub(super) fn keep_proved_past(&mut self, id: NodeId, proof: ProvedPast) {
         let proved = proof.time;
         if proved > self.now && self.one_clock_at_most_was_wrong(START, self.now) {
             self.object(
@@ -329,8 +329,8 @@ impl World {
             );
         }
         let lanes = self.process(id).lanes.iter().map(|it| it.engine.proved_past());
-        let Proof { mark_id, whole_at, .. } = lanes.fold(proof, Proof::beside);
-        let proof = Proof { mark_id, whole_at, ..proof };
+        let ProvedPast { mark_id, whole_at, .. } = lanes.fold(proof, ProvedPast::beside);
+        let proof = ProvedPast { mark_id, whole_at, ..proof };
         let node = &mut self.nodes[usize::from(id)];
         let is_due = self.now >= node.saved_past.1 || proved > node.saved_past.0.time + SAVING_LATE;
         if is_due && self.now >= node.disk_stalled_until {

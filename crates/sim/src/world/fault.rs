@@ -209,7 +209,7 @@ pub enum Fault {
         group: GroupId,
         what: Corruption,
     },
-    /// The operator's word for a replica that has found a broken rule.
+    /// The operator's command for a replica that has found a broken rule.
     Resume {
         node: NodeId,
         group: GroupId,
@@ -315,19 +315,19 @@ pub enum Fault {
     },
     /// Every write-off that is under way stops where it is.
     InterruptWriteOffs,
-    /// The operator's words to the node arrive only after `length`, or at once and then again.
-    LateWords {
+    /// The operator's commands to the node arrive only after `length`, or at once and then again.
+    LateCommands {
         node: NodeId,
         length: Span,
         is_repeated: bool,
     },
-    /// The operator's word for a replica that rule 4 holds.
+    /// The operator's command for a replica that rule 4 holds.
     Release {
         node: NodeId,
         group: GroupId,
     },
     /// A release or a write-off for the node's clock alone. Those for its replicas include it.
-    ClockWord {
+    ClockCommand {
         node: NodeId,
         lost: Vec<NodeId>,
     },
@@ -491,8 +491,8 @@ impl World {
             Fault::WriteOff { groups, lost } => self.write_off(&Request { lost, groups }),
             Fault::InterruptWriteOffs => self.interrupt_write_offs(),
             Fault::Release { node, group } => self.release(node, group),
-            Fault::ClockWord { node, lost } => self.say_to_clock(node, lost),
-            Fault::LateWords { node, length, is_repeated } => {
+            Fault::ClockCommand { node, lost } => self.say_to_clock(node, lost),
+            Fault::LateCommands { node, length, is_repeated } => {
                 self.nodes[usize::from(node)].late_words = (now + length, is_repeated);
             }
         }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use meridian_engine::KeptTokens;
+use meridian_engine::KeptNonces;
 use meridian_model::{Endpoint, NodeId};
 use meridian_store::{Mark, Rememberers, RestoreRecord, Unproved};
 use meridian_time::{Generation, Span};
@@ -12,13 +12,13 @@ use super::node::Process;
 use crate::Safeguard;
 
 /// By lane and peer. They last as a mark does.
-pub type Tokens = BTreeMap<(u16, Endpoint), KeptTokens>;
+pub type Nonces = BTreeMap<(u16, Endpoint), KeptNonces>;
 
 /// What a snapshot of the whole machine has besides the disk.
 #[derive(Clone)]
 pub struct Memory {
     mark: Option<Mark>,
-    tokens: Tokens,
+    nonces: Nonces,
     generation: Generation,
 }
 
@@ -54,14 +54,14 @@ impl World {
     }
 
     /// Those of the process that is starting. After a reboot it has only what it had heard.
-    pub(super) fn take_tokens(&mut self, id: NodeId) -> Tokens {
+    pub(super) fn check_nonces(&mut self, id: NodeId) -> Nonces {
         let node = &mut self.nodes[usize::from(id)];
-        let mut tokens = std::mem::take(&mut node.tokens);
-        if tokens.is_empty() {
-            tokens = node.copied_tokens.0.clone();
-            tokens.values_mut().for_each(|it| it.mark_id = 0);
+        let mut nonces = std::mem::take(&mut node.nonces);
+        if nonces.is_empty() {
+            nonces = node.copied_tokens.0.clone();
+            nonces.values_mut().for_each(|it| it.mark_id = 0);
         }
-        tokens
+        nonces
     }
 
     fn copy_tokens_if_due(&mut self, id: NodeId) {
@@ -69,7 +69,7 @@ impl World {
         if self.now >= node.copied_tokens.1.max(node.disk_stalled_until)
             && let Some(process) = &node.process
         {
-            node.copied_tokens = (process.tokens.clone(), self.now + Span::from_secs(1));
+            node.copied_tokens = (process.nonces.clone(), self.now + Span::from_secs(1));
         }
     }
 
@@ -80,7 +80,9 @@ impl World {
         self.remind_masters(me.node);
         let is_restored = self.is_restore_recorded(me.node);
         let Process { remembered, lanes, .. } = self.process(me.node);
-        lanes[usize::from(me.lane)].engine.stand(remembered.standing(is_restored));
+        lanes[usize::from(me.lane)]
+            .engine
+            .set_rollback_evidence(remembered.rollback_evidence(is_restored));
     }
 
     pub(super) fn advance_mark(&mut self, node: NodeId) {
@@ -94,21 +96,21 @@ impl World {
     pub(super) fn memory(&self, id: NodeId) -> Memory {
         let node = &self.nodes[usize::from(id)];
         let mark = node.process.as_ref().map(|it| &it.mark).or(node.mark.as_ref()).cloned();
-        let tokens = node.process.as_ref().map_or(&node.tokens, |it| &it.tokens).clone();
-        Memory { mark, tokens, generation: self.generation(id) }
+        let nonces = node.process.as_ref().map_or(&node.nonces, |it| &it.nonces).clone();
+        Memory { mark, nonces, generation: self.generation(id) }
     }
 
     /// Its process is about to end, and its machine stays up.
     pub(super) fn leave_mark(&mut self, node: NodeId) {
-        let (Memory { mark, tokens, .. }, node) =
+        let (Memory { mark, nonces, .. }, node) =
             (self.memory(node), &mut self.nodes[usize::from(node)]);
-        (node.mark, node.tokens) = (mark, tokens);
+        (node.mark, node.nonces) = (mark, nonces);
     }
 
     pub(super) fn restore_memory(&mut self, node: NodeId, memory: Memory) {
         self.signal_restore(node, memory.generation);
         self.count("machines restored from a snapshot");
         let node = &mut self.nodes[usize::from(node)];
-        (node.mark, node.tokens) = (memory.mark, memory.tokens);
+        (node.mark, node.nonces) = (memory.mark, memory.nonces);
     }
 }

@@ -4,7 +4,7 @@ use std::hash::Hash;
 use std::sync::Arc;
 
 use meridian_engine::{
-    Config, Effect, Engine, FRAME_BYTES_MAX, GroupStatus, Input, LogBatch, Proof, Status,
+    Config, Effect, Engine, FRAME_BYTES_MAX, GroupStatus, Input, LogBatch, ProvedPast, Status,
 };
 use meridian_model::{Endpoint, GroupId, NodeId, Topology};
 use meridian_store::{Job, Mark, Remembered};
@@ -13,7 +13,7 @@ use meridian_time::{Generation, Span, Timestamp};
 use super::clocks::NodeClock;
 use super::cpu::Core;
 use super::daemon::{Daemon, Write};
-use super::marks::{Memory, Tokens};
+use super::marks::{Memory, Nonces};
 use super::sickness::Ailment;
 use super::twin::Twin;
 use super::watch::Tails;
@@ -28,9 +28,9 @@ pub struct Node {
     pub disk: NodeDisk,
     /// What its last process left in the machine's memory.
     pub mark: Option<Mark>,
-    pub tokens: Tokens,
+    pub nonces: Nonces,
     /// Their copy on its disk, and when it next makes one.
-    pub copied_tokens: (Tokens, Timestamp),
+    pub copied_tokens: (Nonces, Timestamp),
     /// Oldest first, each with the cluster file and the memory of its time.
     pub backups: Vec<(Image, Arc<Topology>, Memory)>,
     /// The disks that faults have taken from it.
@@ -47,10 +47,10 @@ pub struct Node {
     pub is_gone: bool,
     /// An operator has written it off while it was gone, so it must never return.
     pub is_written_off: bool,
-    /// Until when the operator's words to it are held up, and whether a copy of each gets through.
+    /// Until when the operator's commands to it are held up, and whether a copy of each gets through.
     pub late_words: (Timestamp, bool),
-    /// The groups that it has been given words for, by the words' ids.
-    pub words: Vec<GroupId>,
+    /// The groups that it has been given commands for, by the commands' ids.
+    pub commands: Vec<GroupId>,
     /// Which of its starts the process is from, so that one life's events do not reach another.
     pub life: u32,
     /// The life that goes on from a snapshot of another. It cannot help leading that one's term again.
@@ -60,7 +60,7 @@ pub struct Node {
     /// From its own cluster file.
     pub time_offset: Span,
     /// The time that it has saved as proved past, and when it next saves that.
-    pub saved_past: (Proof, Timestamp),
+    pub saved_past: (ProvedPast, Timestamp),
     pub disk_stalled_until: Timestamp,
     /// What each write of its log takes on top, and until when.
     pub sync_lag: (Span, Timestamp),
@@ -88,7 +88,7 @@ pub struct Process {
     /// What its host reported when it started.
     pub generation: Generation,
     pub mark: Mark,
-    pub tokens: Tokens,
+    pub nonces: Nonces,
     /// Whether it found the record of a fork when it started.
     pub has_forked: bool,
     /// A lane has found a fork, and no other may take a turn.
@@ -139,7 +139,7 @@ impl World {
         let mut stored = disk.open(&self.wanted_on(id));
         let (counter, mark) = (self.counter(id), self.take_mark(id));
         let past = mark.past_or(self.nodes[usize::from(id)].saved_past.0);
-        let tokens = self.take_tokens(id);
+        let nonces = self.check_nonces(id);
         let has_forked = self.is_fork_recorded(id);
         let lane = |lane| {
             let me = Endpoint { node: id, lane };
@@ -157,7 +157,7 @@ impl World {
             let tails = Tails::of(&own);
             let mut engine = Engine::new(config, disk.clone(), own);
             engine.recall_past(past, counter);
-            tokens.iter().filter(|it| it.0.0 == lane).for_each(|it| engine.recall_tokens(*it.1));
+            nonces.iter().filter(|it| it.0.0 == lane).for_each(|it| engine.restore_nonces(*it.1));
             if let Some(Safeguard::Engine(safeguard)) = self.options.without {
                 engine.remove_safeguard(safeguard);
             }
@@ -185,7 +185,7 @@ impl World {
             clock,
             generation: node.generation,
             mark,
-            tokens,
+            nonces,
             has_forked,
             is_ending: false,
             remembered,
@@ -254,7 +254,7 @@ impl World {
         };
         let reading = self.read_clock(me.node, load);
         self.serve_mark(me);
-        let words = self.status_before_words(me);
+        let commands = self.status_before_commands(me);
         let saved_past = self.nodes[usize::from(me.node)].saved_past.0.time;
         let caught_up = self.process(me.node).lanes.iter().filter_map(|it| it.engine.caught_up());
         let caught_up = caught_up.max_by_key(|it| it.with_all);
@@ -292,7 +292,7 @@ impl World {
             self.schedule_for(me.node, done, Event::Saved(book));
         }
         self.watch(me, &effects);
-        self.watch_words(me, words);
+        self.check_commands(me, commands);
         effects
     }
 
@@ -341,7 +341,7 @@ impl World {
                 self.send(me, to, frame, direct)
             }
             Effect::Persist(batch) => self.persist(me, batch),
-            Effect::Keep(it) => _ = self.process(me.node).tokens.insert((me.lane, it.peer), it),
+            Effect::Keep(it) => _ = self.process(me.node).nonces.insert((me.lane, it.peer), it),
             Effect::Forked => self.end_forked(me.node),
             Effect::Fetch { group, from } => {
                 self.narrate(format_args!("node {} fetches group {group} from {from}", me.node));

@@ -46,17 +46,20 @@ impl World {
             return;
         }
         for lane in 0..self.shape.lanes {
-            self.deliver(Endpoint { node, lane }, Input::ClockWord { mark_id, lost: lost.clone() });
+            self.deliver(
+                Endpoint { node, lane },
+                Input::ClockCommand { mark_id, lost: lost.clone() },
+            );
         }
     }
 
     /// A ruling can come in any turn after the word.
-    pub(super) fn status_before_words(&mut self, me: Endpoint) -> Option<Vec<GroupStatus>> {
-        let has_had_words = !self.nodes[usize::from(me.node)].words.is_empty();
-        has_had_words.then(|| self.lane(me).engine.status().groups)
+    pub(super) fn status_before_commands(&mut self, me: Endpoint) -> Option<Vec<GroupStatus>> {
+        let has_had_commands = !self.nodes[usize::from(me.node)].words.is_empty();
+        has_had_commands.then(|| self.lane(me).engine.status().groups)
     }
 
-    pub(super) fn watch_words(&mut self, me: Endpoint, before: Option<Vec<GroupStatus>>) {
+    pub(super) fn check_commands(&mut self, me: Endpoint, before: Option<Vec<GroupStatus>>) {
         let Some(before) = before else { return };
         let now = self.lane(me).engine.status().groups;
         let words = &self.nodes[usize::from(me.node)].words;

@@ -134,13 +134,13 @@ impl World {
         }
     }
 
-    /// The machine would have finished its turns. So the process that plays it must know the tokens that a clone may send.
+    /// The machine would have finished its turns. So the process that plays it must know the nonces that a clone may send.
     fn keep_unfinished_tokens(&mut self, node: NodeId) {
-        let Process { lanes, tokens, .. } = self.process(node);
+        let Process { lanes, nonces, .. } = self.process(node);
         for (number, lane) in (0..).zip(lanes) {
             for effect in &lane.unfinished {
                 if let Effect::Keep(it) = effect {
-                    tokens.insert((number, it.peer), *it);
+                    nonces.insert((number, it.peer), *it);
                 }
             }
         }

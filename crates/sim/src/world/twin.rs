@@ -4,7 +4,7 @@
 //! Only one runs at a time, and gets what is sent to the node. Swapping them every few milliseconds
 //! is as good as running both, since what each has sent stays on its way.
 
-use meridian_engine::Proof;
+use meridian_engine::ProvedPast;
 use meridian_model::NodeId;
 use meridian_time::{Generation, Span, Timestamp};
 
@@ -24,7 +24,7 @@ pub struct Twin {
     pub(super) events: Vec<Event>,
     since: Timestamp,
     /// Its disk's. Unless a story took it, the two share all of that but `whole_at`.
-    saved: Proof,
+    saved: ProvedPast,
     shares_proof: bool,
     /// The sources had stepped before a story took it, so its clock is excused already.
     keeps_clock: bool,

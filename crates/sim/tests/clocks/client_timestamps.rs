@@ -72,7 +72,7 @@ fn one_client_stays_in_order_beside_three_frozen_machines() {
 fn after_writing_off_two_that_told_the_time() -> (Bank, Timestamp) {
     let (mut bank, said) = after_draining_two_that_told_the_time().unwrap();
     bank.world.run_for(ms(1_000)).unwrap();
-    (2..5).for_each(|node| bank.world.inject(Fault::ClockWord { node, lost: vec![0, 1] }));
+    (2..5).for_each(|node| bank.world.inject(Fault::ClockCommand { node, lost: vec![0, 1] }));
     (bank, said)
 }
 

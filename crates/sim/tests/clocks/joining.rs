@@ -26,7 +26,7 @@ fn what_two_sleepers_say_on_waking_is_below_every_later_answer() -> Result<(), V
     let said = bank.insist(4, &Request::Now)?;
     let told = bank.insist(1, &Request::Now)?;
     assert!(told > said, "{} below", said - told);
-    // The step has made every replica recover, and beside a lost disk that takes an operator's word.
+    // The step has made every replica recover, and beside a lost disk that takes an operator's command.
     for _ in 0..10 {
         bank.world.run_for(ms(1_000))?;
         play_the_operator(&mut bank.world, &|_, _| false);
@@ -274,7 +274,7 @@ fn with_no_majority_a_step_waits_until_the_missing_nodes_are_retired_and_written
     assert_eq!(bank.ask(3, Request::Now)?, Reply::Failed(refusal.into()));
     bank.world.inject(Fault::Retire { node: 0 });
     assert_eq!(bank.try_for(ms(3_000), 3, &Request::Now)?, None);
-    (2..5).for_each(|node| bank.world.inject(Fault::ClockWord { node, lost: vec![0] }));
+    (2..5).for_each(|node| bank.world.inject(Fault::ClockCommand { node, lost: vec![0] }));
     assert!(bank.try_for(ms(3_000), 3, &Request::Now)? > Some(said));
     Ok(())
 }

@@ -18,7 +18,7 @@ mod step_downtime;
 mod time_sources;
 mod two_node_region;
 
-/// Their stories are played twice, since the bar must also hold by itself.
+/// Their stories are played twice, since the minimum timestamp must also hold by itself.
 #[path = "."]
 mod with_joining {
     const WITHOUT: Option<meridian_engine::Safeguard> = None;

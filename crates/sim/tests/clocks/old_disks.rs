@@ -59,11 +59,11 @@ fn a_release_does_not_let_a_clock_trust_a_disk_that_its_masters_know_to_be_old()
         bank.world.inject(Fault::Start { node: 0, loss: Loss::SinceBackup });
         bank.world.inject(Fault::Start { node: 2, loss: Loss::Unsynced });
         bank.world.run_for(ms(3_000))?;
-        bank.world.inject(Fault::ClockWord { node: 0, lost: vec![] });
+        bank.world.inject(Fault::ClockCommand { node: 0, lost: vec![] });
         if writes_off {
             [0, 2]
                 .into_iter()
-                .for_each(|node| bank.world.inject(Fault::ClockWord { node, lost: vec![1] }));
+                .for_each(|node| bank.world.inject(Fault::ClockCommand { node, lost: vec![1] }));
             assert!(bank.try_for(ms(5_000), 2, &Request::Now)?.is_some());
         } else {
             waits_for(bank, 2, &[1], said)?;
@@ -310,7 +310,7 @@ fn no_restart_waits_for_drained_machines_that_were_written_off() -> Result<(), V
         let mut bank = Bank::with_two_spare_nodes(None)?;
         let write_off_if = |bank: &mut Bank, is_due: bool| {
             if is_due {
-                bank.world.inject(Fault::ClockWord { node: 3, lost: vec![0, 1] });
+                bank.world.inject(Fault::ClockCommand { node: 3, lost: vec![0, 1] });
             }
             bank.world.run_for(ms(10_000))
         };
@@ -341,7 +341,7 @@ fn only_a_write_off_ends_the_wait_for_two_drained_machines() -> Result<(), Viola
     let (mut bank, _) = after_draining_two_that_told_the_time()?;
     for lost in [vec![], vec![0, 1]] {
         assert_eq!(bank.try_for(ms(65_000), 2, &Request::Now)?, None);
-        (2..5).for_each(|node| bank.world.inject(Fault::ClockWord { node, lost: lost.clone() }));
+        (2..5).for_each(|node| bank.world.inject(Fault::ClockCommand { node, lost: lost.clone() }));
     }
     let told = bank.try_for(ms(1_000), 2, &Request::Now)?;
     bank.world.run_for(ms(1_000))?;
@@ -361,11 +361,11 @@ fn a_release_lets_a_node_without_replicas_count_unless_its_disk_is_empty() -> Re
         bank.world.inject(Fault::Crash { node: 3, loss, length: ms(1) });
         bank.restart_processes(0..2)?;
         assert_eq!(bank.try_for(ms(70_000), 0, &Request::Now)?, None);
-        bank.world.inject(Fault::ClockWord { node: 3, lost: vec![] });
+        bank.world.inject(Fault::ClockCommand { node: 3, lost: vec![] });
         let told = bank.try_for(ms(1_000), 0, &Request::Now)?;
         assert_eq!(told.is_some(), loss == Loss::Unsynced);
-        bank.world.inject(Fault::ClockWord { node: 0, lost: vec![2] });
-        bank.world.inject(Fault::ClockWord { node: 1, lost: vec![2] });
+        bank.world.inject(Fault::ClockCommand { node: 0, lost: vec![2] });
+        bank.world.inject(Fault::ClockCommand { node: 1, lost: vec![2] });
         // The two voters restarted together, so neither has backed the other.
         bank.world.run_for(ms(6_000))?;
         bank.world.inject(Fault::WriteOff { groups: vec![0], lost: vec![2] });
@@ -462,7 +462,7 @@ fn a_step_beside_a_lost_disk_stops_neither_the_clocks_nor_the_groups() -> Result
 }
 
 /// As in `an_old_disk_whose_replicas…`, but node 4 comes back. Its proof is a little below the last answer, and
-/// is heard when the clocks are between the two. So nobody sees a proof ahead, and only node 4 is below its bar.
+/// is heard when the clocks are between the two. So nobody sees a proof ahead, and only node 4 is below its minimum timestamp.
 #[test]
 fn an_old_disk_that_hears_a_proof_late_waits_for_what_was_told_beyond_it() -> Result<(), Violation>
 {

@@ -102,7 +102,7 @@ fn clocks_do_not_wait_for_a_node_that_was_replaced_while_another_was_down() -> R
         if loss == Loss::Everything {
             // The two may have told a time by themselves, and neither disk is here.
             assert!(bank.world.lanes_of(2).all(|it| it.clock_waits_for == Some(vec![0])));
-            (1..6).for_each(|node| bank.world.inject(Fault::ClockWord { node, lost: vec![0] }));
+            (1..6).for_each(|node| bank.world.inject(Fault::ClockCommand { node, lost: vec![0] }));
             bank.world.run_for(ms(10_000))?;
         }
         needs_no_operator(bank)?;
@@ -118,7 +118,7 @@ fn clocks_do_not_wait_for_a_lost_region_that_was_drained() -> Result<(), Violati
         if regions == 2 {
             bank.write_off(lost)?;
             for node in [0, 2, 4] {
-                bank.world.inject(Fault::ClockWord { node, lost: lost.to_vec() });
+                bank.world.inject(Fault::ClockCommand { node, lost: lost.to_vec() });
             }
         }
         bank.world.run_for(ms(10_000))?;
@@ -196,7 +196,7 @@ const DEAD: [NodeId; 2] = [2, 3];
 
 fn write_off_the_dead(bank: &mut Bank) {
     for node in active(bank) {
-        bank.world.inject(Fault::ClockWord { node, lost: DEAD.to_vec() });
+        bank.world.inject(Fault::ClockCommand { node, lost: DEAD.to_vec() });
     }
 }
 

@@ -12,12 +12,12 @@ fn a_participant_that_has_moved_to_the_fronts_machine_is_no_second_clock() -> Re
     let mut world = World::new(Shape::default(), 1, Options::default());
     world.run_for(Span::from_secs(5))?;
     let Topology { sharding, placement, .. } = world.topology().clone();
-    let (leaver, heir) = (placement[0].wanted[0], placement[0].wanted[1]);
-    let front = Endpoint { node: heir, lane: 0 };
+    let (leaver, handover_target) = (placement[0].wanted[0], placement[0].wanted[1]);
+    let front = Endpoint { node: handover_target, lane: 0 };
     let wallet_at = |node| {
         (0..).find(|&wallet| placement[sharding.group_of(wallet) as usize].wanted[0] == node)
     };
-    let (payer, payee) = (wallet_at(heir).unwrap(), wallet_at(leaver).unwrap());
+    let (payer, payee) = (wallet_at(handover_target).unwrap(), wallet_at(leaver).unwrap());
     let terms = Terms { currency: Currency(*b"EUR"), opening_balance: 100, overdraft_limit: 0 };
     for wallet in [payer, payee] {
         world.ask(front, Request::Open { terms, wallets: vec![wallet] });
@@ -30,7 +30,7 @@ fn a_participant_that_has_moved_to_the_fronts_machine_is_no_second_clock() -> Re
     while world.replicas_on(leaver).iter().any(|it| it.group == 0 && it.role == Role::Leader) {
         world.run_for(Span::from_micros(10))?;
     }
-    world.inject(Fault::Delusion { node: heir, by: Span::from_millis(-20), length });
+    world.inject(Fault::Delusion { node: handover_target, by: Span::from_millis(-20), length });
     let legs = [Leg { wallet: payer, change: -7 }, Leg { wallet: payee, change: 7 }];
     let transfer = Transfer::new(1, None, legs.into_iter().collect(), None, "".into()).unwrap();
     world.ask(front, Request::Transfer(transfer));

@@ -72,11 +72,12 @@ fn a_debit_that_was_claimed_and_lost_does_not_ride_on_its_own_credit() -> Result
     let unheard_until = story.world.now() + Span::from_millis(700);
     story.cut(&followers, &[a], true, unheard_until - story.world.now());
     story.world.run_for(unheard_until - story.world.now() - MOMENT * 3)?;
-    let heir = story.world.leader_of(1).filter(|&node| node != b).expect("it was replaced");
+    let handover_target =
+        story.world.leader_of(1).filter(|&node| node != b).expect("it was replaced");
 
     // The new leader lets Bob spend all he has. The old one admits the same money for Alice's
     // transfer, so its credit to Carol lends, and Carol pays Bob out of it.
-    story.send(heir, &[(bob, -100), (erin, 100)])?;
+    story.send(handover_target, &[(bob, -100), (erin, 100)])?;
     story.send(a, &[(alice, -1), (bob, -100), (carol, 101)])?;
     story.send(c, &[(carol, -300), (bob, 300)])?;
     assert_eq!(story.count("rides"), 1);

@@ -141,7 +141,7 @@ fn all_is_served_and_no_lead_moves_when_all_disks_are_slow_alike() -> Result<(),
     Ok(())
 }
 
-/// Its peers cannot save their books, so none is fit to be its heir.
+/// Its peers cannot save their books, so none is fit to be its handover target.
 #[test]
 fn a_leader_with_no_handover_target_steps_down_when_too_much_waits_for_its_disk()
 -> Result<(), Violation> {

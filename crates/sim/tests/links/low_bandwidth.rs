@@ -122,7 +122,7 @@ fn a_leader_whose_health_report_lags_loses_its_group_within_five_seconds() {
     }
 }
 
-/// The follower with the better log comes into the next term as an heir, or by the other's candidacy.
+/// The follower with the better log comes into the next term as a handover target, or by the other's candidacy.
 #[test]
 fn a_lagging_former_leader_holds_up_no_election_in_a_later_term() {
     for micros in [100, 112, 125] {

@@ -1,6 +1,6 @@
 //! Copies of a replica that its group has left behind come to life again, and find each other.
 
-use meridian_engine::{Memory, Safeguard};
+use meridian_engine::{Safeguard, SavedTimeTrust};
 use meridian_model::NodeId;
 use meridian_sim::{Check, Cut, Fault, Loss, Options};
 use meridian_time::Span;
@@ -143,7 +143,7 @@ fn wake_beside_the_twin(mut story: Story) -> Ending {
     assert!(story.wait_until(secs(30), |it| it.world.unsettled().is_none())?);
     // Its clock must have joined, to witness the transfer. Beside a missing node that would take 1.4 s more.
     assert!(story.wait_until(secs(1), |it| {
-        it.world.lanes_of(frozen).all(|it| it.memory == Memory::Sound)
+        it.world.lanes_of(frozen).all(|it| it.memory == SavedTimeTrust::Sound)
     })?);
 
     // Only the leader and the twin have this transfer, and both then fall silent.
@@ -278,7 +278,7 @@ fn a_write_off_that_does_not_end_a_search_is_not_kept_for_it() -> Ending {
 #[test]
 fn a_late_write_off_does_not_end_a_search() -> Ending {
     the_group_moves_to_nodes_that_were_written_off(|node| {
-        Some(Fault::LateWords { node, length: secs(20), is_repeated: false })
+        Some(Fault::LateCommands { node, length: secs(20), is_repeated: false })
     })
 }
 

@@ -371,7 +371,7 @@ fn a_repeated_write_off_does_not_outlast_the_refill() -> Ending {
     }
     story.wait(secs(7))?;
     let retried_at = story.world.now() + secs(40);
-    story.then(Fault::LateWords { node: survivor, length: secs(40), is_repeated: true });
+    story.then(Fault::LateCommands { node: survivor, length: secs(40), is_repeated: true });
     assert!(story.write_off(&gone)?);
     gone.into_iter().for_each(|node| story.start(node));
     assert!(story.wait_until(secs(25), |it| it.world.unsettled().is_none())?);

@@ -635,7 +635,7 @@ fn a_release_ends_the_wait_for_a_node_that_is_not_listed() -> Ending {
     hold(&mut story, &voters, absent)?;
     voters.into_iter().for_each(|node| story.then(Fault::Release { node, group: 0 }));
     // The same command speaks for the disks of the spares.
-    listed.iter().for_each(|&node| story.then(Fault::ClockWord { node, lost: vec![] }));
+    listed.iter().for_each(|&node| story.then(Fault::ClockCommand { node, lost: vec![] }));
     assert!(story.wait_until(secs(5), |it| it.world.leader_of(0).is_some())?);
     story.start(absent);
     story.end(&[])
@@ -701,13 +701,13 @@ fn machines_whose_restore_a_step_has_hidden_wait_for_a_node_that_is_not_listed()
     let listed: Vec<_> = story.world.topology().placement[0].listed().collect();
     let unaware = Vec::from_iter(listed.iter().copied().filter(|it| !reverted.contains(it)));
     let rest = Vec::from_iter((0..8).filter(|it| !listed.contains(it)));
-    let heir = rest[0];
+    let handover_target = rest[0];
     take_snapshots(&mut story, reverted)?;
-    story.part(&unaware, &[replaced, stays, heir]);
+    story.part(&unaware, &[replaced, stays, handover_target]);
     story.wait(secs(10))?;
     unaware.iter().for_each(|&node| story.then(Fault::StaleFile { node, length: secs(60) }));
-    story.then(Fault::Pin { group: 0, node: heir });
-    await_voters(&mut story, &[stays, absent, heir])?;
+    story.then(Fault::Pin { group: 0, node: handover_target });
+    await_voters(&mut story, &[stays, absent, handover_target])?;
     assert!(story.pay(stays, 2, secs(10))?);
 
     let counter = story.world.counter(stays);
@@ -721,11 +721,11 @@ fn machines_whose_restore_a_step_has_hidden_wait_for_a_node_that_is_not_listed()
     for apart in [&listed[..], &reverted, &[]] {
         story.then(Fault::Mend);
         story.part(&reverted, &rest);
-        story.part(&[heir], &listed);
+        story.part(&[handover_target], &listed);
         reverted.into_iter().for_each(|node| story.part(&[node], apart));
         story.wait(secs(4))?;
     }
-    hold(&mut story, &reverted, heir)?;
+    hold(&mut story, &reverted, handover_target)?;
     story.then(Fault::StepSources { offset: Span::ZERO, within: Span::ZERO });
     story.end(&[])
 }

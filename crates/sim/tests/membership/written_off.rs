@@ -99,7 +99,7 @@ fn a_write_off_is_refused_once_the_survivor_has_heard_of_their_start() -> Ending
     let gone = [second, third];
     kill(&mut story, &gone);
     story.wait(secs(7))?;
-    story.then(Fault::LateWords { node: survivor, length: secs(5), is_repeated: false });
+    story.then(Fault::LateCommands { node: survivor, length: secs(5), is_repeated: false });
     story.begin_write_off(&gone);
     gone.into_iter().for_each(|node| story.start(node));
     let is_free = |story: &Story, node| story.replica(node).unwrap().role != Role::Recovering;
@@ -376,22 +376,22 @@ fn a_survivor_that_is_written_off_in_turn_does_not_go_on_when_it_is_started() ->
 fn a_sole_voter_is_not_released_while_its_learner_may_have_taken_over() -> Ending {
     let mut story = Story::begin(4, 1, Options::default())?;
     let [sole] = story.nodes();
-    let heir = (sole + 1) % 4;
-    story.then(Fault::Pin { group: 0, node: heir });
-    assert!(story.wait_for(sole, Step::Promotes(heir), secs(30))?);
+    let handover_target = (sole + 1) % 4;
+    story.then(Fault::Pin { group: 0, node: handover_target });
+    assert!(story.wait_for(sole, Step::Promotes(handover_target), secs(30))?);
     story.stop(sole);
     story.then(Fault::Pin { group: 0, node: sole });
     story.wait(secs(8))?;
     assert!(story.write_off(&[sole])?);
-    assert!(story.pay(heir, 2, secs(5))?);
+    assert!(story.pay(handover_target, 2, secs(5))?);
 
-    story.part(&[sole], &[heir]);
+    story.part(&[sole], &[handover_target]);
     story.start(sole);
     story.wait(secs(10))?;
     story.then(Fault::Release { node: sole, group: 0 });
     story.wait(secs(5))?;
     assert_no_leader_among(&story, &[sole]);
-    assert_eq!(story.replica(sole).unwrap().waiting_for, [heir]);
+    assert_eq!(story.replica(sole).unwrap().waiting_for, [handover_target]);
     story.then(Fault::Mend);
     story.wait(secs(10))?;
     assert!(!story.pay(sole, 3, secs(2))?, "the money was spent twice");
@@ -494,16 +494,16 @@ fn serving_replicas_do_not_give_way_to_a_survivor_that_they_wrote_off() -> Endin
 #[test]
 fn the_first_survivor_does_not_lead_beside_replicas_that_it_has_never_heard_of() -> Ending {
     let (mut story, survivor, gone) = written_off_in_turn(secs(-30), secs(3))?;
-    let mut heirs = vec![];
+    let mut handover_targets = vec![];
     for node in [survivor, gone[0], gone[1]] {
-        heirs.push(story.replace(node));
+        handover_targets.push(story.replace(node));
         story.wait(secs(20))?;
     }
     assert!(gone.iter().all(|&it| story.replica(it).is_none()));
     story.start(survivor);
     story.wait(secs(15))?;
     assert_no_leader_among(&story, &[survivor]);
-    heirs.into_iter().for_each(|node| story.restart(node, Loss::Unsynced));
+    handover_targets.into_iter().for_each(|node| story.restart(node, Loss::Unsynced));
     story.wait(secs(15))?;
     assert_no_leader_among(&story, &[survivor]);
     story.stop(survivor);
@@ -924,7 +924,7 @@ fn the_check_of_write_offs_does_not_object_to_a_deposed_leader() -> Ending {
     let [leader, second, third] = story.nodes();
     kill(&mut story, &[leader, second]);
     story.wait(secs(5))?;
-    story.then(Fault::LateWords { node: third, length: LONG, is_repeated: false });
+    story.then(Fault::LateCommands { node: third, length: LONG, is_repeated: false });
     story.begin_write_off(&[leader, second]);
     [leader, second].into_iter().for_each(|node| story.start(node));
     story.wait(secs(10))?;

@@ -196,23 +196,27 @@ fn requests_queued_at_a_handover_target_that_dies_are_served_elsewhere() -> Resu
     stage.judge()
 }
 
-/// The leader ceases to hear its heir, and then everyone, at each step of a handover. It calls that off
-/// and leads on in its own eyes, while the heir may have won. Both are asked throughout.
+/// The leader ceases to hear its handover target, and then everyone, at each step of a handover. It calls that off
+/// and leads on in its own eyes, while the handover target may have won. Both are asked throughout.
 #[test]
 fn a_leader_that_calls_off_a_handover_never_serves_beside_its_target() -> Result<(), Violation> {
     let mut rivalries = 0;
     for step in 0..24 {
         let shape = Shape { nodes: 3, groups: 1, real_store: false, ..quick() };
         let mut stage = Stage::new(shape, step as u64)?;
-        let heir = stage.world.leader_of(0).unwrap();
-        stage.world.inject(Fault::Pause { node: heir, length: Span::from_secs(1) });
+        let handover_target = stage.world.leader_of(0).unwrap();
+        stage.world.inject(Fault::Pause { node: handover_target, length: Span::from_secs(1) });
         stage.world.run_for(Span::from_millis(2_900))?;
         let leader = stage.world.leader_of(0).unwrap();
         while stage.world.leader_of(0).is_some() {
             stage.world.run_for(Span::from_micros(50))?;
         }
         stage.world.run_for(Span::from_micros(100) * (step / 2))?;
-        let from = if step % 2 == 0 { vec![heir] } else { vec![heir, 3 - heir - leader] };
+        let from = if step % 2 == 0 {
+            vec![handover_target]
+        } else {
+            vec![handover_target, 3 - handover_target - leader]
+        };
         let cut = Cut { from, to: vec![leader], delays: step % 4 < 2 };
         stage.world.inject(Fault::Cut { cut, length: Span::from_secs(1) });
         let mut are_rivals = false;
@@ -221,7 +225,8 @@ fn a_leader_that_calls_off_a_handover_never_serves_beside_its_target() -> Result
             let read = Request::Balances { wallets: (1..=WALLETS).collect(), at: ReadAt::Strong };
             stage.world.ask(Endpoint { node: leader, lane: 0 }, read);
             let leads = |node| stage.world.replicas_on(node)[0].leader == Some(node);
-            are_rivals |= leads(leader) && leads(heir) && stage.count("handovers_abandoned") > 0;
+            are_rivals |=
+                leads(leader) && leads(handover_target) && stage.count("handovers_abandoned") > 0;
         }
         rivalries += u32::from(are_rivals);
         stage.judge()?;

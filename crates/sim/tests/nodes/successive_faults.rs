@@ -87,17 +87,17 @@ fn a_handover_target_that_dies_at_any_step_costs_a_quarter_of_a_second() -> Resu
         let shape = Shape { groups: 1, real_store: false, ..Shape::default() };
         let mut world = World::new(shape, steps as u64, Options::default());
         world.run_for(ms(8_000))?;
-        let heir = world.leader_of(0).unwrap();
-        world.inject(Fault::Pause { node: heir, length: ms(1_000) });
+        let handover_target = world.leader_of(0).unwrap();
+        world.inject(Fault::Pause { node: handover_target, length: ms(1_000) });
         world.run_for(ms(2_900))?;
-        assert!(world.leader_of(0).is_some_and(|it| it != heir));
+        assert!(world.leader_of(0).is_some_and(|it| it != handover_target));
         let began = world.now();
         while world.leader_of(0).is_some() {
             assert!(world.now() - began < ms(5_000), "the group is not handed back");
             world.run_for(step)?;
         }
         world.run_for(step * steps)?;
-        world.inject(killed(Span::MAX, heir));
+        world.inject(killed(Span::MAX, handover_target));
         world.run_for(ms(250))?;
         assert!(world.leader_of(0).is_some(), "nobody leads, after a kill at step {steps}");
     }
@@ -164,7 +164,7 @@ fn a_restart_beside_a_dead_node_costs_1200_ms_under_a_light_load() {
     }
 }
 
-/// It cannot get through even its heartbeats. Its word to its heir expires on the way, and its old
+/// It cannot get through even its heartbeats. Its word to its handover target expires on the way, and its old
 /// heartbeats still trickle in. The prices at which that shows move with the size of the frames.
 #[test]
 fn a_leader_whose_frames_are_ever_later_loses_its_group() {

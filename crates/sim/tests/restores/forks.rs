@@ -1,4 +1,4 @@
-//! A machine is put back, and its host gives no signal. Only its peers can tell, by a token or by an entry that they
+//! A machine is put back, and its host gives no signal. Only its peers can tell, by a nonce or by an entry that they
 //! have from the undone time.
 
 use meridian_engine::Safeguard;
@@ -96,7 +96,7 @@ fn with_second_entries(shape: Shape) -> Result<(Story, [NodeId; 3]), Violation> 
     Ok((story, nodes))
 }
 
-/// All three reboot, so the leader no longer knows its own tokens. Returns how many forks were found, and how many ledgers were found wrong.
+/// All three reboot, so the leader no longer knows its own nonces. Returns how many forks were found, and how many ledgers were found wrong.
 fn all_reboot(shape: Shape, is_chained: bool) -> Result<(u64, u64), Violation> {
     let (mut story, nodes) = with_second_entries(shape)?;
     story.stop(nodes[0]);

@@ -80,7 +80,7 @@ pub struct Edition {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Standing {
+enum Lifecycle {
     /// Not yet the group's book.
     Staged,
     Own,
@@ -94,7 +94,7 @@ pub struct Shelf {
     /// Held across the write of a manifest, which puts those writes in order.
     amending: Mutex<()>,
     /// Never held across I/O, because the lane takes it.
-    standing: Mutex<Standing>,
+    lifecycle: Mutex<Lifecycle>,
     /// Likewise.
     edition: Mutex<Edition>,
     edition_number: AtomicU64,
@@ -116,7 +116,7 @@ impl Shelf {
             group,
             services: services.clone(),
             amending: Mutex::default(),
-            standing: Mutex::new(Standing::Staged),
+            lifecycle: Mutex::new(Lifecycle::Staged),
             edition: Mutex::new(Edition { number: 0, checkpoints: 0, archive }),
             edition_number: AtomicU64::new(0),
             merging: Mutex::default(),
@@ -173,7 +173,7 @@ impl Shelf {
     /// See `Book::quarantine`.
     pub fn quarantine(self: &Arc<Self>, damage: Damage) {
         self.note_damage(damage, "its state differs from that of the other replicas".into());
-        *self.standing.lock() = Standing::Retired;
+        *self.lifecycle.lock() = Lifecycle::Retired;
         let shelf = self.clone();
         self.services.log.run(move |_| {
             let (reason, manifest) = (&shelf.damage.wait().1, shelf.last_archive().manifest());
@@ -190,15 +190,15 @@ impl Shelf {
 
     /// For a book whose manifest is already the one in the log.
     pub fn resume(self: &Arc<Self>) {
-        let was = std::mem::replace(&mut *self.standing.lock(), Standing::Own);
-        assert!(was == Standing::Staged, "group {} installs a book twice", self.group);
+        let was = std::mem::replace(&mut *self.lifecycle.lock(), Lifecycle::Own);
+        assert!(was == Lifecycle::Staged, "group {} installs a book twice", self.group);
         self.edition().archive.set_kept(true);
         self.start_merges();
     }
 
     /// Makes this the group's book. That is durable before any batch or manifest that is queued later.
     pub fn replace(self: &Arc<Self>, old: Option<Arc<Shelf>>) {
-        old.as_ref().inspect(|old| *old.standing.lock() = Standing::Retired);
+        old.as_ref().inspect(|old| *old.lifecycle.lock() = Lifecycle::Retired);
         let (shelf, new) = (self.clone(), self.edition().archive);
         self.services.log.run(move |tail| {
             let (Self { group, services, .. }, archive) =
@@ -224,13 +224,13 @@ impl Shelf {
         let old = self.edition();
         let mut new = Edition { number: old.number + 1, ..old.clone() };
         change(&mut new);
-        let (manifest, standing) = (new.archive.manifest(), self.standing.lock());
-        assert!(*standing != Standing::Staged, "a book is installed before it is checkpointed");
-        if *standing == Standing::Retired {
+        let (manifest, lifecycle) = (new.archive.manifest(), self.lifecycle.lock());
+        assert!(*lifecycle != Lifecycle::Staged, "a book is installed before it is checkpointed");
+        if *lifecycle == Lifecycle::Retired {
             return Ok(());
         }
         let written = self.services.log.queue_manifest(self.group, manifest);
-        drop(standing);
+        drop(lifecycle);
         written()?;
         old.archive.set_kept(false);
         new.archive.set_kept(true);
@@ -290,7 +290,7 @@ impl Shelf {
     }
 
     fn start_merges(self: &Arc<Self>) {
-        if *self.standing.lock() != Standing::Own {
+        if *self.lifecycle.lock() != Lifecycle::Own {
             return;
         }
         let mut merging = self.merging.lock();

@@ -25,21 +25,26 @@ pub struct View {
     pub raw: Monotonic,
     pub oscillator: Oscillator,
     pub estimate: Option<Estimate>,
-    pub standing: Standing,
+    pub sync_state: SyncState,
 }
 
 /// What a node's lanes need to know of its clock, beside the time.
 #[derive(Clone, Copy, Default)]
-pub struct Standing {
+pub struct SyncState {
     pub may_witness: bool,
     pub run: Run,
 }
 
 impl Latch {
     /// Callers must take turns.
-    pub fn publish(&self, oscillator: Oscillator, estimate: Option<Estimate>, standing: Standing) {
-        let ([a, b, c], d) = (oscillator.to_words(), standing.may_witness.into());
-        let Run { number, step, fresh_until, checked_at, apart, holdover } = standing.run;
+    pub fn publish(
+        &self,
+        oscillator: Oscillator,
+        estimate: Option<Estimate>,
+        sync_state: SyncState,
+    ) {
+        let ([a, b, c], d) = (oscillator.to_words(), sync_state.may_witness.into());
+        let Run { number, step, fresh_until, checked_at, apart, holdover } = sync_state.run;
         let [step, apart, holdover] = [step, apart, holdover].map(Span::as_nanos);
         let run =
             [number as i64, fresh_until.as_nanos(), checked_at.as_nanos(), step, apart, holdover];
@@ -83,8 +88,8 @@ impl Latch {
             let checked_at = Monotonic::from_nanos(checked_at);
             let (number, fresh_until) = (number as u64, Monotonic::from_nanos(fresh));
             let run = Run { number, step, fresh_until, checked_at, apart, holdover };
-            let standing = Standing { may_witness: may_witness != 0, run };
-            return View { raw, oscillator, estimate, standing };
+            let sync_state = SyncState { may_witness: may_witness != 0, run };
+            return View { raw, oscillator, estimate, sync_state };
         }
     }
 }
@@ -106,7 +111,7 @@ mod tests {
         let latch = Latch::default();
         std::thread::scope(|scope| {
             scope.spawn(|| {
-                (1..=WRITES).map(state).for_each(|(a, b)| latch.publish(a, b, Standing::default()))
+                (1..=WRITES).map(state).for_each(|(a, b)| latch.publish(a, b, SyncState::default()))
             });
             let mut seen = 0;
             while seen < WRITES {

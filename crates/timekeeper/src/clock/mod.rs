@@ -25,7 +25,7 @@ use crate::os::socket::StampedSocket;
 use crate::os::worker::Worker;
 use crate::os::{self, freeze, precise};
 pub(crate) use latch::View;
-use latch::{Latch, Standing};
+use latch::{Latch, SyncState};
 
 /// A master, or any other NTP server.
 #[derive(Clone, Debug)]
@@ -192,10 +192,10 @@ impl Clock {
     /// Takes no lock and makes no system call. Never keep the result across a wait.
     #[inline]
     pub fn read(&self) -> Reading {
-        let View { raw, oscillator, estimate, standing } = self.view();
+        let View { raw, oscillator, estimate, sync_state } = self.view();
         let counter = oscillator.read(raw);
         let interval = estimate.ok_or(ClockRefusal::Unsynchronised).and_then(|it| it.read(counter));
-        Reading { counter, interval, may_witness: standing.may_witness, run: standing.run }
+        Reading { counter, interval, may_witness: sync_state.may_witness, run: sync_state.run }
     }
 
     /// See [`Client::hurry`].
@@ -265,9 +265,9 @@ impl FaultTarget for Clock {
     /// Holding the lock throughout a freeze keeps the sync thread from seeing it stand still.
     fn inject(&self, fault: Fault) {
         let mut state = self.shared.lock();
-        let (estimate, standing) = (state.client.estimate(), state.standing());
+        let (estimate, sync_state) = (state.client.estimate(), state.sync_state());
         break_oscillator(&mut state.oscillator, fault, |it| {
-            self.shared.latch.publish(it, estimate, standing)
+            self.shared.latch.publish(it, estimate, sync_state)
         });
     }
 }
@@ -311,13 +311,13 @@ impl Shared {
 
     /// Having `state` proves that the lock is held, so writers take turns.
     fn publish(&self, state: &State) {
-        self.latch.publish(state.oscillator, state.client.estimate(), state.standing());
+        self.latch.publish(state.oscillator, state.client.estimate(), state.sync_state());
     }
 }
 
 impl State {
-    fn standing(&self) -> Standing {
-        Standing { may_witness: self.client.may_witness(), run: self.client.run() }
+    fn sync_state(&self) -> SyncState {
+        SyncState { may_witness: self.client.may_witness(), run: self.client.run() }
     }
 
     /// Read under the lock, so the client sees it go back only if the oscillator did.

@@ -26,14 +26,14 @@ const SENIORS_MAX: usize = 8_192;
 /// The ages of transfers that were told to try again. A request lives only a few seconds, and its
 /// client's next has a new stamp. Were that its age, then in a long queue the oldest would always
 /// be about to expire, and none would stay the oldest for long enough to win.
-pub struct Seniority {
+pub struct RetryAges {
     /// Two generations, so that forgetting needs no search.
     recent: IdentityMap<Timestamp>,
     earlier: IdentityMap<Timestamp>,
     turn_over_at: Monotonic,
 }
 
-impl Seniority {
+impl RetryAges {
     pub fn new(seed: u64) -> Self {
         Self {
             recent: identity_map(seed),

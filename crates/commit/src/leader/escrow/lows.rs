@@ -9,7 +9,7 @@ use meridian_time::{Span, Timestamp};
 const POSTINGS_MAX: usize = 16_384;
 const LOWS_MAX: usize = 1_024;
 
-pub struct Lows {
+pub struct LowBalances {
     /// Every posting at or above this is in `postings`.
     from: Timestamp,
     postings: Vec<(Timestamp, i64)>,
@@ -22,7 +22,7 @@ pub struct Lows {
     lows: Vec<(Timestamp, i128)>,
 }
 
-impl Lows {
+impl LowBalances {
     /// Nothing that has been posted so far is above `floor`.
     pub fn new(floor: Timestamp) -> Self {
         Self {
@@ -102,7 +102,7 @@ mod tests {
                 (0..count).map(|_| (at(&mut random), random.random_range(-5..=5))).collect()
             };
             let (posted, undecided) = (draw(8), draw(3));
-            let mut lows = Lows::new(Timestamp::from_nanos(2));
+            let mut lows = LowBalances::new(Timestamp::from_nanos(2));
             posted.iter().for_each(|&(at, change)| lows.posted(at, change));
             lows.survey(posted.iter().map(|it| it.1).sum(), undecided.iter().copied());
             let most = |at: Timestamp| -> i128 {
@@ -123,7 +123,8 @@ mod tests {
     fn surveys_that_each_forget_what_they_saw_find_the_same_lows_as_one_over_all() {
         let (mut random, at) = (SmallRng::seed_from_u64(2), Timestamp::from_nanos);
         for _ in 0..2_000 {
-            let (mut stepwise, mut whole, mut balance) = (Lows::new(at(0)), Lows::new(at(0)), 0);
+            let (mut stepwise, mut whole, mut balance) =
+                (LowBalances::new(at(0)), LowBalances::new(at(0)), 0);
             for round in (1..40).step_by(4) {
                 for _ in 0..random.random_range(1..5) {
                     let posting =

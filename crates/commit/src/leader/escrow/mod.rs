@@ -12,7 +12,7 @@
 //! avoided by wait-die: see [`Escrow::may_park`].
 
 mod age;
-mod crowd;
+mod contended;
 mod lows;
 mod queue;
 mod waiting;
@@ -30,8 +30,8 @@ use super::hashing::{SmallKeyMap, small_key_map};
 use super::tables::{Spares, shrink_after_burst};
 use crate::ledger::{Posting, PrepareNumber};
 use crate::money::{Fit, Funds, Undecided, funds_of};
-pub use age::{Age, Seniority};
-use crowd::{Claim, Crowd};
+pub use age::{Age, RetryAges};
+use contended::{Claim, ContendedWallet};
 
 /// How many riders may wait to be decided one after another. A chain grows at the pace of its
 /// quickest links and is decided at that of its slowest, and meanwhile nobody can be declined.
@@ -41,12 +41,12 @@ const CHAIN_MAX: u32 = 20;
 pub enum Waiter {
     /// One of our own transfers. It has prepared nothing anywhere, so it may always wait.
     Own(Identity),
-    Guest(AttemptId),
+    RemoteAttempt(AttemptId),
 }
 
 /// The part of a transfer that wants to claim its legs here.
 #[derive(Clone, Copy)]
-pub struct Bid<'a> {
+pub struct ClaimRequest<'a> {
     pub postings: &'a [Posting],
     pub age: Age,
     /// Its request's stamp, below which it cannot be declined.
@@ -69,7 +69,7 @@ pub struct Horizon {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Ruling {
+pub enum EscrowVerdict {
     Claim,
     /// It is covered once it has [drawn on credits](Escrow::draw).
     Ride,
@@ -113,14 +113,14 @@ pub struct Place(u32);
 /// Most wallets have one claim and no waiter, which needs no memory beyond the table's.
 enum Claims {
     Lone(Claim),
-    Crowded(Box<Crowd>),
+    Contended(Box<ContendedWallet>),
 }
 
 pub struct Escrow {
     starving: Span,
     wallets: SmallKeyMap<Slot, Claims>,
-    /// Emptied ones. A popular wallet's crowd comes and goes with every batch.
-    spare_crowds: Spares<Crowd>,
+    /// Emptied ones. A popular wallet's contended state comes and goes with every batch.
+    spare_contended: Spares<ContendedWallet>,
     /// By the rider's stamp.
     draws: FxHashMap<Timestamp, Vec<Draw>>,
     /// Wallets with a queue, whose claims or waiters have changed.
@@ -137,7 +137,7 @@ impl Escrow {
         Self {
             starving,
             wallets,
-            spare_crowds: Spares::default(),
+            spare_contended: Spares::default(),
             draws: FxHashMap::default(),
             woken: vec![],
             alarms: VecDeque::new(),
@@ -150,8 +150,8 @@ impl Escrow {
         self.forget_unwanted_lows();
         shrink_after_burst(&mut self.wallets, needed);
         shrink_after_burst(&mut self.draws, needed);
-        self.spare_crowds.retain(|crowd| crowd.claims.capacity() <= 8 * needed.max(16));
-        self.spare_crowds.shrink(needed);
+        self.spare_contended.retain(|contended| contended.claims.capacity() <= 8 * needed.max(16));
+        self.spare_contended.shrink(needed);
     }
 
     #[inline]
@@ -163,47 +163,56 @@ impl Escrow {
     #[inline]
     pub fn prefetch_claim(&self, slot: Slot, place: Place) {
         match self.wallets.get(&slot) {
-            Some(Claims::Crowded(crowd)) => crowd.prefetch(place),
+            Some(Claims::Contended(contended)) => contended.prefetch(place),
             Some(lone) => meridian_model::prefetch_whole(lone),
             None => {}
         }
     }
 
-    fn crowd(&self, slot: Slot) -> Option<&Crowd> {
-        self.wallets.get(&slot)?.crowd()
+    fn contended(&self, slot: Slot) -> Option<&ContendedWallet> {
+        self.wallets.get(&slot)?.contended()
     }
 
-    pub fn rule(&self, book: &impl Book, bid: Bid, horizon: impl Fn() -> Horizon) -> Ruling {
-        let mut ruling = Ruling::Claim;
-        for &Posting { slot, change } in bid.postings {
+    pub fn rule(
+        &self,
+        book: &impl Book,
+        claim_request: ClaimRequest,
+        horizon: impl Fn() -> Horizon,
+    ) -> EscrowVerdict {
+        let mut ruling = EscrowVerdict::Claim;
+        for &Posting { slot, change } in claim_request.postings {
             let claims = self.wallets.get(&slot);
-            let crowd = claims.and_then(Claims::crowd);
+            let contended = claims.and_then(Claims::contended);
             let funds = funds(book, slot, claims);
-            let is_next = || !crowd.is_some_and(|it| it.is_behind_older(bid.age));
+            let is_next = || !contended.is_some_and(|it| it.is_behind_older(claim_request.age));
             let can_ride = |lacking| {
-                bid.may_ride
+                claim_request.may_ride
                     && claims.is_some_and(|it| lacking <= it.spare() && it.is_moving(horizon()))
             };
             ruling = ruling.max(match funds.fit(change) {
-                Fit::Overflows => return Ruling::Overflow(slot),
-                Fit::Short => return Ruling::Decline(slot),
-                Fit::Fits | Fit::MayOverflow if !bid.is_backed && funds.is_large(change) => {
-                    Ruling::Unbacked
-                }
-                Fit::MayOverflow => Ruling::Yield,
-                Fit::Fits if funds.crowds_out_small(change) => Ruling::Yield,
-                Fit::Fits
-                    if change > 0 && crowd.is_some_and(|it| it.pauses_credits_of(bid.age)) =>
+                Fit::Overflows => return EscrowVerdict::Overflow(slot),
+                Fit::Short => return EscrowVerdict::Decline(slot),
+                Fit::Fits | Fit::MayOverflow
+                    if !claim_request.is_backed && funds.is_large(change) =>
                 {
-                    Ruling::Yield
+                    EscrowVerdict::Unbacked
                 }
-                Fit::Fits if change >= 0 || is_next() => Ruling::Claim,
-                Fit::Undecided { lacking } if is_next() && can_ride(lacking) => Ruling::Ride,
-                _ if bid.stamp > horizon().overdue => Ruling::Wait,
+                Fit::MayOverflow => EscrowVerdict::Yield,
+                Fit::Fits if funds.crowds_out_small(change) => EscrowVerdict::Yield,
+                Fit::Fits
+                    if change > 0
+                        && contended.is_some_and(|it| it.pauses_credits_of(claim_request.age)) =>
+                {
+                    EscrowVerdict::Yield
+                }
+                Fit::Fits if change >= 0 || is_next() => EscrowVerdict::Claim,
+                Fit::Undecided { lacking } if is_next() && can_ride(lacking) => EscrowVerdict::Ride,
+                _ if claim_request.stamp > horizon().overdue => EscrowVerdict::Wait,
                 _ => {
                     let needed = funds.balance_needed_for(-i128::from(change));
-                    let low = crowd.and_then(|it| it.lows.as_ref()?.short_of(needed, bid.stamp));
-                    low.map_or(Ruling::Wait, |at| Ruling::DeclineAt(slot, at))
+                    let low = contended
+                        .and_then(|it| it.lows.as_ref()?.short_of(needed, claim_request.stamp));
+                    low.map_or(EscrowVerdict::Wait, |at| EscrowVerdict::DeclineAt(slot, at))
                 }
             });
         }
@@ -215,7 +224,7 @@ impl Escrow {
         funds(book, slot, self.wallets.get(&slot)).fit(change) == Fit::Short
     }
 
-    /// Covers a bid that was just ruled [`Ruling::Ride`]. Its claim, with this stamp, must follow
+    /// Covers a bid that was just ruled [`EscrowVerdict::Ride`]. Its claim, with this stamp, must follow
     /// at once. Returns the credits that it rides on, and its depth.
     pub fn draw(
         &mut self,
@@ -230,7 +239,7 @@ impl Escrow {
             // would leave that money looking free once they are gone.
             let lacking = -i128::from(change) - funds(book, slot, Some(claims)).least().max(0);
             if lacking > 0 {
-                claims.crowded(&mut self.spare_crowds).draw(slot, lacking, &mut draws);
+                claims.as_contended(&mut self.spare_contended).draw(slot, lacking, &mut draws);
             }
         }
         // One credit may pay many of the wallets, and the record must not grow with both.
@@ -246,7 +255,7 @@ impl Escrow {
     fn end_draws(&mut self, stamp: Timestamp) {
         for draw in &self.draws.remove(&stamp).unwrap_or_default() {
             let claims = self.wallets.get_mut(&draw.slot).expect("the rider has a claim on it");
-            claims.crowded(&mut self.spare_crowds).call_off(draw);
+            claims.as_contended(&mut self.spare_contended).call_off(draw);
         }
     }
 
@@ -262,10 +271,10 @@ impl Escrow {
                     entry.insert(Claims::Lone(claim));
                 }
                 Entry::Occupied(entry) => {
-                    let crowd = entry.into_mut().crowded(&mut self.spare_crowds);
-                    place = crowd.add(claim);
-                    if spare > 0 || crowd.queue.watched > 0 {
-                        crowd.wake(slot, &mut self.woken);
+                    let contended = entry.into_mut().as_contended(&mut self.spare_contended);
+                    place = contended.add(claim);
+                    if spare > 0 || contended.queue.watched > 0 {
+                        contended.wake(slot, &mut self.woken);
                     }
                 }
             }
@@ -278,13 +287,13 @@ impl Escrow {
     pub fn forgo(&mut self, postings: &[Posting], stamp: Timestamp) {
         self.end_draws(stamp);
         for &Posting { slot, .. } in postings {
-            let crowd = self
+            let contended = self
                 .wallets
                 .get_mut(&slot)
                 .expect("it was claimed")
-                .crowded(&mut self.spare_crowds);
-            crowd.forgo(stamp);
-            crowd.wake(slot, &mut self.woken);
+                .as_contended(&mut self.spare_contended);
+            contended.forgo(stamp);
+            contended.wake(slot, &mut self.woken);
         }
     }
 
@@ -309,15 +318,15 @@ impl Escrow {
                     assert_eq!(claim.stamp, stamp, "released another attempt's claim");
                     true
                 }
-                Claims::Crowded(crowd) => {
-                    crowd.remove(stamp, place, committed);
-                    crowd.wake(slot, &mut self.woken);
-                    crowd.is_empty()
+                Claims::Contended(contended) => {
+                    contended.remove(stamp, place, committed);
+                    contended.wake(slot, &mut self.woken);
+                    contended.is_empty()
                 }
             };
-            if is_free && let Claims::Crowded(mut crowd) = entry.remove() {
-                crowd.reset();
-                self.spare_crowds.give_back(crowd);
+            if is_free && let Claims::Contended(mut contended) = entry.remove() {
+                contended.reset();
+                self.spare_contended.give_back(contended);
             }
         }
     }
@@ -336,19 +345,19 @@ fn funds(book: &impl Book, slot: Slot, claims: Option<&Claims>) -> Funds {
 
 impl Claims {
     #[inline]
-    fn crowd(&self) -> Option<&Crowd> {
-        if let Self::Crowded(crowd) = self { Some(crowd) } else { None }
+    fn contended(&self) -> Option<&ContendedWallet> {
+        if let Self::Contended(contended) = self { Some(contended) } else { None }
     }
 
     #[inline]
-    fn crowded(&mut self, spares: &mut Spares<Crowd>) -> &mut Crowd {
+    fn as_contended(&mut self, spares: &mut Spares<ContendedWallet>) -> &mut ContendedWallet {
         if let Self::Lone(claim) = *self {
-            let mut crowd = spares.reused();
-            crowd.add(claim);
-            *self = Self::Crowded(crowd);
+            let mut contended = spares.reused();
+            contended.add(claim);
+            *self = Self::Contended(contended);
         }
-        let Self::Crowded(crowd) = self else { unreachable!("it was just made so") };
-        crowd
+        let Self::Contended(contended) = self else { unreachable!("it was just made so") };
+        contended
     }
 
     #[inline]
@@ -357,7 +366,7 @@ impl Claims {
             &Self::Lone(Claim { change, .. }) => {
                 Undecided { debits: -i128::from(change.min(0)), credits: change.max(0).into() }
             }
-            Self::Crowded(crowd) => crowd.undecided(),
+            Self::Contended(contended) => contended.undecided(),
         }
     }
 
@@ -366,7 +375,7 @@ impl Claims {
     fn spare(&self) -> i128 {
         match self {
             Self::Lone(claim) => claim.spare.into(),
-            Self::Crowded(crowd) => crowd.spare,
+            Self::Contended(contended) => contended.spare,
         }
     }
 
@@ -374,7 +383,7 @@ impl Claims {
     fn oldest(&self) -> Option<Timestamp> {
         match self {
             Self::Lone(claim) => Some(claim.stamp),
-            Self::Crowded(crowd) => crowd.claims.front().map(|claim| claim.stamp),
+            Self::Contended(contended) => contended.claims.front().map(|claim| claim.stamp),
         }
     }
 
@@ -382,7 +391,7 @@ impl Claims {
     fn is_moving(&self, horizon: Horizon) -> bool {
         let chain = match self {
             Self::Lone(claim) => claim.depth,
-            Self::Crowded(crowd) => crowd.chain(),
+            Self::Contended(contended) => contended.chain(),
         };
         chain < CHAIN_MAX && self.oldest().is_some_and(|oldest| oldest >= horizon.lately)
     }
@@ -390,7 +399,7 @@ impl Claims {
     fn lets_wait(&self, age: Age) -> bool {
         match self {
             Self::Lone(claim) => age < claim.age,
-            Self::Crowded(crowd) => crowd.lets_wait()(age),
+            Self::Contended(contended) => contended.lets_wait()(age),
         }
     }
 }

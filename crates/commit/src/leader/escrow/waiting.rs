@@ -15,10 +15,10 @@ use meridian_protocol::ports::{Book, Slot};
 use meridian_protocol::wire::AttemptId;
 use meridian_time::{Monotonic, Timestamp};
 
-use super::crowd::Drain;
-use super::lows::Lows;
+use super::contended::Drain;
+use super::lows::LowBalances;
 use super::queue::{Queued, Turn};
-use super::{Age, Bid, CHAIN_MAX, Claims, Escrow, Horizon, Waiter};
+use super::{Age, CHAIN_MAX, ClaimRequest, Claims, Escrow, Horizon, Waiter};
 use crate::ledger::Posting;
 use crate::money::funds_of;
 
@@ -31,23 +31,30 @@ fn debits(postings: &[Posting]) -> impl Iterator<Item = Posting> {
 }
 
 impl Escrow {
-    /// Wait-die. A guest has claims in other groups, so it may wait only for younger attempts.
-    pub fn may_park(&self, bid: Bid) -> bool {
+    /// Wait-die. A remote attempt has claims in other groups, so it may wait only for younger attempts.
+    pub fn may_park(&self, claim_request: ClaimRequest) -> bool {
         let lets_wait =
-            |slot| self.wallets.get(&slot).is_none_or(|claims| claims.lets_wait(bid.age));
-        debits(bid.postings).all(|posting| lets_wait(posting.slot))
+            |slot| self.wallets.get(&slot).is_none_or(|claims| claims.lets_wait(claim_request.age));
+        debits(claim_request.postings).all(|posting| lets_wait(posting.slot))
     }
 
-    pub fn park(&mut self, bid: Bid, waiter: Waiter, came: Monotonic, floor: Timestamp) {
-        let Bid { age, stamp, may_ride, is_watched, .. } = bid;
-        for Posting { slot, change } in debits(bid.postings) {
-            let empty = || Claims::Crowded(self.spare_crowds.reused());
+    pub fn park(
+        &mut self,
+        claim_request: ClaimRequest,
+        waiter: Waiter,
+        came: Monotonic,
+        floor: Timestamp,
+    ) {
+        let ClaimRequest { age, stamp, may_ride, is_watched, .. } = claim_request;
+        for Posting { slot, change } in debits(claim_request.postings) {
+            let empty = || Claims::Contended(self.spare_contended.reused());
             let claims = self.wallets.entry(slot).or_insert_with(empty);
-            let crowd = claims.crowded(&mut self.spare_crowds);
+            let contended = claims.as_contended(&mut self.spare_contended);
             let queued = Queued { came, stamp, amount: -i128::from(change), may_ride, is_watched };
-            crowd.queue.insert((age, waiter), queued);
-            crowd.lows.get_or_insert_with(|| Box::new(Lows::new(floor))).is_wanted = true;
-            crowd.wake(slot, &mut self.woken);
+            contended.queue.insert((age, waiter), queued);
+            contended.lows.get_or_insert_with(|| Box::new(LowBalances::new(floor))).is_wanted =
+                true;
+            contended.wake(slot, &mut self.woken);
             if self.alarms.back() != Some(&(stamp, slot)) {
                 self.alarms.push_back((stamp, slot));
             }
@@ -62,8 +69,8 @@ impl Escrow {
     pub fn ring_alarms(&mut self, horizon: Horizon) {
         while let Some((stamp, slot)) = self.alarms.pop_front_if(|it| it.0 <= horizon.overdue) {
             self.rung = self.rung.max(stamp);
-            if let Some(Claims::Crowded(crowd)) = self.wallets.get_mut(&slot) {
-                crowd.wake(slot, &mut self.woken);
+            if let Some(Claims::Contended(contended)) = self.wallets.get_mut(&slot) {
+                contended.wake(slot, &mut self.woken);
             }
         }
     }
@@ -71,13 +78,13 @@ impl Escrow {
     pub fn unpark(&mut self, postings: &[Posting], age: Age, waiter: Waiter) {
         for Posting { slot, .. } in debits(postings) {
             let claims = self.wallets.get_mut(&slot).expect("it was parked");
-            let crowd = claims.crowded(&mut self.spare_crowds);
-            crowd.queue.remove((age, waiter));
-            crowd.wake(slot, &mut self.woken);
-            if crowd.is_empty() {
+            let contended = claims.as_contended(&mut self.spare_contended);
+            contended.queue.remove((age, waiter));
+            contended.wake(slot, &mut self.woken);
+            if contended.is_empty() {
                 self.wallets.remove(&slot);
-            } else if crowd.queue.is_empty() {
-                crowd.drain = None;
+            } else if contended.queue.is_empty() {
+                contended.drain = None;
             }
         }
     }
@@ -92,19 +99,20 @@ impl Escrow {
         (now, time): (Monotonic, Timestamp),
         counters: &mut Counters,
     ) {
-        let Some(Claims::Crowded(crowd)) = self.wallets.get_mut(&slot) else { return };
-        crowd.is_woken = false;
-        let Some(((age, _), first)) = crowd.queue.oldest_first().next() else { return };
-        counters.chains_cut += u64::from(crowd.chain() >= CHAIN_MAX);
-        let lacks_money = first.amount > funds_of(book.account(slot), crowd.undecided()).least();
+        let Some(Claims::Contended(contended)) = self.wallets.get_mut(&slot) else { return };
+        contended.is_woken = false;
+        let Some(((age, _), first)) = contended.queue.oldest_first().next() else { return };
+        counters.chains_cut += u64::from(contended.chain() >= CHAIN_MAX);
+        let lacks_money =
+            first.amount > funds_of(book.account(slot), contended.undecided()).least();
         let patience = if lacks_money { self.starving } else { self.starving * DRAGGING };
         let starves = now - first.came > patience;
-        crowd.drain.take_if(|drain| age.since > drain.began);
-        if starves && crowd.drain.is_none() {
+        contended.drain.take_if(|drain| age.since > drain.began);
+        if starves && contended.drain.is_none() {
             counters.drains += 1;
-            crowd.drain = Some(Drain { since: age.since, began: time, is_strict: false });
+            contended.drain = Some(Drain { since: age.since, began: time, is_strict: false });
         }
-        if let Some(drain) = crowd.drain.as_mut().filter(|drain| !drain.is_strict) {
+        if let Some(drain) = contended.drain.as_mut().filter(|drain| !drain.is_strict) {
             drain.is_strict = time - drain.began > self.starving * DRAGGING;
             counters.strict_drains += u64::from(drain.is_strict);
         }
@@ -119,10 +127,10 @@ impl Escrow {
         after: Option<Turn>,
     ) -> Option<Turn> {
         let claims = self.wallets.get(&slot)?;
-        let crowd = claims.crowd().filter(|crowd| !crowd.is_in_order())?;
-        let spare = if claims.is_moving(horizon) { crowd.spare } else { 0 };
-        crowd.queue.next_within(
-            funds_of(book.account(slot), crowd.undecided()).least(),
+        let contended = claims.contended().filter(|contended| !contended.is_in_order())?;
+        let spare = if claims.is_moving(horizon) { contended.spare } else { 0 };
+        contended.queue.next_within(
+            funds_of(book.account(slot), contended.undecided()).least(),
             spare,
             after,
         )
@@ -136,30 +144,32 @@ impl Escrow {
         floor: Timestamp,
         horizon: Horizon,
     ) -> Vec<Waiter> {
-        let Some(Claims::Crowded(crowd)) = self.wallets.get_mut(&slot) else { return vec![] };
+        let Some(Claims::Contended(contended)) = self.wallets.get_mut(&slot) else { return vec![] };
         let account = book.account(slot);
-        let funds = funds_of(account, crowd.undecided());
+        let funds = funds_of(account, contended.undecided());
         let most = funds.most();
-        let mut short: Vec<_> = crowd.queue.wanting_more_than(most).map(|turn| turn.1).collect();
-        let is_any_overdue = crowd
+        let mut short: Vec<_> =
+            contended.queue.wanting_more_than(most).map(|turn| turn.1).collect();
+        let is_any_overdue = contended
             .queue
             .oldest_first()
             .next()
             .is_some_and(|((age, _), _)| age.since <= horizon.overdue);
-        let Some(lows) = crowd.lows.as_mut().filter(|_| is_any_overdue) else { return short };
+        let Some(lows) = contended.lows.as_mut().filter(|_| is_any_overdue) else { return short };
         if lows.is_stale {
-            let open = crowd.claims.iter().filter(|claim| claim.is_open);
+            let open = contended.claims.iter().filter(|claim| claim.is_open);
             lows.survey(account.balance, open.map(|claim| (claim.stamp, claim.change)));
-            let undecided = crowd.claims.front().map_or(floor, |claim| claim.stamp);
+            let undecided = contended.claims.front().map_or(floor, |claim| claim.stamp);
             lows.forget_below(undecided.max(floor - self.starving * 2));
         }
         let low_for = |amount, stamp| lows.short_of(funds.balance_needed_for(amount), stamp);
         let was_short =
             |it: &Queued| (1..=most).contains(&it.amount) && low_for(it.amount, it.stamp).is_some();
         // A long queue is searched only as far as a low can be of use.
-        if let Some(low) = low_for(crowd.queue.largest(), Timestamp::ZERO) {
+        if let Some(low) = low_for(contended.queue.largest(), Timestamp::ZERO) {
             let latest = low.min(horizon.overdue);
-            let asked = crowd.queue.oldest_first().take_while(|((age, _), _)| age.since <= latest);
+            let asked =
+                contended.queue.oldest_first().take_while(|((age, _), _)| age.since <= latest);
             short.extend(asked.filter(|(_, queued)| was_short(queued)).map(|(turn, _)| turn.1));
         }
         short
@@ -168,49 +178,50 @@ impl Escrow {
     /// Lows outlast their queue for a while, since those who lost may be on their way back to it.
     pub(super) fn forget_unwanted_lows(&mut self) {
         self.wallets.retain(|_, claims| {
-            let Claims::Crowded(crowd) = claims else { return true };
-            if crowd.queue.is_empty() {
-                crowd.lows.take_if(|lows| !std::mem::take(&mut lows.is_wanted));
+            let Claims::Contended(contended) = claims else { return true };
+            if contended.queue.is_empty() {
+                contended.lows.take_if(|lows| !std::mem::take(&mut lows.is_wanted));
             }
-            !crowd.is_empty()
+            !contended.is_empty()
         });
     }
 
     /// All who have been parked since before `moment`.
     pub fn parked_before(&self, moment: Monotonic) -> BTreeSet<Waiter> {
-        let crowds = self.wallets.values().filter_map(Claims::crowd);
-        let parked = crowds.flat_map(|crowd| crowd.queue.oldest_first());
+        let crowds = self.wallets.values().filter_map(Claims::contended);
+        let parked = crowds.flat_map(|contended| contended.queue.oldest_first());
         parked.filter(|(_, queued)| queued.came < moment).map(|(turn, _)| turn.1).collect()
     }
 
     /// Whether a debit has lately had to wait for any of these wallets.
-    pub fn is_sought(&self, postings: &[Posting]) -> bool {
-        let mut crowds = postings.iter().filter_map(|it| self.crowd(it.slot));
-        crowds.any(|crowd| crowd.lows.is_some() || !crowd.queue.is_empty())
+    pub fn has_recent_waiters(&self, postings: &[Posting]) -> bool {
+        let mut crowds = postings.iter().filter_map(|it| self.contended(it.slot));
+        crowds.any(|contended| contended.lows.is_some() || !contended.queue.is_empty())
     }
 
     /// The age that a debit takes from the drains that it is part of. With it the oldest drain's
     /// payments pass every other drain. Otherwise two could each wait for the other to end.
     pub fn inherited_age(&self, postings: &[Posting], since: Timestamp) -> Timestamp {
-        let drains = debits(postings).filter_map(|it| self.crowd(it.slot)?.drain);
+        let drains = debits(postings).filter_map(|it| self.contended(it.slot)?.drain);
         drains.fold(since, |since, drain| since.min(drain.since))
     }
 
     pub fn first_waiter(&self, slot: Slot) -> Option<Waiter> {
-        self.crowd(slot)?.queue.oldest_first().next().map(|(turn, _)| turn.1)
+        self.contended(slot)?.queue.oldest_first().next().map(|(turn, _)| turn.1)
     }
 
-    /// The watched guests that an older attempt has since got in front of.
-    pub fn overtaken_guests(&self, slot: Slot) -> Vec<AttemptId> {
-        let Some(crowd) = self.crowd(slot).filter(|crowd| crowd.queue.watched > 0) else {
+    /// The watched remote attempts that an older attempt has since got in front of.
+    pub fn overtaken_remote_attempts(&self, slot: Slot) -> Vec<AttemptId> {
+        let Some(contended) = self.contended(slot).filter(|contended| contended.queue.watched > 0)
+        else {
             return vec![];
         };
-        let lets_wait = crowd.lets_wait();
-        let watched = crowd.queue.oldest_first().filter_map(|(turn, queued)| match turn {
-            (age, Waiter::Guest(attempt)) if queued.is_watched => Some((age, attempt)),
+        let lets_wait = contended.lets_wait();
+        let watched = contended.queue.oldest_first().filter_map(|(turn, queued)| match turn {
+            (age, Waiter::RemoteAttempt(attempt)) if queued.is_watched => Some((age, attempt)),
             _ => None,
         });
-        let watched = watched.take(crowd.queue.watched);
-        watched.filter(|guest| !lets_wait(guest.0)).map(|guest| guest.1).collect()
+        let watched = watched.take(contended.queue.watched);
+        watched.filter(|remote| !lets_wait(remote.0)).map(|remote| remote.1).collect()
     }
 }

@@ -35,7 +35,7 @@ const AFTERMATH: Span = Span::from_secs(2);
 /// The places that an empty queue keeps of those that a burst gave it.
 const QUEUE_KEPT: usize = 64;
 
-pub enum Decision {
+pub enum AdmissionDecision {
     Start,
     Queue,
     Refuse(Overload),
@@ -91,22 +91,26 @@ impl<T> Admission<T> {
         group: GroupId,
         waited: Span,
         kept: usize,
-    ) -> Decision {
+    ) -> AdmissionDecision {
         let (queued, room) = (
             self.queues[group as usize].len(),
             self.requests_max.saturating_sub(kept + self.queued),
         );
         if waited > WAIT_MAX {
-            return Decision::Refuse(Overload::Waited);
+            return AdmissionDecision::Refuse(Overload::Waited);
         }
         // The rest of the room is for leaders that work.
         if queued >= room && self.is_stalled(now, group) {
-            return Decision::Refuse(Overload::SlowLeader);
+            return AdmissionDecision::Refuse(Overload::SlowLeader);
         }
         if room == 0 {
-            return Decision::Refuse(Overload::Full);
+            return AdmissionDecision::Refuse(Overload::Full);
         }
-        if queued == 0 && self.has_room(now, group) { Decision::Start } else { Decision::Queue }
+        if queued == 0 && self.has_room(now, group) {
+            AdmissionDecision::Start
+        } else {
+            AdmissionDecision::Queue
+        }
     }
 
     pub fn queue(&mut self, now: Monotonic, group: GroupId, waited: Span, item: T) {

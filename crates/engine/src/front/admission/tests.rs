@@ -50,9 +50,13 @@ impl Scene {
                 }
                 for _ in 0..offered[group as usize] {
                     match self.admission.decide(now, group, waited, self.admission.under_way) {
-                        Decision::Start => self.start(group, now),
-                        Decision::Queue => self.admission.queue(now, group, waited, (group, now)),
-                        Decision::Refuse(cause) => self.refused.push((group, Span::ZERO, cause)),
+                        AdmissionDecision::Start => self.start(group, now),
+                        AdmissionDecision::Queue => {
+                            self.admission.queue(now, group, waited, (group, now))
+                        }
+                        AdmissionDecision::Refuse(cause) => {
+                            self.refused.push((group, Span::ZERO, cause))
+                        }
                     }
                 }
             }

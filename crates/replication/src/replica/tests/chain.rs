@@ -65,7 +65,7 @@ impl Scene {
         let likeness =
             self.replica.compare_log(&mut self.lane.for_replica(), B.node(), &message, theirs);
         let has_objected = self.said(|it| matches!(it, ReplicaMessage::Differs { .. }));
-        assert_eq!(has_objected, likeness != Likeness::Alike);
+        assert_eq!(has_objected, likeness != LogMatch::Alike);
         has_objected
     }
 }

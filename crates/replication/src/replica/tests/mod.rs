@@ -5,7 +5,7 @@ mod chain;
 mod changes;
 mod lane;
 mod starts;
-mod vetting;
+mod validation;
 mod write_off;
 
 use std::sync::Arc;
@@ -69,7 +69,7 @@ impl Scene {
             has_forked: false,
         });
         let zero = meridian_time::Timestamp::ZERO;
-        lane.turn.standing.newest_epoch = Some(1);
+        lane.turn.rollback_evidence.newest_epoch = Some(1);
         lane.begin_turn(meridian_protocol::ports::Reading {
             counter: lane.turn.now,
             interval: Ok(meridian_time::Interval { earliest: zero, latest: zero }),
@@ -102,14 +102,14 @@ impl Scene {
             panic!("no greeting")
         };
         let header = Header {
-            vitals: Default::default(),
+            health_report: Default::default(),
             echo: Default::default(),
             backlog_ms: 0,
-            has_sequel: false,
+            promises_next_frame: false,
             count: 0,
             gaps: 0,
-            token: Default::default(),
-            echoed_token: Default::default(),
+            nonce: Default::default(),
+            echoed_nonce: Default::default(),
             from_boot: 1,
             knows_boot: false,
             sequence: 0,
@@ -145,7 +145,7 @@ impl Scene {
 
     fn report(&self, from: ReplicaId, term: u64, log: LogEnd) -> Report {
         let (members, wanted) =
-            (self.replica.members.clone(), self.replica.line(self.lane.view()).into());
+            (self.replica.members.clone(), self.replica.wanted_nodes(self.lane.view()).into());
         Report {
             from,
             term,
@@ -163,13 +163,13 @@ impl Scene {
 
     /// The reporter knows of every start that we do.
     fn hear(&mut self, report: Report) {
-        let theirs = self.replica.fence.incarnations.clone();
+        let theirs = self.replica.crash_vector.incarnations.clone();
         self.replica.reported(&mut self.lane.for_replica(), report, &theirs);
     }
 
     /// A message from `peer` says that `started` is in its `count`th incarnation.
     fn accepts(&mut self, peer: ReplicaId, started: ReplicaId, count: u64) -> bool {
-        let mut theirs = self.replica.fence.incarnations.clone();
+        let mut theirs = self.replica.crash_vector.incarnations.clone();
         theirs.set(started.0, Incarnation { count, salt: 0 });
         self.replica.accepts(&mut self.lane.for_replica(), peer.node(), &theirs)
     }
@@ -196,7 +196,7 @@ impl Scene {
             if self.replica.has_rejoined() {
                 break;
             }
-            let wanted = self.replica.line(self.lane.view());
+            let wanted = self.replica.wanted_nodes(self.lane.view());
             let is_moving = voters.iter().any(|it| !wanted.contains(&it.node()));
             assert!(is_moving, "one round is enough where the file wants every voter");
         }

@@ -31,7 +31,7 @@ fn a_twin_is_ignored_by_its_peers_and_recovers_when_it_hears_of_the_other() {
     scene.lead();
     scene.accepts(B, ME, 9);
     assert!(scene.replica.is_recovering() && !scene.replica.leads());
-    assert_eq!(scene.replica.fence.incarnations.of(ME.0).count, 10);
+    assert_eq!(scene.replica.crash_vector.incarnations.of(ME.0).count, 10);
 }
 
 #[test]
@@ -205,8 +205,8 @@ fn one_snapshot_that_is_restored_twice_takes_two_incarnations() {
             run: Default::default(),
             load: Default::default(),
         });
-        replica.start_anew(&mut lane.for_replica(), Incarnation::default());
-        replica.fence.incarnations.of(ME.0)
+        replica.start_new_incarnation(&mut lane.for_replica(), Incarnation::default());
+        replica.crash_vector.incarnations.of(ME.0)
     });
     assert_ne!(first, second);
 }

@@ -97,10 +97,10 @@ fn a_replica_that_a_new_generation_lacks_moves_aside_and_takes_no_other_id() {
     let mut scene = Scene::new(&[B, C], &[ME]);
     let again = ReplicaId::new(8, ME.node());
     (scene.replica.id, scene.replica.raft.raft.id) = (again, again.0);
-    scene.replica.start_anew(&mut scene.lane.for_replica(), Incarnation::default());
+    scene.replica.start_new_incarnation(&mut scene.lane.for_replica(), Incarnation::default());
     scene.wait(timing::LEADERLESS);
     let end = LogEnd { term: first_term_of(1), index: BASE.index + 2 };
     let members = members_at(end, &[B], &[ME]);
     scene.hear(Report { members, ..scene.report(B, end.term, end) });
-    assert!(scene.replica.id == again && scene.replica.is_in_the_way(scene.lane.view()));
+    assert!(scene.replica.id == again && scene.replica.holds_discarded_entries(scene.lane.view()));
 }

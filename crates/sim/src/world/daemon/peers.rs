@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use meridian_engine::relay::{self, Errand, LINK_TICK, Router, Signal, Way};
+use meridian_engine::relay::{self, LINK_TICK, LinkAction, RelayHeader, Router, Signal};
 use meridian_model::{Endpoint, NodeId, Topology};
 use meridian_node::policy::GAP_MIN;
 use meridian_time::{Span, Timestamp};
@@ -27,7 +27,7 @@ const BACKOFF: Span = Span::from_millis(250);
 pub struct Frame {
     from: Endpoint,
     to: Endpoint,
-    way: Way,
+    way: RelayHeader,
     payload: Vec<u8>,
     /// In place of a payload.
     signal: Option<Signal>,
@@ -103,11 +103,11 @@ impl Peers {
         self.to_write.insert(next);
     }
 
-    fn perform(&mut self, (me, neighbour): (NodeId, NodeId), errand: Errand, now: Timestamp) {
+    fn perform(&mut self, (me, neighbour): (NodeId, NodeId), errand: LinkAction, now: Timestamp) {
         match errand {
-            Errand::Write => _ = self.to_write.insert(neighbour),
-            Errand::HangUp => self.fail(neighbour, now),
-            Errand::Signal { to, way, signal } => {
+            LinkAction::Write => _ = self.to_write.insert(neighbour),
+            LinkAction::HangUp => self.fail(neighbour, now),
+            LinkAction::Signal { to, way, signal } => {
                 let [from, to] = [me, to].map(|node| Endpoint { node, lane: 0 });
                 self.queue(
                     neighbour,
@@ -152,7 +152,7 @@ impl World {
         payload: Vec<u8>,
         direct: bool,
     ) {
-        let frame = Frame { from, to, way: Way::new(direct), payload, signal: None };
+        let frame = Frame { from, to, way: RelayHeader::new(direct), payload, signal: None };
         self.daemon(from.node).peers.dispatch(from.node, frame);
         self.wake(Thread::Peers(from.node));
     }

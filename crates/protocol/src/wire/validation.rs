@@ -55,13 +55,14 @@ impl Recipient {
                 stamp <= TIMESTAMP_MAX && self.answers(query)
             }
             LedgerMessage::Prepare(Prepare { attempt, identity, stamp, ref legs, .. }) => {
-                self.is_guest(attempt, identity.owner)
+                self.is_remote_attempt(attempt, identity.owner)
                     && is_stamp(stamp)
                     && are_in_form(legs)
                     && legs.iter().all(|leg| self.holds(leg.wallet))
             }
             LedgerMessage::Fence { attempt, trace } => {
-                self.is_guest(attempt, trace.identity.owner) && self.holds(trace.leg.wallet)
+                self.is_remote_attempt(attempt, trace.identity.owner)
+                    && self.holds(trace.leg.wallet)
             }
             LedgerMessage::Resolve { attempt, committed } => {
                 self.is_other(attempt.owner) && committed.is_none_or(is_stamp)
@@ -75,13 +76,13 @@ impl Recipient {
                 };
                 self.is_other(participant) && stamp.is_none_or(is_stamp)
             }
-            LedgerMessage::Vet(ref vet) => {
-                self.is_other(vet.owner)
-                    && is_stamp(vet.stamp)
-                    && are_in_form(&vet.legs)
-                    && vet.legs.iter().all(|leg| self.holds(leg.wallet))
+            LedgerMessage::WalletCheck(ref wallet_check) => {
+                self.is_other(wallet_check.owner)
+                    && is_stamp(wallet_check.stamp)
+                    && are_in_form(&wallet_check.legs)
+                    && wallet_check.legs.iter().all(|leg| self.holds(leg.wallet))
             }
-            LedgerMessage::Vetted { participant, .. } => self.is_other(participant),
+            LedgerMessage::WalletsChecked { participant, .. } => self.is_other(participant),
             LedgerMessage::Inquire { participant, identity, .. } => {
                 self.is_other(participant) && self.holds(identity.owner)
             }
@@ -122,7 +123,7 @@ impl Recipient {
     }
 
     #[inline]
-    fn is_guest(self, attempt: AttemptId, owner: WalletId) -> bool {
+    fn is_remote_attempt(self, attempt: AttemptId, owner: WalletId) -> bool {
         attempt.owner != self.group && attempt.owner == self.sharding.group_of(owner)
     }
 }

@@ -6,7 +6,7 @@ use meridian_model::{prefetch_beyond, prefetch_whole};
 use meridian_protocol::ports::Slot;
 use meridian_time::Timestamp;
 
-use super::lows::Lows;
+use super::lows::LowBalances;
 use super::queue::Queue;
 use super::{Age, Draw, Place};
 use crate::ledger::PrepareNumber;
@@ -35,7 +35,7 @@ pub struct Drain {
 }
 
 #[derive(Default)]
-pub struct Crowd {
+pub struct ContendedWallet {
     debits: i128,
     credits: i128,
     /// Of those credits, what riders may still take and what they have taken.
@@ -59,10 +59,10 @@ pub struct Crowd {
     pub is_woken: bool,
     pub drain: Option<Drain>,
     /// Kept from when a debit has to wait, until they have gone unused for long.
-    pub lows: Option<Box<Lows>>,
+    pub lows: Option<Box<LowBalances>>,
 }
 
-impl Crowd {
+impl ContendedWallet {
     #[inline]
     pub fn add(&mut self, mut claim: Claim) -> Place {
         claim.depth = claim.depth.max(self.deepest_decided);

@@ -1,7 +1,7 @@
 //! A decline is final, so it is given only to a transfer that is valid.
 //!
 //! A payer can be found short before the other groups have looked at their wallets. So the owner's leader
-//! first has those *vet* them: each must be open at the request's stamp, and hold the right currency.
+//! first has those check them: each must be open at the request's stamp, and hold the right currency.
 //!
 //! An opening is never undone and terms never change. So any replica may say yes, with no lease and no
 //! entry in its log. Only a leader says no, as it does to a Prepare. `models/decline.pml` has the argument.
@@ -10,17 +10,17 @@ use meridian_links::Sent;
 use meridian_model::{Endpoint, Few, GroupId, Identity, Invalid};
 use meridian_protocol::ports::Book;
 use meridian_protocol::timing;
-use meridian_protocol::wire::{Answer, Finding, LedgerMessage, Vet};
+use meridian_protocol::wire::{Answer, LedgerMessage, WalletCheck, WalletCheckResult};
 use meridian_time::Monotonic;
 use rand::Rng;
 
-use super::transfers::Underway;
-use super::{Leader, Rare, Unfit};
+use super::transfers::PendingTransfer;
+use super::{Leader, LookupError, RareAfterCommit};
 use crate::Context;
 use crate::ledger::{Ledger, Record};
 
 /// A transfer that waits for other groups' findings, with nothing claimed.
-pub struct Vetting {
+pub struct PendingWalletCheck {
     identity: Identity,
     began: Monotonic,
     /// Those that are yet to answer.
@@ -35,12 +35,22 @@ struct Asked {
 }
 
 impl Asked {
-    fn send(&mut self, lane: &mut Context, (owner, id): (GroupId, u64), underway: &Underway) {
+    fn send(
+        &mut self,
+        lane: &mut Context,
+        (owner, id): (GroupId, u64),
+        underway: &PendingTransfer,
+    ) {
         let (sharding, group) = (lane.turn.config.topology.sharding, self.group);
         let legs = underway.transfer.legs.iter().filter(|it| sharding.group_of(it.wallet) == group);
         let currency = underway.currency.expect("the owner's own leg has set it");
-        let vet =
-            Vet { owner, id, stamp: underway.stamp, currency, legs: Few::from_iter(legs.copied()) };
+        let wallet_check = WalletCheck {
+            owner,
+            id,
+            stamp: underway.stamp,
+            currency,
+            legs: Few::from_iter(legs.copied()),
+        };
         // A near leader has its transfers' Prepares to answer anyway, so we hear soonest if it is gone.
         let has_near_leader =
             lane.peers.routes.leader(group).is_some_and(|it| lane.turn.is_in_our_region(it.node));
@@ -49,26 +59,39 @@ impl Asked {
         let nearby = nearby.filter(|it| it.node == lane.turn.config.me.node || !has_near_leader);
         self.is_nearby = nearby.is_some();
         let to = nearby.or_else(|| lane.peers.route(lane.turn, group));
-        self.sent = to.map(|to| lane.peers.ask(lane.turn, to, group, LedgerMessage::Vet(vet)));
+        self.sent = to.map(|to| {
+            lane.peers.ask(lane.turn, to, group, LedgerMessage::WalletCheck(wallet_check))
+        });
     }
 }
 
 impl<B: Book> Ledger<B> {
-    pub fn passes(&self, vet: &Vet) -> bool {
-        let mut found = vet.legs.iter().map(|leg| self.find_at(leg.wallet, vet.stamp));
-        found.all(|it| it.is_ok_and(|(_, account)| account.terms.currency == vet.currency))
+    pub fn passes(&self, wallet_check: &WalletCheck) -> bool {
+        let mut found =
+            wallet_check.legs.iter().map(|leg| self.find_at(leg.wallet, wallet_check.stamp));
+        found.all(|it| it.is_ok_and(|(_, account)| account.terms.currency == wallet_check.currency))
     }
 }
 
 impl Context<'_> {
-    pub fn answer_vet(&mut self, vet: &Vet, to: Endpoint, participant: GroupId, finding: Finding) {
-        self.peers.tell(to, vet.owner, LedgerMessage::Vetted { id: vet.id, participant, finding });
+    pub fn answer_wallet_check(
+        &mut self,
+        wallet_check: &WalletCheck,
+        to: Endpoint,
+        participant: GroupId,
+        finding: WalletCheckResult,
+    ) {
+        self.peers.tell(
+            to,
+            wallet_check.owner,
+            LedgerMessage::WalletsChecked { id: wallet_check.id, participant, finding },
+        );
     }
 }
 
 impl<B: Book> Leader<'_, B> {
     /// It is ruled on again once all have answered.
-    pub(super) fn begin_vetting(&mut self, underway: Box<Underway>) {
+    pub(super) fn begin_wallet_check(&mut self, underway: Box<PendingTransfer>) {
         let (sharding, owner) = (self.lane.turn.config.topology.sharding, self.group());
         let mut others =
             Vec::from_iter(underway.transfer.legs.iter().map(|it| sharding.group_of(it.wallet)));
@@ -85,69 +108,91 @@ impl<B: Book> Leader<'_, B> {
         groups.iter_mut().for_each(|it| it.send(&mut self.lane, (owner, id), &underway));
         self.lane.turn.counters.vettings += 1;
         let identity = underway.transfer.identity;
-        self.tenure.vettings.insert(id, Vetting { identity, began: self.lane.turn.now, groups });
-        self.tenure.transfers.insert(identity, underway);
+        self.leadership
+            .wallet_checks
+            .insert(id, PendingWalletCheck { identity, began: self.lane.turn.now, groups });
+        self.leadership.transfers.insert(identity, underway);
     }
 
     /// As the leader of another group.
-    pub(super) fn vet(&mut self, from: Endpoint, vet: &Vet) {
-        let finding = match self.look_up(vet.legs.iter(), vet.stamp, &mut Some(vet.currency)) {
-            Ok(_) => Finding::Valid,
-            Err(Unfit::NotYet) => Finding::Busy,
+    pub(super) fn wallet_check(&mut self, from: Endpoint, wallet_check: &WalletCheck) {
+        let finding = match self.look_up(
+            wallet_check.legs.iter(),
+            wallet_check.stamp,
+            &mut Some(wallet_check.currency),
+        ) {
+            Ok(_) => WalletCheckResult::Valid,
+            Err(LookupError::NotYet) => WalletCheckResult::Busy,
             // Committing the stamp proves that no newer leader has opened the wallet.
-            Err(Unfit::Invalid(why)) => {
-                let then = Rare::Denied(from, vet.clone(), why);
-                return self.tenure.log_then(&Record::Close(vet.stamp), then);
+            Err(LookupError::Invalid(why)) => {
+                let then = RareAfterCommit::Denied(from, wallet_check.clone(), why);
+                return self.leadership.log_then(&Record::Close(wallet_check.stamp), then);
             }
         };
-        self.lane.answer_vet(vet, from, self.ledger.group, finding);
+        self.lane.answer_wallet_check(wallet_check, from, self.ledger.group, finding);
     }
 
-    pub(super) fn deny(&mut self, to: Endpoint, vet: &Vet, why: Invalid) {
-        self.lane.answer_vet(vet, to, self.ledger.group, Finding::Invalid(why));
+    pub(super) fn deny(&mut self, to: Endpoint, wallet_check: &WalletCheck, why: Invalid) {
+        self.lane.answer_wallet_check(
+            wallet_check,
+            to,
+            self.ledger.group,
+            WalletCheckResult::Invalid(why),
+        );
     }
 
-    pub(super) fn vetted(&mut self, id: u64, participant: GroupId, finding: Finding) {
-        let Some(Vetting { identity, groups, .. }) = self.tenure.vettings.get_mut(&id) else {
+    pub(super) fn wallets_checked(
+        &mut self,
+        id: u64,
+        participant: GroupId,
+        finding: WalletCheckResult,
+    ) {
+        let Some(PendingWalletCheck { identity, groups, .. }) =
+            self.leadership.wallet_checks.get_mut(&id)
+        else {
             return;
         };
         let Some(at) = groups.iter().position(|it| it.group == participant) else { return };
         match finding {
-            Finding::Valid if groups.len() > 1 => drop(groups.swap_remove(at)),
-            Finding::Unsure => {
+            WalletCheckResult::Valid if groups.len() > 1 => drop(groups.swap_remove(at)),
+            WalletCheckResult::Unsure => {
                 if std::mem::take(&mut groups[at].is_nearby) {
                     groups[at].send(
                         &mut self.lane,
                         (self.ledger.group, id),
-                        &self.tenure.transfers[identity],
+                        &self.leadership.transfers[identity],
                     );
                 }
             }
-            Finding::Valid | Finding::Busy | Finding::Invalid(_) => self.end_vetting(id, finding),
+            WalletCheckResult::Valid | WalletCheckResult::Busy | WalletCheckResult::Invalid(_) => {
+                self.end_wallet_check(id, finding)
+            }
         }
     }
 
-    fn end_vetting(&mut self, id: u64, finding: Finding) {
-        let identity = self.tenure.vettings.remove(&id).expect("it ends once").identity;
-        let mut underway = self.tenure.transfers.remove(&identity).expect("it stays meanwhile");
+    fn end_wallet_check(&mut self, id: u64, finding: WalletCheckResult) {
+        let identity = self.leadership.wallet_checks.remove(&id).expect("it ends once").identity;
+        let mut underway = self.leadership.transfers.remove(&identity).expect("it stays meanwhile");
         let stamp = underway.stamp;
         match finding {
-            Finding::Valid if self.lane.order.clock.is_ok() && !self.is_full() => {
-                underway.is_vetted = true;
-                self.rule_on_own(underway);
+            WalletCheckResult::Valid if self.lane.order.clock.is_ok() && !self.is_full() => {
+                underway.are_wallets_checked = true;
+                self.schedule_own(underway);
             }
-            Finding::Invalid(why) => {
+            WalletCheckResult::Invalid(why) => {
                 self.reject(&underway, stamp, why);
-                self.tenure.transfers.insert(identity, underway);
+                self.leadership.transfers.insert(identity, underway);
             }
             _ => self.reply(underway, stamp, Answer::Again),
         }
     }
 
     /// One that waits for long goes back to its front, which knows whether anyone still wants it.
-    pub(super) fn sweep_vettings(&mut self) {
+    pub(super) fn sweep_wallet_checks(&mut self) {
         let (lane, mut expired) = (&mut self.lane, vec![]);
-        for (&id, Vetting { identity, began, groups }) in &mut self.tenure.vettings {
+        for (&id, PendingWalletCheck { identity, began, groups }) in
+            &mut self.leadership.wallet_checks
+        {
             expired.extend((lane.turn.now - *began > timing::REQUEST_DEADLINE).then_some(id));
             for asked in groups {
                 let patience = if asked.is_nearby { timing::SILENCE } else { timing::RESEND };
@@ -155,10 +200,10 @@ impl<B: Book> Leader<'_, B> {
                     if std::mem::take(&mut asked.is_nearby) {
                         lane.peers.watch_nearby_replica(lane.turn, asked.group);
                     }
-                    asked.send(lane, (self.ledger.group, id), &self.tenure.transfers[identity]);
+                    asked.send(lane, (self.ledger.group, id), &self.leadership.transfers[identity]);
                 }
             }
         }
-        expired.into_iter().for_each(|id| self.end_vetting(id, Finding::Busy));
+        expired.into_iter().for_each(|id| self.end_wallet_check(id, WalletCheckResult::Busy));
     }
 }

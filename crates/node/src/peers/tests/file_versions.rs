@@ -14,9 +14,9 @@ impl Cluster {
 
 impl End {
     fn follow(&self, roster: Roster) {
-        let epoch = roster.edition().epoch;
-        self.transport.editions.follow(roster);
-        self.transport.editions.followed(epoch);
+        let epoch = roster.file_version().epoch;
+        self.transport.file_versions.follow(roster);
+        self.transport.file_versions.followed(epoch);
     }
 
     fn call_in_vain(&self, to: &End) {
@@ -37,7 +37,7 @@ fn a_connection_outlasts_a_new_node_unless_its_ends_mean_different_ones() {
     a.follow(cluster.grown());
     a.reach(&b, "ahead");
     b.reach(&a, "behind");
-    assert_eq!(b.transport.editions.lacking(), Some(1));
+    assert_eq!(b.transport.file_versions.lacking(), Some(1));
 
     b.follow(cluster.grown());
     a.call_in_vain(&b);
@@ -53,11 +53,13 @@ fn a_node_that_starts_behind_hears_nobody_until_it_has_the_file() {
     a.follow(newer.clone());
     // However slow this machine is.
     until("it is greeted while it starts", || {
-        b.transport.editions.restart();
+        b.transport.file_versions.restart();
         a.send(1, "refused");
-        b.transport.editions.is_awaiting_file()
+        b.transport.file_versions.is_awaiting_file()
     });
-    until("the caller thinks of its file", || a.transport.editions.take_suspects().contains(&1));
+    until("the caller thinks of its file", || {
+        a.transport.file_versions.take_suspects().contains(&1)
+    });
     c.send(1, "as old");
     until("the drop", || b.transport.counters.frames_dropped.load(Relaxed) > 0);
     assert!(b.received.try_recv().is_err());
@@ -92,7 +94,7 @@ fn a_relay_that_is_behind_passes_nothing_on_until_it_has_the_file() {
     let [a, b, c] = in_a_line(&cluster);
     [&a, &b, &c].into_iter().for_each(|end| end.follow(cluster.file.roster()));
     // The receiver is never given the file. If it were still starting, any call would make it wait for that.
-    c.transport.editions.end_start();
+    c.transport.file_versions.end_start();
     // The sender would call it as soon as a receipt from the relay was late.
     a.transport.set_faults(&[2], &[], Duration::ZERO);
     a.reach(&b, "from the sender");
@@ -107,7 +109,7 @@ fn a_relay_that_is_behind_passes_nothing_on_until_it_has_the_file() {
         let counters = &b.transport.counters;
         counters.frames_relayed.load(Relaxed) > 0 && counters.frames_dropped.load(Relaxed) > 0
     });
-    assert!(b.transport.editions.take_suspects().contains(&0));
+    assert!(b.transport.file_versions.take_suspects().contains(&0));
 
     b.follow(newer);
     until("it is relayed", || {

@@ -14,7 +14,7 @@ use crate::Context;
 const VOTERS_MAX: usize = 3;
 
 #[derive(Default)]
-pub struct Shortcut {
+pub struct EarlyCommit {
     /// As leader: the newest entry that someone far away waits for, and the newest announced.
     awaited: u64,
     announced: u64,
@@ -26,33 +26,33 @@ pub struct Shortcut {
 impl Replica {
     /// The followers will be told when the entry just proposed is on our disk.
     pub fn announce_when_saved(&mut self) {
-        self.shortcut.awaited = self.log_end().index;
+        self.early_commit.awaited = self.log_end().index;
     }
 
     /// Whether we knew the entry to be committed before the leader told us.
     pub fn is_ahead_at(&self, index: u64) -> bool {
-        index <= self.shortcut.committed && !self.leads()
+        index <= self.early_commit.committed && !self.leads()
     }
 
     /// As leader: how many of the entries that we have yet to apply a follower may know to be committed.
     #[inline]
     pub fn announced_ahead(&self) -> usize {
-        self.shortcut.announced.saturating_sub(self.applied.index) as usize
+        self.early_commit.announced.saturating_sub(self.applied.index) as usize
     }
 
     pub fn leader_saved(&mut self, saved: LogEnd) {
         // It is kept only with the entry at hand, so that we report both or neither to a leader
         // that comes back with an old disk.
         if self.raft.raft.raft_log.match_term(saved.index, saved.term) {
-            self.shortcut.leader_saved = self.shortcut.leader_saved.max(saved);
+            self.early_commit.leader_saved = self.early_commit.leader_saved.max(saved);
             self.commit_ahead();
         }
     }
 
-    pub(super) fn take_shortcut(&mut self, lane: &mut Context) {
+    pub(super) fn advance_early_commit(&mut self, lane: &mut Context) {
         if !self.leads() {
             self.commit_ahead();
-        } else if self.shortcut.announced < self.shortcut.awaited {
+        } else if self.early_commit.announced < self.early_commit.awaited {
             self.announce_saved(lane);
         }
     }
@@ -60,7 +60,7 @@ impl Replica {
     fn announce_saved(&mut self, lane: &mut Context) {
         let raft = &self.raft.raft;
         let saved = LogEnd { term: raft.term, index: raft.raft_log.persisted };
-        self.shortcut.announced = saved.index;
+        self.early_commit.announced = saved.index;
         // While the voters are changing, only the leader knows who counts.
         if self.members.voters.len() <= VOTERS_MAX
             && !raft.has_pending_conf()
@@ -75,7 +75,7 @@ impl Replica {
     }
 
     fn commit_ahead(&mut self) {
-        let (saved, has_rejoined) = (self.shortcut.leader_saved, self.has_rejoined());
+        let (saved, has_rejoined) = (self.early_commit.leader_saved, self.has_rejoined());
         let (term, log) = (self.term(), &mut self.raft.raft.raft_log);
         let index = saved.index.min(log.persisted);
         // In a later term we may have voted for someone who lacks it.
@@ -85,7 +85,7 @@ impl Replica {
             && log.match_term(index, saved.term)
         {
             log.commit_to(index);
-            self.shortcut.committed = index;
+            self.early_commit.committed = index;
         }
     }
 }

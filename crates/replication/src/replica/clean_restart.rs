@@ -20,7 +20,7 @@ use super::rejoin::Rejoin;
 use crate::{Context, View};
 
 #[derive(Default)]
-pub struct Proof {
+pub struct CleanRestart {
     /// This incarnation is from before the start, and the disk has all that it promised.
     pub is_held: bool,
     /// The boot from which each recovering peer last polled us.
@@ -30,13 +30,13 @@ pub struct Proof {
 impl Replica {
     pub(super) fn start_proved(&mut self, lane: &mut Context) {
         lane.turn.counters.starts_proved += 1;
-        self.proof.is_held = true;
+        self.clean_restart.is_held = true;
         self.rejoin = Some(Rejoin::default());
     }
 
     /// Whether it is known to have all that it ever acknowledged.
     pub fn is_intact(&self) -> bool {
-        self.has_rejoined() || self.proof.is_held
+        self.has_rejoined() || self.clean_restart.is_held
     }
 
     fn backers(&self, lane: View) -> impl Iterator<Item = &Report> {
@@ -55,25 +55,26 @@ impl Replica {
     pub(super) fn hear_of_start(&mut self, lane: &mut Context, node: NodeId) {
         let Some(peer) = lane.turn.endpoint(node, self.group) else { return };
         let start = (node, lane.peers.links.boot_of(peer));
-        if !self.proof.starts.contains(&start) {
-            self.proof.starts.retain(|earlier| earlier.0 != node);
-            self.proof.starts.push(start);
+        if !self.clean_restart.starts.contains(&start) {
+            self.clean_restart.starts.retain(|earlier| earlier.0 != node);
+            self.clean_restart.starts.push(start);
             self.expect_voter(lane.view());
             self.view += 1;
             lane.replication.end_life_of(self.group);
         }
     }
 
-    pub(super) fn weigh_proof(&mut self, lane: &mut Context) {
-        if self.proof.is_held
+    pub(super) fn rejoin_if_backed(&mut self, lane: &mut Context) {
+        if self.clean_restart.is_held
             && !self.has_rejoined()
             && self.is_backed(lane.view())
             && !self.known_members().has_removed(self.id)
             && self.knows_its_members()
         {
             // A backer may have the first entries of a new generation, and we must not outvote those.
-            let bar = self.backers(lane.view()).map(|it| it.log).max().unwrap_or_default();
-            self.lower_bar(lane, bar);
+            let recovery_target =
+                self.backers(lane.view()).map(|it| it.log).max().unwrap_or_default();
+            self.lower_recovery_target(lane, recovery_target);
         }
     }
 }

@@ -19,7 +19,7 @@ use super::{IN_FLIGHT_CATCHING_UP, Replica};
 use crate::{Context, View};
 
 #[derive(Default)]
-pub struct Fence {
+pub struct CrashVector {
     pub incarnations: Incarnations,
     /// Whether they, or our having rejoined, have changed since they were last written, and the batch
     /// that is writing them.
@@ -27,7 +27,7 @@ pub struct Fence {
     pub saving: Option<u64>,
 }
 
-impl Fence {
+impl CrashVector {
     pub fn is_saved(&self) -> bool {
         !self.is_changed && self.saving.is_none()
     }
@@ -39,34 +39,34 @@ fn newest_on(incarnations: &Incarnations, node: NodeId) -> Option<(u64, Incarnat
 
 impl Replica {
     /// Begins an incarnation above `floor`, which must recover like any start.
-    pub(super) fn start_anew(&mut self, lane: &mut Context, floor: Incarnation) {
+    pub(super) fn start_new_incarnation(&mut self, lane: &mut Context, floor: Incarnation) {
         // One snapshot that is restored twice draws the same number, but not in the same nanosecond.
         let salt = lane.turn.rng.random::<u32>() ^ lane.turn.counter().as_nanos() as u32;
         let incarnation = Incarnation { count: floor.count + 1, salt };
         let me = self.id;
-        self.fence.incarnations.retain(|id| ReplicaId(id).node() != me.node());
-        self.fence.incarnations.set(me.0, incarnation);
-        self.fence.is_changed = true;
+        self.crash_vector.incarnations.retain(|id| ReplicaId(id).node() != me.node());
+        self.crash_vector.incarnations.set(me.0, incarnation);
+        self.crash_vector.is_changed = true;
         // What the last one was about to say must not go out in the name of this one.
         self.recall(|_| true);
         self.raft.raft.become_follower(self.term(), INVALID_ID);
         self.freeze = None;
         self.view += 1;
         self.rejoin = Some(Rejoin::default());
-        self.proof.is_held = false;
+        self.clean_restart.is_held = false;
         self.answers = Default::default();
         self.round += 1;
-        self.shortcut = Default::default();
+        self.early_commit = Default::default();
     }
 
     /// Takes in the vector of a message from `node`. Returns whether the message may be acted on.
     pub fn accepts(&mut self, lane: &mut Context, node: NodeId, theirs: &Incarnations) -> bool {
-        if *theirs == self.fence.incarnations || !lane.turn.keeps(Safeguard::CrashVectors) {
+        if *theirs == self.crash_vector.incarnations || !lane.turn.keeps(Safeguard::CrashVectors) {
             return true;
         }
         for (id, incarnation) in theirs.iter() {
             let replica = ReplicaId(id);
-            if incarnation <= self.fence.incarnations.of(id) {
+            if incarnation <= self.crash_vector.incarnations.of(id) {
                 continue;
             } else if replica == self.id {
                 if !self.is_recovering() {
@@ -77,15 +77,15 @@ impl Replica {
                         "recovering again: another start has been seen",
                     );
                 }
-                self.start_anew(lane, incarnation);
+                self.start_new_incarnation(lane, incarnation);
             } else if replica.node() != self.id.node() && !self.members.has_removed(replica) {
-                self.fence.incarnations.set(id, incarnation);
-                self.fence.is_changed = true;
+                self.crash_vector.incarnations.set(id, incarnation);
+                self.crash_vector.is_changed = true;
                 self.peer_restarted(replica.node());
             }
         }
         let sender = newest_on(theirs, node);
-        let is_old = sender.is_some_and(|(id, its)| its < self.fence.incarnations.of(id));
+        let is_old = sender.is_some_and(|(id, its)| its < self.crash_vector.incarnations.of(id));
         if is_old {
             self.tell(lane, node, ReplicaMessage::Superseded);
         }
@@ -94,14 +94,14 @@ impl Replica {
 
     /// Whether the sender of this vector knows that we have started.
     pub(super) fn is_known_to(&self, lane: View, theirs: &Incarnations) -> bool {
-        theirs.of(self.id.0) == self.fence.incarnations.of(self.id.0)
+        theirs.of(self.id.0) == self.crash_vector.incarnations.of(self.id.0)
             || !lane.turn.keeps(Safeguard::CrashVectors)
     }
 
     /// Forgets what the node's earlier start gave us, and what we were about to tell it.
     pub fn peer_restarted(&mut self, node: NodeId) {
         self.recall(|message| ReplicaId(message.to).node() == node);
-        self.roster.forget(node);
+        self.recovering_members.forget(node);
         let raft = &mut self.raft.raft;
         let next = raft.raft_log.last_index() + 1;
         for replica in self.members.all().filter(|replica| replica.node() == node) {
@@ -121,7 +121,7 @@ impl Replica {
     }
 
     pub(super) fn tell(&self, lane: &mut Context, node: NodeId, message: ReplicaMessage) {
-        let evidence = (self.fence.incarnations.clone(), self.checksum_for(&message));
+        let evidence = (self.crash_vector.incarnations.clone(), self.checksum_for(&message));
         lane.replication
             .send_with_checksum(lane.turn, lane.peers, node, self.group, message, evidence);
     }

@@ -5,7 +5,7 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 
 use super::*;
-use crate::replica::vetting::is_well_formed;
+use crate::replica::validation::is_well_formed;
 
 #[test]
 fn a_second_leader_in_our_term_is_ignored() {

@@ -11,7 +11,7 @@ use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
-use meridian_cluster::{Edition, Roster};
+use meridian_cluster::{FileVersion, Roster};
 use meridian_model::NodeId;
 use parking_lot::Mutex;
 
@@ -21,7 +21,7 @@ use super::handshake::refusal;
 /// restored with an old file. Later it is one that has merely not been told yet, and goes on serving.
 const STARTING: Duration = Duration::from_secs(10);
 
-pub struct Editions {
+pub struct FileVersions {
     known: Mutex<Known>,
     /// The epoch that the engines have been given.
     followed: AtomicU32,
@@ -33,13 +33,13 @@ pub struct Editions {
 struct Known {
     started_at: Instant,
     ours: Roster,
-    theirs: BTreeMap<NodeId, Edition>,
+    theirs: BTreeMap<NodeId, FileVersion>,
     /// The peers to compare files with.
     suspects: BTreeSet<NodeId>,
 }
 
 impl Known {
-    fn check(&self, peer: NodeId, theirs: Edition) -> io::Result<()> {
+    fn check(&self, peer: NodeId, theirs: FileVersion) -> io::Result<()> {
         match self.ours.contradicts(theirs) {
             false => Ok(()),
             true => Err(refusal(format!(
@@ -50,10 +50,10 @@ impl Known {
     }
 }
 
-impl Editions {
+impl FileVersions {
     pub fn new(ours: Roster) -> Self {
         Self {
-            followed: ours.edition().epoch.into(),
+            followed: ours.file_version().epoch.into(),
             known: Mutex::new(Known {
                 started_at: Instant::now(),
                 ours,
@@ -75,8 +75,8 @@ impl Editions {
         self.known.lock().started_at -= STARTING;
     }
 
-    pub fn ours(&self) -> Edition {
-        self.known.lock().ours.edition()
+    pub fn ours(&self) -> FileVersion {
+        self.known.lock().ours.file_version()
     }
 
     /// Before the engines are given a new file.
@@ -107,9 +107,9 @@ impl Editions {
     }
 
     /// Whether to take a call from a node that has proved who it is.
-    pub fn greeted(&self, peer: NodeId, theirs: Edition) -> io::Result<()> {
+    pub fn greeted(&self, peer: NodeId, theirs: FileVersion) -> io::Result<()> {
         let mut known = self.known.lock();
-        let ours = known.ours.edition();
+        let ours = known.ours.file_version();
         if theirs != ours {
             known.suspects.insert(peer);
         }
@@ -136,13 +136,13 @@ impl Editions {
         }
     }
 
-    pub fn hear(&self, peer: NodeId, theirs: Edition) -> io::Result<()> {
+    pub fn hear(&self, peer: NodeId, theirs: FileVersion) -> io::Result<()> {
         let mut known = self.known.lock();
         known.theirs.insert(peer, theirs);
         known.check(peer, theirs)?;
         self.newest.fetch_max(theirs.epoch, SeqCst);
         // We relay nothing for it while it has more nodes, and any later epoch may revoke a token.
-        let ours = known.ours.edition();
+        let ours = known.ours.file_version();
         if theirs.nodes > ours.nodes || theirs.epoch > ours.epoch {
             known.suspects.insert(peer);
         }
@@ -162,7 +162,7 @@ impl Editions {
     /// the one before it, the last has compared both ends' lists with its own, however long the way was.
     pub fn may_relay_for(&self, neighbour: NodeId) -> bool {
         let known = self.known.lock();
-        known.theirs.get(&neighbour).is_none_or(|it| it.nodes <= known.ours.edition().nodes)
+        known.theirs.get(&neighbour).is_none_or(|it| it.nodes <= known.ours.file_version().nodes)
     }
 
     pub fn take_suspects(&self) -> BTreeSet<NodeId> {

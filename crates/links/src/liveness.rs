@@ -32,13 +32,14 @@ impl Peers {
         let region = topology.nodes[usize::from(node)].region;
         let active = (0..).zip(&topology.nodes).filter(|it| it.1.region == region && !it.1.retired);
         let peers: Vec<_> = active.map(|(node, _)| Endpoint { node, lane: 0 }).collect();
-        let called_at = self.roll_called_at.entry(region).or_default();
-        if turn.now - *called_at >= timing::ROLL_CALL {
+        let called_at = self.region_pinged_at.entry(region).or_default();
+        if turn.now - *called_at >= timing::LIVENESS_CHECK {
             *called_at = turn.now;
             let me = turn.config.me.node;
             peers.iter().filter(|it| it.node != me).for_each(|&it| self.send(it, Message::Ping));
         }
-        let silent = peers.iter().filter(|&&it| self.silence_of(turn, it) > timing::ROLL_CALL * 3);
+        let silent =
+            peers.iter().filter(|&&it| self.silence_of(turn, it) > timing::LIVENESS_CHECK * 3);
         silent.count() <= peers.len().div_ceil(3)
     }
 }

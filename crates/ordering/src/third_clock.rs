@@ -17,7 +17,7 @@ use meridian_time::Monotonic;
 use super::TimeOrder;
 
 #[derive(Default)]
-pub struct Company {
+pub struct ThirdClockRule {
     /// With fewer, no two machines are left to confirm a transfer without us and our witness.
     has_three_others: bool,
     has_two_near: bool,
@@ -29,7 +29,7 @@ pub struct Company {
     stale_check: Option<Monotonic>,
 }
 
-impl Company {
+impl ThirdClockRule {
     pub fn count_machines(&mut self, topology: &Topology, me: NodeId) {
         let mine = &topology.nodes[usize::from(me)];
         let others = topology.nodes.iter().filter(|it| !it.retired && it.machine != mine.machine);
@@ -72,7 +72,7 @@ impl Company {
 impl TimeOrder {
     #[inline]
     pub fn needs_third_clock(&self, turn: &Turn) -> bool {
-        self.company.has_three_others
+        self.third_clock.has_three_others
             && self.needs_second_clock(turn)
             && turn.keeps(Safeguard::ThirdClock)
     }

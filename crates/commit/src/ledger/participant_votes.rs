@@ -17,7 +17,7 @@ use rustc_hash::FxHashMap;
 use super::Flaw;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Memory {
+pub enum VoteState {
     Unseen,
     /// Prepared, but with no vote until the credits that it rides on are decided.
     Riding,
@@ -39,13 +39,13 @@ struct Range {
 }
 
 /// One owner's attempts, sorted.
-type File = VecDeque<(Serial, Memory)>;
+type File = VecDeque<(Serial, VoteState)>;
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
-pub struct Visitors {
+pub struct ParticipantVotes {
     ranges: FxHashMap<GroupId, Range>,
     /// Each is above all that its owner has earlier in this list, or filed.
-    noted: Vec<(AttemptId, Memory)>,
+    noted: Vec<(AttemptId, VoteState)>,
     filed: FxHashMap<GroupId, File>,
     /// How many more may be remembered before the next pruning.
     room: usize,
@@ -55,15 +55,15 @@ fn position(file: &File, serial: Serial) -> Result<usize, usize> {
     file.binary_search_by_key(&serial, |attempt| attempt.0)
 }
 
-impl Visitors {
+impl ParticipantVotes {
     #[inline]
-    pub fn recall(&mut self, attempt: AttemptId) -> Memory {
+    pub fn recall(&mut self, attempt: AttemptId) -> VoteState {
         match self.ranges.get(&attempt.owner) {
-            Some(range) if attempt.serial < range.watermark => Memory::Past,
+            Some(range) if attempt.serial < range.watermark => VoteState::Past,
             Some(range) if attempt.serial <= range.newest => {
-                self.find(attempt).map_or(Memory::Unseen, |memory| *memory)
+                self.find(attempt).map_or(VoteState::Unseen, |memory| *memory)
             }
-            _ => Memory::Unseen,
+            _ => VoteState::Unseen,
         }
     }
 
@@ -78,7 +78,7 @@ impl Visitors {
     }
 
     /// Only for a rider before its vote has been given, or for an attempt that has been aborted.
-    pub fn revise(&mut self, attempt: AttemptId, memory: Memory) {
+    pub fn revise(&mut self, attempt: AttemptId, memory: VoteState) {
         if let Some(kept) = self.find(attempt) {
             *kept = memory;
         }
@@ -88,7 +88,7 @@ impl Visitors {
     pub fn remember(
         &mut self,
         attempt: AttemptId,
-        memory: Memory,
+        memory: VoteState,
         watermark: Serial,
     ) -> Result<(), Flaw> {
         let range = self.ranges.entry(attempt.owner).or_default();
@@ -108,7 +108,7 @@ impl Visitors {
         Ok(())
     }
 
-    fn find(&mut self, attempt: AttemptId) -> Option<&mut Memory> {
+    fn find(&mut self, attempt: AttemptId) -> Option<&mut VoteState> {
         let file = self.file_of(attempt.owner);
         position(file, attempt.serial).ok().map(|at| &mut file[at].1)
     }
@@ -147,8 +147,8 @@ mod tests {
     #[test]
     fn all_above_the_watermarks_is_recalled_and_little_else_is_kept() {
         let mut random = SmallRng::seed_from_u64(1);
-        let (mut visitors, mut twin, mut watermarks) =
-            (Visitors::default(), BTreeMap::new(), [0; 5]);
+        let (mut participant_votes, mut twin, mut watermarks) =
+            (ParticipantVotes::default(), BTreeMap::new(), [0; 5]);
         let serial = |sequence| Serial { term: 2, sequence };
         for step in 300..100_000 {
             // Long stretches ask nothing, so that the list is pruned unfiled too.
@@ -158,20 +158,21 @@ mod tests {
             let (owner, sequence) = (random.random_range(0..5), step - behind);
             let attempt = AttemptId { owner: owner as GroupId, serial: serial(sequence) };
             let (is_past, known) = (sequence < watermarks[owner], twin.get(&attempt).copied());
-            let expected = if is_past { Memory::Past } else { known.unwrap_or(Memory::Unseen) };
-            assert_eq!(visitors.recall(attempt), expected);
-            if expected == Memory::Unseen {
-                let memory = Memory::Prepared(Timestamp::from_nanos(step as i64));
+            let expected =
+                if is_past { VoteState::Past } else { known.unwrap_or(VoteState::Unseen) };
+            assert_eq!(participant_votes.recall(attempt), expected);
+            if expected == VoteState::Unseen {
+                let memory = VoteState::Prepared(Timestamp::from_nanos(step as i64));
                 let watermark = sequence.saturating_sub(random.random_range(200..400));
-                visitors.remember(attempt, memory, serial(watermark)).unwrap();
+                participant_votes.remember(attempt, memory, serial(watermark)).unwrap();
                 twin.insert(attempt, memory);
                 watermarks[owner] = watermarks[owner].max(watermark);
             } else if !is_past {
-                visitors.revise(attempt, Memory::Fenced);
-                twin.insert(attempt, Memory::Fenced);
+                participant_votes.revise(attempt, VoteState::Fenced);
+                twin.insert(attempt, VoteState::Fenced);
             }
-            let filed: usize = visitors.filed.values().map(File::len).sum();
-            assert!(visitors.noted.len() + filed < 700);
+            let filed: usize = participant_votes.filed.values().map(File::len).sum();
+            assert!(participant_votes.noted.len() + filed < 700);
         }
     }
 }

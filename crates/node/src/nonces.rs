@@ -1,4 +1,4 @@
-//! Keeps the lanes' [`KeptTokens`] in a file of shared memory, beside the mark. Without it the node works as ever, and
+//! Keeps the lanes' [`KeptNonces`] in a file of shared memory, beside the mark. Without it the node works as ever, and
 //! a restart forgets what it has sent and heard.
 //!
 //! A copy in the data folder keeps what it has heard across a reboot.
@@ -12,7 +12,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use meridian_engine::KeptTokens;
+use meridian_engine::KeptNonces;
 use meridian_model::Endpoint;
 use meridian_timekeeper::shared_memory;
 use rustc_hash::FxHashMap;
@@ -28,7 +28,7 @@ pub struct TokenFile {
     path: PathBuf,
     copy: PathBuf,
     /// With the place and the lane of each.
-    found: Vec<(u64, u16, KeptTokens)>,
+    found: Vec<(u64, u16, KeptNonces)>,
     next_place: AtomicU64,
 }
 
@@ -42,13 +42,13 @@ impl TokenFile {
             let copied = fs::read(&copy).unwrap_or_default();
             let records = copied.as_chunks().0.iter().filter_map(decode);
             bytes.extend(
-                records.flat_map(|(lane, it)| encode(lane, KeptTokens { mark_id: 0, ..it })),
+                records.flat_map(|(lane, it)| encode(lane, KeptNonces { mark_id: 0, ..it })),
             );
             file.write_all_at(&bytes, 0)?;
         }
         let (records, _) = bytes.as_chunks::<RECORD_BYTES>();
         let found = (0..).zip(records).filter_map(|(place, record)| {
-            decode(record).map(|(lane, tokens)| (place, lane, tokens))
+            decode(record).map(|(lane, nonces)| (place, lane, nonces))
         });
         let (found, next_place) = (found.collect(), (records.len() as u64).into());
         Ok(Arc::new(Self { file, path: path.into(), copy, found, next_place }))
@@ -91,25 +91,25 @@ impl LaneTokens {
     pub fn new(
         file: Option<Arc<TokenFile>>,
         lane: u16,
-        mut recall: impl FnMut(KeptTokens),
+        mut recall: impl FnMut(KeptNonces),
     ) -> Self {
         let found = file.iter().flat_map(|it| &it.found).filter(|it| it.1 == lane);
         let places = found.inspect(|it| recall(it.2)).map(|it| (it.2.peer, it.0)).collect();
         Self { file, lane, places }
     }
 
-    pub fn keep(&mut self, tokens: KeptTokens) {
+    pub fn keep(&mut self, nonces: KeptNonces) {
         let Some(kept) = &self.file else { return };
         let next = || kept.next_place.fetch_add(1, Relaxed);
-        let offset = *self.places.entry(tokens.peer).or_insert_with(next) * RECORD_BYTES as u64;
-        if kept.file.write_all_at(&encode(self.lane, tokens), offset).is_err() {
-            // The next process would begin this link again in the line of the others, and seem to have forked.
+        let offset = *self.places.entry(nonces.peer).or_insert_with(next) * RECORD_BYTES as u64;
+        if kept.file.write_all_at(&encode(self.lane, nonces), offset).is_err() {
+            // The next process would begin this link again in the series of the others, and seem to have forked.
             let _ = fs::remove_file(&kept.path);
         }
     }
 }
 
-fn encode(lane: u16, KeptTokens { peer, mark_id, own, heard }: KeptTokens) -> [u8; RECORD_BYTES] {
+fn encode(lane: u16, KeptNonces { peer, mark_id, own, heard }: KeptNonces) -> [u8; RECORD_BYTES] {
     let mut record = [0; RECORD_BYTES];
     let (checksum, body) = record.split_at_mut(size_of::<u32>());
     let fields = (lane, peer.node, peer.lane, mark_id, own, heard);
@@ -118,12 +118,12 @@ fn encode(lane: u16, KeptTokens { peer, mark_id, own, heard }: KeptTokens) -> [u
     record
 }
 
-fn decode(record: &[u8; RECORD_BYTES]) -> Option<(u16, KeptTokens)> {
+fn decode(record: &[u8; RECORD_BYTES]) -> Option<(u16, KeptNonces)> {
     let (checksum, mut body) = record.split_first_chunk()?;
     (crc32fast::hash(body).to_le_bytes() == *checksum).then_some(())?;
     let (own_lane, node, lane, mark_id, own, heard) =
         borsh::BorshDeserialize::deserialize(&mut body).ok()?;
-    Some((own_lane, KeptTokens { peer: Endpoint { node, lane }, mark_id, own, heard }))
+    Some((own_lane, KeptNonces { peer: Endpoint { node, lane }, mark_id, own, heard }))
 }
 
 #[test]
@@ -131,8 +131,8 @@ fn a_record_that_cannot_be_written_leaves_the_next_process_no_line_to_go_on_in()
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("tokens");
     let open = || TokenFile::open(&path, folder.path()).unwrap();
-    let own = meridian_engine::Token { line: 1, round: 5, salt: 2 };
-    let of = |node| KeptTokens { peer: Endpoint { node, lane: 0 }, mark_id: 9, own, heard: own };
+    let own = meridian_engine::Nonce { series: 1, round: 5, salt: 2 };
+    let of = |node| KeptNonces { peer: Endpoint { node, lane: 0 }, mark_id: 9, own, heard: own };
     LaneTokens::new(Some(open()), 0, drop).keep(of(1));
     let file = Arc::into_inner(open()).unwrap();
     assert_eq!(file.found.len(), 1);
@@ -154,25 +154,25 @@ fn each_lane_recalls_its_own_last_records_and_none_that_is_damaged() {
         };
         ([0, 1].map(of), recalled)
     };
-    let tokens = |node, round| {
-        let own = meridian_engine::Token { line: 1, round, salt: 2 };
-        KeptTokens { peer: Endpoint { node, lane: 0 }, mark_id: 9, own, heard: Default::default() }
+    let nonces = |node, round| {
+        let own = meridian_engine::Nonce { series: 1, round, salt: 2 };
+        KeptNonces { peer: Endpoint { node, lane: 0 }, mark_id: 9, own, heard: Default::default() }
     };
     let ([mut first, mut second], _) = start();
-    [tokens(1, 1), tokens(2, 1), tokens(1, 2)].into_iter().for_each(|it| first.keep(it));
-    second.keep(tokens(1, 5));
+    [nonces(1, 1), nonces(2, 1), nonces(1, 2)].into_iter().for_each(|it| first.keep(it));
+    second.keep(nonces(1, 5));
     let ([mut first, _], recalled) = start();
-    assert_eq!(recalled, [vec![tokens(1, 2), tokens(2, 1)], vec![tokens(1, 5)]]);
+    assert_eq!(recalled, [vec![nonces(1, 2), nonces(2, 1)], vec![nonces(1, 5)]]);
 
-    [tokens(2, 3), tokens(3, 1)].into_iter().for_each(|it| first.keep(it));
+    [nonces(2, 3), nonces(3, 1)].into_iter().for_each(|it| first.keep(it));
     let file = first.file.unwrap();
     file.file.write_all_at(&[0xff], 10).unwrap();
-    let kept = [vec![tokens(2, 3), tokens(3, 1)], vec![tokens(1, 5)]];
+    let kept = [vec![nonces(2, 3), nonces(3, 1)], vec![nonces(1, 5)]];
     assert_eq!(start().1, kept);
 
     file.save_copy().unwrap();
     fs::remove_file(&path).unwrap();
-    let unmarked = |it| KeptTokens { mark_id: 0, ..it };
+    let unmarked = |it| KeptNonces { mark_id: 0, ..it };
     let after_a_reboot = kept.map(|lane| Vec::from_iter(lane.into_iter().map(unmarked)));
     assert_eq!([start().1, start().1], [after_a_reboot.clone(), after_a_reboot]);
 }
