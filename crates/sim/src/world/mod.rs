@@ -4,6 +4,7 @@
 
 mod calls;
 mod clocks;
+mod commands;
 mod copies;
 mod cpu;
 mod daemon;
@@ -14,7 +15,6 @@ mod narrate;
 mod network;
 mod node;
 mod queue;
-mod releases;
 mod restores;
 mod sickness;
 mod store;

@@ -1,7 +1,7 @@
 //! An operator's `release`, and the check that a
 //! replica acts only when it is named, and says that it has acted only if it has.
 
-use meridian_engine::{GroupStatus, Input, Memory, Release};
+use meridian_engine::{GroupStatus, Input, Release, SavedTimeTrust};
 use meridian_model::{Endpoint, GroupId, NodeId};
 
 use super::{Event, World};
@@ -15,9 +15,9 @@ impl World {
         self.say_to_clock(node, vec![]);
         let replica = self.replicas_on(node).into_iter().find(|it| it.group == group);
         let Some(replica) = replica.filter(|_| self.is_running(node)) else { return };
-        let words = &mut self.nodes[usize::from(node)].words;
-        let release = Release { id: words.len() as u64, view: replica.view };
-        words.push(group);
+        let commands = &mut self.nodes[usize::from(node)].commands;
+        let release = Release { id: commands.len() as u64, view: replica.view };
+        commands.push(group);
         self.send_command(node, group, || Input::Release { group, release });
     }
 
@@ -42,7 +42,7 @@ impl World {
     pub(super) fn say_to_clock(&mut self, node: NodeId, lost: Vec<NodeId>) {
         let mark_id = self.lanes_of(node).next().map(|it| it.mark_id);
         let Some(mark_id) = mark_id.filter(|_| self.is_running(node)) else { return };
-        if lost.is_empty() && self.lanes_of(node).any(|it| it.memory == Memory::Blank) {
+        if lost.is_empty() && self.lanes_of(node).any(|it| it.memory == SavedTimeTrust::Blank) {
             return;
         }
         for lane in 0..self.shape.lanes {
@@ -53,28 +53,28 @@ impl World {
         }
     }
 
-    /// A ruling can come in any turn after the word.
+    /// A ruling can come in any turn after the command.
     pub(super) fn status_before_commands(&mut self, me: Endpoint) -> Option<Vec<GroupStatus>> {
-        let has_had_commands = !self.nodes[usize::from(me.node)].words.is_empty();
+        let has_had_commands = !self.nodes[usize::from(me.node)].commands.is_empty();
         has_had_commands.then(|| self.lane(me).engine.status().groups)
     }
 
     pub(super) fn check_commands(&mut self, me: Endpoint, before: Option<Vec<GroupStatus>>) {
         let Some(before) = before else { return };
         let now = self.lane(me).engine.status().groups;
-        let words = &self.nodes[usize::from(me.node)].words;
-        let judgement = now.iter().try_for_each(|it| judge(words, &before, it));
+        let commands = &self.nodes[usize::from(me.node)].commands;
+        let judgement = now.iter().try_for_each(|it| judge(commands, &before, it));
         self.take_judgement(me.node, judgement);
     }
 }
 
-fn judge(words: &[GroupId], before: &[GroupStatus], now: &GroupStatus) -> Judgement {
+fn judge(commands: &[GroupId], before: &[GroupStatus], now: &GroupStatus) -> Judgement {
     let group = now.group;
     let before = before.iter().find(|it| it.group == group && it.ruling != now.ruling);
     let (Some(before), Some(ruling)) = (before, now.ruling.filter(|it| it.has_acted)) else {
         return Ok(());
     };
-    let is_named = words.get(ruling.release as usize) == Some(&group);
+    let is_named = commands.get(ruling.release as usize) == Some(&group);
     require!(is_named, WriteOff, "group {group}: it was released unasked");
     require!(
         (before.role, &before.waiting_for) != (now.role, &now.waiting_for),
