@@ -198,7 +198,11 @@ pub(super) fn loss_of(
     let voters = survivors.iter().filter(|it| best.voters.contains(&it.node));
     let voters = voters.filter(|it| !(is_any_copy_missing && was_written_off(it)));
     let is_majority = |count: usize| 2 * count > best.voters.len();
-    if is_majority(voters.clone().filter(|it| it.is_intact).count()) {
+    // Or on a survivor that has since come back on an old disk.
+    let are_all_intact = survivors.iter().all(|it| it.is_intact);
+    let intact =
+        voters.clone().filter(|it| it.is_intact && (are_all_intact || !was_written_off(it)));
+    if is_majority(intact.count()) {
         Loss::Nothing
     } else if is_majority(voters.count()) {
         Loss::IfADiskIsOld

@@ -2,28 +2,40 @@
 //! some commit for a while yet, and its reports tell stragglers where the group has gone. So it
 //! stays until the group is whole without it, or until its node is given a new replica to go on as.
 //!
-//! One that a write-off has left behind never goes on. It is quarantined, and its node is filled anew.
+//! One that holds entries which a write-off gave up never goes on. It is quarantined, and its node is filled anew.
 
 use meridian_model::generation_of;
 use meridian_protocol::ports::{Incarnation, Safeguard};
-use meridian_protocol::wire::{Members, ReplicaId, Report};
+use meridian_protocol::wire::{Cutoff, Members, ReplicaId, Report};
 
 use super::Replica;
 use crate::{Context, View};
 
 impl Replica {
-    /// Whether they have gone on without us by a write-off. They may never have heard of us.
+    /// Whether they have gone on to a later generation without us. They may never have heard of us.
+    fn is_left_behind_by(&self, members: &Members) -> bool {
+        !self.is_blank()
+            && members.all().all(|it| it != self.id)
+            && generation_of(self.log_end().term) < generation_of(members.changed_in)
+    }
+
+    /// Whether they may have gone on without our last entries.
     fn is_given_up_by(&self, members: &Members) -> bool {
-        let is_behind = generation_of(self.log_end().term) < generation_of(members.changed_in);
-        // A write-off of format 24 began no generation.
-        let is_cut_off = || members.written_off.iter().any(|it| it.1.gave_up(self.log_end()));
-        !self.is_blank() && members.all().all(|it| it != self.id) && (is_behind || is_cut_off())
+        let (log, cutoffs) = (self.log_end(), || members.written_off.iter().map(|it| it.1));
+        let is_kept =
+            |it: Cutoff| log <= it.kept && generation_of(log.term) == generation_of(it.kept.term);
+        members.all().all(|it| it != self.id) && cutoffs().any(|it| it.gave_up(log))
+            || self.is_left_behind_by(members) && !cutoffs().any(is_kept)
+    }
+
+    fn is_removed_by(&self, members: &Members) -> bool {
+        members.has_removed(self.id) || self.is_left_behind_by(members)
     }
 
     /// Whether the reporter has removed us, and has all that we know to be committed. It has not if
     /// we were written off while we held more than the survivors, and then our files stay for good.
     fn is_made_redundant_by(&self, report: &Report) -> bool {
-        report.members.has_removed(self.id)
+        self.is_removed_by(&report.members)
             && report.log.index >= self.raft.raft.raft_log.committed
             && !self.is_given_up_by(&report.members)
     }
@@ -42,7 +54,8 @@ impl Replica {
             return true;
         }
         !self.leads()
-            && members.has_removed(self.id)
+            && (members.has_removed(self.id)
+                || self.is_removed_by(members) && self.has_long_lacked_leader(lane))
             && (self.has_withdrawn
                 || !wanted.contains(&self.id.node()) && is_whole()
                 || !lane.turn.keeps(Safeguard::KeepCopies))
@@ -57,12 +70,17 @@ impl Replica {
     /// If our node has been added again, we go on as that learner. What we hold is a part of the
     /// same log, so it is kept, and under the new id it counts for no more than an old disk does.
     pub(super) fn take_new_id(&mut self, lane: &mut Context) {
-        let is_ours = |it: &ReplicaId| it.node() == self.id.node() && *it > self.id;
+        // The survivor of a write-off may have lacked the entry that added us, so the new id may be lower.
+        let takes_any = self.is_left_behind_by(self.newest_members(lane.view()))
+            && self.has_long_lacked_leader(lane.view());
+        let is_ours = |it: &ReplicaId| it.node() == self.id.node() && (*it > self.id || takes_any);
         // One from an earlier term may know of a higher id that a write-off has given up.
         let is_later =
             |it: &&Report| it.log.term >= self.log_end().term && self.is_made_redundant_by(it);
         let reports = self.answers.reports(lane.turn.now).filter(is_later);
-        let new = reports.filter_map(|report| report.members.all().find(is_ours)).max();
+        let newest = reports.map(|report| &report.members).reduce(Members::or_newer);
+        let newest = newest.filter(|it| generation_of(it.changed_in) >= self.generation());
+        let new = newest.and_then(|members| members.all().find(is_ours));
         let new = new.filter(|_| !self.is_given_up_by(self.newest_members(lane.view())));
         if let Some(new) = new.filter(|_| !self.leads() && !self.has_withdrawn) {
             lane.turn.counters.replicas_reused += 1;

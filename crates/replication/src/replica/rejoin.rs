@@ -260,6 +260,8 @@ impl Replica {
         lane: &mut Context,
         recovery_target: LogEnd,
     ) -> bool {
+        // Nothing that a write-off may have given up is served after a start.
+        let recovery_target = recovery_target.max(self.start_of_generation());
         let is_higher =
             |it: &&mut Rejoin| it.recovery_target.is_none_or(|before| before > recovery_target);
         let Some(rejoin) = self.rejoin.as_mut().filter(is_higher) else {

@@ -62,6 +62,10 @@ impl Replica {
         self.generation() > 0 && self.generation() > generation_of(self.log_end().term)
     }
 
+    pub(super) fn start_of_generation(&self) -> LogEnd {
+        LogEnd { term: first_term_of(self.generation()), index: 0 }
+    }
+
     /// Once the command may go by it: it is on the disk, and all that is known to be committed is applied.
     pub fn saved_freeze(&self) -> Option<Freeze> {
         let is_settled = || {
@@ -143,7 +147,7 @@ impl Replica {
         log.commit_to(index);
         self.freeze = None;
         self.answers = Default::default();
-        self.lower_recovery_target(lane, LogEnd::default());
+        self.lower_recovery_target(lane, self.start_of_generation());
         self.election_at = lane.turn.now;
         self.expect_voter(lane.view());
         lane.turn.counters.write_offs += 1;
@@ -158,10 +162,7 @@ impl Replica {
     /// had forgotten of the old. So it need only hear that a peer with the new log knows of its start.
     pub(super) fn rejoin_after_freeze(&mut self, lane: &mut Context, report: &Report) {
         if self.freeze.is_some() && generation_of(report.log.term) == self.generation() {
-            self.lower_recovery_target(
-                lane,
-                LogEnd { term: first_term_of(self.generation()), index: 0 },
-            );
+            self.lower_recovery_target(lane, self.start_of_generation());
         }
     }
 

@@ -467,12 +467,14 @@ impl World {
                 self.publish_file();
             }
             Fault::StaleFile { node, length } => {
+                self.nodes[usize::from(node)].asks_for_file = false;
                 self.nodes[usize::from(node)].own_file.get_or_insert(self.topology.clone());
                 self.schedule(now + length, node, Event::NewestFile);
             }
             Fault::FileFromBackup { node, number, length } => {
                 let state = &mut self.nodes[usize::from(node)];
-                state.own_file = Some(state.backups[number].1.clone());
+                (state.own_file, state.asks_for_file) =
+                    (Some(state.backups[number].1.clone()), false);
                 self.schedule(now + length, node, Event::NewestFile);
             }
             Fault::PartFiles { nodes, retire } => self.part_files(&nodes, |file| {

@@ -67,6 +67,7 @@ enum Event {
     ExitRestored,
     DriftEnds,
     NewestFile,
+    AskForFile,
     Frame {
         from: Endpoint,
         lane: u16,
@@ -338,6 +339,7 @@ impl World {
                 Event::Start { .. }
                 | Event::DriftEnds
                 | Event::NewestFile
+                | Event::AskForFile
                 | Event::Fault(_)
                 | Event::WriteOffStep(_)
                 | Event::Outside(_),
@@ -356,6 +358,7 @@ impl World {
             }
             Event::Start { after } if after == state.starts => self.start(node),
             Event::Start { .. } => {}
+            Event::AskForFile => self.ask_for_file(node),
             Event::NewestFile => self.give_newest_file(node),
             Event::Exit { length } => self.crash(node, Loss::Unsynced, length),
             Event::ExitRestored => self.exit_restored(node),

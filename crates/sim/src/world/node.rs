@@ -40,6 +40,8 @@ pub struct Node {
     pub generation: Generation,
     /// The cluster file that it has in place of the newest.
     pub own_file: Option<Arc<Topology>>,
+    /// It has that file only because it was down, and takes the newest from the first peer in reach.
+    pub asks_for_file: bool,
     pub starts: u32,
     /// How many random numbers its marks have had.
     pub draws: u32,

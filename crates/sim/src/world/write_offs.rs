@@ -12,6 +12,7 @@ use crate::dice::millis;
 
 /// Between two steps of a command.
 const PERIOD: Span = millis(20);
+const ASKING: Span = millis(500);
 
 pub struct WriteOffRun {
     pub plan: Plan,
@@ -72,6 +73,7 @@ impl World {
                 for &gone in change.write_offs.iter().flat_map(|it| &it.nodes) {
                     self.nodes[usize::from(gone)].is_written_off |= self.is_gone(gone);
                 }
+                self.node_ids().for_each(|node| self.keep_file_if_down(node));
                 let epoch = self.file.epoch + 1;
                 self.file
                     .write_offs
@@ -95,6 +97,33 @@ impl World {
             self.count("write-offs interrupted");
         }
         self.write_offs.iter_mut().flatten().for_each(|it| it.is_running = false);
+    }
+
+    /// A node that is down learns of the fence only from a peer.
+    fn keep_file_if_down(&mut self, node: NodeId) {
+        if !self.is_up(node) && !self.has_own_file(node) {
+            let state = &mut self.nodes[usize::from(node)];
+            (state.own_file, state.asks_for_file) = (Some(self.topology.clone()), true);
+            self.schedule(self.now + ASKING, node, Event::AskForFile);
+        }
+    }
+
+    pub(super) fn ask_for_file(&mut self, node: NodeId) {
+        let tells = |peer| {
+            let is_cut = |from, to| self.network.is_cut((from, to), self.now);
+            self.is_running(peer)
+                && !self.has_own_file(peer)
+                && !is_cut(node, peer)
+                && !is_cut(peer, node)
+        };
+        if !self.nodes[usize::from(node)].asks_for_file {
+            return;
+        }
+        if self.is_running(node) && self.node_ids().any(tells) {
+            self.give_newest_file(node);
+        } else {
+            self.schedule(self.now + ASKING, node, Event::AskForFile);
+        }
     }
 
     /// To every node that answers, and that no fault keeps on a file of its own.

@@ -355,8 +355,7 @@ fn beside_the_first_survivor(has_new_id: bool) -> Result<(Story, [NodeId; 3]), V
 }
 
 #[test]
-#[should_panic(expected = "the third is never filled")]
-fn known_bug_a_survivor_that_was_written_off_in_turn_keeps_an_empty_node_from_being_filled() {
+fn a_survivor_that_was_written_off_in_turn_keeps_no_empty_node_from_being_filled() {
     let (story, [_, second, third]) = beside_the_first_survivor(true).unwrap();
     assert!(story.replica(second).unwrap().voters.contains(&third), "the third is never filled");
 }

@@ -202,7 +202,7 @@ fn of_five_a_former_leader_keeps_its_tail_while_two_peers_lack_it() -> Ending {
 #[test]
 fn of_five_a_former_leader_keeps_its_tail_when_a_peer_is_written_off() -> Ending {
     let mut story = with_a_tail_in_a_checkpoint_of_five(false)?;
-    let [leader, second, third, _, _] = story.nodes();
+    let [_, second, third, _, _] = story.nodes();
     story.then(Fault::Start { node: third, loss: Loss::Everything });
     story.wait(secs(15))?;
     assert!(story.write_off(&[third])?);
@@ -214,7 +214,7 @@ fn of_five_a_former_leader_keeps_its_tail_when_a_peer_is_written_off() -> Ending
 #[test]
 fn of_five_a_former_leader_keeps_its_tail_when_a_peer_is_emptied_after_its_report() -> Ending {
     let mut story = with_a_tail_in_a_checkpoint_of_five(true)?;
-    let [leader, second, third, _, _] = story.nodes();
+    let [_, second, third, _, _] = story.nodes();
     story.restart(third, Loss::Everything);
     story.wait(secs(15))?;
     story.begin_write_off(&[third]);

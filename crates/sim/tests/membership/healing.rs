@@ -1,5 +1,6 @@
 //! A node is gone, and a spare stands in for it.
 
+use meridian_cluster::write_off::Refusal;
 use meridian_engine::{Limits, Role, Safeguard};
 use meridian_model::NodeId;
 use meridian_sim::{Check, Fault, Loss, Options, Shape, Step, Violation};
@@ -174,8 +175,9 @@ fn a_second_dead_node_waits_until_the_first_is_replaced() {
 }
 
 /// The survivor has never heard of the stand-in, which alone has the transfer.
-fn a_write_off_while_the_stand_in_is_away(options: Options) -> Ending {
-    let mut story = Story::begin_in(shape(4), options)?;
+#[test]
+fn a_write_off_does_not_pass_over_a_stand_in() -> Ending {
+    let mut story = Story::begin_in(shape(4), Options::default())?;
     let [a, b, c] = story.nodes();
     let stand_in = story.lose(c)?;
     assert!(story.pay(a, 2, secs(1))?);
@@ -188,16 +190,9 @@ fn a_write_off_while_the_stand_in_is_away(options: Options) -> Ending {
     story.wait(secs(7))?;
     let has_acted = story.write_off(&[a, b])?;
     story.wait(secs(3))?;
-    assert!(!has_acted && story.replica(c).unwrap().waiting_for.contains(&stand_in));
+    assert!(!has_acted && story.refusal() == Some(Refusal::Silent(vec![stand_in])));
     [a, b, stand_in].into_iter().for_each(|node| story.start(node));
     story.end(&[a, b])
-}
-
-#[test]
-fn a_write_off_does_not_pass_over_a_stand_in() {
-    let story = a_write_off_while_the_stand_in_is_away;
-    story(Options::default()).unwrap();
-    assert_eq!(without(Safeguard::AskSpares, story), Some(Check::WriteOff));
 }
 
 #[test]

@@ -8,6 +8,7 @@ mod forgotten_votes;
 mod former_ids;
 mod former_leaders;
 mod healing;
+mod interrupted_write_offs;
 mod missed_moves;
 mod new_replicas;
 mod old_copies;

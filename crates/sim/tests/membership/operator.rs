@@ -1,5 +1,6 @@
 //! An operator who tells the truth and follows the runbook must lose nothing that still exists.
 
+use meridian_cluster::write_off::Refusal;
 use meridian_engine::Role;
 use meridian_sim::{Check, Fault, Loss, Options, Shape, Step, Violation, World};
 use meridian_time::Span;
@@ -69,7 +70,7 @@ fn a_write_off_waits_for_a_better_copy_on_a_node_that_is_being_drained() -> Endi
         story.begin_write_off(&[first, second]);
     }
     story.wait(secs(3))?;
-    assert!(story.replica(survivor).unwrap().waiting_for.contains(&drained));
+    assert_eq!(story.refusal(), Some(Refusal::Silent(vec![drained])));
 
     [drained, first, second].into_iter().for_each(|node| story.start(node));
     story.end(&[first, second])
@@ -379,7 +380,7 @@ fn a_repeated_write_off_does_not_outlast_the_refill() -> Ending {
     story.part(&[survivor], &gone);
     assert!(story.pay(second, 2, secs(5))?);
     story.wait(retried_at + secs(3) - story.world.now())?;
-    assert!(!story.replica(survivor).unwrap().ruling.unwrap().has_acted);
+    assert_eq!(story.installs(), 1);
     story.end(&[])
 }
 

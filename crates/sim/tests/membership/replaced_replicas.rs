@@ -154,18 +154,23 @@ fn only_a_retired_node_is_left(story: &mut Story) -> Result<(NodeId, [NodeId; 3]
     Ok((retired, voters))
 }
 
-/// The voters would not wait for it, since most retired nodes are gone for good.
+/// They never ask the retired node. Their census finds the cluster file that fences them.
 #[test]
-fn a_retired_node_does_not_take_over_from_voters_that_are_still_wanted() -> Ending {
+fn wanted_voters_form_no_second_group_beside_a_survivor_on_a_retired_node() -> Ending {
     let mut story = Story::begin(6, 3, Options::default())?;
     let (retired, voters) = only_a_retired_node_is_left(&mut story)?;
-    assert!(!story.write_off(&voters)?);
+    assert!(story.write_off(&voters)?);
 
     story.part(&[retired], &voters);
     voters.into_iter().for_each(|node| story.start(node));
-    story.wait(secs(5))?;
-    assert!(story.pay(voters[0], 2, secs(2))?);
+    stay_fenced(&mut story, &voters)?;
     story.end(&[])
+}
+
+fn stay_fenced(story: &mut Story, nodes: &[NodeId]) -> Ending {
+    let serves = |story: &Story| nodes.iter().any(|&it| story.serves_an_old_generation(it));
+    assert!(!story.wait_until(secs(10), serves)?, "they have formed a second group");
+    Ok(())
 }
 
 /// They start with the file that they had, or with the newest.
@@ -187,9 +192,9 @@ fn written_off_voters_that_are_retired_too_wait_for_a_survivor_on_a_retired_node
 
         voters.into_iter().for_each(|node| story.start(node));
         story.wait(secs(10))?;
-        hold(&mut story, &voters, retired)?;
+        stay_fenced(&mut story, &voters)?;
         voters.into_iter().for_each(|node| story.then(Fault::Release { node, group: 0 }));
-        hold(&mut story, &voters, retired)?;
+        stay_fenced(&mut story, &voters)?;
         story.then(Fault::Mend);
         await_voters(&mut story, &wanted)?;
         assert!(story.pay(wanted[0], 2, secs(2))?);
@@ -197,23 +202,6 @@ fn written_off_voters_that_are_retired_too_wait_for_a_survivor_on_a_retired_node
         story.end(&voters)?;
     }
     Ok(())
-}
-
-/// Retiring the voters is not enough, since a drain does that too, and they do not look for it then.
-#[test]
-fn a_retired_node_does_not_take_over_unless_the_file_has_it_as_a_survivor() -> Ending {
-    let mut story = Story::begin(6, 3, Options::default())?;
-    let (retired, voters) = only_a_retired_node_is_left(&mut story)?;
-    voters.into_iter().for_each(|node| _ = story.replace(node));
-    story.wait(secs(7))?;
-    story.begin_write_off(&voters);
-    story.wait(secs(3))?;
-    assert!(!story.replica(retired).unwrap().ruling.unwrap().has_acted);
-
-    story.part(&[retired], &Vec::from_iter(story.world.node_ids().filter(|&it| it != retired)));
-    voters.into_iter().for_each(|node| story.start(node));
-    assert!(story.wait_until(secs(15), |it| it.world.leader_of(0).is_some())?);
-    story.end(&[])
 }
 
 /// They were drained while they ran, so they have the file that retires them, and not the one with the mark.
@@ -234,7 +222,7 @@ fn drained_voters_that_are_written_off_wait_for_a_survivor_that_was_marked_while
         voters.into_iter().for_each(|node| story.then(Fault::Release { node, group: 0 }));
         story.wait(secs(1))?;
     }
-    hold(&mut story, &voters, retired)?;
+    stay_fenced(&mut story, &voters)?;
     voters.into_iter().for_each(|node| story.stop(node));
     story.end(&voters)
 }
@@ -282,7 +270,7 @@ fn survivor_is_retired_after_its_takeover(are_replaced: bool) -> Ending {
     }
     voters.into_iter().for_each(|node| story.start(node));
     story.wait(secs(10))?;
-    hold(&mut story, &voters, survivor)?;
+    stay_fenced(&mut story, &voters)?;
     if !are_replaced {
         return story.end(&[]);
     }
@@ -290,17 +278,15 @@ fn survivor_is_retired_after_its_takeover(are_replaced: bool) -> Ending {
     story.end(&voters)
 }
 
-/// The mark is never taken back, so to the voters that node may have taken over once more.
 #[test]
-#[should_panic(expected = "it waits for a survivor that was erased")]
-fn known_bug_a_power_cut_during_a_drain_waits_for_a_former_survivor() {
+fn a_power_cut_during_a_drain_does_not_wait_for_a_former_survivor() {
     let waits = || {
         let mut story = Story::begin(6, 3, Options::default())?;
         let (survivor, lost) = only_a_retired_node_is_left(&mut story)?;
         lost.into_iter().for_each(|node| _ = story.replace(node));
         story.wait(secs(7))?;
         assert!(story.write_off(&lost)?);
-        let voters @ [first, second, stays] = story.nodes();
+        let voters @ [first, second, _] = story.nodes();
         await_voters(&mut story, &voters)?;
         story.wait(secs(5))?;
         story.stop(survivor);
@@ -309,8 +295,7 @@ fn known_bug_a_power_cut_during_a_drain_waits_for_a_former_survivor() {
         [first, second].into_iter().for_each(|node| _ = story.replace(node));
         voters.into_iter().for_each(|node| story.start(node));
         let is_led = story.wait_until(secs(30), |it| it.world.leader_of(0).is_some())?;
-        let waits = !is_led && story.replica(stays).unwrap().waiting_for.contains(&survivor);
-        story.end(&[&lost[..], &[survivor]].concat()).map(|()| waits)
+        story.end(&[&lost[..], &[survivor]].concat()).map(|()| !is_led)
     };
     assert!(!waits().unwrap(), "it waits for a survivor that was erased");
 }
@@ -346,7 +331,7 @@ fn a_survivor_that_had_missed_every_move_does_not_lead_once_it_is_written_off_in
     assert!(story.pay(voters[0], 2, secs(5))?);
     story.start(survivor);
     story.wait(secs(15))?;
-    assert_eq!(story.replica(survivor).unwrap().role, Role::Recovering, "there is a second group");
+    assert!(!story.serves_an_old_generation(survivor), "there is a second group");
     // Nor do the voters take its members for theirs.
     story.restart(voters[0], Loss::Unsynced);
     story.wait(secs(5))?;
@@ -412,7 +397,7 @@ fn a_retired_node_does_not_take_over_from_voters_that_no_newer_file_need_reach()
 #[test]
 fn a_group_comes_back_from_a_retired_node_after_every_other_node_is_destroyed() -> Ending {
     let mut story = Story::begin(4, 3, Options::default())?;
-    let (retired, voters) = only_a_retired_node_is_left(&mut story)?;
+    let (_, voters) = only_a_retired_node_is_left(&mut story)?;
     voters.into_iter().for_each(|node| _ = story.replace(node));
     story.wait(secs(7))?;
     assert!(!story.write_off(&voters)?);
@@ -455,14 +440,14 @@ fn a_retired_node_takes_over_if_another_retired_node_would_tell_the_lost() -> En
     await_voters(&mut story, &successors)?;
     story.part(&lost, &[&successors[..], &[survivor]].concat());
     lost.into_iter().for_each(|node| story.start(node));
-    hold(&mut story, &lost, survivor)?;
+    stay_fenced(&mut story, &lost)?;
     lost.into_iter().for_each(|node| story.stop(node));
     story.end(&lost)
 }
 
 /// An earlier write-off has left one voter, which needs no other to lead. The retired node cannot know that.
 #[test]
-fn a_retired_node_does_not_take_over_from_a_single_node_that_is_still_wanted() -> Ending {
+fn a_sole_voter_that_is_written_off_for_a_retired_node_does_not_lead_again() -> Ending {
     let mut story = Story::begin(6, 3, Options::default())?;
     let (retired, [sole, second, third]) = only_a_retired_node_is_left(&mut story)?;
     story.stop(retired);
@@ -477,13 +462,11 @@ fn a_retired_node_does_not_take_over_from_a_single_node_that_is_still_wanted() -
     }
     story.start(retired);
     story.wait(secs(7))?;
-    let has_taken_over = story.write_off(&[sole, second, third])?;
+    assert!(story.write_off(&[sole, second, third])?);
 
     story.part(&[retired], &Vec::from_iter((0..6).filter(|&it| it != retired)));
     story.start(sole);
-    story.wait(secs(10))?;
-    assert!(story.pay(sole, 2, secs(2))?);
-    assert!(!has_taken_over, "there are two groups");
+    stay_fenced(&mut story, &[sole])?;
     story.end(&[])
 }
 
@@ -503,7 +486,7 @@ fn a_voter_that_is_still_wanted_does_not_show_that_no_retired_node_has_taken_ove
 
     story.restart(wanted, Loss::SinceBackup);
     [first, second].into_iter().for_each(|node| story.start(node));
-    hold(&mut story, &voters, retired)?;
+    stay_fenced(&mut story, &voters)?;
     [first, second].into_iter().for_each(|node| story.stop(node));
     story.end(&[first, second])
 }
@@ -522,9 +505,9 @@ fn voters_with_an_old_file_are_not_released_while_a_retired_node_may_have_taken_
     assert!(story.wait_until(secs(10), |it| it.world.leader_of(0).is_some())?);
 
     voters.into_iter().for_each(|node| story.start(node));
-    hold(&mut story, &voters, retired)?;
+    stay_fenced(&mut story, &voters)?;
     voters.into_iter().for_each(|node| story.then(Fault::Release { node, group: 0 }));
-    hold(&mut story, &voters, retired)?;
+    stay_fenced(&mut story, &voters)?;
     voters.into_iter().for_each(|node| story.stop(node));
     story.end(&voters)
 }

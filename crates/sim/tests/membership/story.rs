@@ -108,6 +108,21 @@ impl Story {
         self.then(Fault::Crash { node, loss: Loss::Unsynced, length: Span::MAX });
     }
 
+    /// Only their processes end, so their marks stay.
+    pub fn kill(&mut self, nodes: &[NodeId]) {
+        for &node in nodes {
+            self.then(Fault::Kill { node, loss: Loss::Unsynced, length: Span::MAX });
+        }
+    }
+
+    /// Whether the node's replica is in service with a log from before the last write-off.
+    pub fn serves_an_old_generation(&self, node: NodeId) -> bool {
+        self.replica(node).is_some_and(|it| {
+            generation_of(it.last_term) < self.world.topology().placement[0].generation
+                && !matches!(it.role, Role::Recovering | Role::CatchingUp | Role::Damaged)
+        })
+    }
+
     pub fn start(&mut self, node: NodeId) {
         self.then(Fault::Start { node, loss: Loss::Unsynced });
     }

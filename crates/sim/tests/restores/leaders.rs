@@ -161,7 +161,7 @@ fn parted_from_the_second(shape: Shape) -> Result<Story, Violation> {
 fn a_write_off_of_the_peer_that_had_the_first_entries_finds_them_on_the_other() -> Ending {
     [cluster(3), with_short_logs(400, cluster(3))].into_iter().try_for_each(|shape| {
         let mut story = parted_from_the_second(shape)?;
-        let [leader, second, _] = story.nodes();
+        let [_, second, _] = story.nodes();
         story.wait(secs(1))?;
         story.stop(second);
         story.wait(secs(1))?;
