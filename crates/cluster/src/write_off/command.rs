@@ -122,8 +122,7 @@ impl Command {
                 self.unfrozen(file, answers, group, plan)?.or(silent).map(Setback::Slow)
             }
             Phase::Fencing => {
-                let mut nodes = replicas.iter().filter(|it| !it.is_damaged).map(|it| it.node);
-                let behind = nodes.find(|&it| answers.epoch_of(it) < Some(file.epoch));
+                let behind = answers.lacking(file, group, &self.plan.lost);
                 let slow = self.unfrozen(file, answers, group, plan)?.map(Setback::Slow);
                 slow.or(behind.map(Setback::LacksTheFile))
             }

@@ -80,6 +80,14 @@ impl Answers {
         self.epochs.get(usize::from(node)).copied().flatten()
     }
 
+    /// A node that must have the newest file, and has not. A lost node that returns may ask only some of the active
+    /// ones, so each of those must be able to tell it of the fence.
+    fn lacking(&self, file: &ClusterFile, group: GroupId, lost: &[NodeId]) -> Option<NodeId> {
+        let holders = self.of(group).iter().filter(|it| !it.is_damaged).map(|it| it.node);
+        let active = file.active_nodes().map(|it| it.0).filter(|it| !lost.contains(it));
+        holders.chain(active).find(|&it| self.epoch_of(it) < Some(file.epoch))
+    }
+
     fn silent(&self) -> impl Iterator<Item = NodeId> {
         (0..).zip(&self.epochs).filter(|it| it.1.is_none()).map(|it| it.0)
     }

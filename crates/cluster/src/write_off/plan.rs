@@ -39,7 +39,7 @@ pub enum Refusal {
     },
     /// Its damaged replica may have more than any survivor, so only the operator can give it up.
     Damaged(NodeId),
-    /// Its cluster file is newer than ours, or it has a replica and an older one.
+    /// Its cluster file is newer than ours, or it has not taken ours.
     OtherFile(NodeId),
     /// Its time masters have heard of a newer cluster file, or do not answer.
     MastersKnowMore(NodeId),
@@ -133,13 +133,11 @@ impl Request {
         {
             if replica.has_copy() && self.lost.contains(&node) {
                 return Err(Refusal::NotLost { node, group });
-            } else if answers.epoch_of(node) != Some(file.epoch) {
-                return Err(Refusal::OtherFile(node));
             } else if replica.waiting_for.contains(&node) {
                 return Err(Refusal::MastersKnowMore(node));
             }
         }
-        Ok(())
+        answers.lacking(file, group, &self.lost).map_or(Ok(()), |it| Err(Refusal::OtherFile(it)))
     }
 }
 

@@ -622,7 +622,8 @@ impl World {
     }
 
     pub fn give_newest_file(&mut self, node: NodeId) {
-        self.nodes[usize::from(node)].own_file = None;
+        let state = &mut self.nodes[usize::from(node)];
+        (state.own_file, state.asks_for_file) = (None, false);
         self.tell_of_file(node, self.topology.clone(), self.now);
     }
 

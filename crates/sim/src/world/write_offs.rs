@@ -129,6 +129,9 @@ impl World {
     /// To every node that answers, and that no fault keeps on a file of its own.
     fn offer_file(&mut self) {
         for node in self.node_ids() {
+            if self.is_running(node) && self.nodes[usize::from(node)].asks_for_file {
+                self.give_newest_file(node);
+            }
             if self.is_running(node) && !self.has_own_file(node) {
                 for lane in 0..self.shape.lanes {
                     self.deliver(Endpoint { node, lane }, Input::Topology(self.topology.clone()));

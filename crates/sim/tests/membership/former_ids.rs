@@ -37,12 +37,9 @@ fn left_under_new_ids(count: usize) -> Result<(Story, [NodeId; 3]), Violation> {
     Ok((story, nodes))
 }
 
-/// As the runbook says, the write-off is repeated for a survivor that was once written off itself.
 fn take_over(story: &mut Story, survivors: &[NodeId], lost: &[NodeId]) -> Ending {
-    for _ in 0..2 {
-        story.write_off(lost)?;
-        story.wait(secs(8))?;
-    }
+    assert!(story.write_off(lost)?);
+    story.wait(secs(8))?;
     // One machine alone does not serve, so it is enough that it is elected.
     let leads = |&node: &NodeId| story.replica(node).unwrap().leader == Some(node);
     assert!(survivors.iter().any(leads), "the last copy is up, and nobody leads");
@@ -111,7 +108,6 @@ fn a_new_learner_follows_lost_voters_that_return_before_the_second_write_off() -
 #[test]
 fn former_ids_form_no_group_by_a_restart_or_a_release() -> Ending {
     let (mut story, [first, second, third]) = left_under_new_ids(2)?;
-    story.write_off(&[first])?;
     story.part(&[first], &[second, third]);
     story.start(first);
     for _ in 0..2 {
@@ -149,8 +145,6 @@ fn lost_voters_may_return_with_their_data_during_a_takeover_under_a_former_id() 
     for step in [None, Some(Step::Elected), Some(Step::CommitsChange)] {
         for loss in [Loss::Everything, Loss::Unsynced] {
             let (mut story, [first, second, third]) = left_under_new_ids(1)?;
-            story.write_off(&[first, third])?;
-            story.wait(secs(8))?;
             assert!(story.write_off(&[first, third])?);
             if let Some(step) = step {
                 assert!(story.wait_for(second, step, secs(5))?);
@@ -276,7 +270,7 @@ fn a_former_id_does_not_pass_over_what_the_first_survivor_confirmed() -> Ending 
         let before = reused(&story);
         story.then(Fault::Mend);
         story.wait(secs(8))?;
-        assert_eq!(reused(&story), before + 1, "it had gone back, and has its new id again");
+        assert_eq!(reused(&story), before, "it has kept its new id");
         story.write_off(&[first])?;
         story.wait(secs(8))?;
         story.then(Fault::Start { node: first, loss });
@@ -316,7 +310,7 @@ fn former_ids_back_nobody_while_the_survivors_are_cut_off() -> Ending {
     }
     story.then(Fault::Mend);
     story.wait(secs(20))?;
-    assert_eq!(reused(&story), 5, "two had gone back, and all three have new ids");
+    assert_eq!(reused(&story), 3, "all three have new ids");
     assert!(story.pay_from(gone[0], (2, 3), secs(5))?);
     assert!(story.pay_from(gone[0], (2, 1), secs(5))?);
     story.end(&[])

@@ -50,6 +50,7 @@ fn becomes_whole(mut story: Story) -> Ending {
     assert_eq!(story.world.unsettled(), None);
     assert!(!story.pay(0, 3, secs(2))?, "the money was spent twice");
     assert!(story.pay_from(0, (2, 1), secs(2))?);
+    story.wait(secs(1))?;
     story.world.judge()
 }
 

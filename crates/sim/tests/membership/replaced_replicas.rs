@@ -495,7 +495,7 @@ fn a_voter_that_is_still_wanted_does_not_show_that_no_retired_node_has_taken_ove
 #[test]
 fn voters_with_an_old_file_are_not_released_while_a_retired_node_may_have_taken_over() -> Ending {
     let mut story = Story::begin(6, 3, Options::default())?;
-    let (retired, voters) = only_a_retired_node_is_left(&mut story)?;
+    let (_, voters) = only_a_retired_node_is_left(&mut story)?;
     voters.into_iter().for_each(|node| story.then(Fault::StaleFile { node, length: secs(50) }));
     voters.into_iter().for_each(|node| _ = story.replace(node));
     let rest: Vec<_> = story.world.node_ids().filter(|it| !voters.contains(it)).collect();

@@ -606,7 +606,7 @@ fn a_learner_that_followed_two_takeovers_has_not_parted_from_the_survivor() -> E
     [survivor, learner].into_iter().for_each(|node| story.restart(node, Loss::Unsynced));
     story.then(Fault::Mend);
     story.wait(secs(8))?;
-    assert_eq!(story.replica(survivor).unwrap().waiting_for, gone, "the learner counts as silent");
+    assert_eq!(story.replica(survivor).unwrap().waiting_for, gone[..1], "the learner counts as silent");
     story.replace(gone[0]);
     story.end(&gone)
 }
@@ -661,7 +661,7 @@ fn one_write_off_frees_a_voter_that_is_behind_a_learner() -> Ending {
     let (mut story, [lost, voter]) = behind_a_learner_that_is_behind_the_lost()?;
     assert!(story.write_off(&[lost])?);
     assert!(story.wait_until(secs(5), |it| it.world.leader_of(0).is_some())?);
-    assert_eq!(story.replica(voter).unwrap().waiting_for, []);
+    assert!(story.replica(voter).unwrap().waiting_for.is_empty());
     story.start(lost);
     story.end(&[])
 }
