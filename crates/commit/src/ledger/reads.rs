@@ -2,7 +2,7 @@
 
 use meridian_model::{Few, Found, Identity, Invalid, Page, Rows, Scan, WalletBalance, WalletId};
 use meridian_protocol::ports::{Account, Book, JournalPage, Slot, Unreadable};
-use meridian_protocol::wire::Answer;
+use meridian_protocol::wire::{Answer, ReadMode};
 use meridian_time::Timestamp;
 
 use super::Ledger;
@@ -17,10 +17,18 @@ impl<B: Book> Ledger<B> {
             .ok_or(Invalid::UnknownWallet { wallet })
     }
 
-    pub fn balances(&self, wallets: &[WalletId], at: Timestamp) -> Result<Answer, Unreadable> {
+    pub fn balances(
+        &self,
+        wallets: &[WalletId],
+        at: Timestamp,
+        how: ReadMode,
+    ) -> Result<Answer, Unreadable> {
         let mut balances = Few::default();
         for &wallet in wallets {
             match self.find_at(wallet, at) {
+                Ok((slot, _)) if how == ReadMode::States => {
+                    balances.extend(self.wallet_at(slot, at)?.to_words())
+                }
                 Ok((slot, _)) => balances.push(self.book.balance_at(slot, at)?),
                 Err(unknown) => return Ok(Answer::Invalid(unknown)),
             }
@@ -57,7 +65,7 @@ impl<B: Book> Ledger<B> {
             Scan::Totals { from } => {
                 let (wallets, mut totals) = (self.book.wallets(), vec![]);
                 let slots = from.min(wallets)..wallets.min(from.saturating_add(limit));
-                let end = self.book.add_up(slots, at, &mut totals)?;
+                let end = self.add_up(slots, at, &mut totals)?;
                 let goes_on = end < wallets && self.book.account(end).opened_at <= at;
                 let next = goes_on.then_some(Scan::Totals { from: end });
                 Page { rows: Rows::Totals(totals), next }
@@ -68,6 +76,10 @@ impl<B: Book> Ledger<B> {
                 let next = full_at.map(|after| Scan::Journal { after });
                 Page { rows: Rows::Journal(rows), next }
             }
+            Scan::Holds { wallet, after } => match self.find_at(wallet, at) {
+                Ok((slot, _)) => self.open_holds(slot, after, at, limit as usize)?,
+                Err(unknown) => return Ok(Answer::Invalid(unknown)),
+            },
             Scan::Statement { wallet, after } => {
                 let slot = match self.find_at(wallet, at) {
                     Ok((slot, _)) => slot,
