@@ -39,7 +39,7 @@ byte moved_on[COMMANDS + 1];
 
 /* The newest generation in the operator's cluster file, which the masters hear of too. */
 byte fence;
-byte confirmed, entries, serving, leased, crashes;
+byte confirmed, entries, serving, leased, crashes, begun;
 
 hidden byte i, best, peers;
 
@@ -105,9 +105,6 @@ end:
 #ifndef INSTALLS_AFTER_A_RESTART
             frozen_by[n] = 0;
 #endif
-#ifdef FREEZE_IS_NOT_SAVED
-            promised[n] = installed[n];
-#endif
         }
 #ifdef REWINDS
     /* Its disk is put back to before any write-off. */
@@ -150,7 +147,10 @@ end:
 proctype command(byte me) {
     byte number, survivors, done, n;
     atomic {
+        /* The nodes are alike, so the first command keeps the first few. */
+        begun == me - 1;
         select(survivors : 1 .. ALL);
+        me > 1 || !(survivors & survivors + 1);
         !(ALL & ~survivors & ~down) && !(survivors & down);
 #ifndef OUTDATED_FILE
         number = fence;
@@ -158,7 +158,7 @@ proctype command(byte me) {
 #ifndef NUMBERS_BY_THE_FILE
         for (n : 0 .. N - 1) { number = (has(survivors, n) && promised[n] > number -> promised[n] : number) }
 #endif
-        number++; moved_on[me] = 0; n = 0;
+        begun++; number++; moved_on[me] = 0; n = 0;
 #ifdef WAITS_BEFORE_THE_FREEZE
         leased = 0
 #endif

@@ -74,7 +74,7 @@ fn role_needed(path: &str) -> Role {
         "Check" | "Watch" | "ServerReflectionInfo" => Role::Auditor,
         "Transfer" => Role::Payer,
         "OpenWallets" => Role::Registrar,
-        "Release" | "Resume" | "CutLinks" | "OfferClusterFile" => Role::Operator,
+        "Release" | "WriteOff" | "Resume" | "CutLinks" | "OfferClusterFile" => Role::Operator,
         "SickenDisk" | "VoteOnChange" => Role::Operator,
         method => panic!("say which role may call {method}"),
     }

@@ -9,7 +9,7 @@
 //! one that has answered has ended its view, and so refuses the freeze.
 //!
 //! An operator's release takes the place of the proof, and not of the backers.
-//! The ordinary ways of `rejoin` stay open too. `models/rejoin.pml` has this under `PROOFS`.
+//! The ordinary ways of `rejoin` stay open too. `models/generations.pml` has the argument.
 
 use meridian_model::NodeId;
 use meridian_protocol::ports::Safeguard;
