@@ -262,7 +262,6 @@ inline try_commit(r) {
         assert(2 * count(on[r].counted) > N);  /* On a majority of the configured number. */
         assert(holds(r, min(on[r].length, safe_length)));     /* Commits never fork. */
         on[r].commit = on[r].length; on[r].counted = 0;
-        on[r].salvaged = (applied(r) == on[r].salvaged -> 0 : on[r].salvaged);
         if
         :: on[r].length > safe_length ->
             for (i : 0 .. ENTRIES) { safe_terms[i] = on[r].terms[i] }
@@ -416,10 +415,10 @@ end:
 #endif
     /* A move: first one voter more, and then one less. So it is for a stand-in, and for the way home. */
 #define may_join(r) (WANTED | (count(applied(r)) == N && most(applied(r) & ~RELIEVED, WANTED) -> SPARE : 0))
-    :: d_step { is_established(r) && on[r].length < ENTRIES && !on[r].salvaged &&
+    :: d_step { is_established(r) && on[r].length < ENTRIES &&
                 count(applied(r)) <= N && (may_join(r) & ~applied(r) & flag(p)) ->
             k = applied(r) | flag(p); propose(r) }
-    :: d_step { is_established(r) && on[r].length < ENTRIES && !on[r].salvaged && (applied(r) & flag(p)) &&
+    :: d_step { is_established(r) && on[r].length < ENTRIES && (applied(r) & flag(p)) &&
 #if defined(REMOVES_THE_RECOVERING)
                 on[p].role == recovering && count(applied(r)) > REMOVES_THE_RECOVERING ->
 #else
@@ -441,7 +440,7 @@ end:
 #endif
             on[r].term++; on[r].vote = node(r); on[r].role = candidate; on[r].counted = flag(r); try_win(r) }
     :: d_step { on[r].role == leader && on[r].length < ENTRIES && safe_length >= CALM_UNTIL ->
-            k = (on[r].salvaged -> on[r].salvaged : logged(r)); propose(r) }
+            k = logged(r); propose(r) }
 
     :: d_step { restarts < RESTARTS && on[r].role != absent && is_exposed(r) -> restarts++; j = own(r); start(r, j) }
 #define REWIND(keep, floor) \

@@ -4,10 +4,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Result, anyhow, bail};
 use futures_util::future::join_all;
 use meridian_api::pb::group_status::Role;
 use meridian_api::pb::{GroupStatus, ReleaseRequest, WriteOffRequest, write_off_request};
+use meridian_client::Error;
 use meridian_cluster::write_off::{
     Answers, Command, Loss, Plan, Refusal, Replica, Request, Setback, Step,
 };
@@ -49,6 +50,9 @@ pub fn run(args: &Args, lost: &[String]) -> Result<()> {
         bail!("nothing was released; to go ahead, add --accept-data-loss");
     }
 
+    // A node that refuses every order, as for a folder that has moved, says so before any replica is frozen.
+    let empty = plan.survivors().into_iter().map(|node| (node, WriteOffRequest::default()));
+    call_all(&surveyor, &survey, empty.collect())?;
     if args.accept_data_loss && !plan.lost.is_empty() {
         tell_the_clocks(&surveyor, &survey, &plan.lost);
     }
@@ -58,7 +62,8 @@ pub fn run(args: &Args, lost: &[String]) -> Result<()> {
     stuck.extend(plan.groups.keys());
     let next = next_step(&survey, &plan);
     let mut command = Command::new(rand::random(), plan, accepted);
-    let surveyor = carry_out(&mut command, &canvass, &request.lost).context(RESUME)?;
+    let surveyor = carry_out(&mut command, &canvass, &request.lost);
+    let surveyor = surveyor.map_err(|error| anyhow!("{error:#}\n{RESUME}"))?;
     conclude(args, &surveyor, &command, &stuck, next)
 }
 
@@ -126,9 +131,20 @@ fn send(
             }
         }
     }
+    call_all(surveyor, survey, requests)
+}
+
+fn call_all(
+    surveyor: &Surveyor,
+    survey: &Survey,
+    requests: BTreeMap<NodeId, WriteOffRequest>,
+) -> Result<()> {
     let send = async |(node, request)| {
         let sent = surveyor.client().write_off(node, request).await;
-        sent.with_context(|| format!("{} refuses", survey.name(node)))
+        sent.map_err(|error| match error {
+            Error::Denied(why) => anyhow!("{} refuses: {why}", survey.name(node)),
+            error => anyhow!("{} has not taken its orders: {error}", survey.name(node)),
+        })
     };
     block_on(join_all(requests.into_iter().map(send))).into_iter().collect()
 }

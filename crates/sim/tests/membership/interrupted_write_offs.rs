@@ -23,7 +23,7 @@ fn bereft(replicas: u16) -> Result<(Story, Vec<NodeId>, Vec<NodeId>), Violation>
     let lost = survivors.split_off(usize::from(replicas / 2));
     assert!(story.pay(survivors[0], 2, secs(1))?);
     story.wait(secs(1))?;
-    story.kill(&lost);
+    story.kill_all(&lost);
     story.wait(secs(7))?;
     Ok((story, survivors, lost))
 }
@@ -79,7 +79,7 @@ fn nodes_that_return_to_an_interrupted_write_off_wait_for_a_run_that_names_none(
         let [lost @ .., survivor] = story.nodes::<3>();
         story.part(&[survivor], &lost);
         assert!(story.pay(lost[0], 2, secs(1))?);
-        story.kill(&lost);
+        story.kill_all(&lost);
         story.then(Fault::Mend);
         story.wait(secs(7))?;
         interrupt(&mut story, &lost, after)?;
@@ -145,7 +145,7 @@ fn a_replica_that_was_left_frozen_in_a_serving_group_is_freed_with_no_loss() -> 
     let mut story = Story::begin(5, 5, Options::default())?;
     let all @ [frozen, second, third, fourth, lost] = story.nodes();
     assert!(story.pay(frozen, 2, secs(1))?);
-    story.kill(&[lost]);
+    story.kill_all(&[lost]);
     all.into_iter().for_each(|node| story.mute(&[node], &all));
     story.wait(secs(7))?;
     for node in [second, third, fourth] {

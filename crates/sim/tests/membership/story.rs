@@ -109,7 +109,7 @@ impl Story {
     }
 
     /// Only their processes end, so their marks stay.
-    pub fn kill(&mut self, nodes: &[NodeId]) {
+    pub fn kill_all(&mut self, nodes: &[NodeId]) {
         for &node in nodes {
             self.then(Fault::Kill { node, loss: Loss::Unsynced, length: Span::MAX });
         }

@@ -16,7 +16,7 @@ fn written_off_and_started(options: Options, is_survivor_in_reach: bool) -> Endi
     let mut story = Story::begin(3, 3, options)?;
     let [survivor, second, third] = story.nodes();
     let gone = [second, third];
-    story.kill(&gone);
+    story.kill_all(&gone);
     story.wait(secs(7))?;
     assert!(story.write_off(&gone)?);
     let new = gone.map(|node| story.replace(node));
@@ -70,7 +70,7 @@ fn written_off_nodes_with_longer_logs_quarantine_them_and_are_refilled() -> Endi
     let gone = [first, second];
     story.part(&[survivor], &gone);
     assert!(story.pay(first, 2, secs(1))?);
-    story.kill(&gone);
+    story.kill_all(&gone);
     story.then(Fault::Mend);
     story.wait(secs(7))?;
     assert!(story.write_off(&gone)?);
@@ -89,7 +89,7 @@ fn a_write_off_is_refused_once_the_survivor_has_heard_of_their_start() -> Ending
     let mut story = Story::begin(3, 3, Options::default())?;
     let [survivor, second, third] = story.nodes();
     let gone = [second, third];
-    story.kill(&gone);
+    story.kill_all(&gone);
     story.wait(secs(7))?;
     story.then(Fault::LateCommands { node: survivor, length: secs(5), is_repeated: false });
     story.begin_write_off(&gone);
@@ -117,7 +117,7 @@ fn brief_restarts_around_a_write_off_do_not_hide_it() -> Ending {
         story.part(&[survivor], &gone);
         story.part(&gone[..1], &gone[1..]);
         for down in [BRIEFLY, secs(6), BRIEFLY, BRIEFLY] {
-            story.kill(&gone);
+            story.kill_all(&gone);
             story.wait(down)?;
             assert!(down == BRIEFLY || story.write_off(&gone)?);
             gone.into_iter().for_each(|node| story.start(node));
@@ -146,7 +146,7 @@ fn stay_held(mut story: Story, survivor: NodeId, gone: [NodeId; 2]) -> Ending {
 fn written_off_nodes_do_not_back_each_other_whatever_their_counters_say() -> Ending {
     let mut story = Story::begin(3, 3, Options::default())?;
     let [survivor, gone @ ..] = story.nodes::<3>();
-    story.kill(&gone);
+    story.kill_all(&gone);
     story.then(Fault::Stall { node: gone[0], length: secs(10) });
     story.wait(secs(11))?;
     assert!(story.write_off(&gone)?);
@@ -164,7 +164,7 @@ fn two_voters_that_were_down_together_wait_for_the_third_or_for_its_write_off() 
     assert!(story.pay(absent, 2, secs(1))?);
     story.stop(absent);
     for down in [BRIEFLY, secs(6)] {
-        story.kill(&[second, third]);
+        story.kill_all(&[second, third]);
         story.wait(down)?;
         [second, third].into_iter().for_each(|node| story.start(node));
         story.wait(secs(10))?;
@@ -182,7 +182,7 @@ fn two_voters_that_were_down_together_wait_for_the_third_or_for_its_write_off() 
 fn a_voter_that_missed_a_move_and_a_restarted_newcomer_keep_a_transfer_by_a_write_off() -> Ending {
     let mut story = Story::begin(3, 3, Options::default())?;
     let [leader, replaced, late] = story.nodes();
-    story.kill(&[late]);
+    story.kill_all(&[late]);
     let newcomer = story.replace(replaced);
     assert!(story.wait_until(secs(30), |it| {
         it.replica(replaced).is_none_or(|it| !it.voters.contains(&replaced))
@@ -190,7 +190,7 @@ fn a_voter_that_missed_a_move_and_a_restarted_newcomer_keep_a_transfer_by_a_writ
     assert!(story.pay(leader, 2, secs(2))?);
     let lost = [leader, replaced];
     lost.into_iter().for_each(|node| story.stop(node));
-    story.kill(&[newcomer]);
+    story.kill_all(&[newcomer]);
     story.start(late);
     story.wait(secs(7))?;
     assert!(!story.write_off(&lost)?, "it has passed over the silent newcomer");
@@ -212,7 +212,7 @@ fn two_voters_that_were_down_in_turn_go_on_without_the_third() -> Ending {
     let [absent, second, third] = story.nodes();
     story.stop(absent);
     for (node, down) in [(second, secs(10)), (third, BRIEFLY), (second, secs(600))] {
-        story.kill(&[node]);
+        story.kill_all(&[node]);
         story.wait(down)?;
         story.start(node);
         story.wait(secs(10))?;
@@ -260,16 +260,16 @@ fn a_learners_takeover_ends_when_the_voter_beside_it_restarts() -> Ending {
     let learner = story.replace(voter);
     assert!(story.wait_for(learner, Step::Fetches { from: first }, secs(10))?);
     // Its promotion cannot be committed now.
-    story.kill(&[second]);
+    story.kill_all(&[second]);
     story.mute(&[learner], &[first]);
     story.wait(secs(1))?;
-    story.kill(&[first]);
+    story.kill_all(&[first]);
     story.then(Fault::Mend);
     story.wait(secs(8))?;
     assert!(story.write_off(&gone)?);
 
     story.part(&[learner], &gone);
-    story.kill(&[voter]);
+    story.kill_all(&[voter]);
     [voter, first, second].into_iter().for_each(|node| story.start(node));
     let is_led = |story: &Story| story.world.leader_of(0).is_some();
     assert!(!story.wait_until(secs(10), is_led)?, "the takeover has gone on");
@@ -288,7 +288,7 @@ fn written_off_and_cut_off() -> Result<(Story, NodeId, [NodeId; 2]), Violation> 
     let gone = [second, third];
     assert!(story.pay(survivor, 2, secs(1))?);
     story.wait(secs(1))?;
-    story.kill(&gone);
+    story.kill_all(&gone);
     story.wait(secs(7))?;
     assert!(story.write_off(&gone)?);
     story.wait(secs(3))?;
@@ -316,7 +316,7 @@ fn released_written_off_nodes_form_no_second_group_when_a_step_back_hides_a_free
         let mut story = Story::begin_in(shape, Options::default())?;
         let [survivor, frozen, third] = story.nodes();
         let (gone, killed_at) = ([frozen, third], story.world.now());
-        story.kill(&gone);
+        story.kill_all(&gone);
         story.wait(secs(7))?;
         assert!(story.write_off(&gone)?);
         story.part(&gone, &[survivor]);
@@ -344,7 +344,7 @@ fn a_survivor_that_is_written_off_in_turn_does_not_go_on_when_it_is_started() ->
         if has_rebooted {
             story.stop(survivor)
         } else {
-            story.kill(&[survivor])
+            story.kill_all(&[survivor])
         }
         story.wait(secs(6))?;
         assert!(story.write_off(&[survivor])?);
@@ -411,7 +411,7 @@ fn written_off_in_turn(
     let mut story = Story::begin(3, 3, Options::default())?;
     let [survivor, second, third] = story.nodes();
     let gone = [second, third];
-    story.kill(&gone);
+    story.kill_all(&gone);
     story.wait(secs(7))?;
     assert!(story.write_off(&gone)?);
     assert!(story.wait_for(survivor, Step::Elected, secs(3))?);
@@ -508,14 +508,14 @@ fn two_skips_from_one_term(
     let mut story =
         Story::open(World::new(Shape { groups: 1, ..Shape::default() }, seed, options))?;
     let [survivor, gone @ ..] = story.nodes::<3>();
-    story.kill(&gone);
+    story.kill_all(&gone);
     story.wait(secs(7))?;
     assert!(story.write_off(&gone)?);
     story.wait(secs(3))?;
     gone.into_iter().for_each(|node| story.restart(node, Loss::Everything));
     story.wait(secs(20))?;
 
-    story.kill(&gone);
+    story.kill_all(&gone);
     story.then(Fault::StepSources { offset: secs(-120), within: Span::ZERO });
     story.wait(secs(10))?;
     assert!(story.write_off(&gone)?);
@@ -606,7 +606,11 @@ fn a_learner_that_followed_two_takeovers_has_not_parted_from_the_survivor() -> E
     [survivor, learner].into_iter().for_each(|node| story.restart(node, Loss::Unsynced));
     story.then(Fault::Mend);
     story.wait(secs(8))?;
-    assert_eq!(story.replica(survivor).unwrap().waiting_for, gone[..1], "the learner counts as silent");
+    assert_eq!(
+        story.replica(survivor).unwrap().waiting_for,
+        gone[..1],
+        "the learner counts as silent"
+    );
     story.replace(gone[0]);
     story.end(&gone)
 }
@@ -672,7 +676,7 @@ fn one_write_off_frees_a_voter_that_is_behind_a_learner() -> Ending {
 fn the_check_of_write_offs_does_not_object_to_a_deposed_leader() -> Ending {
     let mut story = Story::begin(3, 3, Options::default())?;
     let [leader, second, third] = story.nodes();
-    story.kill(&[leader, second]);
+    story.kill_all(&[leader, second]);
     story.wait(secs(5))?;
     story.then(Fault::LateCommands { node: third, length: LONG, is_repeated: false });
     story.begin_write_off(&[leader, second]);
