@@ -8,6 +8,7 @@
 //! | `engine` | one turn: hands each input to its part and gathers the effects |
 //! | `front` | a client's request: stamp it, ask the groups, hold the reply at the gate |
 //! | `bulk`, `paging` | reads that wait: for spare time between turns, and for the disk |
+//! | [`feed`] | merges the groups' pages for one consumer. The driver runs it, beside the engine |
 //! | `group` | one group's replica, ledger and leader, kept in step |
 //! | `lane` | owns the state of the crates below, and lends each what it may use |
 //!
@@ -21,6 +22,7 @@
 
 mod bulk;
 mod engine;
+pub mod feed;
 mod front;
 mod group;
 mod lane;

@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_time::{ClockRefusal, Interval, Span, Timestamp};
 
+use crate::feed::GroupEvents;
 use crate::limits::Limit;
 use crate::{
     Currency, Few, GroupId, Identity, LEGS_MAX, OpenHold, Outcome, Position, REFERENCE_BYTES_MAX,
@@ -73,6 +74,10 @@ pub enum Scan {
     Journal { after: Position },
     /// One wallet's postings, likewise.
     Statement { wallet: WalletId, after: Position },
+    /// Its postings below `before` and up to the scan's timestamp, newest first.
+    StatementBefore { wallet: WalletId, before: Position },
+    /// The group's events, above `after` and up to the scan's timestamp.
+    Feed { after: Position },
     /// One wallet's open holds, soonest to expire first. `after` is an expiry and a hold.
     Holds { wallet: WalletId, after: Position },
 }
@@ -90,6 +95,7 @@ pub enum Rows {
     Totals(Vec<Total>),
     Journal(Vec<Commit>),
     Statement(Vec<StatementLine>),
+    Feed(GroupEvents),
     Holds(Vec<OpenHold>),
 }
 
@@ -144,6 +150,16 @@ impl Total {
 }
 
 impl Scan {
+    /// If it reads only one.
+    pub fn wallet(self) -> Option<WalletId> {
+        match self {
+            Self::Statement { wallet, .. }
+            | Self::StatementBefore { wallet, .. }
+            | Self::Holds { wallet, .. } => Some(wallet),
+            _ => None,
+        }
+    }
+
     /// The rows of its page, if `asked` were asked for.
     pub fn rows(self, asked: u32) -> u32 {
         let most =
@@ -345,4 +361,10 @@ pub enum Invalid {
          privileged postings a payer's that was added with --privileged"
     )]
     NotPermitted,
+    #[error(
+        "the cursor is from a history that the cluster has lost: events after {after} may differ"
+    )]
+    HistoryLost { after: Timestamp },
+    #[error("the cursor belongs to another partition of the feed")]
+    OtherPartition,
 }
