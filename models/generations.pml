@@ -147,10 +147,8 @@ end:
 proctype command(byte me) {
     byte number, survivors, done, n;
     atomic {
-        /* The nodes are alike, so the first command keeps the first few. */
         begun == me - 1;
         select(survivors : 1 .. ALL);
-        me > 1 || !(survivors & survivors + 1);
         !(ALL & ~survivors & ~down) && !(survivors & down);
 #ifndef OUTDATED_FILE
         number = fence;
