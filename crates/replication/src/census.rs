@@ -39,17 +39,6 @@ impl Replication {
         turn.rollback_evidence.newest_epoch.is_none_or(|it| it > ours)
     }
 
-    /// Whether every census that goes by a file of `epoch` or a later one asks a node that has our file.
-    /// It asks those that are active by that file, although they may have been retired since.
-    pub fn has_spread_since(&self, turn: &Turn, group: GroupId, epoch: u32) -> bool {
-        let topology = &turn.config.topology;
-        let told = self.epochs(turn, group).filter(|it| it.1 == Some(topology.epoch));
-        let told = Vec::from_iter(told.map(|it| it.0.node).chain([turn.config.me.node]));
-        (epoch..=topology.epoch).all(|epoch| {
-            told.iter().any(|&node| topology.nodes[usize::from(node)].is_active_in(epoch))
-        })
-    }
-
     /// What each other node has last said.
     fn epochs(&self, turn: &Turn, group: GroupId) -> impl Iterator<Item = (Endpoint, Option<u32>)> {
         let topology = &turn.config.topology;
@@ -58,9 +47,8 @@ impl Replication {
         lanes.map(|it| (it, self.census.epochs.get(&it).copied()))
     }
 
-    /// Only a retired node asks the retired too, for `has_spread_since`.
     pub fn take_census(&mut self, turn: &Turn, peers: &mut Peers, group: GroupId) {
-        let is_asked = |node| !turn.is_retired(node) || turn.is_retired(turn.config.me.node);
+        let is_asked = |node| !turn.is_retired(node);
         let differing =
             self.epochs(turn, group).filter(|it| it.1 != Some(turn.config.topology.epoch));
         for peer in Vec::from_iter(differing.map(|it| it.0).filter(|it| is_asked(it.node))) {

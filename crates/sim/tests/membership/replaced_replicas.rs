@@ -154,18 +154,23 @@ fn only_a_retired_node_is_left(story: &mut Story) -> Result<(NodeId, [NodeId; 3]
     Ok((retired, voters))
 }
 
-/// The voters would not wait for it, since most retired nodes are gone for good.
+/// They never ask the retired node. Their census finds the cluster file that fences them.
 #[test]
-fn a_retired_node_does_not_take_over_from_voters_that_are_still_wanted() -> Ending {
+fn wanted_voters_form_no_second_group_beside_a_survivor_on_a_retired_node() -> Ending {
     let mut story = Story::begin(6, 3, Options::default())?;
     let (retired, voters) = only_a_retired_node_is_left(&mut story)?;
-    assert!(!story.write_off(&[retired], &voters)?);
+    assert!(story.write_off(&voters)?);
 
     story.part(&[retired], &voters);
     voters.into_iter().for_each(|node| story.start(node));
-    story.wait(secs(5))?;
-    assert!(story.pay(voters[0], 2, secs(2))?);
+    stay_fenced(&mut story, &voters)?;
     story.end(&[])
+}
+
+fn stay_fenced(story: &mut Story, nodes: &[NodeId]) -> Ending {
+    let serves = |story: &Story| nodes.iter().any(|&it| story.serves_an_old_generation(it));
+    assert!(!story.wait_until(secs(10), serves)?, "they have formed a second group");
+    Ok(())
 }
 
 /// They start with the file that they had, or with the newest.
@@ -181,15 +186,15 @@ fn written_off_voters_that_are_retired_too_wait_for_a_survivor_on_a_retired_node
         let successors = voters.map(|node| story.replace(node));
         let wanted = story.nodes::<3>();
         story.wait(secs(7))?;
-        assert!(story.write_off(&[retired], &voters)?);
+        assert!(story.write_off(&voters)?);
         story.part(&[retired], &[voters, successors, wanted].concat());
         await_voters(&mut story, &[retired])?;
 
         voters.into_iter().for_each(|node| story.start(node));
         story.wait(secs(10))?;
-        hold(&mut story, &voters, retired)?;
+        stay_fenced(&mut story, &voters)?;
         voters.into_iter().for_each(|node| story.then(Fault::Release { node, group: 0 }));
-        hold(&mut story, &voters, retired)?;
+        stay_fenced(&mut story, &voters)?;
         story.then(Fault::Mend);
         await_voters(&mut story, &wanted)?;
         assert!(story.pay(wanted[0], 2, secs(2))?);
@@ -197,23 +202,6 @@ fn written_off_voters_that_are_retired_too_wait_for_a_survivor_on_a_retired_node
         story.end(&voters)?;
     }
     Ok(())
-}
-
-/// Retiring the voters is not enough, since a drain does that too, and they do not look for it then.
-#[test]
-fn a_retired_node_does_not_take_over_unless_the_file_has_it_as_a_survivor() -> Ending {
-    let mut story = Story::begin(6, 3, Options::default())?;
-    let (retired, voters) = only_a_retired_node_is_left(&mut story)?;
-    voters.into_iter().for_each(|node| _ = story.replace(node));
-    story.wait(secs(7))?;
-    story.then(Fault::BareWriteOff { node: retired, group: 0, lost: voters.to_vec() });
-    story.wait(secs(3))?;
-    assert!(!story.replica(retired).unwrap().ruling.unwrap().has_acted);
-
-    story.part(&[retired], &Vec::from_iter(story.world.node_ids().filter(|&it| it != retired)));
-    voters.into_iter().for_each(|node| story.start(node));
-    assert!(story.wait_until(secs(15), |it| it.world.leader_of(0).is_some())?);
-    story.end(&[])
 }
 
 /// They were drained while they ran, so they have the file that retires them, and not the one with the mark.
@@ -225,7 +213,7 @@ fn drained_voters_that_are_written_off_wait_for_a_survivor_that_was_marked_while
     voters.into_iter().for_each(|node| _ = story.replace(node));
     voters.into_iter().for_each(|node| story.then(Fault::StaleFile { node, length: secs(30) }));
     story.wait(secs(7))?;
-    assert!(story.write_off(&[retired], &voters)?);
+    assert!(story.write_off(&voters)?);
     story.part(&[retired], &Vec::from_iter(story.world.node_ids().filter(|&it| it != retired)));
     await_voters(&mut story, &[retired])?;
 
@@ -234,7 +222,7 @@ fn drained_voters_that_are_written_off_wait_for_a_survivor_that_was_marked_while
         voters.into_iter().for_each(|node| story.then(Fault::Release { node, group: 0 }));
         story.wait(secs(1))?;
     }
-    hold(&mut story, &voters, retired)?;
+    stay_fenced(&mut story, &voters)?;
     voters.into_iter().for_each(|node| story.stop(node));
     story.end(&voters)
 }
@@ -271,7 +259,7 @@ fn survivor_is_retired_after_its_takeover(are_replaced: bool) -> Ending {
     voters.into_iter().for_each(|node| story.stop(node));
     story.start(survivor);
     story.wait(secs(7))?;
-    assert!(story.write_off(&[survivor], &voters)?);
+    assert!(story.write_off(&voters)?);
     story.part(&[survivor], &Vec::from_iter((0..9).filter(|&it| it != survivor)));
     await_voters(&mut story, &[survivor])?;
 
@@ -282,7 +270,7 @@ fn survivor_is_retired_after_its_takeover(are_replaced: bool) -> Ending {
     }
     voters.into_iter().for_each(|node| story.start(node));
     story.wait(secs(10))?;
-    hold(&mut story, &voters, survivor)?;
+    stay_fenced(&mut story, &voters)?;
     if !are_replaced {
         return story.end(&[]);
     }
@@ -290,17 +278,15 @@ fn survivor_is_retired_after_its_takeover(are_replaced: bool) -> Ending {
     story.end(&voters)
 }
 
-/// The mark is never taken back, so to the voters that node may have taken over once more.
 #[test]
-#[should_panic(expected = "it waits for a survivor that was erased")]
-fn known_bug_a_power_cut_during_a_drain_waits_for_a_former_survivor() {
+fn a_power_cut_during_a_drain_does_not_wait_for_a_former_survivor() {
     let waits = || {
         let mut story = Story::begin(6, 3, Options::default())?;
         let (survivor, lost) = only_a_retired_node_is_left(&mut story)?;
         lost.into_iter().for_each(|node| _ = story.replace(node));
         story.wait(secs(7))?;
-        assert!(story.write_off(&[survivor], &lost)?);
-        let voters @ [first, second, stays] = story.nodes();
+        assert!(story.write_off(&lost)?);
+        let voters @ [first, second, _] = story.nodes();
         await_voters(&mut story, &voters)?;
         story.wait(secs(5))?;
         story.stop(survivor);
@@ -309,8 +295,7 @@ fn known_bug_a_power_cut_during_a_drain_waits_for_a_former_survivor() {
         [first, second].into_iter().for_each(|node| _ = story.replace(node));
         voters.into_iter().for_each(|node| story.start(node));
         let is_led = story.wait_until(secs(30), |it| it.world.leader_of(0).is_some())?;
-        let waits = !is_led && story.replica(stays).unwrap().waiting_for.contains(&survivor);
-        story.end(&[&lost[..], &[survivor]].concat()).map(|()| waits)
+        story.end(&[&lost[..], &[survivor]].concat()).map(|()| !is_led)
     };
     assert!(!waits().unwrap(), "it waits for a survivor that was erased");
 }
@@ -335,18 +320,18 @@ fn a_survivor_that_had_missed_every_move_does_not_lead_once_it_is_written_off_in
     voters.into_iter().for_each(|node| story.stop(node));
     story.start(survivor);
     story.wait(secs(7))?;
-    assert!(story.write_off(&[survivor], &[&voters[..], &[second, third]].concat())?);
+    assert!(story.write_off(&[&voters[..], &[second, third]].concat())?);
     await_voters(&mut story, &[survivor])?;
 
     story.stop(survivor);
     voters.into_iter().for_each(|node| story.start(node));
     story.wait(secs(10))?;
-    assert!(story.write_off(&voters, &[survivor])?);
+    assert!(story.write_off(&[survivor])?);
     story.wait(secs(3))?;
     assert!(story.pay(voters[0], 2, secs(5))?);
     story.start(survivor);
     story.wait(secs(15))?;
-    assert_eq!(story.replica(survivor).unwrap().role, Role::Recovering, "there is a second group");
+    assert!(!story.serves_an_old_generation(survivor), "there is a second group");
     // Nor do the voters take its members for theirs.
     story.restart(voters[0], Loss::Unsynced);
     story.wait(secs(5))?;
@@ -361,7 +346,7 @@ fn written_off_voters_give_way_to_a_survivor_that_has_only_just_taken_over() -> 
     let (retired, voters) = only_a_retired_node_is_left(&mut story)?;
     let successors = voters.map(|node| story.replace(node));
     story.wait(secs(7))?;
-    assert!(story.write_off(&[retired], &voters)?);
+    assert!(story.write_off(&voters)?);
     assert!(story.pay(retired, 2, secs(3))?);
     story.restart(retired, Loss::Unsynced);
     voters.into_iter().for_each(|node| story.start(node));
@@ -388,7 +373,7 @@ fn a_retired_node_does_not_take_over_from_voters_that_no_newer_file_need_reach()
         let successors = voters.map(|node| story.replace(node));
         story.part(&voters, &[&successors[..], &[retired]].concat());
         story.wait(secs(7))?;
-        assert!(!story.write_off(&[retired], &voters)?, "the voters could form a second group");
+        assert!(!story.write_off(&voters)?, "the voters could form a second group");
 
         voters.into_iter().for_each(|node| story.then(Fault::Start { node, loss }));
         story.wait(secs(6))?;
@@ -400,7 +385,7 @@ fn a_retired_node_does_not_take_over_from_voters_that_no_newer_file_need_reach()
         assert!(!has_data || stock_masters || voters.iter().all(waits_for_the_file));
         story.then(Fault::Mend);
         story.wait(secs(15))?;
-        assert!(has_data || story.write_off(&[retired], &voters)?);
+        assert!(has_data || story.write_off(&voters)?);
         await_voters(&mut story, &successors)?;
         assert_eq!(story.pay(successors[0], 3, secs(2))?, !has_paid);
         story.end(&[])?;
@@ -412,10 +397,10 @@ fn a_retired_node_does_not_take_over_from_voters_that_no_newer_file_need_reach()
 #[test]
 fn a_group_comes_back_from_a_retired_node_after_every_other_node_is_destroyed() -> Ending {
     let mut story = Story::begin(4, 3, Options::default())?;
-    let (retired, voters) = only_a_retired_node_is_left(&mut story)?;
+    let (_, voters) = only_a_retired_node_is_left(&mut story)?;
     voters.into_iter().for_each(|node| _ = story.replace(node));
     story.wait(secs(7))?;
-    assert!(!story.write_off(&[retired], &voters)?);
+    assert!(!story.write_off(&voters)?);
     story.end(&voters)
 }
 
@@ -429,7 +414,7 @@ fn a_retired_node_takes_over_from_voters_that_are_up_on_empty_disks() -> Ending 
     story.replace(survivor);
     lost.into_iter().for_each(|node| story.then(Fault::Start { node, loss: Loss::Everything }));
     story.wait(secs(7))?;
-    assert!(story.write_off(&[survivor], &lost)?);
+    assert!(story.write_off(&lost)?);
     story.end(&[])
 }
 
@@ -447,28 +432,28 @@ fn a_retired_node_takes_over_if_another_retired_node_would_tell_the_lost() -> En
     let successors = [lost[0], lost[1], teller].map(|node| story.replace(node));
     story.wait(secs(7))?;
     let named = [lost[0], lost[1], teller];
-    assert!(!story.write_off(&[survivor], &named)?, "nobody would tell the lost");
+    assert!(!story.write_off(&named)?, "nobody would tell the lost");
 
     story.start(teller);
     story.wait(secs(7))?;
-    assert!(story.write_off(&[survivor], &lost)?);
+    assert!(story.write_off(&lost)?);
     await_voters(&mut story, &successors)?;
     story.part(&lost, &[&successors[..], &[survivor]].concat());
     lost.into_iter().for_each(|node| story.start(node));
-    hold(&mut story, &lost, survivor)?;
+    stay_fenced(&mut story, &lost)?;
     lost.into_iter().for_each(|node| story.stop(node));
     story.end(&lost)
 }
 
 /// An earlier write-off has left one voter, which needs no other to lead. The retired node cannot know that.
 #[test]
-fn a_retired_node_does_not_take_over_from_a_single_node_that_is_still_wanted() -> Ending {
+fn a_sole_voter_that_is_written_off_for_a_retired_node_does_not_lead_again() -> Ending {
     let mut story = Story::begin(6, 3, Options::default())?;
     let (retired, [sole, second, third]) = only_a_retired_node_is_left(&mut story)?;
     story.stop(retired);
     story.start(sole);
     story.wait(secs(7))?;
-    assert!(story.write_off(&[sole], &[second, third, retired])?);
+    assert!(story.write_off(&[second, third, retired])?);
     await_voters(&mut story, &[sole])?;
     story.wait(secs(3))?;
     story.stop(sole);
@@ -477,13 +462,11 @@ fn a_retired_node_does_not_take_over_from_a_single_node_that_is_still_wanted() -
     }
     story.start(retired);
     story.wait(secs(7))?;
-    let has_taken_over = story.write_off(&[retired], &[sole, second, third])?;
+    assert!(story.write_off(&[sole, second, third])?);
 
     story.part(&[retired], &Vec::from_iter((0..6).filter(|&it| it != retired)));
     story.start(sole);
-    story.wait(secs(10))?;
-    assert!(story.pay(sole, 2, secs(2))?);
-    assert!(!has_taken_over, "there are two groups");
+    stay_fenced(&mut story, &[sole])?;
     story.end(&[])
 }
 
@@ -497,13 +480,13 @@ fn a_voter_that_is_still_wanted_does_not_show_that_no_retired_node_has_taken_ove
     story.then(Fault::Start { node: wanted, loss: Loss::Everything });
     [first, second].into_iter().for_each(|node| _ = story.replace(node));
     story.wait(secs(7))?;
-    assert!(story.write_off(&[retired], &voters)?);
+    assert!(story.write_off(&voters)?);
     story.part(&[retired], &Vec::from_iter(story.world.node_ids().filter(|&it| it != retired)));
     await_voters(&mut story, &[retired])?;
 
     story.restart(wanted, Loss::SinceBackup);
     [first, second].into_iter().for_each(|node| story.start(node));
-    hold(&mut story, &voters, retired)?;
+    stay_fenced(&mut story, &voters)?;
     [first, second].into_iter().for_each(|node| story.stop(node));
     story.end(&[first, second])
 }
@@ -512,19 +495,19 @@ fn a_voter_that_is_still_wanted_does_not_show_that_no_retired_node_has_taken_ove
 #[test]
 fn voters_with_an_old_file_are_not_released_while_a_retired_node_may_have_taken_over() -> Ending {
     let mut story = Story::begin(6, 3, Options::default())?;
-    let (retired, voters) = only_a_retired_node_is_left(&mut story)?;
+    let (_, voters) = only_a_retired_node_is_left(&mut story)?;
     voters.into_iter().for_each(|node| story.then(Fault::StaleFile { node, length: secs(50) }));
     voters.into_iter().for_each(|node| _ = story.replace(node));
     let rest: Vec<_> = story.world.node_ids().filter(|it| !voters.contains(it)).collect();
     story.part(&voters, &rest);
     story.wait(secs(7))?;
-    assert!(story.write_off(&[retired], &voters)?);
+    assert!(story.write_off(&voters)?);
     assert!(story.wait_until(secs(10), |it| it.world.leader_of(0).is_some())?);
 
     voters.into_iter().for_each(|node| story.start(node));
-    hold(&mut story, &voters, retired)?;
+    stay_fenced(&mut story, &voters)?;
     voters.into_iter().for_each(|node| story.then(Fault::Release { node, group: 0 }));
-    hold(&mut story, &voters, retired)?;
+    stay_fenced(&mut story, &voters)?;
     voters.into_iter().for_each(|node| story.stop(node));
     story.end(&voters)
 }
@@ -551,7 +534,7 @@ fn written_off_voters_give_way_to_a_survivor_that_has_never_heard_of_them() -> E
         let successors = story.nodes::<3>();
         story.start(survivor);
         story.wait(secs(7))?;
-        assert!(story.write_off(&[survivor], &lost)?);
+        assert!(story.write_off(&lost)?);
         story.part(&[survivor], &successors);
         match is_at_once {
             true => story.then(Fault::SlowDisk { node: survivor, length: secs(4) }),
