@@ -7,12 +7,10 @@
 
 mod chain;
 mod clean_restart;
-mod commands;
 mod crash_vector;
 mod disk_room;
 mod early_commit;
 mod elections;
-mod forced_recovery;
 mod handover;
 mod healing;
 mod leaving;
@@ -21,17 +19,20 @@ mod members;
 mod polls;
 mod read_index;
 mod rejoin;
+mod release;
 mod search;
+mod terms;
 #[cfg(test)]
 mod tests;
 pub mod validation;
 mod withdrawal;
+mod write_off;
 
 use std::collections::VecDeque;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridian_model::{GroupId, NodeId};
-use meridian_protocol::ports::{EntryInfo, LogWrite, ReplicaState, Safeguard};
+use meridian_model::{Freeze, GroupId, NodeId};
+use meridian_protocol::ports::{CommandResult, EntryInfo, LogWrite, ReplicaState, Safeguard};
 use meridian_protocol::timing;
 use meridian_protocol::wire::{
     self, LogEnd, Members, Poll, RaftMessage, ReplicaId, ReplicaMessage,
@@ -44,10 +45,8 @@ use rand::Rng;
 use crate::{Context, View};
 pub use chain::LogMatch;
 use clean_restart::CleanRestart;
-use commands::OperatorCommands;
 use crash_vector::CrashVector;
 use early_commit::EarlyCommit;
-use forced_recovery::ForcedRecovery;
 use handover::Handover;
 use healing::Healing;
 pub use log::{EntryReader, Log, cost};
@@ -101,8 +100,10 @@ pub struct Replica {
     pollers: Vec<(NodeId, Poll)>,
     recovering_members: RecoveringMembers,
     healing: Healing,
-    commands: OperatorCommands,
-    forced_recovery: ForcedRecovery,
+    /// See `release`. No two replicas may have one in common, so the first is random.
+    pub view: u64,
+    pub ruling: Option<CommandResult>,
+    freeze: Option<Freeze>,
     early_commit: EarlyCommit,
     read_index: ReadIndex,
     /// The last term that we led.
@@ -210,8 +211,9 @@ impl Replica {
             pollers: vec![],
             recovering_members: RecoveringMembers::default(),
             healing: Healing::default(),
-            commands: OperatorCommands::new(first),
-            forced_recovery: ForcedRecovery::default(),
+            view: first,
+            ruling: None,
+            freeze: None,
             early_commit: EarlyCommit::default(),
             read_index: ReadIndex::new(first),
             led,
@@ -234,7 +236,7 @@ impl Replica {
             last_backer: None,
             heard: vec![],
         };
-        replica.pass_unsaved_term();
+        replica.follow_fence(lane);
         replica.await_leader(lane);
         if is_proved {
             replica.start_proved(lane);
@@ -257,8 +259,7 @@ impl Replica {
         (self.applied, self.members) = (base.applied, base.members);
         self.applied_checksum = base.checksum;
         self.unpersisted.clear();
-        self.forced_recovery = ForcedRecovery::default();
-        self.commands.end_view();
+        self.view += 1;
         self.early_commit = EarlyCommit::default();
         self.rewrite(lane);
         self.await_leader(lane);
@@ -282,7 +283,7 @@ impl Replica {
         let raft = &self.raft.raft;
         // A write-off may leave a sole voter, which leads terms that it has not saved.
         let has_all_voters = self.electorate().count() >= self.wanted_nodes(lane).len().max(2);
-        let is_whole = (self.has_rejoined() || self.clean_restart.is_held) && has_all_voters;
+        let is_whole = self.is_intact() && has_all_voters;
         ReplicaState {
             replica: raft.id,
             term: raft.term,
@@ -403,7 +404,7 @@ impl Replica {
         }
         if ready.ss().is_some_and(|soft| soft.raft_state == StateRole::Leader) {
             self.recovering_members = RecoveringMembers::default();
-            self.commands.end_view();
+            self.view += 1;
             lane.turn.note(self.group, self.term(), "elected");
         }
         self.send(lane, ready.take_messages());
