@@ -17,6 +17,10 @@
 #ifndef STARTS
 #define STARTS 2
 #endif
+/* The replicas that may be started again. The followers are all alike. */
+#ifndef RESTARTING
+#define RESTARTING 7
+#endif
 #ifndef ROUNDS
 #define ROUNDS 2
 #endif
@@ -63,7 +67,7 @@ active proctype world() {
     :: atomic {
         count(restarted) < STARTS -> pick(r, N);
         if
-        :: !(restarted & only(r)) -> restarted = restarted | only(r); term[N + r] = 1; knows[N + r] = only(r)
+        :: RESTARTING & ~restarted & only(r) -> restarted = restarted | only(r); term[N + r] = 1; knows[N + r] = only(r)
         :: else
         fi;
         forget()
