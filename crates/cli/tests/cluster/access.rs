@@ -70,11 +70,11 @@ fn role_needed(path: &str) -> Role {
         "Routes" | "Status" | "Exchange" => Role::Auditor,
         // The role for an operation depends on its kind, which `payments.rs` tries.
         "Wallets" | "Holds" | "Apply" => Role::Auditor,
-        "GetClusterFile" => Role::Auditor,
+        "GetClusterFile" | "Feed" => Role::Auditor,
         "Check" | "Watch" | "ServerReflectionInfo" => Role::Auditor,
         "Transfer" => Role::Payer,
         "OpenWallets" => Role::Registrar,
-        "Release" | "Resume" | "CutLinks" | "OfferClusterFile" => Role::Operator,
+        "Release" | "WriteOff" | "Resume" | "CutLinks" | "OfferClusterFile" => Role::Operator,
         "SickenDisk" | "VoteOnChange" => Role::Operator,
         method => panic!("say which role may call {method}"),
     }

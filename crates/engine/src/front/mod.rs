@@ -16,7 +16,7 @@ mod witness;
 
 use meridian_model::{
     CommitWait, Endpoint, Failure, Few, GroupId, Invalid, OPEN_WALLETS_MAX, Overload,
-    READ_WALLETS_MAX, ReadAt, Refusal, Reply, Request, Scan, Sharding, Verdict, WalletState,
+    READ_WALLETS_MAX, ReadAt, Refusal, Reply, Request, Sharding, Verdict, WalletState,
 };
 use meridian_protocol::ports::{Effect, RequestTime, Safeguard, Ticket};
 use meridian_protocol::timing;
@@ -591,11 +591,9 @@ fn check(request: &Request, sharding: Sharding) -> Result<(), Invalid> {
         Request::Balances { wallets, .. } | Request::Wallets { wallets, .. } => {
             wallets.len() <= READ_WALLETS_MAX
         }
-        Request::Scan {
-            group,
-            scan: Scan::Statement { wallet, .. } | Scan::Holds { wallet, .. },
-            ..
-        } => sharding.group_of(*wallet) == *group,
+        Request::Scan { group, scan, .. } if let Some(wallet) = scan.wallet() => {
+            sharding.group_of(wallet) == *group
+        }
         Request::Scan { group, .. } => *group < sharding.groups,
         Request::Now | Request::Transfer(_) | Request::Lookup(_) | Request::Find(_) => true,
     };

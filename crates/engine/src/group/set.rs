@@ -234,7 +234,8 @@ impl<D: Disk> Groups<D> {
         let Some(group) = self.mark_dirty(id) else {
             return self.receive_vacant(lane, from, id, message);
         };
-        let is_accepted = group.replica.accepts(&mut lane.for_replica(), from.node, theirs)
+        let is_accepted = !group.replica.ignores(&message)
+            && group.replica.accepts(&mut lane.for_replica(), from.node, theirs)
             && group.has_same_log(lane, from.node, &message, checksum);
         group.end_lost_leadership(lane);
         let (me, replica) = (group.replica.id, &mut group.replica);

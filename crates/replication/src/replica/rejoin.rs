@@ -9,13 +9,14 @@
 //!   twice from one life, with a moment in between that is common to all. If those voters may have been
 //!   replaced, it must also hear every node that the group may have moved to: see `search`;
 //! - or a leader that *vouches* for it, having committed an entry without it since it started;
-//! - or an operator, who can excuse it from hearing some voters: see `commands`.
+//! - or an operator, who can excuse it from hearing some voters: see `release` and `write_off`.
 //!
 //! In each case those peers have saved its new incarnation, so `crash_vector` voids what was still under way.
 
 use meridian_model::NodeId;
 use meridian_protocol::ports::{Incarnations, Safeguard};
-use meridian_protocol::wire::{Backing, LogEnd, Members, ReplicaId, ReplicaMessage, Report};
+use meridian_protocol::timing;
+use meridian_protocol::wire::{LogEnd, Members, ReplicaId, ReplicaMessage, Report};
 use raft::INVALID_ID;
 
 use super::Replica;
@@ -117,12 +118,6 @@ impl Replica {
         2 * reports.filter(|it| it.has_rejoined).count() > self.known_members().voters.len()
     }
 
-    /// Whether a node has reported that it has answered a write-off, and has had no leader since.
-    pub(super) fn has_heard_of_a_claim(&self) -> bool {
-        let mut reports = self.rejoin.iter().flat_map(|rejoin| &rejoin.reports);
-        reports.any(|it| matches!(it.backing, Backing::Claimed))
-    }
-
     /// Where the group seems to be in place, the voters' reports decide that, and the spares are left in peace.
     pub(super) fn is_searching(&self, lane: View) -> bool {
         let Some(rejoin) = &self.rejoin else { return false };
@@ -152,10 +147,10 @@ impl Replica {
     }
 
     /// A good disk says nothing of what the group did while we had no process: see `clean_restart`. A silent node
-    /// that has had a copy may have taken over, and only a write-off of that node says that it is gone.
+    /// that has had a copy may have gone on without us, and only a write-off of that node says that it is gone.
     fn may_be_written_off(&self, lane: View, rejoin: &Rejoin) -> bool {
         let members = self.known_members();
-        // A voter that has no copy now may have taken over, and have given the group to any node.
+        // A voter that has no copy now may have survived a write-off, and have given the group to any node.
         let knows_all = self.unreported(lane, rejoin).is_empty()
             && self.changes_up_to(self.log_end().index).is_empty();
         let may_have_a_copy = |node: &NodeId| {
@@ -163,7 +158,7 @@ impl Replica {
         };
         let mut silent =
             [self.unsearched(lane), self.silent_voters_with_longer_logs(lane)].concat();
-        // The census could yet lead us to a node that was dropped long ago: see `will_be_asked`.
+        // The census could yet lead us to a node that was dropped long ago.
         if self.needs_census(lane)
             && lane.replication.uncounted(lane.turn, self.group).next().is_some()
         {
@@ -186,12 +181,11 @@ impl Replica {
             .collect()
     }
 
-    /// The peers whose silence keeps us from rejoining, or our group from having a majority. Once
-    /// there has been no leader for a while, also the others that a write-off would have to name.
+    /// The peers whose silence keeps us from rejoining, or our group from having a majority.
     pub fn waiting_for(&self, lane: View) -> Vec<NodeId> {
         let recent = || self.answers.recent(lane.turn.now);
         let mut nodes = match self.rejoin.as_ref().map(|rejoin| rejoin.recovery_target) {
-            None if self.lacks_a_majority(lane) => return self.missing(lane, recent()),
+            None if self.lacks_a_majority(lane) => self.silent_voters(lane).collect(),
             None => vec![],
             Some(_) if self.has_withdrawn => vec![],
             Some(None) => self.unheard(lane),
@@ -206,11 +200,19 @@ impl Replica {
             }
         };
         if !nodes.is_empty() && self.has_long_lacked_leader(lane) {
-            nodes.extend(self.missing(lane, recent()));
+            nodes.extend(self.silent_voters(lane));
         }
         nodes.sort_unstable();
         nodes.dedup();
         nodes
+    }
+
+    /// Whether so many voters are silent that there has long been no leader.
+    fn lacks_a_majority(&self, lane: View) -> bool {
+        let leaderless = lane.turn.now - self.leader_heard_at.unwrap_or(self.started_at);
+        !self.leads()
+            && leaderless > timing::LEADERLESS
+            && 2 * self.silent_voters(lane).count() >= self.newest_members(lane).voters.len()
     }
 
     pub(super) fn count_report(&mut self, lane: &mut Context, report: Report) {
@@ -245,19 +247,9 @@ impl Replica {
             && lane.turn.now - self.started_at >= self.time_for_a_newer_file()
         {
             let best = rejoin.binding(&self.members).map(|report| report.log).max();
-            // A sole voter needs no vote, so it may have led a term that it never saved.
-            let members = rejoin.members(&self.members);
-            let has_peers =
-                !members.learners.is_empty() || self.wanted_nodes(lane.view()).len() > 1;
-            let is_sole_voter = members.voters == [self.id] && has_peers;
-            if self.is_recovering() && is_sole_voter {
-                // The terms that it skips are counted from the time.
-                if lane.turn.rough_time().is_none() {
-                    return;
-                }
-                self.skip_lost_terms(lane);
+            if self.skip_unsaved_terms(lane) {
+                self.lower_recovery_target(lane, best.unwrap_or_default());
             }
-            self.lower_recovery_target(lane, best.unwrap_or_default());
         }
     }
 
@@ -268,6 +260,8 @@ impl Replica {
         lane: &mut Context,
         recovery_target: LogEnd,
     ) -> bool {
+        // Nothing that a write-off may have given up is served after a start.
+        let recovery_target = recovery_target.max(self.start_of_generation());
         let is_higher =
             |it: &&mut Rejoin| it.recovery_target.is_none_or(|before| before > recovery_target);
         let Some(rejoin) = self.rejoin.as_mut().filter(is_higher) else {
@@ -310,7 +304,7 @@ impl Replica {
     }
 
     pub fn vouched(&mut self, lane: &mut Context, entry: LogEnd) {
-        // A leader from below our own log can commit only by a write-off of us: see `has_diverged_from`.
+        // A leader from below our own log is of another history.
         if entry.term < self.log_end().term {
             return;
         }

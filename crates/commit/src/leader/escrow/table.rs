@@ -92,7 +92,7 @@ impl<T> SlotTable<T> {
 }
 
 #[test]
-fn it_is_a_map_through_bursts_and_shrinking() {
+fn a_slot_table_is_a_map_through_bursts_and_shrinking() {
     let (mut table, mut twin) = (SlotTable::new(1), std::collections::BTreeMap::new());
     for step in 0..30_000 {
         let (random, is_burst) = (meridian_model::scatter(step), step % 10_000 < 1_000);
