@@ -1,0 +1,33 @@
+# Commit by the batch
+
+## The problem
+A transfer and its read made nine messages, and passed through three hash tables of boxes at the leaders. A sketch of the bare data path
+needs 0.65 µs for that bookkeeping, and the lanes took 13. One hot wallet was limited by its leader's lane, to 330,000 debits or 600,000 credits a second.
+
+A profile of `a3a3bd00` at 200,000/s (2 lanes, 6 groups, a busy machine) gave 23.6 µs for a transfer and its read:
+
+| | µs |
+|---|---|
+| Coordinator and participant, with their tables and prefetching | 2.2 |
+| The ledger on three replicas | 2.1 |
+| Wallets and memtable | 1.6 |
+| Encoding and handing on messages | 1.4 |
+| The front | 1.3 |
+| Escrow and reads | 1.1 |
+| Copying, allocating and the rest of the lanes | 3.3 |
+| The API's threads, and saving runs | 4.1 |
+| The kernel | 6.5 |
+
+## What was chosen
+**A row is still an attempt of its own, and a batch is only how rows travel.** A pair of groups exchanges one message of Prepares, one of votes and one of
+commits (`protocol/src/wire/batch.rs`). The owner finds a row in a ring by its serial. The participant finds it by its number in its own log, which the vote names
+and the commit names again. That position is checked against the serial, and the rare messages that lack it use an index that is built when one comes.
+
+So the log's format, recovery, write-offs and riders are as they were, and `commit.pml` and `ride.pml` still describe them. `batch.pml` adds what is new.
+
+## Options that lost on paper
+- **One attempt for the whole batch.** A transfer with a fee is in two pairs' batches, so its outcome still needs a state for each row. A rider would hold its batch open, and with it the safe time.
+  Format 24's open Prepares would need a second path.
+- **A bitmap of votes with one stamp.** The opener and a successor must find the same timestamp, so the stamp must be the logged one (`ONE_STAMP_FOR_THE_BATCH`). Logging one stamp for all rows
+  would make them tie, and escrow names a claim by its stamp. Steps from the row before take three bytes a row, and need no such change.
+- **Logging a "no".** Only the opener acts on one, and it logs an Abort first. A successor asks again, and that answer is logged (`SUCCESSOR_TRUSTS_A_NO`).
