@@ -15,6 +15,7 @@ use meridian_protocol::ports::{
 use meridian_time::Timestamp;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::checks::require;
 use super::{Flaw, Ledger, Posting, Prepared, State, tallies_of};
 
 /// So many wallets are read in one step, in about 0.15 ms. With fewer there would be so many sums
@@ -119,7 +120,10 @@ impl Digests {
         if stored.fold(0, u128::wrapping_add) != self.segments.get(segment).copied().unwrap_or(0) {
             return Err("a wallet in its book is not what its log makes it");
         }
-        Ok(())
+        require(
+            book.is_index_intact(self.slots(segment)),
+            "its holds or terms have changed in memory",
+        )
     }
 }
 

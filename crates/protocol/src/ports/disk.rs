@@ -208,8 +208,6 @@ pub trait Book {
 
     /// For a commit at `timestamp`, which has just posted to this book. The amount is not zero.
     fn add_to_tally(&mut self, key: TallyKey, amount: i64, timestamp: Timestamp);
-    /// It needs no disk.
-    fn has_tallies(&self) -> bool;
     /// The first `limit` in the range, in order. It must have none whose amounts have cancelled out.
     fn tallies(&self, range: &TallyRange, limit: usize)
     -> Result<Vec<(TallyKey, i64)>, Unreadable>;
@@ -222,6 +220,8 @@ pub trait Book {
     fn held_horizon(&self) -> Timestamp;
     /// Of every commit so far. It needs no disk.
     fn amendments(&self, slot: Slot) -> Amendments;
+    /// Whether the held money and the terms of these wallets are undamaged in memory.
+    fn is_index_intact(&self, slots: Range<Slot>) -> bool;
 
     /// Called once for an identity.
     fn decide_packed(&mut self, decision: &PackedDecision);

@@ -343,8 +343,8 @@ impl Book for MemoryBook {
         pages.index.add(key, amount, timestamp);
     }
 
-    fn has_tallies(&self) -> bool {
-        !self.contents().tallies.is_empty()
+    fn is_index_intact(&self, slots: Range<Slot>) -> bool {
+        self.0.lock().index.is_intact(slots)
     }
 
     fn tallies(

@@ -154,8 +154,8 @@ impl Book for NodeBook {
         self.write(|it| it.add_to_tally(key, amount, timestamp));
     }
 
-    fn has_tallies(&self) -> bool {
-        self.ask("tallies:", |it| it.has_tallies())
+    fn is_index_intact(&self, slots: Range<Slot>) -> bool {
+        self.ask("an intact index:", |it| it.is_index_intact(slots.clone()))
     }
 
     fn tallies(

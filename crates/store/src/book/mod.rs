@@ -285,10 +285,8 @@ impl meridian_engine::Book for Book {
         self.index.add(key, amount, timestamp);
     }
 
-    fn has_tallies(&self) -> bool {
-        let past = self.past.borrow();
-        past.edition.archive.has_tallies()
-            || past.memtables(&self.active).any(|it| it.tallies.iter().next().is_some())
+    fn is_index_intact(&self, slots: Range<Slot>) -> bool {
+        self.index.is_intact(slots)
     }
 
     fn tallies(
