@@ -4,7 +4,7 @@
 //! when the read arrives, and neither is a time of day:
 //!
 //! - The next round in which it asks its followers to confirm its term. Once a majority have, no later
-//!   leader had been elected when the read began. All the reads of a turn share the round.
+//!   leader had been elected when the read began. All the reads of a batch share the round.
 //! - Which Prepares anyone can have voted for. Only those can belong to a confirmed transfer. Their
 //!   owners choose the timestamps, so the read waits until those on its wallets are decided.
 //!

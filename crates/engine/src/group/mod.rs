@@ -396,12 +396,6 @@ impl<B: Book> Group<B> {
     }
 
     pub fn wake(&mut self, lane: &mut Lane) {
-        if let Some(leadership) = &mut self.leadership
-            && leadership.unconfirmed.needs_round
-        {
-            leadership.unconfirmed.needs_round =
-                !self.replica.begin_read_round(&mut lane.for_replica());
-        }
         if let Some(mut leader) = self.leader(lane) {
             leader.wake();
         }
@@ -412,7 +406,14 @@ impl<B: Book> Group<B> {
         self.leader(lane).is_some_and(|mut leader| leader.flush_deferred_declines())
     }
 
+    /// The question for strong reads shares its frame with the entry, if there is one.
     pub fn propose(&mut self, lane: &mut Lane) {
+        if let Some(leadership) = &mut self.leadership
+            && leadership.unconfirmed.needs_round
+        {
+            leadership.unconfirmed.needs_round =
+                !self.replica.begin_read_round(&mut lane.for_replica());
+        }
         while let Some(entry) = self.leadership.as_mut().and_then(|it| it.take_batch(lane.turn.now))
         {
             self.replica.propose(&mut lane.for_replica(), entry);

@@ -8,7 +8,7 @@
 
 use std::collections::VecDeque;
 
-use meridian_model::NodeId;
+use meridian_model::{Few, NodeId};
 use meridian_protocol::wire::{LogEnd, ReplicaId, ReplicaMessage};
 
 use super::Replica;
@@ -25,9 +25,17 @@ pub struct ReadIndex {
     /// The term in which the `open` rounds began.
     term: u64,
     open: VecDeque<u64>,
-    /// The newest round that each follower has answered.
-    answers: Vec<(ReplicaId, u64)>,
+    followers: Vec<Follower>,
     begun_at_tick: u64,
+}
+
+struct Follower {
+    id: ReplicaId,
+    /// The newest round that it was asked, and the newest that it answered while that was open.
+    asked: u64,
+    answered: u64,
+    /// Bounded like appends, so that a follower which is short of CPU is not buried.
+    in_flight: usize,
 }
 
 impl ReadIndex {
@@ -37,7 +45,7 @@ impl ReadIndex {
     }
 
     pub(super) fn forget(&mut self, node: NodeId) {
-        self.answers.retain(|it| it.0.node() != node);
+        self.followers.retain(|it| it.id.node() != node);
     }
 }
 
@@ -53,6 +61,7 @@ impl Replica {
         let (term, rounds) = (self.term(), &mut self.read_index);
         if std::mem::replace(&mut rounds.term, term) != term {
             rounds.open.clear();
+            rounds.followers.clear();
         }
         if rounds.open.len() >= OPEN_ROUNDS_MAX {
             return false;
@@ -70,17 +79,35 @@ impl Replica {
     pub fn repeat_read_round(&mut self, lane: &mut Context) {
         let ReadIndex { begun, confirmed, term, .. } = self.read_index;
         let is_late = std::mem::replace(&mut self.read_index.begun_at_tick, begun) > confirmed;
+        for follower in &mut self.read_index.followers {
+            follower.in_flight = follower.in_flight.saturating_sub(1);
+        }
         if is_late && self.leads() && term == self.term() {
-            self.ask_for_confirmation(lane);
+            let end = self.log_end();
+            for to in self.electorate().filter(|&voter| voter != self.id) {
+                self.tell(lane, to.node(), ReplicaMessage::ConfirmTerm { to, end, round: begun });
+            }
             // The voters may have become fewer.
             self.count_confirmations(begun);
         }
     }
 
-    fn ask_for_confirmation(&self, lane: &mut Context) {
+    /// Asks the followers that have not had the newest round, and have room for it.
+    fn ask_for_confirmation(&mut self, lane: &mut Context) {
         let (end, round) = (self.log_end(), self.read_index.begun);
-        for to in self.electorate().filter(|&voter| voter != self.id) {
-            self.tell(lane, to.node(), ReplicaMessage::ConfirmTerm { to, end, round });
+        for to in Few::from_iter(self.electorate().filter(|&voter| voter != self.id)) {
+            let (limit, followers) =
+                (self.in_flight(lane.view(), to), &mut self.read_index.followers);
+            let follower = match followers.iter().position(|it| it.id == to) {
+                Some(at) => &mut followers[at],
+                None => {
+                    followers.push_mut(Follower { id: to, asked: 0, answered: 0, in_flight: 0 })
+                }
+            };
+            if follower.asked < round && follower.in_flight < limit {
+                (follower.asked, follower.in_flight) = (round, follower.in_flight + 1);
+                self.tell(lane, to.node(), ReplicaMessage::ConfirmTerm { to, end, round });
+            }
         }
     }
 
@@ -94,19 +121,27 @@ impl Replica {
         }
     }
 
-    pub fn term_confirmed(&mut self, from: ReplicaId, round: u64) {
+    pub fn term_confirmed(&mut self, lane: &mut Context, from: ReplicaId, round: u64) {
         let is_current = self.leads() && self.read_index.term == self.term();
-        if is_current && self.read_index.open.binary_search(&round).is_ok() {
-            self.read_index.forget(from.node());
-            self.read_index.answers.push((from, round));
+        let ReadIndex { open, followers, .. } = &mut self.read_index;
+        let Some(follower) = followers.iter_mut().find(|it| is_current && it.id == from) else {
+            return;
+        };
+        follower.in_flight =
+            if round >= follower.asked { 0 } else { follower.in_flight.saturating_sub(1) };
+        if open.binary_search(&round).is_ok() {
+            follower.answered = round;
             self.count_confirmations(round);
+        }
+        if !self.read_index.open.is_empty() {
+            self.ask_for_confirmation(lane);
         }
     }
 
     fn count_confirmations(&mut self, round: u64) {
+        let followers = &self.read_index.followers;
         let has_answered = |&voter: &ReplicaId| {
-            voter == self.id
-                || self.read_index.answers.iter().any(|it| it.0 == voter && it.1 >= round)
+            voter == self.id || followers.iter().any(|it| it.id == voter && it.answered >= round)
         };
         if 2 * self.electorate().filter(has_answered).count() > self.electorate().count() {
             self.read_index.confirmed = round;

@@ -11,7 +11,7 @@ impl Scene {
     }
 
     fn is_confirmed_by(&mut self, follower: ReplicaId, round: u64) -> bool {
-        self.replica.term_confirmed(follower, round);
+        self.replica.term_confirmed(&mut self.lane.for_replica(), follower, round);
         self.replica.read_rounds().1 >= round
     }
 
@@ -43,7 +43,7 @@ fn a_read_round_needs_a_voters_answer_to_that_very_round_or_a_later_one() {
     scene.lead();
     let [first, second, third] = [(); 3].map(|()| scene.begin_round());
     assert!(!scene.is_confirmed_by(LEARNER, first));
-    scene.replica.term_confirmed(B, third + 1);
+    scene.replica.term_confirmed(&mut scene.lane.for_replica(), B, third + 1);
     assert!(scene.replica.read_rounds().1 < first, "no such round has begun");
     assert!(scene.is_confirmed_by(B, first) && scene.replica.read_rounds().1 < second);
     assert!(scene.is_confirmed_by(C, third));
