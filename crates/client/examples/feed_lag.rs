@@ -1,6 +1,6 @@
 //! How fast and how far behind some consumers of the feed are, beside whatever load a cluster has.
 //!
-//! `cargo run --release -p meridian-client --example feed_lag -- CLUSTER_FILE CONSUMERS SECONDS`
+//! `scripts/bench.sh feed` runs it, as `feed_lag CLUSTER_FILE CONSUMERS SECONDS`.
 
 use std::time::Instant;
 
@@ -41,8 +41,9 @@ async fn main() {
     });
     let mut lags = futures_util::future::try_join_all(consumers).await.unwrap().concat();
     lags.sort_unstable();
-    println!("{} events a second", lags.len() as i64 / seconds);
-    for percent in [50, 99, 100].into_iter().filter(|_| !lags.is_empty()) {
-        println!("p{percent}: {} behind", lags[(lags.len() - 1) * percent / 100]);
-    }
+    assert!(!lags.is_empty(), "nothing happened meanwhile");
+    let rate = lags.len() as i64 / seconds;
+    let [p50, p99, max] =
+        [50, 99, 100].map(|it| lags[(lags.len() - 1) * it / 100].as_nanos() / 1_000_000);
+    println!(r#"{{"events_per_s":{rate},"behind_ms":{{"p50":{p50},"p99":{p99},"max":{max}}}}}"#);
 }
