@@ -358,9 +358,9 @@ pub const JOURNAL_ROWS_BUFFERED: u32 = 64 << 10;
 pub const JOURNAL_ROW_BYTES: usize = 192;
 const _: () = assert!(LONG_READS_PER_CONNECTION < LONG_READS);
 
-/// The rows of each page, when so many groups are merged.
+/// The most rows of each page, when so many groups are merged.
 pub fn merged_page_rows(groups: u32) -> u32 {
-    (JOURNAL_ROWS_BUFFERED / groups.max(1)).clamp(16, PAGE_ROWS)
+    (JOURNAL_ROWS_BUFFERED / groups.max(1)).clamp(16, crate::PAGE_ROWS_MAX)
 }
 
 /// How many rows of a journal's page a transfer counts as.

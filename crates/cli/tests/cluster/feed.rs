@@ -113,3 +113,30 @@ fn a_consumer_gets_every_outcome_once_and_in_order_while_each_node_is_killed_in_
     assert!(decided.iter().any(|it| it.1.verdict != Verdict::Confirmed));
     assert!(decided.into_iter().eq(told));
 }
+
+#[test]
+fn a_consumer_that_is_many_pages_behind_gets_the_commits_of_the_journal() {
+    let mut layout = small();
+    layout.shape.shards = 2;
+    let cluster = Cluster::start_with(&layout);
+    cluster.open(20_000, 100);
+    let pay = |id: u64| cluster.client.transfer(transfer(id.into(), &[(id, -1), (id + 1, 1)]));
+    assert!(
+        block_on(futures_util::future::join_all((1..20_000).map(pay))).iter().all(Result::is_ok)
+    );
+    let mut due = vec![];
+    let listed = cluster.client.journal(meridian_client::Period::all(), |more| due.extend(more));
+    let until = Some(block_on(listed).unwrap());
+    let mut feed = cluster.client.feed(Query { until, ..Query::after_time(Timestamp::ZERO) });
+    let (mut commits, mut opened) = (vec![], vec![]);
+    for event in std::iter::from_fn(|| block_on(feed.next()).unwrap()).flatten() {
+        match event.kind {
+            Kind::Decided { transfer, .. } => commits.push(transfer),
+            Kind::Opened { wallets, .. } => opened.extend(wallets),
+            Kind::Complete => {}
+        }
+    }
+    opened.sort_unstable();
+    assert!(opened.into_iter().eq(1..=20_000));
+    assert!(due.into_iter().map(|commit| commit.transfer).eq(commits));
+}

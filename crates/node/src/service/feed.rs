@@ -3,17 +3,16 @@
 use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use meridian_api::{pb, status_of};
+use meridian_api::{failure_of, pb, status_of};
 use meridian_engine::feed::{Feed, in_pages};
 use meridian_model::feed::{Event, Kind, Query};
 use meridian_model::limits::{JOURNAL_ROW_BYTES, PAGE_ROWS, merged_page_rows};
-use meridian_model::{ReadAt, Reply, Request};
+use meridian_model::{Failure, Invalid, ReadAt, Refusal, Reply, Request};
 use meridian_time::Span;
 use tokio::time::Instant;
 use tonic::Status;
 
-use super::ledger::failure;
-use super::long::{LongRead, LongReads, Out, Parts};
+use super::long::{LongRead, LongReads, Out, Parts, SIGN_OF_LIFE};
 use super::meters::Caller;
 
 /// A busy group's followers are about this far behind, so they serve its pages without asking the leader.
@@ -36,12 +35,32 @@ pub async fn begin(
         true => pb::FeedPart::packed(events),
         false => pb::FeedPart::listing(events, query, cursors),
     };
-    Ok(read.stream(|_| Default::default(), |read, out| serve(read, caller, query, reply, out)))
+    Ok(read.stream(
+        |_| Default::default(),
+        async move |read, out| {
+            tokio::select! {
+                ended = serve(read, &caller, query, reply, out) => ended,
+                refusal = until_cut_off(&caller) => Err(status_of(refusal)),
+            }
+        },
+    ))
+}
+
+/// Pages are retried for seconds. If the fault is this node's, its consumer should move on sooner.
+async fn until_cut_off(caller: &Caller) -> Refusal {
+    loop {
+        tokio::time::sleep(SIGN_OF_LIFE).await;
+        if let Reply::Failed(Failure::Refused(refusal @ (Refusal::NoWitness | Refusal::Clock(_)))) =
+            caller.ask(Request::Now).await
+        {
+            return refusal;
+        }
+    }
 }
 
 async fn serve(
     mut read: LongRead,
-    caller: Caller,
+    caller: &Caller,
     query: Query,
     reply: impl Fn(&[Event]) -> pb::FeedPart,
     out: Out<pb::FeedPart>,
@@ -52,17 +71,14 @@ async fn serve(
     let (mut charge, mut rows) = (caller.place.charge(0), 0);
     while !feed.is_finished() {
         let began = Instant::now();
-        let pages = match caller.ask(Request::Now).await {
-            Reply::Now(now) => feed.begin_round(now.earliest - LAG),
-            other => return Err(failure(other)),
-        };
+        let pages = feed.begin_round(caller.earliest().map_err(status_of)? - LAG);
         read.at = feed.at();
         let read = &read;
         let pages = stream::iter(pages).map(|(group, scan)| async move {
             read.page(group, scan, limit).await.map(|page| (group, page))
         });
         let mut pages = pages.buffer_unordered(read.pages_at_once);
-        while let Some((group, page)) = pages.try_next().await? {
+        while let Some((group, page)) = pages.try_next().await.map_err(blame_own_clock)? {
             feed.add(group, page);
         }
         charge.set(feed.buffered_rows() * JOURNAL_ROW_BYTES);
@@ -78,4 +94,12 @@ async fn serve(
         }
     }
     out.send(pb::FeedPart { end: Some(pb::End { rows }), ..Default::default() }).await
+}
+
+/// A page's timestamp is this node's choice, so one that other clocks call far ahead is no fault of the request.
+fn blame_own_clock(status: Status) -> Status {
+    match failure_of(&status) {
+        Some(Failure::Invalid(Invalid::FutureTimestamp { .. })) => status_of(Refusal::NoWitness),
+        _ => status,
+    }
 }

@@ -271,7 +271,7 @@ impl LongRead {
     pub async fn page(&self, group: GroupId, scan: Scan, limit: u32) -> Result<Page, Status> {
         let request = Request::Scan { group, at: self.at, scan, limit };
         let most = match scan {
-            Scan::Journal { .. } | Scan::Feed { .. } => Some(limit as usize),
+            Scan::Journal { .. } => Some(limit as usize),
             Scan::Balances { .. } => Some(journal_rows(limit as usize)),
             // Totals are a few rows, and a statement has one page under way.
             _ => None,
@@ -284,6 +284,12 @@ impl LongRead {
             Reply::Page(page) => *page,
             other => return Err(failure(other)),
         };
+        // A feed's pages are large and mostly far from full, so they are paid for afterwards.
+        if let (Rows::Feed(rows), Some(caller)) = (&page.rows, &self.caller) {
+            _ = caller
+                .wait_for_rows(rows.events.iter().map(feed::Event::rows).sum(), self.nodes)
+                .await;
+        }
         // Only a scan's last page is not full, though declines may leave another without commits.
         if let Some(had) = had.filter(|_| page.next.is_none()) {
             had(match &page.rows {
@@ -291,7 +297,6 @@ impl LongRead {
                     all.iter().map(|it| journal_rows(it.transfer.legs.len())).sum()
                 }
                 Rows::Balances(all) => journal_rows(all.len()),
-                Rows::Feed(all) => all.events.iter().map(feed::Event::rows).sum(),
                 _ => 0,
             });
         }
@@ -315,7 +320,7 @@ impl LongRead {
         cursors: Option<Cursors>,
         out: Out<pb::JournalPart>,
     ) -> Result<(), Status> {
-        let limit = merged_page_rows(self.sharding.groups);
+        let limit = merged_page_rows(self.sharding.groups).min(PAGE_ROWS);
         let mut merge = Merge::new(0..self.sharding.groups, after, limit as usize / 2);
         let (this, mut rows) = (&self, 0);
         let mut charge = self.caller.as_ref().map(|caller| caller.place.charge(0));
