@@ -118,7 +118,10 @@ impl<R: Row> Merge<R> {
             sources[at].rows -= row.rows();
             row
         };
-        order.iter().map(take).collect()
+        let ready = order.iter().map(take).collect();
+        // A reader may now stall for a minute, and is charged only for its rows.
+        sources.iter_mut().for_each(|source| source.buffered.shrink_to(2 * source.buffered.len()));
+        ready
     }
 }
 
