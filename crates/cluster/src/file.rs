@@ -34,6 +34,7 @@ pub struct ClusterFile {
     pub replicas: u32,
     /// The folder of keys. Without it nothing is encrypted or authenticated.
     pub secrets: Option<PathBuf>,
+    pub restored: Option<Restored>,
     #[serde(default)]
     pub settings: Settings,
     /// Three, or none when every master is an external NTP server.
@@ -51,6 +52,14 @@ pub struct ClusterFile {
     pub tokens: Vec<crate::Grant>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub revocations: Vec<crate::Revocation>,
+}
+
+/// The point of a backup that each founder restores on its own host, so that all restore the same.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Restored {
+    pub series: String,
+    pub ts: i64,
 }
 
 /// What a later piece of a long file may have.

@@ -29,6 +29,7 @@ mod lane;
 mod paging;
 #[cfg(feature = "sabotage")]
 pub mod probe;
+mod restore;
 
 pub use meridian_links::relay;
 pub use meridian_protocol::batching::Period;
@@ -41,6 +42,7 @@ pub use meridian_protocol::timing::{
 use meridian_protocol::wire;
 
 pub use engine::Engine;
+pub use restore::RestoredGroup;
 
 /// Runs every decoder of peers' and disks' bytes over `bytes`, for fuzzing. None may panic.
 #[cfg(feature = "sabotage")]

@@ -106,6 +106,11 @@ impl PastFile {
         file.insert(open).sync_data()
     }
 
+    /// For a new folder whose books already reach this time.
+    pub fn begin_at(&self, time: Timestamp) -> io::Result<()> {
+        self.write(&mut None, ProvedPast { time, counter: Monotonic::MAX, ..ProvedPast::default() })
+    }
+
     pub fn keep_saving(
         self,
         lanes: Arc<Lanes>,

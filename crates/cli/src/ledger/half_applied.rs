@@ -97,6 +97,23 @@ pub async fn find(client: &Client, period: Period) -> Result<(Audit, List), Erro
 }
 
 impl List {
+    /// As a backup keeps them.
+    pub fn into_records(self) -> Vec<meridian_backup::HalfApplied> {
+        let legs = |legs: Vec<_>| {
+            legs.into_iter().map(|(Exact(wallet), Exact(change))| Leg { wallet, change }).collect()
+        };
+        let record = |HalfApplied { ts, owner, id: Id(id), missing, unrecorded }| {
+            let position =
+                Position { timestamp: ts, identity: meridian_model::Identity { owner, id } };
+            meridian_backup::HalfApplied {
+                position,
+                missing: legs(missing),
+                unrecorded: legs(unrecorded),
+            }
+        };
+        self.0.into_iter().map(record).collect()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

@@ -4,13 +4,13 @@
 //! `refused` or `unknown`. Only the last may have had an effect.
 
 mod feed;
-mod half_applied;
+pub mod half_applied;
 mod import;
 mod json;
 mod list;
 mod read;
 mod reconcile;
-mod times;
+pub mod times;
 mod write;
 
 use std::time::Duration;
@@ -178,7 +178,7 @@ fn explain(error: Error) -> anyhow::Error {
 }
 
 /// Drawn on stderr, and only on a terminal.
-fn progress(template: &'static str) -> ProgressBar {
+pub fn progress(template: &'static str) -> ProgressBar {
     let style = ProgressStyle::with_template(template).expect("the templates are valid");
     let bar = ProgressBar::no_length().with_style(style);
     bar.enable_steady_tick(Duration::from_millis(200));

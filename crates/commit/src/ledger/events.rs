@@ -42,7 +42,8 @@ impl<B: Book> Ledger<B> {
         Ok(Page { rows, next: end.map(|after| Scan::Feed { after }) })
     }
 
-    /// Slots are in the order of opening, and no two openings of a group share a timestamp.
+    /// Slots are in the order of opening. Only in a restored group do openings share a timestamp, and
+    /// their wallets then rise from one to the next.
     fn openings(&self, after: Position, until: Position) -> impl Iterator<Item = Event> {
         let mut slot = self.first_slot_since(after.timestamp);
         let next = move || {
@@ -50,8 +51,9 @@ impl<B: Book> Ledger<B> {
                 (slot..self.book.wallets()).map(|it| self.book.account(it)).peekable();
             let &Account { terms, opened_at, .. } =
                 accounts.peek().filter(|it| it.opened_at <= until.timestamp)?;
-            let together = accounts.take_while(|it| it.opened_at == opened_at);
-            let wallets: Vec<_> = together.map(|it| it.wallet).collect();
+            let together = accounts.take_while(|it| (it.opened_at, it.terms) == (opened_at, terms));
+            let wallets: Vec<_> =
+                together.take(meridian_model::OPEN_WALLETS_MAX).map(|it| it.wallet).collect();
             slot += wallets.len() as Slot;
             Some(Event::opened(opened_at, terms, wallets))
         };

@@ -18,6 +18,7 @@ mod participant_votes;
 mod reads;
 mod record;
 mod rejections;
+mod restore;
 mod rides;
 mod ring;
 

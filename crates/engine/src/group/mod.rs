@@ -31,6 +31,7 @@ use crate::lane::Lane;
 use checkpoints::Checkpoints;
 #[cfg(feature = "sabotage")]
 pub use checkpoints::decode_checkpoint;
+pub use checkpoints::{encode_checkpoint, founding_base};
 use comparing::Comparison;
 use copying::Copying;
 pub use set::Groups;

@@ -1,0 +1,62 @@
+//! A running cluster, as the source of a backup.
+
+use meridian_backup::{Audited, Error, Feed, HalfApplied, Result, Source};
+use meridian_client::{Client, Events, Period};
+use meridian_model::feed::{Event, Query};
+use meridian_model::{Invalid, ReadAt};
+use meridian_time::Timestamp;
+
+use crate::ledger::half_applied;
+
+pub struct Cluster {
+    pub id: String,
+    pub client: Client,
+}
+
+fn failed(error: meridian_client::Error) -> Error {
+    match error {
+        meridian_client::Error::Invalid(Invalid::HistoryLost { .. }) => Error::HistoryLost,
+        meridian_client::Error::Denied(_) => {
+            Error::Setup(format!("{error}; a backup needs an auditor's token"))
+        }
+        error => Error::Cluster(error.to_string()),
+    }
+}
+
+impl Source for Cluster {
+    fn cluster_id(&self) -> &str {
+        &self.id
+    }
+
+    async fn audit(&self, at: Option<Timestamp>) -> Result<Audited> {
+        let audit = self
+            .client
+            .audit(at.map_or(ReadAt::Strong, ReadAt::Timestamp))
+            .await
+            .map_err(failed)?;
+        Ok(Audited { at: audit.timestamp, fingerprint: audit.fingerprint() })
+    }
+
+    fn feed(&self, query: Query) -> impl Feed {
+        OneCall { events: self.client.feed(query), call: None }
+    }
+
+    async fn half_applied(&self, until: Timestamp) -> Result<Vec<HalfApplied>> {
+        let period = Period { until: ReadAt::Timestamp(until), ..Period::all() };
+        Ok(half_applied::find(&self.client, period).await.map_err(failed)?.1.into_records())
+    }
+}
+
+struct OneCall {
+    events: Events,
+    /// The one that the first events came from.
+    call: Option<u32>,
+}
+
+impl Feed for OneCall {
+    async fn next(&mut self) -> Result<Vec<Event>> {
+        let events = self.events.next().await.map_err(failed)?;
+        let is_same = *self.call.get_or_insert(self.events.calls()) == self.events.calls();
+        events.filter(|_| is_same).ok_or_else(|| Error::Cluster("the connection broke".into()))
+    }
+}
