@@ -6,8 +6,8 @@ use meridian_time::{ClockRefusal, Interval, Span, Timestamp};
 use crate::feed::GroupEvents;
 use crate::limits::Limit;
 use crate::{
-    Currency, Few, GroupId, Identity, LEGS_MAX, Outcome, Position, REFERENCE_BYTES_MAX, Terms,
-    Transfer, WalletId,
+    Currency, Few, GroupId, Identity, LEGS_MAX, OpenHold, Outcome, Position, REFERENCE_BYTES_MAX,
+    Terms, Transfer, WalletId, WalletState,
 };
 
 /// Bounds the work that one request does in a single turn of a lane.
@@ -27,9 +27,14 @@ pub enum Request {
     Transfer(Transfer),
     /// Answered by [`Reply::Lookup`].
     Lookup(Identity),
+    /// The same, but answered by [`Reply::Find`].
+    Find(Identity),
     /// Answered by [`Reply::Balances`]. With no wallets it only picks a timestamp, which is how a
     /// long read gets the one that all its pages share. Every group must confirm a strong one.
     Balances { wallets: Few<WalletId>, at: ReadAt },
+    /// At most [`READ_WALLETS_MAX`] wallets, of any groups. Answered by [`Reply::Wallets`].
+    /// [`Request::Balances`] of the same wallets picks the timestamp for any other [`ReadAt`].
+    Wallets { wallets: Few<WalletId>, at: Timestamp },
     /// One page of a long read of one group. Answered by [`Reply::Page`].
     Scan { group: GroupId, at: Timestamp, scan: Scan, limit: u32 },
 }
@@ -73,6 +78,8 @@ pub enum Scan {
     StatementBefore { wallet: WalletId, before: Position },
     /// The group's events, above `after` and up to the scan's timestamp.
     Feed { after: Position },
+    /// One wallet's open holds, soonest to expire first. `after` is an expiry and a hold.
+    Holds { wallet: WalletId, after: Position },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -89,6 +96,7 @@ pub enum Rows {
     Journal(Vec<Commit>),
     Statement(Vec<StatementLine>),
     Feed(GroupEvents),
+    Holds(Vec<OpenHold>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -145,7 +153,9 @@ impl Scan {
     /// If it reads only one.
     pub fn wallet(self) -> Option<WalletId> {
         match self {
-            Self::Statement { wallet, .. } | Self::StatementBefore { wallet, .. } => Some(wallet),
+            Self::Statement { wallet, .. }
+            | Self::StatementBefore { wallet, .. }
+            | Self::Holds { wallet, .. } => Some(wallet),
             _ => None,
         }
     }
@@ -197,6 +207,13 @@ pub enum Reply {
     /// The identity already has a final outcome, for other content.
     Conflict,
     Lookup(Found),
+    /// If it found nothing, the identity can never commit at or below `timestamp`.
+    Find {
+        timestamp: Timestamp,
+        found: Found,
+    },
+    /// In the order asked.
+    Wallets(Vec<WalletState>),
     /// In the order asked.
     Balances {
         timestamp: Timestamp,
@@ -325,6 +342,25 @@ pub enum Invalid {
     AncientTimestamp { timestamp: Timestamp },
     #[error("this token may not debit wallet {wallet}")]
     DebitDenied { wallet: WalletId },
+    #[error("the legs in {currency} sum to {sum}, not to zero")]
+    UnbalancedCurrency { currency: Currency, sum: i128 },
+    #[error("a hold must last for some time")]
+    Expiry,
+    #[error("the owner of this operation must be wallet {required}")]
+    WrongOwner { required: WalletId },
+    #[error("no such hold has been confirmed")]
+    UnknownHold,
+    #[error("no such transfer has been confirmed")]
+    UnknownTransfer,
+    #[error("the hold or transfer that is named allows no such leg on wallet {wallet}")]
+    LegNotAllowed { wallet: WalletId },
+    #[error("what is left of the hold could be shared out in several ways, so give the legs")]
+    LegsNeeded,
+    #[error(
+        "this token may not send that: payments take a payer's, changes of terms a registrar's, and \
+         privileged postings a payer's that was added with --privileged"
+    )]
+    NotPermitted,
     #[error(
         "the cursor is from a history that the cluster has lost: events after {after} may differ"
     )]

@@ -110,11 +110,12 @@ impl Group {
             let changes = slots.iter().zip([-amount - fee, amount, fee]);
             let leg = |(&slot, change)| Leg { wallet: u64::from(slot) * 24, change };
             let legs = changes.clone().map(leg).collect();
-            let transfer = Transfer { identity, legs, currency: None, reference: "".into() };
+            let transfer =
+                Transfer { identity, legs, currency: None, reference: "".into(), operation: None };
             for (&slot, change) in changes {
                 self.book.post(slot, Position { timestamp, identity }, change);
             }
-            let outcome = Outcome { verdict: Verdict::Confirmed, timestamp };
+            let outcome = Outcome::confirmed(timestamp);
             self.book.decide(&Decision {
                 transfer,
                 outcome,

@@ -68,7 +68,9 @@ fn role_needed(path: &str) -> Role {
         "Now" | "Lookup" | "Balances" | "Statement" | "Journal" | "Audit" => Role::Auditor,
         // An exchange may carry only reads. Its transfers are tried below.
         "Routes" | "Status" | "Exchange" => Role::Auditor,
-        "GetClusterFile" => Role::Auditor,
+        // The role for an operation depends on its kind, which `payments.rs` tries.
+        "Wallets" | "Holds" | "Apply" => Role::Auditor,
+        "GetClusterFile" | "Feed" => Role::Auditor,
         "Check" | "Watch" | "ServerReflectionInfo" => Role::Auditor,
         "Transfer" => Role::Payer,
         "OpenWallets" => Role::Registrar,
@@ -114,7 +116,7 @@ fn every_call_and_port_wants_the_right_token() {
     assert_eq!(cluster.balances(&[1, 2]), [100, 100]);
 
     let mut batch = meridian_api::pb::Batch::default();
-    batch.push_transfer(1, &transfer(1, &[(1, -5), (2, 5)]));
+    batch.push_transfer(1, &transfer(1, &[(1, -5), (2, 5)]), None);
     let auditor = token(&cluster, Role::Auditor);
     let refusal =
         call(&cluster, "/meridian.v1.Ledger/Exchange", Some(&auditor), batch).unwrap_err();

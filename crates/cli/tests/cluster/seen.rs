@@ -57,7 +57,8 @@ fn a_false_seen_fails_only_its_own_item_of_a_batch() {
     let cluster = Cluster::start();
     cluster.open(2, 100);
     let mut batch = pb::Batch::default();
-    (0..3).for_each(|tag| batch.push_transfer(tag, &transfer(tag.into(), &[(1, -1), (2, 1)])));
+    (0..3)
+        .for_each(|tag| batch.push_transfer(tag, &transfer(tag.into(), &[(1, -1), (2, 1)]), None));
     (3..6).for_each(|tag| batch.push_read(tag, &[1], ReadAt::Strong));
     batch.transfers.as_mut().unwrap().seen = vec![0, i64::MAX];
     batch.reads.as_mut().unwrap().seen = vec![i64::MAX];

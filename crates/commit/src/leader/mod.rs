@@ -15,6 +15,7 @@ mod listing;
 mod lost_votes;
 mod opening;
 mod participant;
+mod planning;
 mod prefetch;
 mod reads;
 mod recall;
@@ -114,6 +115,8 @@ pub struct Leadership {
     escrow: Escrow,
     seniority: RetryAges,
     transfers: IdentityMap<Box<PendingTransfer>>,
+    /// For an original, the last draw on it that was planned. That may have ended since.
+    draws: IdentityMap<Identity>,
     /// Transfers that will be declined in a moment, and the debit that each cannot pay.
     deferred_declines: Vec<(Identity, Posting)>,
     wallet_checks: BTreeMap<u64, PendingWalletCheck>,
@@ -191,6 +194,7 @@ impl Leadership {
             escrow: Escrow::new(lane.turn.profile.starving, lane.turn.config.seed),
             seniority: RetryAges::new(lane.turn.config.seed),
             transfers: identity_map(lane.turn.config.seed),
+            draws: identity_map(lane.turn.config.seed),
             deferred_declines: vec![],
             wallet_checks: BTreeMap::new(),
             attempts: FxHashMap::default(),
@@ -336,7 +340,7 @@ impl<B: Book> Leader<'_, B> {
             }
             let claimant =
                 Claimant { prepare, stamp, age: Age::default(), is_funded: false, depth: 0 };
-            self.leadership.escrow.claim(&body.postings(), claimant);
+            self.leadership.escrow.claim(&body.claims(&self.ledger.book), claimant);
             if attempt.owner == self.group() {
                 self.inherit_attempt(prepare);
             } else {
@@ -468,21 +472,21 @@ impl<B: Book> Leader<'_, B> {
 
     fn serve_queue(&mut self, slot: Slot) {
         let time = self.lane.order.clock.map_or(Timestamp::ZERO, |own| own.earliest);
+        // Serving the queue posts nothing. Should a hold expire meanwhile, the rulings notice.
+        let wallet = crate::money::wallet_of(&self.ledger.book, slot, self.leadership.floor);
         self.leadership.escrow.review(
-            &self.ledger.book,
+            wallet,
             slot,
             (self.lane.turn.now, time),
             &mut self.lane.turn.counters,
         );
         let (horizon, mut after) = (self.horizon(), None);
-        while let Some(turn) =
-            self.leadership.escrow.next_affordable(&self.ledger.book, slot, horizon, after)
+        while let Some(turn) = self.leadership.escrow.next_affordable(wallet, slot, horizon, after)
         {
             self.retry(turn.1);
             after = Some(turn);
         }
-        let short =
-            self.leadership.escrow.survey(&self.ledger.book, slot, self.leadership.floor, horizon);
+        let short = self.leadership.escrow.survey(wallet, slot, self.leadership.floor, horizon);
         short.into_iter().for_each(|waiter| self.retry(waiter));
         let mut tried = None;
         while let Some(first) =
@@ -515,6 +519,7 @@ impl<B: Book> Leader<'_, B> {
             self.sweep_remote_attempts();
             self.sweep_wallet_checks();
             self.expire_parked();
+            self.leadership.forget_ended_draws();
             self.leadership.reads.mark_all_dirty();
             self.leadership.reads_dirty = true;
             let needed = std::mem::take(&mut self.leadership.most_under_way);
@@ -579,7 +584,8 @@ impl<B: Book> Leader<'_, B> {
 
     #[inline]
     fn rule(&self, claim_request: ClaimRequest) -> EscrowVerdict {
-        self.leadership.escrow.rule(&self.ledger.book, claim_request, || self.horizon())
+        let at = self.leadership.stamp_above_floor(claim_request.stamp);
+        self.leadership.escrow.rule(&self.ledger.book, claim_request, at, || self.horizon())
     }
 
     fn horizon(&self) -> Horizon {

@@ -4,7 +4,7 @@
 //! wallets allow is ruled by [`escrow`](super::escrow), and an attempt is the coordinator's.
 
 use meridian_model::{
-    Currency, Endpoint, Few, GroupId, Identity, Invalid, Outcome, Transfer, Verdict,
+    Currency, Endpoint, Few, GroupId, Identity, Invalid, Outcome, Reason, Transfer, WalletId,
 };
 use meridian_protocol::ports::{Book, Decision, Serial, Slot};
 use meridian_protocol::wire::Answer;
@@ -49,6 +49,8 @@ pub struct PendingTransfer {
     /// Whether it is yet to be found unaffordable for the first time.
     may_defer_decline: bool,
     pub transfer: Transfer,
+    /// Set if planning has found that it must be declined.
+    forbidden: Option<(WalletId, Reason)>,
     pub currency: Option<Currency>,
     pub postings: Few<Posting>,
     pub place: Place,
@@ -82,6 +84,7 @@ impl PendingTransfer {
             losses: 0,
             may_defer_decline: true,
             transfer,
+            forbidden: None,
             currency: None,
             postings,
             place: Place::default(),
@@ -114,7 +117,9 @@ impl PendingTransfer {
     /// stamp, may have been sent after the missing wallet was opened.
     fn speaks_for(&self, place: usize) -> bool {
         let (_, stamp, transfer) = &self.joiners[place];
-        place < self.early_joiners && *stamp <= self.stamp && *transfer == self.transfer
+        place < self.early_joiners
+            && *stamp <= self.stamp
+            && transfer.is_same_request(&self.transfer)
     }
 
     /// One for each request that will be told so, since a late copy of any must not take effect.
@@ -186,7 +191,7 @@ impl<B: Book> Leader<'_, B> {
         };
         if let Some(decision) = decided {
             self.lane.turn.counters.replays += 1;
-            let same = decision.transfer == *transfer;
+            let same = decision.transfer.is_same_request(transfer);
             let answer = if same { Answer::Outcome(decision.outcome) } else { Answer::Conflict };
             self.answer(caller, decision.outcome.timestamp, answer);
             return None;
@@ -204,10 +209,17 @@ impl<B: Book> Leader<'_, B> {
             self.answer(caller, stamp, Answer::Again);
             return None;
         }
+        let planned;
+        let (transfer, forbidden) = if transfer.operation.is_some() {
+            planned = self.plan(caller, stamp, transfer)?;
+            (&planned.transfer, planned.decline)
+        } else {
+            (transfer, None)
+        };
         let (sharding, group) = (self.lane.turn.config.topology.sharding, self.group());
         let own_legs = transfer.legs.iter().filter(|leg| sharding.group_of(leg.wallet) == group);
-        let mut currency = transfer.currency;
-        match self.look_up(own_legs, stamp, &mut currency) {
+        let (plan, mut currency) = (transfer.plan_for(group, sharding), transfer.currency);
+        match self.look_up(own_legs, plan.as_deref(), stamp, &mut currency) {
             Ok(postings) => {
                 let underway =
                     PendingTransfer::new(Some(caller), stamp, transfer.clone(), postings);
@@ -215,6 +227,7 @@ impl<B: Book> Leader<'_, B> {
                 underway.since = self.leadership.seniority.since(identity, stamp);
                 self.lane.turn.counters.ages_kept += u64::from(underway.since < stamp);
                 (underway.currency, underway.second_clock) = (currency, second_clock);
+                underway.forbidden = forbidden;
                 return Some(underway);
             }
             Err(_) if is_hasty => self.answer(caller, stamp, Answer::NeedsWitness),
@@ -277,7 +290,9 @@ impl<B: Book> Leader<'_, B> {
             return self.reply(underway, stamp, Answer::Again);
         }
         let may_defer_decline = std::mem::take(&mut underway.may_defer_decline);
-        match self.rule(underway.claim_request()) {
+        let forbidden =
+            underway.forbidden.map(|(wallet, reason)| EscrowVerdict::Forbidden(wallet, reason));
+        match forbidden.unwrap_or_else(|| self.rule(underway.claim_request())) {
             _ if self.leadership.lacks_disk_room && underway.second_clock.is_some() => {
                 return self.reply(underway, stamp, Answer::NeedsWitness);
             }
@@ -300,7 +315,9 @@ impl<B: Book> Leader<'_, B> {
                 self.lane.turn.counters.credits_yielded += 1;
                 return self.back_off(underway);
             }
-            EscrowVerdict::Decline(_) | EscrowVerdict::DeclineAt(..)
+            EscrowVerdict::Decline(_)
+            | EscrowVerdict::DeclineAt(..)
+            | EscrowVerdict::Forbidden(..)
                 if !underway.are_wallets_checked =>
             {
                 underway.may_defer_decline = may_defer_decline;
@@ -313,10 +330,13 @@ impl<B: Book> Leader<'_, B> {
                     .push((identity, *debit.expect("the ruling names one")));
                 self.lane.turn.batching.decline_waits();
             }
-            EscrowVerdict::Decline(slot) => self.decline(&underway, slot, stamp),
+            EscrowVerdict::Decline(slot) => self.decline(&underway, self.short_at(slot, stamp)),
+            EscrowVerdict::Forbidden(wallet, reason) => {
+                self.decline(&underway, Outcome::declined(stamp, wallet, reason))
+            }
             EscrowVerdict::DeclineAt(slot, at) => {
                 self.lane.turn.counters.past_declines += 1;
-                self.decline(&underway, slot, at);
+                self.decline(&underway, self.short_at(slot, at));
             }
             EscrowVerdict::Overflow(slot) => {
                 let wallet = self.ledger.book.account(slot).wallet;
@@ -335,10 +355,13 @@ impl<B: Book> Leader<'_, B> {
         records.iter().for_each(|record| self.leadership.attach(record));
     }
 
-    fn decline(&mut self, underway: &PendingTransfer, slot: Slot, timestamp: Timestamp) {
-        let verdict = Verdict::Declined { wallet: self.ledger.book.account(slot).wallet };
+    fn short_at(&self, slot: Slot, timestamp: Timestamp) -> Outcome {
+        Outcome::declined(timestamp, self.ledger.book.account(slot).wallet, Reason::Funds)
+    }
+
+    fn decline(&mut self, underway: &PendingTransfer, outcome: Outcome) {
         let (transfer, attempt) = (underway.transfer.clone(), self.next_serial());
-        let decision = Decision { transfer, outcome: Outcome { verdict, timestamp }, attempt };
+        let decision = Decision { transfer, outcome, attempt };
         self.leadership.log_then(
             &Record::Decline(decision),
             RareAfterCommit::Declined(underway.transfer.identity),
@@ -349,11 +372,12 @@ impl<B: Book> Leader<'_, B> {
     /// would wait for the lane's linger anyway, so until then its transfer hopes for that money.
     /// Returns whether any has come.
     pub(super) fn review_deferred_declines(&mut self) -> bool {
-        let (escrow, book) = (&self.leadership.escrow, &self.ledger.book);
+        let (escrow, book, floor) =
+            (&self.leadership.escrow, &self.ledger.book, self.leadership.floor);
         let met: Vec<_> = self
             .leadership
             .deferred_declines
-            .extract_if(.., |it| !escrow.is_short(book, it.1))
+            .extract_if(.., |it| !escrow.is_short(book, it.1, floor))
             .collect();
         self.lane.turn.counters.hopes_met += met.len() as u64;
         met.iter().for_each(|&(identity, _)| self.end_deferral(identity));

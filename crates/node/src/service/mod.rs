@@ -25,6 +25,7 @@ mod readers;
 mod statement;
 mod totals;
 mod unary;
+mod wallets;
 
 use std::future::poll_fn;
 use std::sync::Arc;
