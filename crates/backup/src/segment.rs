@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_model::feed::{Event, History, Kind};
 use meridian_model::packing::Unpacker;
-use meridian_model::{Fingerprint, Leg, Position, Verdict};
+use meridian_model::{Fingerprint, Leg, OpenHold, Position, Verdict, WalletId};
 use meridian_time::Timestamp;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -16,6 +16,8 @@ pub struct HalfApplied {
     pub missing: Vec<Leg>,
     /// Legs that were posted and are not in the journal.
     pub unrecorded: Vec<Leg>,
+    /// What those added to the holds on their wallets. An amount that they freed is negative.
+    pub held: Vec<(WalletId, OpenHold)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -8,7 +8,8 @@ use std::sync::Arc;
 use meridian_commit::ledger::{Flaw, Ledger, State};
 use meridian_model::feed::{Event, Kind};
 use meridian_model::{
-    Fingerprint, GroupId, Leg, NodeId, Page, Position, Rows, Scan, Terms, Topology, WalletId,
+    Fingerprint, GroupId, Leg, NodeId, OpenHold, Page, Position, Rows, Scan, Terms, Topology,
+    WalletId,
 };
 use meridian_protocol::ports::{Book, Decision, LogWrite, ReplicaState, Serial};
 use meridian_protocol::wire::{Answer, ReplicaId};
@@ -82,16 +83,11 @@ impl<B: Book> RestoredGroup<B> {
         position: Position,
         missing: Vec<Leg>,
         unrecorded: &[Leg],
+        held: &[(WalletId, OpenHold)],
     ) -> Result<(), Flaw> {
-        let Position { timestamp, identity } = position;
-        self.open_below(timestamp)?;
+        self.open_below(position.timestamp)?;
         self.missing = Some((position, missing));
-        if self.is_ours(identity.owner)
-            && self.ledger.book.decision(identity).or(Err(UNREADABLE))?.is_none()
-        {
-            self.ledger.state.agreement.half_applied.entry(identity).or_insert(timestamp);
-        }
-        self.ledger.restore_legs(position, unrecorded)
+        self.ledger.restore_unrecorded(position, unrecorded, held)
     }
 
     /// A wallet's postings are all above its opening.

@@ -94,8 +94,12 @@ impl State {
                     && position.identity.owner == 0
                 {
                     let (position, unrecorded) = (*position, vec![transfer.legs[1]]);
-                    record =
-                        Record::HalfApplied(HalfApplied { position, missing: vec![], unrecorded });
+                    record = Record::HalfApplied(HalfApplied {
+                        position,
+                        missing: vec![],
+                        held: vec![],
+                        unrecorded,
+                    });
                 }
             }
             self.records.push(record);

@@ -1,10 +1,12 @@
 //! A running cluster, as the source of a backup.
 
+use std::collections::BTreeMap;
+
 use meridian_backup::{Audited, Error, Feed, HalfApplied, Result, Source};
 use meridian_client::{Client, Events, Period};
 use meridian_model::feed::{Event, Query};
-use meridian_model::{Invalid, ReadAt};
-use meridian_time::Timestamp;
+use meridian_model::{Invalid, Leg, OpenHold, Position, ReadAt, WalletId};
+use meridian_time::{Span, Timestamp};
 
 use crate::ledger::half_applied;
 
@@ -43,7 +45,38 @@ impl Source for Cluster {
 
     async fn half_applied(&self, until: Timestamp) -> Result<Vec<HalfApplied>> {
         let period = Period { until: ReadAt::Timestamp(until), ..Period::all() };
-        Ok(half_applied::find(&self.client, period).await.map_err(failed)?.1.into_records())
+        let mut all =
+            half_applied::find(&self.client, period).await.map_err(failed)?.1.into_records();
+        for HalfApplied { position, unrecorded, held, .. } in &mut all {
+            for &mut Leg { wallet, .. } in unrecorded {
+                held.extend(self.held_by(*position, wallet).await?.map(|it| (wallet, it)));
+            }
+        }
+        Ok(all)
+    }
+}
+
+impl Cluster {
+    /// The operation is lost, so what it did to a hold shows only in the wallet's holds around it.
+    async fn held_by(&self, position: Position, wallet: WalletId) -> Result<Option<OpenHold>> {
+        let (Position { timestamp, identity }, mut changes) = (position, BTreeMap::new());
+        for (at, sign) in [(timestamp - Span::NANOSECOND, -1), (timestamp, 1)] {
+            let each = |holds: Vec<OpenHold>| {
+                for OpenHold { hold, amount, expiry } in holds {
+                    *changes.entry((hold, expiry)).or_insert(0) += sign * amount;
+                }
+            };
+            self.client.holds(wallet, ReadAt::Timestamp(at), each).await.map_err(failed)?;
+        }
+        // It placed a hold under its own identity, or drew on one of the same owner.
+        let is_its = |it: &OpenHold| {
+            it.hold == identity
+                || it.amount < 0 && it.expiry >= timestamp && it.hold.owner == identity.owner
+        };
+        Ok(changes
+            .into_iter()
+            .map(|((hold, expiry), amount)| OpenHold { hold, amount, expiry })
+            .find(is_its))
     }
 }
 

@@ -97,7 +97,7 @@ pub async fn find(client: &Client, period: Period) -> Result<(Audit, List), Erro
 }
 
 impl List {
-    /// As a backup keeps them.
+    /// As a backup keeps them, but for their holds.
     pub fn into_records(self) -> Vec<meridian_backup::HalfApplied> {
         let legs = |legs: Vec<_>| {
             legs.into_iter().map(|(Exact(wallet), Exact(change))| Leg { wallet, change }).collect()
@@ -107,6 +107,7 @@ impl List {
                 Position { timestamp: ts, identity: meridian_model::Identity { owner, id } };
             meridian_backup::HalfApplied {
                 position,
+                held: vec![],
                 missing: legs(missing),
                 unrecorded: legs(unrecorded),
             }

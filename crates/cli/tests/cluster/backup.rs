@@ -28,13 +28,16 @@ fn past(client: &Client, at: Timestamp) -> Past {
     block_on(async {
         let period = Period { until: ReadAt::Timestamp(at), ..Period::all() };
         let fingerprint = client.audit(period.until).await.unwrap().fingerprint();
-        let (mut journal, mut decisions, mut openings, mut statements) = (vec![], vec![], vec![], vec![]);
+        let (mut journal, mut decisions, mut openings, mut statements) =
+            (vec![], vec![], vec![], vec![]);
         client.journal(period, |it| journal.extend(it)).await.unwrap();
         let mut feed = client.feed(Query { until: Some(at), ..Query::after_time(Timestamp::ZERO) });
         while let Some(events) = feed.next().await.unwrap() {
             for (position, kind) in events.into_iter().map(|it| (it.position, it.kind)) {
                 match kind {
-                    Kind::Decided { transfer, outcome, .. } => decisions.push((position, transfer, outcome)),
+                    Kind::Decided { transfer, outcome, .. } => {
+                        decisions.push((position, transfer, outcome))
+                    }
                     Kind::Opened { terms, wallets } => {
                         openings.extend(wallets.iter().map(|&it| (it, position.timestamp, terms)));
                     }
@@ -64,13 +67,18 @@ pub fn start_in(make: impl FnOnce(&Path)) -> Cluster {
     make(folder.path());
     let file = ClusterFile::load(folder.path().join(FILE_NAME)).unwrap();
     let client = Client::new(&file, Options { deadline: PATIENCE, ..Options::default() }).unwrap();
-    let mut cluster = Cluster { client, fleet: Fleet::of(BINARY.as_ref(), file, Lifetime::Tied), folder };
+    let mut cluster =
+        Cluster { client, fleet: Fleet::of(BINARY.as_ref(), file, Lifetime::Tied), folder };
     cluster.fleet.start_missing().unwrap();
     cluster
 }
 
 fn run_restore(place: &Path, dir: &Path, flags: &str) -> Ran {
-    meridian(&format!("restore --from {} --dir {} --lanes 1 {flags}", place.display(), dir.display()))
+    meridian(&format!(
+        "restore --from {} --dir {} --lanes 1 {flags}",
+        place.display(),
+        dir.display()
+    ))
 }
 
 fn restore(place: &Path, flags: &str) -> Cluster {
@@ -84,14 +92,23 @@ struct Follower(Child, tempfile::NamedTempFile);
 
 impl Follower {
     fn start(cluster: &Cluster, place: &Path) -> Self {
-        let (mut command, said) = (cluster.fleet.command("backup"), tempfile::NamedTempFile::new().unwrap());
-        command.args(["--follow", "--json", "--to"]).arg(place).stdout(File::create(&said).unwrap());
+        let (mut command, said) =
+            (cluster.fleet.command("backup"), tempfile::NamedTempFile::new().unwrap());
+        command
+            .args(["--follow", "--json", "--to"])
+            .arg(place)
+            .stdout(File::create(&said).unwrap());
         Self(spawn(command, Lifetime::Tied).unwrap(), said)
     }
 
     fn wait_for(&self, at: Timestamp) {
-        let covers = |line| serde_json::from_str(line).is_ok_and(|it: serde_json::Value| it["ts"].as_i64() >= Some(at.as_nanos()));
-        eventually("the backup got there", || fs::read_to_string(&self.1).unwrap().lines().map(str::to_owned).any(|it| covers(it.leak())));
+        let covers = |line: &str| {
+            serde_json::from_str(line)
+                .is_ok_and(|it: serde_json::Value| it["ts"].as_i64() >= Some(at.as_nanos()))
+        };
+        eventually("the backup got there", || {
+            fs::read_to_string(&self.1).unwrap().lines().any(covers)
+        });
     }
 }
 
@@ -130,18 +147,24 @@ fn with_every_node_and_disk_destroyed_under_load_any_instant_is_restored_on_any_
     meridian(&format!("backup prune --older-than 2s --from {}", place.display())).succeeds();
     assert!(ts(meridian(&format!("backup verify --json --from {}", place.display()))) >= last);
 
-    let layouts = ["--nodes 2 --replicas 1 --shards 1", "--nodes 3 --regions 3 --shards 6", "--nodes 4 --shards 40 --groups 7"];
+    let layouts = [
+        "--nodes 2 --replicas 1 --shards 1",
+        "--nodes 3 --regions 3 --shards 6",
+        "--nodes 4 --shards 40 --groups 7",
+    ];
     for (count, layout) in (1..).zip(layouts) {
         let (at, kept) = &pasts[count - 1];
         let new = restore(place, &format!("--at {at} {layout}"));
         assert_ne!(new.fleet.cluster().id, old_id);
         assert!(pasts[..count].iter().all(|(at, then)| past(&new.client, *at) == *then));
         let declines = kept.decisions.iter().filter(|it| it.2.verdict != Verdict::Confirmed);
-        for (_, transfer, outcome) in declines.take(20).chain(kept.decisions.iter().rev().take(20)) {
+        for (_, transfer, outcome) in declines.take(20).chain(kept.decisions.iter().rev().take(20))
+        {
             assert_eq!(block_on(new.client.transfer(transfer.clone())), Ok(*outcome));
         }
         assert!(past(&new.client, now(&new)) == *kept, "nothing above the cut is there");
-        let (payer, payee) = (kept.journal[0].transfer.legs[0].wallet, kept.journal[0].transfer.legs[1].wallet);
+        let (payer, payee) =
+            (kept.journal[0].transfer.legs[0].wallet, kept.journal[0].transfer.legs[1].wallet);
         assert!(new.pay(7, &[(payer, -1), (payee, 1)]).timestamp > *at);
     }
     assert!(pasts[2].1.decisions.len() > pasts[2].1.journal.len(), "the load had declines");
@@ -194,6 +217,9 @@ fn after_a_write_off_both_the_lost_history_and_the_half_applied_one_are_restored
     old.fleet.kill(&survivor).unwrap();
     let timestamp = old.pay(2, &[(1, -9), (bob, 9)]).timestamp;
     old.pay(3, &[(bob, -4), (1, 4)]);
+    old.run(&format!("hold --id 5 --expires 1h --owner 1 {bob}:-20 1:20")).succeeds();
+    old.run(&format!("capture --id 6 --hold 1:5 --keep {bob}:-2 1:2")).succeeds();
+    old.run(&format!("hold --id 7 --expires 1h --owner {bob} 1:-30 {bob}:30")).succeeds();
     let before = now(&old);
     let whole = past(&old.client, before);
     follower.wait_for(before);
@@ -203,10 +229,12 @@ fn after_a_write_off_both_the_lost_history_and_the_half_applied_one_are_restored
     follower.wait_for(after);
     drop((follower, old));
 
-    assert!(past(&restore(place.path(), &format!("--at {before} --shards 3")).client, before) == whole);
+    assert!(
+        past(&restore(place.path(), &format!("--at {before} --shards 3")).client, before) == whole
+    );
     let new = restore(place.path(), "--shards 3");
     assert!(past(&new.client, after) == torn);
-    assert_eq!(new.balances(&[1, bob]), [99, 106]);
+    assert_eq!(new.balances(&[1, bob]), [99, 104]);
     let resent = block_on(new.client.transfer(transfer(2, &[(1, -9), (bob, 9)])));
     assert_eq!(resent, Err(Error::HalfApplied { timestamp }));
 }
@@ -235,12 +263,15 @@ fn each_host_restores_its_own_node_and_a_lost_disk_is_then_refilled() {
     old.run("open 5001..5200 --currency EUR --balance 100").succeeds();
     (0..20).for_each(|it| drop(old.pay(it.into(), &[(5_001 + it, -7), (5_100 + it, 7)])));
     let at = back_up(&old, place.path());
-    let (then, ports, from) = (past(&old.client, at), Ports::reserve(120).unwrap(), place.path().display());
+    let (then, ports, from) =
+        (past(&old.client, at), Ports::reserve(120).unwrap(), place.path().display());
     let mut new = start_in(|dir| {
-        let hosts = (0..3).map(|it| format!("node 127.0.0.1 machine=n{it}\nmaster 127.0.0.1 machine=m{it}\n"));
+        let hosts = (0..3)
+            .map(|it| format!("node 127.0.0.1 machine=n{it}\nmaster 127.0.0.1 machine=m{it}\n"));
         fs::write(dir.join("hosts"), hosts.collect::<String>()).unwrap();
         let dir = dir.display();
-        let flags = format!("--shards 6 --restores never --allow-faults --base-port {}", ports.base);
+        let flags =
+            format!("--shards 6 --restores never --allow-faults --base-port {}", ports.base);
         meridian(&format!("init --dir {dir} --hosts {dir}/hosts --from {from} {flags}")).succeeds();
         for (name, id) in ["node0", "node1", "node2"].into_iter().zip(100..) {
             // The backup grows meanwhile, and every node must still get the same point of it.
@@ -288,7 +319,8 @@ fn a_restored_cluster_whose_clock_is_behind_the_cut_serves_nothing_until_it_is_p
 #[test]
 fn a_wrong_key_a_time_not_covered_or_a_bad_object_is_refused_and_leaves_nothing() {
     let (old, scratch) = (Cluster::start(), tempfile::tempdir().unwrap());
-    let [place, dir, key, wrong] = ["backup", "new", "key", "wrong"].map(|it| scratch.path().join(it));
+    let [place, dir, key, wrong] =
+        ["backup", "new", "key", "wrong"].map(|it| scratch.path().join(it));
     fs::write(&key, "A1".repeat(32) + "\r\n").and(fs::write(&wrong, "b2".repeat(32))).unwrap();
     let [key, wrong] = [key, wrong].map(|it| format!("--key-file {}", it.display()));
     let refuses = |flags: &str, saying| {
@@ -307,7 +339,8 @@ fn a_wrong_key_a_time_not_covered_or_a_bad_object_is_refused_and_leaves_nothing(
     refuses(&format!("{key} --at {}", times[2] + Span::NANOSECOND), "not covered");
     refuses(&format!("{key} --at 2001-01-01T00:00:00"), "not covered");
 
-    let list = |folder: &Path| Vec::from_iter(folder.read_dir().unwrap().map(|it| it.unwrap().path()));
+    let list =
+        |folder: &Path| Vec::from_iter(folder.read_dir().unwrap().map(|it| it.unwrap().path()));
     let mut segments: Vec<PathBuf> = list(&list(&place)[0]);
     segments.sort();
     let [_, second, third] = [0, 1, 2].map(|at| fs::read(&segments[at]).unwrap());

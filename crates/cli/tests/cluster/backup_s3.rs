@@ -39,7 +39,9 @@ impl Server {
     /// The command sees no other server, credentials or proxy.
     fn run(&self, password: &str, line: &str) -> Ran {
         let mut command = Command::new(BINARY);
-        command.env_clear().env("AWS_ENDPOINT_URL", format!("http://127.0.0.1:{}", self.ports.base));
+        command
+            .env_clear()
+            .env("AWS_ENDPOINT_URL", format!("http://127.0.0.1:{}", self.ports.base));
         command.envs([("AWS_ACCESS_KEY_ID", USER), ("AWS_SECRET_ACCESS_KEY", password)]);
         Ran(command.args(line.split_whitespace()).output().unwrap())
     }

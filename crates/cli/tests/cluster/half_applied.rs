@@ -47,7 +47,7 @@ fn an_audit_names_each_half_applied_transfer_although_the_money_adds_up() {
 }
 
 /// The nodes of wallet 1's group, and a wallet whose group keeps a majority without the first two of them.
-fn start_with_groups_apart() -> (Cluster, [String; 3], u64) {
+pub fn start_with_groups_apart() -> (Cluster, [String; 3], u64) {
     let mut layout = small();
     layout.nodes = 5;
     let cluster = Cluster::start_with(&layout);
@@ -62,7 +62,7 @@ fn start_with_groups_apart() -> (Cluster, [String; 3], u64) {
     (cluster, names, other)
 }
 
-fn write_off(cluster: &mut Cluster, lost: [&str; 2], survivor: &str) {
+pub fn write_off(cluster: &mut Cluster, lost: [&str; 2], survivor: &str) {
     for name in lost {
         cluster.fleet.kill(name).unwrap();
         disk::erase(&cluster.fleet.data_dir(name).unwrap()).unwrap();

@@ -3,6 +3,8 @@
 
 mod access;
 mod agreeing;
+mod backup;
+mod backup_s3;
 mod bad_input;
 mod chrony;
 mod client_commands;
