@@ -8,7 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use meridian_backup::{Catalog, Error, Location, Reader, Repository, Series, SeriesId, Writer};
+use meridian_backup::{
+    Catalog, Error, Location, Reader, Repository, Series, SeriesId, Sums, Writer,
+};
 use meridian_client::{Client, Options, Role};
 use meridian_cluster::ClusterFile;
 use meridian_time::{Span, Timestamp};
@@ -140,6 +142,16 @@ impl PointArgs {
     }
 }
 
+/// An empty ledger is restored only if the cluster was seen to be empty then.
+fn check_covered(series: &Series, sums: Sums) -> Result<Sums> {
+    let Sums { until, records, .. } = sums;
+    ensure!(
+        records > 0 || until >= series.id.began,
+        "{until} is not covered: it is before the ledger's first event"
+    );
+    Ok(sums)
+}
+
 fn host_time() -> Timestamp {
     Timestamp::ZERO + Span::from(std::time::UNIX_EPOCH.elapsed().unwrap_or_default())
 }
@@ -262,7 +274,8 @@ async fn status(from: FromArgs, max_age: Option<Duration>) -> Result<()> {
 async fn verify(from: FromArgs, point: PointArgs) -> Result<()> {
     let (repository, catalog) = from.open().await?;
     let (series, at) = point.find(catalog)?;
-    let events = Reader::new(&repository, &series).verify(at).await?.records;
+    let events =
+        check_covered(&series, Reader::new(&repository, &series).verify(at).await?)?.records;
     let (series, time) = (series.id.to_string(), date(at).to_string());
     from.output.print(
         &json!({ "ts": at.as_nanos(), "time": time, "series": series, "events": events }),

@@ -1,5 +1,7 @@
 //! `meridian restore`: the data folders of a new cluster, from a backup.
 
+use std::fs::{self, File};
+use std::io;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Error, Result, ensure};
@@ -8,17 +10,19 @@ use meridian_cluster::{ClusterFile, Restored};
 use meridian_fleet::Lifetime;
 use meridian_model::feed::{Event, Kind};
 use meridian_model::{Fingerprint, NodeId, Sharding, Verdict};
-use meridian_node::{Founders, GroupBuilder};
+use meridian_node::{Founders, GroupBuilder, OpenError};
 use meridian_time::Timestamp;
 use rayon::prelude::*;
 use serde_json::json;
 
-use super::{FromArgs, KeyArg, PointArgs, URL_HELP, block_on};
+use super::{FromArgs, KeyArg, PointArgs, URL_HELP, block_on, check_covered};
 use crate::common::Usage;
 use crate::ledger::progress;
 use crate::ledger::times::{self, Moment, date};
 use crate::operate::local::LayoutArgs;
 
+/// This file is in a folder while a restore fills it.
+const CLAIM: &str = "restoring";
 /// So many records wait for memory side by side.
 const RECORDS_AT_ONCE: usize = 32;
 
@@ -91,16 +95,14 @@ pub fn run(args: Args) -> Result<()> {
     let (repository, catalog) = block_on(args.from.open())?;
     let (series, at) = point.find(catalog)?;
     let restore = Restore { repository, series, at };
-    let (fingerprint, next) = match (cluster, &args.dir) {
-        (Some((cluster, node)), _) => (
-            block_on(restore.build(&cluster, [node]))?,
-            "Do the same for each node, and start them all.".into(),
-        ),
-        (None, dir) => {
-            let dir = dir.as_ref().expect("one of the two is required");
-            let fingerprint = restore.build_local(dir, &args.layout, args.base_port)?;
-            (fingerprint, format!("Start it with `meridian up --dir {}`.", dir.display()))
-        }
+    let (fingerprint, next) = if let Some((cluster, node)) = cluster {
+        let folder = cluster.locate(&cluster.nodes[usize::from(node)].data_dir);
+        let fingerprint = fill(&folder, || block_on(restore.build(&cluster, [node])))?;
+        (fingerprint, "Do the same for each node, and start them all.".into())
+    } else {
+        let dir = args.dir.expect("one of the two is required");
+        let fingerprint = fill(&dir, || restore.build_local(&dir, &args.layout, args.base_port))?;
+        (fingerprint, format!("Start it with `meridian up --dir {}`.", dir.display()))
     };
     let (fingerprint, time) = (fingerprint.map(|it| it.to_string()), date(at).to_string());
     let series = restore.series.id.to_string();
@@ -113,37 +115,50 @@ pub fn run(args: Args) -> Result<()> {
     })
 }
 
+/// The folder must be absent or empty, and is emptied again if the work fails.
+fn fill<T>(folder: &Path, work: impl FnOnce() -> Result<T>) -> Result<T> {
+    let entries = || -> io::Result<Vec<PathBuf>> {
+        let paths: io::Result<Vec<_>> = folder.read_dir()?.map(|it| Ok(it?.path())).collect();
+        Ok(paths?
+            .into_iter()
+            .filter(|it| !it.ends_with("lost+found") && !it.ends_with(CLAIM))
+            .collect())
+    };
+    let found = fs::create_dir_all(folder).and_then(|()| entries());
+    let found = found.with_context(|| format!("cannot use {}", folder.display()))?;
+    ensure!(
+        found.is_empty(),
+        "{} is not empty, and a restore overwrites nothing",
+        folder.display()
+    );
+    File::create_new(folder.join(CLAIM))
+        .with_context(|| format!("another restore is using {}, or was killed", folder.display()))?;
+    let result = work();
+    // A node that was started meanwhile may have taken the folder.
+    let is_taken = |error: &Error| {
+        matches!(error.downcast_ref(), Some(OpenError::InUse(_) | OpenError::AlreadyFormatted(_)))
+    };
+    if result.as_ref().is_err_and(|error| !is_taken(error)) {
+        for path in entries().unwrap_or_default() {
+            let _ = fs::remove_dir_all(&path).or_else(|_| fs::remove_file(&path));
+        }
+    }
+    fs::remove_file(folder.join(CLAIM))?;
+    result
+}
+
 impl Restore {
-    /// If it fails, the folder is left empty.
     fn build_local(
         &self,
         dir: &Path,
         layout: &LayoutArgs,
         base_port: Option<u16>,
     ) -> Result<Option<Fingerprint>> {
-        let entries = || {
-            dir.read_dir()
-                .into_iter()
-                .flatten()
-                .flatten()
-                .filter(|it| it.file_name() != "lost+found")
-        };
-        ensure!(
-            entries().next().is_none(),
-            "{} is not empty; a restore makes a new cluster",
-            dir.display()
-        );
         let mut fingerprint = None;
         let created = layout.create_with(dir, base_port, Lifetime::Detached, |fleet| {
             let cluster = fleet.cluster();
-            fingerprint = block_on(self.build(cluster, 0..cluster.nodes.len() as NodeId))
-                .inspect_err(|_| {
-                    for path in entries().map(|it| it.path()) {
-                        let _ =
-                            std::fs::remove_dir_all(&path).or_else(|_| std::fs::remove_file(&path));
-                    }
-                })?;
-            Ok(())
+            block_on(self.build(cluster, 0..cluster.nodes.len() as NodeId))
+                .map(|it| fingerprint = it)
         });
         created.map(|_| fingerprint)
     }
@@ -172,10 +187,7 @@ impl Restore {
             );
         }
         let (sums, found) = replay(&mut reader, *at, sharding, &mut builders).await?;
-        ensure!(
-            sums.records > 0 || *at >= series.id.began,
-            "{at} is not covered: it is before the ledger's first event"
-        );
+        check_covered(series, sums)?;
         ensure!(
             !is_whole || found.posted == sums.posted,
             "the restored balances are not the backup's"

@@ -260,8 +260,8 @@ fn a_cluster_that_was_put_back_to_old_disks_is_not_joined_to_what_it_lost() {
 #[test]
 fn each_host_restores_its_own_node_and_a_lost_disk_is_then_refilled() {
     let (old, place) = (Cluster::start(), tempfile::tempdir().unwrap());
-    old.run("open 5001..5200 --currency EUR --balance 100").succeeds();
-    (0..20).for_each(|it| drop(old.pay(it.into(), &[(5_001 + it, -7), (5_100 + it, 7)])));
+    old.run("open 5001-5200 --currency EUR --balance 100").succeeds();
+    (0..20).for_each(|it| _ = old.pay(it.into(), &[(5_001 + it, -7), (5_100 + it, 7)]));
     let at = back_up(&old, place.path());
     let (then, ports, from) =
         (past(&old.client, at), Ports::reserve(120).unwrap(), place.path().display());
@@ -280,7 +280,7 @@ fn each_host_restores_its_own_node_and_a_lost_disk_is_then_refilled() {
             let node = format!("--cluster {dir}/cluster.toml --name {name}");
             meridian(&format!("node --create {node}")).fails(1, "founded on a backup");
             meridian(&format!("restore --from {from} {node}")).succeeds();
-            meridian(&format!("restore --from {from} {node}")).fails(1, "already");
+            meridian(&format!("restore --from {from} {node}")).fails(1, "not empty");
         }
     });
     new.fleet.wait_for(Goal::Whole).unwrap();
@@ -354,4 +354,17 @@ fn a_wrong_key_a_time_not_covered_or_a_bad_object_is_refused_and_leaves_nothing(
     meridian(&format!("backup status --from {}", place.display())).fails(1, "lacks the events");
     old.run(&format!("backup {key} --to {}", place.display())).succeeds();
     assert_eq!(restore(&place, &format!("{key} --shards 3")).balances(&[1, 2]), [97, 103]);
+}
+
+/// It has every kind of event. If this fails, the format needs a new version, and a reader for this one.
+#[test]
+fn a_recorded_backup_of_format_1_restores_with_its_fingerprint() {
+    let place = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/released/backup-1");
+    let (dir, key) = (tempfile::tempdir().unwrap(), tempfile::NamedTempFile::new().unwrap());
+    fs::write(&key, "1".repeat(64)).unwrap();
+    let flags = format!("--json --key-file {}", key.path().display());
+    assert_eq!(
+        run_restore(&place, dir.path(), &flags).json()["fingerprint"],
+        "3286c4023d5aa44bba40961650048a7b"
+    );
 }
