@@ -257,8 +257,8 @@ impl Replica {
             return true;
         }
         self.electorate().any(|voter| voter == self.id)
-            && (!self.newest_members(lane).has_removed(self.id)
-                || self.forced_recovery.is_under_way())
+            && !self.newest_members(lane).has_removed(self.id)
+            && !self.is_frozen()
     }
 
     fn send_heartbeats(&mut self, lane: &mut Context) {
@@ -466,8 +466,7 @@ impl Replica {
         match kind {
             _ if term != self.term() => {}
             MessageType::MsgAppend | MessageType::MsgHeartbeat => {
-                self.undo_write_off();
-                self.commands.end_view();
+                self.view += u64::from(self.has_long_lacked_leader(lane.view()));
                 (self.leader_heard_at, self.failed_candidacies) = (Some(lane.turn.now), 0);
                 self.await_leader(lane);
             }
