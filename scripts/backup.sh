@@ -7,10 +7,11 @@
 # DIR must not exist, and is deleted afterwards. Put it on a real disk: at the default size `restore` takes
 # about 45 GB. These can be set in the environment:
 #
-#   WALLETS=40000000  TRANSFERS=100000000  RATE=120000  LENGTH=70  RUNS=3  MERIDIAN=target/release/meridian
+#   WALLETS=40000000  TRANSFERS=100000000  RATE=120000  LENGTH=70  RUNS=3
+#   FILL_RATE=500000  MERIDIAN=target/release/meridian
 set -euo pipefail
 : "${WALLETS:=40000000}" "${TRANSFERS:=100000000}" "${RATE:=120000}" "${LENGTH:=70}" "${RUNS:=3}"
-: "${MERIDIAN:=$(dirname "$0")/../target/release/meridian}"
+: "${FILL_RATE:=500000}" "${MERIDIAN:=$(dirname "$0")/../target/release/meridian}"
 
 usage() { sed -n '2,/^set /s/^# \?//p' "$0" >&2; exit 2; }
 [[ $# -ge 2 && ($1 == cost || $1 == restore) ]] || usage
@@ -31,7 +32,7 @@ trap 'erase_cluster; rm -rf "$dir"' EXIT
 trap 'exit 130' INT TERM HUP
 
 up() { "$MERIDIAN" up --dir "$dir/cluster" --detach "$@" >/dev/null; }
-peak=(bench --workload peak --wallets "$WALLETS" --rate "$RATE" --json)
+peak=(bench --workload peak --wallets "$WALLETS" --json)
 
 # Notes when each report came, by this host's clock, which a local cluster's time starts from.
 follow() {
@@ -47,7 +48,7 @@ cost() {
         for backup in false true; do
             up "${layout[@]}"
             if $backup; then follow; fi
-            "$MERIDIAN" "${peak[@]}" --seconds "$LENGTH" --seed "$seed" >"$dir/report" 2>/dev/null
+            "$MERIDIAN" "${peak[@]}" --rate "$RATE" --seconds "$LENGTH" --seed "$seed" >"$dir/report" 2>/dev/null
             local cores=0 behind=null
             if $backup; then
                 # This includes the opening of the wallets, so it is a little too high.
@@ -62,12 +63,21 @@ cost() {
     done
 }
 
+# start_load RATE SEED returns once transfers are being confirmed.
+start_load() {
+    "$MERIDIAN" "${peak[@]}" --rate "$1" --seed "$2" --seconds $((TRANSFERS / FILL_RATE + 30)) >/dev/null 2>&1 &
+    until [[ $("$MERIDIAN" journal --after 20ms-ago --json | jq '.commits | length') -gt 0 ]]; do kill -0 $!; sleep 0.2; done
+}
+
 restore() {
     up "${layout[@]}"
     follow
-    "$MERIDIAN" "${peak[@]}" --seconds $((TRANSFERS / RATE)) --seed 1 >/dev/null
-    "$MERIDIAN" "${peak[@]}" --seconds 600 --seed 2 >/dev/null 2>&1 &
-    until [[ $("$MERIDIAN" journal --after 100ms-ago --json | jq '.commits | length') -gt 0 ]]; do sleep 0.2; done
+    start_load "$FILL_RATE" 1
+    sleep $((TRANSFERS / FILL_RATE))
+    kill $!
+    local filled=$EPOCHREALTIME
+    until [[ $(tail -1 "$dir/reports" | jq ".ts > $filled") == true ]]; do kill -0 "$follower"; sleep 0.2; done
+    start_load "$RATE" 2
     local audit killed began restored served
     audit=$("$MERIDIAN" audit --json)
     sleep 5
@@ -85,7 +95,7 @@ restore() {
         { echo "the restored cluster has another fingerprint" >&2; exit 1; }
     "$MERIDIAN" backup verify --from "$dir/backup" --json |
         jq -c "{wallets: $(jq .wallets <<<"$audit"), events, backup_bytes: $(du -sb "$dir/backup" | cut -f1),
-            lost_s: ($killed - .ts / 1e9), serving_after_s: ($served - $began)} + $(cat "$dir/time")"
+            behind_s_max: $(behind_s_max), lost_s: ($killed - .ts / 1e9), serving_after_s: ($served - $began)} + $(cat "$dir/time")"
 }
 
 "$action"

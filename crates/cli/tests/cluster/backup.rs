@@ -3,12 +3,17 @@
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::Child;
+use std::sync::Arc;
 
+use meridian_backup::{Audited, HalfApplied, Location, Repository, Writer};
 use meridian_client::{Client, Error, Options, Period};
 use meridian_cluster::{ClusterFile, FILE_NAME};
 use meridian_fleet::{Fleet, Goal, Lifetime, PATIENCE, Ports, block_on, disk, spawn};
-use meridian_model::feed::{Kind, Query};
-use meridian_model::*;
+use meridian_model::feed::{Event, Kind, Query};
+use meridian_model::{
+    Commit, Currency, Fingerprint, Outcome, Position, ReadAt, StatementLine, Terms, Transfer,
+    Verdict, WalletId,
+};
 use meridian_time::{Span, Timestamp};
 
 use crate::half_applied::{start_with_groups_apart, write_off};
@@ -367,4 +372,59 @@ fn a_recorded_backup_of_format_1_restores_with_its_fingerprint() {
         run_restore(&place, dir.path(), &flags).json()["fingerprint"],
         "3286c4023d5aa44bba40961650048a7b"
     );
+}
+
+/// A feed that has only these openings, all at one timestamp.
+#[derive(Clone)]
+struct Openings(Timestamp, Vec<(Terms, Vec<WalletId>)>);
+
+impl meridian_backup::Source for Openings {
+    fn cluster_id(&self) -> &str {
+        "old"
+    }
+
+    async fn audit(&self, _: Option<Timestamp>) -> meridian_backup::Result<Audited> {
+        let wallets = self.1.iter().flat_map(|(terms, all)| all.iter().map(move |it| (terms, *it)));
+        let parts = wallets
+            .map(|(terms, it)| Fingerprint::of_wallets(*terms, [(it, terms.opening_balance)]));
+        Ok(Audited { at: self.0, fingerprint: parts.sum() })
+    }
+
+    fn feed(&self, _: Query) -> impl meridian_backup::Feed {
+        self.clone()
+    }
+
+    async fn half_applied(&self, _: Timestamp) -> meridian_backup::Result<Vec<HalfApplied>> {
+        Ok(vec![])
+    }
+}
+
+impl meridian_backup::Feed for Openings {
+    async fn next(&mut self) -> meridian_backup::Result<Vec<Event>> {
+        let opened = self.1.iter().map(|(terms, all)| Event::opened(self.0, *terms, all.clone()));
+        Ok(opened.chain([Event::new(Position::end_of(self.0), Kind::Complete)]).collect())
+    }
+}
+
+#[test]
+fn openings_of_several_groups_at_one_timestamp_keep_their_terms_in_one_restored_group() {
+    let terms = |opening_balance| Terms {
+        currency: Currency(*b"EUR"),
+        opening_balance,
+        overdraft_limit: 0,
+    };
+    let mut groups = vec![(terms(1), vec![1, 3, 5]), (terms(2), vec![2, 4])];
+    groups.extend((10..13).map(|first| (terms(3), (first..12_000).step_by(3).collect())));
+    let (source, place) =
+        (Openings(Timestamp::from_nanos(1 << 60), groups), tempfile::tempdir().unwrap());
+    let location = Location::parse(place.path().to_str().unwrap(), |_| None).unwrap();
+    let repository = Repository::new(Arc::new(location), None);
+    let audited = block_on(Writer::new(&repository, &source).catch_up()).unwrap();
+
+    let wallets =
+        source.1.iter().flat_map(|(terms, all)| all.iter().map(|it| (*it, source.0, *terms)));
+    let mut openings = Vec::from_iter(wallets);
+    openings.sort_by_key(|it| it.0);
+    let restored = past(&restore(place.path(), "--shards 1").client, source.0);
+    assert!(restored.openings == openings && restored.fingerprint == audited.fingerprint);
 }

@@ -1,0 +1,59 @@
+# Backup, and restore to any instant
+
+**The problem.** The loss of every disk lost the ledger. The targets: a restore that is exactly the cut at any T, on any layout; at most 5 s missing;
+at most 10% more CPU at 120,000/s; and 40M wallets with 100M transfers serving again within 2 minutes.
+
+## Files or events
+
+| | copy checkpoints, and cut at T | copy the feed, and build books offline |
+|---|---|---|
+| 5 s | Needs a checkpoint of every group every few seconds, or shipping of the log as a second mechanism | A segment a second |
+| Bytes for a transfer | About 80, again at each level of merging, and all again when the source changes, since each replica cuts its own runs | 52, once |
+| Cut at T | Every run that reaches above T is rewritten, and its digests with it | Stop reading |
+| Another layout | Slots are numbered by group, so other groups need the logical rebuild anyway | Route by wallet |
+| Format | That of runs and checkpoints, for ever | The packed event |
+| Work on the nodes | Reading files | Serving one feed |
+| Restore | A download | A replay, about 1.4 µs of CPU for each event |
+| Pruning | Old checkpoints go | Nothing can go but duplicates, as in the ledger itself |
+
+Events won on every target but the speed of a restore, where the estimate was well inside it. Only they were built: the other column is reasoning, not measurement.
+The archive will want runs in the object store, since it must answer lookups from them. It can share `objects.rs` and `seal.rs`, but not segments.
+
+## Choices
+
+- **No manifest, lock or conditional write.** A segment's events follow from its series and its two timestamps. So writers may overlap, and a reader skips what it has had.
+  Each segment has the running sums before and after it, and its name is bound into its checksum or key. A label object was dropped before it was built, since losing it would have cost the whole backup.
+- **The fingerprint is linear in the balances.** The writer keeps it in 16 bytes, with no table of wallets, and compares it with the cluster's audit.
+  That is the only evidence of a cluster that was put back whole. It covers no time of opening, since that depends on the layout. It would miss lost history that changes no balance.
+- **A new series after a loss,** and not a branch. It costs a full copy after a rare event. Its half-applied transfers come from the search behind `audit --transfers`.
+- **A book is built once and copied** to the other replicas on the same host, through the store's own copy.
+- **The restored checkpoint stands at index 2.** At the founding index, a replica that lost its book would pass for a founder with an empty one.
+- **The cluster file pins the series and the time** for real hosts. Otherwise two hosts could restore different ends of a growing backup under one log index.
+- **`proved-past` is written with T,** so a cluster whose clock is behind refuses, by the mechanism that it already had.
+- **Dependencies.** `object_store` uses `ring` and the existing `rustls`. Its feature `aws-core` does not compile in 0.14.3, so it is `aws-base`. `Cargo.lock` holds `idna_adapter` at 1.0.0, which leaves out the ICU crates.
+
+## What the seeds found
+
+`crates/backup/tests/faults` runs two writers, two pruners and a reader, killed at random, against a model of the cluster and of the store. The first version had four bugs.
+
+1. **A fork inside a series.** Writer 1 stored a segment, the cluster was put back, and writer 2 went on from an earlier point, where the sums agreed. The reader took the segment that reached furthest, and refused all after it.
+   Chains are now picked from the end backwards.
+2. **A wrong restore,** which went away when a resumed first copy was also compared with the audit at its start. I had skipped that as covered by the comparison at its end. The seed was not traced further.
+3. **A wrong restore after a write-off during a first copy.** Transfers above the copy's goal were half applied and not listed. A series now has the digest of its losses in its name, and picks its goal after reading that.
+4. **A writer that was cut off went on in a series that had been pruned,** which then hid a whole one. A writer now reads its last segment again when it reconnects, and a restore prefers a series without gaps.
+
+After that 10,000 seeds passed, with 558,165 restores right and 84,878 refused for a gap. The model's listings are atomic, which real ones are not: a reader lists again once before it refuses.
+
+## Figures
+
+`scripts/backup.sh` measures both. On four cores of a busy host, 1M wallets with 1.7M transfers served again after 5.4 s, and 0.8 s was lost.
+
+## Not done
+
+- One feed stream carries a backup. For a million transfers a second, give each partition of the feed a folder in the series, and merge them in the reader.
+- Every host reads the whole backup. With partitions it still would, since a transfer is filed only under its owner.
+- After years, replay will take too long. Archived runs would let a restore of the same layout start from them.
+- The search for half-applied transfers reads every wallet's statement. The groups already know most of them, from reconciling.
+- A restore on real hosts cannot compare the whole fingerprint unless a node has every group.
+- No metric or console panel shows the backup's age. `backup status --max-age` is the probe.
+- The simulator does not found groups on restored books. Only the tests on real processes do.
