@@ -56,11 +56,8 @@ impl State {
             let position = Position { timestamp: self.now, identity: transfer.identity };
             // The first always commits, so that no step can be lost without changing a balance.
             let outcome = match payer {
-                2 => Outcome {
-                    verdict: Verdict::Declined { wallet: payer },
-                    timestamp: self.now - STEP,
-                },
-                _ => Outcome { verdict: Verdict::Confirmed, timestamp: self.now },
+                2 => Outcome::declined(self.now - STEP, payer, Reason::Funds),
+                _ => Outcome::confirmed(self.now),
             };
             let kind = Kind::Decided { transfer, outcome, currency: TERMS.currency };
             self.records.push(Record::Event(Event {
