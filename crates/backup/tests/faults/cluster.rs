@@ -45,7 +45,7 @@ impl State {
     }
 
     fn step(&mut self) {
-        self.now = self.now + STEP;
+        self.now += STEP;
         for payer in 0..self.random.random_range(0..4) {
             let (payee, change) =
                 (self.random.random_range(4..WALLETS), self.random.random_range(1..1 << 30));
