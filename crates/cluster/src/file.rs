@@ -35,6 +35,7 @@ pub struct ClusterFile {
     pub replicas: u32,
     /// The folder of keys. Without it nothing is encrypted or authenticated.
     pub secrets: Option<PathBuf>,
+    pub restored: Option<Restored>,
     #[serde(default)]
     pub settings: Settings,
     /// Three, or none when every master is an external NTP server.
@@ -54,6 +55,14 @@ pub struct ClusterFile {
     pub revocations: Vec<crate::Revocation>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub write_offs: Vec<Fence>,
+}
+
+/// The point of a backup that each founder restores on its own host, so that all restore the same.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Restored {
+    pub series: String,
+    pub ts: i64,
 }
 
 /// What a later piece of a long file may have.

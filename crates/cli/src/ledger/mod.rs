@@ -5,7 +5,7 @@
 
 mod content;
 mod feed;
-mod half_applied;
+pub mod half_applied;
 mod import;
 mod json;
 mod list;
@@ -13,7 +13,7 @@ mod open;
 mod pay;
 mod read;
 mod reconcile;
-mod times;
+pub mod times;
 mod wallet;
 mod write;
 
@@ -197,7 +197,7 @@ fn explain(error: Error) -> anyhow::Error {
 }
 
 /// Drawn on stderr, and only on a terminal.
-fn progress(template: &'static str) -> ProgressBar {
+pub fn progress(template: &'static str) -> ProgressBar {
     let style = ProgressStyle::with_template(template).expect("the templates are valid");
     let bar = ProgressBar::no_length().with_style(style);
     bar.enable_steady_tick(Duration::from_millis(200));
