@@ -2336,6 +2336,67 @@ func (x *FeedPart) GetPacked() []byte {
 	return nil
 }
 
+type PostingsPart struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The end of the period, the same in every part.
+	Timestamp     int64                   `protobuf:"fixed64,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Postings      []*PostingsPart_Posting `protobuf:"bytes,2,rep,name=postings,proto3" json:"postings,omitempty"`
+	End           *End                    `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PostingsPart) Reset() {
+	*x = PostingsPart{}
+	mi := &file_meridian_v1_ledger_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PostingsPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PostingsPart) ProtoMessage() {}
+
+func (x *PostingsPart) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_ledger_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PostingsPart.ProtoReflect.Descriptor instead.
+func (*PostingsPart) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *PostingsPart) GetTimestamp() int64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *PostingsPart) GetPostings() []*PostingsPart_Posting {
+	if x != nil {
+		return x.Postings
+	}
+	return nil
+}
+
+func (x *PostingsPart) GetEnd() *End {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
 type AuditRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	At    *ReadAt                `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
@@ -2348,7 +2409,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[32]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2360,7 +2421,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[32]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2373,7 +2434,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AuditRequest) GetAt() *ReadAt {
@@ -2411,7 +2472,7 @@ type AuditPart struct {
 
 func (x *AuditPart) Reset() {
 	*x = AuditPart{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[33]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2423,7 +2484,7 @@ func (x *AuditPart) String() string {
 func (*AuditPart) ProtoMessage() {}
 
 func (x *AuditPart) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[33]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2436,7 +2497,7 @@ func (x *AuditPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditPart.ProtoReflect.Descriptor instead.
 func (*AuditPart) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AuditPart) GetTimestamp() int64 {
@@ -2481,7 +2542,7 @@ type BalanceRun struct {
 
 func (x *BalanceRun) Reset() {
 	*x = BalanceRun{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[34]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2493,7 +2554,7 @@ func (x *BalanceRun) String() string {
 func (*BalanceRun) ProtoMessage() {}
 
 func (x *BalanceRun) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[34]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2506,7 +2567,7 @@ func (x *BalanceRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceRun.ProtoReflect.Descriptor instead.
 func (*BalanceRun) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *BalanceRun) GetCurrency() string {
@@ -2555,7 +2616,7 @@ type Total struct {
 
 func (x *Total) Reset() {
 	*x = Total{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[35]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2567,7 +2628,7 @@ func (x *Total) String() string {
 func (*Total) ProtoMessage() {}
 
 func (x *Total) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[35]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2580,7 +2641,7 @@ func (x *Total) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Total.ProtoReflect.Descriptor instead.
 func (*Total) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Total) GetCurrency() string {
@@ -2623,6 +2684,66 @@ func (x *Total) GetPostedFingerprint() string {
 		return x.PostedFingerprint
 	}
 	return ""
+}
+
+type PostingsPart_Posting struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Wallet        uint64                 `protobuf:"fixed64,1,opt,name=wallet,proto3" json:"wallet,omitempty"`
+	Position      *Position              `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
+	Change        int64                  `protobuf:"fixed64,3,opt,name=change,proto3" json:"change,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PostingsPart_Posting) Reset() {
+	*x = PostingsPart_Posting{}
+	mi := &file_meridian_v1_ledger_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PostingsPart_Posting) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PostingsPart_Posting) ProtoMessage() {}
+
+func (x *PostingsPart_Posting) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_ledger_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PostingsPart_Posting.ProtoReflect.Descriptor instead.
+func (*PostingsPart_Posting) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{32, 0}
+}
+
+func (x *PostingsPart_Posting) GetWallet() uint64 {
+	if x != nil {
+		return x.Wallet
+	}
+	return 0
+}
+
+func (x *PostingsPart_Posting) GetPosition() *Position {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *PostingsPart_Posting) GetChange() int64 {
+	if x != nil {
+		return x.Change
+	}
+	return 0
 }
 
 var File_meridian_v1_ledger_proto protoreflect.FileDescriptor
@@ -2812,7 +2933,15 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\x12*\n" +
 	"\x06events\x18\x02 \x03(\v2\x12.meridian.v1.EventR\x06events\x12\"\n" +
 	"\x03end\x18\x03 \x01(\v2\x10.meridian.v1.EndR\x03end\x12\x16\n" +
-	"\x06packed\x18\x04 \x01(\fR\x06packed\"l\n" +
+	"\x06packed\x18\x04 \x01(\fR\x06packed\"\xfd\x01\n" +
+	"\fPostingsPart\x12\x1c\n" +
+	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\x12=\n" +
+	"\bpostings\x18\x02 \x03(\v2!.meridian.v1.PostingsPart.PostingR\bpostings\x12\"\n" +
+	"\x03end\x18\x03 \x01(\v2\x10.meridian.v1.EndR\x03end\x1al\n" +
+	"\aPosting\x12\x16\n" +
+	"\x06wallet\x18\x01 \x01(\x06R\x06wallet\x121\n" +
+	"\bposition\x18\x02 \x01(\v2\x15.meridian.v1.PositionR\bposition\x12\x16\n" +
+	"\x06change\x18\x03 \x01(\x10R\x06change\"l\n" +
 	"\fAuditRequest\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.meridian.v1.ReadAtR\x02at\x12#\n" +
 	"\revery_balance\x18\x02 \x01(\bR\feveryBalance\x12\x12\n" +
@@ -2834,7 +2963,7 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\abalance\x18\x03 \x01(\tR\abalance\x12'\n" +
 	"\x0fopening_balance\x18\x04 \x01(\tR\x0eopeningBalance\x12 \n" +
 	"\vfingerprint\x18\b \x01(\tR\vfingerprint\x12-\n" +
-	"\x12posted_fingerprint\x18\t \x01(\tR\x11postedFingerprint2\x91\a\n" +
+	"\x12posted_fingerprint\x18\t \x01(\tR\x11postedFingerprint2\xd7\a\n" +
 	"\x06Ledger\x125\n" +
 	"\x03Now\x12\x17.meridian.v1.NowRequest\x1a\x15.meridian.v1.Interval\x12M\n" +
 	"\vOpenWallets\x12\x1f.meridian.v1.OpenWalletsRequest\x1a\x1d.meridian.v1.OpenWalletsReply\x12=\n" +
@@ -2847,7 +2976,8 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\bExchange\x12\x12.meridian.v1.Batch\x1a\x14.meridian.v1.Answers(\x010\x01\x12>\n" +
 	"\x06Routes\x12\x1a.meridian.v1.RoutesRequest\x1a\x18.meridian.v1.RoutesReply\x12H\n" +
 	"\tStatement\x12\x1d.meridian.v1.StatementRequest\x1a\x1a.meridian.v1.StatementPart0\x01\x12B\n" +
-	"\aJournal\x12\x1b.meridian.v1.JournalRequest\x1a\x18.meridian.v1.JournalPart0\x01\x12<\n" +
+	"\aJournal\x12\x1b.meridian.v1.JournalRequest\x1a\x18.meridian.v1.JournalPart0\x01\x12D\n" +
+	"\bPostings\x12\x1b.meridian.v1.JournalRequest\x1a\x19.meridian.v1.PostingsPart0\x01\x12<\n" +
 	"\x05Audit\x12\x19.meridian.v1.AuditRequest\x1a\x16.meridian.v1.AuditPart0\x01\x129\n" +
 	"\x04Feed\x12\x18.meridian.v1.FeedRequest\x1a\x15.meridian.v1.FeedPart0\x01B)Z'meridian.example/meridian/clients/go/pbb\x06proto3"
 
@@ -2864,136 +2994,143 @@ func file_meridian_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_meridian_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meridian_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_meridian_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_meridian_v1_ledger_proto_goTypes = []any{
-	(LookupReply_State)(0),     // 0: meridian.v1.LookupReply.State
-	(*NowRequest)(nil),         // 1: meridian.v1.NowRequest
-	(*OpenWalletsRequest)(nil), // 2: meridian.v1.OpenWalletsRequest
-	(*WalletRange)(nil),        // 3: meridian.v1.WalletRange
-	(*OpenWalletsReply)(nil),   // 4: meridian.v1.OpenWalletsReply
-	(*TransferReply)(nil),      // 5: meridian.v1.TransferReply
-	(*Conflict)(nil),           // 6: meridian.v1.Conflict
-	(*LookupRequest)(nil),      // 7: meridian.v1.LookupRequest
-	(*LookupReply)(nil),        // 8: meridian.v1.LookupReply
-	(*BalancesRequest)(nil),    // 9: meridian.v1.BalancesRequest
-	(*BalancesReply)(nil),      // 10: meridian.v1.BalancesReply
-	(*Batch)(nil),              // 11: meridian.v1.Batch
-	(*BatchedOperation)(nil),   // 12: meridian.v1.BatchedOperation
-	(*TransferColumns)(nil),    // 13: meridian.v1.TransferColumns
-	(*ReadColumns)(nil),        // 14: meridian.v1.ReadColumns
-	(*Answers)(nil),            // 15: meridian.v1.Answers
-	(*ConfirmedColumns)(nil),   // 16: meridian.v1.ConfirmedColumns
-	(*DeclinedColumns)(nil),    // 17: meridian.v1.DeclinedColumns
-	(*BalanceColumns)(nil),     // 18: meridian.v1.BalanceColumns
-	(*FailedItems)(nil),        // 19: meridian.v1.FailedItems
-	(*RoutesRequest)(nil),      // 20: meridian.v1.RoutesRequest
-	(*RoutesReply)(nil),        // 21: meridian.v1.RoutesReply
-	(*Members)(nil),            // 22: meridian.v1.Members
-	(*Member)(nil),             // 23: meridian.v1.Member
-	(*Period)(nil),             // 24: meridian.v1.Period
-	(*End)(nil),                // 25: meridian.v1.End
-	(*StatementRequest)(nil),   // 26: meridian.v1.StatementRequest
-	(*StatementPart)(nil),      // 27: meridian.v1.StatementPart
-	(*StatementLine)(nil),      // 28: meridian.v1.StatementLine
-	(*JournalRequest)(nil),     // 29: meridian.v1.JournalRequest
-	(*JournalPart)(nil),        // 30: meridian.v1.JournalPart
-	(*Commit)(nil),             // 31: meridian.v1.Commit
-	(*FeedPart)(nil),           // 32: meridian.v1.FeedPart
-	(*AuditRequest)(nil),       // 33: meridian.v1.AuditRequest
-	(*AuditPart)(nil),          // 34: meridian.v1.AuditPart
-	(*BalanceRun)(nil),         // 35: meridian.v1.BalanceRun
-	(*Total)(nil),              // 36: meridian.v1.Total
-	(*Outcome)(nil),            // 37: meridian.v1.Outcome
-	(*TransferId)(nil),         // 38: meridian.v1.TransferId
-	(*Transfer)(nil),           // 39: meridian.v1.Transfer
-	(*RecordedOperation)(nil),  // 40: meridian.v1.RecordedOperation
-	(*ReadAt)(nil),             // 41: meridian.v1.ReadAt
-	(*Operation)(nil),          // 42: meridian.v1.Operation
-	(ReadAt_Kind)(0),           // 43: meridian.v1.ReadAt.Kind
-	(DeclineReason)(0),         // 44: meridian.v1.DeclineReason
-	(*Failure)(nil),            // 45: meridian.v1.Failure
-	(*Position)(nil),           // 46: meridian.v1.Position
-	(*Event)(nil),              // 47: meridian.v1.Event
-	(*WalletsRequest)(nil),     // 48: meridian.v1.WalletsRequest
-	(*HoldsRequest)(nil),       // 49: meridian.v1.HoldsRequest
-	(*FeedRequest)(nil),        // 50: meridian.v1.FeedRequest
-	(*Interval)(nil),           // 51: meridian.v1.Interval
-	(*WalletsReply)(nil),       // 52: meridian.v1.WalletsReply
-	(*HoldsReply)(nil),         // 53: meridian.v1.HoldsReply
+	(LookupReply_State)(0),       // 0: meridian.v1.LookupReply.State
+	(*NowRequest)(nil),           // 1: meridian.v1.NowRequest
+	(*OpenWalletsRequest)(nil),   // 2: meridian.v1.OpenWalletsRequest
+	(*WalletRange)(nil),          // 3: meridian.v1.WalletRange
+	(*OpenWalletsReply)(nil),     // 4: meridian.v1.OpenWalletsReply
+	(*TransferReply)(nil),        // 5: meridian.v1.TransferReply
+	(*Conflict)(nil),             // 6: meridian.v1.Conflict
+	(*LookupRequest)(nil),        // 7: meridian.v1.LookupRequest
+	(*LookupReply)(nil),          // 8: meridian.v1.LookupReply
+	(*BalancesRequest)(nil),      // 9: meridian.v1.BalancesRequest
+	(*BalancesReply)(nil),        // 10: meridian.v1.BalancesReply
+	(*Batch)(nil),                // 11: meridian.v1.Batch
+	(*BatchedOperation)(nil),     // 12: meridian.v1.BatchedOperation
+	(*TransferColumns)(nil),      // 13: meridian.v1.TransferColumns
+	(*ReadColumns)(nil),          // 14: meridian.v1.ReadColumns
+	(*Answers)(nil),              // 15: meridian.v1.Answers
+	(*ConfirmedColumns)(nil),     // 16: meridian.v1.ConfirmedColumns
+	(*DeclinedColumns)(nil),      // 17: meridian.v1.DeclinedColumns
+	(*BalanceColumns)(nil),       // 18: meridian.v1.BalanceColumns
+	(*FailedItems)(nil),          // 19: meridian.v1.FailedItems
+	(*RoutesRequest)(nil),        // 20: meridian.v1.RoutesRequest
+	(*RoutesReply)(nil),          // 21: meridian.v1.RoutesReply
+	(*Members)(nil),              // 22: meridian.v1.Members
+	(*Member)(nil),               // 23: meridian.v1.Member
+	(*Period)(nil),               // 24: meridian.v1.Period
+	(*End)(nil),                  // 25: meridian.v1.End
+	(*StatementRequest)(nil),     // 26: meridian.v1.StatementRequest
+	(*StatementPart)(nil),        // 27: meridian.v1.StatementPart
+	(*StatementLine)(nil),        // 28: meridian.v1.StatementLine
+	(*JournalRequest)(nil),       // 29: meridian.v1.JournalRequest
+	(*JournalPart)(nil),          // 30: meridian.v1.JournalPart
+	(*Commit)(nil),               // 31: meridian.v1.Commit
+	(*FeedPart)(nil),             // 32: meridian.v1.FeedPart
+	(*PostingsPart)(nil),         // 33: meridian.v1.PostingsPart
+	(*AuditRequest)(nil),         // 34: meridian.v1.AuditRequest
+	(*AuditPart)(nil),            // 35: meridian.v1.AuditPart
+	(*BalanceRun)(nil),           // 36: meridian.v1.BalanceRun
+	(*Total)(nil),                // 37: meridian.v1.Total
+	(*PostingsPart_Posting)(nil), // 38: meridian.v1.PostingsPart.Posting
+	(*Outcome)(nil),              // 39: meridian.v1.Outcome
+	(*TransferId)(nil),           // 40: meridian.v1.TransferId
+	(*Transfer)(nil),             // 41: meridian.v1.Transfer
+	(*RecordedOperation)(nil),    // 42: meridian.v1.RecordedOperation
+	(*ReadAt)(nil),               // 43: meridian.v1.ReadAt
+	(*Operation)(nil),            // 44: meridian.v1.Operation
+	(ReadAt_Kind)(0),             // 45: meridian.v1.ReadAt.Kind
+	(DeclineReason)(0),           // 46: meridian.v1.DeclineReason
+	(*Failure)(nil),              // 47: meridian.v1.Failure
+	(*Position)(nil),             // 48: meridian.v1.Position
+	(*Event)(nil),                // 49: meridian.v1.Event
+	(*WalletsRequest)(nil),       // 50: meridian.v1.WalletsRequest
+	(*HoldsRequest)(nil),         // 51: meridian.v1.HoldsRequest
+	(*FeedRequest)(nil),          // 52: meridian.v1.FeedRequest
+	(*Interval)(nil),             // 53: meridian.v1.Interval
+	(*WalletsReply)(nil),         // 54: meridian.v1.WalletsReply
+	(*HoldsReply)(nil),           // 55: meridian.v1.HoldsReply
 }
 var file_meridian_v1_ledger_proto_depIdxs = []int32{
 	3,  // 0: meridian.v1.OpenWalletsRequest.ranges:type_name -> meridian.v1.WalletRange
-	37, // 1: meridian.v1.TransferReply.outcome:type_name -> meridian.v1.Outcome
+	39, // 1: meridian.v1.TransferReply.outcome:type_name -> meridian.v1.Outcome
 	6,  // 2: meridian.v1.TransferReply.conflict:type_name -> meridian.v1.Conflict
-	38, // 3: meridian.v1.LookupRequest.id:type_name -> meridian.v1.TransferId
+	40, // 3: meridian.v1.LookupRequest.id:type_name -> meridian.v1.TransferId
 	0,  // 4: meridian.v1.LookupReply.state:type_name -> meridian.v1.LookupReply.State
-	39, // 5: meridian.v1.LookupReply.transfer:type_name -> meridian.v1.Transfer
-	37, // 6: meridian.v1.LookupReply.outcome:type_name -> meridian.v1.Outcome
-	40, // 7: meridian.v1.LookupReply.operation:type_name -> meridian.v1.RecordedOperation
-	41, // 8: meridian.v1.BalancesRequest.at:type_name -> meridian.v1.ReadAt
+	41, // 5: meridian.v1.LookupReply.transfer:type_name -> meridian.v1.Transfer
+	39, // 6: meridian.v1.LookupReply.outcome:type_name -> meridian.v1.Outcome
+	42, // 7: meridian.v1.LookupReply.operation:type_name -> meridian.v1.RecordedOperation
+	43, // 8: meridian.v1.BalancesRequest.at:type_name -> meridian.v1.ReadAt
 	13, // 9: meridian.v1.Batch.transfers:type_name -> meridian.v1.TransferColumns
 	14, // 10: meridian.v1.Batch.reads:type_name -> meridian.v1.ReadColumns
 	12, // 11: meridian.v1.Batch.operations:type_name -> meridian.v1.BatchedOperation
-	42, // 12: meridian.v1.BatchedOperation.operation:type_name -> meridian.v1.Operation
-	43, // 13: meridian.v1.ReadColumns.at_kinds:type_name -> meridian.v1.ReadAt.Kind
+	44, // 12: meridian.v1.BatchedOperation.operation:type_name -> meridian.v1.Operation
+	45, // 13: meridian.v1.ReadColumns.at_kinds:type_name -> meridian.v1.ReadAt.Kind
 	16, // 14: meridian.v1.Answers.confirmed:type_name -> meridian.v1.ConfirmedColumns
 	17, // 15: meridian.v1.Answers.declined:type_name -> meridian.v1.DeclinedColumns
 	18, // 16: meridian.v1.Answers.balances:type_name -> meridian.v1.BalanceColumns
 	19, // 17: meridian.v1.Answers.failed:type_name -> meridian.v1.FailedItems
-	44, // 18: meridian.v1.DeclinedColumns.reasons:type_name -> meridian.v1.DeclineReason
-	45, // 19: meridian.v1.FailedItems.failure:type_name -> meridian.v1.Failure
+	46, // 18: meridian.v1.DeclinedColumns.reasons:type_name -> meridian.v1.DeclineReason
+	47, // 19: meridian.v1.FailedItems.failure:type_name -> meridian.v1.Failure
 	22, // 20: meridian.v1.RoutesReply.members:type_name -> meridian.v1.Members
 	23, // 21: meridian.v1.Members.nodes:type_name -> meridian.v1.Member
-	46, // 22: meridian.v1.Period.after_position:type_name -> meridian.v1.Position
-	41, // 23: meridian.v1.Period.until:type_name -> meridian.v1.ReadAt
+	48, // 22: meridian.v1.Period.after_position:type_name -> meridian.v1.Position
+	43, // 23: meridian.v1.Period.until:type_name -> meridian.v1.ReadAt
 	24, // 24: meridian.v1.StatementRequest.period:type_name -> meridian.v1.Period
 	28, // 25: meridian.v1.StatementPart.lines:type_name -> meridian.v1.StatementLine
 	25, // 26: meridian.v1.StatementPart.end:type_name -> meridian.v1.End
-	46, // 27: meridian.v1.StatementLine.position:type_name -> meridian.v1.Position
+	48, // 27: meridian.v1.StatementLine.position:type_name -> meridian.v1.Position
 	24, // 28: meridian.v1.JournalRequest.period:type_name -> meridian.v1.Period
 	31, // 29: meridian.v1.JournalPart.commits:type_name -> meridian.v1.Commit
 	25, // 30: meridian.v1.JournalPart.end:type_name -> meridian.v1.End
-	39, // 31: meridian.v1.Commit.transfer:type_name -> meridian.v1.Transfer
-	40, // 32: meridian.v1.Commit.operation:type_name -> meridian.v1.RecordedOperation
-	47, // 33: meridian.v1.FeedPart.events:type_name -> meridian.v1.Event
+	41, // 31: meridian.v1.Commit.transfer:type_name -> meridian.v1.Transfer
+	42, // 32: meridian.v1.Commit.operation:type_name -> meridian.v1.RecordedOperation
+	49, // 33: meridian.v1.FeedPart.events:type_name -> meridian.v1.Event
 	25, // 34: meridian.v1.FeedPart.end:type_name -> meridian.v1.End
-	41, // 35: meridian.v1.AuditRequest.at:type_name -> meridian.v1.ReadAt
-	35, // 36: meridian.v1.AuditPart.balances:type_name -> meridian.v1.BalanceRun
-	36, // 37: meridian.v1.AuditPart.totals:type_name -> meridian.v1.Total
-	25, // 38: meridian.v1.AuditPart.end:type_name -> meridian.v1.End
-	1,  // 39: meridian.v1.Ledger.Now:input_type -> meridian.v1.NowRequest
-	2,  // 40: meridian.v1.Ledger.OpenWallets:input_type -> meridian.v1.OpenWalletsRequest
-	39, // 41: meridian.v1.Ledger.Transfer:input_type -> meridian.v1.Transfer
-	42, // 42: meridian.v1.Ledger.Apply:input_type -> meridian.v1.Operation
-	7,  // 43: meridian.v1.Ledger.Lookup:input_type -> meridian.v1.LookupRequest
-	9,  // 44: meridian.v1.Ledger.Balances:input_type -> meridian.v1.BalancesRequest
-	48, // 45: meridian.v1.Ledger.Wallets:input_type -> meridian.v1.WalletsRequest
-	49, // 46: meridian.v1.Ledger.Holds:input_type -> meridian.v1.HoldsRequest
-	11, // 47: meridian.v1.Ledger.Exchange:input_type -> meridian.v1.Batch
-	20, // 48: meridian.v1.Ledger.Routes:input_type -> meridian.v1.RoutesRequest
-	26, // 49: meridian.v1.Ledger.Statement:input_type -> meridian.v1.StatementRequest
-	29, // 50: meridian.v1.Ledger.Journal:input_type -> meridian.v1.JournalRequest
-	33, // 51: meridian.v1.Ledger.Audit:input_type -> meridian.v1.AuditRequest
-	50, // 52: meridian.v1.Ledger.Feed:input_type -> meridian.v1.FeedRequest
-	51, // 53: meridian.v1.Ledger.Now:output_type -> meridian.v1.Interval
-	4,  // 54: meridian.v1.Ledger.OpenWallets:output_type -> meridian.v1.OpenWalletsReply
-	5,  // 55: meridian.v1.Ledger.Transfer:output_type -> meridian.v1.TransferReply
-	5,  // 56: meridian.v1.Ledger.Apply:output_type -> meridian.v1.TransferReply
-	8,  // 57: meridian.v1.Ledger.Lookup:output_type -> meridian.v1.LookupReply
-	10, // 58: meridian.v1.Ledger.Balances:output_type -> meridian.v1.BalancesReply
-	52, // 59: meridian.v1.Ledger.Wallets:output_type -> meridian.v1.WalletsReply
-	53, // 60: meridian.v1.Ledger.Holds:output_type -> meridian.v1.HoldsReply
-	15, // 61: meridian.v1.Ledger.Exchange:output_type -> meridian.v1.Answers
-	21, // 62: meridian.v1.Ledger.Routes:output_type -> meridian.v1.RoutesReply
-	27, // 63: meridian.v1.Ledger.Statement:output_type -> meridian.v1.StatementPart
-	30, // 64: meridian.v1.Ledger.Journal:output_type -> meridian.v1.JournalPart
-	34, // 65: meridian.v1.Ledger.Audit:output_type -> meridian.v1.AuditPart
-	32, // 66: meridian.v1.Ledger.Feed:output_type -> meridian.v1.FeedPart
-	53, // [53:67] is the sub-list for method output_type
-	39, // [39:53] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	38, // 35: meridian.v1.PostingsPart.postings:type_name -> meridian.v1.PostingsPart.Posting
+	25, // 36: meridian.v1.PostingsPart.end:type_name -> meridian.v1.End
+	43, // 37: meridian.v1.AuditRequest.at:type_name -> meridian.v1.ReadAt
+	36, // 38: meridian.v1.AuditPart.balances:type_name -> meridian.v1.BalanceRun
+	37, // 39: meridian.v1.AuditPart.totals:type_name -> meridian.v1.Total
+	25, // 40: meridian.v1.AuditPart.end:type_name -> meridian.v1.End
+	48, // 41: meridian.v1.PostingsPart.Posting.position:type_name -> meridian.v1.Position
+	1,  // 42: meridian.v1.Ledger.Now:input_type -> meridian.v1.NowRequest
+	2,  // 43: meridian.v1.Ledger.OpenWallets:input_type -> meridian.v1.OpenWalletsRequest
+	41, // 44: meridian.v1.Ledger.Transfer:input_type -> meridian.v1.Transfer
+	44, // 45: meridian.v1.Ledger.Apply:input_type -> meridian.v1.Operation
+	7,  // 46: meridian.v1.Ledger.Lookup:input_type -> meridian.v1.LookupRequest
+	9,  // 47: meridian.v1.Ledger.Balances:input_type -> meridian.v1.BalancesRequest
+	50, // 48: meridian.v1.Ledger.Wallets:input_type -> meridian.v1.WalletsRequest
+	51, // 49: meridian.v1.Ledger.Holds:input_type -> meridian.v1.HoldsRequest
+	11, // 50: meridian.v1.Ledger.Exchange:input_type -> meridian.v1.Batch
+	20, // 51: meridian.v1.Ledger.Routes:input_type -> meridian.v1.RoutesRequest
+	26, // 52: meridian.v1.Ledger.Statement:input_type -> meridian.v1.StatementRequest
+	29, // 53: meridian.v1.Ledger.Journal:input_type -> meridian.v1.JournalRequest
+	29, // 54: meridian.v1.Ledger.Postings:input_type -> meridian.v1.JournalRequest
+	34, // 55: meridian.v1.Ledger.Audit:input_type -> meridian.v1.AuditRequest
+	52, // 56: meridian.v1.Ledger.Feed:input_type -> meridian.v1.FeedRequest
+	53, // 57: meridian.v1.Ledger.Now:output_type -> meridian.v1.Interval
+	4,  // 58: meridian.v1.Ledger.OpenWallets:output_type -> meridian.v1.OpenWalletsReply
+	5,  // 59: meridian.v1.Ledger.Transfer:output_type -> meridian.v1.TransferReply
+	5,  // 60: meridian.v1.Ledger.Apply:output_type -> meridian.v1.TransferReply
+	8,  // 61: meridian.v1.Ledger.Lookup:output_type -> meridian.v1.LookupReply
+	10, // 62: meridian.v1.Ledger.Balances:output_type -> meridian.v1.BalancesReply
+	54, // 63: meridian.v1.Ledger.Wallets:output_type -> meridian.v1.WalletsReply
+	55, // 64: meridian.v1.Ledger.Holds:output_type -> meridian.v1.HoldsReply
+	15, // 65: meridian.v1.Ledger.Exchange:output_type -> meridian.v1.Answers
+	21, // 66: meridian.v1.Ledger.Routes:output_type -> meridian.v1.RoutesReply
+	27, // 67: meridian.v1.Ledger.Statement:output_type -> meridian.v1.StatementPart
+	30, // 68: meridian.v1.Ledger.Journal:output_type -> meridian.v1.JournalPart
+	33, // 69: meridian.v1.Ledger.Postings:output_type -> meridian.v1.PostingsPart
+	35, // 70: meridian.v1.Ledger.Audit:output_type -> meridian.v1.AuditPart
+	32, // 71: meridian.v1.Ledger.Feed:output_type -> meridian.v1.FeedPart
+	57, // [57:72] is the sub-list for method output_type
+	42, // [42:57] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_ledger_proto_init() }
@@ -3020,7 +3157,7 @@ func file_meridian_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_ledger_proto_rawDesc), len(file_meridian_v1_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   36,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -4,7 +4,7 @@ use std::num::NonZeroU64;
 
 use meridian_model::{
     Commit, Currency, Identity, Invalid, Position, ReadAt, StatementLine, Total, WalletBalance,
-    WalletId,
+    WalletId, WalletPosting,
 };
 use meridian_time::Timestamp;
 use prost::Message;
@@ -137,6 +137,20 @@ impl TryFrom<pb::StatementLine> for StatementLine {
     fn try_from(wire: pb::StatementLine) -> Result<Self, Malformed> {
         let position = wire.position.ok_or(Malformed("a line has no position"))?.try_into()?;
         Ok(Self { position, change: wire.change, balance_after: wire.balance_after })
+    }
+}
+
+impl From<WalletPosting> for pb::postings_part::Posting {
+    fn from(WalletPosting { wallet, position, change }: WalletPosting) -> Self {
+        Self { wallet, position: Some(position.into()), change }
+    }
+}
+
+impl TryFrom<pb::postings_part::Posting> for WalletPosting {
+    type Error = Malformed;
+    fn try_from(wire: pb::postings_part::Posting) -> Result<Self, Malformed> {
+        let position = wire.position.ok_or(Malformed("a posting has no position"))?.try_into()?;
+        Ok(Self { wallet: wire.wallet, position, change: wire.change })
     }
 }
 

@@ -14,6 +14,8 @@ use crate::{
 pub const OPEN_WALLETS_MAX: usize = 4_096;
 pub const READ_WALLETS_MAX: usize = 10_000;
 pub const PAGE_ROWS_MAX: u32 = 4_096;
+/// How many wallets a page of [`Scan::Postings`] may pass over.
+pub const POSTINGS_WALLETS_MAX: u32 = 1 << 15;
 /// Adding a wallet up costs much less than sending its row.
 pub const TOTALS_ROWS_MAX: u32 = 16_384;
 
@@ -80,6 +82,9 @@ pub enum Scan {
     Feed { after: Position },
     /// One wallet's open holds, soonest to expire first. `after` is an expiry and a hold.
     Holds { wallet: WalletId, after: Position },
+    /// The postings of all wallets above `since`, wallet by wallet in the order of opening. It skips the first
+    /// `from` wallets, and the next one's postings up to `after`.
+    Postings { since: Timestamp, from: u32, after: Position },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -97,6 +102,14 @@ pub enum Rows {
     Statement(Vec<StatementLine>),
     Feed(GroupEvents),
     Holds(Vec<OpenHold>),
+    Postings(Vec<WalletPosting>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct WalletPosting {
+    pub wallet: WalletId,
+    pub position: Position,
+    pub change: i64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -158,8 +158,8 @@ pub struct Audit {
     /// Also check each wallet's balance against the journal. This reads all of history.
     #[arg(long, conflicts_with = "balances")]
     journal: bool,
-    /// Also name every transfer that is half applied, as after a write-off. This reads the statement
-    /// of every wallet.
+    /// Also name every transfer that is half applied, as after a write-off. This reads all postings
+    /// and the journal, so give --after.
     #[arg(long, conflicts_with_all = ["balances", "journal"])]
     transfers: bool,
     /// With --transfers, look only at what happened after this. [default: the beginning]
@@ -193,8 +193,9 @@ impl Audit {
         } else if self.transfers {
             let period = period_after(self.after, &client).await;
             let period = Period { until: at, ..self.session.explain(period)? };
-            let bar = progress("{spinner} reading every statement and the journal, {elapsed}");
-            let found = half_applied::find(&client, period).await;
+            let bar =
+                progress("{spinner} compared {human_pos} legs and postings in {elapsed}{msg}");
+            let found = half_applied::find(&client, period, &bar).await;
             bar.finish_and_clear();
             let (audit, half_applied) = self.session.explain(found)?;
             let found = Compared { totals: audit.into(), half_applied };

@@ -65,7 +65,9 @@ fn methods() -> Vec<String> {
 
 fn role_needed(path: &str) -> Role {
     match path.rsplit('/').next().unwrap() {
-        "Now" | "Lookup" | "Balances" | "Statement" | "Journal" | "Audit" => Role::Auditor,
+        "Now" | "Lookup" | "Balances" | "Statement" | "Journal" | "Postings" | "Audit" => {
+            Role::Auditor
+        }
         // An exchange may carry only reads. Its transfers are tried below.
         "Routes" | "Status" | "Exchange" => Role::Auditor,
         // The role for an operation depends on its kind, which `payments.rs` tries.

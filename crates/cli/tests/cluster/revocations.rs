@@ -47,7 +47,7 @@ fn a_power_cut_does_not_wait_for_a_revoked_node() {
 }
 
 #[test]
-fn a_revoked_node_with_the_only_copy_takes_over() {
+fn a_revoked_node_with_the_only_copy_survives_a_write_off() {
     let mut hosts = with_one_payment();
     let backup = hosts.home("node2").join("backup");
     hosts.host("node2").pause("node2").unwrap();

@@ -9,7 +9,9 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use meridian_api::{Cursor, Lines, Malformed, Period, pb};
-use meridian_model::{Commit, Position, ReadAt, StatementLine, Total, WalletBalance, WalletId};
+use meridian_model::{
+    Commit, Position, ReadAt, StatementLine, Total, WalletBalance, WalletId, WalletPosting,
+};
 use meridian_time::Timestamp;
 use tonic::{Response, Status, Streaming};
 
@@ -79,6 +81,17 @@ impl Long for pb::JournalPart {
     }
     fn position(commit: &Commit) -> Option<Position> {
         Some(commit.position())
+    }
+}
+
+impl Long for pb::PostingsPart {
+    type Row = WalletPosting;
+    fn decode(self) -> Result<Part<WalletPosting>, Malformed> {
+        let rows = decode_all(self.postings)?;
+        Ok(Part { timestamp: self.timestamp, rows, totals: Vec::new(), end: self.end })
+    }
+    fn position(_: &WalletPosting) -> Option<Position> {
+        None
     }
 }
 
@@ -157,6 +170,19 @@ impl Client {
         let seen = self.0.seen.nanos();
         let call = |mut to: Connection, period: Period| async move {
             to.ledger.journal(pb::JournalRequest { period: Some(period.into()), seen }).await
+        };
+        Ok(self.follow(rand::random(), period, call, each).await?.timestamp)
+    }
+
+    /// Gives every wallet's postings in the period to `each`, in no order. After an error, discard what it was given.
+    pub async fn postings(
+        &self,
+        period: Period,
+        each: impl FnMut(Vec<WalletPosting>),
+    ) -> Result<Timestamp, Error> {
+        let seen = self.0.seen.nanos();
+        let call = |mut to: Connection, period: Period| async move {
+            to.ledger.postings(pb::JournalRequest { period: Some(period.into()), seen }).await
         };
         Ok(self.follow(rand::random(), period, call, each).await?.timestamp)
     }

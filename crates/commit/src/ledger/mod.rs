@@ -16,6 +16,7 @@ mod events;
 mod pairs;
 mod participant_votes;
 mod posting;
+mod postings;
 mod reads;
 mod record;
 mod rejections;

@@ -79,6 +79,9 @@ impl<B: Book> Ledger<B> {
                 Ok((slot, _)) => self.open_holds(slot, after, at, limit as usize)?,
                 Err(unknown) => return Ok(Answer::Invalid(unknown)),
             },
+            Scan::Postings { since, from, after } => {
+                self.postings((since, at), (from, after), limit as usize)?
+            }
             Scan::Feed { after } => self.events(after, at, limit as usize)?,
             Scan::Statement { wallet, after: edge }
             | Scan::StatementBefore { wallet, before: edge } => {

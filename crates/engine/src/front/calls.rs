@@ -152,6 +152,7 @@ impl Call {
                             | (Rows::Statement(_), Scan::Statement { .. })
                             | (Rows::Statement(_), Scan::StatementBefore { .. })
                             | (Rows::Feed(_), Scan::Feed { .. })
+                            | (Rows::Postings(_), Scan::Postings { .. })
                             | (Rows::Holds(_), Scan::Holds { .. })
                     )
                 };

@@ -90,6 +90,7 @@ fn members_of(cluster: &ClusterFile) -> pb::Members {
 impl pb::ledger_server::Ledger for Ledger {
     type ExchangeStream = Exchange;
     type StatementStream = Parts<pb::StatementPart>;
+    type PostingsStream = Parts<pb::PostingsPart>;
     type JournalStream = Parts<pb::JournalPart>;
     type AuditStream = Parts<pb::AuditPart>;
     type FeedStream = Parts<pb::FeedPart>;
@@ -214,6 +215,14 @@ impl pb::ledger_server::Ledger for Ledger {
         Ok(Response::new(
             read.stream(empty, move |read, out| read.statement(wallet, after, lines, cursors, out)),
         ))
+    }
+
+    async fn postings(&self, call: Call<pb::JournalRequest>) -> Answer<Self::PostingsStream> {
+        pass(&call, call.get_ref().seen).await?;
+        let (caller, period) = (caller(&call), call.into_inner().period);
+        let (read, after, _) = self.long_reads.begin_period(caller, None, period).await?;
+        let empty = |timestamp| pb::PostingsPart { timestamp, ..Default::default() };
+        Ok(Response::new(read.stream(empty, move |read, out| read.postings(after, out))))
     }
 
     async fn journal(&self, call: Call<pb::JournalRequest>) -> Answer<Self::JournalStream> {

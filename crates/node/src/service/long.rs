@@ -16,7 +16,7 @@ use meridian_model::limits::{
     merged_page_rows,
 };
 use meridian_model::*;
-use meridian_time::Timestamp;
+use meridian_time::{Span, Timestamp};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
@@ -272,7 +272,7 @@ impl LongRead {
         let request = Request::Scan { group, at: self.at, scan, limit };
         let most = match scan {
             Scan::Journal { .. } | Scan::Feed { .. } => Some(limit as usize),
-            Scan::Balances { .. } => Some(journal_rows(limit as usize)),
+            Scan::Balances { .. } | Scan::Postings { .. } => Some(journal_rows(limit as usize)),
             // Totals are a few rows, and a statement has one page under way.
             _ => None,
         };
@@ -291,6 +291,7 @@ impl LongRead {
                     all.iter().map(|it| journal_rows(it.transfer.legs.len())).sum()
                 }
                 Rows::Balances(all) => journal_rows(all.len()),
+                Rows::Postings(all) => journal_rows(all.len()),
                 Rows::Feed(all) => all.events.iter().map(feed::Event::rows).sum(),
                 _ => 0,
             });
@@ -350,6 +351,23 @@ impl LongRead {
         let pages =
             stream::iter(0..self.sharding.groups).map(move |group| self.pages(group, first));
         pages.flatten_unordered(self.pages_at_once).boxed()
+    }
+
+    pub async fn postings(self, after: Position, out: Out<pb::PostingsPart>) -> Result<(), Status> {
+        // The period may begin among the postings of one timestamp.
+        let since = after.timestamp - Span::NANOSECOND;
+        let (timestamp, mut rows) = (self.at.as_nanos(), 0);
+        let mut pages =
+            self.all_pages(Scan::Postings { since, from: 0, after: Position::end_of(since) });
+        while let Some(page) = pages.try_next().await? {
+            let Rows::Postings(all) = page else { panic!("a page of postings has other rows") };
+            let postings =
+                Vec::from_iter(all.into_iter().filter(|it| it.position > after).map(Into::into));
+            rows += postings.len() as u64;
+            out.send(pb::PostingsPart { timestamp, postings, end: None }).await?;
+        }
+        out.send(pb::PostingsPart { timestamp, postings: vec![], end: Some(pb::End { rows }) })
+            .await
     }
 
     pub async fn totals(&self) -> Result<Vec<Total>, Status> {

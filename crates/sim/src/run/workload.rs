@@ -223,6 +223,7 @@ impl Workload {
         let after = Position::end_of(at - self.dice.scaled(millis(10), secs(20)));
         let scan = self.dice.pick(&[
             Scan::Balances { from: 0 },
+            Scan::Postings { since: after.timestamp, from: 0, after },
             Scan::Totals { from: 0 },
             Scan::Journal { after },
             match at.as_nanos() % 3 {

@@ -5,11 +5,11 @@
 
 mod diverged_cluster_files;
 mod forgotten_votes;
-mod former_ids;
 mod former_leaders;
 mod healing;
 mod interrupted_write_offs;
 mod missed_moves;
+mod new_ids;
 mod new_replicas;
 mod old_copies;
 mod operator;

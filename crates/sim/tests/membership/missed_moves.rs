@@ -228,7 +228,6 @@ fn power_cut_during_a_drain(drained: usize, for_a_while: Span) -> Result<bool, V
     story.end(&[retired]).map(|()| is_led)
 }
 
-/// The file does not have that node as a survivor, so it cannot have taken over: see `replaced_replicas`.
 #[test]
 fn a_power_cut_during_a_drain_of_most_voters_does_not_wait_for_a_node_that_was_retired_before() {
     for (drained, for_a_while) in [(2, Span::ZERO), (2, secs(5)), (3, Span::ZERO), (3, secs(5))] {
@@ -287,7 +286,7 @@ fn a_power_cut_does_not_wait_for_a_node_that_the_group_had_left_before_it_was_re
     Ok(())
 }
 
-/// To the voters it may have taken over before it was retired: see `replaced_replicas`.
+/// To the voters it may have survived a write-off before it was retired: see `replaced_replicas`.
 #[test]
 fn a_write_off_ends_the_wait_for_a_node_that_was_retired_after_a_power_cut() -> Ending {
     let (mut story, former) = with_a_former_holder()?;

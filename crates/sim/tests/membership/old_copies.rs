@@ -327,7 +327,7 @@ fn the_group_moves_to_nodes_that_were_written_off(delay: fn(NodeId) -> Option<Fa
     story.end(&[])
 }
 
-/// A replaced replica is told of a lost majority too. It hears nothing of the takeover, nor of the refills.
+/// A replaced replica is told of a lost majority too. It hears nothing of the write-off, nor of the refills.
 #[test]
 fn an_old_write_off_of_a_majority_does_not_free_a_later_start() -> Ending {
     let mut story = Story::begin(3, 3, Options::default())?;
@@ -396,7 +396,7 @@ fn a_late_answer_does_not_let_a_write_off_end_a_search() -> Ending {
     story.end(&between)
 }
 
-/// The same for a founder that never restarted, and so would take over.
+/// The same for a founder that never restarted, and so is the only survivor.
 #[test]
 fn a_late_answer_does_not_let_a_write_off_pass_over_a_better_copy() -> Ending {
     let mut story = Story::begin(3, 3, Options::default())?;

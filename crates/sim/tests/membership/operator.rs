@@ -76,7 +76,7 @@ fn a_write_off_waits_for_a_better_copy_on_a_node_that_is_being_drained() -> Endi
     story.end(&[first, second])
 }
 
-/// No takeover is needed, since the two recovering replicas are a majority of the voters that they know of.
+/// The two recovering replicas are a majority of the voters that they know of.
 #[test]
 fn a_write_off_frees_no_recovering_replica_while_a_better_copy_may_exist() -> Ending {
     let mut story = Story::begin(3, 3, Options::default())?;
@@ -104,7 +104,7 @@ fn a_write_off_frees_no_recovering_replica_while_a_better_copy_may_exist() -> En
 }
 
 /// The learner's store is slow to open its copy, which has a transfer that is given up meanwhile.
-fn a_copy_outlives_its_source(hears_of_the_takeover: bool) -> Ending {
+fn a_copy_outlives_its_source(hears_of_the_write_off: bool) -> Ending {
     let mut story = Story::begin(3, 3, Options::default())?;
     let [source, replaced, survivor] = story.nodes();
     story.part(&[survivor], &[source, replaced]);
@@ -118,7 +118,7 @@ fn a_copy_outlives_its_source(hears_of_the_takeover: bool) -> Ending {
     }
     story.wait(secs(7))?;
     assert!(story.write_off(&[source, replaced])?);
-    if !hears_of_the_takeover {
+    if !hears_of_the_write_off {
         assert_ne!(story.replica(survivor).unwrap().leader, Some(survivor));
         story.part(&[survivor], &[learner]);
     }
@@ -138,7 +138,7 @@ fn a_checkpoint_from_a_source_that_was_written_off_is_not_installed() -> Ending 
 
 /// The learner has told the survivor that it has no copy, and the survivor has gone by that.
 #[test]
-fn a_replica_that_missed_the_takeover_installs_no_checkpoint_of_a_written_off_source() -> Ending {
+fn a_replica_that_missed_the_write_off_installs_no_checkpoint_of_a_written_off_source() -> Ending {
     a_copy_outlives_its_source(false)
 }
 
@@ -247,7 +247,7 @@ fn a_start_waits_for_a_voter_that_a_peer_still_takes_for_lost() -> Ending {
 }
 
 #[test]
-fn a_takeover_waits_for_a_voter_that_only_an_earlier_write_off_named() -> Ending {
+fn a_write_off_waits_for_a_voter_that_only_an_earlier_write_off_named() -> Ending {
     let mut story = outlive_a_write_off()?;
     let [first, second, third, believer, refilled] = story.nodes();
     let gone = [first, second, third];

@@ -206,8 +206,8 @@ fn written_off_voters_that_are_retired_too_wait_for_a_survivor_on_a_retired_node
 
 /// They were drained while they ran, so they have the file that retires them, and not the one with the mark.
 #[test]
-fn drained_voters_that_are_written_off_wait_for_a_survivor_that_was_marked_while_they_were_down()
--> Ending {
+fn drained_voters_that_are_written_off_wait_for_a_survivor_on_a_retired_node_out_of_reach() -> Ending
+{
     let mut story = Story::begin(6, 3, Options::default())?;
     let (retired, voters) = only_a_retired_node_is_left(&mut story)?;
     voters.into_iter().for_each(|node| _ = story.replace(node));
@@ -229,16 +229,16 @@ fn drained_voters_that_are_written_off_wait_for_a_survivor_that_was_marked_while
 
 /// It needed no mark, since it was still active, though no longer listed for the group.
 #[test]
-fn written_off_voters_wait_for_a_survivor_that_was_retired_after_it_took_over() -> Ending {
-    survivor_is_retired_after_its_takeover(true)
+fn written_off_voters_wait_for_a_survivor_that_was_retired_after_the_write_off() -> Ending {
+    survivor_is_retired_after_its_write_off(true)
 }
 
 #[test]
 fn written_off_voters_that_are_still_active_wait_for_a_retired_survivor() -> Ending {
-    survivor_is_retired_after_its_takeover(false)
+    survivor_is_retired_after_its_write_off(false)
 }
 
-fn survivor_is_retired_after_its_takeover(are_replaced: bool) -> Ending {
+fn survivor_is_retired_after_its_write_off(are_replaced: bool) -> Ending {
     let mut story = Story::begin(9, 3, Options::default())?;
     let [survivor, ..] = story.nodes::<3>();
     let listed = |it: &Story| Vec::from_iter(it.world.topology().placement[0].listed());
@@ -341,7 +341,7 @@ fn a_survivor_that_had_missed_every_move_does_not_lead_once_it_is_written_off_in
 
 /// The survivor restarts as soon as it has confirmed a transfer, and forgets that it was taking over.
 #[test]
-fn written_off_voters_give_way_to_a_survivor_that_has_only_just_taken_over() -> Ending {
+fn written_off_voters_give_way_to_a_survivor_that_restarts_just_after_the_write_off() -> Ending {
     let mut story = Story::begin(6, 3, Options::default())?;
     let (retired, voters) = only_a_retired_node_is_left(&mut story)?;
     let successors = voters.map(|node| story.replace(node));
@@ -360,7 +360,7 @@ fn written_off_voters_give_way_to_a_survivor_that_has_only_just_taken_over() -> 
 /// would make them wait, and the retired node waits instead: until they return, with their data or without.
 /// Only masters that have heard of the newer file hold them back, which stock servers cannot.
 #[test]
-fn a_retired_node_does_not_take_over_from_voters_that_no_newer_file_need_reach() -> Ending {
+fn a_retired_node_cannot_survive_voters_that_no_newer_file_need_reach() -> Ending {
     for (loss, stock_masters) in
         [(Loss::Unsynced, true), (Loss::Unsynced, false), (Loss::Everything, false)]
     {
@@ -406,7 +406,7 @@ fn a_group_comes_back_from_a_retired_node_after_every_other_node_is_destroyed() 
 
 /// They are named, so the round is complete without them. But only their answers show that they are not silent.
 #[test]
-fn a_retired_node_takes_over_from_voters_that_are_up_on_empty_disks() -> Ending {
+fn a_retired_node_survives_voters_that_are_up_on_empty_disks() -> Ending {
     let mut story = Story::begin(3, 3, Options::default())?;
     let [survivor, lost @ ..] = story.nodes::<3>();
     assert!(story.pay(survivor, 2, secs(1))?);
@@ -420,7 +420,7 @@ fn a_retired_node_takes_over_from_voters_that_are_up_on_empty_disks() -> Ending 
 
 /// Every node of the voters' file is retired by now. One of them is still up, and their census asks it.
 #[test]
-fn a_retired_node_takes_over_if_another_retired_node_would_tell_the_lost() -> Ending {
+fn a_retired_node_survives_if_another_retired_node_would_tell_the_lost() -> Ending {
     let mut story = Story::begin(3, 3, Options::default())?;
     let [survivor, lost @ ..] = story.nodes::<3>();
     assert!(story.pay(survivor, 2, secs(1))?);
@@ -473,7 +473,7 @@ fn a_sole_voter_that_is_written_off_for_a_retired_node_does_not_lead_again() -> 
 /// Only two of the three are retired. The third was not silent, since it was up on an empty disk, and is
 /// then restored. The three see what they would after a power cut during a drain, with the survivor erased.
 #[test]
-fn a_voter_that_is_still_wanted_does_not_show_that_no_retired_node_has_taken_over() -> Ending {
+fn a_voter_that_is_still_wanted_does_not_show_that_no_retired_node_has_gone_on() -> Ending {
     let mut story = Story::begin(6, 3, Options::default())?;
     let (retired, voters @ [first, second, wanted]) = only_a_retired_node_is_left(&mut story)?;
     story.then(Fault::BackUp { node: wanted });
@@ -493,7 +493,7 @@ fn a_voter_that_is_still_wanted_does_not_show_that_no_retired_node_has_taken_ove
 
 /// They are cut off from every node that could tell them that they were retired.
 #[test]
-fn voters_with_an_old_file_are_not_released_while_a_retired_node_may_have_taken_over() -> Ending {
+fn voters_with_an_old_file_are_not_released_while_a_retired_node_may_have_gone_on() -> Ending {
     let mut story = Story::begin(6, 3, Options::default())?;
     let (_, voters) = only_a_retired_node_is_left(&mut story)?;
     voters.into_iter().for_each(|node| story.then(Fault::StaleFile { node, length: secs(50) }));

@@ -10,7 +10,7 @@ fn lose(story: &mut Story, node: NodeId) {
     story.then(Fault::Crash { node, loss: Loss::Everything, length: Span::MAX });
 }
 
-/// The leader is lost, and its one voter has forgotten it. Nobody takes over: two of three are left.
+/// The leader is lost, and its one voter has forgotten it. Nobody is removed: two of three are left.
 #[test]
 fn a_write_off_that_only_ends_a_hold_uses_no_term_again() -> Ending {
     let mut story = Story::begin(3, 3, Options::default())?;
@@ -33,31 +33,31 @@ fn a_write_off_that_only_ends_a_hold_uses_no_term_again() -> Ending {
 
 /// It needs no vote, so it leads before its term is saved. An old disk forgets that term too.
 #[test]
-fn a_survivor_that_has_forgotten_its_takeover_takes_a_higher_term() -> Ending {
+fn a_survivor_that_has_forgotten_its_write_off_takes_a_higher_term() -> Ending {
     for (loss, leads_for) in [(Loss::Unsynced, Span::ZERO), (Loss::SinceBackup, secs(1))] {
         let mut story = Story::begin(3, 3, Options::default())?;
         let [survivor, second, third] = story.nodes();
         [second, third].into_iter().for_each(|node| lose(&mut story, node));
         story.wait(secs(7))?;
         story.then(Fault::BackUp { node: survivor });
-        let take_over = |story: &mut Story| {
+        let install = |story: &mut Story| {
             story.begin_write_off(&[second, third]);
             assert!(story.wait_for(survivor, Step::Elected, secs(3))?);
             Ok(story.replica(survivor).unwrap().term)
         };
         story.then(Fault::SlowDisk { node: survivor, length: BRIEFLY });
-        let first = take_over(&mut story)?;
+        let first = install(&mut story)?;
         story.wait(leads_for)?;
         story.restart(survivor, loss);
         story.wait(secs(7))?;
-        assert!(take_over(&mut story)? > first);
+        assert!(install(&mut story)? > first);
     }
     Ok(())
 }
 
 /// It had saved the term that it skipped to, and not the next. Then the others return.
 #[test]
-fn an_ordinary_election_does_not_reuse_the_term_of_a_forgotten_takeover() -> Ending {
+fn an_ordinary_election_does_not_reuse_the_term_of_a_forgotten_write_off() -> Ending {
     let mut story = Story::begin(3, 3, Options::default())?;
     let [survivor, second, third] = story.nodes();
     [second, third].into_iter().for_each(|node| story.stop(node));

@@ -250,9 +250,9 @@ fn a_write_off_that_leaves_most_voters_does_not_pass_over_a_learner() -> Ending 
     story.end(&[lost])
 }
 
-/// The voter that is left has answered the learner's claim, and a restart makes it forget that.
+/// The voter that is left restarts before it has the learner's log, and must stay frozen.
 #[test]
-fn a_learners_takeover_ends_when_the_voter_beside_it_restarts() -> Ending {
+fn a_frozen_voter_that_restarts_does_not_back_the_lost() -> Ending {
     let mut story = Story::begin(3, 3, Options::default())?;
     let [first, second, voter] = story.nodes();
     let gone = [first, second];
@@ -272,7 +272,7 @@ fn a_learners_takeover_ends_when_the_voter_beside_it_restarts() -> Ending {
     story.kill_all(&[voter]);
     [voter, first, second].into_iter().for_each(|node| story.start(node));
     let is_led = |story: &Story| story.world.leader_of(0).is_some();
-    assert!(!story.wait_until(secs(10), is_led)?, "the takeover has gone on");
+    assert!(!story.wait_until(secs(10), is_led)?, "the old generation has gone on");
     story.then(Fault::Mend);
     assert!(story.wait_until(secs(10), is_led)?);
     story.wait(secs(5))?;
@@ -281,7 +281,7 @@ fn a_learners_takeover_ends_when_the_voter_beside_it_restarts() -> Ending {
     story.end(&[])
 }
 
-/// The survivor takes over, and is cut off. The two then see just what they would if it were merely down.
+/// The survivor installs its log, and is cut off. The two then see just what they would if it were merely down.
 fn written_off_and_cut_off() -> Result<(Story, NodeId, [NodeId; 2]), Violation> {
     let mut story = Story::begin(3, 3, Options::default())?;
     let [survivor, second, third] = story.nodes();
@@ -361,7 +361,7 @@ fn a_survivor_that_is_written_off_in_turn_does_not_go_on_when_it_is_started() ->
 
 /// It is a majority by itself. The move is called off, so its file wants it just where it is.
 #[test]
-fn a_sole_voter_is_not_released_while_its_learner_may_have_taken_over() -> Ending {
+fn a_sole_voter_is_not_released_while_its_learner_may_have_gone_on() -> Ending {
     let mut story = Story::begin(4, 1, Options::default())?;
     let [sole] = story.nodes();
     let handover_target = (sole + 1) % 4;
@@ -466,7 +466,7 @@ fn a_step_back_between_two_write_offs_does_not_let_the_first_survivor_lead() -> 
 
 /// Its log ends in the higher term, and does not yet say that anyone was written off.
 #[test]
-fn a_survivor_that_went_down_during_its_takeover_does_not_lead_after_a_second_write_off() -> Ending
+fn a_survivor_that_went_down_during_its_write_off_does_not_lead_after_a_second_write_off() -> Ending
 {
     let led_for = Span::from_millis(1);
     (0..=2).try_for_each(|restarts| meets_those_that_went_on(secs(-30), led_for, restarts))
@@ -575,7 +575,7 @@ fn a_survivor_that_skipped_from_the_same_term_does_not_depose_those_that_went_on
 /// The survivor stops just after its election, and the write-off is repeated. The learner gets the first
 /// entry of that, and is cut off before it hears of any commit.
 #[test]
-fn a_learner_that_followed_two_takeovers_has_not_parted_from_the_survivor() -> Ending {
+fn a_learner_that_followed_two_write_offs_has_not_parted_from_the_survivor() -> Ending {
     let mut story = Story::begin(3, 3, Options::default())?;
     let [survivor, gone @ ..] = story.nodes::<3>();
     story.stop(gone[1]);
@@ -617,7 +617,7 @@ fn a_learner_that_followed_two_takeovers_has_not_parted_from_the_survivor() -> E
 
 /// The install commits the last step of a move, so the replica that has moved never gets the new generation.
 #[test]
-fn a_replica_that_is_moved_away_during_a_takeover_is_dropped() -> Ending {
+fn a_replica_that_is_moved_away_during_a_write_off_is_dropped() -> Ending {
     let mut story = Story::begin(3, 3, Options::default())?;
     let [gone @ .., moved] = story.nodes::<3>();
     let survivor = story.replace(moved);

@@ -10,7 +10,9 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Acquire, Release};
 
 use meridian_engine::{PagingIn, Read, Slot, TALLIED_TOTALS_MAX, TallyRange};
-use meridian_model::{Identity, LEGS_MAX, PAGE_ROWS_MAX, Position, Scan, WalletId};
+use meridian_model::{
+    Identity, LEGS_MAX, PAGE_ROWS_MAX, POSTINGS_WALLETS_MAX, Position, Scan, WalletId,
+};
 use meridian_time::Timestamp;
 
 use super::{Book, Encoded, Firsts, Past};
@@ -24,6 +26,7 @@ const DENSE_SLOTS: usize = 64;
 pub enum Missing {
     Balances(Vec<Slot>, Timestamp),
     Statement(Slot, WalletId, Firsts<i64>),
+    Statements(Vec<Missing>),
     Journal(Firsts<Encoded>),
     /// The balances, and the tallies that tell what was held and the terms.
     States(Vec<Slot>, Timestamp),
@@ -60,6 +63,7 @@ impl Missing {
                 slots.into_iter().try_for_each(read)
             }
             Self::Statement(slot, wallet, mut firsts) => runs.statement(slot, wallet, &mut firsts),
+            Self::Statements(all) => all.into_iter().try_for_each(|it| it.read(runs)),
             Self::Journal(mut firsts) => runs.journal(&mut firsts),
             Self::States(slots, at) => {
                 for &slot in &slots {
@@ -129,7 +133,7 @@ impl Book {
             Read::Page(scan, at, limit) => {
                 let missing = self.missing_page(scan, at, limit, newest)?;
                 // An audit comes once in a while, and reads nothing twice.
-                if !matches!(missing, Missing::Balances(..)) {
+                if !matches!(missing, Missing::Balances(..) | Missing::Statements(_)) {
                     runs.note_interest();
                 }
                 Some(missing)
@@ -153,6 +157,18 @@ impl Book {
             }
             Scan::Journal { after } | Scan::Feed { after } if after.timestamp <= newest => {
                 Some(Missing::Journal(Firsts::new(after, at, limit as usize)))
+            }
+            Scan::Postings { since, from, after } if since < newest => {
+                let slots = from..self.wallets.len().min(from.saturating_add(POSTINGS_WALLETS_MAX));
+                let changed = slots.filter(|slot| self.wallets.get(*slot).ceiling() > since);
+                let statement = |slot| {
+                    let after = if slot == from { after } else { Position::end_of(since) };
+                    let firsts = Firsts::new(after, at, limit as usize);
+                    Missing::Statement(slot, self.wallets.get(slot).id, firsts)
+                };
+                // A page that begins within a wallet ends with that one.
+                let count = if after.timestamp > since { 1 } else { limit as usize };
+                Some(Missing::Statements(changed.take(count).map(statement).collect()))
             }
             Scan::Statement { wallet, after } if after.timestamp <= newest => {
                 let firsts = Firsts::new(after, at, limit as usize);

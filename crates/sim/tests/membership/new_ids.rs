@@ -8,7 +8,7 @@ use meridian_time::Span;
 
 use crate::story::*;
 
-/// All have a transfer. The first takes over, and is stopped as soon as so many others have their new ids.
+/// All have a transfer. The first survives a write-off, and is stopped as soon as so many others have their new ids.
 fn left_under_new_ids(count: usize) -> Result<(Story, [NodeId; 3]), Violation> {
     let mut story = Story::begin(3, 3, Options::default())?;
     let nodes @ [first, second, third] = story.nodes();
@@ -37,7 +37,7 @@ fn left_under_new_ids(count: usize) -> Result<(Story, [NodeId; 3]), Violation> {
     Ok((story, nodes))
 }
 
-fn take_over(story: &mut Story, survivors: &[NodeId], lost: &[NodeId]) -> Ending {
+fn install(story: &mut Story, survivors: &[NodeId], lost: &[NodeId]) -> Ending {
     assert!(story.write_off(lost)?);
     story.wait(secs(8))?;
     // One machine alone does not serve, so it is enough that it is elected.
@@ -66,7 +66,7 @@ fn a_new_learner_that_has_had_no_entry_can_be_the_next_survivor() -> Ending {
                 story.restart(second, Loss::Unsynced);
                 story.wait(secs(8))?;
             }
-            take_over(&mut story, &[second], &[first, third])?;
+            install(&mut story, &[second], &[first, third])?;
             story.then(Fault::Start { node: first, loss: Loss::Everything });
             story.then(Fault::Start { node: third, loss });
             serve_and_refill(story, second)?;
@@ -82,7 +82,7 @@ fn one_of_two_new_learners_that_have_had_no_entry_can_be_the_next_survivor() -> 
         let (mut story, [first, second, third]) = left_under_new_ids(count)?;
         story.start(third);
         story.wait(secs(8))?;
-        take_over(&mut story, &[second, third], &[first])?;
+        install(&mut story, &[second, third], &[first])?;
         story.then(Fault::Start { node: first, loss: Loss::Everything });
         serve_and_refill(story, second)?;
     }
@@ -104,9 +104,9 @@ fn a_new_learner_follows_lost_voters_that_return_before_the_second_write_off() -
     Ok(())
 }
 
-/// The former ids would be a majority of the old voters, while the first survivor is back and out of reach.
+/// Under their former ids they would be a majority of the old voters, while the first survivor is back and out of reach.
 #[test]
-fn former_ids_form_no_group_by_a_restart_or_a_release() -> Ending {
+fn new_ids_form_no_group_by_a_restart_or_a_release() -> Ending {
     let (mut story, [first, second, third]) = left_under_new_ids(2)?;
     story.part(&[first], &[second, third]);
     story.start(first);
@@ -126,9 +126,9 @@ fn former_ids_form_no_group_by_a_restart_or_a_release() -> Ending {
 }
 
 #[test]
-fn the_first_survivor_may_return_with_its_data_after_a_takeover_under_a_former_id() -> Ending {
+fn the_first_survivor_may_return_with_its_data_after_a_write_off_for_a_new_learner() -> Ending {
     let (mut story, [first, second, third]) = left_under_new_ids(1)?;
-    take_over(&mut story, &[second], &[first, third])?;
+    install(&mut story, &[second], &[first, third])?;
     story.start(third);
     story.wait(secs(20))?;
     assert!(story.pay_from(second, (2, 3), secs(5))?);
@@ -139,9 +139,9 @@ fn the_first_survivor_may_return_with_its_data_after_a_takeover_under_a_former_i
     serve_and_refill(story, second)
 }
 
-/// They start at each stage of the takeover under the former id.
+/// They start at each stage of the second write-off.
 #[test]
-fn lost_voters_may_return_with_their_data_during_a_takeover_under_a_former_id() -> Ending {
+fn lost_voters_may_return_with_their_data_during_a_write_off_for_a_new_learner() -> Ending {
     for step in [None, Some(Step::Elected), Some(Step::CommitsChange)] {
         for loss in [Loss::Everything, Loss::Unsynced] {
             let (mut story, [first, second, third]) = left_under_new_ids(1)?;
@@ -171,7 +171,7 @@ fn an_old_disk_with_the_new_id_changes_nothing() -> Ending {
         story.wait(secs(1))?;
         story.restart(second, Loss::SinceBackup);
         story.wait(secs(8))?;
-        take_over(&mut story, &[second], &[first, third])?;
+        install(&mut story, &[second], &[first, third])?;
         story.then(Fault::Start { node: first, loss: Loss::Everything });
         story.start(third);
         assert!(story.wait_until(secs(60), |it| it.world.unsettled().is_none())?);
@@ -212,9 +212,9 @@ fn a_new_learner_keeps_its_new_id_beside_a_survivor_that_knows_it() -> Ending {
 
 /// The third remembers the former id's starts, and must not make the sole voter recover and wait for the first.
 #[test]
-fn a_survivor_under_its_former_id_is_not_taken_for_a_duplicate_process() -> Ending {
+fn a_survivor_under_a_new_id_is_not_taken_for_a_duplicate_process() -> Ending {
     let (mut story, [first, second, third]) = left_under_new_ids(1)?;
-    take_over(&mut story, &[second], &[first, third])?;
+    install(&mut story, &[second], &[first, third])?;
     story.start(third);
     story.wait(secs(10))?;
     assert_eq!(story.world.coverage().get("superseded").copied().unwrap_or(0), 0);
@@ -248,7 +248,7 @@ fn cut_off_under_new_ids(story: &mut Story, returning: &[NodeId]) -> Ending {
 
 /// The first confirms a transfer with the third. The second hears neither when it goes back to its id.
 #[test]
-fn a_former_id_does_not_pass_over_what_the_first_survivor_confirmed() -> Ending {
+fn a_new_learner_does_not_pass_over_what_the_first_survivor_confirmed() -> Ending {
     for loss in [Loss::Everything, Loss::Unsynced] {
         let mut story = Story::begin(7, 3, Options::default())?;
         let [first, second, third] = story.nodes();
@@ -279,9 +279,9 @@ fn a_former_id_does_not_pass_over_what_the_first_survivor_confirmed() -> Ending 
     Ok(())
 }
 
-/// Two former ids and a voter that proves its disk would be a majority of five, while the survivors serve.
+/// Two new learners and a voter that proves its disk would be a majority of five, while the survivors serve.
 #[test]
-fn former_ids_back_nobody_while_the_survivors_are_cut_off() -> Ending {
+fn new_ids_back_nobody_while_the_survivors_are_cut_off() -> Ending {
     let mut story = Story::begin(9, 5, Options::default())?;
     let [first, second, gone @ ..] = story.nodes::<5>();
     gone.into_iter().for_each(|node| story.stop(node));
