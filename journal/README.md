@@ -11,6 +11,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [baseline](baseline.md): the first version, with locks, an LSM tree and a Raft group for each shard.
 - [escrow](escrow.md): claims on a balance in place of locks.
 - [operations](operations.md): holds, refunds, terms and deadlines as one kind of step.
+- [backup](backup.md): why a backup copies events and not files, and the four bugs that its seeds found.
 - [contention](contention.md): busy wallets near zero, and why they are drained in one go.
 - [riding](riding.md): spending a credit before it is decided, and declining in the recent past.
 - [collapse](collapse.md): why thin wallets confirmed less as the load rose, and the five causes.
@@ -22,6 +23,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [hot-path](hot-path.md): where a lane's time goes.
 - [packed-records](packed-records.md): a log of less than half the size, and what limits the rate now.
 - [cache-misses](cache-misses.md): why a flat profile was still mostly waiting, and what is left before a million a second.
+- [commit-by-the-batch](commit-by-the-batch.md): many attempts in one message, found by position, and what a transfer still costs.
 - [a-million](a-million.md): fewer and fuller steps at every load, cheaper merges, and why a million a second still misses 25 ms.
 - [overload](overload.md): admission by Little's law.
 - [admission](admission.md): one rule for admission, deadlines, and when the client stops retrying.
