@@ -361,10 +361,6 @@ impl Nemesis {
             match &command {
                 Fault::WriteOff { lost, .. } => {
                     recipients.extend(world.node_ids().filter(|it| !lost.contains(it)));
-                    // Another operator may look while this one's command is under way.
-                    if self.dice.percent(20) {
-                        self.later.push(world.now() + self.dice.up_to(secs(2)), Later::Operate);
-                    }
                     faults.extend(self.disturb(command));
                 }
                 &Fault::Release { node, .. } => {
@@ -377,6 +373,10 @@ impl Nemesis {
         let Some(&node) = self.dice.some(&recipients, 1).first() else {
             return faults;
         };
+        // Another operator may look meanwhile. One for each group would multiply without end.
+        if self.dice.percent(30) {
+            self.later.push(world.now() + self.dice.up_to(secs(2)), Later::Operate);
+        }
         let (length, after) = (self.outage_length(), self.dice.up_to(world.shape.lan_delay * 4));
         let soon = |fault| Fault::Later { after, fault: Box::new(fault) };
         match self.dice.below(6) {
