@@ -45,8 +45,11 @@ impl Source for Cluster {
 
     async fn half_applied(&self, until: Timestamp) -> Result<Vec<HalfApplied>> {
         let period = Period { until: ReadAt::Timestamp(until), ..Period::all() };
-        let mut all =
-            half_applied::find(&self.client, period).await.map_err(failed)?.1.into_records();
+        let mut all = half_applied::find(&self.client, period, &indicatif::ProgressBar::hidden())
+            .await
+            .map_err(failed)?
+            .1
+            .into_records();
         for HalfApplied { position, unrecorded, held, .. } in &mut all {
             for &mut Leg { wallet, .. } in unrecorded {
                 held.extend(self.held_by(*position, wallet).await?.map(|it| (wallet, it)));
