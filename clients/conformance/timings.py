@@ -2,6 +2,7 @@
 
 import itertools
 import statistics
+import time
 import tempfile
 from collections.abc import Callable
 from pathlib import Path
@@ -46,6 +47,8 @@ def main() -> None:
         ("10,000 balances", lambda: f"balances 0 {many_wallets}", 9),
         ("statement of 1,000 rows", lambda: "statement 1", 9),
         ("journal of 100,000 rows", lambda: "journal", 3),
+        ("newest 20 postings", lambda: "newest 1 20", 100),
+        ("feed of 100,000 events", lambda: f"feed 0 1 {time.time_ns()}", 3),
         ("audit of 100,000 wallets", lambda: "audit", 3),
         ("list of 100,000 wallets", lambda: "every", 3),
         ("transfer of 2 legs", lambda: f"transfer {next(ids)} 1:-1 2:1", 300),

@@ -83,6 +83,7 @@ impl Clients {
                 self.take_reply(world, call);
             } else if let Some((_, (job, tries))) = self.due.pop(world.now()) {
                 self.send(world, job, tries);
+                self.consumer.iter_mut().for_each(|it| it.hurry(world.now()));
             } else if let Some(it) = self.consumer.as_mut().filter(|it| it.due <= world.now()) {
                 it.begin_round(world);
             } else {

@@ -45,6 +45,13 @@ impl Consumer {
         self.awaited.clear();
     }
 
+    /// A request has just been sent. A watermark is likeliest to be wrong while that is under way.
+    pub fn hurry(&mut self, now: Timestamp) {
+        if self.awaited.is_empty() && self.due < Timestamp::MAX {
+            self.due = self.due.min(now + self.dice.scaled(micros(100), millis(30)));
+        }
+    }
+
     pub fn read_until(&mut self, until: Timestamp) {
         self.pause();
         (self.rest.until, self.due) = (Some(until), until);
