@@ -94,6 +94,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [stream-shape](stream-shape.md): why the stream carries batches of columns.
 - [backlog](backlog.md): why new requests stayed slow after a surge.
 - [thin-clients](thin-clients.md): batching and forks in Python, the clients for Go and Java, and `import`.
+- [feed](feed.md): paging the books in place of pushing, where a decline is placed, and what a cursor knows of write-offs.
 - [cursors-and-misread-input](cursors-and-misread-input.md): resuming inside a tie, times in the wrong unit, and how old a stale read is.
 - [client-retries](client-retries.md): when a client sends again, and what it may then say.
 
