@@ -1,6 +1,7 @@
 //! The object store: a folder, or a bucket of S3.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::future::BoxFuture;
 use futures_util::{FutureExt, TryStreamExt};
@@ -8,7 +9,7 @@ use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, ObjectStoreExt};
+use object_store::{BackoffConfig, ObjectStore, ObjectStoreExt, RetryConfig};
 use url::Url;
 
 use crate::{Error, Result};
@@ -66,7 +67,14 @@ fn s3(bucket: &str, variable: impl Fn(&str) -> Option<String>) -> Result<Arc<dyn
     let endpoint = Url::parse(&required("AWS_ENDPOINT_URL")?).ok();
     let endpoint = (endpoint.filter(|it| ["http", "https"].contains(&it.scheme())))
         .ok_or_else(|| setup("AWS_ENDPOINT_URL must begin with https:// or http://"))?;
+    // The library would wait up to 15 s between tries, and the backup falls behind meanwhile.
+    let backoff = BackoffConfig { max_backoff: Duration::from_millis(500), ..Default::default() };
     let mut builder = AmazonS3Builder::new()
+        .with_retry(RetryConfig {
+            backoff,
+            max_retries: 100,
+            retry_timeout: Duration::from_secs(60),
+        })
         .with_bucket_name(bucket)
         .with_allow_http(endpoint.scheme() == "http")
         .with_endpoint(endpoint)

@@ -24,7 +24,7 @@ const AUDIT_PERIOD: Span = Span::from_secs(60);
 /// The cluster.
 pub trait Source {
     fn cluster_id(&self) -> &str;
-    /// Without a timestamp it is strong.
+    /// Without a timestamp, it picks one above all that has been confirmed.
     fn audit(&self, at: Option<Timestamp>) -> impl Future<Output = Result<Audited>>;
     fn feed(&self, query: Query) -> impl Feed;
     /// In order.
@@ -62,14 +62,7 @@ impl<'a, S: Source> Writer<'a, S> {
 
     /// Backs up all that has been confirmed, and returns the audit at the backup's end.
     pub async fn catch_up(&mut self) -> Result<Audited> {
-        // The series may have been pruned while this writer was cut off.
-        if let Some(Tail { id, stored, .. }) = &self.tail {
-            match self.repository.read(id, Extent::of(stored)).await {
-                Ok(_) => {}
-                Err(error @ Error::Store(_)) => return Err(error),
-                Err(_) => self.tail = None,
-            }
-        }
+        self.check_tail().await?;
         let mut is_after_loss = false;
         // A cluster of format 24 does not remember its losses, so only a first copy shows them.
         loop {
@@ -104,16 +97,36 @@ impl<'a, S: Source> Writer<'a, S> {
 
     /// Goes on until something fails, and tells `stored` each new time that can be restored.
     pub async fn follow(&mut self, mut stored: impl FnMut(Timestamp)) -> Error {
+        if let Err(error) = self.check_tail().await {
+            return error;
+        }
+        // After a broken connection, catching up first would cost two more audits.
+        let is_whole = |it: &Tail| it.gap_until.is_none() && it.stored.end.until >= it.id.began;
+        let mut goes_on = self.tail.as_ref().is_some_and(is_whole);
         loop {
-            match self.catch_up().await {
-                Ok(audited) => stored(audited.at),
-                Err(error) => return error,
+            if !std::mem::take(&mut goes_on) {
+                match self.catch_up().await {
+                    Ok(audited) => stored(audited.at),
+                    Err(error) => return error,
+                }
             }
             match self.copy(None, &mut stored).await {
                 Ok(()) | Err(Error::HistoryLost | Error::Mismatch(_)) => {}
                 Err(error) => return error,
             }
         }
+    }
+
+    /// The series may have been pruned while this writer was cut off.
+    async fn check_tail(&mut self) -> Result<()> {
+        if let Some(Tail { id, stored, .. }) = &self.tail {
+            match self.repository.read(id, Extent::of(stored)).await {
+                Ok(_) => {}
+                Err(error @ Error::Store(_)) => return Err(error),
+                Err(_) => self.tail = None,
+            }
+        }
+        Ok(())
     }
 
     /// Starts a new series, and returns the audit that it must reach.

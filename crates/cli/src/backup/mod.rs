@@ -3,6 +3,7 @@
 pub mod restore;
 mod source;
 
+use std::cell::Cell;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,16 +15,19 @@ use meridian_backup::{
 use meridian_client::{Client, Options, Role};
 use meridian_cluster::ClusterFile;
 use meridian_time::{Span, Timestamp};
+use rustix::fs::Mode;
 use serde_json::json;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::common::{Output, Usage, duration, table};
 use crate::ledger::times::{self, Moment, date};
 use crate::operate::local::told_to_end;
 use source::Cluster;
 
-const RETRY_PAUSE: Duration = Duration::from_millis(500);
-const UPKEEP_PERIOD: Duration = Duration::from_secs(3_600);
+const RETRY_PERIOD: Duration = Duration::from_millis(500);
+const PRUNING_PERIOD: Duration = Duration::from_secs(3_600);
+/// Between two looks for missing segments, for each thousand objects, which S3 lists in one request.
+const LISTING_PAUSE: Duration = Duration::from_secs(10);
 const REPORT_PERIOD: Span = Span::from_secs(60);
 
 const URL_HELP: &str = "A URL is a folder, or s3://BUCKET/PREFIX. For S3, set AWS_ENDPOINT_URL, \
@@ -166,6 +170,8 @@ fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
 }
 
 pub fn run(mut args: Args) -> Result<()> {
+    // A backup in a folder is as private as the nodes' own books.
+    rustix::process::umask(Mode::RWXG | Mode::RWXO);
     match args.command.take() {
         None => back_up(args),
         Some(Command::Status { from, max_age }) => block_on(status(from, max_age)),
@@ -216,37 +222,50 @@ async fn follow(
     age: Option<Duration>,
     mut stored: impl FnMut(Timestamp),
 ) -> Error {
+    let has_stored = &Cell::new(false);
+    let mut stored = |at| {
+        has_stored.set(true);
+        stored(at);
+    };
     loop {
         let mut writer = Writer::new(repository, source);
         let write = async {
             loop {
+                let pause = sleep(RETRY_PERIOD);
                 match writer.follow(&mut stored).await {
                     error @ (Error::Setup(_) | Error::Mismatch(_)) => return error,
                     error => tracing::warn!(%error, "the backup is held up, and tries again"),
                 }
-                sleep(RETRY_PAUSE).await;
+                pause.await;
             }
         };
         tokio::select! {
             error = write => return error,
-            error = keep_up(repository, age) => tracing::warn!(%error, "copying what is missing"),
+            error = keep_up(repository, age, has_stored) => tracing::warn!(%error, "copying what is missing"),
         }
     }
 }
 
-/// Prunes every hour, until it finds that a segment is missing.
-async fn keep_up(repository: &Repository, age: Option<Duration>) -> Error {
+/// Prunes every hour, until it finds that the writer is adding to a series that has a gap.
+async fn keep_up(repository: &Repository, age: Option<Duration>, has_stored: &Cell<bool>) -> Error {
+    let (mut pruning_due, mut objects) = (Instant::now(), 0);
     loop {
-        if let Some(age) = age
-            && let Err(error) = repository.prune(age.into()).await
-            && !matches!(error, Error::Empty)
-        {
-            tracing::warn!(%error, "cannot prune the backup");
+        sleep(PRUNING_PERIOD.min(LISTING_PAUSE * (1 + objects / 1_000))).await;
+        if !has_stored.take() {
+            continue;
         }
-        sleep(UPKEEP_PERIOD).await;
-        let checked = repository.catalog().await.and_then(|it| it.newest()?.0.check_unbroken());
+        let checked = repository.catalog().await.and_then(|catalog| {
+            objects = catalog.series.iter().map(|it| it.objects() as u32).sum();
+            catalog.newest()?.0.check_unbroken()
+        });
         if let Err(gap @ Error::Gap { .. }) = checked {
             return gap;
+        }
+        if let Some(age) = age.filter(|_| Instant::now() >= pruning_due) {
+            pruning_due = Instant::now() + PRUNING_PERIOD;
+            if let Err(error) = repository.prune(age.into()).await {
+                tracing::warn!(%error, "cannot prune the backup");
+            }
         }
     }
 }

@@ -31,11 +31,12 @@ impl Source for Cluster {
     }
 
     async fn audit(&self, at: Option<Timestamp>) -> Result<Audited> {
-        let audit = self
-            .client
-            .audit(at.map_or(ReadAt::Strong, ReadAt::Timestamp))
-            .await
-            .map_err(failed)?;
+        // A strong audit would do too, but is mostly refused where regions are far apart.
+        let at = match at {
+            Some(at) => at,
+            None => self.client.now().await.map_err(failed)?.earliest,
+        };
+        let audit = self.client.audit(ReadAt::Timestamp(at)).await.map_err(failed)?;
         Ok(Audited { at: audit.timestamp, fingerprint: audit.fingerprint() })
     }
 

@@ -1,6 +1,7 @@
 //! A backup outlives every node and disk, and gives a new cluster that is the old one at any instant.
 
 use std::fs::{self, File};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Child;
 use std::sync::Arc;
@@ -427,4 +428,19 @@ fn openings_of_several_groups_at_one_timestamp_keep_their_terms_in_one_restored_
     openings.sort_by_key(|it| it.0);
     let restored = past(&restore(place.path(), "--shards 1").client, source.0);
     assert!(restored.openings == openings && restored.fingerprint == audited.fingerprint);
+}
+
+#[test]
+fn a_backup_that_is_erased_while_it_follows_is_made_again_and_stays_private() {
+    let (old, scratch) = (Cluster::start(), tempfile::tempdir().unwrap());
+    let place = scratch.path().join("backup");
+    old.open(2, 100);
+    let follower = Follower::start(&old, &place);
+    follower.wait_for(old.pay(1, &[(1, -7), (2, 7)]).timestamp);
+    fs::rename(&place, scratch.path().join("gone")).unwrap();
+    follower.wait_for(old.pay(2, &[(1, -7), (2, 7)]).timestamp);
+    let verify = || meridian(&format!("backup verify --json --from {}", place.display()));
+    eventually("it is whole again", || verify().0.status.success());
+    assert_eq!(place.metadata().unwrap().permissions().mode() & 0o777, 0o700);
+    assert_eq!(restore(&place, "--shards 3").balances(&[1, 2]), [86, 114]);
 }
