@@ -125,9 +125,12 @@ impl Run {
 
 #[test]
 fn no_fault_of_the_store_the_writers_or_the_cluster_gives_a_wrong_restore() {
-    let count = std::env::var("MERIDIAN_BACKUP_SEEDS").map_or(300, |it| it.parse().unwrap());
+    let seeds = std::env::var("MERIDIAN_BACKUP_SEEDS").unwrap_or("0..300".into());
+    let (first, end) = seeds.split_once("..").unwrap();
+    let seeds: std::ops::Range<u64> = first.parse().unwrap()..end.parse().unwrap();
+    let count = seeds.end - seeds.start;
     let (mut restored, mut refused) = (0, 0);
-    for seed in 0..count {
+    for seed in seeds {
         let mut runtime = tokio::runtime::Builder::new_current_thread();
         runtime.enable_time().start_paused(true).build().unwrap().block_on(async {
             let (world, random) = (World::new(seed), SmallRng::seed_from_u64(!seed).into());
