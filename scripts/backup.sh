@@ -2,7 +2,7 @@
 # Measures an encrypted continuous backup under `peak`, and its restore. Each result is one JSON line.
 #
 #   scripts/backup.sh cost DIR [`up` flags]      runs without a backup and with one in turn, RUNS times each
-#   scripts/backup.sh restore DIR [`up` flags]   fills a cluster, kills and erases it under load, and restores it
+#   scripts/backup.sh restore DIR [`up` flags]   fills a cluster, kills it under load, and restores it RUNS times
 #
 # DIR must not exist, and is deleted afterwards. Put it on a real disk: at the default size `restore` takes
 # about 45 GB. These can be set in the environment:
@@ -78,14 +78,19 @@ restore() {
     local filled=$EPOCHREALTIME
     until [[ $(tail -1 "$dir/reports" | jq ".ts > $filled") == true ]]; do kill -0 "$follower"; sleep 0.2; done
     start_load "$RATE" 2
-    local audit killed began restored served
+    local audit killed
     audit=$("$MERIDIAN" audit --json)
     sleep 5
     "$MERIDIAN" status --json | jq '.nodes[].pid' | xargs kill -9 "$follower"
     killed=$EPOCHREALTIME
-    erase_cluster
+    for _ in $(seq "$RUNS"); do
+        erase_cluster
+        restore_once
+    done
+}
 
-    began=$EPOCHREALTIME
+restore_once() {
+    local began=$EPOCHREALTIME restored served
     TIMEFORMAT='{"restore_s": %R, "restore_user_s": %U, "restore_system_s": %S}'
     { time restored=$("$MERIDIAN" restore --from "$dir/backup" --dir "$dir/cluster" --json "${layout[@]}" 2>&3); } 3>&2 2>"$dir/time"
     up

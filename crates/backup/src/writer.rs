@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 
 use futures_util::FutureExt;
-use futures_util::future::{Fuse, FusedFuture};
+use futures_util::future::{Fuse, FusedFuture, OptionFuture};
 use meridian_model::Position;
 use meridian_model::feed::{Event, Kind, Query};
 use meridian_time::{Span, Timestamp};
@@ -44,8 +44,8 @@ struct Tail {
     stored: Header,
     /// The last time at which the cluster agreed with the series, if it has since this was read.
     agreed_at: Option<Timestamp>,
-    /// If this is the start of a gap: its end.
-    gap_until: Option<Timestamp>,
+    /// If this is the start of a gap: the sums at its end.
+    gap_end: Option<Sums>,
 }
 
 pub struct Writer<'a, S> {
@@ -62,37 +62,45 @@ impl<'a, S: Source> Writer<'a, S> {
 
     /// Backs up all that has been confirmed, and returns the audit at the backup's end.
     pub async fn catch_up(&mut self) -> Result<Audited> {
+        let is_loss = |it: &Result<_>| matches!(it, Err(Error::HistoryLost | Error::Mismatch(_)));
         self.check_tail().await?;
-        let mut is_after_loss = false;
-        // A cluster of format 24 does not remember its losses, so only a first copy shows them.
-        loop {
+        let extended = self.extend().await;
+        if !is_loss(&extended) {
+            return extended;
+        }
+        // That may have been a new series too, since a cluster of format 24 does not remember its losses.
+        let goal = self.begin(true).await?;
+        self.copy(Some(goal), |_| ()).await.map(|()| goal)
+    }
+
+    /// Completes the current series, fills its gaps and brings it up to date. If there is none, it begins one.
+    async fn extend(&mut self) -> Result<Audited> {
+        let goal = loop {
             if self.tail.is_none() {
                 self.tail = self.find_tail().await?;
             }
-            let is_new = self.tail.is_none() || is_after_loss;
-            let now = if is_new {
-                self.begin(is_after_loss).await?
-            } else {
-                self.source.audit(None).await?
+            let Some(Tail { id, stored, gap_end, .. }) = &self.tail else {
+                break self.begin(false).await?;
             };
-            let Tail { id, stored, gap_until, .. } = self.tail.as_ref().expect("it was just set");
-            let is_last_try = is_new && id.after_loss.is_some();
-            // Another writer may be ahead of our audit.
-            let end = now.at.max(id.began).max(stored.end.until + Span::NANOSECOND);
-            let first = Some(id.began).filter(|&began| began > stored.end.until);
-            let (until, is_gap) =
-                (first.into_iter().chain(*gap_until).min().unwrap_or(end), gap_until.is_some());
-            let goal = if until == now.at { now } else { self.source.audit(Some(until)).await? };
-            match self.copy(Some(goal), |_| ()).await {
-                Ok(()) if is_gap => self.tail = None,
-                Ok(()) if until == end => return Ok(goal),
-                Ok(()) => {}
-                Err(Error::HistoryLost | Error::Mismatch(_)) if !is_last_try => {
-                    is_after_loss = true
-                }
-                Err(error) => return Err(error),
+            let reached = stored.end.until;
+            // A gap may be filled only from the history that goes on behind it.
+            let gap =
+                OptionFuture::from(gap_end.map(|it| compare(self.source, it))).await.transpose()?;
+            if reached < id.began && gap.is_none_or(|gap| id.began < gap.at) {
+                let goal = self.source.audit(Some(id.began)).await?;
+                self.copy(Some(goal), |_| ()).await?;
+            } else if gap.is_some() {
+                self.copy(gap, |_| ()).await?;
+                self.tail = None;
+            } else {
+                // Another writer may have had a later timestamp.
+                break match self.source.audit(None).await? {
+                    now if now.at > reached => now,
+                    _ => self.source.audit(Some(reached + Span::NANOSECOND)).await?,
+                };
             }
-        }
+        };
+        self.copy(Some(goal), |_| ()).await.map(|()| goal)
     }
 
     /// Goes on until something fails, and tells `stored` each new time that can be restored.
@@ -101,7 +109,7 @@ impl<'a, S: Source> Writer<'a, S> {
             return error;
         }
         // After a broken connection, catching up first would cost two more audits.
-        let is_whole = |it: &Tail| it.gap_until.is_none() && it.stored.end.until >= it.id.began;
+        let is_whole = |it: &Tail| it.gap_end.is_none() && it.stored.end.until >= it.id.began;
         let mut goes_on = self.tail.as_ref().is_some_and(is_whole);
         loop {
             if !std::mem::take(&mut goes_on) {
@@ -139,7 +147,7 @@ impl<'a, S: Source> Writer<'a, S> {
         let after_loss = (is_after_loss || losses != 0).then_some(losses);
         let id = SeriesId { began: now.at, cluster: self.source.cluster_id().into(), after_loss };
         tracing::info!(series = %id, "copying the ledger from its first event");
-        self.tail = Some(Tail { id, stored: Header::default(), agreed_at: None, gap_until: None });
+        self.tail = Some(Tail { id, stored: Header::default(), agreed_at: None, gap_end: None });
         Ok(now)
     }
 
@@ -149,20 +157,31 @@ impl<'a, S: Source> Writer<'a, S> {
         let Some(mut series) = catalog.series.into_iter().max_by_key(Series::last_active) else {
             return Ok(None);
         };
-        let stored = loop {
-            let Some(last) = series.chain(Timestamp::ZERO).pop() else { break Header::default() };
-            match self.repository.read(&series.id, last.extent).await {
-                Ok(segment) => break segment.header,
-                Err(error @ (Error::Damaged { .. } | Error::Deleted(_))) => {
-                    tracing::warn!(%error, "copying its events again");
-                    series.segments.remove(&last.extent);
-                }
-                Err(error) => return Err(error),
+        loop {
+            let last = series.chain(Timestamp::ZERO).pop().map(|it| it.extent);
+            let reached = last.map_or(Timestamp::ZERO, |it| it.until);
+            let next = series.segments.keys().copied().find(|it| it.after > reached);
+            let count = series.segments.len();
+            let stored = self.header(&mut series, last).await?.unwrap_or_default();
+            let gap_end = self.header(&mut series, next).await?.map(|it| it.start);
+            if series.segments.len() == count {
+                let tail = Tail { id: series.id, stored, agreed_at: None, gap_end };
+                return Ok(series.ends.is_empty().then_some(tail));
             }
-        };
-        let gap_until = series.segments.keys().map(|it| it.after).find(|&it| it > stored.end.until);
-        let tail = Tail { id: series.id, stored, agreed_at: None, gap_until };
-        Ok(series.ends.is_empty().then_some(tail))
+        }
+    }
+
+    /// A segment that cannot be used is taken out of the listing.
+    async fn header(&self, series: &mut Series, extent: Option<Extent>) -> Result<Option<Header>> {
+        let Some(extent) = extent else { return Ok(None) };
+        match self.repository.read(&series.id, extent).await {
+            Err(error @ (Error::Damaged { .. } | Error::Deleted(_))) => {
+                tracing::warn!(%error, "copying its events again");
+                series.segments.remove(&extent);
+                Ok(None)
+            }
+            read => Ok(Some(read?.header)),
+        }
     }
 
     /// Copies over one connection, up to the goal or else for ever.

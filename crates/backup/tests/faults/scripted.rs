@@ -118,3 +118,16 @@ async fn another_cluster_or_key_cannot_write_to_a_backup() {
     }
     assert_eq!(world.names(), names);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_gap_is_not_filled_from_a_cluster_that_has_since_lost_its_events() {
+    let world = World::new(10);
+    world.follow(10_000).await;
+    let gap = world.names().remove(6);
+    world.store.state().objects.remove(&gap);
+    let names = world.names();
+    world.cluster.state().put_back(Span::from_millis(3_900));
+    let newest = world.back_up().await.unwrap();
+    assert!(world.names().starts_with(&names), "{gap} was filled");
+    world.assert_restores_the_cluster(newest).await;
+}
