@@ -16,6 +16,7 @@ pub const fn secs(count: i64) -> Span {
     Span::from_secs(count)
 }
 
+#[derive(Clone)]
 pub struct Dice(SmallRng);
 
 impl Dice {

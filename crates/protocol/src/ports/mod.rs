@@ -13,6 +13,8 @@ mod disk;
 mod incarnations;
 mod nonces;
 mod status;
+mod tally;
+mod tally_index;
 
 use std::sync::Arc;
 
@@ -26,6 +28,8 @@ pub use disk::*;
 pub use incarnations::*;
 pub use nonces::*;
 pub use status::*;
+pub use tally::*;
+pub use tally_index::*;
 
 /// Chosen by the driver to match a reply with its request. Each request gets exactly one reply.
 pub type Ticket = u64;

@@ -8,7 +8,7 @@
 
 use borsh::BorshDeserialize;
 use meridian_model::packing::{Unpacker, put_content, put_sized};
-use meridian_model::{Currency, Few, GroupId, Identity, Leg, Outcome, Verdict};
+use meridian_model::{Currency, Few, GroupId, Identity, Leg, Outcome};
 use meridian_time::Timestamp;
 
 use super::{
@@ -59,7 +59,8 @@ macro_rules! put {
     }};
 }
 
-const READ_MODES: [ReadMode; 3] = [ReadMode::Unblocked, ReadMode::Waiting, ReadMode::Strong];
+const READ_MODES: [ReadMode; 4] =
+    [ReadMode::Unblocked, ReadMode::Waiting, ReadMode::Strong, ReadMode::States];
 
 macro_rules! take {
     ($input:expr, $number:ty) => {
@@ -86,7 +87,9 @@ fn put_for_ledger(out: &mut Vec<u8>, group: GroupId, message: &LedgerMessage) ->
             put!(out, how as u8, count(wallets));
             wallets.iter().for_each(|wallet| put!(out, wallet));
         }
-        LedgerMessage::Prepare(ref prepare) => put_prepare(out, group, prepare),
+        LedgerMessage::Prepare(ref prepare) if prepare.plan.is_none() => {
+            put_prepare(out, group, prepare)
+        }
         LedgerMessage::Vote { serial, participant, vote: Vote::Prepared(stamp) } => {
             put!(out, PREPARED, group, stamp.as_nanos(), participant, serial.term, serial.sequence);
         }
@@ -117,6 +120,7 @@ fn put_prepare(out: &mut Vec<u8>, group: GroupId, prepare: &Prepare) {
         is_backed,
         is_trial,
         legs,
+        plan: _,
     } = prepare;
     let (AttemptId { owner, serial }, Currency([a, b, c])) = (attempt, currency);
     put!(out, PREPARE, group, stamp.as_nanos(), owner, serial.term, serial.sequence);
@@ -152,7 +156,7 @@ fn put_answer(
     answer: &Answer,
 ) -> bool {
     match answer {
-        Answer::Outcome(outcome) if *outcome == confirmed(after) => {
+        Answer::Outcome(outcome) if *outcome == Outcome::confirmed(after) => {
             put!(out, CONFIRMED, group, after.as_nanos(), call);
         }
         Answer::Balances(balances) => {
@@ -167,10 +171,6 @@ fn put_answer(
 #[inline(always)]
 fn count<T>(list: &[T]) -> u16 {
     list.len().try_into().expect("every list that is encoded has a checked length")
-}
-
-fn confirmed(timestamp: Timestamp) -> Outcome {
-    Outcome { verdict: Verdict::Confirmed, timestamp }
 }
 
 /// Reads the next message into `place`. None if it is malformed, and no input makes it panic.
@@ -214,7 +214,7 @@ pub fn take(input: &mut Unpacker, place: &mut Message) -> Option<()> {
             let attempt = AttemptId { owner: take!(input, u32), serial: take_serial(input)? };
             *place = tell(LedgerMessage::Resolve { attempt, committed: Some(time) });
         }
-        CONFIRMED => *place = answer(take!(input, u64), Answer::Outcome(confirmed(time))),
+        CONFIRMED => *place = answer(take!(input, u64), Answer::Outcome(Outcome::confirmed(time))),
         BALANCES => {
             let call = take!(input, u64);
             let balances = take_list(input, |input| Some(take!(input, i64)))?;
@@ -252,6 +252,7 @@ fn take_prepare(input: &mut Unpacker, stamp: Timestamp) -> Option<Prepare> {
         is_backed,
         is_trial,
         legs: take_list(input, |it| Some(Leg { wallet: take!(it, u64), change: take!(it, i64) }))?,
+        plan: None,
     })
 }
 
@@ -307,6 +308,7 @@ mod tests {
             is_trial: n == 300,
             term: if n >= 300 { n } else { 0 },
             legs,
+            plan: None,
         };
         let tell = |message| Message::Ledger { group, message };
         let ask =
@@ -318,13 +320,13 @@ mod tests {
             tell(LedgerMessage::Prepare(prepare)),
             vote(Vote::Prepared(other)),
             tell(LedgerMessage::Resolve { attempt, committed: Some(time) }),
-            answer(Answer::Outcome(confirmed(time))),
+            answer(Answer::Outcome(Outcome::confirmed(time))),
             ask(Query::Balances {
                 wallets: (0..5).map(|at| n >> at).collect(),
-                how: READ_MODES[n as usize % 3],
+                how: READ_MODES[n as usize % READ_MODES.len()],
             }),
             answer(Answer::Balances([i64::MIN, n as i64].into_iter().collect())),
-            answer(Answer::Outcome(confirmed(other))),
+            answer(Answer::Outcome(Outcome::confirmed(other))),
             tell(LedgerMessage::Resolve { attempt, committed: None }),
             vote(Vote::Fenced),
         ]

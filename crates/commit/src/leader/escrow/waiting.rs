@@ -10,8 +10,9 @@
 
 use std::collections::BTreeSet;
 
+use meridian_model::WalletState;
 use meridian_protocol::Counters;
-use meridian_protocol::ports::{Book, Slot};
+use meridian_protocol::ports::Slot;
 use meridian_protocol::wire::AttemptId;
 use meridian_time::{Monotonic, Timestamp};
 
@@ -20,14 +21,14 @@ use super::lows::LowBalances;
 use super::queue::{Queued, Turn};
 use super::{Age, CHAIN_MAX, ClaimRequest, Claims, Escrow, Horizon, Waiter};
 use crate::ledger::Posting;
-use crate::money::funds_of;
+use crate::money::Funds;
 
 /// A wait has dragged on once it is this many times as long as starving takes.
 const DRAGGING: i64 = 4;
 
-/// Only these can be made to wait.
+/// Only these can be made to wait. A change of terms counts as a debit of nothing.
 fn debits(postings: &[Posting]) -> impl Iterator<Item = Posting> {
-    postings.iter().copied().filter(|posting| posting.change < 0)
+    postings.iter().copied().filter(|posting| posting.change < 0 || posting.kind.amends())
 }
 
 impl Escrow {
@@ -46,11 +47,12 @@ impl Escrow {
         floor: Timestamp,
     ) {
         let ClaimRequest { age, stamp, may_ride, is_watched, .. } = claim_request;
-        for Posting { slot, change } in debits(claim_request.postings) {
+        for Posting { slot, change, kind } in debits(claim_request.postings) {
             let empty = || Claims::Contended(self.spare_contended.reused());
             let claims = self.wallets.entry(slot).or_insert_with(empty);
             let contended = claims.as_contended(&mut self.spare_contended);
-            let queued = Queued { came, stamp, amount: -i128::from(change), may_ride, is_watched };
+            let queued =
+                Queued { came, stamp, amount: -i128::from(change), kind, may_ride, is_watched };
             contended.queue.insert((age, waiter), queued);
             contended.lows.get_or_insert_with(|| Box::new(LowBalances::new(floor))).is_wanted =
                 true;
@@ -94,7 +96,7 @@ impl Escrow {
     /// spread the drain to each wallet that it names.
     pub fn review(
         &mut self,
-        book: &impl Book,
+        wallet: WalletState,
         slot: Slot,
         (now, time): (Monotonic, Timestamp),
         counters: &mut Counters,
@@ -103,8 +105,7 @@ impl Escrow {
         contended.is_woken = false;
         let Some(((age, _), first)) = contended.queue.oldest_first().next() else { return };
         counters.chains_cut += u64::from(contended.chain() >= CHAIN_MAX);
-        let lacks_money =
-            first.amount > funds_of(book.account(slot), contended.undecided()).least();
+        let lacks_money = first.amount > Funds::of(wallet, contended.undecided()).least();
         let patience = if lacks_money { self.starving } else { self.starving * DRAGGING };
         let starves = now - first.came > patience;
         contended.drain.take_if(|drain| age.since > drain.began);
@@ -121,7 +122,7 @@ impl Escrow {
     /// The next waiter after `after` that this wallet may have the money for.
     pub fn next_affordable(
         &self,
-        book: &impl Book,
+        wallet: WalletState,
         slot: Slot,
         horizon: Horizon,
         after: Option<Turn>,
@@ -129,24 +130,19 @@ impl Escrow {
         let claims = self.wallets.get(&slot)?;
         let contended = claims.contended().filter(|contended| !contended.is_in_order())?;
         let spare = if claims.is_moving(horizon) { contended.spare } else { 0 };
-        contended.queue.next_within(
-            funds_of(book.account(slot), contended.undecided()).least(),
-            spare,
-            after,
-        )
+        contended.queue.next_within(Funds::of(wallet, contended.undecided()).least(), spare, after)
     }
 
     /// Finds the wallet's lows, and returns the waiters that it cannot pay or at some time could not.
     pub fn survey(
         &mut self,
-        book: &impl Book,
+        wallet: WalletState,
         slot: Slot,
         floor: Timestamp,
         horizon: Horizon,
     ) -> Vec<Waiter> {
         let Some(Claims::Contended(contended)) = self.wallets.get_mut(&slot) else { return vec![] };
-        let account = book.account(slot);
-        let funds = funds_of(account, contended.undecided());
+        let funds = Funds::of(wallet, contended.undecided());
         let most = funds.most();
         let mut short: Vec<_> =
             contended.queue.wanting_more_than(most).map(|turn| turn.1).collect();
@@ -158,7 +154,7 @@ impl Escrow {
         let Some(lows) = contended.lows.as_mut().filter(|_| is_any_overdue) else { return short };
         if lows.is_stale {
             let open = contended.claims.iter().filter(|claim| claim.is_open);
-            lows.survey(account.balance, open.map(|claim| (claim.stamp, claim.change)));
+            lows.survey(wallet.posted, open.map(|claim| (claim.stamp, claim.change)));
             let undecided = contended.claims.front().map_or(floor, |claim| claim.stamp);
             lows.forget_below(undecided.max(floor - self.starving * 2));
         }
