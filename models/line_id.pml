@@ -10,7 +10,7 @@
  */
 #define N 3
 #define TIMES 3
-#define IDS 3
+#define IDS 2
 
 byte ceiling[N], id[N];
 bool knows[N], has_joined[N];
@@ -64,20 +64,8 @@ end:
     do
     :: d_step { knows[n] = false; has_joined[n] = false }
     :: d_step { knows[n] = false; has_joined[n] = false; ceiling[n] = 0; id[n] = 0 }
-    :: d_step { !has_joined[n] ->
-            for (i : 0 .. N - 1) {
-                ceiling[n] = max(ceiling[n], ceiling[i]);
-#ifndef JOINING_KEEPS_THE_ID
-                id[n] = (knows[n] || id[i] == id[n] -> id[n] : 0)
-#endif
-            }
-            has_joined[n] = true }
-    :: d_step {
-            has_joined[n] = true;
-#ifndef CREATION_KEEPS_THE_ID
-            id[n] = 0
-#endif
-        }
+    :: d_step { !has_joined[n] -> for (i : 0 .. N - 1) { ceiling[n] = max(ceiling[n], ceiling[i]) }; has_joined[n] = true }
+    :: d_step { has_joined[n] = true }
     od
 }
 

@@ -280,6 +280,11 @@ impl ClusterFile {
         format!("/dev/shm/meridian-{}-{master}.counts", self.id).into()
     }
 
+    /// Where that master keeps the newest epoch that it has heard of.
+    pub fn epoch_path(&self, master: &str) -> PathBuf {
+        self.folder().join(format!("{master}.epoch"))
+    }
+
     pub fn sharding(&self) -> Sharding {
         Sharding { regions: self.regions, shards: self.shards, groups: self.groups }
     }

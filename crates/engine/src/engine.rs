@@ -170,7 +170,7 @@ impl<D: Disk> Engine<D> {
     /// Before each turn: the time of the newest proof that is on the node's disk. One that is
     /// [`SAVING_LATE`](crate::SAVING_LATE) beyond that is to be saved at once, since stamps wait for it.
     #[inline]
-    pub fn note_saved_past(&mut self, saved: Timestamp) {
+    pub fn note_saved_past(&mut self, saved: ProvedPast) {
         self.lane.order.note_saved_past(&self.lane.turn, saved);
     }
 
@@ -303,7 +303,10 @@ impl<D: Disk> Engine<D> {
                 self.front.topology_changed(lane);
             }
             Input::Topology(_) => {}
-            Input::Leave => lane.replication.is_leaving = true,
+            Input::Leave => {
+                lane.replication.is_leaving = true;
+                lane.order.note_leaving();
+            }
             Input::UnknownToPeer => {
                 lane.replication.unknown_until = lane.turn.now + timing::UNKNOWN_TO_PEER
             }

@@ -132,6 +132,7 @@ pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result
         last_survey: observe::Latest::new(),
         last_serving: observe::Latest::new(),
     });
+    node.lanes.recall_past(mark.past);
     start_lanes(&node, (&topology, limits), stored, &crew, &mark)?;
     past.keep_saving(node.lanes.clone(), node.disk_watch.clone(), mark.clone())?;
 

@@ -118,7 +118,8 @@ impl Cluster {
         let reading = Reading { counter, interval, may_witness: true, run, load };
         for me in 0..self.engines.len() {
             let from = Endpoint { node: me as u16 / self.lanes, lane: me as u16 % self.lanes };
-            self.engines[me].note_saved_past(earliest);
+            let saved = meridian_engine::ProvedPast { time: earliest, ..Default::default() };
+            self.engines[me].note_saved_past(saved);
             self.engines[me].turn(reading, self.inputs[me].drain(..), &mut self.effects);
             for effect in self.effects.drain(..) {
                 match effect {

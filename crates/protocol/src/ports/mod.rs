@@ -12,6 +12,7 @@ mod digest;
 mod disk;
 mod incarnations;
 mod nonces;
+mod proved_past;
 mod status;
 mod tally;
 mod tally_index;
@@ -27,6 +28,7 @@ pub use digest::{hash_words, posting_digest};
 pub use disk::*;
 pub use incarnations::*;
 pub use nonces::*;
+pub use proved_past::{Exclusion, ProvedPast};
 pub use status::*;
 pub use tally::*;
 pub use tally_index::*;
@@ -47,36 +49,6 @@ pub struct Reading {
     pub may_witness: bool,
     pub run: Run,
     pub load: Load,
-}
-
-/// A time that two machines have proved past, and what the counter read when that was learned.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
-)]
-pub struct ProvedPast {
-    pub time: Timestamp,
-    pub counter: Monotonic,
-    /// The last [mark](Config::mark_id) under which the clock had joined or was released, or 0. While that lasts, the disk is no old one.
-    pub mark_id: u32,
-    /// Of a cluster file with which it had joined. No drained node can still be serving by an older one.
-    pub epoch: u32,
-    /// A time at which all its replicas had rejoined. So an old disk keeps an old one until it has caught up.
-    pub whole_at: Timestamp,
-}
-
-impl ProvedPast {
-    /// The higher of the two times, with the mark of `newer`.
-    #[inline]
-    pub fn followed_by(self, newer: Self) -> Self {
-        let (epoch, whole_at) = (self.epoch.max(newer.epoch), self.whole_at.max(newer.whole_at));
-        Self { mark_id: newer.mark_id, epoch, whole_at, ..self.max(newer) }
-    }
-
-    /// For two lanes of one node. A mark counts only if both name it.
-    pub fn beside(self, other: Self) -> Self {
-        let mark_id = if self.mark_id == other.mark_id { self.mark_id } else { 0 };
-        Self { mark_id, whole_at: self.whole_at.min(other.whole_at), ..self.followed_by(other) }
-    }
 }
 
 /// It bears only on who leads, and on the [`Period`](crate::batching::Period).

@@ -246,6 +246,17 @@ pub struct ClockQuestion {
     pub asker: Interval,
     /// The answer goes the same way.
     pub is_urgent: bool,
+    /// The silent machine that the asker excludes.
+    pub excludes: Option<u32>,
+}
+
+/// What a lane says of its node's [`Exclusion`](crate::ports::Exclusion).
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ExclusionReport {
+    /// The machine that its disk shows as excluded, from when and until when.
+    pub saved: Option<(u32, Timestamp, Timestamp)>,
+    /// That machine, or one that the disk may be about to show.
+    pub in_force: Option<u32>,
 }
 
 /// How far along a line the nodes have come without which no other line can begin.
@@ -285,8 +296,8 @@ pub struct ClockAnswer {
     pub has_kept_line: bool,
     pub memory: SavedTimeTrust,
     pub is_sponsor: bool,
-    /// It has kept its line, and has heard its masters without a break since that had support.
-    pub has_seen_no_step: bool,
+    /// It knows that time has not stepped back since it last served.
+    pub rules_out_a_step: bool,
     /// Of the last cluster file with which it had joined.
     pub joined_with: u32,
     /// By an operator's command to its sender. The asker may have started since.
@@ -305,6 +316,7 @@ pub struct ClockAnswer {
     pub unmet: Option<Vec<NodeId>>,
     /// The proof that is on its node's disk.
     pub saved: Timestamp,
+    pub exclusion: ExclusionReport,
 }
 
 impl ClockAnswer {

@@ -235,13 +235,13 @@ pub enum Fault {
         fault: Option<meridian_clock::Fault>,
         length: Span,
     },
-    /// If it `reboots`, it forgets the nodes' counts and its counter begins anew.
+    /// If it `reboots`, it forgets the nodes' counts but for the epoch, and its counter begins anew.
     RestartMaster {
         region: usize,
         master: usize,
         reboots: bool,
     },
-    /// Its process restarts without the counts, as in a new container, and its counter runs on.
+    /// Its process restarts without its files, as in a new container, and its counter runs on.
     WipeMaster {
         region: usize,
         master: usize,
@@ -371,7 +371,8 @@ impl World {
             }
             Fault::BackUp { node } => {
                 let (memory, node) = (self.memory(node), &mut self.nodes[usize::from(node)]);
-                node.backups.push((node.disk.snapshot(0), self.topology.clone(), memory));
+                let (disk, past) = (node.disk.snapshot(0), node.saved_past.0);
+                node.backups.push((disk, self.topology.clone(), memory, past));
             }
             Fault::Start { node, loss } if !self.is_up(node) => {
                 self.lose(node, loss, 0);
@@ -562,6 +563,7 @@ impl World {
             Loss::SinceBackupNumber(number) => node.backups.get(number),
             _ => None,
         };
+        node.saved_past.0 = backup.map_or(node.saved_past.0, |it| it.3);
         if let Some(memory) = backup.filter(|_| self.shape.keeps_marks).map(|it| it.2.clone())
             && self.disk_dice.percent(50)
         {

@@ -307,7 +307,8 @@ fn machines_that_are_drained_while_cut_off_tell_no_time_that_is_forgotten() -> R
 #[test]
 fn no_restart_waits_for_drained_machines_that_were_written_off() -> Result<(), Violation> {
     for (before, after) in [(false, false), (true, false), (false, true)] {
-        let mut bank = Bank::with_two_spare_nodes(None)?;
+        let shape = Shape { nodes: 5, groups: 1, stock_masters: true, ..Shape::default() };
+        let mut bank = Bank::open(shape, None)?;
         let write_off_if = |bank: &mut Bank, is_due: bool| {
             if is_due {
                 bank.world.inject(Fault::ClockCommand { node: 3, lost: vec![0, 1] });
@@ -355,8 +356,8 @@ fn only_a_write_off_ends_the_wait_for_two_drained_machines() -> Result<(), Viola
 fn a_release_lets_a_node_without_replicas_count_unless_its_disk_is_empty() -> Result<(), Violation>
 {
     for loss in [Loss::Unsynced, Loss::Everything] {
-        let mut bank =
-            Bank::open(Shape { nodes: 4, groups: 1, lanes: 2, ..Shape::default() }, None)?;
+        let shape = Shape { nodes: 4, groups: 1, lanes: 2, ..Shape::default() };
+        let mut bank = Bank::open(Shape { stock_masters: true, ..shape }, None)?;
         bank.kill([2]);
         bank.world.inject(Fault::Crash { node: 3, loss, length: ms(1) });
         bank.restart_processes(0..2)?;
