@@ -301,6 +301,7 @@ impl<D: Disk> Engine<D> {
                 lane.turn.profile = timing::Profile::of(&topology);
                 lane.turn.config.topology = topology;
                 self.front.topology_changed(lane);
+                self.groups.each(|group| group.follow_fence(lane));
             }
             Input::Topology(_) => {}
             Input::Leave => {
@@ -310,9 +311,14 @@ impl<D: Disk> Engine<D> {
             Input::UnknownToPeer => {
                 lane.replication.unknown_until = lane.turn.now + timing::UNKNOWN_TO_PEER
             }
-            Input::OperatorCommand { group, command } => {
+            Input::Release { group, release } => {
                 if let Some(group) = self.groups.mark_dirty(group) {
-                    group.replica.handle_command(&mut lane.for_replica(), command);
+                    group.replica.release(&mut lane.for_replica(), release);
+                }
+            }
+            Input::WriteOff { group, order } => {
+                if let Some(group) = self.groups.mark_dirty(group) {
+                    group.take_order(lane, order);
                 }
             }
             Input::ClockCommand { mark_id, lost } => {

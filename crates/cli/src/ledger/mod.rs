@@ -4,6 +4,7 @@
 //! `refused` or `unknown`. Only the last may have had an effect.
 
 mod content;
+mod feed;
 mod half_applied;
 mod import;
 mod json;
@@ -54,6 +55,8 @@ pub enum Command {
     Statement(list::Statement),
     /// List every confirmed transfer, on all shards, in order.
     Journal(list::Journal),
+    /// Follow every outcome and opening as it happens, in order.
+    Feed(feed::Feed),
     /// Add up all wallets in one snapshot, and check that money is conserved.
     Audit(list::Audit),
 }
@@ -73,6 +76,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
             Command::Balance(args) => args.run().await,
             Command::Statement(args) => args.run().await,
             Command::Journal(args) => args.run().await,
+            Command::Feed(args) => args.run().await,
             Command::Audit(args) => args.run().await,
         }
     })
@@ -160,6 +164,12 @@ fn explain(error: Error) -> anyhow::Error {
         }
         Error::Invalid(Invalid::UnknownHold | Invalid::UnknownTransfer) => {
             "Nothing changed. Check its owner and id with `meridian lookup`."
+        }
+        Error::Invalid(Invalid::HistoryLost { after }) => {
+            &format!("Read again with --after {after}, and compare with what you have since then.")
+        }
+        Error::Invalid(Invalid::OtherPartition) => {
+            "Give the same --part as before, or start from the time of a watermark."
         }
         Error::Invalid(_) => "Nothing changed.",
         Error::Conflict => "`meridian lookup` shows that transfer. Give this one a new --id.",

@@ -15,7 +15,7 @@ mod set;
 use meridian_commit::leader::{Leader, Leadership};
 use meridian_commit::ledger::{Draft, Ledger, PrepareNumber, Prepared, VoteState};
 use meridian_model::limits::BULK_WALLETS;
-use meridian_model::{Endpoint, GroupId, NodeId, WalletId};
+use meridian_model::{Endpoint, GroupId, NodeId, WalletId, WriteOffOrder};
 use meridian_protocol::ports::{
     Book, BookSize, Damage, GroupStatus, PagingIn, Read, Role, Safeguard,
 };
@@ -231,9 +231,6 @@ impl<B: Book> Group<B> {
     }
 
     pub fn step(&mut self, lane: &mut Lane, message: raft::eraftpb::Message) {
-        if self.replica.has_written_off(ReplicaId(message.from)) {
-            return;
-        }
         // To the leader this is a lost append: it goes on with the others, and sends it again.
         // Heartbeats and votes still pass, so a stuck store causes no election.
         if !message.entries.is_empty() && lane.replication.books == StoreBacklog::Stuck {
@@ -268,6 +265,18 @@ impl<B: Book> Group<B> {
         {
             lane.peers.send(to, Message::Leading { group: self.id(), term: self.replica.term() });
         }
+    }
+
+    pub fn take_order(&mut self, lane: &mut Lane, order: WriteOffOrder) {
+        self.replica.take_order(&mut lane.for_replica(), order);
+        self.end_lost_leadership(lane);
+    }
+
+    /// Returns whether the replica is frozen.
+    pub fn follow_fence(&mut self, lane: &mut Lane) -> bool {
+        self.replica.follow_fence(&mut lane.for_replica());
+        self.end_lost_leadership(lane);
+        self.replica.is_frozen()
     }
 
     /// Called after all that can unseat a leader, so a tenure never sees another term's entries.
@@ -322,7 +331,6 @@ impl<B: Book> Group<B> {
         };
         if self.leadership.is_none()
             && self.replica.is_established()
-            && !self.replica.is_removing_the_lost()
             && self.is_trusted()
             && lane.order.clock.map_or(true, |own| waited(own.latest))
         {
@@ -462,9 +470,6 @@ impl<B: Book> Group<B> {
         }
         self.end_lost_leadership(lane);
         if self.leadership.is_none() {
-            if self.is_trusted() {
-                self.replica.remove_the_lost(&mut lane.for_replica());
-            }
             return true;
         }
         let book = &self.ledger.book;
@@ -516,8 +521,12 @@ impl<B: Book> Group<B> {
             lost_voter: replica.lost_voter(lane.view()).map(ReplicaId::node),
             logged_epoch: replica.members.epoch,
             waiting_for: replica.waiting_for(lane.view()),
-            view: replica.view(),
-            ruling: replica.ruling(),
+            view: replica.view,
+            ruling: replica.ruling,
+            replica_id: replica.id.0,
+            applied_term: replica.applied.term,
+            is_intact: replica.is_intact(),
+            freeze: replica.saved_freeze(),
             wallets: self.ledger.book.wallets(),
             saved_bytes: self.ledger.book.saved_bytes(),
             open_prepares: self.ledger.state.prepared.len(),

@@ -5,7 +5,7 @@
 
 use meridian_model::{
     Action, GroupId, Identity, LEGS_MAX, Leg, OPEN_WALLETS_MAX, Operation, Plan, READ_WALLETS_MAX,
-    REFERENCE_BYTES_MAX, Scan, Sharding, Transfer, WalletId,
+    REFERENCE_BYTES_MAX, Sharding, Transfer, WalletId,
 };
 use meridian_time::Timestamp;
 
@@ -119,11 +119,8 @@ impl Recipient {
             }
             Query::Lookup(identity) => self.holds(identity.owner),
             Query::Balances { wallets, .. } => holds_all(wallets, READ_WALLETS_MAX),
-            Query::Scan {
-                scan: Scan::Statement { wallet, .. } | Scan::Holds { wallet, .. },
-                ..
-            } => self.holds(*wallet),
-            Query::Scan { .. } | Query::Newest => true,
+            Query::Scan { scan, .. } => scan.wallet().is_none_or(|wallet| self.holds(wallet)),
+            Query::Newest => true,
         }
     }
 
