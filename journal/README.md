@@ -195,6 +195,7 @@ For the rules as they stand, see [Joining](../docs/design.md#joining).
 - [proof-heard-late](proof-heard-late.md): an old disk was trusted for a proof that it had heard too late.
 - [release-of-an-old-clock](release-of-an-old-clock.md): a release let a clock trust an old disk, although its replicas refused.
 - [drained-tellers](drained-tellers.md) †: draining two missing machines forgot a time.
+- [clock-beside-a-dead-node](clock-beside-a-dead-node.md): the id of the references' line, and excluding a silent machine under stock servers.
 - [four-seeds](four-seeds.md): retired nodes resumed on a line that the others had left, and the simulator damaged more than it meant to.
 - [forgetful-sponsors](forgetful-sponsors.md): a sponsor that forgets lets the time go back.
 - [operator-and-the-founding-entry](operator-and-the-founding-entry.md) †: the simulated operator passed over a replica that had only the founding entry.

@@ -32,7 +32,9 @@ The other design was a one-time token, left on the disk and with peers. On paper
 a guard against late deposits, and an end at every change of members. It serves no case more with three replicas: redeeming needs every holder, so a peer that dies after the stop blocks both designs.
 It has one advantage. While B is down and C is not yet dropped, a C that returns can serve with A. With five replicas it would also allow a clean stop beside two dead voters. It was not modelled.
 
-## 3. The clock follows (`models/dropped_clock.pml`)
+## 3. The clock follows
+[Another design was built](clock-beside-a-dead-node.md). The model of this one is `models/dropped_clock.pml` at `a3a3bd00`.
+
 A dropped machine is not missing when a new time line begins. That needs three things:
 
 - The drop's two machines exchange and save their proofs, since one of them may have let out a time with the third (`THE_DROP_SHARES_NO_PROOF`).

@@ -4,6 +4,9 @@
 use meridian_model::*;
 use meridian_sim::{Fault, Loss, Shape, Violation};
 use meridian_time::{Span, Timestamp};
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
 
 use crate::bank::{Bank, ms};
 
@@ -176,6 +179,66 @@ fn an_exclusion_and_its_end_refuse_no_request() -> Ending {
         bank.kill([A]);
         bank.world.run_for(ms(5_000))?;
         assert!(bank.tells_the_time(B)? && bank.tells_the_time(C)?);
+    }
+    Ok(())
+}
+
+/// The seeds' outages are too short for an exclusion, so this draws long ones. Only B's disk is ever put back.
+#[test]
+fn no_mixture_of_long_outages_old_disks_and_steps_lets_time_go_back() {
+    let stories = std::env::var("STORIES").map_or(12, |it| it.parse().unwrap());
+    for story in 0..stories {
+        assert_eq!(mixture(&mut SmallRng::seed_from_u64(story)), Ok(()), "story {story}");
+    }
+}
+
+fn mixture(rng: &mut SmallRng) -> Ending {
+    let (nodes, stock_masters) = (3 + u16::from(rng.random_bool(0.2)), rng.random_bool(0.8));
+    let shape = Shape { nodes, stock_masters, lanes: 2, groups: 2, ..Shape::default() };
+    let (mut bank, mut backups, mut offset) = (Bank::open(shape, None)?, 0, Span::ZERO);
+    let start = |node| Fault::Start { node, loss: Loss::Unsynced };
+    for _ in 0..4 {
+        let (gone, stays) = if rng.random_bool(0.8) { (C, A) } else { (A, C) };
+        bank.end_processes([gone]);
+        ask_all_for(&mut bank, *[3_000, 24_000, 24_000].choose(rng).unwrap())?;
+        if rng.random_bool(0.3) {
+            let node = *[B, stays].choose(rng).unwrap();
+            bank.world.inject(Fault::Stop { node, notice: ms(600), length: ms(100) });
+            ask_all_for(&mut bank, 3_000)?;
+        }
+        bank.world.inject(Fault::BackUp { node: B });
+        backups += 1;
+        let mut old_disk = || Loss::SinceBackupNumber(rng.random_range(0..backups));
+        let [first, second] = [old_disk(), old_disk()];
+        bank.world.inject(start(gone));
+        if rng.random_bool(0.3) {
+            reboot(&mut bank, B, first, ms(1))?;
+        }
+        ask_all_for(&mut bank, rng.random_range(0..1_200))?;
+        bank.part(&[stays], &[B, gone], ms(60_000));
+        bank.restart_processes([B].into_iter().filter(|_| rng.random_bool(0.3)))?;
+        ask_all_for(&mut bank, rng.random_range(3_000..9_000))?;
+        bank.end_processes([gone]);
+        bank.restart([stays].into_iter().filter(|_| rng.random_bool(0.7)))?;
+        offset += ms(*[0, -5_000, -9_000].choose(rng).unwrap());
+        bank.world.inject(Fault::Crash { node: B, loss: second, length: ms(10) });
+        bank.world.inject(Fault::Mend);
+        if offset != Span::ZERO {
+            bank.step(offset);
+        }
+        ask_all_for(&mut bank, 8_000)?;
+        bank.world.inject(start(gone));
+        ask_all_for(&mut bank, 8_000)?;
+        assert!(time_within(&mut bank, 10_000, B).is_some(), "all are back");
+    }
+    bank.world.judge_timing()
+}
+
+fn ask_all_for(bank: &mut Bank, millis: i64) -> Ending {
+    for turn in 0..millis / 100 {
+        let node = (turn as usize % bank.world.node_ids().len()) as NodeId;
+        bank.world.ask(Endpoint { node, lane: (turn / 4 % 2) as u16 }, Request::Now);
+        bank.world.run_for(ms(100))?;
     }
     Ok(())
 }
