@@ -25,6 +25,7 @@ So beside a missing node every rebooted one counted as missing too. A power cut 
 ## Tests that were changed
 Four stories asserted that clocks wait, with no step, under Meridian's own masters. The id now shows that they need not. They run under stock servers, with the same assertions:
 `no_restart_waits_for_drained_machines_that_were_written_off`, `a_release_lets_a_node_without_replicas_count…`, `clocks_do_not_wait_for_a_node_that_was_replaced…` and `idle_nodes_that_are_drained…`.
+`restored_out_of_reach` made masters forget the epoch by a reboot. They now keep it, so it wipes their disks too.
 
 ## What is left
 - **The references themselves wait** if one has rebooted while another is dead, and `--create` then changes the id. So if the dead machine had a reference, a power cut still needs `--create` and `release`. The same exclusion among the references would end that.
