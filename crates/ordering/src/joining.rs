@@ -209,7 +209,7 @@ impl TimeOrder {
             }
             self.joining.leave();
         }
-        if self.joining.is_sure() && self.settled_reading(turn).is_some() {
+        if self.joining.has_joined && self.settled_reading(turn).is_some() {
             self.joining.served_line = self.present_line(turn).or(self.joining.served_line);
         }
         if !self.has_joined(turn) {
