@@ -3,9 +3,9 @@
 use std::thread::sleep;
 use std::time::Duration;
 
-use meridian_fleet::{Goal, Traffic};
+use meridian_fleet::{Goal, Traffic, block_on};
 
-use crate::harness::{Cluster, assert_sound, block_on, eventually};
+use crate::harness::{Cluster, assert_sound, eventually};
 
 /// Waits until exactly one reference says that it is active, and all that run have the time.
 fn active(cluster: &Cluster) -> String {
