@@ -106,7 +106,9 @@ impl TimeOrder {
 
     /// If there has been no step, nothing was told above the present time, and nobody need remember it.
     pub(super) fn needs_memory(&self, turn: &Turn, agreed: &BTreeSet<NodeId>) -> bool {
-        let theirs = agreed.iter().copied().filter(|it| self.joining.heard[it].rules_out_a_step);
+        // One with an older cluster file cannot know which sources the newer ones have named.
+        let rules_out = |it: &Heard| it.rules_out_a_step && it.epoch == turn.config.topology.epoch;
+        let theirs = agreed.iter().copied().filter(|it| rules_out(&self.joining.heard[it]));
         let ours = self.rules_out_a_step(turn).then_some(turn.config.me.node);
         !self.span_two_machines(turn, &theirs.chain(ours).collect())
     }
