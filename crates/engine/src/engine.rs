@@ -18,6 +18,8 @@ use crate::lane::Lane;
 use crate::paging::{DeferredMessage, Paging};
 
 const PREFETCH_BATCH: usize = 32;
+/// In requests of a batch that starts.
+const READ_AHEAD: usize = 4;
 
 /// One lane of a node.
 pub struct Engine<D: Disk> {
@@ -280,7 +282,15 @@ impl<D: Disk> Engine<D> {
     fn start_batch(&mut self) {
         let mut batch = std::mem::take(&mut self.next_batch);
         self.lane.turn.counters.batches += u64::from(!batch.is_empty());
-        batch.drain(..).for_each(|request| self.take(request));
+        let mut requests = batch.drain(..);
+        while let Some(request) = requests.next() {
+            requests
+                .as_slice()
+                .get(READ_AHEAD)
+                .inspect(|&later| meridian_model::prefetch_whole(later));
+            self.take(request);
+        }
+        drop(requests);
         self.next_batch = batch;
     }
 

@@ -143,10 +143,6 @@ impl Attempts {
     pub fn tidy(&mut self) {
         self.own.tidy();
     }
-
-    pub fn shrink(&mut self, needed: usize) {
-        self.own.shrink(needed);
-    }
 }
 
 /// The groups other than `owner` that have a leg of it.

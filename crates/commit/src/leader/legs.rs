@@ -29,15 +29,11 @@ impl<B: Book> Leader<'_, B> {
             *currency = plan.steps.first().map(|step| step.currency);
             return self.look_up_steps(legs.copied().collect(), plan, stamp);
         }
-        let mut unfit = None;
-        // Collecting a `Result` is not inlined, and costs more than the look-up.
-        let postings = legs.map_while(|&Leg { wallet, change }| {
-            let slot =
-                self.slot_of(wallet, stamp, currency).map_err(|why| unfit = Some(why)).ok()?;
-            Some(Posting::plain(slot, change))
-        });
-        let postings = postings.collect();
-        unfit.map_or(Ok(postings), Err)
+        let mut postings = Few::default();
+        for &Leg { wallet, change } in legs {
+            postings.push(Posting::plain(self.slot_of(wallet, stamp, currency)?, change));
+        }
+        Ok(postings)
     }
 
     #[inline(never)]

@@ -549,7 +549,7 @@ impl<B: Book> Leader<'_, B> {
             self.leadership.reads_dirty = true;
             let needed = std::mem::take(&mut self.leadership.most_under_way);
             self.leadership.transfers.shrink(needed);
-            self.leadership.attempts.shrink(needed);
+
             self.leadership.remote_attempts.shrink(needed);
             self.leadership.prepares.outbox.shrink(needed);
             self.leadership.commits.shrink(needed);

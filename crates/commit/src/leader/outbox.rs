@@ -14,13 +14,11 @@ use crate::ledger::{Ledger, PrepareNumber, Prepared, State, VoteState};
 pub struct Outbox<R: Row> {
     message: fn(Batch<R>) -> LedgerMessage,
     open: FxHashMap<GroupId, (Endpoint, Batch<R>)>,
-    /// The room that a new batch gets, which is what the last one needed.
-    capacity: usize,
 }
 
 impl<R: Row> Outbox<R> {
     pub fn new(message: fn(Batch<R>) -> LedgerMessage) -> Self {
-        Self { message, open: FxHashMap::default(), capacity: 1 }
+        Self { message, open: FxHashMap::default() }
     }
 
     /// Returns the rows of a batch with this head, which has room for one more.
@@ -32,10 +30,10 @@ impl<R: Row> Outbox<R> {
         group: GroupId,
         head: R::Head,
     ) -> &mut Vec<R> {
-        let empty = |capacity| (to, Batch { head, rows: Vec::with_capacity(capacity) });
-        let open = self.open.entry(group).or_insert_with(|| empty(self.capacity));
+        let empty = || (to, Batch::new(head));
+        let open = self.open.entry(group).or_insert_with(empty);
         if open.0 != to || open.1.head != head || open.1.rows.len() == BATCH_ROWS_MAX {
-            let (to, batch) = std::mem::replace(open, empty(open.1.rows.len()));
+            let (to, batch) = std::mem::replace(open, empty());
             send(peers, to, group, (self.message)(batch));
         }
         prefetch_end(&open.1.rows);
@@ -48,7 +46,6 @@ impl<R: Row> Outbox<R> {
             return;
         }
         for (group, (to, batch)) in self.open.drain() {
-            self.capacity = batch.rows.len().next_power_of_two();
             send(peers, to, group, (self.message)(batch));
         }
     }

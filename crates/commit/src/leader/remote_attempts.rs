@@ -177,7 +177,7 @@ impl RemoteAttempts {
         if self.len() == 0 {
             self.newest.clear();
         }
-        self.proposed.shrink(needed);
+
         shrink_after_burst(&mut self.newest, needed);
         shrink_after_burst(&mut self.index, needed);
         shrink_after_burst(&mut self.unprepared, needed);

@@ -170,7 +170,7 @@ impl<B: Book> Ledger<B> {
         commits.clear();
         self.commits = commits;
         self.state.prepared.tidy();
-        self.state.prepared.shrink(0);
+
         Ok(())
     }
 

@@ -9,7 +9,9 @@ use meridian_model::{prefetch_beyond, prefetch_whole};
 /// An item may hold this many vacant places open before it is moved aside.
 const SLACK: usize = 256;
 /// In places.
-const WRITE_AHEAD: usize = 6;
+const WRITE_AHEAD: usize = 8;
+/// In calls of [`Ring::tidy`]. It spans many batches, between which a ring may be empty.
+const PEAK_MEMORY: usize = 256;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Ring<T> {
@@ -19,6 +21,9 @@ pub struct Ring<T> {
     occupied: u64,
     /// Items below `first` that stayed long after those around them left.
     stragglers: BTreeMap<u64, T>,
+    /// About the most places that it has lately had.
+    #[borsh(skip)]
+    peak: usize,
 }
 
 impl<T> Default for Ring<T> {
@@ -29,7 +34,7 @@ impl<T> Default for Ring<T> {
 
 impl<T> Ring<T> {
     pub fn starting_at(first: u64) -> Self {
-        Self { first, places: VecDeque::new(), occupied: 0, stragglers: BTreeMap::new() }
+        Self { first, places: VecDeque::new(), occupied: 0, stragglers: BTreeMap::new(), peak: 0 }
     }
 
     pub fn len(&self) -> usize {
@@ -65,8 +70,9 @@ impl<T> Ring<T> {
         self.occupied += 1;
         self.places.push_back(None);
         let place = self.places.back_mut().expect("it was just added");
-        prefetch_beyond(place, WRITE_AHEAD * size_of::<T>());
-        prefetch_beyond(place, WRITE_AHEAD * size_of::<T>() + size_of::<T>() / 2);
+        for line in 0..size_of::<T>().div_ceil(64) {
+            prefetch_beyond(place, WRITE_AHEAD * size_of::<T>() + 64 * line);
+        }
         place.insert(item)
     }
 
@@ -115,6 +121,7 @@ impl<T> Ring<T> {
 
     /// Gives up the vacant places at the front.
     pub fn tidy(&mut self) {
+        self.peak = (self.peak - self.peak.div_ceil(PEAK_MEMORY)).max(self.places.len());
         loop {
             let vacant = self.places.iter().take_while(|place| place.is_none()).count();
             self.places.drain(..vacant);
@@ -126,11 +133,8 @@ impl<T> Ring<T> {
             self.stragglers.insert(self.first, item);
             self.occupied -= 1;
         }
-    }
-
-    /// Going round a buffer that a burst left large would miss the cache at every step.
-    pub fn shrink(&mut self, needed: usize) {
-        if self.places.capacity() > 8 * self.places.len().max(needed).max(SLACK / 4) {
+        // Going round a buffer that a burst left large would miss the cache at every step.
+        if self.places.capacity() > 4 * self.peak.max(SLACK / 16) {
             self.places.shrink_to(self.places.capacity() / 2);
         }
     }

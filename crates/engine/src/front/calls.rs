@@ -8,12 +8,14 @@ use meridian_model::{
 use meridian_protocol::ports::Ticket;
 use meridian_protocol::wire::{Answer, CallId, MovedUp, Query, ReadMode, Sequence};
 use meridian_time::{Monotonic, Timestamp};
+use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// A call's id is its slot and, above that, a count, so that a late answer finds no new call.
 const SLOT_BITS: u32 = 20;
 pub const CALLS_MAX: usize = 1 << SLOT_BITS;
 
+#[repr(align(64))]
 pub struct Call {
     pub id: CallId,
     pub ticket: Ticket,
@@ -38,6 +40,8 @@ pub struct Call {
     pub stage: Stage,
 }
 
+const _: () = assert!(size_of::<Option<Call>>() <= 6 * 64);
+
 pub enum Stage {
     Stamping,
     /// It was hasty, so a copy of it may yet take effect.
@@ -55,7 +59,7 @@ pub enum Stage {
 #[derive(Default)]
 pub struct Asking {
     /// Sorted by group.
-    pub parts: Few<Part>,
+    pub parts: SmallVec<[Part; 2]>,
     pub unanswered: usize,
     /// For a strong read: if it must be made again, the highest timestamp that a group has named.
     pub newest: Option<Timestamp>,
@@ -279,7 +283,7 @@ impl Calls {
             self.look_at.push(look_at);
             self.slots.len() as u32 - 1
         });
-        if let [.., soon, _] = self.free[..] {
+        if let [.., soon, _, _] = self.free[..] {
             self.prefetch(soon.into());
         }
         self.look_at[slot as usize] = look_at;
@@ -309,11 +313,12 @@ impl Calls {
         (ticket, arrived)
     }
 
-    pub fn remove(&mut self, id: CallId) -> Option<Call> {
-        let slot = id as usize % CALLS_MAX;
-        let call = self.slots.get_mut(slot)?.take_if(|call| call.id == id)?;
-        self.free.push(slot as u32);
-        Some(call)
+    /// Gives a new id to a read that is to be made again at another timestamp, so that no earlier answer finds it.
+    pub fn renumber(&mut self, id: CallId) -> CallId {
+        self.count = self.count.wrapping_add(1);
+        let new = self.count << SLOT_BITS | (id % CALLS_MAX as u64);
+        self.get(id).expect("it is under way").id = new;
+        new
     }
 
     /// From now on every sweep looks at it.

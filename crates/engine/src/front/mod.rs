@@ -381,7 +381,7 @@ impl Front {
             Answer::Blocked(stamp) => {
                 lane.turn.counters.reads_moved_back += 1;
                 call.has_moved_back = true;
-                let id = self.disown_answers(id);
+                let id = self.calls.renumber(id);
                 return self.start(lane, id, stamp - Span::NANOSECOND);
             }
             Answer::MovedUp(moved) => {
@@ -402,7 +402,7 @@ impl Front {
                     && matches!(call.request, Request::Balances { at: ReadAt::Strong, .. }) =>
             {
                 lane.turn.counters.reads_moved_up += 1;
-                let id = self.disown_answers(id);
+                let id = self.calls.renumber(id);
                 return self.start(lane, id, after);
             }
             Answer::Balances(balances) => {
@@ -420,7 +420,7 @@ impl Front {
             }
             Answer::Invalid(_) if stale::may_move_up(&call.request) => {
                 let present = stale::move_to_present(lane, call);
-                let id = self.disown_answers(id);
+                let id = self.calls.renumber(id);
                 return self.start(lane, id, present);
             }
             // The wallet may have been opened since, and its opener told so.
@@ -469,15 +469,9 @@ impl Front {
         if asking.unanswered == 0 {
             lane.turn.counters.reads_moved_up += u64::from(at > call.stamp);
             call.is_unconfirmed = false;
-            let id = self.disown_answers(id);
+            let id = self.calls.renumber(id);
             self.start_once_past(lane, id, at);
         }
-    }
-
-    /// Gives a new id to a read that is to be made again at another timestamp.
-    fn disown_answers(&mut self, id: CallId) -> CallId {
-        let call = self.calls.remove(id).expect("it was just answered");
-        self.calls.insert(call.arrived + timing::YOUNG, |id| Call { id, ..call })
     }
 
     /// Lets out all that has waited long enough.
@@ -559,7 +553,7 @@ impl Front {
         }
         self.has_more_to_resend = resent >= RESENDS_PER_SWEEP;
         for (id, oldest) in moved {
-            let id = self.disown_answers(id);
+            let id = self.calls.renumber(id);
             self.start(lane, id, oldest);
         }
         for &(id, ref failure) in &failed {

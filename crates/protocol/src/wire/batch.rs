@@ -5,6 +5,9 @@
 //!
 //! A row spells its numbers as steps from those of the row before, and leaves out what is usual.
 
+use std::cell::RefCell;
+use std::thread::LocalKey;
+
 use borsh::BorshDeserialize;
 use meridian_model::packing::{Unpacker, put_signed, put_unsigned};
 use meridian_model::{Currency, GroupId, Identity, Leg, Plan};
@@ -15,16 +18,27 @@ use super::{AttemptId, encode};
 use crate::ports::Serial;
 use crate::sizes::BATCH_ROWS_MAX;
 
+/// A thread keeps so many emptied lists of each kind of row. Unlike the allocator's memory, they are still in its cache.
+const SPARES_MAX: usize = 64;
+
+type Spares<R> = LocalKey<RefCell<Vec<Vec<R>>>>;
+
+thread_local! {
+    static SPARE_PREPARES: RefCell<Vec<Vec<Prepare>>> = const { RefCell::new(vec![]) };
+    static SPARE_STAMPS: RefCell<Vec<Vec<Stamped>>> = const { RefCell::new(vec![]) };
+}
+
 #[derive(Clone, Debug, PartialEq)]
 pub struct Batch<R: Row> {
     pub head: R::Head,
     pub rows: Vec<R>,
 }
 
-pub trait Row: Sized {
+pub trait Row: Sized + 'static {
     /// What the rows of a batch have in common.
     type Head: Copy + Default + PartialEq + std::fmt::Debug;
 
+    fn spares() -> &'static Spares<Self>;
     fn put_head(head: &Self::Head, out: &mut Vec<u8>);
     fn take_head(input: &mut Unpacker) -> Option<Self::Head>;
     fn put(&self, out: &mut Vec<u8>, last: &mut Stamped);
@@ -109,7 +123,23 @@ impl<R: Row> Default for Batch<R> {
     }
 }
 
+impl<R: Row> Drop for Batch<R> {
+    fn drop(&mut self) {
+        self.rows.clear();
+        R::spares().with_borrow_mut(|spares| {
+            if spares.len() < SPARES_MAX {
+                spares.push(std::mem::take(&mut self.rows));
+            }
+        });
+    }
+}
+
 impl<R: Row> Batch<R> {
+    #[inline]
+    pub fn new(head: R::Head) -> Self {
+        Self { head, rows: R::spares().with_borrow_mut(Vec::pop).unwrap_or_default() }
+    }
+
     #[inline(never)]
     pub(super) fn put(&self, out: &mut Vec<u8>) {
         R::put_head(&self.head, out);
@@ -123,12 +153,12 @@ impl<R: Row> Batch<R> {
         let (mut rest, mut last) = (*input, Stamped::default());
         let head = R::take_head(&mut rest)?;
         let count = Some(rest.small()? as usize).filter(|&count| count <= BATCH_ROWS_MAX)?;
-        let mut rows = Vec::with_capacity(count);
+        let mut batch = Self::new(head);
         for _ in 0..count {
-            rows.push(R::take(&mut rest, &mut last)?);
+            batch.rows.push(R::take(&mut rest, &mut last)?);
         }
         *input = rest;
-        Some(Self { head, rows })
+        Some(batch)
     }
 }
 
@@ -156,6 +186,10 @@ fn take_time(input: &mut Unpacker, last: &mut Timestamp) -> Option<Timestamp> {
 
 impl Row for Stamped {
     type Head = StampedHead;
+
+    fn spares() -> &'static Spares<Self> {
+        &SPARE_STAMPS
+    }
 
     fn put_head(head: &StampedHead, out: &mut Vec<u8>) {
         put_unsigned(out, head.from.into());
@@ -190,6 +224,10 @@ const HAS_PLAN: u64 = 1 << 10;
 
 impl Row for Prepare {
     type Head = PrepareHead;
+
+    fn spares() -> &'static Spares<Self> {
+        &SPARE_PREPARES
+    }
 
     fn put_head(head: &PrepareHead, out: &mut Vec<u8>) {
         let PrepareHead { owner, term, watermark, participant_term } = *head;
