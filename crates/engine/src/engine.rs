@@ -2,8 +2,7 @@
 
 mod frames;
 
-use meridian_model::limits::PAGE_WEIGHT;
-use meridian_model::{Endpoint, GroupId, NodeId, Topology};
+use meridian_model::{Endpoint, GroupId, NodeId, Topology, prefetch_all};
 use meridian_protocol::batching::Period;
 use meridian_protocol::ports::*;
 use meridian_protocol::wire::{Answer, LedgerMessage, Message, ReplicaId};
@@ -18,8 +17,6 @@ use crate::lane::Lane;
 use crate::paging::{DeferredMessage, Paging};
 
 const PREFETCH_BATCH: usize = 32;
-/// In requests of a batch that starts.
-const READ_AHEAD: usize = 4;
 
 /// One lane of a node.
 pub struct Engine<D: Disk> {
@@ -30,8 +27,9 @@ pub struct Engine<D: Disk> {
     bulk: BulkReads,
     /// Empty between uses. It changes places with the inbox, which its messages may add to.
     taken: Vec<(Endpoint, Message)>,
-    /// Requests that wait for the next batch.
-    next_batch: Vec<Input<D::Book>>,
+    /// Requests that wait for the next batch, and how many they are.
+    next_batch: Vec<Requests>,
+    waiting: usize,
     sweep_at: Monotonic,
     /// Whether the next sweep might find work. If not, the lane sleeps until the next tick.
     busy: bool,
@@ -67,6 +65,7 @@ impl<D: Disk> Engine<D> {
             bulk: BulkReads::default(),
             taken: vec![],
             next_batch: vec![],
+            waiting: 0,
             sweep_at: Monotonic::ZERO,
             busy: false,
         }
@@ -228,7 +227,7 @@ impl<D: Disk> Engine<D> {
     /// Until this many more requests have come, a driver need not wake the lane for them: they would
     /// only join a batch whose start the last turn's wait allows for.
     pub fn room_in_batch(&self) -> usize {
-        self.lane.turn.batching.room(self.next_batch.len())
+        self.lane.turn.batching.room(self.waiting)
     }
 
     /// Takes back the buffer of an [`Effect::Send`], for a later frame. This is optional.
@@ -245,7 +244,7 @@ impl<D: Disk> Engine<D> {
                 .iter()
                 .any(|it| it.replica.could_hand_over(self.lane.view())),
             disk_wait: self.lane.replication.disk_wait(&self.lane.turn).to_duration(),
-            requests_under_way: self.front.under_way() + self.next_batch.len(),
+            requests_under_way: self.front.under_way() + self.waiting,
             load: self.lane.turn.load.wanted,
             sickness: self.lane.peers.health.sickness,
             clock_waits_for: self.lane.order.clock_waits_for(&self.lane.turn),
@@ -257,24 +256,21 @@ impl<D: Disk> Engine<D> {
         }
     }
 
-    /// A request that is as much work as a page is a batch in itself, and does not wait for one.
     fn take_all(&mut self, inputs: impl IntoIterator<Item = Input<D::Book>>) {
-        let starts = self.lane.turn.batching.starts(self.front.under_way(), self.next_batch.len());
+        let starts = self.lane.turn.batching.starts(self.front.under_way(), self.waiting);
         if starts {
             self.start_batch();
         }
         for input in inputs {
-            match &input {
-                Input::Request { request, .. } if !starts && request.weight() < PAGE_WEIGHT => {
-                    meridian_model::prefetch_end(&self.next_batch);
-                    self.next_batch.push(input)
+            match input {
+                Input::Requests(requests) if !starts && !requests.has_heavy => {
+                    self.waiting += requests.requests.len();
+                    self.next_batch.push(requests)
                 }
-                _ => self.take(input),
+                input => self.take(input),
             }
         }
-        if !self.next_batch.is_empty()
-            && !self.lane.turn.batching.requests_wait(self.next_batch.len())
-        {
+        if !self.next_batch.is_empty() && !self.lane.turn.batching.requests_wait(self.waiting) {
             self.start_batch();
         }
     }
@@ -282,28 +278,33 @@ impl<D: Disk> Engine<D> {
     fn start_batch(&mut self) {
         let mut batch = std::mem::take(&mut self.next_batch);
         self.lane.turn.counters.batches += u64::from(!batch.is_empty());
-        let mut requests = batch.drain(..);
-        while let Some(request) = requests.next() {
-            requests
-                .as_slice()
-                .get(READ_AHEAD)
-                .inspect(|&later| meridian_model::prefetch_whole(later));
-            self.take(request);
+        self.waiting = 0;
+        let mut rest = batch.drain(..);
+        while let Some(requests) = rest.next() {
+            if let Some(next) = rest.as_slice().first() {
+                prefetch_all(&next.requests);
+                prefetch_all(&next.times);
+            }
+            self.take_requests(requests);
         }
-        drop(requests);
+        drop(rest);
         self.next_batch = batch;
+    }
+
+    fn take_requests(&mut self, Requests { first_ticket, requests, times, .. }: Requests) {
+        for (at, request) in requests.into_iter().enumerate() {
+            self.front.accept(&mut self.lane, first_ticket + at as Ticket, request, times[at]);
+            // While its messages are still in the cache.
+            if self.lane.peers.inbox.len() >= PREFETCH_BATCH {
+                self.empty_inbox();
+            }
+        }
     }
 
     fn take(&mut self, input: Input<D::Book>) {
         let lane = &mut self.lane;
         match input {
-            Input::Request { ticket, request, time } => {
-                self.front.accept(lane, ticket, request, time);
-                // While its messages are still in the cache.
-                if lane.peers.inbox.len() >= PREFETCH_BATCH {
-                    self.empty_inbox();
-                }
-            }
+            Input::Requests(requests) => self.take_requests(requests),
             Input::Frame { from, frame } => self.take_frame(from, &frame),
             Input::Persisted { batch } => self.groups.persisted(lane, batch),
             Input::Fetched { group, book } => self.groups.fetched(lane, group, book),

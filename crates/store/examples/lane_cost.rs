@@ -8,7 +8,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use clap::{Parser, ValueEnum};
-use meridian_engine::{Config, Effect, Engine, Input, Limits, Load, Reading, RollbackEvidence};
+use meridian_engine::{
+    Config, Effect, Engine, Input, Limits, Load, Reading, Requests, RollbackEvidence,
+};
 use meridian_model::*;
 use meridian_store::{Book, Disk, Label, Options, Store};
 use meridian_time::{Interval, Monotonic, Span, Timestamp};
@@ -19,6 +21,7 @@ use rand::{Rng, SeedableRng};
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const NODES: u16 = 3;
+const REQUESTS_TOGETHER: usize = 32;
 const TURN: Span = Span::from_micros(400);
 const TURNS_PER_WAVE: usize = 10;
 const MERCHANT: WalletId = 1;
@@ -118,11 +121,19 @@ impl Cluster {
     fn send(&mut self, wallet: WalletId, request: Request) {
         let group = self.topology.sharding.group_of(wallet);
         let leader = self.topology.endpoint(group as u16 % NODES, group);
-        self.inputs[usize::from(leader.node * self.lanes + leader.lane)].push(Input::Request {
-            ticket: 0,
-            request,
-            time: Default::default(),
-        });
+        let inputs = &mut self.inputs[usize::from(leader.node * self.lanes + leader.lane)];
+        match inputs.last_mut() {
+            Some(Input::Requests(it)) if it.requests.len() < REQUESTS_TOGETHER => {
+                it.requests.push(request);
+                it.times.push(Default::default());
+            }
+            _ => {
+                let mut first = Requests::one(0, request, Default::default());
+                first.requests.reserve(REQUESTS_TOGETHER);
+                first.times.reserve(REQUESTS_TOGETHER);
+                inputs.push(Input::Requests(first));
+            }
+        }
         self.unanswered += 1;
     }
 

@@ -255,14 +255,25 @@ pub struct Calls {
     /// For each slot, when a sweep must first look at its call. Most have left by then, and a sweep
     /// that touched them all would spend its time waiting for memory.
     look_at: Vec<Monotonic>,
+    /// None of those is before this.
+    first_look_at: Monotonic,
     free: Vec<u32>,
+    /// About the most calls that it has lately had.
+    peak: usize,
     count: u64,
 }
 
 impl Calls {
     /// `count` starts at random, so that an answer to an earlier boot fits no call of this one.
     pub fn new(count: u64) -> Self {
-        Self { slots: vec![], look_at: vec![], free: vec![], count }
+        Self {
+            slots: vec![],
+            look_at: vec![],
+            first_look_at: Monotonic::MAX,
+            peak: 0,
+            free: vec![],
+            count,
+        }
     }
 
     /// In each turn. A machine that is restored from a snapshot must not give out the ids of the undone
@@ -287,6 +298,8 @@ impl Calls {
             self.prefetch(soon.into());
         }
         self.look_at[slot as usize] = look_at;
+        self.first_look_at = self.first_look_at.min(look_at);
+        self.peak = self.peak.max(self.len());
         self.count = self.count.wrapping_add(1);
         let id = self.count << SLOT_BITS | u64::from(slot);
         self.slots[slot as usize].get_or_insert_with(|| call(id));
@@ -324,16 +337,23 @@ impl Calls {
     /// From now on every sweep looks at it.
     pub fn watch(&mut self, id: CallId) {
         self.look_at[id as usize % CALLS_MAX] = Monotonic::ZERO;
+        self.first_look_at = Monotonic::ZERO;
     }
 
     pub fn due_by(&mut self, time: Monotonic) -> impl Iterator<Item = &mut Call> {
-        let slots = self.slots.iter_mut().zip(&self.look_at);
+        if self.first_look_at <= time {
+            self.first_look_at = self.look_at.iter().copied().min().unwrap_or(Monotonic::MAX);
+        }
+        let look_at = if self.first_look_at <= time { &self.look_at[..] } else { &[] };
+        let slots = self.slots.iter_mut().zip(look_at);
         slots.filter(move |&(_, &look_at)| look_at <= time).filter_map(|(slot, _)| slot.as_mut())
     }
 
     /// After a burst, gathers the calls to come at the front, so that sweeps become short again.
     pub fn tidy(&mut self) {
-        if self.slots.len() > 1_024 && self.len() < self.slots.len() / 8 {
+        // A busy lane may have no calls between two batches.
+        self.peak = self.len().max(self.peak / 2);
+        if self.slots.len() > 1_024 && self.peak < self.slots.len() / 8 {
             let used = self.slots.iter().rposition(Option::is_some).map_or(0, |last| last + 1);
             self.slots.truncate(used);
             self.look_at.truncate(used);

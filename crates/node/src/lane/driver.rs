@@ -76,7 +76,7 @@ impl Work for Driver {
             load,
         };
         let requests =
-            self.mail.submissions.drain(..).flat_map(|batch| self.callers.admit(batch, now));
+            self.mail.submissions.drain(..).map(|it| Input::Requests(self.callers.admit(it, now)));
         let mut effects = std::mem::take(&mut self.effects);
         let inputs = self.mail.inputs.drain(..).chain(self.mail.frames.drain()).chain(requests);
         self.engine.note_saved_past(lanes.saved_past.time());

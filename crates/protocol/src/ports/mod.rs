@@ -191,6 +191,30 @@ impl Default for Limits {
     }
 }
 
+/// Requests that came together. They stay in these columns until their batch starts.
+pub struct Requests {
+    /// The others' follow it one by one.
+    pub first_ticket: Ticket,
+    pub requests: Vec<Request>,
+    /// One for each request.
+    pub times: Vec<RequestTime>,
+    /// Whether any [is a batch in itself](Self::is_heavy).
+    pub has_heavy: bool,
+}
+
+impl Requests {
+    pub fn one(ticket: Ticket, request: Request, time: RequestTime) -> Self {
+        let has_heavy = Self::is_heavy(&request);
+        Self { first_ticket: ticket, requests: vec![request], times: vec![time], has_heavy }
+    }
+
+    /// A request that is as much work as a page is a batch in itself, and does not wait for one.
+    #[inline]
+    pub fn is_heavy(request: &Request) -> bool {
+        request.weight() >= meridian_model::limits::PAGE_WEIGHT
+    }
+}
+
 /// Moments in the life of a request. The first two are by the counter of [`Reading`].
 #[derive(Clone, Copy, Debug)]
 pub struct RequestTime {
@@ -221,11 +245,7 @@ pub struct Release {
 
 pub enum Input<B> {
     /// Any lane serves any request. It is cheapest on the lane that leads the owner's group.
-    Request {
-        ticket: Ticket,
-        request: Request,
-        time: RequestTime,
-    },
+    Requests(Requests),
     Frame {
         from: Endpoint,
         frame: Bytes,
