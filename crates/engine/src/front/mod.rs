@@ -337,7 +337,8 @@ impl Front {
         if !matches!(answer, Answer::Outcome(_))
             && let Some(sharers) = self.sharing.take((id, group))
         {
-            for id in sharers {
+            for (at, &id) in sharers.iter().enumerate() {
+                sharers.get(at + 2).inspect(|&&soon| self.calls.prefetch(soon));
                 self.answered(lane, from, group, id, after, answer.clone());
             }
         }

@@ -6,7 +6,7 @@
 use std::time::Instant;
 
 use meridian_engine::{RequestTime, Requests, Ticket};
-use meridian_model::{Reply, Request, prefetch_all, prefetch_end};
+use meridian_model::{Reply, Request, prefetch, prefetch_end};
 use meridian_time::{Monotonic, Span, Timestamp};
 use rustc_hash::FxHashMap;
 use slab::Slab;
@@ -156,7 +156,7 @@ impl Callers {
                 let slot = *self.stream_slots.entry(outlet.id).or_insert_with(|| {
                     self.streams.insert(Stream { outlet, unanswered: 0, replies: Vec::new() })
                 });
-                prefetch_all(&tags);
+
                 self.streams[slot].unanswered += tags.len();
                 ReplyTo::Stream { slot, unanswered: tags.len(), tags }
             }
@@ -181,6 +181,13 @@ impl Callers {
             times: (0..submission.requests.len()).map(time).collect(),
             requests: submission.requests,
             has_heavy: submission.has_heavy,
+        }
+    }
+
+    /// Hints that this one is about to get its reply.
+    pub fn prefetch(&self, ticket: Ticket) {
+        if let ReplyTo::Stream { tags, .. } = &self.waiting[(ticket >> 32) as usize].reply_to {
+            prefetch(&tags[ticket as u32 as usize]);
         }
     }
 

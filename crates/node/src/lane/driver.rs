@@ -102,6 +102,11 @@ impl Work for Driver {
         }
 
         let turned = Instant::now();
+        for effect in &effects {
+            if let Effect::Reply { ticket, .. } = effect {
+                self.callers.prefetch(*ticket);
+            }
+        }
         effects.drain(..).for_each(|effect| self.perform(effect, turned));
         self.effects = effects;
         self.node.transport.send(self.me.lane, &mut self.outgoing);
