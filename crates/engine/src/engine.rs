@@ -16,10 +16,7 @@ use crate::group::{self, Groups};
 use crate::lane::Lane;
 use crate::paging::{DeferredMessage, Paging};
 
-/// So many rows are worth handling at once, while they are still in the cache.
-const INBOX_ROWS: usize = 256;
-/// The rows between one step of prefetching and the next.
-const PREFETCH_LEAD: usize = 5;
+const PREFETCH_BATCH: usize = 32;
 
 /// One lane of a node.
 pub struct Engine<D: Disk> {
@@ -297,8 +294,8 @@ impl<D: Disk> Engine<D> {
     fn take_requests(&mut self, Requests { first_ticket, requests, times, .. }: Requests) {
         for (at, request) in requests.into_iter().enumerate() {
             self.front.accept(&mut self.lane, first_ticket + at as Ticket, request, times[at]);
-
-            if self.lane.peers.inbox.len() >= INBOX_ROWS {
+            // While its messages are still in the cache.
+            if self.lane.peers.inbox.len() >= PREFETCH_BATCH {
                 self.empty_inbox();
             }
         }
@@ -524,46 +521,28 @@ impl<D: Disk> Engine<D> {
         }
     }
 
+    /// With tens of millions of wallets, most of a look-up is waiting for memory. So messages are
+    /// taken a few at a time, and their cache misses overlap.
     fn empty_inbox(&mut self) {
         let mut taken = std::mem::take(&mut self.taken);
         while !self.lane.peers.inbox.is_empty() {
             std::mem::swap(&mut taken, &mut self.lane.peers.inbox);
-            self.deliver_all(&mut taken);
+            let mut rest = &mut taken[..];
+            while !rest.is_empty() {
+                let (mut count, mut rows) = (0, 0);
+                while count < rest.len() && rows < PREFETCH_BATCH {
+                    (count, rows) = (count + 1, rows + rest[count].1.rows());
+                }
+                self.lane.turn.counters.messages += rows as u64;
+                let batch = rest.split_off_mut(..count).expect("they were counted");
+                for step in 0..3 {
+                    batch.iter().for_each(|(_, message)| self.prefetch(message, step));
+                }
+                batch.iter_mut().for_each(|(from, message)| self.deliver(*from, message));
+            }
             taken.clear();
         }
         self.taken = taken;
-    }
-
-    /// With tens of millions of wallets, most of a look-up is waiting for memory. So each step of prefetching
-    /// runs a few rows ahead of the next. In bursts they would fill the processor's queue, and it would wait after all.
-    fn deliver_all(&mut self, messages: &mut [(Endpoint, Message)]) {
-        // For each step, the messages and the rows that have had it.
-        let (mut fetched, mut rows) = ([(0, 0); 3], 0);
-        for at in 0..messages.len() {
-            rows += messages[at].1.rows();
-            self.prefetch_until(messages, 0, &mut fetched[0], rows + 3 * PREFETCH_LEAD);
-            self.prefetch_until(messages, 1, &mut fetched[1], rows + 2 * PREFETCH_LEAD);
-            self.prefetch_until(messages, 2, &mut fetched[2], rows + PREFETCH_LEAD);
-            let (from, message) = &mut messages[at];
-            self.deliver(*from, message);
-        }
-        self.lane.turn.counters.messages += rows as u64;
-    }
-
-    #[inline(always)]
-    fn prefetch_until(
-        &self,
-        messages: &[(Endpoint, Message)],
-        step: u8,
-        (next, rows): &mut (usize, usize),
-        end: usize,
-    ) {
-        while *rows < end
-            && let Some((_, message)) = messages.get(*next)
-        {
-            self.prefetch(message, step);
-            (*next, *rows) = (*next + 1, *rows + message.rows());
-        }
     }
 
     #[inline(always)]

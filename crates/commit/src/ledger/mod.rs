@@ -51,8 +51,7 @@ pub use rides::DependencyState;
 use rides::Rides;
 pub(crate) use ring::Ring;
 
-/// In Commits.
-const PREFETCH_LEAD: usize = 6;
+const COMMITS_AT_ONCE: usize = 64;
 const MALFORMED: Flaw = "an entry of its log cannot be decoded";
 const NOT_OPEN: Flaw = "its log names a Prepare that is not open";
 
@@ -168,7 +167,7 @@ impl<B: Book> Ledger<B> {
             self.state.closed = self.state.closed.max(closes);
             self.records_applied += 1;
         }
-        self.commit(&commits)?;
+        commits.chunks(COMMITS_AT_ONCE).try_for_each(|commits| self.commit(commits))?;
         commits.clear();
         self.commits = commits;
         self.state.prepared.tidy();
@@ -177,27 +176,20 @@ impl<B: Book> Ledger<B> {
     }
 
     /// No other record reads what a Commit writes. So an entry's Commits are left until its end,
-    /// and while one is posted the Prepares and the wallets of the next are fetched.
+    /// and then wait for memory side by side: first for their Prepares, and then for their wallets.
     fn commit(&mut self, commits: &[(PrepareNumber, Timestamp)]) -> Result<(), Flaw> {
-        let numbers = commits.iter().map(|it| it.0);
-        let (mut far, mut near) = (numbers.clone(), numbers);
-        far.by_ref().take(2 * PREFETCH_LEAD).for_each(|it| self.state.prepared.prefetch(it));
-        near.by_ref().take(PREFETCH_LEAD).for_each(|it| self.prefetch_wallets(it));
+        commits.iter().for_each(|&(prepare, _)| self.state.prepared.prefetch(prepare));
+        for &(prepare, _) in commits {
+            if let Some(Prepared { body, committed: None, .. }) = self.state.prepared.get(prepare) {
+                body.for_each_posting(|posting| self.book.prefetch(posting.slot));
+            }
+        }
         for &(prepare, timestamp) in commits {
-            far.next().inspect(|&it| self.state.prepared.prefetch(it));
-            near.next().inspect(|&it| self.prefetch_wallets(it));
             self.try_post(prepare, timestamp)?;
             self.add_to_sums(prepare, timestamp);
             self.forget(prepare);
         }
         Ok(())
-    }
-
-    #[inline(always)]
-    fn prefetch_wallets(&self, prepare: PrepareNumber) {
-        if let Some(Prepared { body, committed: None, .. }) = self.state.prepared.get(prepare) {
-            body.for_each_posting(|posting| self.book.prefetch(posting.slot));
-        }
     }
 
     fn apply_record(&mut self, record: Record) -> Result<(), Flaw> {

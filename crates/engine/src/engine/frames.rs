@@ -5,7 +5,7 @@ use meridian_model::packing::Unpacker;
 use meridian_protocol::ports::{Disk, Safeguard};
 use meridian_protocol::wire::{self, Header, Message};
 
-use super::{Engine, INBOX_ROWS};
+use super::{Engine, PREFETCH_BATCH};
 
 impl<D: Disk> Engine<D> {
     pub(super) fn take_frame(&mut self, from: Endpoint, frame: &[u8]) {
@@ -53,7 +53,7 @@ impl<D: Disk> Engine<D> {
         if !is_for_the_inbox {
             let (_, message) = self.lane.peers.inbox.pop().expect("it was just pushed");
             self.take_at_once(from, header, fresh, message);
-        } else if self.lane.peers.inbox.len() * message.rows() >= INBOX_ROWS {
+        } else if self.lane.peers.inbox.len() * message.rows() >= PREFETCH_BATCH {
             self.empty_inbox();
         }
     }
