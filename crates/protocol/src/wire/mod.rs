@@ -514,7 +514,7 @@ pub enum Vote {
         since: Timestamp,
         /// As in [`Prepare::depth`].
         depth: u32,
-        /// The voter's, for [`Prepare::term`].
+        /// The voter's, for [`PrepareHead::participant_term`].
         term: u64,
     },
     /// An older transfer needs the wallet first. Unlike overload, that is over in a round or two.
