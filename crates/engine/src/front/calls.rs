@@ -156,6 +156,7 @@ impl Call {
                             | (Rows::Statement(_), Scan::Statement { .. })
                             | (Rows::Statement(_), Scan::StatementBefore { .. })
                             | (Rows::Feed(_), Scan::Feed { .. })
+                            | (Rows::Postings(_), Scan::Postings { .. })
                             | (Rows::Holds(_), Scan::Holds { .. })
                     )
                 };
