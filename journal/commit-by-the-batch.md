@@ -31,3 +31,22 @@ So the log's format, recovery, write-offs and riders are as they were, and `comm
 - **A bitmap of votes with one stamp.** The opener and a successor must find the same timestamp, so the stamp must be the logged one (`ONE_STAMP_FOR_THE_BATCH`). Logging one stamp for all rows
   would make them tie, and escrow names a claim by its stamp. Steps from the row before take three bytes a row, and need no such change.
 - **Logging a "no".** Only the opener acts on one, and it logs an Abort first. A successor asks again, and that answer is logged (`SUCCESSOR_TRUSTS_A_NO`).
+
+## Each change's gain
+`lane_cost --groups 18 --lanes 6 --wallets 3000000` runs all three nodes' lanes on one thread. Each pair of binaries shared a core, since the machine was busy.
+A pair repeats to within about 3%, and hot-credit to within 8%. The figures are changes in CPU for a transfer.
+
+| | peak, 3,000 a wave | peak, 480 | hot-debit | hot-credit |
+|---|---|---|---|---|
+| Batches, and rows by position | −14% | −6% | −15% | −19% |
+| Warm memory: lists of rows are reused, rings keep their size, calls are renumbered in place | −11% | −12% | −18% | −7% |
+| Requests stay in their submission, strong reads wait in a plain queue, a sparser index of decisions | −4 to −6% | −2 to +1% | −3 to −7% | −3 to −12% |
+
+Not measured alone: a Prepare's head decoded once, escrow's table of places, and columns that the API sizes before it decodes them.
+
+## What lost
+- **Prefetching a few rows ahead** rather than 32 at a time (`b0512c4d`) cost up to 9% more, at two distances and also in the ledger alone.
+
+## The wrong guess
+*The messages and hash tables are the cost.* They were a seventh of the lanes'. A transfer and its read took 34,000 instructions, of which commit had 7,000, and the time follows
+the cache lines that a row touches. The sketch does far less for each row.
