@@ -21,6 +21,20 @@ So beside a missing node every rebooted one counted as missing too. A power cut 
 - The simulator's old disks had no saved time at all, so no story had ever put back an old one. They now keep it, or no old exclusion could have been tested.
 - The rule of sponsors also held the clocks up after a power cut, until a group had recovered. Either kind of evidence now waives it.
 - `exclusion.pml` with two free backups and four times did not end in ten minutes. It has one backup and the first disk, and three times.
+- The known stop after a power cut during a retirement is traced. The file before it was still open, so the retired node was missed, and beside it every rebooted one.
+  The id ends that, since it counts across one change of the file. It cannot count across two: the file in between may have moved the time up.
+- With a fault planted in the code, the stories fail if an exclusion ends alone, one disk is enough, or any id will do. They pass with `AN_OLD_DISK_IS_FREE` and `ANY_PERIODS`, which the model catches. A unit test has the second too.
+
+## Measured
+On real processes, a debug build on four busy cores, one run each, until `meridian now` answers:
+
+| story | sources | wait |
+|---|---|---|
+| One of three is dead for 3 s, and another is shut down and rebooted | chrony | 0.6 s from its start |
+| One of three is dead for 26 s, and another loses power | chrony | 0.7 s from its start |
+| Twelve lose power, and one stays off | references | 0.14 s from the masters' having the time |
+
+The last failed at first. A clock saved the id only once it had no doubt, which across regions takes 6 s, and that cluster was 5 s old.
 
 ## Tests that were changed
 Four stories asserted that clocks wait, with no step, under Meridian's own masters. The id now shows that they need not. They run under stock servers, with the same assertions:

@@ -7,7 +7,6 @@ Every area's mends were attacked by someone who had not written them, and most o
 ## Suspected, or seen once, with no test
 - **A lead that is not home in time,** in seeds 61046982 and 62023087 at `a3a3bd00`, and **a pause that is too long** in 61043684 and 61067516. [What their traces show](four-seeds.md#the-stops-and-waits).
 - **A wait for former nodes with no reboot.** On real processes, with five replicas, `heal_after_s = 1` and many moves, two groups stayed held for six nodes. By guess most voters had restarted together, and so had to search.
-- **A stop whose cause was not traced** (`known_bug_a_power_cut_before_all_have_heard…`). A node is added, a dead one is retired, and both other nodes restart within 2 s. All clocks can then wait: 1 of 12 seeds at `b8292828`, and 2 of 12 after the detection of restores was deleted.
 - **A learner that stayed behind.** In one seed a replica that was removed and added again stayed at entry 84 of 90. The next change retold the seed, and it was not found again.
 - One undecided credit of over three quarters of a wallet's room can delay other payments, and large credits can delay large ones.
 - With thousands of currencies, audits that wait [keep the totals of their scans](one-line-for-all-audits.md), which are not charged. And by reading, a lane adds up a page in one step, in time that grows with the square of its currencies.

@@ -201,3 +201,17 @@ pub fn is_excluded_by_all(
     });
     common.is_some_and(|(from, to)| from < to && from + timing::UNPROVED_MAX <= own.earliest)
 }
+
+#[test]
+fn exclusions_count_only_for_one_machine_and_a_common_period_that_is_well_past() {
+    let at = |seconds| Timestamp::ZERO + Span::from_secs(seconds);
+    let counts = |machine, since, now| {
+        let saved = [(2, at(10), at(20)), (machine, at(since), at(30))];
+        let reports = saved.map(|it| ExclusionReport { saved: Some(it), in_force: Some(it.0) });
+        is_excluded_by_all(2, reports.into_iter(), Interval { earliest: at(now), latest: at(now) })
+    };
+    assert!(counts(2, 19, 21));
+    assert!(!counts(3, 19, 21), "another machine");
+    assert!(!counts(2, 20, 40), "no common period");
+    assert!(!counts(2, 19, 20), "earlier stamps may be ahead");
+}

@@ -115,11 +115,14 @@ impl TimeOrder {
 
     pub(super) fn rules_out_a_step(&self, turn: &Turn) -> bool {
         let Joining { supporters, deaf_at, served_line, .. } = &self.joining;
+        // A cluster file in between may have named other sources.
+        let is_same = |((id, epoch), (saved_id, saved_epoch)): ((_, u32), _)| {
+            id == saved_id && matches!(epoch.checked_sub(saved_epoch), Some(0 | 1))
+        };
         self.has_kept_line() && supporters.have_agreed_since(*deaf_at)
-            || self.present_line(turn).is_some_and(|it| Some(it) == *served_line)
+            || self.present_line(turn).zip(*served_line).is_some_and(is_same)
     }
 
-    /// With the epoch, since files in between may have named other sources.
     #[inline]
     pub(super) fn present_line(&self, turn: &Turn) -> Option<(LineId, u32)> {
         let id = self.joining.run.line_id.filter(|_| self.is_fresh(turn))?;

@@ -216,18 +216,32 @@ fn a_node_without_replicas_completes_no_quorum_from_an_old_disk() -> Result<(), 
 }
 
 /// The same, but the file is left to spread by itself, so the power is cut before every node has it.
-#[test]
-#[should_panic(expected = "all groups stop")]
-fn known_bug_a_power_cut_before_all_have_heard_of_a_retirement_stops_the_clocks() {
+fn tells_the_time_after_a_power_cut_while_files_spread(has_missed_both: bool) -> bool {
     let shape = Shape { nodes: 4, groups: 12, lanes: 2, ..Shape::default() };
     let mut bank = Bank::open(shape, None).unwrap();
     bank.kill([0]);
+    for node in (2..4).filter(|_| has_missed_both) {
+        bank.world.inject(Fault::StaleFile { node, length: ms(1_100) });
+    }
     bank.world.inject(Fault::AddNode { region: 0 });
     bank.part(&[4], &[1, 2, 3], ms(1_001));
     bank.world.inject(Fault::Retire { node: 0 });
     bank.world.run_for(ms(1_000)).unwrap();
     bank.restart(1..4).unwrap();
-    assert!(bank.try_for(ms(30_000), 3, &Request::Now).unwrap().is_some(), "all groups stop");
+    (1..5).filter(|_| has_missed_both).for_each(|node| bank.world.inject(Fault::CopyFile { node }));
+    bank.try_for(ms(30_000), 3, &Request::Now).unwrap().is_some()
+}
+
+#[test]
+fn a_power_cut_before_all_have_heard_of_a_retirement_stops_no_clock() {
+    assert!(tells_the_time_after_a_power_cut_while_files_spread(false));
+}
+
+/// The file that they never had may have named other sources.
+#[test]
+#[should_panic(expected = "all groups stop")]
+fn known_bug_a_power_cut_before_two_have_heard_of_a_replacement_stops_the_clocks() {
+    assert!(tells_the_time_after_a_power_cut_while_files_spread(true), "all groups stop");
 }
 
 /// Nodes 0 and 4 tell the time while the others are paused. They share no group, so node 0's replica recovers
