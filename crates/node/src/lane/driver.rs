@@ -79,7 +79,7 @@ impl Work for Driver {
             load,
         };
         let requests =
-            self.mail.submissions.drain(..).flat_map(|batch| self.callers.admit(batch, now));
+            self.mail.submissions.drain(..).map(|it| Input::Requests(self.callers.admit(it, now)));
         let mut effects = std::mem::take(&mut self.effects);
         let inputs = self.mail.inputs.drain(..).chain(self.mail.frames.drain()).chain(requests);
         lanes.saved_past.refresh(&mut self.saved_past);
@@ -106,6 +106,11 @@ impl Work for Driver {
         }
 
         let turned = Instant::now();
+        for effect in &effects {
+            if let Effect::Reply { ticket, .. } = effect {
+                self.callers.prefetch(*ticket);
+            }
+        }
         effects.drain(..).for_each(|effect| self.perform(effect, turned));
         self.effects = effects;
         self.node.transport.send(self.me.lane, &mut self.outgoing);
