@@ -55,6 +55,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [check-of-0.1.0](check-of-0.1.0.md): a verdict for each of the 49 promises of the first release.
 - [cost-of-evidence](cost-of-evidence.md): `peak` before and after the detection of restores was replaced.
 - [everyday-failures](everyday-failures.md): dropping a voter that is gone, a clean stop with no token, a shorter census, and a write-off outside Raft.
+- [write-off-generations](write-off-generations.md): freeze, fence and install in place of takeovers, which the older entries on write-offs describe.
 - [own-log](own-log.md): why raft-engine went, and what the page cache cost.
 - [bounded-history](bounded-history.md): telling that a transfer is new, in fixed memory.
 - [fewer-bytes](fewer-bytes.md): every byte of a transfer on disk, an id that was kept twice, and books that all merged at once.

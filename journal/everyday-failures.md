@@ -50,6 +50,8 @@ The dropped nodes count among the m. Leaving them out for free is wrong: an old 
 **The cost** is u. While over a sixth of the nodes are silent, no group moves unless they are written off, and that then weakens this bound by as many.
 
 ## 5. A write-off outside Raft (`models/generations.pml`)
+[write-off-generations](write-off-generations.md) tells what was built.
+
 One command takes a number from the cluster file, freezes every replica that it does not name, reads their logs, fences the named in the file, and installs the best log under its number as the generation.
 To resume is to run it again, with a higher number. If a named node has returned, the next run names fewer, and may name none.
 
