@@ -713,8 +713,8 @@ fn machines_whose_restore_a_step_has_hidden_wait_for_a_node_that_is_not_listed()
     story.end(&[])
 }
 
-/// The new nodes are down when the founders are restored, and so many of the five masters have rebooted.
-fn restored_out_of_reach(rebooted: usize) -> Result<(Story, [NodeId; 3]), Violation> {
+/// The new nodes are down when the founders are restored, and all five masters have rebooted, so many on empty disks.
+fn restored_out_of_reach(wiped: usize) -> Result<(Story, [NodeId; 3]), Violation> {
     let mut story = Story::begin(3, 3, Options::default())?;
     (0..3).for_each(|node| story.then(Fault::BackUp { node }));
     let founders @ [stays, second, third] = story.nodes();
@@ -724,9 +724,8 @@ fn restored_out_of_reach(rebooted: usize) -> Result<(Story, [NodeId; 3]), Violat
     }
     assert!(story.pay(stays, 2, secs(1))?);
     (0..5).for_each(|node| story.stop(node));
-    for master in 0..rebooted {
-        story.then(Fault::RestartMaster { region: 0, master, reboots: true });
-    }
+    story.reboot_masters(0..5);
+    (0..wiped).for_each(|master| story.then(Fault::WipeMaster { region: 0, master }));
     for node in founders {
         story.then(Fault::FileFromBackup { node, number: 0, length: secs(40) });
         story.then(Fault::Start { node, loss: Loss::SinceBackup });
@@ -736,8 +735,8 @@ fn restored_out_of_reach(rebooted: usize) -> Result<(Story, [NodeId; 3]), Violat
 
 #[test]
 fn restored_hosts_wait_while_one_master_remembers_a_newer_file() -> Ending {
-    for rebooted in [0, 4] {
-        let (mut story, founders) = restored_out_of_reach(rebooted)?;
+    for wiped in [0, 4] {
+        let (mut story, founders) = restored_out_of_reach(wiped)?;
         founders.into_iter().try_for_each(|node| hold(&mut story, &[node], node))?;
         assert!(!story.pay(founders[0], 3, secs(2))?, "the money was spent twice");
         [3, 4].into_iter().for_each(|node| story.start(node));
