@@ -159,12 +159,24 @@ impl TimeOrder {
         }
     }
 
+    /// While one is ending: the nodes of third machines, but for the retired and the written-off.
+    pub(crate) fn nodes_that_can_end_exclusion(&self, turn: &Turn) -> Vec<NodeId> {
+        let Some(Exclusion { machine, since: None }) = self.excluding.own else { return vec![] };
+        let can_end = |&node: &NodeId| {
+            turn.other_machine(node).is_some_and(|it| it != machine)
+                && !turn.is_retired(node)
+                && !self.joining.given_up.contains(&node)
+        };
+        (0..turn.config.topology.nodes.len() as NodeId).filter(can_end).collect()
+    }
+
     /// Any answer from an excluded machine begins the end, and one from a third machine may complete it.
     pub(crate) fn hear_exclusion(&mut self, turn: &Turn, from: NodeId, theirs: ExclusionReport) {
         let Some(sender) = turn.other_machine(from) else { return };
         // No new line asks a retired node what it has excluded.
         let must_follow =
             self.memory(turn) != SavedTimeTrust::Sound || turn.is_retired(turn.config.me.node);
+        let has_no_third = self.nodes_that_can_end_exclusion(turn).is_empty();
         let (it, nodes) = (&mut self.excluding, &turn.config.topology.nodes);
         let is_active = |machine| nodes.iter().any(|it| it.machine == machine && !it.retired);
         let mine = nodes[usize::from(turn.config.me.node)].machine;
@@ -181,7 +193,7 @@ impl TimeOrder {
             }
             Some(Exclusion { machine, since: None }) => {
                 let is_over = ![it.report().in_force, theirs.in_force].contains(&Some(machine));
-                if is_over && sender != machine && !turn.is_retired(from) {
+                if is_over && (has_no_third || sender != machine && !turn.is_retired(from)) {
                     it.own = None;
                 }
             }

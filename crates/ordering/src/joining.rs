@@ -117,7 +117,7 @@ pub struct Joining {
     /// Until they are heard, or two machines serve without them.
     written_off: BTreeSet<NodeId>,
     /// Until they are heard, since they may be drained long after they were written off.
-    given_up: BTreeSet<NodeId>,
+    pub(crate) given_up: BTreeSet<NodeId>,
     /// When to ask the nodes that keep a file open, and since when we have done so with the present one.
     close_at: Monotonic,
     closing_since: (u32, Monotonic),

@@ -225,6 +225,10 @@ impl TimeOrder {
 
     /// While only joining keeps the clock from serving: the nodes that have not lately agreed.
     pub fn clock_waits_for(&self, turn: &Turn) -> Option<Vec<NodeId>> {
+        let thirds = self.nodes_that_can_end_exclusion(turn);
+        if !thirds.is_empty() && self.clock.is_ok_and(|own| !self.is_remembered(turn, own)) {
+            return Some(thirds);
+        }
         (self.clock == Err(ClockRefusal::NotJoined)).then(|| {
             let agreed = self.joining.agreed(timing::ANSWERS_KEPT, turn.counter());
             let before =

@@ -183,6 +183,22 @@ fn an_exclusion_and_its_end_refuse_no_request() -> Ending {
     Ok(())
 }
 
+/// B may rely on C's disk again only with A's agreement, or once A is written off.
+#[test]
+fn an_excluded_node_takes_the_place_of_a_dead_one_once_that_is_written_off() -> Ending {
+    let mut bank = three(true)?;
+    bank.end_processes([C]);
+    bank.world.run_for(ms(30_000))?;
+    bank.kill([A]);
+    bank.world.inject(Fault::Start { node: C, loss: Loss::Unsynced });
+    bank.world.run_for(ms(5_000))?;
+    assert_eq!(time_within(&mut bank, 5_000, B), None);
+    assert!(bank.world.lanes_of(B).all(|it| it.clock_waits_for == Some(vec![A])));
+    bank.world.inject(Fault::ClockCommand { node: B, lost: vec![A] });
+    assert!(time_within(&mut bank, 3_000, B).is_some());
+    Ok(())
+}
+
 /// The seeds' outages are too short for an exclusion, so this draws long ones. Only B's disk is ever put back.
 #[test]
 fn no_mixture_of_long_outages_old_disks_and_steps_lets_time_go_back() {
