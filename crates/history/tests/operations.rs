@@ -143,6 +143,15 @@ fn a_capture_with_no_known_outcome_excuses_only_its_own_wallets() {
 }
 
 #[test]
+fn an_unknown_debit_may_have_come_before_a_chargeback_but_cannot_overdraw_by_itself() {
+    let read = ("'op':'read','wallets':[1],'balances':[-10]", "ok");
+    let violations =
+        |paid| check(&[history(&[(SPEND, "unknown"), paid, read])]).unwrap().violations;
+    let chargeback = format!("{},'privileged':true", PAID.0);
+    assert_eq!([violations((&chargeback, "confirmed")), violations(PAID)], [0, 1]);
+}
+
+#[test]
 fn every_kind_of_line_comes_back_from_both_forms_of_file() {
     let wallets = shown(100, 60, "frozen");
     let original = history(&[

@@ -101,7 +101,7 @@ pub struct Joining {
     supporters: Supporters,
     epochs: Epochs,
     newcomers: Newcomers,
-    /// As in [`ProvedPast::mark_id`] and [`ProvedPast::epoch`].
+    /// As `mark_id` and `epoch` in [`meridian_protocol::ports::ProvedPast`].
     joined_in: u32,
     joined_with: u32,
     served_line: Option<(LineId, u32)>,
