@@ -39,6 +39,7 @@ The last failed at first. A clock saved the id only once it had no doubt, which 
 ## Tests that were changed
 Four stories asserted that clocks wait, with no step, under Meridian's own masters. The id now shows that they need not. They run under stock servers, with the same assertions:
 `no_restart_waits_for_drained_machines_that_were_written_off`, `a_release_lets_a_node_without_replicas_count…`, `clocks_do_not_wait_for_a_node_that_was_replaced…` and `idle_nodes_that_are_drained…`.
+On real processes, `a_release_ends_the_wait_of_the_clocks…` changes the offset first, which gives the line another id.
 `restored_out_of_reach` made masters forget the epoch by a reboot. They now keep it, so it wipes their disks too.
 
 ## What is left

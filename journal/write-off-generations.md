@@ -35,6 +35,14 @@ It was measured on three nodes that shared four busy cores, with the dev build, 
 
 The pass over the wallets, and the totals, still grow with their number.
 
+## What an attack found
+- **One stop, in the clock.** Under stock servers C is dead for long, A dies, and C returns. B had [excluded C](clock-beside-a-dead-node.md), and stamped nothing even after A's write-off. A write-off now ends that, and `status` names A.
+- On real processes under load, power was cut three times with one node of three missing. The command was killed as it froze, fenced and installed. A survivor then rebooted, or the named node returned, and the command was repeated.
+  Each time the cluster became whole, with no violation in 40,833 commits, and both audits passed.
+- By reading, these held: the verdict of loss beside a drop or a change of members that is not applied, a source that crashes before its entry is saved, and orders with any numbers in them.
+- By reading, a write-off that loses nothing still counts as lost history, so `backup` copies the whole ledger again.
+- Every test that the change removed is accounted for below, by name. The bodies of those that changed were not compared.
+
 ## What it does not do
 - Lost voters that count no survivor as a voter, and reach no node or master that has the fence, can form a second group. So can a command that is given an outdated file, if no node that it reaches has a newer one.
 - A node that cannot save its cluster file stops the command after the freeze. It must be stopped and named.

@@ -260,6 +260,11 @@ fn a_release_ends_the_wait_of_the_clocks_for_a_rebooted_node_without_replicas() 
                 .is_some_and(|it| !matches!(it.role(), Role::Held | Role::CatchingUp))
         });
     }
+    // On the line that they last served, they would need nobody's disk.
+    let mut file = cluster.fleet.cluster().clone();
+    file.settings.time_offset_s = 1;
+    file.save().unwrap();
+    cluster.fleet.reload().unwrap();
     cluster.fleet.start("node3").unwrap();
     eventually("the clocks wait", || {
         let survey = surveyor.survey();
