@@ -226,7 +226,7 @@ fn a_flood_of_wide_transfers_takes_no_room_from_ordinary_ones_and_what_is_refuse
         let mut batch = pb::Batch::default();
         for tag in first..first + 50 {
             let legs = if is_ordinary(tag) { vec![(1_001, -1), (1_002, 1)] } else { payroll() };
-            batch.push_transfer(tag, &transfer(round << 64 | u128::from(tag), &legs));
+            batch.push_transfer(tag, &transfer(round << 64 | u128::from(tag), &legs), None);
         }
         batch
     };

@@ -18,12 +18,12 @@ use crate::observe::once_it_shows;
 const STATUS: &str = "/meridian.v1.Admin/Status";
 const TRANSFER: &str = "/meridian.v1.Ledger/Transfer";
 
-fn add(cluster: &Cluster, arguments: &str) -> String {
+pub fn add(cluster: &Cluster, arguments: &str) -> String {
     let added = cluster.run(&format!("token add {arguments} --json")).json();
     added["token"].as_str().unwrap().to_owned()
 }
 
-fn run_with(cluster: &Cluster, token: &str, line: &str) -> Ran {
+pub fn run_with(cluster: &Cluster, token: &str, line: &str) -> Ran {
     let mut words = line.split(' ');
     let mut command = cluster.fleet.command(words.next().unwrap());
     Ran(command.args(words).env(TOKEN_VARIABLE, token).output().unwrap())
@@ -36,7 +36,7 @@ fn try_token(cluster: &Cluster, token: &str) -> Result<(), Status> {
 
 fn batch(transfers: &[Transfer]) -> pb::Batch {
     let mut batch = pb::Batch::default();
-    (0..).zip(transfers).for_each(|(tag, transfer)| batch.push_transfer(tag, transfer));
+    (0..).zip(transfers).for_each(|(tag, transfer)| batch.push_transfer(tag, transfer, None));
     batch
 }
 

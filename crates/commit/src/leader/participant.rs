@@ -5,7 +5,7 @@
 //! its vote only once the credits that it spends are committed.
 
 use meridian_links::Sent;
-use meridian_model::{Endpoint, Few, Invalid, Leg};
+use meridian_model::{Endpoint, Few, Invalid, Leg, Reason};
 use meridian_protocol::ports::Book;
 use meridian_protocol::terms::may_have_gone_back;
 use meridian_protocol::timing;
@@ -153,7 +153,12 @@ impl<B: Book> Leader<'_, B> {
         if self.leadership.lacks_disk_room {
             return self.vote_as_of(prepare.stamp, from, attempt, Vote::Invalid(Invalid::DiskFull));
         }
-        match self.look_up(prepare.legs.iter(), prepare.stamp, &mut Some(prepare.currency)) {
+        match self.look_up(
+            prepare.legs.iter(),
+            prepare.plan.as_deref(),
+            prepare.stamp,
+            &mut Some(prepare.currency),
+        ) {
             // It may be a copy of one that we claimed and lost in an earlier term, whose credits have
             // been drawn on since. One that names this term was sent after the earlier ones had ended.
             Ok(ref postings) if prepare.is_careful && prepare.term != self.leadership.term => self
@@ -214,7 +219,14 @@ impl<B: Book> Leader<'_, B> {
             }
             EscrowVerdict::Unbacked => self.vote(from, attempt, Vote::Unbacked),
             ruling @ (EscrowVerdict::Claim | EscrowVerdict::Ride) => {
-                self.leadership.batch.prepare(attempt, watermark, stamp, postings, identity);
+                self.leadership.batch.prepare(
+                    attempt,
+                    watermark,
+                    stamp,
+                    postings,
+                    identity,
+                    prepare.plan.as_deref(),
+                );
                 let prepare = self.leadership.await_prepare(stamp, AfterCommit::Prepared(attempt));
                 let mut claimant =
                     Claimant { prepare, stamp, age: claim_request.age, is_funded, depth };
@@ -247,12 +259,25 @@ impl<B: Book> Leader<'_, B> {
             EscrowVerdict::Wait | EscrowVerdict::Yield => self.vote(from, attempt, Vote::Contended),
             EscrowVerdict::Decline(slot) => {
                 let wallet = self.ledger.book.account(slot).wallet;
-                self.vote_as_of(stamp, from, attempt, Vote::Declined { wallet, at: stamp });
+                self.vote_as_of(
+                    stamp,
+                    from,
+                    attempt,
+                    Vote::Declined { wallet, at: stamp, reason: Reason::Funds },
+                );
             }
             EscrowVerdict::DeclineAt(slot, at) => {
                 self.lane.turn.counters.past_declines += 1;
                 let wallet = self.ledger.book.account(slot).wallet;
-                self.vote_as_of(at, from, attempt, Vote::Declined { wallet, at });
+                self.vote_as_of(
+                    at,
+                    from,
+                    attempt,
+                    Vote::Declined { wallet, at, reason: Reason::Funds },
+                );
+            }
+            EscrowVerdict::Forbidden(wallet, reason) => {
+                self.vote_as_of(stamp, from, attempt, Vote::Declined { wallet, at: stamp, reason });
             }
             EscrowVerdict::Overflow(slot) => {
                 let wallet = self.ledger.book.account(slot).wallet;

@@ -3,7 +3,7 @@
 //! A payer can be found short before the other groups have looked at their wallets. So the owner's leader
 //! first has those check them: each must be open at the request's stamp, and hold the right currency.
 //!
-//! An opening is never undone and terms never change. So any replica may say yes, with no lease and no
+//! An opening is never undone and a currency never changes. So any replica may say yes, with no lease and no
 //! entry in its log. Only a leader says no, as it does to a Prepare. `models/decline.pml` has the argument.
 
 use meridian_links::Sent;
@@ -50,6 +50,7 @@ impl Asked {
             stamp: underway.stamp,
             currency,
             legs: Few::from_iter(legs.copied()),
+            plan: underway.transfer.plan_for(group, sharding),
         };
         // A near leader has its transfers' Prepares to answer anyway, so we hear soonest if it is gone.
         let has_near_leader =
@@ -67,9 +68,15 @@ impl Asked {
 
 impl<B: Book> Ledger<B> {
     pub fn passes(&self, wallet_check: &WalletCheck) -> bool {
-        let mut found =
-            wallet_check.legs.iter().map(|leg| self.find_at(leg.wallet, wallet_check.stamp));
-        found.all(|it| it.is_ok_and(|(_, account)| account.terms.currency == wallet_check.currency))
+        let currency = |at: usize| {
+            wallet_check.plan.as_ref().map_or(wallet_check.currency, |it| it.steps[at].currency)
+        };
+        let mut found = wallet_check
+            .legs
+            .iter()
+            .map(|leg| self.find_at(leg.wallet, wallet_check.stamp))
+            .enumerate();
+        found.all(|(at, it)| it.is_ok_and(|(_, account)| account.terms.currency == currency(at)))
     }
 }
 
@@ -118,6 +125,7 @@ impl<B: Book> Leader<'_, B> {
     pub(super) fn wallet_check(&mut self, from: Endpoint, wallet_check: &WalletCheck) {
         let finding = match self.look_up(
             wallet_check.legs.iter(),
+            wallet_check.plan.as_deref(),
             wallet_check.stamp,
             &mut Some(wallet_check.currency),
         ) {
