@@ -98,7 +98,7 @@ pub struct GroupPlacement {
     /// The nodes that may stand in for one that is gone, and those that once could.
     pub spares: Vec<NodeId>,
     pub former_spares: Vec<NodeId>,
-    /// The last epoch that changed which nodes are [listed](Self::listed), or retired one that once was.
+    /// The last epoch that changed which nodes are wanted or [listed](Self::listed), or retired one that once was.
     pub epoch: u32,
     /// The nodes that are no longer listed, each with the epoch that last dropped it or has retired it since.
     pub dropped: Vec<(NodeId, u32)>,

@@ -52,7 +52,7 @@ impl Safeguard {
         ("keep-copies", Self::Engine(meridian_engine::Safeguard::KeepCopies)),
         ("agreed-moves", Self::Engine(meridian_engine::Safeguard::AgreedMoves)),
         ("few-stand-ins", Self::Engine(meridian_engine::Safeguard::FewStandIns)),
-        ("ask-spares", Self::Engine(meridian_engine::Safeguard::AskSpares)),
+        ("ask-spares", Self::Engine(meridian_engine::Safeguard::Announcements)),
         ("backers", Self::Engine(meridian_engine::Safeguard::Backers)),
     ];
     /// Those of the store, which its simulated host defeats.

@@ -51,6 +51,7 @@ pub(crate) fn replay(cluster: &ClusterFile) -> Topology {
                 group.founders = group.wanted.clone();
             } else if before.iter().any(|node| !group.wanted.contains(node)) {
                 group.wanted_before.push((before.clone(), epoch));
+                group.epoch = epoch;
             }
             group.former.splice(0..0, before);
             group.former.retain(|node| !group.wanted.contains(node));

@@ -518,7 +518,7 @@ impl<B: Book> Group<B> {
             stand_ins: replica.stand_ins(lane.view()).map(|it| it.replica.node()).collect(),
             written_off: replica.members.written_off.iter().map(|it| it.0.node()).collect(),
             unheard_voters: replica.unheard_voters(lane.view()),
-            lost_voter: replica.lost_voter(lane.view()).map(ReplicaId::node),
+            lost_voter: replica.lost_voter(lane.view()),
             logged_epoch: replica.members.epoch,
             waiting_for: replica.waiting_for(lane.view()),
             view: replica.view,

@@ -171,7 +171,9 @@ pub struct Limits {
     pub retained_bytes: u64,
     /// The wallets that the whole node has memory for. Leaders open no more than any replica has.
     pub wallets: u64,
-    /// A voter that is silent for longer gets a stand-in. `None` is never.
+    /// A member that is silent for longer is dropped, and so is one that is due for a stand-in.
+    pub drop_after: Span,
+    /// A wanted node that is silent for longer gets a stand-in. `None` is never.
     pub heal_after: Option<Span>,
 }
 
@@ -186,6 +188,7 @@ impl Default for Limits {
             unsaved_bytes: 128 << 20,
             retained_bytes: 1 << 30,
             wallets: u64::MAX,
+            drop_after: Span::from_secs(20),
             heal_after: Some(Span::from_secs(300)),
         }
     }
@@ -337,8 +340,8 @@ pub enum Safeguard {
     AgreedMoves,
     /// Without it any number of a group's voters may be stand-ins.
     FewStandIns,
-    /// Without it no search asks the spares.
-    AskSpares,
+    /// Without it a start waits for no learner or spare, and a voter counts whenever Raft says so.
+    Announcements,
     /// Without it a start that proves its disk asks nobody.
     Backers,
     /// Without it nobody looks at the nonces in frames.

@@ -48,6 +48,7 @@ pub struct Members {
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct StandIn {
     pub replica: ReplicaId,
+    /// Only its node means anything.
     pub relieves: ReplicaId,
 }
 
@@ -86,6 +87,11 @@ impl Members {
         self.stand_ins.retain(|it| it.replica != replica);
         self.left.retain(|&node| node != replica.node());
         self.left.push(replica.node());
+    }
+
+    /// Whether it was added as one. The cluster file may have come to want its node since.
+    pub fn was_stand_in(&self, replica: ReplicaId) -> bool {
+        self.stand_ins.iter().any(|it| it.replica == replica)
     }
 
     pub fn has_removed(&self, replica: ReplicaId) -> bool {
@@ -161,6 +167,8 @@ pub struct Report {
     pub term: u64,
     pub log: LogEnd,
     pub members: Members,
+    /// The replicas that later changes in its log add, promote or remove. Those may be committed.
+    pub pending: Vec<ReplicaId>,
     pub has_rejoined: bool,
     /// Its sender is out of service. All this is true, but it will never vote or lead again.
     pub is_damaged: bool,

@@ -50,7 +50,10 @@ impl Replica {
         let is_whole =
             || members.voters.len() >= wanted.len() && members.voters.iter().all(is_well);
         // A damaged replica's files are kept in quarantine whatever becomes of it.
-        if self.has_withdrawn && self.is_given_up_by(members) {
+        // One of two voters has no leader to vouch for it, but then the other has every commit.
+        let is_one_of_two = self.known_members().voters.len() == 2;
+        let can_be_refilled = is_one_of_two && self.every_quorum_has_one_rejoined();
+        if self.has_withdrawn && (self.is_given_up_by(members) || can_be_refilled) {
             return true;
         }
         !self.leads()

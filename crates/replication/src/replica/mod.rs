@@ -9,6 +9,7 @@ mod chain;
 mod clean_restart;
 mod crash_vector;
 mod disk_room;
+mod dropping;
 mod early_commit;
 mod elections;
 mod handover;
@@ -97,6 +98,8 @@ pub struct Replica {
     /// The nodes whose polls we have yet to answer, and what they asked.
     pollers: Vec<(NodeId, Poll)>,
     recovering_members: RecoveringMembers,
+    /// While it stands or leads: the last voter that its log drops.
+    dropping: Option<ReplicaId>,
     healing: Healing,
     /// See `release`. No two replicas may have one in common, so the first is random.
     pub view: u64,
@@ -207,6 +210,7 @@ impl Replica {
             round: first,
             pollers: vec![],
             recovering_members: RecoveringMembers::default(),
+            dropping: None,
             healing: Healing::default(),
             view: first,
             ruling: None,
@@ -278,8 +282,8 @@ impl Replica {
     fn state(&self, lane: View) -> ReplicaState {
         let raft = &self.raft.raft;
         // A write-off may leave a sole voter, which leads terms that it has not saved.
-        let has_all_voters = self.electorate().count() >= self.wanted_nodes(lane).len().max(2);
-        let is_whole = self.is_intact() && has_all_voters;
+        let has_enough_voters = self.electorate().count() >= self.fewest_voters(lane);
+        let is_whole = self.is_intact() && has_enough_voters;
         ReplicaState {
             replica: raft.id,
             term: raft.term,
@@ -350,6 +354,7 @@ impl Replica {
                 validation::refuse(lane, self.group);
                 return None;
             }
+            _ if !self.counts(lane.view(), &message) => return None,
             MessageType::MsgRequestVote | MessageType::MsgRequestPreVote
                 if !self.may_consider_vote(lane, &message) =>
             {
@@ -426,7 +431,9 @@ impl Replica {
         let (number, mut messages) = (ready.number(), ready.take_persisted_messages());
         // A removed replica is erased on our word that we have the change, so no report goes before it is saved.
         let has_news = std::mem::take(&mut self.crash_vector.is_changed) || changes_members;
-        let writes = ready.must_sync() || has_news;
+        // A learner's acknowledgement tells the leader whether it has saved its promotion: see `dropping`.
+        let is_learning = ready.hs().is_some() && self.members.learners.contains(&self.id);
+        let writes = ready.must_sync() || has_news || is_learning;
         let votes = messages.iter().any(|it| match it.msg_type {
             MessageType::MsgRequestVoteResponse => !it.reject,
             kind => kind == MessageType::MsgRequestVote,

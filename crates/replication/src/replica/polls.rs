@@ -81,6 +81,7 @@ impl Replica {
         nodes.extend(self.members.all().map(ReplicaId::node));
         nodes.extend(self.newest_members(lane.view()).all().map(ReplicaId::node));
         nodes.extend(self.known_members().voters.iter().map(|it| it.node()));
+        nodes.extend(self.announced());
         if self.needs_census(lane.view()) {
             lane.replication.take_census(lane.turn, lane.peers, self.group);
             nodes.extend(lane.replication.strays(lane.turn, self.group));
@@ -95,7 +96,7 @@ impl Replica {
             Poll { from: self.id, is_recovering, round: self.round, generation: self.generation() };
         // Only a search and a replica with no leader need the spares, so an ordinary start does not ask them.
         let asks_spares = self.has_long_lacked_leader(lane.view()) && !self.leads()
-            || self.is_searching(lane.view());
+            || self.is_searching(lane.view()) && !self.goes_by_announcements(lane.view());
         let spares = lane.turn.possible_replicas(self.group, asks_spares);
         for to in
             spares.into_iter().filter(|it| !nodes.contains(&it.node) && it.node != self.id.node())
@@ -145,6 +146,7 @@ impl Replica {
             return;
         }
         let can_report = self.crash_vector.is_saved() && self.knows_its_members();
+        let pending = self.own_pending();
         let is_unreadable = self.log().is_damaged.get();
         // Its life ends when it withdraws, and until then it must not say that it has no copy.
         let can_answer = if is_unreadable { self.has_withdrawn } else { can_report };
@@ -156,18 +158,27 @@ impl Replica {
                 true => ReplicaMessage::NoCopy(
                     lane.replication.no_copy(lane.turn, lane.peers, self.group, round),
                 ),
-                false => ReplicaMessage::Report(Box::new(self.report(lane.view(), round))),
+                false => {
+                    ReplicaMessage::Report(Box::new(self.report(lane.view(), round, &pending)))
+                }
             };
             self.tell(lane, node, answer);
         }
     }
 
-    fn report(&self, lane: View, round: u64) -> Report {
+    /// See [`Report::pending`].
+    pub(super) fn own_pending(&self) -> Vec<ReplicaId> {
+        let named = self.undecided_changes().into_iter().map(|it| it.node_id);
+        named.filter(|&it| it != raft::INVALID_ID).map(ReplicaId).collect()
+    }
+
+    fn report(&self, lane: View, round: u64, pending: &[ReplicaId]) -> Report {
         Report {
             from: self.id,
             term: self.term(),
             log: self.log_end(),
             members: self.members.clone(),
+            pending: pending.to_vec(),
             has_rejoined: self.has_rejoined(),
             is_damaged: self.has_withdrawn,
             wanted: self.wanted_nodes(lane).to_vec(),

@@ -32,6 +32,8 @@ pub struct Rejoin {
     steady_since: u64,
     /// The newest that was ever reported. A reporter may come back on an old disk, but it was true.
     newest: Members,
+    /// As in a report of our own.
+    own_pending: Vec<ReplicaId>,
     pub(super) search: Search,
     /// None while the replica is recovering.
     recovery_target: Option<LogEnd>,
@@ -112,17 +114,27 @@ impl Replica {
         self.wanted_nodes(lane).len() > 3
     }
 
-    /// Whether most of the voters have reported that they have rejoined.
-    pub(super) fn most_have_rejoined(&self) -> bool {
+    /// The replicas that our log and the voters' add, promote or remove, beyond the members that we know of.
+    pub(super) fn pending_changes(&self) -> impl Iterator<Item = ReplicaId> {
         let reports = self.rejoin.iter().flat_map(|rejoin| rejoin.binding(&self.members));
-        2 * reports.filter(|it| it.has_rejoined).count() > self.known_members().voters.len()
+        let own = self.rejoin.iter().flat_map(|rejoin| &rejoin.own_pending);
+        reports.flat_map(|it| &it.pending).chain(own).copied()
+    }
+
+    /// Whether so many voters have reported that they have rejoined. Half are enough, unless the voters may have changed.
+    pub(super) fn every_quorum_has_one_rejoined(&self) -> bool {
+        let reports = self.rejoin.iter().flat_map(|rejoin| rejoin.binding(&self.members));
+        let (rejoined, voters) =
+            (reports.filter(|it| it.has_rejoined).count(), self.known_members().voters.len());
+        2 * rejoined > voters
+            || rejoined > 0 && 2 * rejoined == voters && self.pending_changes().next().is_none()
     }
 
     /// Where the group seems to be in place, the voters' reports decide that, and the spares are left in peace.
     pub(super) fn is_searching(&self, lane: View) -> bool {
         let Some(rejoin) = &self.rejoin else { return false };
         self.may_have_moved(lane)
-            && (!self.is_in_place(lane) || self.unreported(lane, rejoin).is_empty())
+            && (!self.seems_in_place(lane) || self.unreported(lane, rejoin).is_empty())
     }
 
     /// Not until the voters have had time to report, so that an ordinary start leaves the cluster in peace.
@@ -210,9 +222,13 @@ impl Replica {
     /// Whether so many voters are silent that there has long been no leader.
     fn lacks_a_majority(&self, lane: View) -> bool {
         let leaderless = lane.turn.now - self.leader_heard_at.unwrap_or(self.started_at);
-        !self.leads()
-            && leaderless > timing::LEADERLESS
-            && 2 * self.silent_voters(lane).count() >= self.newest_members(lane).voters.len()
+        if self.leads() || leaderless <= timing::LEADERLESS {
+            return false;
+        }
+        let dropped = self.pending_drop().map(ReplicaId::node);
+        let voters =
+            self.newest_members(lane).voters.iter().filter(|it| Some(it.node()) != dropped);
+        2 * self.silent_voters(lane).filter(|&it| Some(it) != dropped).count() >= voters.count()
     }
 
     pub(super) fn count_report(&mut self, lane: &mut Context, report: Report) {
@@ -239,6 +255,10 @@ impl Replica {
     }
 
     pub(super) fn rejoin_if_reports_suffice(&mut self, lane: &mut Context) {
+        if self.is_recovering() {
+            let pending = self.own_pending();
+            self.rejoin.iter_mut().for_each(|it| it.own_pending = pending.clone());
+        }
         if let Some(rejoin) = &self.rejoin
             && !rejoin.members(&self.members).voters.is_empty()
             && !self.has_withdrawn

@@ -1,10 +1,11 @@
 //! A start's search for its group, which may have moved on without the voters that the start knows of.
 //!
 //! Replicas that were replaced do not count against the limit on old disks, so those voters can all agree
-//! on members that are long gone. But a leader adds only nodes that its cluster file lists for the group,
-//! and its file is never older than the epoch in the log. So the start asks every node that was listed in
-//! that epoch or since, and waits for each however long it takes. `models/stand_in.pml` shows that the
-//! group is on those nodes, and `search.pml` that it cannot evade them.
+//! on members that are long gone. So the start asks more nodes, and waits for each however long it takes:
+//!
+//! - If the group is in place by the newest cluster file, it asks those that any log announces: see `dropping`.
+//! - Otherwise it asks every node that a file has listed for the group since the epoch in the log, since a leader
+//!   adds no other. `models/stand_in.pml` shows that the group is on those, and `search.pml` that it cannot evade them.
 //!
 //! The start's own file may be old too. For that it listens for a while, and takes a `Census` of all nodes.
 
@@ -13,6 +14,7 @@ use std::collections::BTreeSet;
 use meridian_model::{GroupPlacement, NodeId};
 use meridian_protocol::ports::Safeguard;
 use meridian_protocol::timing;
+use meridian_protocol::wire::ReplicaId;
 use meridian_time::{Monotonic, Span};
 
 use super::Replica;
@@ -33,16 +35,26 @@ impl Replica {
         &lane.turn.config.topology.placement[self.group as usize]
     }
 
-    /// Whether the voters that we know of are just the nodes that the file wants.
-    pub(super) fn is_in_place(&self, lane: View) -> bool {
-        let (voters, wanted) = (&self.known_members().voters, self.wanted_nodes(lane));
-        voters.len() == wanted.len() && voters.iter().all(|it| wanted.contains(&it.node()))
+    pub(super) fn seems_in_place(&self, lane: View) -> bool {
+        self.is_in_place(lane, self.known_members())
+    }
+
+    /// Whether any node that has come to vote since was announced first.
+    pub(super) fn goes_by_announcements(&self, lane: View) -> bool {
+        self.seems_in_place(lane) && self.has_logged_our_file(lane, self.known_members())
+    }
+
+    /// The learners that we know of, and those that some voter's log is about to add.
+    pub(super) fn announced(&self) -> impl Iterator<Item = NodeId> {
+        let members = self.known_members();
+        let pending = self.pending_changes().filter(|it| it.added_at() > members.changed_at);
+        members.learners.iter().copied().chain(pending).map(ReplicaId::node)
     }
 
     /// An ordinary start needs no search. A move takes most of the voters, and one that has rejoined
     /// has forgotten none.
     pub(super) fn may_have_moved(&self, lane: View) -> bool {
-        !(self.is_in_place(lane) && self.most_have_rejoined())
+        !(self.seems_in_place(lane) && self.every_quorum_has_one_rejoined())
             && lane.turn.keeps(Safeguard::AskWanted)
     }
 
@@ -50,13 +62,12 @@ impl Replica {
     pub(super) fn unsearched(&self, lane: View) -> Vec<NodeId> {
         let Some(rejoin) = &self.rejoin else { return vec![] };
         let members = self.known_members();
-        let asks_spares = lane.turn.keeps(Safeguard::AskSpares);
-        let listed = self.placement(lane).listed_since(members.epoch);
-        let is_asked = |node: &NodeId| {
-            let was_wanted = self.placement(lane).homes().any(|it| it == *node);
-            asks_spares || was_wanted || !self.spares(lane).contains(node)
-        };
-        let mut nodes = BTreeSet::from_iter(listed.filter(is_asked));
+        let mut nodes = BTreeSet::from_iter(self.announced());
+        if !self.goes_by_announcements(lane) {
+            nodes.extend(self.placement(lane).listed_since(members.epoch));
+        } else if !lane.turn.keeps(Safeguard::Announcements) {
+            nodes.clear();
+        }
         nodes.extend(members.voters.iter().map(|it| it.node()));
         nodes.extend(
             lane.replication.strays(lane.turn, self.group).filter(|_| self.may_all_be_old()),
@@ -85,7 +96,7 @@ impl Replica {
     /// are from before the first start, or have a running process in them. Nor can those that were written
     /// off and replaced, proved or not.
     pub(super) fn may_all_be_old(&self) -> bool {
-        !self.most_have_rejoined()
+        !self.every_quorum_has_one_rejoined()
     }
 
     /// So each must have been up for this long, in which a node with a newer file offers it.

@@ -26,6 +26,8 @@ impl Damaged {
         // One that was written off is replaced only when its group has all its voters again.
         let is_short = log.members.voters.len() < world.shape.replicas as usize;
         log.has_member_on(node)
+            // A wanted node that has been dropped may hold the only announcement that a start would hear.
+            || world.topology.placement[group as usize].wanted.contains(&node)
             || is_short && log.last_removal_from(node).is_some()
             || world.has_own_file(node)
             || world.has_twin(node) && may_vote(world, node, group)

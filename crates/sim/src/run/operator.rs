@@ -124,6 +124,7 @@ fn has_a_fit_majority(world: &World, is_damaged: IsDamaged, group: GroupId) -> b
     let is_fit = |(node, it): &&(NodeId, GroupStatus)| {
         matches!(it.role, Role::Follower | Role::Elected)
             && it.voters == voters
+            && it.waiting_for.is_empty()
             && !is_damaged(*node, group)
     };
     2 * replicas(world, group).iter().filter(is_fit).count() > voters.len()

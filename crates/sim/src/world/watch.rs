@@ -384,8 +384,10 @@ impl Watch<'_> {
             );
         }
         let others = others_with(had);
+        // Of two voters, the damaged one can only be refilled from the other.
+        let is_refilled = is_damaged && log.members.voters.len() == 2 && !others.is_empty();
         require!(
-            others.len() > configured / 2 || is_damaged && log.generation() > 0,
+            others.len() > configured / 2 || is_refilled || is_damaged && log.generation() > 0,
             Erasure,
             "a copy up to entry {had} is destroyed, which only nodes {others:?} have too"
         );
