@@ -242,6 +242,7 @@ impl<D: Disk> Engine<D> {
                 .groups
                 .iter()
                 .any(|it| it.replica.could_hand_over(self.lane.view())),
+            delays_stop: self.groups.iter().any(|it| it.replica.delays_stop(self.lane.view())),
             disk_wait: self.lane.replication.disk_wait(&self.lane.turn).to_duration(),
             requests_under_way: self.front.under_way() + self.next_batch.len(),
             load: self.lane.turn.load.wanted,

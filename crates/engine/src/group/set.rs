@@ -281,6 +281,10 @@ impl<D: Disk> Groups<D> {
                 group.fill_vacancy(lane, member, disk_room)
             }
             ReplicaMessage::HasRoom => replica.has_room(lane.view(), from.node),
+            ReplicaMessage::Stopping => {
+                replica.peer_is_stopping(&mut lane.for_replica(), from.node)
+            }
+            ReplicaMessage::MayStop => replica.allow_stop(lane.view()),
             ReplicaMessage::SeekCopy => group.offer_copy(lane, from.node),
             ReplicaMessage::HasCopy => group.copying.other_source = Some(from.node),
             ReplicaMessage::Raft(_)

@@ -213,6 +213,8 @@ pub struct Status {
     pub quarantined: Vec<(GroupId, Damage)>,
     /// Whether it leads a group that a peer could lead instead.
     pub could_hand_over: bool,
+    /// The node is stopping, and some group may first have a silent voter to drop.
+    pub delays_stop: bool,
     /// The age of its oldest write that is not yet durable.
     pub disk_wait: Duration,
     pub requests_under_way: usize,

@@ -224,6 +224,9 @@ pub enum ReplicaMessage {
     /// Asks a follower whether it has a checkpoint to give, since none comes from the leader. Only a yes is answered.
     SeekCopy,
     HasCopy,
+    /// The sender's node is about to stop, and asks its leader to drop the silent voters first.
+    Stopping,
+    MayStop,
     /// The sender has another entry there than the receiver, of the same term.
     Differs {
         index: u64,

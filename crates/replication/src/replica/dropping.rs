@@ -51,14 +51,16 @@ impl Replica {
     pub(super) fn next_drop(&self, lane: View) -> Option<ReplicaId> {
         let limits = &lane.turn.config.limits;
         let after = limits.heal_after.map_or(limits.drop_after, |it| it.min(limits.drop_after));
+        let is_urgent = self.is_a_voter_stopping(lane);
+        let after = if is_urgent { after.min(timing::DROP_BEFORE_STOP) } else { after };
         let is_due = |it: &ReplicaId| self.silence_of(lane, it.node()) > after;
         let mut due = self.members.all().filter(is_due);
         due.find(|&it| self.has_led_steadily(lane) && self.may_drop(lane, it))
     }
 
-    fn may_drop(&self, lane: View, member: ReplicaId) -> bool {
+    pub(super) fn may_drop(&self, lane: View, member: ReplicaId) -> bool {
         let rest = self.members.voters.iter().copied().filter(|&it| it != member);
-        let live = rest.clone().filter(|&it| self.is_caught_up(lane, it)).count();
+        let live = rest.clone().filter(|&it| it == self.id || self.is_caught_up(lane, it)).count();
         // The file that the log follows may want other nodes than ours does.
         let may_stand_in = |&it: &ReplicaId| match self.has_logged_our_file(lane, &self.members) {
             true => self.is_stand_in(lane, it),

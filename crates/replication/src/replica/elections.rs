@@ -34,6 +34,7 @@ impl Replica {
             // Early by half a tick, so that it is every second tick and not sometimes the third.
             self.beat_at =
                 lane.turn.now + timing::HEARTBEAT - Span::from_nanos(timing::TICK.as_nanos() / 2);
+            self.prepare_to_stop(lane);
         }
         if self.leads() {
             self.failed_candidacies = 0;

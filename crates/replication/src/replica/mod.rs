@@ -7,6 +7,7 @@
 
 mod chain;
 mod clean_restart;
+mod clean_stop;
 mod crash_vector;
 mod disk_room;
 mod dropping;
@@ -45,6 +46,7 @@ use rand::Rng;
 use crate::{Context, View};
 pub use chain::LogMatch;
 use clean_restart::CleanRestart;
+use clean_stop::CleanStop;
 use crash_vector::CrashVector;
 use early_commit::EarlyCommit;
 use handover::Handover;
@@ -91,6 +93,7 @@ pub struct Replica {
     clean_restart: CleanRestart,
     /// It is damaged, and so never ends its recovery.
     has_withdrawn: bool,
+    clean_stop: CleanStop,
     crash_vector: CrashVector,
     answers: Answers,
     /// Numbers our polls, so that a late answer is not taken for one to a later poll.
@@ -205,6 +208,7 @@ impl Replica {
             has_withdrawn: false,
             rejoin: None,
             clean_restart: CleanRestart::default(),
+            clean_stop: CleanStop::default(),
             crash_vector: CrashVector { incarnations, ..CrashVector::default() },
             answers: Answers::default(),
             round: first,

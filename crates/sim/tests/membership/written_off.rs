@@ -606,7 +606,11 @@ fn a_learner_that_followed_two_takeovers_has_not_parted_from_the_survivor() -> E
     [survivor, learner].into_iter().for_each(|node| story.restart(node, Loss::Unsynced));
     story.then(Fault::Mend);
     story.wait(secs(8))?;
-    assert_eq!(story.replica(survivor).unwrap().waiting_for, gone[..1], "the learner counts as silent");
+    assert_eq!(
+        story.replica(survivor).unwrap().waiting_for,
+        gone[..1],
+        "the learner counts as silent"
+    );
     story.replace(gone[0]);
     story.end(&gone)
 }
