@@ -177,9 +177,13 @@ impl Replica {
         }
         let GroupPlacement { epoch, wanted, .. } = self.placement(lane.view());
         if !self.has_logged_our_file(lane.view(), &self.members) {
-            if self.most_voters(lane.view(), |it| (it.epoch, &it.wanted) == (*epoch, wanted)) {
+            if self.most_voters(lane.view(), |it| (it.epoch, &it.wanted) == (*epoch, wanted))
+                && (lane.replication.has_spread(lane.turn, self.group, self.members.epoch..*epoch)
+                    || !lane.turn.keeps(Safeguard::AgreedMoves))
+            {
                 return Some(LOG_THE_EPOCH);
             }
+            lane.replication.take_census(lane.turn, lane.peers, self.group);
             self.poll(lane);
             return None;
         }
