@@ -2,7 +2,8 @@
 //!
 //! It keeps its incarnation, and need not hear every voter. But the proof says nothing of what the group
 //! did while the process was gone: an operator may have written it off, and a majority of such replicas
-//! would form a second group. So it recovers until enough voters *back* it to make a majority with it.
+//! would form a second group. So it recovers until enough voters *back* it to make a majority with it,
+//! or until a census shows that it has the newest cluster file, which records every write-off.
 //!
 //! A voter backs another only if it has rejoined, and the nodes that a write-off names have no process. So the
 //! first of them to come back has no backers but the survivors. A survivor that is frozen does not answer it, and
@@ -67,7 +68,7 @@ impl Replica {
     pub(super) fn rejoin_if_backed(&mut self, lane: &mut Context) {
         if self.clean_restart.is_held
             && !self.has_rejoined()
-            && self.is_backed(lane.view())
+            && (self.is_backed(lane.view()) || self.has_newest_file(lane.view()))
             && !self.known_members().has_removed(self.id)
             && self.knows_its_members()
         {

@@ -153,7 +153,7 @@ impl Replica {
         let voters = &rejoin.members(&self.members).voters;
         2 * self.unreported(lane, rejoin).len() < voters.len()
             && !self.has_likely_moved(lane)
-            && !self.may_be_written_off(lane, rejoin)
+            && (self.has_newest_file(lane) || !self.may_be_written_off(lane, rejoin))
             && self.knows_its_members()
             && !self.waiting_for(lane).is_empty()
     }

@@ -99,7 +99,19 @@ impl Replica {
         !self.every_quorum_has_one_rejoined()
     }
 
-    /// So each must have been up for this long, in which a node with a newer file offers it.
+    /// Whether the census is complete, and neither it nor the masters know of a newer one. A write-off that is under
+    /// way is in no file yet, but those that it has frozen answer no poll.
+    pub(super) fn has_newest_file(&self, lane: View) -> bool {
+        let is_silent =
+            |&node: &NodeId| self.answers.recent(lane.turn.now).all(|it| it.node != node);
+        let silent = || self.known_members().all().map(ReplicaId::node).filter(is_silent);
+        lane.turn.now - self.started_at >= timing::NEWER_FILE
+            && !lane.replication.may_lack_the_newest_file(lane.turn)
+            && lane.replication.uncounted(lane.turn, self.group).next().is_none()
+            && lane.replication.has_heard_enough(lane.turn, self.group, &Vec::from_iter(silent()))
+    }
+
+    /// Where all may be old, each must have been up for this long, in which a node with a newer file offers it.
     pub(super) fn time_for_a_newer_file(&self) -> Span {
         if self.may_all_be_old() { timing::NEWER_FILE } else { Span::ZERO }
     }
