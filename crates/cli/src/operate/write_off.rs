@@ -154,6 +154,7 @@ fn replica(node: NodeId, status: &GroupStatus) -> Replica {
         log: (status.last_term, status.last_index),
         applied: (status.applied_term, status.applied_index),
         voters: nodes(&status.voters),
+        has_learners: !status.learners.is_empty(),
         waiting_for: nodes(&status.waiting_for),
         view: status.view(),
         freeze: status.frozen_by.map(|command| Freeze { command, lacks_a_commit }),

@@ -53,6 +53,7 @@ pub struct Replica {
     pub applied: (u64, u64),
     /// Empty while it has no copy of the group.
     pub voters: Vec<NodeId>,
+    pub has_learners: bool,
     pub waiting_for: Vec<NodeId>,
     pub view: u64,
     pub freeze: Option<Freeze>,

@@ -175,7 +175,7 @@ fn would_be_told(file: &ClusterFile, answers: &Answers, survivors: &[Replica]) -
 }
 
 /// A strict majority of the best log's voters shares a replica with every quorum of those voters, and of the
-/// voters just before and after them. Exactly half would not.
+/// voters just before and after them. Exactly half do so only after a drop, until a learner is added.
 pub(super) fn loss_of(
     file: &ClusterFile,
     answers: &Answers,
@@ -195,7 +195,10 @@ pub(super) fn loss_of(
         || best.voters.iter().any(|&node| survivors.iter().all(|it| it.node != node));
     let voters = survivors.iter().filter(|it| best.voters.contains(&it.node));
     let voters = voters.filter(|it| !(is_any_copy_missing && was_written_off(it)));
-    let is_majority = |count: usize| 2 * count > best.voters.len();
+    let has_dropped_one = best.voters.len() + 1 == file.replicas as usize
+        && generation_of(best.log.0) == 0
+        && survivors.iter().all(|it| !it.has_learners || it.applied < best.applied);
+    let is_majority = |count: usize| 2 * count + usize::from(has_dropped_one) > best.voters.len();
     // Or on a survivor that has since come back on an old disk.
     let are_all_intact = survivors.iter().all(|it| it.is_intact);
     let intact =
