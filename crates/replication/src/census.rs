@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use meridian_links::Peers;
-use meridian_model::{Endpoint, GroupId, NodeId, NodeInfo, Topology};
+use meridian_model::{Endpoint, GroupId, NodeId, NodeInfo};
 use meridian_protocol::wire::Message;
 use meridian_protocol::{Turn, timing};
 use meridian_time::Monotonic;

@@ -16,28 +16,13 @@ use meridian_model::NodeId;
 use meridian_protocol::ports::Safeguard;
 use meridian_protocol::wire::Report;
 
-use super::Replica;
-use super::rejoin::Rejoin;
+use super::{Disk, Replica, State};
 use crate::{Context, View};
-
-#[derive(Default)]
-pub struct CleanRestart {
-    /// This incarnation is from before the start, and the disk has all that it promised.
-    pub is_held: bool,
-    /// The boot from which each recovering peer last polled us.
-    starts: Vec<(NodeId, u64)>,
-}
 
 impl Replica {
     pub(super) fn start_proved(&mut self, lane: &mut Context) {
         lane.turn.counters.starts_proved += 1;
-        self.clean_restart.is_held = true;
-        self.rejoin = Some(Rejoin::default());
-    }
-
-    /// Whether it is known to have all that it ever acknowledged.
-    pub fn is_intact(&self) -> bool {
-        self.has_rejoined() || self.clean_restart.is_held
+        self.state = State::starting(Disk::Proved);
     }
 
     fn backers(&self, lane: View) -> impl Iterator<Item = &Report> {
@@ -56,9 +41,9 @@ impl Replica {
     pub(super) fn hear_of_start(&mut self, lane: &mut Context, node: NodeId) {
         let Some(peer) = lane.turn.endpoint(node, self.group) else { return };
         let start = (node, lane.peers.links.boot_of(peer));
-        if !self.clean_restart.starts.contains(&start) {
-            self.clean_restart.starts.retain(|earlier| earlier.0 != node);
-            self.clean_restart.starts.push(start);
+        if !self.peer_starts.contains(&start) {
+            self.peer_starts.retain(|earlier| earlier.0 != node);
+            self.peer_starts.push(start);
             self.expect_voter(lane.view());
             self.view += 1;
             lane.replication.end_life_of(self.group);
@@ -66,7 +51,7 @@ impl Replica {
     }
 
     pub(super) fn rejoin_if_backed(&mut self, lane: &mut Context) {
-        if self.clean_restart.is_held
+        if self.is_intact()
             && !self.has_rejoined()
             && (self.is_backed(lane.view()) || self.has_newest_file(lane.view()))
             && !self.known_members().has_removed(self.id)

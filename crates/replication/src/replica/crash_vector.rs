@@ -14,7 +14,6 @@ use raft::eraftpb::Message;
 use raft::{INVALID_ID, Progress, StateRole};
 use rand::Rng;
 
-use super::rejoin::Rejoin;
 use super::{IN_FLIGHT_CATCHING_UP, Replica};
 use crate::{Context, View};
 
@@ -52,8 +51,7 @@ impl Replica {
         self.raft.raft.become_follower(self.term(), INVALID_ID);
         self.freeze = None;
         self.view += 1;
-        self.rejoin = Some(Rejoin::default());
-        self.clean_restart.is_held = false;
+        self.state.begin_incarnation();
         self.answers = Default::default();
         self.round += 1;
         self.early_commit = Default::default();

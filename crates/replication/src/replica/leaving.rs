@@ -53,13 +53,13 @@ impl Replica {
         // One of two voters has no leader to vouch for it, but then the other has every commit.
         let is_one_of_two = self.known_members().voters.len() == 2;
         let can_be_refilled = is_one_of_two && self.every_quorum_has_one_rejoined();
-        if self.has_withdrawn && (self.is_given_up_by(members) || can_be_refilled) {
+        if self.has_withdrawn() && (self.is_given_up_by(members) || can_be_refilled) {
             return true;
         }
         !self.leads()
             && (members.has_removed(self.id)
                 || self.is_removed_by(members) && self.has_long_lacked_leader(lane))
-            && (self.has_withdrawn
+            && (self.has_withdrawn()
                 || !wanted.contains(&self.id.node()) && is_whole()
                 || !lane.turn.keeps(Safeguard::KeepCopies))
     }
@@ -85,7 +85,7 @@ impl Replica {
         let newest = newest.filter(|it| generation_of(it.changed_in) >= self.generation());
         let new = newest.and_then(|members| members.all().find(is_ours));
         let new = new.filter(|_| !self.is_given_up_by(self.newest_members(lane.view())));
-        if let Some(new) = new.filter(|_| !self.leads() && !self.has_withdrawn) {
+        if let Some(new) = new.filter(|_| !self.leads() && !self.has_withdrawn()) {
             lane.turn.counters.replicas_reused += 1;
             lane.turn.note(
                 self.group,

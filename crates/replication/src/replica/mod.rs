@@ -22,6 +22,7 @@ mod polls;
 mod rejoin;
 mod release;
 mod search;
+mod state;
 mod terms;
 #[cfg(test)]
 mod tests;
@@ -45,7 +46,6 @@ use rand::Rng;
 
 use crate::{Context, View};
 pub use chain::LogMatch;
-use clean_restart::CleanRestart;
 use clean_stop::CleanStop;
 use crash_vector::CrashVector;
 use early_commit::EarlyCommit;
@@ -54,7 +54,7 @@ use healing::Healing;
 pub use log::{EntryReader, Log, cost};
 use members::RecoveringMembers;
 use polls::Answers;
-use rejoin::Rejoin;
+use state::{Disk, State};
 
 /// Appends that may be unacknowledged: enough for a turn every half millisecond across regions.
 const IN_FLIGHT: usize = 512;
@@ -89,10 +89,9 @@ pub struct Replica {
     applied_checksum: u64,
     pub members: Members,
     unpersisted: VecDeque<Unpersisted>,
-    rejoin: Option<Rejoin>,
-    clean_restart: CleanRestart,
-    /// It is damaged, and so never ends its recovery.
-    has_withdrawn: bool,
+    state: State,
+    /// The boot from which each recovering peer last polled us.
+    peer_starts: Vec<(NodeId, u64)>,
     clean_stop: CleanStop,
     crash_vector: CrashVector,
     answers: Answers,
@@ -205,9 +204,8 @@ impl Replica {
             applied_checksum: base.checksum,
             members: base.members,
             unpersisted: VecDeque::new(),
-            has_withdrawn: false,
-            rejoin: None,
-            clean_restart: CleanRestart::default(),
+            state: State::starting(Disk::MayBeOld),
+            peer_starts: vec![],
             clean_stop: CleanStop::default(),
             crash_vector: CrashVector { incarnations, ..CrashVector::default() },
             answers: Answers::default(),
@@ -259,7 +257,7 @@ impl Replica {
 
     /// Carries on from a copied checkpoint, which [`Replica::lacks`] has approved.
     pub fn jump_to(&mut self, lane: &mut Context, reader: EntryReader, base: Base) {
-        self.raft = restore(self.group, reader, self.state(lane.view()), &base, &[]).0;
+        self.raft = restore(self.group, reader, self.saved_state(lane.view()), &base, &[]).0;
         (self.applied, self.members) = (base.applied, base.members);
         self.applied_checksum = base.checksum;
         self.unpersisted.clear();
@@ -279,11 +277,11 @@ impl Replica {
 
     fn rewrite(&mut self, lane: &mut Context) {
         lane.turn.write(self.group, LogWrite::Clear);
-        let batch = lane.turn.write(self.group, LogWrite::State(self.state(lane.view())));
+        let batch = lane.turn.write(self.group, LogWrite::State(self.saved_state(lane.view())));
         self.unpersisted.push_back(Unpersisted { batch, ready: 0, messages: vec![] });
     }
 
-    fn state(&self, lane: View) -> ReplicaState {
+    fn saved_state(&self, lane: View) -> ReplicaState {
         let raft = &self.raft.raft;
         // A write-off may leave a sole voter, which leads terms that it has not saved.
         let has_enough_voters = self.electorate().count() >= self.fewest_voters(lane);
@@ -347,8 +345,8 @@ impl Replica {
 
     /// Returns the node to copy a checkpoint from, if the message shows that we need one.
     pub fn step(&mut self, lane: &mut Context, mut message: Message) -> Option<NodeId> {
-        if !lane.turn.keeps(Safeguard::Rejoin) {
-            self.rejoin = None;
+        if !lane.turn.keeps(Safeguard::Rejoin) && !self.has_withdrawn() {
+            self.state = State::Rejoined;
         }
         let from = ReplicaId(message.from);
         let mut copy_from = None;
@@ -444,7 +442,7 @@ impl Replica {
         });
         self.raft.advance_append_async(ready);
         if writes {
-            let batch = lane.turn.write(self.group, LogWrite::State(self.state(lane.view())));
+            let batch = lane.turn.write(self.group, LogWrite::State(self.saved_state(lane.view())));
             self.crash_vector.saving = has_news.then_some(batch).or(self.crash_vector.saving);
             self.unsaved_vote = votes.then_some((batch, lane.turn.now)).or(self.unsaved_vote);
             self.unpersisted.push_back(Unpersisted { batch, ready: number, messages });
@@ -511,7 +509,7 @@ impl Replica {
     }
 
     fn send(&self, lane: &mut Context, messages: Vec<Message>) {
-        if self.has_withdrawn || self.log().is_damaged.get() {
+        if self.has_withdrawn() || self.log().is_damaged.get() {
             return;
         }
         for mut message in messages {

@@ -149,7 +149,7 @@ impl Replica {
         let pending = self.own_pending();
         let is_unreadable = self.log().is_damaged.get();
         // Its life ends when it withdraws, and until then it must not say that it has no copy.
-        let can_answer = if is_unreadable { self.has_withdrawn } else { can_report };
+        let can_answer = if is_unreadable { self.has_withdrawn() } else { can_report };
         if !can_answer {
             return;
         }
@@ -180,7 +180,7 @@ impl Replica {
             members: self.members.clone(),
             pending: pending.to_vec(),
             has_rejoined: self.has_rejoined(),
-            is_damaged: self.has_withdrawn,
+            is_damaged: self.has_withdrawn(),
             wanted: self.wanted_nodes(lane).to_vec(),
             spares: self.spares(lane).to_vec(),
             epoch: self.placement(lane).epoch,

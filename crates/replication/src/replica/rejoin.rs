@@ -19,11 +19,11 @@ use meridian_protocol::timing;
 use meridian_protocol::wire::{LogEnd, Members, ReplicaId, ReplicaMessage, Report};
 use raft::INVALID_ID;
 
-use super::Replica;
 use super::search::Search;
+use super::{Replica, State};
 use crate::{Context, View};
 
-/// Present from a start until the replica's log has reached the recovery target.
+/// What a replica has heard since its start.
 #[derive(Default)]
 pub struct Rejoin {
     /// The newest from each peer. All were made after this start.
@@ -35,8 +35,6 @@ pub struct Rejoin {
     /// As in a report of our own.
     own_pending: Vec<ReplicaId>,
     pub(super) search: Search,
-    /// None while the replica is recovering.
-    recovery_target: Option<LogEnd>,
 }
 
 impl Rejoin {
@@ -53,14 +51,6 @@ impl Rejoin {
 }
 
 impl Replica {
-    pub fn is_recovering(&self) -> bool {
-        self.rejoin.as_ref().is_some_and(|rejoin| rejoin.recovery_target.is_none())
-    }
-
-    pub fn has_rejoined(&self) -> bool {
-        self.rejoin.is_none()
-    }
-
     /// Whether it has rejoined, and a power cut would not undo that.
     pub fn has_saved_its_rejoining(&self) -> bool {
         self.has_rejoined() && self.crash_vector.is_saved()
@@ -68,12 +58,12 @@ impl Replica {
 
     /// The newest that we have applied, or that any peer has reported since our start.
     pub(super) fn known_members(&self) -> &Members {
-        self.rejoin.as_ref().map_or(&self.members, |rejoin| rejoin.members(&self.members))
+        self.state.heard().map_or(&self.members, |rejoin| rejoin.members(&self.members))
     }
 
     /// The nodes whose answers are lacking for a complete round.
     pub(super) fn unheard(&self, lane: View) -> Vec<NodeId> {
-        let Some(rejoin) = &self.rejoin else { return vec![] };
+        let Some(rejoin) = self.state.heard() else { return vec![] };
         let mut nodes = self.unreported(lane, rejoin);
         nodes.extend(self.unconfirmed(lane, rejoin));
         if self.is_searching(lane) {
@@ -116,14 +106,16 @@ impl Replica {
 
     /// The replicas that our log and the voters' add, promote or remove, beyond the members that we know of.
     pub(super) fn pending_changes(&self) -> impl Iterator<Item = ReplicaId> {
-        let reports = self.rejoin.iter().flat_map(|rejoin| rejoin.binding(&self.members));
-        let own = self.rejoin.iter().flat_map(|rejoin| &rejoin.own_pending);
+        let reports =
+            self.state.heard().into_iter().flat_map(|rejoin| rejoin.binding(&self.members));
+        let own = self.state.heard().into_iter().flat_map(|rejoin| &rejoin.own_pending);
         reports.flat_map(|it| &it.pending).chain(own).copied()
     }
 
     /// Whether so many voters have reported that they have rejoined. Half are enough, unless the voters may have changed.
     pub(super) fn every_quorum_has_one_rejoined(&self) -> bool {
-        let reports = self.rejoin.iter().flat_map(|rejoin| rejoin.binding(&self.members));
+        let reports =
+            self.state.heard().into_iter().flat_map(|rejoin| rejoin.binding(&self.members));
         let (rejoined, voters) =
             (reports.filter(|it| it.has_rejoined).count(), self.known_members().voters.len());
         2 * rejoined > voters
@@ -132,7 +124,7 @@ impl Replica {
 
     /// Where the group seems to be in place, the voters' reports decide that, and the spares are left in peace.
     pub(super) fn is_searching(&self, lane: View) -> bool {
-        let Some(rejoin) = &self.rejoin else { return false };
+        let Some(rejoin) = self.state.heard() else { return false };
         self.may_have_moved(lane)
             && (!self.seems_in_place(lane) || self.unreported(lane, rejoin).is_empty())
     }
@@ -140,7 +132,7 @@ impl Replica {
     /// Not until the voters have had time to report, so that an ordinary start leaves the cluster in peace.
     pub(super) fn needs_census(&self, lane: View) -> bool {
         let is_due = |it| self.unreported(lane, it).is_empty() || self.has_long_lacked_leader(lane);
-        self.rejoin.as_ref().is_some_and(is_due)
+        self.state.heard().is_some_and(is_due)
             && !self.is_blank()
             && self.may_all_be_old()
             && lane.turn.keeps(Safeguard::AskWanted)
@@ -149,7 +141,7 @@ impl Replica {
     /// A release says that our disk is good, not that no copy of it will ever be started. Such a twin
     /// must hear of our incarnation to go above it, so a majority must have saved that.
     pub(super) fn may_be_released(&self, lane: View) -> bool {
-        let Some(rejoin) = &self.rejoin else { return false };
+        let Some(rejoin) = self.state.heard() else { return false };
         let voters = &rejoin.members(&self.members).voters;
         2 * self.unreported(lane, rejoin).len() < voters.len()
             && !self.has_likely_moved(lane)
@@ -185,7 +177,8 @@ impl Replica {
 
     /// The voters that reported a log which we have yet to reach, and have since gone quiet.
     fn silent_voters_with_longer_logs(&self, lane: View) -> Vec<NodeId> {
-        let reports = self.rejoin.iter().flat_map(|rejoin| rejoin.binding(&self.members));
+        let reports =
+            self.state.heard().into_iter().flat_map(|rejoin| rejoin.binding(&self.members));
         let ahead = reports.filter(|report| report.log > self.log_end()).map(|report| report.from);
         ahead
             .filter(|&it| self.answers.report_of(it, lane.turn.now).is_none())
@@ -196,20 +189,15 @@ impl Replica {
     /// The peers whose silence keeps us from rejoining, or our group from having a majority.
     pub fn waiting_for(&self, lane: View) -> Vec<NodeId> {
         let recent = || self.answers.recent(lane.turn.now);
-        let mut nodes = match self.rejoin.as_ref().map(|rejoin| rejoin.recovery_target) {
-            None if self.lacks_a_majority(lane) => self.silent_voters(lane).collect(),
-            None => vec![],
-            Some(_) if self.has_withdrawn => vec![],
-            Some(None) => self.unheard(lane),
-            Some(Some(recovery_target))
-                if !self.has_long_lacked_leader(lane)
-                    || self.best_voters_log(recent()) >= recovery_target =>
+        let mut nodes = match self.state {
+            State::Rejoined if self.lacks_a_majority(lane) => self.silent_voters(lane).collect(),
+            State::Recovering { .. } => self.unheard(lane),
+            State::CatchingUp { target, .. }
+                if self.has_long_lacked_leader(lane) && self.best_voters_log(recent()) < target =>
             {
-                vec![]
-            }
-            Some(Some(_)) => {
                 [self.unheard(lane), self.silent_voters_with_longer_logs(lane)].concat()
             }
+            _ => vec![],
         };
         if !nodes.is_empty() && self.has_long_lacked_leader(lane) {
             nodes.extend(self.silent_voters(lane));
@@ -235,7 +223,7 @@ impl Replica {
         if self.is_recovering() && report.term > self.term() {
             self.raft.raft.become_follower(report.term, INVALID_ID);
         }
-        if let Some(rejoin) = &mut self.rejoin
+        if let Some(rejoin) = self.state.heard_mut()
             && report.members.is_newer_than(&rejoin.newest)
         {
             rejoin.newest = report.members.clone();
@@ -243,7 +231,7 @@ impl Replica {
         let file = (report.epoch, &report.wanted[..]);
         self.count_answer(lane.view(), (report.from.node(), report.life), report.round, file);
         let needs_one_moment = self.allows_two_bad_disks(lane.view());
-        if let Some(rejoin) = &mut self.rejoin {
+        if let Some(rejoin) = self.state.heard_mut() {
             let is_alike = |it: &Report| (it.from, it.life) == (report.from, report.life);
             if needs_one_moment && !rejoin.reports.iter().any(is_alike) {
                 self.round += 1;
@@ -257,11 +245,11 @@ impl Replica {
     pub(super) fn rejoin_if_reports_suffice(&mut self, lane: &mut Context) {
         if self.is_recovering() {
             let pending = self.own_pending();
-            self.rejoin.iter_mut().for_each(|it| it.own_pending = pending.clone());
+            self.state.heard_mut().into_iter().for_each(|it| it.own_pending = pending.clone());
         }
-        if let Some(rejoin) = &self.rejoin
+        if let Some(rejoin) = self.state.heard()
             && !rejoin.members(&self.members).voters.is_empty()
-            && !self.has_withdrawn
+            && !self.has_withdrawn()
             && self.knows_its_members()
             && self.unheard(lane.view()).is_empty()
             && lane.turn.now - self.started_at >= self.time_for_a_newer_file()
@@ -282,13 +270,9 @@ impl Replica {
     ) -> bool {
         // Nothing that a write-off may have given up is served after a start.
         let recovery_target = recovery_target.max(self.start_of_generation());
-        let is_higher =
-            |it: &&mut Rejoin| it.recovery_target.is_none_or(|before| before > recovery_target);
-        let Some(rejoin) = self.rejoin.as_mut().filter(is_higher) else {
-            self.check_caught_up(lane);
-            return false;
-        };
-        if rejoin.recovery_target.replace(recovery_target).is_none() {
+        let was_recovering = self.is_recovering();
+        let is_lowest = self.state.lower_target(recovery_target);
+        if is_lowest && was_recovering {
             let raft = &mut self.raft.raft;
             if raft.vote == INVALID_ID {
                 raft.vote = raft.id;
@@ -296,7 +280,7 @@ impl Replica {
             self.expect_election(lane);
         }
         self.check_caught_up(lane);
-        true
+        is_lowest
     }
 
     /// For a member that is recovering. It asks until it is answered, so nothing waits here for the commit.
@@ -342,19 +326,11 @@ impl Replica {
     }
 
     pub(super) fn check_caught_up(&mut self, lane: &mut Context) {
-        let recovery_target = self.rejoin.as_ref().and_then(|rejoin| rejoin.recovery_target);
-        if recovery_target.is_some_and(|recovery_target| self.log_end() >= recovery_target) {
-            self.rejoin = None;
+        if self.state.target().is_some_and(|target| self.log_end() >= target) {
+            self.state = State::Rejoined;
             // Saved now, or an idle group's next start would not know of it.
             self.crash_vector.is_changed = true;
             lane.turn.counters.rejoined += 1;
         }
-    }
-
-    /// Whether we may vote for a candidate whose log ends there.
-    pub(super) fn may_support(&self, log: LogEnd) -> bool {
-        self.rejoin.as_ref().is_none_or(|rejoin| {
-            rejoin.recovery_target.is_some_and(|recovery_target| log >= recovery_target)
-        })
     }
 }

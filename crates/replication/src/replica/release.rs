@@ -12,7 +12,7 @@ use crate::Context;
 
 impl Replica {
     pub fn release(&mut self, lane: &mut Context, Release { id, view }: Release) {
-        let applies = self.view == view && !self.is_blank() && !self.has_withdrawn;
+        let applies = self.view == view && !self.is_blank() && !self.has_withdrawn();
         let has_acted = applies && !self.is_frozen() && self.trust_own_disk(lane);
         self.ruling = Some(CommandResult { release: id, has_acted });
     }

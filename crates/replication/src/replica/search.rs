@@ -60,7 +60,7 @@ impl Replica {
 
     /// The nodes that the group may be on, and that have yet to answer in this round.
     pub(super) fn unsearched(&self, lane: View) -> Vec<NodeId> {
-        let Some(rejoin) = &self.rejoin else { return vec![] };
+        let Some(rejoin) = self.state.heard() else { return vec![] };
         let members = self.known_members();
         let mut nodes = BTreeSet::from_iter(self.announced());
         if !self.goes_by_announcements(lane) {
@@ -129,7 +129,7 @@ impl Replica {
         // A file that lists other nodes than ours ever has may have sent the group to them.
         let has_no_news = epoch <= lane.turn.config.topology.epoch && self.expects(lane, wanted);
         let least_time = self.time_for_a_newer_file();
-        let Some(rejoin) = &mut self.rejoin else { return };
+        let Some(rejoin) = self.state.heard_mut() else { return };
         let Search { lives, searched, round_began, .. } = &mut rejoin.search;
         let node = from.0;
         let Some(&(_, first_heard)) = lives.iter().find(|it| it.0 == from) else {

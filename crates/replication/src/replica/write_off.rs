@@ -110,7 +110,7 @@ impl Replica {
 
     pub fn take_order(&mut self, lane: &mut Context, order: WriteOffOrder) {
         match order {
-            _ if self.is_blank() || self.has_withdrawn => {}
+            _ if self.is_blank() || self.has_withdrawn() => {}
             WriteOffOrder::Freeze { command, generation, view } => {
                 if view == self.view && self.enter_generation(lane, generation) {
                     self.freeze = Some(Freeze { command, lacks_a_commit: false });

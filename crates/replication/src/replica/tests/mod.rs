@@ -147,6 +147,7 @@ impl Scene {
         let (members, wanted) =
             (self.replica.members.clone(), self.replica.wanted_nodes(self.lane.view()).into());
         Report {
+            pending: vec![],
             from,
             term,
             log,
