@@ -7,6 +7,7 @@ mod clients;
 mod clock_faults;
 mod damage;
 mod dispatchers;
+mod dropping;
 mod forgetting;
 mod large;
 mod lasting;
@@ -63,6 +64,8 @@ const TIMEKEEPING_EVERY: u64 = 8;
 const MEMBERSHIP_EVERY: u64 = 3;
 /// Of the others, one in so many runs a second cluster whose nodes go missing, and get stand-ins.
 const HEALING_EVERY: u64 = 6;
+/// And one in so many runs a second cluster with faults beside a voter that is dropped.
+const DROPPING_EVERY: u64 = 3;
 /// In one seed in so many, work takes time, frames take the relays, and the real client is used.
 /// The others do without, since every delay is slack in which a missing wait could hide.
 const HARDWARE_EVERY: u64 = 5;
@@ -92,6 +95,7 @@ pub fn run_seed(seed: u64, options: Options) -> Verdict {
     let second: Option<fn(u64, Options) -> Run> = match seed {
         _ if seed.is_multiple_of(MEMBERSHIP_EVERY) => Some(Run::against_membership),
         _ if seed % HEALING_EVERY == 1 => Some(Run::against_healing),
+        _ if seed % DROPPING_EVERY == 2 => Some(Run::against_dropping),
         _ => None,
     };
     if let Some(second) = second.filter(|_| verdict.violation.is_none()) {
@@ -177,6 +181,15 @@ impl Run {
         }
         shape.limits.heal_after = Some(dice.pick(&[secs(1), secs(1), secs(3)]));
         Self::with(shape, dice, Nemesis::against_healing, options)
+    }
+
+    /// Voters are dropped soon, or only when a peer stops cleanly.
+    fn against_dropping(seed: u64, options: Options) -> Self {
+        let mut dice = Dice::new(seed.rotate_left(48));
+        let mut shape = Shape::draw(&mut dice);
+        shape.limits.drop_after = dice.pick(&[secs(1), secs(2), shape.limits.drop_after]);
+        shape.limits.heal_after = dice.pick(&[None, None, Some(secs(4))]);
+        Self::with(shape, dice, Nemesis::against_dropping, options)
     }
 
     fn with(shape: Shape, mut dice: Dice, nemesis: fn(Dice) -> Nemesis, options: Options) -> Self {

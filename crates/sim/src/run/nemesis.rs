@@ -14,7 +14,7 @@ use super::aim::{OPENINGS, Opening, Pursuit};
 use super::clock_faults::ClockFaults;
 use super::damage::Damaged;
 use super::forgetting::OldVoters;
-use super::membership;
+use super::{dropping, membership};
 use crate::dice::{Dice, micros, millis, secs};
 use crate::world::Queue;
 use crate::{Cut, Fault, Loss, Weather, World};
@@ -109,6 +109,8 @@ pub enum Later {
     /// Strikes a group in which a stand-in has relieved this node, if there is one by then.
     StrikeHealed(NodeId),
     ForgetMove(OldVoters),
+    /// The node, which is about to start, may do so on an old or empty disk.
+    BootFromAnyCopy(NodeId),
 }
 
 /// What was done: to whom, and for how long.
@@ -158,6 +160,14 @@ impl Nemesis {
         nemesis
     }
 
+    /// The same, with as many faults again that bring on drops, or follow them.
+    pub fn against_dropping(dice: Dice) -> Self {
+        let mut nemesis = Self::against_membership(dice);
+        let count = nemesis.kinds.len().max(dropping::KINDS.len());
+        nemesis.kinds.extend(dropping::KINDS.into_iter().cycle().take(count));
+        nemesis
+    }
+
     pub fn strike(&mut self, world: &mut World) -> Strike {
         self.damaged.review(world);
         let anyone = self.any_node(world);
@@ -188,6 +198,7 @@ impl Nemesis {
                 Later::EndAbsence(node) => self.end_absence(world, node),
                 Later::StrikeHealed(node) => self.strike_healed(world, node),
                 Later::ForgetMove(old) => self.forget_move(world, old),
+                Later::BootFromAnyCopy(node) => self.boot_from_any_copy(world, node),
                 Later::Operate => self.operate(world),
                 Later::RestartUnheard(group) => self.restart_unheard_in(world, group),
                 Later::SwapTwins(node) => vec![Fault::SwapTwins { node }],
