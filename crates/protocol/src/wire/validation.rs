@@ -5,11 +5,11 @@
 
 use meridian_model::{
     Action, GroupId, Identity, LEGS_MAX, Leg, OPEN_WALLETS_MAX, Operation, Plan, READ_WALLETS_MAX,
-    REFERENCE_BYTES_MAX, Scan, Sharding, Transfer, WalletId,
+    REFERENCE_BYTES_MAX, Sharding, Transfer, WalletId,
 };
 use meridian_time::Timestamp;
 
-use super::{AttemptId, LedgerMessage, Message, Prepare, Query, Vote};
+use super::{AttemptId, Batch, LedgerMessage, Message, Prepare, Query, Vote};
 
 /// In the year 2225. Each stamp must be above the last, so there has to be room above any that is taken.
 const TIMESTAMP_MAX: Timestamp = Timestamp::from_nanos(i64::MAX / 8 * 7);
@@ -54,28 +54,20 @@ impl Recipient {
             LedgerMessage::Ask { stamp, ref query, .. } => {
                 stamp <= TIMESTAMP_MAX && self.answers(query)
             }
-            LedgerMessage::Prepare(Prepare {
-                attempt,
-                identity,
-                stamp,
-                ref legs,
-                ref plan,
-                ..
-            }) => {
-                self.is_remote_attempt(attempt, identity.owner)
-                    && is_stamp(stamp)
-                    && are_in_form(legs)
-                    && plan.as_ref().is_none_or(|plan| goes_with(plan, legs))
-                    && legs.iter().all(|leg| self.holds(leg.wallet))
+            LedgerMessage::Prepares(Batch { head, ref rows }) => {
+                self.is_other(head.owner)
+                    && rows.iter().all(|row| self.prepares(head.attempt(row), row))
+            }
+            LedgerMessage::Votes(Batch { head, ref rows })
+            | LedgerMessage::Commits(Batch { head, ref rows }) => {
+                self.is_other(head.from) && rows.iter().all(|row| is_stamp(row.at))
             }
             LedgerMessage::Fence { attempt, trace } => {
                 self.is_remote_attempt(attempt, trace.identity.owner)
                     && self.holds(trace.leg.wallet)
             }
-            LedgerMessage::Resolve { attempt, committed } => {
-                self.is_other(attempt.owner) && committed.is_none_or(is_stamp)
-            }
-            LedgerMessage::AbortedAfterLoss { attempt, .. } => self.is_other(attempt.owner),
+
+            LedgerMessage::Abort { attempt, .. } => self.is_other(attempt.owner),
             LedgerMessage::Vote { participant, vote, .. } => {
                 let stamp = match vote {
                     Vote::Prepared(at) | Vote::Upheld(at) | Vote::Declined { at, .. } => Some(at),
@@ -104,6 +96,19 @@ impl Recipient {
         }
     }
 
+    #[inline]
+    fn prepares(
+        self,
+        attempt: AttemptId,
+        Prepare { identity, stamp, legs, plan, .. }: &Prepare,
+    ) -> bool {
+        self.is_remote_attempt(attempt, identity.owner)
+            && is_stamp(*stamp)
+            && are_in_form(legs)
+            && plan.as_ref().is_none_or(|plan| goes_with(plan, legs))
+            && legs.iter().all(|leg| self.holds(leg.wallet))
+    }
+
     /// Of a wallet that lives elsewhere it would say that it does not exist.
     #[inline]
     fn answers(self, query: &Query) -> bool {
@@ -119,11 +124,8 @@ impl Recipient {
             }
             Query::Lookup(identity) => self.holds(identity.owner),
             Query::Balances { wallets, .. } => holds_all(wallets, READ_WALLETS_MAX),
-            Query::Scan {
-                scan: Scan::Statement { wallet, .. } | Scan::Holds { wallet, .. },
-                ..
-            } => self.holds(*wallet),
-            Query::Scan { .. } | Query::Newest => true,
+            Query::Scan { scan, .. } => scan.wallet().is_none_or(|wallet| self.holds(wallet)),
+            Query::Newest => true,
         }
     }
 
