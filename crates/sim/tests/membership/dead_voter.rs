@@ -2,7 +2,7 @@
 
 use meridian_engine::{Damage, Role, Safeguard};
 use meridian_model::NodeId;
-use meridian_sim::{Fault, Loss, Options, Step, Violation};
+use meridian_sim::{Fault, Loss, Options, Shape, Step, Violation};
 use meridian_time::Span;
 
 use crate::story::*;
@@ -200,7 +200,8 @@ fn a_voter_helps_to_commit_nothing_once_its_drop_is_proposed() -> Ending {
 #[test]
 fn a_damaged_replica_beside_a_dropped_voter_is_refilled_unaided() -> Ending {
     for places in PLACES {
-        let mut story = Story::begin(3, 3, Options::default())?;
+        let shape = Shape { groups: 1, real_store: false, ..Shape::default() };
+        let mut story = Story::begin_in(shape, Options::default())?;
         let [dead, second, third] = story.cast(places);
         story.stop(dead);
         story.wait_for_drop(second, dead)?;

@@ -93,7 +93,7 @@ fn a_vote_for_a_removed_voter_is_not_given_again() -> Ending {
 
 #[test]
 fn without_crash_vectors_a_learner_is_a_second_leader() {
-    assert_eq!(without(Safeguard::CrashVectors, a_stand_in_stands), Some(Check::OneLeader));
+    assert_eq!(without(Safeguard::CrashVectors, a_learner_stands), Some(Check::OneLeader));
 }
 
 #[test]

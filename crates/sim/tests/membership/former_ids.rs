@@ -19,7 +19,7 @@ fn left_under_new_ids(count: usize) -> Result<(Story, [NodeId; 3]), Violation> {
     [second, third].into_iter().for_each(|node| story.stop(node));
     story.wait(secs(7))?;
     assert!(story.write_off(&[second, third])?);
-    assert!(story.wait_until(secs(10), |it| it.replica(first).unwrap().learners.len() == 2)?);
+    assert!(story.wait_until(secs(10), |it| it.replica(first).unwrap().leader == Some(first))?);
     story.wait(secs(1))?;
     for (before, &node) in nodes[1..=count].iter().enumerate() {
         story.start(node);
@@ -192,7 +192,7 @@ fn a_new_learner_keeps_its_new_id_beside_a_survivor_that_knows_it() -> Ending {
     gone.into_iter().for_each(|node| story.stop(node));
     story.wait(secs(8))?;
     story.write_off(&gone)?;
-    assert!(story.wait_until(secs(10), |it| it.replica(second).unwrap().learners.len() == 3)?);
+    assert!(story.wait_until(secs(10), |it| it.replica(second).unwrap().voters.len() == 2)?);
     assert_eq!(story.replica(second).unwrap().leader, Some(first));
     story.part(&[first], &gone);
     story.start(gone[0]);
@@ -287,7 +287,7 @@ fn former_ids_back_nobody_while_the_survivors_are_cut_off() -> Ending {
     gone.into_iter().for_each(|node| story.stop(node));
     story.wait(secs(8))?;
     story.write_off(&gone)?;
-    assert!(story.wait_until(secs(10), |it| it.replica(second).unwrap().learners.len() == 3)?);
+    assert!(story.wait_until(secs(10), |it| it.replica(second).unwrap().voters.len() == 2)?);
     cut_off_under_new_ids(&mut story, &gone[..2])?;
     story.then(Fault::Mend);
     story.part(&all_but(&story, &gone), &gone);

@@ -80,7 +80,8 @@ fn a_leader_that_keeps_its_tail_says_whom_it_waits_for() -> Ending {
 /// The way out, if the voter that has the transfer is gone for good, is to say so.
 #[test]
 fn a_disk_from_a_backup_is_not_released_and_a_write_off_ends_its_wait() -> Ending {
-    let mut story = Story::begin_in(one_group(), Options::default())?;
+    let mut story =
+        Story::begin_in(Shape { limits: without_drops(), ..one_group() }, Options::default())?;
     let [leader, restored, third] = story.nodes();
     story.then(Fault::BackUp { node: restored });
     story.wait(secs(3))?;

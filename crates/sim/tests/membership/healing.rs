@@ -56,12 +56,6 @@ fn a_healed_group_outlives_another_lost_disk_and_a_restart_of_all() -> Ending {
     let stand_in = story.lose(a)?;
     [b, c, stand_in].into_iter().for_each(|node| story.restart(node, Loss::Unsynced));
     story.wait(secs(10))?;
-    // The missing node may have come home since, for all that their disks can show.
-    for node in [b, c, stand_in] {
-        assert_eq!(story.replica(node).unwrap().waiting_for, [a]);
-    }
-    assert!(story.write_off(&[a])?);
-    story.wait(secs(2))?;
     story.stop(b);
     story.wait(secs(2))?;
     assert!(story.pay(c, 2, secs(4))?);
@@ -112,8 +106,11 @@ fn the_node_may_return_or_be_replaced_at_any_step_and_on_any_disk() -> Ending {
             story.then(Fault::BackUp { node: c });
             assert!(story.pay(a, 2, secs(1))?);
             story.stop(c);
-            let steps = [Step::Adds(spare), Step::Promotes(spare), Step::Removes(c), Step::Adds(c)];
-            assert!(story.wait_for(a, steps[step], AMPLE)?);
+            let steps =
+                [Step::Removes(c), Step::Adds(spare), Step::Promotes(spare), Step::CommitsChange];
+            for &step in &steps[..=step] {
+                assert!(story.wait_for(a, step, AMPLE)?);
+            }
             match loss {
                 Some(loss) => story.then(Fault::Start { node: c, loss }),
                 None => drop(story.replace(c)),

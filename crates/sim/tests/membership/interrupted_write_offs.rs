@@ -169,6 +169,9 @@ fn three_of_five_that_return_at_any_stage_after_their_write_off_are_taken_in() -
         for (is_cut_off, reboots) in [(false, false), (true, false), (false, true), (true, true)] {
             let (mut story, survivors, lost) = bereft(5)?;
             assert!(story.write_off(&lost)?);
+            if step == Some(Step::CommitsChange) {
+                story.start(lost[0]);
+            }
             if let Some(step) = step {
                 assert!(story.wait_for(survivors[0], step, secs(5))?);
             }

@@ -3,7 +3,7 @@
 
 use meridian_engine::{Limits, Role};
 use meridian_model::NodeId;
-use meridian_sim::{Fault, Loss, Options, Shape, Violation};
+use meridian_sim::{Fault, Loss, Options, Shape, Step, Violation};
 use meridian_time::Span;
 
 use crate::story::*;
@@ -85,7 +85,7 @@ fn a_start_waits_for_the_node_that_a_missed_move_went_to() -> Ending {
 }
 
 #[test]
-fn a_stand_in_that_was_removed_waits_for_the_node_that_came_home() -> Ending {
+fn a_stand_in_on_an_old_disk_waits_for_the_node_that_came_home() -> Ending {
     let mut story = begin_healing(4)?;
     let ([stays, absent, home], stand_in) = (story.nodes(), 3);
     story.stop(home);
@@ -93,7 +93,12 @@ fn a_stand_in_that_was_removed_waits_for_the_node_that_came_home() -> Ending {
     story.back_up(&[stays, stand_in]);
     story.stop(absent);
     story.start(home);
-    story.await_voters(&[stays, absent, home])?;
+    story.wait(secs(10))?;
+    assert_eq!(story.replica(stays).unwrap().learners, [home], "only one wanted node knows of it");
+    story.start(absent);
+    assert!(story.wait_for(stays, Step::Promotes(home), secs(10))?);
+    story.stop(absent);
+    story.await_voters(&[stays, stand_in, home])?;
     assert!(story.pay(stays, 2, secs(1))?);
 
     story.part(&[home], &[stays, absent, stand_in]);
@@ -136,8 +141,9 @@ fn the_file_wants_the_founders_again(then_elsewhere: bool) -> Ending {
 /// The file wants the three that start, and two of them were written off while a stand-in voted.
 #[test]
 fn a_start_waits_for_a_spare_that_may_be_the_only_voter() -> Ending {
-    let mut story = begin_healing(4)?;
-    let (founders @ [a, b, c], stand_in) = (story.nodes(), 3);
+    let mut story = begin_healing(5)?;
+    let (founders @ [a, b, c], stand_in) =
+        (story.nodes(), story.world.topology().placement[0].spares[0]);
     story.back_up(&[a, b]);
     story.stop(c);
     story.await_voters(&[stand_in, a, b])?;
@@ -147,7 +153,7 @@ fn a_start_waits_for_a_spare_that_may_be_the_only_voter() -> Ending {
     assert!(story.write_off(&founders)?);
     story.await_voters(&[stand_in])?;
 
-    story.part(&[stand_in], &founders);
+    story.part(&[3, 4], &founders);
     story.restart_all(&[a, b], Loss::SinceBackup);
     story.start(c);
     story.hold(&founders, stand_in)?;

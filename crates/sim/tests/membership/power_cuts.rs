@@ -93,7 +93,7 @@ fn no_group_moves_by_a_cluster_file_that_a_third_of_the_machines_lack() -> Endin
     story.replace(c);
     story.wait(secs(10))?;
     assert!(story.replica(a).unwrap().voters.contains(&c));
-    story.start(away[0]);
+    away[..2].iter().for_each(|&node| story.start(node));
     story.wait(secs(10))?;
     assert!(!story.replica(a).unwrap().voters.contains(&c), "{:?}", story.world.unsettled());
     away.iter().for_each(|&node| story.start(node));

@@ -28,10 +28,11 @@ fn take_snapshots<const N: usize>(story: &mut Story, nodes: [NodeId; N]) -> Endi
     Ok(())
 }
 
-/// Two machines are put back, one at a time, and then meet the third founder. Node 3 has the only good copy.
+/// Two machines are put back, one at a time, and then meet the third founder. Node 3 has the only good copy,
+/// and only the founders reach each other.
 fn revert_in_turn(mut story: Story, nodes: [NodeId; 2]) -> Ending {
-    let founders = [0, 1, 2];
-    story.part(&[3], &founders);
+    let (founders, rest) = ([0, 1, 2], Vec::from_iter(story.world.node_ids().skip(3)));
+    story.part(&rest, &founders);
     founders.into_iter().for_each(|node| story.mute(&[node], &founders));
     for node in nodes {
         story.then(Fault::FileFromBackup { node, number: 0, length: secs(40) });
@@ -39,18 +40,18 @@ fn revert_in_turn(mut story: Story, nodes: [NodeId; 2]) -> Ending {
         story.wait(secs(5))?;
     }
     story.then(Fault::Mend);
-    story.part(&[3], &founders);
+    story.part(&rest, &founders);
     story.wait(secs(15))?;
     story.read(nodes[0]);
     assert!(!story.pay(nodes[0], 3, secs(2))?, "the money was spent twice");
-    assert!(nodes.iter().all(|&it| story.replica(it).unwrap().waiting_for == [3]));
+    assert!(nodes.iter().all(|&it| story.replica(it).unwrap().waiting_for == rest));
     story.end(&[])
 }
 
 /// A snapshot has the cluster file in it, so no founder knows that the spare is now wanted.
 #[test]
 fn reverted_machines_wait_for_a_spare_that_the_group_has_moved_to() -> Ending {
-    let mut story = Story::begin(4, 3, Options::default())?;
+    let mut story = Story::begin(5, 3, Options::default())?;
     let [replaced, stays, absent] = story.nodes();
     take_snapshots(&mut story, [replaced, stays])?;
     story.part(&[absent], &[replaced, stays, 3]);
@@ -61,8 +62,7 @@ fn reverted_machines_wait_for_a_spare_that_the_group_has_moved_to() -> Ending {
     revert_in_turn(story, [replaced, stays])
 }
 
-/// The voter that was relieved returns just in time to commit its own removal. So the third founder
-/// never learns that the stand-in votes.
+/// The third founder never learns that the stand-in votes.
 #[test]
 fn reverted_machines_wait_for_a_stand_in_that_they_take_for_a_learner() -> Ending {
     let limits = Limits { heal_after: Some(secs(5)), ..Limits::default() };
@@ -73,9 +73,6 @@ fn reverted_machines_wait_for_a_stand_in_that_they_take_for_a_learner() -> Endin
     story.part(&[relieved], &[leader, absent, 3]);
     assert!(story.wait_for(leader, Step::Promotes(3), secs(20))?);
     assert!(story.wait_for(leader, Step::CommitsChange, secs(1))?);
-    story.part(&[absent], &[leader, relieved, 3]);
-    assert!(story.wait_for(leader, Step::Removes(relieved), secs(1))?);
-    story.then(Fault::Mend);
     story.part(&[absent], &[leader, relieved, 3]);
     await_voters(&mut story, &[leader, absent, 3])?;
     assert!(story.pay(leader, 2, secs(1))?);
@@ -564,10 +561,10 @@ fn leave_all_but_the_first(story: &mut Story, listed: &[NodeId]) -> Result<Vec<N
     Ok(rest)
 }
 
-/// One node of their file was not restored, and could tell them. It is cut off, and is no spare of the group.
+/// Three nodes of their file were not restored, and could tell them. They are cut off, and are no spares of the group.
 #[test]
 fn restored_hosts_wait_for_a_node_that_is_not_listed_for_their_group() -> Ending {
-    let mut story = Story::begin(6, 3, Options::default())?;
+    let mut story = Story::begin(8, 3, Options::default())?;
     let listed: Vec<_> = story.world.topology().placement[0].listed().collect();
     assert_eq!(listed.len(), 5);
     listed.iter().for_each(|&node| story.then(Fault::BackUp { node }));
@@ -589,7 +586,7 @@ fn restored_hosts_wait_for_a_node_that_is_not_listed_for_their_group() -> Ending
 /// Snapshots have the cluster file in them too.
 #[test]
 fn machines_that_are_reverted_in_turn_wait_for_a_node_that_is_not_listed() -> Ending {
-    let mut story = Story::begin(6, 3, Options::default())?;
+    let mut story = Story::begin(8, 3, Options::default())?;
     let listed: Vec<_> = story.world.topology().placement[0].listed().collect();
     let founders = story.nodes::<3>();
     listed.iter().try_for_each(|&node| take_snapshots(&mut story, [node]))?;
@@ -606,21 +603,21 @@ fn machines_that_are_reverted_in_turn_wait_for_a_node_that_is_not_listed() -> En
     story.end(&[])
 }
 
-/// Here the node that is not listed is merely down. No node that has had the group is silent, so a plain release will do.
+/// Here the nodes that are not listed are merely down. No node that has had the group is silent, so a plain release will do.
 #[test]
 fn a_release_ends_the_wait_for_a_node_that_is_not_listed() -> Ending {
-    let mut story = Story::begin(6, 3, Options::default())?;
+    let mut story = Story::begin(8, 3, Options::default())?;
     let listed: Vec<_> = story.world.topology().placement[0].listed().collect();
-    let (voters, absent) = (story.nodes::<3>(), (0..6).find(|it| !listed.contains(it)).unwrap());
+    let (voters, absent) = (story.nodes::<3>(), (0..8).find(|it| !listed.contains(it)).unwrap());
     assert!(story.pay(voters[0], 2, secs(1))?);
-    (0..6).for_each(|node| story.stop(node));
+    (0..8).for_each(|node| story.stop(node));
     listed.iter().for_each(|&node| story.start(node));
     hold(&mut story, &voters, absent)?;
     voters.into_iter().for_each(|node| story.then(Fault::Release { node, group: 0 }));
     // The same command speaks for the disks of the spares.
     listed.iter().for_each(|&node| story.then(Fault::ClockCommand { node, lost: vec![] }));
     assert!(story.wait_until(secs(5), |it| it.world.leader_of(0).is_some())?);
-    story.start(absent);
+    (0..8).for_each(|node| story.start(node));
     story.end(&[])
 }
 
@@ -677,13 +674,19 @@ fn a_group_that_followed_a_parted_file_moves_once_the_chosen_file_has_as_high_an
 /// Both are put back at once, and the sources step back by about the undone time. Their census is from the first start.
 #[test]
 fn machines_whose_restore_a_step_has_hidden_wait_for_a_node_that_is_not_listed() -> Ending {
-    let shape = Shape { nodes: 8, groups: 1, stock_masters: true, ..Shape::default() };
+    let shape = Shape {
+        nodes: 12,
+        groups: 1,
+        stock_masters: true,
+        limits: without_drops(),
+        ..Shape::default()
+    };
     let mut story = Story::begin_in(shape, Options::default())?;
     let [replaced, stays, absent] = story.nodes();
     let reverted = [replaced, stays];
     let listed: Vec<_> = story.world.topology().placement[0].listed().collect();
     let unaware = Vec::from_iter(listed.iter().copied().filter(|it| !reverted.contains(it)));
-    let rest = Vec::from_iter((0..8).filter(|it| !listed.contains(it)));
+    let rest = Vec::from_iter((0..12).filter(|it| !listed.contains(it)));
     let handover_target = rest[0];
     take_snapshots(&mut story, reverted)?;
     story.part(&unaware, &[replaced, stays, handover_target]);

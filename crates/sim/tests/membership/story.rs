@@ -1,7 +1,7 @@
 //! What the stories share: one group with three wallets, and short words for what is done to it.
 
 use meridian_cluster::write_off::Refusal;
-use meridian_engine::{GroupStatus, Role, Safeguard};
+use meridian_engine::{GroupStatus, Limits, Role, Safeguard};
 use meridian_model::*;
 use meridian_sim::{
     Check, Cut, Fault, Loss, Moment, Options, Shape, Step, Violation, World, play_the_operator,
@@ -22,6 +22,11 @@ pub const fn secs(count: i64) -> Span {
 pub fn without(safeguard: Safeguard, story: impl Fn(Options) -> Ending) -> Option<Check> {
     let without = Some(meridian_sim::Safeguard::Engine(safeguard));
     story(Options { without, ..Options::default() }).err().map(|violation| violation.check)
+}
+
+/// For a story about a voter that has yet to be dropped, which takes longer to tell than a drop does to come.
+pub fn without_drops() -> Limits {
+    Limits { drop_after: LONG, ..Limits::default() }
 }
 
 pub struct Story {

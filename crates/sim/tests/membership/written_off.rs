@@ -547,11 +547,9 @@ fn a_survivor_does_not_lead_after_two_write_offs_during_one_step_back() -> Endin
 fn a_survivor_that_skipped_from_the_same_term_does_not_depose_those_that_went_on() {
     let tell = |options, has_saved_a_commit| {
         let lead = |story: &mut Story, survivor| {
-            let first = story.replica(survivor).unwrap().last_index;
-            story.wait(Span::from_millis(2))?;
-            while has_saved_a_commit && story.replica(survivor).unwrap().saved_index <= first {
-                story.wait(Span::from_micros(20))?;
-            }
+            story.wait(if has_saved_a_commit { secs(1) } else { Span::from_millis(2) })?;
+            let replica = story.replica(survivor).unwrap();
+            assert!(!has_saved_a_commit || replica.applied_index == replica.last_index);
             Ok(())
         };
         (1..=8).try_for_each(|seed| {
