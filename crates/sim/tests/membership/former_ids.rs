@@ -3,7 +3,7 @@
 
 use meridian_engine::Role;
 use meridian_model::NodeId;
-use meridian_sim::{Fault, Loss, Options, Step, Violation};
+use meridian_sim::{Fault, Loss, Options, Shape, Step, Violation};
 use meridian_time::Span;
 
 use crate::story::*;
@@ -250,7 +250,8 @@ fn cut_off_under_new_ids(story: &mut Story, returning: &[NodeId]) -> Ending {
 #[test]
 fn a_former_id_does_not_pass_over_what_the_first_survivor_confirmed() -> Ending {
     for loss in [Loss::Everything, Loss::Unsynced] {
-        let mut story = Story::begin(7, 3, Options::default())?;
+        let shape = Shape { nodes: 7, groups: 1, limits: without_drops(), ..Shape::default() };
+        let mut story = Story::begin_in(shape, Options::default())?;
         let [first, second, third] = story.nodes();
         [second, third].into_iter().for_each(|node| story.stop(node));
         story.wait(secs(7))?;

@@ -5,7 +5,7 @@ use meridian_model::NodeId;
 use meridian_sim::{Fault, Loss, Options, Shape, Violation};
 use meridian_time::Span;
 
-use crate::story::{Ending, Story, secs};
+use crate::story::{Ending, Story, secs, without_drops};
 
 const fn ms(count: i64) -> Span {
     Span::from_millis(count)
