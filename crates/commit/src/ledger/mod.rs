@@ -19,6 +19,7 @@ mod posting;
 mod reads;
 mod record;
 mod rejections;
+mod restore;
 mod rides;
 mod ring;
 mod tallies;
