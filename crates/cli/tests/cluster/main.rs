@@ -13,6 +13,7 @@ mod commands;
 mod cookbook;
 mod cursors;
 mod damage;
+mod dead_node;
 mod digests;
 mod edited_file;
 mod exchange;

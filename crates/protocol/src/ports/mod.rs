@@ -300,7 +300,7 @@ pub enum Safeguard {
     ReadRound,
     Lease,
     Rejoin,
-    /// Without it a start voids nothing, and a learner may stand once its log holds its promotion.
+    /// Without it a start voids nothing.
     CrashVectors,
     /// Without it a voter that stays recovering is removed, however few that leaves.
     VoterFloor,

@@ -8,11 +8,10 @@
 use std::cmp::Reverse;
 
 use meridian_model::{Few, NodeId};
-use meridian_protocol::ports::Safeguard;
 use meridian_protocol::timing;
 use meridian_protocol::wire::{self, Fitness, LogEnd, ReplicaId};
 use meridian_time::Span;
-use raft::eraftpb::{ConfChange, ConfChangeType, Message, MessageType};
+use raft::eraftpb::{Message, MessageType};
 use raft::{INVALID_ID, Progress, ProgressState, SnapshotStatus, StateRole};
 
 use super::{IN_FLIGHT, IN_FLIGHT_CATCHING_UP, Replica};
@@ -250,13 +249,6 @@ impl Replica {
     /// A learner does not, though its log may hold its promotion: whatever was committed with its
     /// help is on a majority of the other voters too.
     fn may_stand(&self, lane: View) -> bool {
-        let is_promotion =
-            |it: &ConfChange| it.node_id == self.id.0 && it.change_type == ConfChangeType::AddNode;
-        if !lane.turn.keeps(Safeguard::CrashVectors)
-            && self.changes_up_to(self.log_end().index).iter().any(is_promotion)
-        {
-            return true;
-        }
         self.electorate().any(|voter| voter == self.id)
             && !self.newest_members(lane).has_removed(self.id)
             && !self.is_frozen()

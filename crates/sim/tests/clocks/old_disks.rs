@@ -183,7 +183,10 @@ fn a_group_that_has_stopped_does_not_stop_the_others_at_the_next_step_or_restart
 #[test]
 fn a_backup_of_an_idle_node_that_is_put_back_without_a_reboot_forgets_no_time()
 -> Result<(), Violation> {
-    let mut bank = Bank::open(Shape { groups: 1, real_store: true, ..Shape::default() }, None)?;
+    // A drop would be an entry that the backup lacks.
+    let limits = meridian_engine::Limits { drop_after: ms(1_000_000), ..Default::default() };
+    let mut bank =
+        Bank::open(Shape { groups: 1, real_store: true, limits, ..Shape::default() }, None)?;
     bank.end_processes([2]);
     bank.world.run_for(ms(5_000))?;
     bank.world.inject(Fault::BackUp { node: 0 });

@@ -146,6 +146,9 @@ fn lost_voters_may_return_with_their_data_during_a_takeover_under_a_former_id() 
         for loss in [Loss::Everything, Loss::Unsynced] {
             let (mut story, [first, second, third]) = left_under_new_ids(1)?;
             assert!(story.write_off(&[first, third])?);
+            if step == Some(Step::CommitsChange) {
+                story.start(third);
+            }
             if let Some(step) = step {
                 assert!(story.wait_for(second, step, secs(5))?);
             }
@@ -194,8 +197,9 @@ fn a_new_learner_keeps_its_new_id_beside_a_survivor_that_knows_it() -> Ending {
     story.write_off(&gone)?;
     assert!(story.wait_until(secs(10), |it| it.replica(second).unwrap().voters.len() == 2)?);
     assert_eq!(story.replica(second).unwrap().leader, Some(first));
-    story.part(&[first], &gone);
     story.start(gone[0]);
+    assert!(story.wait_for(first, Step::Adds(gone[0]), secs(10))?);
+    story.part(&[first], &gone);
     let reused = |it: &Story| it.world.coverage().get("replicas_reused").copied();
     assert!(story.wait_until(secs(10), |it| reused(it) == Some(1))?);
     story.stop(first);
@@ -283,7 +287,9 @@ fn a_former_id_does_not_pass_over_what_the_first_survivor_confirmed() -> Ending 
 /// Two former ids and a voter that proves its disk would be a majority of five, while the survivors serve.
 #[test]
 fn former_ids_back_nobody_while_the_survivors_are_cut_off() -> Ending {
-    let mut story = Story::begin(9, 5, Options::default())?;
+    let shape =
+        Shape { nodes: 9, replicas: 5, groups: 1, limits: without_drops(), ..Shape::default() };
+    let mut story = Story::begin_in(shape, Options::default())?;
     let [first, second, gone @ ..] = story.nodes::<5>();
     gone.into_iter().for_each(|node| story.stop(node));
     story.wait(secs(8))?;

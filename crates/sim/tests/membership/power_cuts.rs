@@ -43,7 +43,7 @@ fn groups_with_no_replica_on_the_missing_nodes_serve_within_ten_seconds_of_a_pow
         story.then(Fault::BackUp { node: 0 });
         assert!(story.pay(0, 2, secs(2))?);
         story.cut_power(missing, loss)?;
-        assert_eq!(story.led_groups(), story.groups_apart_from(missing));
+        assert_eq!(story.led_groups(), story.groups_apart_from(missing), "{missing:?} {loss:?}");
         assert!(!story.led_groups().is_empty());
         story.then(Fault::WriteOff { groups: vec![], lost: missing.to_vec() });
         story.wait(secs(10))?;
