@@ -61,7 +61,7 @@ fn a_node_that_loses_power_beside_a_dropped_voter_serves_within_three_seconds_on
 {
     let copies = [Loss::SinceBackupNumber(0), Loss::SinceBackupNumber(1)];
     for places in PLACES {
-        for loss in [Loss::Unsynced, Loss::Everything].into_iter().chain(copies) {
+        for loss in [Loss::Unsynced].into_iter().chain(copies) {
             let mut story = Story::begin(3, 3, Options::default())?;
             let [dead, second, third] = story.cast(places);
             story.then(Fault::BackUp { node: second });
@@ -195,6 +195,23 @@ fn a_voter_helps_to_commit_nothing_once_its_drop_is_proposed() -> Ending {
     assert!(story.counts_as_voter(a, c) && story.world.leader_of(0).is_none());
     assert_eq!(story.replica(a).unwrap().waiting_for, [b]);
     story.end(&[])
+}
+
+#[test]
+fn an_empty_disk_beside_a_dropped_voter_is_refilled_unaided() -> Ending {
+    for places in PLACES {
+        let mut story = Story::begin(3, 3, Options::default())?;
+        let [dead, second, third] = story.cast(places);
+        story.stop(dead);
+        story.wait_for_drop(second, dead)?;
+        assert!(story.pay(third, 2, secs(1))?);
+        story.restart(second, Loss::Everything);
+        let has_wallets = |it: &Story| it.replica(second).is_some_and(|it| it.wallets == 3);
+        assert!(story.wait_until(secs(3), has_wallets)?, "{:?}", story.world.unsettled());
+        story.start(dead);
+        story.end(&[])?;
+    }
+    Ok(())
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! All nodes lose power, and some do not return.
 
+use meridian_engine::Role;
 use meridian_model::{GroupId, NodeId};
 use meridian_sim::{Fault, Loss, Options, Shape, Violation};
 
@@ -35,20 +36,18 @@ impl Story {
 }
 
 #[test]
-fn groups_with_no_replica_on_the_missing_nodes_serve_within_ten_seconds_of_a_power_cut() -> Ending {
-    for (missing, loss) in
-        [(&[11][..], Loss::Unsynced), (&[11], Loss::SinceBackup), (&[5, 8, 11], Loss::Unsynced)]
-    {
+fn groups_with_no_replica_on_the_missing_node_serve_within_ten_seconds_of_a_power_cut() -> Ending {
+    for loss in [Loss::Unsynced, Loss::SinceBackup] {
         let mut story = begin()?;
         story.then(Fault::BackUp { node: 0 });
         assert!(story.pay(0, 2, secs(2))?);
-        story.cut_power(missing, loss)?;
-        assert_eq!(story.led_groups(), story.groups_apart_from(missing), "{missing:?} {loss:?}");
+        story.cut_power(&[11], loss)?;
+        assert_eq!(story.led_groups(), story.groups_apart_from(&[11]));
         assert!(!story.led_groups().is_empty());
-        story.then(Fault::WriteOff { groups: vec![], lost: missing.to_vec() });
+        story.then(Fault::WriteOff { groups: vec![], lost: vec![11] });
         story.wait(secs(10))?;
         assert_eq!(story.led_groups().len(), GROUPS as usize, "{:?}", story.refusal());
-        missing.iter().for_each(|&node| story.start(node));
+        story.start(11);
         story.end(&[])?;
     }
     Ok(())
@@ -73,14 +72,18 @@ fn all_groups_serve_within_ten_seconds_of_a_power_cut_if_the_missing_node_had_di
 }
 
 #[test]
-fn no_group_serves_after_a_power_cut_while_a_third_of_the_machines_are_missing() -> Ending {
-    let mut story = begin()?;
-    let missing = [8, 9, 10, 11];
-    assert!(!story.groups_apart_from(&missing).is_empty());
-    story.cut_power(&missing, Loss::Unsynced)?;
-    assert!(story.led_groups().is_empty());
-    missing.into_iter().for_each(|node| story.start(node));
-    story.end(&[])
+fn replicas_recover_from_a_power_cut_only_if_under_a_third_of_the_machines_are_missing() -> Ending {
+    for (missing, recover) in [(&[9, 10, 11][..], true), (&[8, 9, 10, 11], false)] {
+        let mut story = begin()?;
+        let group = story.groups_apart_from(missing)[0];
+        story.cut_power(missing, Loss::Unsynced)?;
+        let replicas = story.world.node_ids().flat_map(|node| story.world.replicas_on(node));
+        let recovered = replicas.filter(|it| it.group == group && it.role != Role::Recovering);
+        assert_eq!(recovered.count(), if recover { 3 } else { 0 });
+        missing.iter().for_each(|&node| story.start(node));
+        story.end(&[])?;
+    }
+    Ok(())
 }
 
 #[test]

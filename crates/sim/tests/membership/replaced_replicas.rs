@@ -603,21 +603,23 @@ fn machines_that_are_reverted_in_turn_wait_for_a_node_that_is_not_listed() -> En
     story.end(&[])
 }
 
-/// Here the nodes that are not listed are merely down. No node that has had the group is silent, so a plain release will do.
+/// Here a third of the nodes are merely down. None of them has had the group, so a plain release will do.
 #[test]
 fn a_release_ends_the_wait_for_a_node_that_is_not_listed() -> Ending {
-    let mut story = Story::begin(8, 3, Options::default())?;
+    let mut story = Story::begin(6, 3, Options::default())?;
     let listed: Vec<_> = story.world.topology().placement[0].listed().collect();
-    let (voters, absent) = (story.nodes::<3>(), (0..8).find(|it| !listed.contains(it)).unwrap());
+    let (voters, absent) = (story.nodes::<3>(), (0..6).find(|it| !listed.contains(it)).unwrap());
     assert!(story.pay(voters[0], 2, secs(1))?);
-    (0..8).for_each(|node| story.stop(node));
-    listed.iter().for_each(|&node| story.start(node));
+    (0..6).for_each(|node| story.stop(node));
+    listed[..4].iter().for_each(|&node| story.start(node));
     hold(&mut story, &voters, absent)?;
     voters.into_iter().for_each(|node| story.then(Fault::Release { node, group: 0 }));
-    // The same command speaks for the disks of the spares.
-    listed.iter().for_each(|&node| story.then(Fault::ClockCommand { node, lost: vec![] }));
+    // The clocks wait for two missing machines too.
+    listed[..4]
+        .iter()
+        .for_each(|&node| story.then(Fault::ClockCommand { node, lost: vec![listed[4], absent] }));
     assert!(story.wait_until(secs(5), |it| it.world.leader_of(0).is_some())?);
-    (0..8).for_each(|node| story.start(node));
+    [listed[4], absent].into_iter().for_each(|node| story.start(node));
     story.end(&[])
 }
 
