@@ -54,6 +54,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [resumable-copies](resumable-copies.md): a rebuild that never ended, and how fast a copy must be to outrun the merges.
 - [check-of-0.1.0](check-of-0.1.0.md): a verdict for each of the 49 promises of the first release.
 - [cost-of-evidence](cost-of-evidence.md): `peak` before and after the detection of restores was replaced.
+- [dropping-voters](dropping-voters.md): building the drop, the clean stop and the shorter census, and where the code left the design.
 - [everyday-failures](everyday-failures.md): dropping a voter that is gone, a clean stop with no token, a shorter census, and a write-off outside Raft.
 - [own-log](own-log.md): why raft-engine went, and what the page cache cost.
 - [bounded-history](bounded-history.md): telling that a transfer is new, in fixed memory.

@@ -2,6 +2,8 @@
 
 Nothing here is built yet. It has four models, and the code should follow them.
 
+Sections 1, 2 and 4 were [built with some changes](dropping-voters.md).
+
 ## The problem
 A replica that reboots cannot tell its disk from an old one, so it must hear every other voter. Beside a dead node it waits for an operator, and among 600 nodes one is nearly always dead.
 After a power cut every group waits for any one missing node, because of the census and the spares. And write-offs run inside Raft, which has bred seven known bugs.

@@ -1,0 +1,44 @@
+# Dropping voters: from the design to the code
+
+[The design](everyday-failures.md) has the problem and the first models. This is what changed when it was built.
+
+## Choices
+| question | options | chosen, and why |
+|---|---|---|
+| What a drop is | Demote the voter to a learner, or remove it. | Remove it. A learner would need a second mark for "announced", and the members are in the checkpoints of format 24. Going on under a new id already existed. |
+| Stand-ins | Keep "promote, then remove the dead one" beside the drop, or always drop first. | Drop first. It is one path, and it deleted the rule for a relieved voter. |
+| When a wanted node becomes a learner | At once, as before, or when it answers. | When it answers, since a start waits for learners. |
+| Announcements during a move | Need them there too, or keep the full search. | The full search. A majority of the wanted nodes need not be voters during a move. The first draft also counted a replacement as "in place", so with a second node dead it could never have been promoted. |
+| How many machines a census misses | A third, as designed, or fewer. | Fewer than a third, so none of three. With a third, two written-off regions that restart together would not ask the one that went on. |
+| Processes that restart together | Let proved replicas back each other, or ask the census. | The census. The cluster file now records each write-off, so no clock is needed. A frozen replica answers no poll, and so counts as missed. |
+
+## What the first model hid
+`dropping.pml` has one undecided entry at a time. Raft commits transfers behind a change, by the voters that the leader has applied. `change_in_flight.pml` shows two losses, in 175 and 184 states:
+
+- One acknowledgement from C commits its own drop and the transfer behind it. B learns of the drop without the transfer, and A's disk is put back.
+- C's acknowledgement as a learner commits a transfer the moment that its promotion is applied. Neither B nor C knows that C votes, so A's start ignores C's log.
+
+Pausing proposals during a change would not do, since a new leader appends an entry behind an inherited change. A field in the Raft library was planned, and proved needless: the replica ignores those answers.
+
+The model gained one shortcut. If half of the voters have rejoined and no log has an undecided change, a start needs no search and no census. Without it a reboot beside a dropped voter would take 2 s more. `HALF_IS_ALWAYS_ENOUGH` shows that the second condition is needed.
+
+With two voters no leader can vouch for a damaged replica or create an empty one. So the other voter does both without leading. Otherwise a drop would have turned a repair into a wait for an operator.
+
+## What it costs
+- A group whose second voter dies waits, even if the dropped one returns. The write-off says that it loses nothing, unless the group has had one before.
+- With voters A, B and a stand-in, and B dead, a returning C stays a learner. Only one wanted voter could hold its announcement.
+- No replica moves while too many machines are silent: 2 of 4, 4 of 12, 3 of 13.
+- Hosts that are restored, or written off and started again, used to be stopped by any one node that knew better. Now a third of the machines must know, or one master.
+
+## Tests that were changed
+| test | change |
+|---|---|
+| Four in `replaced_replicas.rs` and `missed_moves.rs` that wait for a node that is not listed, or for a spare | They restored or wrote off over half of four or six machines, and one node knew. They now have five or eight, so that a third know. |
+| `a_release_ends_the_wait_for_a_node_that_is_not_listed` | One missing node of six no longer causes a wait, so two are missing. |
+| `machines_whose_restore_a_step_has_hidden…` | Twelve nodes, since with eight the move now waits for the file to spread. |
+| That one, two in `new_ids.rs`, `a_disk_from_a_backup_is_not_released…` and `a_backup_of_an_idle_node…` | They run with drops put off, since they need a member that is silent for long. |
+| `reverted_machines_wait_for_a_stand_in…`, `a_stand_in_on_an_old_disk…` and `the_node_may_return_or_be_replaced…` | The steps come in their new order. |
+| Several in `new_ids.rs`, `three_of_five_that_return…` and `a_survivor_that_skipped…` | They waited for dead nodes to be added as learners. |
+| `a_healed_group_outlives…` and the two about restarts that overlap | They asserted a wait that is gone. With three nodes it is still asserted. |
+| `without_crash_vectors_a_learner_is_a_second_leader` | Removed with its sabotage. A stand-in is now promoted among two voters, and would need both votes. Its twin with a removed voter stays. |
+| The simulator's limit on disks, and its check of erasures | A dropped node that is still wanted counts against the limit. A damaged one of two voters may be erased if the other has all its commits. |
