@@ -24,8 +24,11 @@ The model gained one shortcut. If half of the voters have rejoined and no log ha
 
 With two voters no leader can vouch for a damaged replica or create an empty one. So the other voter does both without leading. Otherwise a drop would have turned a repair into a wait for an operator.
 
+A clean stop first went ahead if every voter had been heard within 300 ms. On real processes a peer died 210 ms before the signal, and three groups of twelve kept it. Each must now be heard after the stop was asked for.
+
 ## What it costs
 - A group whose second voter dies waits, even if the dropped one returns. The write-off says that it loses nothing, unless the group has had one before.
+- Five replicas with one dropped wait for a write-off if two more have bad disks at once, even when the dropped one is back (seed 71001167).
 - With voters A, B and a stand-in, and B dead, a returning C stays a learner. Only one wanted voter could hold its announcement.
 - No replica moves while too many machines are silent: 2 of 4, 4 of 12, 3 of 13.
 - Hosts that are restored, or written off and started again, used to be stopped by any one node that knew better. Now a third of the machines must know, or one master.
@@ -40,5 +43,7 @@ With two voters no leader can vouch for a damaged replica or create an empty one
 | `reverted_machines_wait_for_a_stand_in…`, `a_stand_in_on_an_old_disk…` and `the_node_may_return_or_be_replaced…` | The steps come in their new order. |
 | Several in `new_ids.rs`, `three_of_five_that_return…` and `a_survivor_that_skipped…` | They waited for dead nodes to be added as learners. |
 | `a_healed_group_outlives…` and the two about restarts that overlap | They asserted a wait that is gone. With three nodes it is still asserted. |
+| Three in `cluster/searching.rs` | Two now add a node during the power cut, so that the start still waits for a spare. In the third a plain release now works. |
+| `a_stand_in_is_promoted_only_once…` | Replaced by a test of the announcement, which takes that rule's place. |
 | `without_crash_vectors_a_learner_is_a_second_leader` | Removed with its sabotage. A stand-in is now promoted among two voters, and would need both votes. Its twin with a removed voter stays. |
 | The simulator's limit on disks, and its check of erasures | A dropped node that is still wanted counts against the limit. A damaged one of two voters may be erased if the other has all its commits. |

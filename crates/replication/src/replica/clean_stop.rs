@@ -11,8 +11,8 @@ use crate::{Context, View};
 
 #[derive(Default)]
 pub struct CleanStop {
-    /// As leader: when a voter last said that it is stopping.
-    asked_at: Option<Monotonic>,
+    /// As leader: when a voter first said that it is stopping, and when it last did.
+    asked: Option<(Monotonic, Monotonic)>,
     /// Since our own node was told to stop, a leader has found nobody left to drop.
     is_allowed: bool,
 }
@@ -27,15 +27,12 @@ impl Replica {
             Some(leader) if leader != self.id => {
                 self.tell(lane, leader.node(), ReplicaMessage::Stopping)
             }
-            _ => self.clean_stop.is_allowed = self.has_nobody_to_drop(lane.view()),
+            _ => self.clean_stop.is_allowed = self.consider_stop(lane.view()),
         }
     }
 
     pub fn peer_is_stopping(&mut self, lane: &mut Context, node: NodeId) {
-        if self.electorate().any(|it| it.node() == node) {
-            self.clean_stop.asked_at = Some(lane.turn.now);
-        }
-        if self.has_nobody_to_drop(lane.view()) {
+        if !self.electorate().any(|it| it.node() == node) || self.consider_stop(lane.view()) {
             self.tell(lane, node, ReplicaMessage::MayStop);
         }
     }
@@ -53,22 +50,20 @@ impl Replica {
             && (self.leads() || led_at.is_some())
     }
 
-    pub(super) fn is_a_voter_stopping(&self, lane: View) -> bool {
-        self.delays_stop(lane)
-            || self.clean_stop.asked_at.is_some_and(|at| lane.turn.now - at < timing::QUORUM)
+    /// As leader: since when a voter has been waiting to stop.
+    pub(super) fn stop_asked_since(&self, lane: View) -> Option<Monotonic> {
+        let (first, last) = self.clean_stop.asked?;
+        (lane.turn.now - last < timing::QUORUM).then_some(first)
     }
 
-    /// A voter that has only just fallen silent must first answer, or stay silent for long enough.
-    fn has_nobody_to_drop(&self, lane: View) -> bool {
+    /// Returns whether every voter that could be dropped has been heard since the stop was first asked for.
+    fn consider_stop(&mut self, lane: View) -> bool {
+        let first = self.stop_asked_since(lane).unwrap_or(lane.turn.now);
+        self.clean_stop.asked = Some((first, lane.turn.now));
         let is_in_doubt = |voter| {
-            self.may_drop(lane, voter)
-                && self.silence_of(lane, voter.node()) > timing::LEADER_STICKINESS
+            self.can_do_without(lane, voter)
+                && self.silence_of(lane, voter.node()) > lane.turn.now - first
         };
-        // A new leader does not yet know who keeps up.
-        let has_committed = self.applied.term == self.term();
-        self.leads()
-            && has_committed
-            && !self.raft.raft.has_pending_conf()
-            && !self.electorate().any(is_in_doubt)
+        self.leads() && !self.raft.raft.has_pending_conf() && !self.electorate().any(is_in_doubt)
     }
 }

@@ -51,27 +51,32 @@ impl Replica {
     pub(super) fn next_drop(&self, lane: View) -> Option<ReplicaId> {
         let limits = &lane.turn.config.limits;
         let after = limits.heal_after.map_or(limits.drop_after, |it| it.min(limits.drop_after));
-        let is_urgent = self.is_a_voter_stopping(lane);
+        let is_urgent = self.stop_asked_since(lane).is_some();
         let after = if is_urgent { after.min(timing::DROP_BEFORE_STOP) } else { after };
         let is_due = |it: &ReplicaId| self.silence_of(lane, it.node()) > after;
         let mut due = self.members.all().filter(is_due);
         due.find(|&it| self.has_led_steadily(lane) && self.may_drop(lane, it))
     }
 
-    pub(super) fn may_drop(&self, lane: View, member: ReplicaId) -> bool {
-        let rest = self.members.voters.iter().copied().filter(|&it| it != member);
-        let live = rest.clone().filter(|&it| it == self.id || self.is_caught_up(lane, it)).count();
+    fn may_drop(&self, lane: View, member: ReplicaId) -> bool {
+        let rest = self.electorate().filter(|&it| it != member);
+        let live = rest.filter(|&it| it == self.id || self.is_caught_up(lane, it)).count();
+        self.members.learners.contains(&member)
+            || 2 * live >= self.members.voters.len() && self.can_do_without(lane, member)
+    }
+
+    /// Whether enough voters would be left, and enough of them no stand-ins.
+    pub(super) fn can_do_without(&self, lane: View, voter: ReplicaId) -> bool {
+        let rest = self.members.voters.iter().copied().filter(|&it| it != voter);
         // The file that the log follows may want other nodes than ours does.
         let may_stand_in = |&it: &ReplicaId| match self.has_logged_our_file(lane, &self.members) {
             true => self.is_stand_in(lane, it),
             false => self.members.was_stand_in(it),
         };
         let (count, stand_ins) = (rest.clone().count(), rest.filter(may_stand_in).count());
-        self.members.learners.contains(&member)
-            || count >= self.fewest_voters(lane)
-                && 2 * live > count
-                && (2 * (count - stand_ins) > self.wanted_nodes(lane).len()
-                    || !lane.turn.keeps(Safeguard::FewStandIns))
+        count >= self.fewest_voters(lane)
+            && (2 * (count - stand_ins) > self.wanted_nodes(lane).len()
+                || !lane.turn.keeps(Safeguard::FewStandIns))
     }
 
     /// Whether removing this member leaves an even number of voters. Only then can a majority of the voters before

@@ -213,10 +213,15 @@ impl Replica {
         if self.leads() || leaderless <= timing::LEADERLESS {
             return false;
         }
-        let dropped = self.pending_drop().map(ReplicaId::node);
-        let voters =
-            self.newest_members(lane).voters.iter().filter(|it| Some(it.node()) != dropped);
-        2 * self.silent_voters(lane).filter(|&it| Some(it) != dropped).count() >= voters.count()
+        let voters = &self.newest_members(lane).voters;
+        let Some(dropped) = self.pending_drop().filter(|it| voters.contains(it)) else {
+            return 2 * self.silent_voters(lane).count() >= voters.len();
+        };
+        let may_vote = |&&it: &&ReplicaId| {
+            let report = self.answers.report_of(it, lane.turn.now);
+            it != dropped && (it == self.id || report.is_some_and(|it| it.has_rejoined))
+        };
+        2 * voters.iter().filter(may_vote).count() < voters.len()
     }
 
     pub(super) fn count_report(&mut self, lane: &mut Context, report: Report) {

@@ -105,6 +105,20 @@ fn a_node_that_is_shut_down_beside_a_dead_one_serves_within_three_seconds_on_any
 }
 
 #[test]
+fn a_node_that_is_shut_down_just_after_another_has_died_serves_again() -> Ending {
+    for places in PLACES {
+        let mut story = Story::begin(3, 3, Options::default())?;
+        let [dead, second, third] = story.cast(places);
+        story.stop(dead);
+        story.wait(BRIEFLY)?;
+        story.shut_down(second)?;
+        story.start(second);
+        assert!(story.pays_within(third, (1, 2), secs(3))?, "{:?}", story.world.unsettled());
+    }
+    Ok(())
+}
+
+#[test]
 fn a_rolling_restart_of_healthy_nodes_drops_nobody() -> Ending {
     let mut story = Story::begin(3, 3, Options::default())?;
     for node in story.nodes::<3>() {

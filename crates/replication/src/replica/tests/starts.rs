@@ -176,20 +176,15 @@ fn of_five_voters_all_report_again_once_one_has_restarted() {
 
 /// If B had missed it all, it could agree with old disks on us and on C that nothing had happened.
 #[test]
-fn a_stand_in_is_promoted_only_once_the_other_voters_have_saved_its_arrival() {
-    let mut scene = Scene::new(&[ME, B, C], &[LEARNER]);
+fn a_learner_is_announced_only_once_most_wanted_nodes_have_synced_its_arrival() {
+    let mut scene = Scene::new(&[ME, B], &[LEARNER]);
+    scene.replica.members.left.push(C.node());
     scene.rejoin();
     scene.wait(timing::QUORUM);
     scene.lead();
-    Arc::make_mut(&mut scene.lane.turn.config.topology).placement[0].spares = vec![LEARNER.node()];
-    scene.replica.members.stand_ins = vec![wire::StandIn { replica: LEARNER, relieves: C }];
-    let end = scene.replica.log_end();
-    scene.step(LEARNER, MessageType::MsgAppendResponse, end.term, at(end));
-    for (saved, is_promoted) in [(FOUNDING, false), (BASE, true)] {
-        let members = members_at(saved, &[ME, B, C], &[]);
-        scene.hear(Report { members, ..scene.report(B, end.term, end) });
-        let promotion = is_promoted.then_some((ConfChangeType::AddNode, LEARNER));
-        assert_eq!(scene.replica.next_change(&mut scene.lane.for_replica()), promotion);
+    for (synced, is_announced) in [(LEARNER.added_at() - 1, false), (LEARNER.added_at(), true)] {
+        scene.replica.raft.raft.mut_prs().get_mut(B.0).unwrap().matched = synced;
+        assert_eq!(scene.replica.is_announced(scene.lane.view(), LEARNER), is_announced);
     }
 }
 
