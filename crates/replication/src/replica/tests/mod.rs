@@ -232,7 +232,8 @@ impl Scene {
     fn commit(&mut self) {
         self.sent();
         let end = self.replica.log_end();
-        self.step(B, MessageType::MsgAppendResponse, end.term, at(end));
+        let commit = self.replica.applied.index;
+        self.step(B, MessageType::MsgAppendResponse, end.term, Message { commit, ..at(end) });
         self.sent();
         assert!(self.replica.is_established());
     }
