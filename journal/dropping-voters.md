@@ -43,7 +43,7 @@ A clean stop first went ahead if every voter had been heard within 300 ms. On re
 | `reverted_machines_wait_for_a_stand_in…`, `a_stand_in_on_an_old_disk…` and `the_node_may_return_or_be_replaced…` | The steps come in their new order. |
 | Several in `new_ids.rs`, `three_of_five_that_return…` and `a_survivor_that_skipped…` | They waited for dead nodes to be added as learners. |
 | `a_healed_group_outlives…` and the two about restarts that overlap | They asserted a wait that is gone. With three nodes it is still asserted. |
-| Three in `cluster/searching.rs` | Two now add a node during the power cut, so that the start still waits for a spare. In the third a plain release now works. |
+| Three in `cluster/searching.rs` | Two now change the cluster file during the power cut, so that the start still waits for a spare. In the third a plain release now works. |
 | `a_stand_in_is_promoted_only_once…` | Replaced by a test of the announcement, which takes that rule's place. |
 | `without_crash_vectors_a_learner_is_a_second_leader` | Removed with its sabotage. A stand-in is now promoted among two voters, and would need both votes. Its twin with a removed voter stays. |
 | The simulator's limit on disks, and its check of erasures | A dropped node that is still wanted counts against the limit. A damaged one of two voters may be erased if the other has all its commits. |
