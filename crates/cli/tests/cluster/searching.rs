@@ -1,7 +1,7 @@
 //! A group that restarts cannot rule out that it has moved to a node which is gone.
 
 use meridian_api::pb::group_status::Role;
-use meridian_cluster::{LocalLayout, Pin};
+use meridian_cluster::{Change, LOOPBACK, LocalLayout};
 use meridian_fleet::{Goal, disk};
 
 use crate::harness::{Cluster, eventually, small};
@@ -26,24 +26,18 @@ fn cut_the_power(cluster: &mut Cluster, voters: &[String], gone: &str) {
 }
 
 /// The voters start with a cluster file that their logs do not know, so the group may have moved by it.
-fn cut_the_power_and_pin_there_and_back(cluster: &mut Cluster, voters: &[String], gone: &str) {
+fn cut_the_power_as_a_node_is_added(cluster: &mut Cluster, voters: &[String], gone: &str) {
     cluster.fleet.kill(gone).unwrap();
     voters.iter().for_each(|it| cluster.fleet.kill(it).unwrap());
-    let mut file = cluster.fleet.cluster().clone();
-    let (home, spare) = (file.node(&voters[0]).unwrap().0, file.node(gone).unwrap().0);
-    for node in [spare, home] {
-        file.epoch += 1;
-        file.pins.push(Pin { epoch: file.epoch, group: 0, node });
-    }
-    file.save().unwrap();
-    cluster.fleet.reload().unwrap();
+    let add = vec![cluster.fleet.cluster().next_node(0, LOOPBACK)];
+    cluster.fleet.change(&Change { add, ..Change::default() }).unwrap();
     voters.iter().for_each(|it| cluster.fleet.start(it).unwrap());
 }
 
 #[test]
 fn status_names_the_spare_that_a_group_waits_for_and_a_release_ends_the_wait() {
     let (mut cluster, voters, spare) = begin();
-    cut_the_power_and_pin_there_and_back(&mut cluster, &voters, &spare);
+    cut_the_power_as_a_node_is_added(&mut cluster, &voters, &spare);
     let surveyor = cluster.surveyor();
     eventually("each voter waits only for the spare", || {
         surveyor.survey().describe(0).matches(&format!("waiting for {spare}")).count() == 3
@@ -63,7 +57,7 @@ fn a_release_that_only_one_voter_accepts_fails() {
         let folder = cluster.fleet.data_dir(voter).unwrap();
         std::fs::write(folder.join("mark-machine"), "another machine\n").unwrap();
     }
-    cut_the_power_and_pin_there_and_back(&mut cluster, &voters, &spare);
+    cut_the_power_as_a_node_is_added(&mut cluster, &voters, &spare);
     let surveyor = cluster.surveyor();
     eventually("each voter waits only for the spare", || {
         surveyor.survey().describe(0).matches(&format!("waiting for {spare}")).count() == 3
