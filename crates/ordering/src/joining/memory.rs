@@ -130,7 +130,9 @@ impl TimeOrder {
     }
 
     pub(crate) fn is_under_stock_servers(&self, turn: &Turn) -> bool {
-        self.needs_joining(turn) && self.joining.run.line_id.is_none() && self.has_kept_line()
+        self.needs_joining(turn)
+            && self.joining.run.line_id.is_none()
+            && (self.joining.has_joined || self.has_kept_line())
     }
 
     pub fn handle_clock_command(&mut self, turn: &Turn, mark_id: u32, lost: Vec<NodeId>) {
