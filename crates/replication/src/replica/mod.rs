@@ -7,8 +7,10 @@
 
 mod chain;
 mod clean_restart;
+mod clean_stop;
 mod crash_vector;
 mod disk_room;
+mod dropping;
 mod early_commit;
 mod elections;
 mod handover;
@@ -21,6 +23,7 @@ mod read_index;
 mod rejoin;
 mod release;
 mod search;
+mod state;
 mod terms;
 #[cfg(test)]
 mod tests;
@@ -44,7 +47,7 @@ use rand::Rng;
 
 use crate::{Context, View};
 pub use chain::LogMatch;
-use clean_restart::CleanRestart;
+use clean_stop::CleanStop;
 use crash_vector::CrashVector;
 use early_commit::EarlyCommit;
 use handover::Handover;
@@ -53,7 +56,7 @@ pub use log::{EntryReader, Log, cost};
 use members::RecoveringMembers;
 use polls::Answers;
 use read_index::ReadIndex;
-use rejoin::Rejoin;
+use state::{Disk, State};
 
 /// Appends that may be unacknowledged: enough for a turn every half millisecond across regions.
 const IN_FLIGHT: usize = 512;
@@ -88,10 +91,10 @@ pub struct Replica {
     applied_checksum: u64,
     pub members: Members,
     unpersisted: VecDeque<Unpersisted>,
-    rejoin: Option<Rejoin>,
-    clean_restart: CleanRestart,
-    /// It is damaged, and so never ends its recovery.
-    has_withdrawn: bool,
+    state: State,
+    /// The boot from which each recovering peer last polled us.
+    peer_starts: Vec<(NodeId, u64)>,
+    clean_stop: CleanStop,
     crash_vector: CrashVector,
     answers: Answers,
     /// Numbers our polls, so that a late answer is not taken for one to a later poll.
@@ -99,6 +102,8 @@ pub struct Replica {
     /// The nodes whose polls we have yet to answer, and what they asked.
     pollers: Vec<(NodeId, Poll)>,
     recovering_members: RecoveringMembers,
+    /// While it stands or leads: the last voter that its log drops.
+    dropping: Option<ReplicaId>,
     healing: Healing,
     /// See `release`. No two replicas may have one in common, so the first is random.
     pub view: u64,
@@ -202,14 +207,15 @@ impl Replica {
             applied_checksum: base.checksum,
             members: base.members,
             unpersisted: VecDeque::new(),
-            has_withdrawn: false,
-            rejoin: None,
-            clean_restart: CleanRestart::default(),
+            state: State::starting(Disk::MayBeOld),
+            peer_starts: vec![],
+            clean_stop: CleanStop::default(),
             crash_vector: CrashVector { incarnations, ..CrashVector::default() },
             answers: Answers::default(),
             round: first,
             pollers: vec![],
             recovering_members: RecoveringMembers::default(),
+            dropping: None,
             healing: Healing::default(),
             view: first,
             ruling: None,
@@ -255,7 +261,7 @@ impl Replica {
 
     /// Carries on from a copied checkpoint, which [`Replica::lacks`] has approved.
     pub fn jump_to(&mut self, lane: &mut Context, reader: EntryReader, base: Base) {
-        self.raft = restore(self.group, reader, self.state(lane.view()), &base, &[]).0;
+        self.raft = restore(self.group, reader, self.saved_state(lane.view()), &base, &[]).0;
         (self.applied, self.members) = (base.applied, base.members);
         self.applied_checksum = base.checksum;
         self.unpersisted.clear();
@@ -275,15 +281,15 @@ impl Replica {
 
     fn rewrite(&mut self, lane: &mut Context) {
         lane.turn.write(self.group, LogWrite::Clear);
-        let batch = lane.turn.write(self.group, LogWrite::State(self.state(lane.view())));
+        let batch = lane.turn.write(self.group, LogWrite::State(self.saved_state(lane.view())));
         self.unpersisted.push_back(Unpersisted { batch, ready: 0, messages: vec![] });
     }
 
-    fn state(&self, lane: View) -> ReplicaState {
+    fn saved_state(&self, lane: View) -> ReplicaState {
         let raft = &self.raft.raft;
         // A write-off may leave a sole voter, which leads terms that it has not saved.
-        let has_all_voters = self.electorate().count() >= self.wanted_nodes(lane).len().max(2);
-        let is_whole = self.is_intact() && has_all_voters;
+        let has_enough_voters = self.electorate().count() >= self.fewest_voters(lane);
+        let is_whole = self.is_intact() && has_enough_voters;
         ReplicaState {
             replica: raft.id,
             term: raft.term,
@@ -343,8 +349,8 @@ impl Replica {
 
     /// Returns the node to copy a checkpoint from, if the message shows that we need one.
     pub fn step(&mut self, lane: &mut Context, mut message: Message) -> Option<NodeId> {
-        if !lane.turn.keeps(Safeguard::Rejoin) {
-            self.rejoin = None;
+        if !lane.turn.keeps(Safeguard::Rejoin) && !self.has_withdrawn() {
+            self.state = State::Rejoined;
         }
         let from = ReplicaId(message.from);
         let mut copy_from = None;
@@ -354,6 +360,7 @@ impl Replica {
                 validation::refuse(lane, self.group);
                 return None;
             }
+            _ if !self.counts(lane.view(), &message) => return None,
             MessageType::MsgRequestVote | MessageType::MsgRequestPreVote
                 if !self.may_consider_vote(lane, &message) =>
             {
@@ -434,14 +441,16 @@ impl Replica {
         let (number, mut messages) = (ready.number(), ready.take_persisted_messages());
         // A removed replica is erased on our word that we have the change, so no report goes before it is saved.
         let has_news = std::mem::take(&mut self.crash_vector.is_changed) || changes_members;
-        let writes = ready.must_sync() || has_news;
+        // A learner's acknowledgement tells the leader whether it has saved its promotion: see `dropping`.
+        let is_learning = ready.hs().is_some() && self.members.learners.contains(&self.id);
+        let writes = ready.must_sync() || has_news || is_learning;
         let votes = messages.iter().any(|it| match it.msg_type {
             MessageType::MsgRequestVoteResponse => !it.reject,
             kind => kind == MessageType::MsgRequestVote,
         });
         self.raft.advance_append_async(ready);
         if writes {
-            let batch = lane.turn.write(self.group, LogWrite::State(self.state(lane.view())));
+            let batch = lane.turn.write(self.group, LogWrite::State(self.saved_state(lane.view())));
             self.crash_vector.saving = has_news.then_some(batch).or(self.crash_vector.saving);
             self.unsaved_vote = votes.then_some((batch, lane.turn.now)).or(self.unsaved_vote);
             self.unpersisted.push_back(Unpersisted { batch, ready: number, messages });
@@ -508,7 +517,7 @@ impl Replica {
     }
 
     fn send(&self, lane: &mut Context, messages: Vec<Message>) {
-        if self.has_withdrawn || self.log().is_damaged.get() {
+        if self.has_withdrawn() || self.log().is_damaged.get() {
             return;
         }
         for mut message in messages {

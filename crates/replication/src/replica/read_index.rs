@@ -16,6 +16,8 @@ use crate::Context;
 
 /// Beyond this many unanswered rounds, new reads share the one that begins with the next answer.
 const OPEN_ROUNDS_MAX: usize = 512;
+/// A follower in our region with this many unanswered is slow or cut off, and more would only pile up for it.
+const IN_FLIGHT_NEAR: usize = 8;
 
 #[derive(Default)]
 pub struct ReadIndex {
@@ -96,8 +98,11 @@ impl Replica {
     fn ask_for_confirmation(&mut self, lane: &mut Context) {
         let (end, round) = (self.log_end(), self.read_index.begun);
         for to in Few::from_iter(self.electorate().filter(|&voter| voter != self.id)) {
-            let (limit, followers) =
-                (self.in_flight(lane.view(), to), &mut self.read_index.followers);
+            let limit = match lane.turn.is_in_our_region(to.node()) {
+                true => IN_FLIGHT_NEAR,
+                false => self.in_flight(lane.view(), to),
+            };
+            let followers = &mut self.read_index.followers;
             let follower = match followers.iter().position(|it| it.id == to) {
                 Some(at) => &mut followers[at],
                 None => {
@@ -115,7 +120,7 @@ impl Replica {
     /// longer only if the leader was put back to a snapshot.
     pub fn confirm_term(&self, lane: &mut Context, leader: NodeId, end: LogEnd, round: u64) {
         let counts = self.has_saved_its_rejoining() && self.members.voters.contains(&self.id);
-        let is_sound = !self.has_withdrawn && !self.log().is_damaged.get();
+        let is_sound = !self.log().is_damaged.get();
         if counts && is_sound && self.term() == end.term && self.log_end() <= end {
             self.tell(lane, leader, ReplicaMessage::TermConfirmed { from: self.id, round });
         }
@@ -141,7 +146,10 @@ impl Replica {
     fn count_confirmations(&mut self, round: u64) {
         let followers = &self.read_index.followers;
         let has_answered = |&voter: &ReplicaId| {
-            voter == self.id || followers.iter().any(|it| it.id == voter && it.answered >= round)
+            // As for entries, a voter stops counting when its drop is proposed.
+            let counts = self.dropping != Some(voter);
+            voter == self.id
+                || counts && followers.iter().any(|it| it.id == voter && it.answered >= round)
         };
         if 2 * self.electorate().filter(has_answered).count() > self.electorate().count() {
             self.read_index.confirmed = round;

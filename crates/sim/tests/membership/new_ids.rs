@@ -3,7 +3,7 @@
 
 use meridian_engine::Role;
 use meridian_model::NodeId;
-use meridian_sim::{Fault, Loss, Options, Step, Violation};
+use meridian_sim::{Fault, Loss, Options, Shape, Step, Violation};
 use meridian_time::Span;
 
 use crate::story::*;
@@ -19,7 +19,7 @@ fn left_under_new_ids(count: usize) -> Result<(Story, [NodeId; 3]), Violation> {
     [second, third].into_iter().for_each(|node| story.stop(node));
     story.wait(secs(7))?;
     assert!(story.write_off(&[second, third])?);
-    assert!(story.wait_until(secs(10), |it| it.replica(first).unwrap().learners.len() == 2)?);
+    assert!(story.wait_until(secs(10), |it| it.replica(first).unwrap().leader == Some(first))?);
     story.wait(secs(1))?;
     for (before, &node) in nodes[1..=count].iter().enumerate() {
         story.start(node);
@@ -146,6 +146,9 @@ fn lost_voters_may_return_with_their_data_during_a_write_off_for_a_new_learner()
         for loss in [Loss::Everything, Loss::Unsynced] {
             let (mut story, [first, second, third]) = left_under_new_ids(1)?;
             assert!(story.write_off(&[first, third])?);
+            if step == Some(Step::CommitsChange) {
+                story.start(third);
+            }
             if let Some(step) = step {
                 assert!(story.wait_for(second, step, secs(5))?);
             }
@@ -192,10 +195,11 @@ fn a_new_learner_keeps_its_new_id_beside_a_survivor_that_knows_it() -> Ending {
     gone.into_iter().for_each(|node| story.stop(node));
     story.wait(secs(8))?;
     story.write_off(&gone)?;
-    assert!(story.wait_until(secs(10), |it| it.replica(second).unwrap().learners.len() == 3)?);
+    assert!(story.wait_until(secs(10), |it| it.replica(second).unwrap().voters.len() == 2)?);
     assert_eq!(story.replica(second).unwrap().leader, Some(first));
-    story.part(&[first], &gone);
     story.start(gone[0]);
+    assert!(story.wait_for(first, Step::Adds(gone[0]), secs(10))?);
+    story.part(&[first], &gone);
     let reused = |it: &Story| it.world.coverage().get("replicas_reused").copied();
     assert!(story.wait_until(secs(10), |it| reused(it) == Some(1))?);
     story.stop(first);
@@ -250,7 +254,8 @@ fn cut_off_under_new_ids(story: &mut Story, returning: &[NodeId]) -> Ending {
 #[test]
 fn a_new_learner_does_not_pass_over_what_the_first_survivor_confirmed() -> Ending {
     for loss in [Loss::Everything, Loss::Unsynced] {
-        let mut story = Story::begin(7, 3, Options::default())?;
+        let shape = Shape { nodes: 7, groups: 1, limits: without_drops(), ..Shape::default() };
+        let mut story = Story::begin_in(shape, Options::default())?;
         let [first, second, third] = story.nodes();
         [second, third].into_iter().for_each(|node| story.stop(node));
         story.wait(secs(7))?;
@@ -282,12 +287,14 @@ fn a_new_learner_does_not_pass_over_what_the_first_survivor_confirmed() -> Endin
 /// Two new learners and a voter that proves its disk would be a majority of five, while the survivors serve.
 #[test]
 fn new_ids_back_nobody_while_the_survivors_are_cut_off() -> Ending {
-    let mut story = Story::begin(9, 5, Options::default())?;
+    let shape =
+        Shape { nodes: 9, replicas: 5, groups: 1, limits: without_drops(), ..Shape::default() };
+    let mut story = Story::begin_in(shape, Options::default())?;
     let [first, second, gone @ ..] = story.nodes::<5>();
     gone.into_iter().for_each(|node| story.stop(node));
     story.wait(secs(8))?;
     story.write_off(&gone)?;
-    assert!(story.wait_until(secs(10), |it| it.replica(second).unwrap().learners.len() == 3)?);
+    assert!(story.wait_until(secs(10), |it| it.replica(second).unwrap().voters.len() == 2)?);
     cut_off_under_new_ids(&mut story, &gone[..2])?;
     story.then(Fault::Mend);
     story.part(&all_but(&story, &gone), &gone);

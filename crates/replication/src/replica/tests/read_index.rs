@@ -52,7 +52,7 @@ fn a_read_round_needs_a_voters_answer_to_that_very_round_or_a_later_one() {
 #[test]
 fn an_answer_to_a_read_round_stops_counting_when_its_sender_is_superseded() {
     let mut scene = Scene::wanted_on(&[0, 1, 2, 3, 4], &FIVE, &[]);
-    scene.replica.rejoin = None;
+    scene.replica.state = super::State::Rejoined;
     scene.replica.raft.raft.become_candidate();
     scene.replica.raft.raft.become_leader();
     let round = scene.begin_round();
