@@ -212,6 +212,11 @@ impl<D: Disk> Engine<D> {
         self.lane.turn.batching.period
     }
 
+    /// How long the last turn's [`Effect::Persist`] may wait for other writes to share its sync.
+    pub fn sync_wait(&self) -> Span {
+        self.lane.turn.batching.sync_wait()
+    }
+
     pub fn is_sick(&self) -> bool {
         self.lane.peers.health.sickness.is_some()
     }

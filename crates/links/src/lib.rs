@@ -30,6 +30,8 @@ pub struct Peers {
     me: Endpoint,
     /// When each region was last pinged.
     region_pinged_at: BTreeMap<u16, Monotonic>,
+    /// The last group that this turn has sent Prepares to on another node, and that node.
+    prepared_at: Option<(GroupId, NodeId)>,
     pub links: Links,
     pub routes: Routes,
     pub health: Health,
@@ -45,6 +47,7 @@ impl Peers {
             me: turn.config.me,
             wallets_of: BTreeMap::new(),
             region_pinged_at: BTreeMap::new(),
+            prepared_at: None,
             links: Links::new(turn.rng.random::<u64>() | 1, turn.profile.silence),
             routes: Routes::new(&turn.config.topology),
             health: Health::default(),
@@ -65,6 +68,12 @@ impl Peers {
         fitness: Fitness,
         effects: &mut Vec<Effect>,
     ) {
+        turn.batching.expects_entry = self.prepared_at.take().is_some_and(|(group, leader)| {
+            let wanted = &turn.config.topology.placement[group as usize].wanted;
+            wanted.contains(&self.me.node) && turn.is_in_our_region(leader)
+        });
+        (self.links.me, self.links.next_batch) =
+            (self.me.node, turn.batching.next(turn.batching.period.0, Span::ZERO));
         self.links.end_idle_streams(turn.now);
         self.links.draw_nonces(turn.now, turn.counter());
         self.links.flush_nonces(turn.config.mark_id, effects);
@@ -85,6 +94,9 @@ impl Peers {
 
     #[inline(always)]
     pub fn tell(&mut self, to: Endpoint, group: GroupId, message: LedgerMessage) {
+        if matches!(message, LedgerMessage::Prepares(_)) && to.node != self.me.node {
+            self.prepared_at = Some((group, to.node));
+        }
         self.send(to, Message::Ledger { group, message });
     }
 }

@@ -41,6 +41,7 @@ struct Link {
     urgent: bool,
     /// In this turn, since it has a message whose delay could cost an election.
     must_leave: bool,
+    is_awaited: bool,
     /// Zero until a boot has answered a challenge.
     boot: BootId,
     adoptions: u64,
@@ -97,6 +98,9 @@ pub struct Links {
     /// The series of nonces in which each kept link begins.
     kept_series: u32,
     filling: Vec<Endpoint>,
+    held_until: Option<Monotonic>,
+    pub next_batch: Monotonic,
+    pub me: NodeId,
     /// Those that were promised a next frame, and when we next see to it.
     streams: Vec<Endpoint>,
     streams_at: Monotonic,
@@ -118,6 +122,9 @@ impl Links {
             unkept: vec![],
             kept_series: nonces::new_series(boot, true),
             filling: vec![],
+            held_until: None,
+            next_batch: Monotonic::ZERO,
+            me: 0,
             streams: vec![],
             streams_at: Monotonic::ZERO,
             spare: vec![],
@@ -149,6 +156,14 @@ impl Links {
             link.nonces.keep();
         }
         link.urgent |= is_urgent;
+        let lazy = meridian_protocol::batching::trial(b'L', 0);
+        link.is_awaited |= match message {
+            Message::Ledger { message: wire::LedgerMessage::Commits(_), .. } => lazy & 1 == 0,
+            Message::Ledger { message: wire::LedgerMessage::Votes(_), .. } => {
+                lazy & 2 == 0 || to.node == self.me
+            }
+            _ => true,
+        };
         link.must_leave |= matches!(message, Message::Replica { .. });
         prefetch_end(&link.frame);
         &mut link.frame
@@ -239,7 +254,8 @@ impl Links {
 
     /// When the next turn must come, for the frames that were promised.
     pub fn turn_by(&self) -> Monotonic {
-        if self.streams.is_empty() { Monotonic::MAX } else { self.streams_at }
+        (if self.streams.is_empty() { Monotonic::MAX } else { self.streams_at })
+            .min(self.held_until.unwrap_or(Monotonic::MAX))
     }
 
     #[inline]
@@ -415,14 +431,19 @@ impl Links {
         health_report: HealthReport,
         effects: &mut Vec<Effect>,
     ) -> (u64, u64) {
+        let until = self.held_until.take().unwrap_or(self.next_batch);
         self.filling.retain(|&to| {
             let link = self.links.get_mut(&to).expect("it has a frame");
             if link.frame.is_empty() {
                 return false;
+            } else if !link.is_awaited && now + Span::from_micros(20) < until {
+                self.held_until = Some(until);
+                return true;
             } else if !std::mem::take(&mut link.must_leave) && link.is_paced(&self.lags, now) {
                 link.streak = 0;
                 return true;
             }
+            link.is_awaited = false;
             let direct = std::mem::take(&mut link.urgent);
             self.closed.push((to, std::mem::take(&mut link.frame), direct));
             false

@@ -34,6 +34,19 @@ const WITHHELD_STEP: i64 = 10;
 /// The least time for which a payment waits for money that may be a hop behind it.
 const DECLINE_WAIT: Span = Span::from_millis(1);
 
+/// The designs under trial, as `MERIDIAN_TRY=P750,e16` chooses them.
+#[inline]
+pub fn trial(letter: u8, default: i64) -> i64 {
+    static CHOSEN: std::sync::LazyLock<[Option<i64>; 128]> = std::sync::LazyLock::new(|| {
+        let mut chosen = [None; 128];
+        for it in std::env::var("MERIDIAN_TRY").unwrap_or_default().split_terminator(',') {
+            chosen[usize::from(it.as_bytes()[0])] = it[1..].parse().ok();
+        }
+        chosen
+    });
+    CHOSEN[usize::from(letter)].unwrap_or(default)
+}
+
 /// How often batches start. At zero nothing waits.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Period(pub Span);
@@ -46,6 +59,9 @@ impl Period {
     }
 
     pub fn of(load: Load) -> Self {
+        if trial(b'P', -1) >= 0 {
+            return Self(Span::from_micros(trial(b'P', 0)));
+        }
         let counted = if load.node > HEAVY { LOAD_MAX } else { load.node.min(100) };
         let worth = PERIOD_PER_CORE.as_micros() * i64::from(counted) / 100;
         let rate = i64::from(load.requests_per_s);
@@ -60,27 +76,27 @@ impl Period {
 
     /// How long a batch's records take to reach their groups, which then propose them.
     pub fn linger(self) -> Span {
-        self.sixteenths(6)
+        self.sixteenths(trial(b'l', 6))
     }
 
     /// How long the log waits for other nodes' entries before it syncs.
     pub fn sync_wait(self) -> Span {
-        self.sixteenths(2)
+        self.sixteenths(trial(b's', 2))
     }
 
     /// The mean time between the wake-ups of the busy thread that serves peers.
     pub fn pace(self) -> Span {
-        self.sixteenths(1)
+        self.sixteenths(trial(b'p', 1))
     }
 
     /// The same for a hand. It costs most, since each of its turns sends frames to every other lane.
     pub fn hand_pace(self) -> Span {
-        self.sixteenths(2)
+        self.sixteenths(trial(b'h', 2))
     }
 
     /// The same for a thread that serves clients.
     pub fn client_pace(self) -> Span {
-        self.sixteenths(2)
+        self.sixteenths(trial(b'c', 2))
     }
 
     /// The least time between two packets to a peer that is neither a replica nor a witness of ours.
@@ -105,6 +121,8 @@ pub struct Batching {
     propose_at: Option<Monotonic>,
     decline_at: Option<Monotonic>,
     busy_until: Monotonic,
+    /// Whether this turn has sent a Prepare whose entry will come back to our own log.
+    pub expects_entry: bool,
 }
 
 impl Batching {
@@ -117,6 +135,15 @@ impl Batching {
         let middle = |it: Interval| Span::from_nanos((it.earliest + it.error_bound()).as_nanos());
         (self.period, self.now) = (self.period.next(load), now);
         self.time = clock.map_or(now - Monotonic::ZERO, middle);
+        self.expects_entry = false;
+    }
+
+    /// How long this turn's writes wait for others to share their sync.
+    pub fn sync_wait(&self) -> Span {
+        match self.period.0 {
+            Span::ZERO if self.expects_entry => Span::from_micros(trial(b'H', 0)),
+            _ => self.period.sync_wait(),
+        }
     }
 
     /// Whether this turn's requests start now, with the `waiting` ones.
@@ -126,7 +153,7 @@ impl Batching {
         if is_due && waiting as i64 >= BATCH_WORTHWHILE {
             self.busy_until = self.now + self.period.0;
         }
-        let is_idle = under_way == 0 && self.now >= self.busy_until;
+        let is_idle = trial(b'i', 1) == 1 && under_way == 0 && self.now >= self.busy_until;
         is_due || self.start_at.is_none() && (is_idle || self.period.0 == Span::ZERO)
     }
 
@@ -152,7 +179,7 @@ impl Batching {
 
     /// Records that miss their batch's entry, and those that it gives rise to, wait half a period more.
     pub fn records_wait(&mut self) -> Monotonic {
-        let at = self.next(self.period.sixteenths(8), self.period.linger());
+        let at = self.next(self.period.sixteenths(trial(b'e', 8)), self.period.linger());
         *self.propose_at.get_or_insert(at)
     }
 
@@ -177,7 +204,7 @@ impl Batching {
     }
 
     /// When true time is next `offset` past a multiple of `step`.
-    fn next(&self, step: Span, offset: Span) -> Monotonic {
+    pub fn next(&self, step: Span, offset: Span) -> Monotonic {
         let past = (self.time - offset).as_nanos().checked_rem_euclid(step.as_nanos());
         self.now + step - Span::from_nanos(past.unwrap_or(0))
     }

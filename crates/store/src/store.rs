@@ -411,7 +411,8 @@ impl Log {
         self.persist_in_company(batch, Duration::ZERO);
     }
 
-    /// If the batch is the first of a write, the log waits this long for others to join it.
+    /// If the batch is the first of a write, the log waits this long for others to join it, or until one
+    /// comes that has no patience.
     pub fn persist_in_company(&self, batch: LogBatch, patience: Duration) {
         self.open.services.log.persist(batch, patience, self.persisted.clone());
     }

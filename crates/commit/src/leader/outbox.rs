@@ -74,6 +74,8 @@ pub fn vote_for_leader<B>(ledger: &mut Ledger<B>, lane: Context, first: PrepareN
         if owner != ledger.group
             && let Some(to) = lane.peers.routes.leader(owner)
             && lane.turn.is_in_our_region(to.node)
+            && (meridian_protocol::batching::trial(b'E', 0) == 0
+                || to.node == lane.turn.config.me.node)
             && let VoteState::Prepared(at) = participant_votes.recall(attempt)
         {
             lane.turn.counters.votes_from_followers += 1;

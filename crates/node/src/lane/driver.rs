@@ -45,7 +45,7 @@ pub struct Driver {
     bulk: BulkShare,
     nonces: LaneTokens,
     /// What waits for the end of the crew's round.
-    batches: Vec<LogBatch>,
+    batches: Vec<(LogBatch, Duration)>,
     has_replied: bool,
     caught_up: Option<CaughtUp>,
     turns: u64,
@@ -126,8 +126,9 @@ impl Work for Driver {
     /// The log and the clients' threads start on what they are given at once. So they are given all
     /// the round's work together, which then shares a sync and a packet.
     fn flush(&mut self) {
-        let patience = self.engine.period().sync_wait().to_duration();
-        self.batches.drain(..).for_each(|batch| self.log.persist_in_company(batch, patience));
+        for (batch, patience) in self.batches.drain(..) {
+            self.log.persist_in_company(batch, patience);
+        }
         if std::mem::take(&mut self.has_replied) {
             self.callers.end_turn();
         }
@@ -188,7 +189,9 @@ impl Driver {
             Effect::Send { to, frame, direct } => {
                 self.outgoing.push(Outgoing { to, frame, direct })
             }
-            Effect::Persist(batch) => self.batches.push(batch),
+            Effect::Persist(batch) => {
+                self.batches.push((batch, self.engine.sync_wait().to_duration()))
+            }
             Effect::Keep(nonces) => self.nonces.keep(nonces),
             Effect::Forked => crate::forked::start_again(&self.node.store),
             Effect::Fetch { group, from } => self.fetch(group, from),

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use meridian_engine::{LogBatch, LogWrite};
 use meridian_model::GroupId;
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 
 use super::files::{FileNumber, LogFile};
 use super::record::Frame;
@@ -128,10 +128,29 @@ impl Tail {
     }
 }
 
+/// Ends the writer's wait for more batches.
+#[derive(Default)]
+struct Urgency {
+    /// Whether a batch with no patience is queued.
+    is_due: Mutex<bool>,
+    changed: Condvar,
+}
+
+impl Urgency {
+    fn wait(&self, patience: Duration) {
+        let mut is_due = self.is_due.lock();
+        if !patience.is_zero() {
+            self.changed.wait_while_for(&mut is_due, |is_due| !*is_due, patience);
+        }
+        *is_due = false;
+    }
+}
+
 /// The writer's side of the queue.
 struct Scribe {
     tail: Tail,
     queue: Receiver<Job>,
+    urgency: Arc<Urgency>,
     /// A job that was taken from the queue, and opens the next frame.
     put_off: Option<Job>,
     /// Whether the last frame was full.
@@ -144,14 +163,12 @@ struct Scribe {
 impl Scribe {
     /// Writes one frame: `first`, and what is queued behind it.
     fn write_frame(&mut self, first: Job) -> io::Result<()> {
-        let Self { tail, queue, put_off, is_behind, lanes, waiting } = self;
+        let Self { tail, queue, urgency, put_off, is_behind, lanes, waiting } = self;
         tail.turn_over_if_due()?;
-        if let Job::Batch(_, patience, _) = first
-            && !*is_behind
-            && tail.log.host.has_threads()
-        {
-            thread::sleep(patience);
-        }
+        urgency.wait(match first {
+            Job::Batch(_, patience, _) if !*is_behind && tail.log.host.has_threads() => patience,
+            _ => Duration::ZERO,
+        });
         for (place, job) in std::iter::once(first).chain(queue.try_iter()).enumerate() {
             match job {
                 Job::Batch(batch, _, persisted) => {
@@ -205,6 +222,7 @@ impl Scribe {
 pub struct Writer {
     /// A lane must never wait here, so each bounds its own bytes in it. Every other sender waits for its job.
     jobs: Sender<Job>,
+    urgency: Arc<Urgency>,
     drive: Drive,
 }
 
@@ -219,13 +237,22 @@ impl Writer {
         let has_threads = tail.log.host.has_threads();
         let (jobs, queue) = channel();
         let (lanes, waiting) = (Vec::new(), Vec::new());
-        let scribe = Scribe { tail, queue, put_off: None, is_behind: false, lanes, waiting };
+        let urgency = Arc::<Urgency>::default();
+        let scribe = Scribe {
+            tail,
+            queue,
+            urgency: urgency.clone(),
+            put_off: None,
+            is_behind: false,
+            lanes,
+            waiting,
+        };
         if !has_threads {
-            return Ok(Self { jobs, drive: Drive::Steps(Some(Box::new(scribe)).into()) });
+            return Ok(Self { jobs, urgency, drive: Drive::Steps(Some(Box::new(scribe)).into()) });
         }
         let thread = thread::Builder::new().name("store-log".into());
         let thread = thread.spawn(move || scribe.write_until_closed())?;
-        Ok(Self { jobs, drive: Drive::Thread(Some(thread).into()) })
+        Ok(Self { jobs, urgency, drive: Drive::Thread(Some(thread).into()) })
     }
 
     /// On a host without threads, writes one frame. Returns whether there was anything to write.
@@ -247,7 +274,12 @@ impl Writer {
     }
 
     pub fn persist(&self, batch: LogBatch, patience: Duration, persisted: Persisted) {
+        let mut is_due = self.urgency.is_due.lock();
         self.send(Job::Batch(batch, patience, persisted));
+        if patience.is_zero() {
+            *is_due = true;
+            self.urgency.changed.notify_one();
+        }
     }
 
     /// Queues the errand and returns. If it fails, the process stops.
