@@ -1,0 +1,39 @@
+# Strong reads without an entry or a sync
+
+## The problem
+Since [two frozen machines](two-frozen-machines.md) served a stale read, a leader had committed an entry for each strong read. So a read waited for a majority's disks, and was slower than a transfer:
+a median of 3.1 ms against 2.4 at 5,000/s, and of 7.2 against 6.2 at 120,000/s. The entry only showed that a majority still followed the leader, which they know without a disk.
+
+## The options
+- **Trust the lease.** That is the design that failed.
+- **The Raft library's ReadIndex.** It rides on heartbeats, and our followers hold every Raft message until their last write is durable. It also cannot take back a twin's answer.
+- **Two messages of our own**, which we chose (`replication/src/replica/read_index.rs`). They pass the same checks as any replica's message: boot, nonce, crash vector and checksum.
+
+## What the entry had done without our asking
+`models/read_index.pml` has a planted fault for each of the first three. The rest are not modelled.
+
+| the entry | now |
+|---|---|
+| Raft forgets a follower's progress when it hears of its replacement | So does a round. Otherwise, of five replicas, a twin's answer completes a majority |
+| A leader that was restored without a signal collided with its own lost entries | The question names the end of its log, and a follower with more does not answer |
+| An acknowledgement from the undone time had another checksum | Rounds are numbered with the counter's nanoseconds, and an answer must match one exactly |
+| A voter stops counting when its drop is proposed, and starts once it has saved its promotion | The same two rules |
+| It carried the Commit to which a read had moved up | Such a read asks for the entry itself |
+
+## What went wrong
+- **A round in every turn that had a read** buried nodes that were short of CPU. `a_few_starved_payers_do_not_block_the_merchants_reads` served 0%, and a starved node was late in calling itself sick.
+  Now the question leaves with the group's entry, and a slow follower gets at most eight. In the simulator that costs reads 0.15 to 0.4 ms, and saves 3 to 5% of the CPU.
+- **Questions piled up in a cut link.** When it healed, their receiver stalled for 13 ms, and `links_cut_down_to_a_ring_cost_only_a_pause` failed. So any follower in the leader's region gets at most eight.
+  Most of that stall is other frames, and is still there. The test allows 1.5 times the usual p99, so its margin shrinks whenever the usual p99 does.
+- **An older fault showed.** A leader called a handover off, and logged more. Its target had the word 2 ms later, stood, unseated it and lost. Nobody stood for 0.6 s, and a ring cost 1.4 s where 1.18 are promised.
+  Such a leader now stands again at once (`is_from_outrun_handover_target`). It has no story of its own yet.
+- **One story relied on the entries.** `a_write_off_of_two_replaced_machines_prevents_or_ends_the_wait_after_a_step` compared the followers' books right after its reads. It now lets a heartbeat bring them the last commit, and checks the same.
+
+## The gain
+On 32 cores, reads are now quicker than transfers. These are single runs from [the trials of rounds](rounds.md): 1.9 ms against 2.3 at 5,000/s, and 6.4 and 5.8 against 6.7 and 6.3 at 120,000/s.
+The target of 2 ms at 120,000/s is missed. A read waits for its batch and its group's proposal, and takes six hops: two for the witness, two to the leader and back, and two for the round.
+
+## Not done
+- The front could ask the leader and a near follower at once, which saves two hops, and a round trip across regions.
+- A lookup that finds nothing still commits an entry.
+- A group that has had no read for 150 ms needs an entry for its lease.
