@@ -11,7 +11,6 @@
 use meridian_time::{ClockRefusal, Interval, Monotonic, Span};
 
 use crate::ports::{Load, Percent};
-use crate::timing::SWEEP;
 
 /// The shortest period but zero. Below it, the timers would cost more than the batches save.
 const PERIOD_MIN: Span = Span::from_micros(750);
@@ -23,9 +22,7 @@ const PERIOD_PER_CORE: Span = Span::from_millis(5);
 const LOAD_MAX: Percent = 150;
 const HEAVY: Percent = 210;
 /// A batch of fewer requests saves less, and is waited for that much less.
-const BATCH_WORTHWHILE: i64 = 24;
-/// A lane that has started a batch of this many expects another.
-const BATCH_BUSY: usize = 12;
+const BATCH_WORTHWHILE: i64 = 12;
 /// Even a node that is short of cores saves little by batches larger than this.
 const BATCH_AMPLE: i64 = 256;
 /// A batch of this many gains nothing by growing, and starts at once. That bounds what waits for it.
@@ -126,7 +123,7 @@ impl Batching {
     pub fn starts(&mut self, under_way: usize, waiting: usize) -> bool {
         let is_due = take_due(&mut self.start_at, self.now);
         // A busy lane that finishes a batch early would send the next request round all alone.
-        if is_due && waiting >= BATCH_BUSY {
+        if is_due && waiting as i64 >= BATCH_WORTHWHILE {
             self.busy_until = self.now + self.period.0;
         }
         let is_idle = under_way == 0 && self.now >= self.busy_until;
@@ -174,14 +171,6 @@ impl Batching {
         take_due(&mut self.decline_at, self.now)
     }
 
-    /// Sweeps log the Commits that found no entry to ride on. All lanes and nodes sweep together, so
-    /// those entries share their wake-ups, packets and syncs.
-    pub fn next_sweep(&self) -> Monotonic {
-        let at = self.next(SWEEP, Span::ZERO);
-        // A lane that woke a moment early must not sweep twice.
-        if at - self.now < PERIOD_MIN { at + SWEEP } else { at }
-    }
-
     pub fn wait(&self) -> Span {
         let times = [self.start_at, self.propose_at, self.decline_at];
         times.into_iter().flatten().min().map_or(Span::MAX, |at| at - self.now)
@@ -225,7 +214,7 @@ mod tests {
         };
         let by_load = [10, 20, 40, 80, 900].map(|node| micros(node, 100_000, 0));
         assert_eq!(by_load, [0, 750, 1_500, 3_000, 6_000]);
-        assert_eq!([1_000, 2_000, 6_000].map(|requests| micros(80, requests, 20)), [0, 750, 3_000]);
+        assert_eq!([100, 1_000, 3_000].map(|requests| micros(80, requests, 20)), [0, 750, 3_000]);
         assert_eq!(
             [35, 60, 100].map(|withheld| micros(100, 10, withheld)),
             [3_000, 12_000, 24_000]
@@ -297,15 +286,6 @@ mod tests {
         turn(batching, 40_000, Load::default());
         batching.decline_waits();
         assert!(batching.proposes() && !batching.declines() && batching.wait() == DECLINE_WAIT);
-    }
-
-    #[test]
-    fn lanes_sweep_at_the_same_multiples_of_true_time_and_once_at_each() {
-        let batching = &mut Batching::default();
-        for (swept, next) in [(30_100, 40_000), (36_000, 40_000), (39_990, 50_000)] {
-            turn(batching, swept, Load::default());
-            assert_eq!((batching.next_sweep() - batching.now).as_micros(), next - swept);
-        }
     }
 
     #[test]
