@@ -258,3 +258,60 @@ fn ask_all_for(bank: &mut Bank, millis: i64) -> Ending {
     }
     Ok(())
 }
+
+/// As above, in larger clusters that change meanwhile. Any node may have any part, but only one is ever put back.
+#[test]
+fn no_mixture_of_outages_and_replacements_in_a_larger_cluster_lets_time_go_back() {
+    let stories = std::env::var("STORIES").map_or(4, |it| it.parse().unwrap());
+    for story in 0..stories {
+        assert_eq!(larger_mixture(&mut SmallRng::seed_from_u64(story)), Ok(()), "story {story}");
+    }
+}
+
+fn larger_mixture(rng: &mut SmallRng) -> Ending {
+    let (nodes, stock_masters) = (rng.random_range(4..=6), rng.random_bool(0.7));
+    let (on_one_machine, lanes) = (rng.random_range(1..=2), 2);
+    let shape = Shape {
+        nodes,
+        stock_masters,
+        on_one_machine,
+        lanes,
+        groups: 2,
+        real_store: false,
+        ..Shape::default()
+    };
+    let mut bank = Bank::open(shape, None)?;
+    let restored = rng.random_range(0..nodes);
+    let mut others = Vec::from_iter((0..nodes).filter(|&it| it != restored));
+    let gone = others.swap_remove(rng.random_range(0..others.len()));
+    bank.end_processes([gone]);
+    ask_all_for(&mut bank, 24_000)?;
+    bank.world.inject(Fault::BackUp { node: restored });
+
+    // Some never hear that it has returned, and one of the rest may be replaced.
+    let (unaware, aware): (Vec<_>, Vec<_>) = others.iter().partition(|_| rng.random_bool(0.6));
+    bank.part(&unaware, &[gone], ms(60_000));
+    bank.world.inject(Fault::Start { node: gone, loss: Loss::Unsynced });
+    ask_all_for(&mut bank, rng.random_range(0..4_000))?;
+    if let Some(&node) = aware.first().filter(|_| rng.random_bool(0.5)) {
+        if rng.random_bool(0.5) || others.len() < 4 {
+            bank.world.inject(Fault::AddNode { region: 0 });
+        }
+        bank.world.inject(Fault::Retire { node });
+        ask_all_for(&mut bank, rng.random_range(2_000..8_000))?;
+        bank.kill([node]);
+    }
+    let rest = Vec::from_iter(bank.world.node_ids().filter(|it| ![restored, gone].contains(it)));
+    bank.part(&rest, &[restored, gone], ms(60_000));
+    ask_all_for(&mut bank, rng.random_range(3_000..9_000))?;
+
+    bank.kill([gone]);
+    bank.restart(unaware.into_iter().filter(|_| rng.random_bool(0.5)))?;
+    bank.world.inject(Fault::Crash { node: restored, loss: Loss::SinceBackup, length: ms(10) });
+    bank.world.inject(Fault::Mend);
+    bank.step(ms(-9_000));
+    ask_all_for(&mut bank, 10_000)?;
+    bank.world.inject(Fault::Start { node: gone, loss: Loss::Unsynced });
+    ask_all_for(&mut bank, 10_000)?;
+    bank.world.judge_timing()
+}
