@@ -36,6 +36,11 @@ On real processes, a debug build on four busy cores, one run each, until `meridi
 
 The last failed at first. A clock saved the id only once it had no doubt, which across regions takes 6 s, and that cluster was 5 s old.
 
+## What an attack found
+- **A stop, mended.** Under stock servers a lane counted a machine's silence only once its own clock had no doubt. On real processes a node died 2 s after the cluster's start, another was shut down 3 s later, and nobody had excluded the first. Silence now counts from joining.
+- **What held.** `no_mixture_of_outages_and_replacements…` told 100 stories on four to six nodes. In each the excluded node returns to only some peers, one of those may be retired and switched off, and an old disk then meets a step back. Time never went back. No rule was taken out to see whether these stories would notice.
+- By reading: a stock server's reference time is not taken for an id, and another offset makes another id. The four stories that moved to stock servers kept their assertions.
+
 ## Tests that were changed
 Four stories asserted that clocks wait, with no step, under Meridian's own masters. The id now shows that they need not. They run under stock servers, with the same assertions:
 `no_restart_waits_for_drained_machines_that_were_written_off`, `a_release_lets_a_node_without_replicas_count…`, `clocks_do_not_wait_for_a_node_that_was_replaced…` and `idle_nodes_that_are_drained…`.

@@ -26,6 +26,19 @@ With two voters no leader can vouch for a damaged replica or create an empty one
 
 A clean stop first went ahead if every voter had been heard within 300 ms. On real processes a peer died 210 ms before the signal, and three groups of twelve kept it. Each must now be heard after the stop was asked for.
 
+## What was measured
+Real processes, a debug build on four busy cores, one run each:
+
+| story | result |
+|---|---|
+| One of three is dead for 3 s, and another is shut down and rebooted, or recreated under a new host name | paid 1 s after its start. At first the clocks [waited for good](clock-beside-a-dead-node.md#what-an-attack-found). |
+| One is dead, and another freezes for 200 ms | paid at once when asked, 2 s later |
+| One is dead for a minute, and another loses power | paid 1 s after its start |
+| Twelve lose power, and one stays off | the 48 shards with no replica there serve after 5 s |
+| The same, if it had died a minute earlier | all 64 serve after 4 s |
+
+Of 1,500 fresh seeds one stopped, and is named below. The next 1,500 had no violation.
+
 ## What it costs
 - A group whose second voter dies waits, even if the dropped one returns. The write-off says that it loses nothing, unless the group has had one before.
 - Five replicas with one dropped wait for a write-off if two more have bad disks at once, even when the dropped one is back (seed 71001167).
@@ -47,3 +60,9 @@ A clean stop first went ahead if every voter had been heard within 300 ms. On re
 | `a_stand_in_is_promoted_only_once…` | Replaced by a test of the announcement, which takes that rule's place. |
 | `without_crash_vectors_a_learner_is_a_second_leader` | Removed with its sabotage. A stand-in is now promoted among two voters, and would need both votes. Its twin with a removed voter stays. |
 | The simulator's limit on disks, and its check of erasures | A dropped node that is still wanted counts against the limit. A damaged one of two voters may be erased if the other has all its commits. |
+
+## What is left
+- **Three nodes that lose power with one dead still wait,** since their census misses none. Masters in one region could stand for the third, if a write-off waited until most of them had saved its epoch.
+- **A write-off that leaves under a third of the machines** is not sure to be heard. If the lost are started again out of the survivors' reach, only the masters can tell them. The command could refuse until enough of those names run on empty disks.
+- Five replicas could recover from rejoined voters that meet every quorum, without hearing all. That would end the wait of seed 71001167.
+- `init --trust-disks` is not built.
