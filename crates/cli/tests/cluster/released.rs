@@ -147,3 +147,18 @@ fn folders_of_format_24_open_whole_after_each_host_has_migrated_its_own() {
     released.assert_whole();
     released.run("migrate --name node0").fails(1, "in use");
 }
+
+#[test]
+fn a_migrated_cluster_that_is_backed_up_and_restored_gives_the_release_s_answers() {
+    let mut old = Released::unpack(24);
+    meridian(&format!("migrate --dir {}", old.dir().display())).succeeds();
+    old.fleet.reload().and_then(|()| old.fleet.up()).unwrap();
+    let [place, dir] = ["backup", "restored"].map(|it| old.folder.path().join(it));
+    old.run(&format!("backup --to {}", place.display())).succeeds();
+    old.fleet.kill_all().unwrap();
+    meridian(&format!("restore --from {} --dir {} --shards 5", place.display(), dir.display()))
+        .succeeds();
+    let file = ClusterFile::load(dir.join(FILE_NAME)).unwrap();
+    old.fleet = Fleet::of(BINARY.as_ref(), file, Lifetime::Tied);
+    old.assert_whole();
+}
