@@ -80,6 +80,14 @@ fn a_capture_without_legs_posts_what_is_left() {
 }
 
 #[test]
+fn a_rest_that_could_be_shared_out_in_several_ways_is_never_captured_but_can_expire() {
+    let hold = HOLD.0.replace("[2,60]", "[2,50],[3,10]");
+    let before = [(&*hold, "confirmed"), (PART, "confirmed"), PAUSE];
+    only(&before[..2], CAPTURE, "unknown", "confirmed");
+    only(&before, CAPTURE, "expired", "confirmed");
+}
+
+#[test]
 fn a_snapshot_shows_a_hold_until_its_expiry() {
     let (held, free) = (shown(100, 60, "open"), shown(100, 0, "open"));
     tells(&[HOLD, PAUSE], (&held, "ok"), (&free, "ok"), Promise::Whole);
