@@ -44,6 +44,14 @@ The archive will want runs in the object store, since it must answer lookups fro
 
 After that 10,000 seeds passed, with 558,165 restores right and 84,878 refused for a gap. The model's listings are atomic, which real ones are not: a reader lists again once before it refuses.
 
+## What an attack found
+
+**Old disks that had lost only a freeze and a decline spoiled the series for good.** The writer compares only the posted part of the fingerprint, which was the same, so it joined the two histories.
+`backup` and `verify` succeeded, and a restore then failed on the whole fingerprint. Now the feed must also still have the series' last event on each connection.
+That misses groups put back to different moments, if the one with the last event lost nothing and the others lost no posting. Keeping the whole fingerprint would need every open hold in the writer.
+
+What held: 300,000 wallets with extreme holds, two currencies and a closed wallet, restored to one shard, gave the same fingerprint and the same decisions in the feed, and could be backed up again.
+
 ## Figures
 
 `scripts/backup.sh` measures both. On four cores of a busy host, 1M wallets with 1.7M transfers served again after 5.4 s, and 0.8 s was lost.

@@ -129,6 +129,13 @@ impl Segment {
         Self { header: Header { start: last.end, audited: None, ..last }, records: vec![] }
     }
 
+    pub fn last_event_by(&self, until: Timestamp) -> Option<Position> {
+        let mut input = Unpacker(&self.records);
+        let events = std::iter::from_fn(|| Record::take(&mut input))
+            .filter(|it| matches!(it, Record::Event(_)));
+        events.map(|it| it.position()).take_while(|it| it.timestamp <= until).last()
+    }
+
     pub fn push(&mut self, record: &Record) {
         let start = self.records.len();
         record.put(&mut self.records);

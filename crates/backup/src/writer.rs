@@ -3,7 +3,8 @@
 //! Two kinds of evidence end a series. The feed says when a group has given up history, as in a
 //! write-off. And the cluster's audit must give the fingerprint that the copied events add up to. That
 //! is compared on each new connection, at the end of a single backup, and once a minute. It finds a
-//! cluster that was put back to old disks, which knows of no loss.
+//! cluster that was put back to old disks, which knows of no loss. What that lost may have moved no money,
+//! so on each connection the feed must also still have the last event of the series.
 
 use std::collections::VecDeque;
 
@@ -42,6 +43,8 @@ struct Tail {
     id: SeriesId,
     /// Of the last segment that is known to be stored.
     stored: Header,
+    /// The last event up to there.
+    last_event: Option<Position>,
     /// The last time at which the cluster agreed with the series, if it has since this was read.
     agreed_at: Option<Timestamp>,
     /// If this is the start of a gap: the sums at its end.
@@ -147,7 +150,13 @@ impl<'a, S: Source> Writer<'a, S> {
         let after_loss = (is_after_loss || losses != 0).then_some(losses);
         let id = SeriesId { began: now.at, cluster: self.source.cluster_id().into(), after_loss };
         tracing::info!(series = %id, "copying the ledger from its first event");
-        self.tail = Some(Tail { id, stored: Header::default(), agreed_at: None, gap_end: None });
+        self.tail = Some(Tail {
+            id,
+            stored: Header::default(),
+            last_event: None,
+            agreed_at: None,
+            gap_end: None,
+        });
         Ok(now)
     }
 
@@ -165,10 +174,31 @@ impl<'a, S: Source> Writer<'a, S> {
             let stored = self.header(&mut series, last).await?.unwrap_or_default();
             let gap_end = self.header(&mut series, next).await?.map(|it| it.start);
             if series.segments.len() == count {
-                let tail = Tail { id: series.id, stored, agreed_at: None, gap_end };
+                let last_event = self.last_event(&series, stored.end.records).await?;
+                let tail = Tail { id: series.id, stored, last_event, agreed_at: None, gap_end };
                 return Ok(series.ends.is_empty().then_some(tail));
             }
         }
+    }
+
+    /// Of a chain with so many records. An idle ledger's ends in any number of empty segments.
+    async fn last_event(&self, series: &Series, records: u64) -> Result<Option<Position>> {
+        let (chain, mut last) = (series.chain(Timestamp::ZERO), None);
+        let mut links = &chain[..];
+        while let (earlier, [link, later @ ..]) = links.split_at(links.len() / 2) {
+            links = later;
+            match self.repository.read(&series.id, link.extent).await {
+                Ok(segment) => {
+                    last = last.max(segment.last_event_by(link.until));
+                    if segment.header.start.records >= records {
+                        links = earlier;
+                    }
+                }
+                Err(Error::Damaged { .. } | Error::Deleted(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(last)
     }
 
     /// A segment that cannot be used is taken out of the listing.
@@ -199,8 +229,12 @@ impl<'a, S: Source> Writer<'a, S> {
         let mut events = VecDeque::from(feed.next().await?);
         // After the connection is made, so that both speak of one history.
         if start.until > Timestamp::ZERO {
+            OptionFuture::from(tail.last_event.map(|it| check_kept(source, it)))
+                .await
+                .transpose()?;
             tail.agreed_at = Some(compare(source, start).await?.at);
         }
+        let mut last_cut = tail.last_event;
         let mut reading = Box::pin(next_of(feed));
         let (mut upload, mut audit) = (Box::pin(Fuse::terminated()), Box::pin(Fuse::terminated()));
         loop {
@@ -208,6 +242,7 @@ impl<'a, S: Source> Writer<'a, S> {
             if upload.is_terminated() && (must_cut || goal.is_none() && cutter.is_due()) {
                 let segment = cutter.cut(goal)?;
                 let end = segment.header.end;
+                last_cut = cutter.last_event.or(last_cut);
                 let is_due = tail.agreed_at.is_some_and(|it| end.until - it >= AUDIT_PERIOD);
                 if goal.is_none() && is_due && audit.is_terminated() {
                     audit.set(compare(source, end).fuse());
@@ -219,7 +254,7 @@ impl<'a, S: Source> Writer<'a, S> {
             tokio::select! {
                 biased;
                 header = &mut upload => {
-                    tail.stored = header?;
+                    (tail.stored, tail.last_event) = (header?, last_cut);
                     stored(tail.stored.end.until);
                     if Some(tail.stored.end.until) == until {
                         return Ok(());
@@ -240,7 +275,7 @@ impl<'a, S: Source> Writer<'a, S> {
                 (feed, more) = &mut reading, if events.is_empty() && !has_all => {
                     // If the cluster is gone, this is the last that is saved of it.
                     if more.is_err() && !upload.is_terminated() {
-                        tail.stored = upload.as_mut().await?;
+                        (tail.stored, tail.last_event) = (upload.as_mut().await?, last_cut);
                         stored(tail.stored.end.until);
                     }
                     events = more?.into();
@@ -261,6 +296,17 @@ async fn compare(source: &impl Source, sums: Sums) -> Result<Audited> {
     agreeing(source.audit(Some(sums.until)).await?, sums)
 }
 
+async fn check_kept(source: &impl Source, position: Position) -> Result<()> {
+    let at = position.timestamp;
+    let mut feed =
+        source.feed(Query { until: Some(at), ..Query::after_time(at - Span::NANOSECOND) });
+    loop {
+        if let Some(next) = feed.next().await?.iter().find(|it| it.position >= position) {
+            return (next.position == position).then_some(()).ok_or(Error::HistoryLost);
+        }
+    }
+}
+
 fn agreeing(audited: Audited, sums: Sums) -> Result<Audited> {
     let is_same = audited.fingerprint.posted == sums.posted;
     is_same.then_some(audited).ok_or(Error::Mismatch(audited.at))
@@ -272,6 +318,7 @@ struct Cutter {
     open: Segment,
     /// Whether the open segment has all the events of its last timestamp.
     is_complete: bool,
+    last_event: Option<Position>,
     /// Those that are yet to come.
     half_applied: VecDeque<HalfApplied>,
 }
@@ -283,7 +330,13 @@ impl Cutter {
             half_applied.extend(source.half_applied(id.began).await?);
             half_applied.retain(|it| it.position.timestamp > stored.end.until);
         }
-        Ok(Self { id: id.clone(), open: Segment::after(*stored), is_complete: true, half_applied })
+        Ok(Self {
+            id: id.clone(),
+            open: Segment::after(*stored),
+            is_complete: true,
+            last_event: None,
+            half_applied,
+        })
     }
 
     /// Returns whether it stopped because the segment is full, or has reached `until`.
@@ -320,6 +373,7 @@ impl Cutter {
         }
         self.is_complete = matches!(event.kind, Kind::Complete);
         if !self.is_complete {
+            self.last_event = Some(position);
             self.open.push(&Record::Event(event));
         }
         (self.open.header.end.until, self.open.header.history) = (timestamp, history);

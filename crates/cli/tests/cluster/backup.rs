@@ -264,6 +264,26 @@ fn a_cluster_that_was_put_back_to_old_disks_is_not_joined_to_what_it_lost() {
 }
 
 #[test]
+fn a_cluster_that_lost_only_a_freeze_and_a_decline_to_old_disks_is_not_joined_to_them() {
+    let (mut old, place) = (Cluster::start(), tempfile::tempdir().unwrap());
+    let (data, copy) = (old.folder().join("data"), old.folder().join("copy"));
+    old.open(3, 100);
+    old.fleet.kill_all().unwrap();
+    disk::copy(&data, &copy).unwrap();
+    old.fleet.up().unwrap();
+    old.run("wallet set 1 --id 1 --freeze all --timeout 2m").succeeds();
+    old.pay(2, &[(2, -500), (3, 500)]);
+    // All but the first add an empty segment.
+    (0..4).for_each(|_| _ = back_up(&old, place.path()));
+    old.fleet.kill_all().unwrap();
+    fs::remove_dir_all(&data).and_then(|()| fs::rename(copy, data)).unwrap();
+    old.fleet.up().unwrap();
+    old.pay(2, &[(2, -5), (3, 5)]);
+    back_up(&old, place.path());
+    assert_eq!(restore(place.path(), "--shards 3").balances(&[1, 2, 3]), [100, 95, 105]);
+}
+
+#[test]
 fn each_host_restores_its_own_node_and_a_lost_disk_is_then_refilled() {
     let (old, place) = (Cluster::start(), tempfile::tempdir().unwrap());
     old.run("open 5001-5200 --currency EUR --balance 100").succeeds();
