@@ -11,7 +11,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [baseline](baseline.md): the first version, with locks, an LSM tree and a Raft group for each shard.
 - [escrow](escrow.md): claims on a balance in place of locks.
 - [operations](operations.md): holds, refunds, terms and deadlines as one kind of step.
-- [backup](backup.md): why a backup copies events and not files, and the four bugs that its seeds found.
+- [backup](backup.md): why a backup copies events and not files, and the bugs that its seeds found.
 - [contention](contention.md): busy wallets near zero, and why they are drained in one go.
 - [riding](riding.md): spending a credit before it is decided, and declining in the recent past.
 - [collapse](collapse.md): why thin wallets confirmed less as the load rose, and the five causes.

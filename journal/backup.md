@@ -8,12 +8,12 @@ at most 10% more CPU at 120,000/s; and 40M wallets with 100M transfers serving a
 | | copy checkpoints, and cut at T | copy the feed, and build books offline |
 |---|---|---|
 | 5 s | Needs a checkpoint of every group every few seconds, or shipping of the log as a second mechanism | A segment a second |
-| Bytes for a transfer | About 80, again at each level of merging, and all again when the source changes, since each replica cuts its own runs | 52, once |
+| Bytes for a transfer | About 80, again at each level of merging, and all again when the source changes, since each replica cuts its own runs | 54, once |
 | Cut at T | Every run that reaches above T is rewritten, and its digests with it | Stop reading |
 | Another layout | Slots are numbered by group, so other groups need the logical rebuild anyway | Route by wallet |
 | Format | That of runs and checkpoints, for ever | The packed event |
 | Work on the nodes | Reading files | Serving one feed |
-| Restore | A download | A replay, about 1.4 µs of CPU for each event |
+| Restore | A download | A replay, about 2.7 µs of CPU for each event |
 | Pruning | Old checkpoints go | Nothing can go but duplicates, as in the ledger itself |
 
 Events won on every target but the speed of a restore, where the estimate was well inside it. Only they were built: the other column is reasoning, not measurement.
@@ -34,15 +34,16 @@ The archive will want runs in the object store, since it must answer lookups fro
 
 ## What the seeds found
 
-`crates/backup/tests/faults` runs two writers, two pruners and a reader, killed at random, against a model of the cluster and of the store. The first version had four bugs.
+`crates/backup/tests/faults` runs two writers, two pruners and a reader, killed at random, against a model of the cluster and of the store. They found five bugs.
 
 1. **A fork inside a series.** Writer 1 stored a segment, the cluster was put back, and writer 2 went on from an earlier point, where the sums agreed. The reader took the segment that reached furthest, and refused all after it.
    Chains are now picked from the end backwards.
 2. **A wrong restore,** which went away when a resumed first copy was also compared with the audit at its start. I had skipped that as covered by the comparison at its end. The seed was not traced further.
 3. **A wrong restore after a write-off during a first copy.** Transfers above the copy's goal were half applied and not listed. A series now has the digest of its losses in its name, and picks its goal after reading that.
 4. **A writer that was cut off went on in a series that had been pruned,** which then hid a whole one. A writer now reads its last segment again when it reconnects, and a restore prefers a series without gaps.
+5. **A gap was filled from a cluster that had been put back,** so the segments behind it no longer joined. The cluster must now agree with the gap's far side. 10,000 seeds had passed before a change of timing showed it.
 
-After that 10,000 seeds passed, with 558,165 restores right and 84,878 refused for a gap. The model's listings are atomic, which real ones are not: a reader lists again once before it refuses.
+After that 20,000 seeds passed, with 1,117,481 restores right and 170,067 refused for a gap. The model's listings are atomic, which real ones are not: a reader lists again once before it refuses.
 
 ## What an attack found
 
@@ -54,14 +55,21 @@ What held: 300,000 wallets with extreme holds, two currencies and a closed walle
 
 ## Figures
 
-`scripts/backup.sh` measures both. On four cores of a busy host, 1M wallets with 1.7M transfers served again after 5.4 s, and 0.8 s was lost.
+[The manual](../docs/backup.md#what-it-costs) has the runs of `scripts/backup.sh`, at `f3e40a8c`.
+
+- **CPU is not settled by them.** With the backup's own process, the three pairs differ by -5%, 0% and +28%, and their means by 6%. Runs without a backup differ by half among themselves.
+  Copying 2.4M events from an idle cluster cost its nodes 2.0 to 2.1 µs each, from disk, with assertions on and on a busy host. At 120,000/s that and the process are 0.31 cores, or 5 to 7%.
+- **A restore** took 55 to 60 s and `up` 5 s. It kept only 5 of 32 cores busy, and I did not find out why. Every segment is a barrier, and a book that waits for its checkpoint holds up the others.
+  It used 2.7 µs of CPU for each event, where a small ledger had suggested 2. The kill lost 0.6 s. While the ledger was filled at 500,000/s, the backup was at most 2.3 s behind.
+- **A broken connection** first cost three audits and a pause. Under `cards` at 25,000/s on a busy host, killing or pausing a node then put the backup up to 6.1 s behind. With one audit it stayed under 2 s.
+  After MinIO was down for 4 s, the library's default backoff left it 13.8 s behind. Capped at 0.5 s, and with the one audit, it was 5.9 s. Each is one run, over HTTPS.
 
 ## Not done
 
 - One feed stream carries a backup. For a million transfers a second, give each partition of the feed a folder in the series, and merge them in the reader.
 - Every host reads the whole backup. With partitions it still would, since a transfer is filed only under its owner.
 - After years, replay will take too long. Archived runs would let a restore of the same layout start from them.
-- The search for half-applied transfers reads every wallet's statement. The groups already know most of them, from reconciling.
+- The search for half-applied transfers reads every posting. The groups already know most of them, from reconciling.
 - A restore on real hosts cannot compare the whole fingerprint unless a node has every group.
 - No metric or console panel shows the backup's age. `backup status --max-age` is the probe.
 - The simulator does not found groups on restored books. Only the tests on real processes do.
