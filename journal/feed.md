@@ -64,6 +64,14 @@ A reference is in its owner's decision. Copying it into every posting would add 
 One seed in four has a consumer, which loses its stream at random. With declines filed at their own dates, 1 of 396 seeds failed. Once the consumer read just after each request, 4 did.
 No seed has been seen to refuse a cursor. The model, unit tests and a write-off on real processes cover that.
 
+## What an attack found
+
+Nothing failed. Three consumers were killed and resumed from their cursors about 240 times, through nine pauses and kills of one node or all, under `contended-cards`.
+They got exactly the 17,857 events of a later reading, 707 backdated declines among them, and none at or below a watermark. Twelve odd partitions, times and cursors harmed no node.
+
+One suspicion comes from reading, and was not run. A loss is dated at the safe time after the survivor has applied its whole log. If that log ends in an opening or a decline of a deposed
+leader, which was never committed, the write-off adds an event at or below the loss's time. A consumer that reads again from that time misses it. The fix is to date the loss at the survivor's commit index.
+
 ## What is left
 
 - An idle feed costs 18 idle groups about 0.04 of a core in all, and each a log entry six times a second. The first event after a quiet spell can be 175 ms late.
