@@ -30,22 +30,27 @@ A shared header would gain only a part of that, and every rule about nonces and 
 | of which writing to sockets | 15% | 15% | 11% | 2% | 5% |
 | The engines' turns | 15% | 26% | 41% | 69% | 57% |
 
-- **A lone transfer** crosses about 16 sleeping threads, at some 50 µs each, and waits 0.3 ms for a sync. That is 1.1 ms before any work. Two callers in three reach a node that does not lead their wallet, which is four of those hops.
+- **A lone transfer** crosses an estimated 16 sleeping threads, at some 50 µs each, and waits 0.3 ms for a sync. That is 1.1 ms before any work. Two callers in three reach a node that does not lead their wallet, which is four of those hops.
 - **At 5,000/s** the threads for clients alone take 0.7 cores.
 - **With 2,000 groups** the turns are slow all over, with the most in the first touch of a group's state. We take that for cache misses. It had 18 ms on 17 cores.
 
 ## Each design alone
 | design | case | without | with | verdict |
 |---|---|---|---|---|
-| No period at a light load | 5,000/s | 2.34; 4.18 | 1.73; 4.30, with the next three rows too | **Kept**, by asking for batches of 24 and not 12. With the sweeps, the simulator has 1.92; 3.41 and 1.47; 3.61 |
+| No period at a light load | 5,000/s | 2.34; 4.18 | 1.73; 4.30, with the next three rows too | A gain. `8425b49e` does it by asking for batches of 24 and not 12. With the sweeps, the simulator has 1.92; 3.41 and 1.47; 3.61 |
 | A zeroed log file from the start | lone | 1.70 | 1.54 | Within the drift |
 | The owner's log waits for its participant's entry | lone | 1.54, 5.8 syncs | 1.68, 5.5 syncs | Lost |
 | A follower on the owner's node votes early | lone; 5,000/s | 1.54; 3.55 | 1.46; 3.56 | Within the drift |
 | Idle lanes wait for the batch too | 5,000/s | 3.41; 3.95 | 3.86; 3.67 | Lost |
 | Commits and spare votes ride with the next batch | 5,000/s; 120,000/s | 2.46; 3.73 and 5.80; 4.38 | 3.34; 4.18 and 5.08; 4.39 | Lost: it saved no CPU |
-| The lanes stay on one thread | 120,000/s | 6.7; 5.3 | 5.9; 3.9 | **Kept**, in that the planner spreads later and gathers sooner. It had overestimated that thread's load by an eighth |
+| The lanes stay on one thread | 120,000/s | 6.7; 5.3 | 5.9; 3.9 | A gain. In `cd5bb5f3` the planner spreads later and gathers sooner. It had overestimated that thread's load by an eighth |
 | Half the period, with one proposal in each | 120,000/s; 800,000/s | 5.9; 3.9 and 18.9; 17.4 | 4.5 to 5.8; 4.3 and 13.2; 18.8 | A real trade. Not taken, since at 120,000/s it fills the thread, and two more gave 3.7; 7.7 |
-| All lanes sweep at the same instants | 600/s, simulated | 1.48; 1.45 | 1.39; 1.41 | **Kept** |
+| All lanes sweep at the same instants | 600/s, simulated | 1.48; 1.45 | 1.39; 1.41 | A small gain, in `83c11d2f` |
+
+**Those three commits were taken back.** With them, and with dropped voters merged in, two fault tests failed, and we did not find out which change was to blame.
+- `starved_nodes_far_apart_join_after_a_restart_of_all` was not settled in time. It has no threads and a fixed load, so of the three only the sweeps can bear on it.
+- `a_restart_beside_a_dead_node_costs_1200_ms_under_a_light_load` took 1,238 ms in seed 3. A leader that had just stepped down won its pre-vote 0.25 s late, and 50 ms later stood again before its votes could come.
+  That looks like a weakness of elections which any change of timing may show.
 
 ## What we had wrong
 - *Frames are the cost.* Wake-ups and packets are, and their number follows the phases of a round, of which there are about nine.
@@ -53,7 +58,7 @@ A shared header would gain only a part of that, and every rule about nonces and 
 - *A lone transfer's six syncs come of two entries that miss each other.* It has 3.2 entries on a slow machine, since Commits that find none to ride on get their own.
 
 ## What to try next
-1. Four lanes and 12 groups by default. They were better at 800,000/s, but our runs at 1,200,000/s gave no report with either number, and fewer groups leave less room to grow.
+1. Those three commits, one at a time. Then four lanes and 12 groups by default. They were better at 800,000/s, but our runs at 1,200,000/s gave no report with either number, and fewer groups leave less room to grow.
 2. The shorter period above 2.1 cores of load, and at 120,000/s once a transfer costs its thread a quarter less.
 3. Let the owner's leader be the second clock of a call that another node forwards. That saves two hops of the median lone call, and changes rule 1.
 4. Let a Commit wait 50 ms for an entry, unless a reader needs the safe time.
