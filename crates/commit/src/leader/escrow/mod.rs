@@ -235,6 +235,8 @@ impl Escrow {
                 }
                 Fit::Fits if change >= 0 || is_next() => EscrowVerdict::Claim,
                 Fit::Undecided { lacking } if is_next() && can_ride(lacking) => EscrowVerdict::Ride,
+                // No lack of funds declines it, now or in the past.
+                _ if kind == ActionKind::PostPrivileged => EscrowVerdict::Wait,
                 _ if claim_request.stamp > horizon().overdue || may_be_freed() => {
                     EscrowVerdict::Wait
                 }

@@ -232,3 +232,41 @@ fn nothing_found_after_the_deadline_means_never() {
     assert_eq!(bank.outcome(late).reason, Some(Reason::Deadline));
     bank.end();
 }
+
+/// A debit that has long waited behind others may be declined as of a moment when its wallet was short.
+#[test]
+fn a_chargeback_that_queues_at_a_wallet_that_was_empty_is_not_declined() {
+    let mut bank = Bank::open();
+    let ([wallet, _, remote], neighbour) = (bank.euros, bank.more_euros[0]);
+    let sharding = bank.world.topology().sharding;
+    let mut unused = (1_000..).filter(|&it| sharding.group_of(it) == 0);
+    let [payer, payee] = [(); 2].map(|()| unused.next().unwrap());
+    let terms = Terms { currency: EUR, opening_balance: 100, overdraft_limit: 0 };
+    bank.ask(Request::Open { terms, wallets: vec![payer, payee] });
+    let (leader, front) = (bank.leader(0), bank.leader(1));
+    let send_by = |bank: &mut Bank, node, kind| {
+        let request = Request::Transfer(bank.request(kind, None));
+        let call = bank.world.ask(Endpoint { node, lane: 0 }, request).unwrap();
+        bank.wait(ms(8));
+        call
+    };
+
+    // A credit cannot be decided. The next transfer moves the log's time on, so nothing rides on it.
+    for node in bank.world.topology().placement[2].wanted.to_vec() {
+        bank.world.inject(Fault::Pause { node, length: ms(1_000) });
+    }
+    send_by(&mut bank, leader, pay(&[(payer, -51), (payee, 50), (remote, 1)]));
+    bank.wait(ms(40));
+    send_by(&mut bank, leader, pay(&[(payer, -1), (neighbour, 1)]));
+    // This waits for that credit, and so heads the wallet's queue.
+    send_by(&mut bank, leader, pay(&[(payee, -120), (wallet, -1), (payer, 121)]));
+
+    // The chargeback is stamped, but comes only after the wallet has been emptied and filled.
+    let cut = meridian_sim::Cut { from: vec![front], to: vec![leader], delays: true };
+    bank.world.inject(Fault::Cut { cut, length: ms(160) });
+    let call = send_by(&mut bank, front, chargeback(&[(wallet, -60), (neighbour, 60)]));
+    for change in [-99, 99].into_iter().chain([-1; 16]) {
+        send_by(&mut bank, leader, pay(&[(wallet, change), (neighbour, -change)]));
+    }
+    assert_eq!(bank.outcome(call).reason, None);
+}
