@@ -201,7 +201,7 @@ func (x *Identity) GetId() *TransferId {
 type Operation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    *TransferId            `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	// A capture, void or refund always has the owner of its original, and an amendment its wallet.
+	// Left out, a capture, void or refund has the owner of its original. An amendment always has its wallet.
 	// For any other it is as in Transfer.
 	Owner *uint64 `protobuf:"fixed64,2,opt,name=owner,proto3,oneof" json:"owner,omitempty"`
 	// Types that are valid to be assigned to Kind:

@@ -68,14 +68,22 @@ pub fn plan(
             };
             draft.hold = Some((hold.id, Expiry::At(expiry)));
             if original.open_debits().next().is_none() {
-                draft.decline = Some((hold.owner, Reason::Settled));
+                draft.decline = Some((owner.wallet, Reason::Settled));
             }
             draft.settle(&legs, keeps_rest, original)?;
         }
         Kind::Amend { amendment, .. } => draft.add(owner, Action::Amend(amendment)),
     }
-    // The owner's group takes part in every attempt, so it needs a step even if that changes nothing.
-    draft.add(owner, Action::Release(0));
+    if original.is_some_and(|it| it.leg(owner.wallet).is_none())
+        && !draft.steps.contains_key(&owner.wallet)
+    {
+        return Err(Invalid::OwnerNotALeg { owner: owner.wallet });
+    }
+    // The groups of its owner and of its original take part, so each needs a step even if that changes nothing.
+    let keeper = original.zip(request.original()).and_then(|(it, identity)| it.leg(identity.owner));
+    for leg in keeper.into_iter().chain([owner]) {
+        draft.add(ResolvedLeg { change: 0, ..leg }, Action::Release(0));
+    }
     if draft.steps.len() > LEGS_MAX {
         return Err(Invalid::LegCount { count: draft.steps.len() as u64 });
     }

@@ -71,15 +71,11 @@ impl Cluster {
             };
             self.client.holds(wallet, ReadAt::Timestamp(at), each).await.map_err(failed)?;
         }
-        // It placed a hold under its own identity, or drew on one of the same owner.
-        let is_its = |it: &OpenHold| {
-            it.hold == identity
-                || it.amount < 0 && it.expiry >= timestamp && it.hold.owner == identity.owner
-        };
-        Ok(changes
-            .into_iter()
-            .map(|((hold, expiry), amount)| OpenHold { hold, amount, expiry })
-            .find(is_its))
+        // It placed a hold under its own identity, or drew on one, which mostly has the same owner.
+        let is_its = |it: &OpenHold| it.hold == identity || it.amount < 0 && it.expiry >= timestamp;
+        let changed =
+            changes.into_iter().map(|((hold, expiry), amount)| OpenHold { hold, amount, expiry });
+        Ok(changed.filter(is_its).min_by_key(|it| it.hold.owner != identity.owner))
     }
 }
 

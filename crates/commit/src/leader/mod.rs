@@ -46,7 +46,6 @@ use attempt::{Attempts, Prepares};
 use escrow::{
     Age, ClaimRequest, Claimant, Escrow, EscrowVerdict, Horizon, Place, RetryAges, Waiter,
 };
-use hashing::{IdentityMap, identity_map};
 use legs::LookupError;
 pub use listing::LISTING_PER_TICK;
 use listing::Listings;
@@ -54,6 +53,7 @@ use opening::Openings;
 use outbox::Outbox;
 pub use outbox::vote_for_leader;
 use pending::{PendingTransfer, Transfers};
+use planning::Planning;
 use reads::{BlockedReads, Served};
 use recall::Search;
 use reconcile::Lists;
@@ -74,6 +74,7 @@ enum RareAfterCommit {
     Fenced(AttemptId),
     Recalled(Serial, GroupId, Vote),
     Vote(Endpoint, AttemptId, Vote),
+    Planned(Endpoint, Box<wire::PlanAnswer>),
     Denied(Endpoint, wire::WalletCheck, Invalid),
     Answer(Caller, Timestamp, Answer),
     Opened,
@@ -120,8 +121,7 @@ pub struct Leadership {
     escrow: Escrow,
     seniority: RetryAges,
     transfers: Transfers,
-    /// For an original, the last draw on it that was planned. That may have ended since.
-    draws: IdentityMap<Identity>,
+    planning: Planning,
     /// Transfers that will be declined in a moment, and the debit that each cannot pay.
     deferred_declines: Vec<(Identity, Posting)>,
     wallet_checks: BTreeMap<u64, PendingWalletCheck>,
@@ -201,7 +201,7 @@ impl Leadership {
             escrow: Escrow::new(lane.turn.profile.starving, lane.turn.config.seed),
             seniority: RetryAges::new(lane.turn.config.seed),
             transfers: Transfers::new(lane.turn.config.seed),
-            draws: identity_map(lane.turn.config.seed),
+            planning: Planning::new(lane.turn.config.seed),
             deferred_declines: vec![],
             wallet_checks: BTreeMap::new(),
             attempts: Attempts::new(Serial { term, sequence: next_sequence }),
@@ -345,6 +345,7 @@ impl<B: Book> Leader<'_, B> {
             if attempt.owner == self.group() {
                 self.inherit_attempt(prepare);
             } else {
+                self.leadership.note_remote_draw(body.original(), attempt);
                 self.leadership.remote_attempts.insert(prepare, RemoteAttempt::inherited(attempt));
             }
         }
@@ -374,6 +375,8 @@ impl<B: Book> Leader<'_, B> {
             LedgerMessage::Commits(ref batch) => self.commit_all(batch),
             LedgerMessage::Abort { attempt, lost_until } => self.abort_remote(attempt, lost_until),
             LedgerMessage::WalletCheck(ref wallet_check) => self.wallet_check(from, wallet_check),
+            LedgerMessage::Plan(ref request) => self.answer_plan(from, request),
+            LedgerMessage::Planned(ref answer) => self.receive_plan(answer),
             LedgerMessage::WalletsChecked { id, participant, finding } => {
                 self.wallets_checked(id, participant, finding)
             }
@@ -455,6 +458,7 @@ impl<B: Book> Leader<'_, B> {
                 self.count(serial, participant, vote)
             }
             RareAfterCommit::Vote(to, attempt, vote) => self.vote(to, attempt, vote),
+            RareAfterCommit::Planned(to, answer) => self.send_plan(to, answer),
             RareAfterCommit::Denied(to, wallet_check, why) => self.deny(to, &wallet_check, why),
             RareAfterCommit::Answer(caller, after, answer) => self.answer(caller, after, answer),
             RareAfterCommit::Opened => self.leadership.openings.finish_oldest(),
@@ -544,7 +548,7 @@ impl<B: Book> Leader<'_, B> {
             self.sweep_remote_attempts();
             self.sweep_wallet_checks();
             self.expire_parked();
-            self.leadership.forget_ended_draws();
+            self.leadership.sweep_planning(self.lane.turn.now);
             self.leadership.reads.mark_all_dirty();
             self.leadership.reads_dirty = true;
             let needed = std::mem::take(&mut self.leadership.most_under_way);

@@ -128,7 +128,9 @@ impl<B: Book> Leader<'_, B> {
     #[inline]
     fn prepare(&mut self, from: Endpoint, head: &PrepareHead, prepare: &Prepare) {
         let attempt = head.attempt(prepare);
-        if self.is_full_for_remote_attempts() {
+        if self.is_full_for_remote_attempts()
+            || prepare.plan.as_ref().is_some_and(|it| !self.admits_draw(attempt, prepare.stamp, it))
+        {
             return self.vote(from, attempt, Vote::Busy);
         }
         if self.leadership.lacks_disk_room {

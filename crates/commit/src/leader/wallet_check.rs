@@ -69,7 +69,7 @@ impl Asked {
 impl<B: Book> Ledger<B> {
     pub fn passes(&self, wallet_check: &WalletCheck) -> bool {
         let currency = |at: usize| {
-            wallet_check.plan.as_ref().map_or(wallet_check.currency, |it| it.steps[at].currency)
+            wallet_check.plan.as_ref().map_or(wallet_check.currency, |it| it.own.steps[at].currency)
         };
         let mut found = wallet_check
             .legs

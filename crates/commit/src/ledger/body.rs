@@ -5,7 +5,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_model::packing::{Unpacker, put_content, put_plan, put_signed, put_unsigned};
-use meridian_model::{Action, Few, Identity, Plan, Transfer};
+use meridian_model::{Action, Few, GroupPlan, Identity, Transfer};
 use meridian_money::ActionKind;
 use meridian_protocol::ports::{Book, Slot};
 
@@ -91,10 +91,14 @@ pub fn pack_with_plan(
     out: &mut Vec<u8>,
     postings: &[Posting],
     identity: Identity,
-    plan: Option<&Plan>,
+    plan: Option<&GroupPlan>,
 ) {
     pack(out, postings, identity);
-    plan.inspect(|plan| put_plan(out, plan));
+    match plan {
+        None => {}
+        Some(GroupPlan { draw: Some(draw), .. }) => put_content(out, draw),
+        Some(GroupPlan { own, .. }) => put_plan(out, own),
+    }
 }
 
 impl Default for Body {
@@ -177,7 +181,7 @@ impl Body {
     }
 
     /// Shows each posting. Returns the identity and the transfer's content, still packed. Outside the
-    /// owner's group that is at most a plan.
+    /// owner's group that is at most a [`GroupPlan`].
     #[inline(always)]
     pub fn unpack(&self, mut each: impl FnMut(Identity, Posting)) -> (Identity, &[u8]) {
         let (tail, length) = self.padded_tail();
@@ -200,6 +204,12 @@ impl Body {
         let mut postings = Few::default();
         self.for_each_posting(|posting| postings.push(posting));
         postings
+    }
+
+    /// What it draws on, if this group has been told.
+    pub fn original(&self) -> Option<Identity> {
+        let (identity, content) = self.unpack(|_, _| ());
+        Unpacker(content).transfer(identity)?.original()
     }
 
     /// The postings with their kinds, as the leader that prepared it had them.

@@ -92,7 +92,7 @@ impl<B: Book> Ledger<B> {
                 vec![Step { wallet, currency: self.book.account(slot).terms.currency, action }];
             let mut content = vec![];
             put_plan(&mut content, &Plan { hold: Some((hold.id, Expiry::At(expiry))), steps });
-            self.restore_tallies(position, &content, &[]);
+            self.restore_tallies(Position { timestamp, identity: hold }, &content, &[]);
         }
         if self.sharding.group_of(identity.owner) == self.group {
             let agreement = &mut self.state.agreement;

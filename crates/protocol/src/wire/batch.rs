@@ -7,7 +7,7 @@
 
 use borsh::BorshDeserialize;
 use meridian_model::packing::{Unpacker, put_signed, put_unsigned};
-use meridian_model::{Currency, GroupId, Identity, Leg, Plan};
+use meridian_model::{Currency, GroupId, GroupPlan, Identity, Leg};
 use meridian_time::Timestamp;
 use smallvec::SmallVec;
 
@@ -69,7 +69,7 @@ pub struct Prepare {
     /// The participant's legs only.
     pub legs: SmallVec<[Leg; 1]>,
     /// For an operation: a step for each of those legs, whose currency counts instead.
-    pub plan: Option<Box<Plan>>,
+    pub plan: Option<Box<GroupPlan>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -322,7 +322,12 @@ mod tests {
                 is_backed: bit(5),
                 is_trial: bit(6),
                 legs: (0..=n % 3).map(|at| Leg { wallet: n ^ at, change: !n as i64 }).collect(),
-                plan: bit(9).then(|| Box::new(Plan { steps, hold: None })),
+                plan: bit(9).then(|| {
+                    Box::new(GroupPlan {
+                        own: meridian_model::Plan { steps, hold: None },
+                        draw: None,
+                    })
+                }),
             }
         };
         let watermark = Serial { term: u64::MAX, sequence: 3 };

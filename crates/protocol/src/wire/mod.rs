@@ -12,8 +12,8 @@ mod validation;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_model::{
-    Currency, Few, Found, GroupId, Identity, Invalid, Leg, NodeId, Outcome, Page, Plan, Reason,
-    Scan, Terms, Transfer, WalletId,
+    Currency, Few, Found, GroupId, GroupPlan, Identity, Invalid, Leg, NodeId, Outcome, Page,
+    Reason, Scan, Terms, Transfer, WalletId,
 };
 use meridian_time::{Interval, Monotonic, Span, Timestamp};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -367,11 +367,32 @@ pub enum LedgerMessage {
     },
     /// From an owner that is about to decline a transfer.
     WalletCheck(WalletCheck),
+    Plan(Box<PlanRequest>),
+    Planned(Box<PlanAnswer>),
     WalletsChecked {
         id: u64,
         participant: GroupId,
         finding: WalletCheckResult,
     },
+}
+
+/// From the owner of a capture, void or refund to the group that keeps its original.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct PlanRequest {
+    pub transfer: Transfer,
+    pub stamp: Timestamp,
+    /// Of the owner's wallet.
+    pub currency: Currency,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct PlanAnswer {
+    /// With its plan, unless it is invalid.
+    pub transfer: Transfer,
+    pub stamp: Timestamp,
+    pub decline: Result<Option<(WalletId, Reason)>, Invalid>,
+    /// No draw on which a decline rests is above this.
+    pub drawn_by: Timestamp,
 }
 
 /// Asks whether the wallets of these legs are open at `stamp`, and hold `currency`.
@@ -383,7 +404,7 @@ pub struct WalletCheck {
     pub currency: Currency,
     pub legs: Few<Leg>,
     /// For an operation: a step for each of those legs, whose currency counts instead.
-    pub plan: Option<Box<Plan>>,
+    pub plan: Option<Box<GroupPlan>>,
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]

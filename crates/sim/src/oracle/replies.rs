@@ -366,6 +366,9 @@ impl Judge<'_> {
                 }),
                 (None, None) => false,
             },
+            Invalid::OwnerNotALeg { owner } => held.is_some_and(|hold| {
+                hold.legs().iter().chain(kind.legs()).all(|it| it.wallet != owner)
+            }),
             Invalid::LegsNeeded => {
                 let credits = |hold: &Kind| hold.legs().iter().filter(|leg| leg.change > 0).count();
                 kind.legs().is_empty() && held.is_some_and(|hold| credits(hold) > 1)

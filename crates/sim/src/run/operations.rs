@@ -44,7 +44,12 @@ impl Operations {
             _ => None,
         };
         let (kind, owner) = match (on_earlier, self.dice.below(10)) {
-            (Some(kind), _) => (kind, None),
+            (Some(kind), chance) => {
+                let held = self.holds.iter().rfind(|it| Some(it.0) == kind.original());
+                let legs = held.filter(|_| kind.legs().is_empty()).map_or(kind.legs(), |it| &it.1);
+                let owner = (chance < 4).then(|| self.dice.pick(legs).wallet);
+                (kind, owner)
+            }
             (_, 0..3) => {
                 (Kind::Amend { wallet: plain.identity.owner, amendment: self.amendment() }, None)
             }

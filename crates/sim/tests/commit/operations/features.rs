@@ -169,3 +169,31 @@ fn no_privilege_or_hold_takes_a_sum_out_of_range() {
     assert_eq!(bank.posted_and_held(b), (i64::MAX, i64::MAX));
     bank.end();
 }
+
+#[test]
+fn a_capture_void_or_refund_may_be_owned_by_any_of_its_wallets() {
+    let mut bank = Bank::open();
+    let ([a, b, c], [near, stranger, _]) = (bank.euros, bank.more_euros);
+    let placed = [(a, -20), (c, -10), (b, 25), (near, 5)];
+    let [one, two] = [(); 2].map(|()| bank.confirms(hold(&placed, WEEK)).identity);
+    let captured = Identity { owner: b, id: bank.ids + 1 };
+    for (owner, kind, reason) in [
+        (b, capture(one, &[(c, -4), (b, 4)], true), None),
+        (c, refund(captured, &[(c, 3), (b, -3)]), None),
+        (c, refund(captured, &[(c, 2), (b, -2)]), Some(Reason::Exceeded)),
+        (near, capture(one, &[], false), None),
+        (b, Kind::Void { hold: one }, Some(Reason::Settled)),
+        (c, Kind::Void { hold: two }, None),
+    ] {
+        let call = bank.send_as(owner, kind);
+        assert_eq!(bank.outcome(call).reason, reason);
+    }
+    let not_a_leg = Invalid::OwnerNotALeg { owner: stranger };
+    for (hold, why) in [(one, not_a_leg), (Identity { id: 99, ..one }, Invalid::UnknownHold)] {
+        let call = bank.send_as(stranger, Kind::Void { hold });
+        assert_eq!(bank.reply(call), Reply::Failed(why.into()));
+    }
+    assert_eq!([a, b, c].map(|it| bank.posted_and_held(it)), [(80, 0), (122, 0), (93, 0)]);
+    assert_eq!(bank.holds_at(c, bank.world.now()), []);
+    bank.end();
+}

@@ -127,6 +127,13 @@ impl Bank {
         self.call(Request::Transfer(transfer))
     }
 
+    fn send_as(&mut self, owner: WalletId, kind: Kind) -> CallId {
+        self.ids += 1;
+        self.call(Request::Transfer(
+            Transfer::of_kind(self.ids, Some(owner), kind, None, "".into()).unwrap(),
+        ))
+    }
+
     fn send(&mut self, kind: Kind) -> CallId {
         self.send_until(kind, None)
     }

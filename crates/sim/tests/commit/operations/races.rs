@@ -18,6 +18,12 @@ impl Bank {
         self.confirms(limit(self.more_euros[1], 0));
     }
 
+    /// Its leader still prepares.
+    fn hold_up_votes_of(&mut self, group: GroupId, length: Span) {
+        let cut = Cut { from: vec![self.leader(group)], to: (0..6).collect(), delays: true };
+        self.world.inject(Fault::Cut { cut, length });
+    }
+
     fn kill_leader(&mut self, group: GroupId) {
         let node = self.leader(group);
         self.world.inject(Fault::Kill { node, loss: Loss::Unsynced, length: ms(2_000) });
@@ -146,19 +152,25 @@ fn a_chargeback_commits_above_a_rider_that_was_promised_the_money() {
 
 #[test]
 fn a_wallet_beyond_its_limit_spends_no_credit_that_only_pays_off_its_debt() {
-    let mut bank = Bank::open();
-    let ([a, b, c], [d, _, other]) = (bank.euros, bank.more_euros);
-    bank.confirms(chargeback(&[(c, -150), (other, 150)]));
-    bank.delay(0, 1, ms(40));
-    bank.send(pay(&[(a, -30), (b, 0), (c, 30)]));
-    bank.wait(ms(1));
-    bank.send_until(pay(&[(d, -100), (b, 0), (c, 100)]), Some(bank.world.now() + ms(20)));
-    bank.wait(ms(3));
-    let spending = bank.send(pay(&[(c, -30), (other, 30)]));
-    bank.wait(ms(22));
-    bank.raise_floor();
-    assert_eq!(bank.outcome(spending).reason, Some(Reason::Funds));
-    bank.end();
+    for is_undecided in [false, true] {
+        let mut bank = Bank::open();
+        let ([a, b, c], [d, _, other]) = (bank.euros, bank.more_euros);
+        if is_undecided {
+            bank.delay(2, 1, ms(50));
+        }
+        bank.send(chargeback(&[(c, -150), (b, 150)]));
+        bank.wait(ms(5));
+        bank.delay(0, 1, ms(40));
+        bank.send(pay(&[(a, -30), (b, 0), (c, 30)]));
+        bank.wait(ms(1));
+        bank.send_until(pay(&[(d, -100), (b, 0), (c, 100)]), Some(bank.world.now() + ms(20)));
+        bank.wait(ms(3));
+        let spending = bank.send(pay(&[(c, -30), (other, 30)]));
+        bank.wait(ms(22));
+        bank.raise_floor();
+        assert_eq!(bank.outcome(spending).reason, Some(Reason::Funds));
+        bank.end();
+    }
 }
 
 #[test]
@@ -203,7 +215,7 @@ fn racing_refunds_or_captures_never_exceed_their_original_when_its_leader_is_kil
                 true,
             ),
         };
-        let calls = [(); 8].map(|()| bank.send(draw.clone()));
+        let calls = [a, a, a, a, b, b, b, b].map(|owner| bank.send_as(owner, draw.clone()));
         bank.wait(Span::from_micros(300) * step);
         bank.kill_leader(step as u32 / 2 % 2);
         let mut reasons = calls.map(|call| bank.outcome(call).reason);
@@ -230,5 +242,73 @@ fn nothing_found_after_the_deadline_means_never() {
         matches!(found, Reply::Find { timestamp, found: Found::Nothing } if timestamp >= deadline)
     );
     assert_eq!(bank.outcome(late).reason, Some(Reason::Deadline));
+    bank.end();
+}
+
+/// Group 2 is out of reach, so the first capture stays undecided through the failover.
+#[test]
+fn a_successor_lets_no_second_draw_in_beside_one_that_it_has_inherited() {
+    for owners in [[0, 0], [0, 1], [1, 0], [1, 1]] {
+        let mut bank = Bank::open();
+        let [a, b, c] = bank.euros;
+        let held = bank.confirms(hold(&[(a, -70), (b, 70)], ms(99_000))).identity;
+        bank.hold_up_votes_of(2, ms(1_000));
+        let first =
+            bank.send_as(bank.euros[owners[0]], capture(held, &[(a, -50), (b, 49), (c, 1)], true));
+        bank.wait(ms(40));
+        bank.kill_leader(0);
+        let second = bank.send_as(bank.euros[owners[1]], capture(held, &[(a, -50), (b, 50)], true));
+        let reasons = BTreeSet::from([first, second].map(|call| bank.outcome(call).reason));
+        assert_eq!(reasons, [None, Some(Reason::Exceeded)].into());
+        bank.end();
+    }
+}
+
+#[test]
+fn a_successor_spends_no_money_that_an_inherited_hold_has_claimed() {
+    let mut bank = Bank::open();
+    let [a, b, c] = bank.euros;
+    bank.hold_up_votes_of(2, ms(1_000));
+    let held = bank.send(hold(&[(a, -70), (c, 70)], ms(99_000)));
+    bank.wait(ms(10));
+    bank.kill_leader(0);
+    let paid = bank.send(pay(&[(a, -70), (b, 70)]));
+    assert_eq!([held, paid].map(|call| bank.outcome(call).reason), [None, Some(Reason::Funds)]);
+    bank.end();
+}
+
+#[test]
+fn a_debit_is_not_declined_for_money_that_an_undecided_void_will_free() {
+    let mut bank = Bank::open();
+    let [a, b, c] = bank.euros;
+    let held = bank.confirms(hold(&[(a, -100), (b, -1), (c, 101)], ms(99_000))).identity;
+    bank.delay(0, 1, ms(40));
+    bank.send(Kind::Void { hold: held });
+    bank.wait(ms(3));
+    bank.confirms(pay(&[(a, -100), (c, 100)]));
+    bank.end();
+}
+
+/// Under the new limit, the wallet would have been short at a moment when the old one still covered the debit.
+#[test]
+fn a_debit_is_not_declined_in_a_past_that_had_a_higher_limit() {
+    let mut bank = Bank::open();
+    let ([a, b, _], other) = (bank.euros, bank.more_euros[0]);
+    bank.confirms(limit(a, 150));
+    let debit = bank.request(pay(&[(a, -110), (other, 110)]), None);
+    let front = Endpoint { node: bank.leader(2), lane: 0 };
+    bank.delay(2, 0, ms(60));
+    let late = bank.world.ask(front, Request::Transfer(debit)).unwrap();
+    // A debit that has to wait makes the leader keep the wallet's lows.
+    bank.delay(0, 1, ms(10));
+    bank.send(pay(&[(a, -100), (b, 100)]));
+    bank.wait(ms(3));
+    bank.declines(pay(&[(a, -200), (other, 200)]), Reason::Funds);
+    bank.confirms(pay(&[(a, 150), (other, -100), (b, -50)]));
+    bank.confirms(limit(a, 0));
+    bank.delay(0, 1, ms(60));
+    bank.send(pay(&[(a, -100), (b, 100)]));
+    assert_eq!(bank.outcome(late).reason, Some(Reason::Funds));
+    assert_eq!(bank.count("past_declines"), 0);
     bank.end();
 }
