@@ -2,7 +2,8 @@
 //!
 //! It keeps its incarnation, and need not hear every voter. But the proof says nothing of what the group
 //! did while the process was gone: an operator may have written it off, and a majority of such replicas
-//! would form a second group. So it recovers until enough voters *back* it to make a majority with it.
+//! would form a second group. So it recovers until enough voters *back* it to make a majority with it,
+//! or until a census shows that it has the newest cluster file, which records every write-off.
 //!
 //! A voter backs another only if it has rejoined, and the nodes that a write-off names have no process. So the
 //! first of them to come back has no backers but the survivors. A survivor that is frozen does not answer it, and
@@ -15,28 +16,13 @@ use meridian_model::NodeId;
 use meridian_protocol::ports::Safeguard;
 use meridian_protocol::wire::Report;
 
-use super::Replica;
-use super::rejoin::Rejoin;
+use super::{Disk, Replica, State};
 use crate::{Context, View};
-
-#[derive(Default)]
-pub struct CleanRestart {
-    /// This incarnation is from before the start, and the disk has all that it promised.
-    pub is_held: bool,
-    /// The boot from which each recovering peer last polled us.
-    starts: Vec<(NodeId, u64)>,
-}
 
 impl Replica {
     pub(super) fn start_proved(&mut self, lane: &mut Context) {
         lane.turn.counters.starts_proved += 1;
-        self.clean_restart.is_held = true;
-        self.rejoin = Some(Rejoin::default());
-    }
-
-    /// Whether it is known to have all that it ever acknowledged.
-    pub fn is_intact(&self) -> bool {
-        self.has_rejoined() || self.clean_restart.is_held
+        self.state = State::starting(Disk::Proved);
     }
 
     fn backers(&self, lane: View) -> impl Iterator<Item = &Report> {
@@ -55,9 +41,9 @@ impl Replica {
     pub(super) fn hear_of_start(&mut self, lane: &mut Context, node: NodeId) {
         let Some(peer) = lane.turn.endpoint(node, self.group) else { return };
         let start = (node, lane.peers.links.boot_of(peer));
-        if !self.clean_restart.starts.contains(&start) {
-            self.clean_restart.starts.retain(|earlier| earlier.0 != node);
-            self.clean_restart.starts.push(start);
+        if !self.peer_starts.contains(&start) {
+            self.peer_starts.retain(|earlier| earlier.0 != node);
+            self.peer_starts.push(start);
             self.expect_voter(lane.view());
             self.view += 1;
             lane.replication.end_life_of(self.group);
@@ -65,9 +51,9 @@ impl Replica {
     }
 
     pub(super) fn rejoin_if_backed(&mut self, lane: &mut Context) {
-        if self.clean_restart.is_held
+        if self.is_intact()
             && !self.has_rejoined()
-            && self.is_backed(lane.view())
+            && (self.is_backed(lane.view()) || self.has_newest_file(lane.view()))
             && !self.known_members().has_removed(self.id)
             && self.knows_its_members()
         {
