@@ -50,3 +50,9 @@ Not measured alone: a Prepare's head decoded once, escrow's table of places, and
 ## The wrong guess
 *The messages and hash tables are the cost.* They were a seventh of the lanes'. A transfer and its read took 34,000 instructions, of which commit had 7,000, and the time follows
 the cache lines that a row touches. The sketch does far less for each row.
+
+## What an attack found
+No fault. These were read and held: the short cut for rows above an owner's newest serial (against fences, parked rows and the clearing of that table), positions that are wrong or
+come from a follower, a Begin and its Abort in one entry, a second leadership in one term, outboxes at a resignation, the strong read's bound by whole entries, and the largest message.
+
+A seed's few clients seldom fill a message. So `operations/full_batches.rs` sends 600 rows at once, with holds and deadlines among them, while frames are lost, repeated and late and either leader crashes or hands over.

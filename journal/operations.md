@@ -2,60 +2,79 @@
 
 ## The problem
 A card product needs holds, captures, refunds, freezes and deadlines, across shards. A commit's timestamp is the highest of its Prepares' stamps,
-so another shard can lift a capture past its expiry, or a debit past a freeze. And commit is about to be batched: a path through it for each feature would have to be batched five times.
+so another shard can lift a capture past its expiry, or a debit past a freeze. And commit was being batched: a path through it for each feature would have had to be batched five times.
 
 ## What was chosen
-`crates/money` turns every operation into a *plan*, and commit needs to know only that:
+[The design](../docs/design.md#holds-refunds-and-terms) has the rules, and [storage](../docs/storage.md#tallies) the tables. Four choices keep them small.
 
-| piece | where it is kept | what it is |
-|---|---|---|
-| `Step` | each wallet's group | post, reserve, expect, settle or amend |
-| `Draw`, at most one | the group that owns the hold or refunded transfer | how much of each leg it takes |
-| two bounds | the owner's Begin | the deadline and the expiry |
+- **A planned operation's legs are exactly its postings,** zero for a hold, a void or a change of terms. So strong reads, the sums that groups compare, the search after a write-off and the audit needed no change.
+  The price is a statement line of zero for each.
+- **A plan has absolute amounts.** The original's group knows what is left, so a wallet needs no state for each hold, and a decision alone says all that it changed. A restore relies on that.
+- **All new state is sums under keys.** A leader posts ahead of its log and in another order than its followers, and sums do not care. A hold is filed under its expiry, so expiry is no event at all.
+- **Draws take turns, and are turned away rather than queued.** So two captures cannot wait for each other.
 
-Each step votes at its stamp. A yes holds for every later timestamp, and a no holds at the stamp. `Plan::decide` needs only the votes and stamps, so a successor finds the same outcome.
-A plain transfer is a plan of `Post` steps with no draw and no bound, so a batch's columns for the rest can be absent.
+What the pure rules had left to whoever serves them, and where it went:
 
-What commit and the store must provide:
+| need | how |
+|---|---|
+| All prepared no longer means committed. A rider's final stamp counts. | `Transfer::outcome_at`, in the one place where opener and successor conclude. The search after a write-off reads postings, and infers nothing. |
+| A waiting freeze or chargeback holds back later steps. | Younger steps yield while it is queued (`escrow/operations.rs`). |
+| A chargeback waits for riders. | It counts debits in full, not less what they have drawn. |
+| Past declines respect past terms and holds. | A wallet's low balances are forgotten when such a step commits, and are not used while a void is undecided. |
+| No rider draws on what a void would free. | A release is counted, but is no credit. |
+| Nobody captures a hold into their own wallet. | A token must be allowed to debit the hold's owner, whom the hold's placer chooses. So no token reaches the engine. |
 
-- **Stamps above the floor,** and a floor that rises with every commit, decline, read and lookup. The model plants the first and the last (`COMMIT_LEAVES_THE_FLOOR`, `LOOKUP_LEAVES_THE_FLOOR`).
-- **A rider's final stamp** in `decide`, not the one that it logged (`BOUND_IGNORES_RIDING`). A lender that misses its bound is declined, which is an abort to its riders.
-- **A wallet's `held` as of the stamp.** Expiry needs no record in the log: whoever stamps above it takes the reservation off. Followers must do so at logged stamps only, or their digests differ. A past snapshot needs each reservation's history, as a balance needs its postings.
-- **The plan's legs with the outcome,** for a capture that gave none. A refund of that capture draws on them.
-- **Past declines.** Escrow can decline at a past timestamp at which the wallet was short, and `balance_needed_for` assumes fixed terms. With holds and terms that is right only back to the wallet's last amendment, reservation or expiry.
-- **Loans.** A rider may draw on a claimed `Post`, but not on what a void would free: `Claims` adds both into `credits`.
+One more was found while writing it. A rider drew only its own amount, since no wallet could be beyond its limit. After a chargeback it would have spent a credit that only paid off the debt. Such a wallet has no riders.
 
 ## Options that lost
 - **A hold as an open Prepare.** It pins the safe time for weeks.
-- **The hold's state on each wallet alone.** A void and a capture could then each win on a different wallet and both be retried for ever, and nobody would know what "all that is left" is. Refunds needed a tally in the owner's group anyway, so holds use the same one.
-- **Escrow on that tally,** so that several refunds of one transfer run at once. Taking turns gives the same outcomes with one flag.
+- **The hold's state on each wallet alone.** A void and a capture could each win on a different wallet, and nobody would know what "all that is left" is.
+- **Escrow on what is left,** so that several refunds of one transfer run at once. Taking turns gives the same outcomes.
 - **A check of the bound at each wallet.** The wallet does not know the other stamps (`BOUND_IS_CHECKED_AT_THE_WALLET`).
-- **New fields on `Transfer`.** A node of the last release ignores them, and would post a transfer past its deadline. `proto/meridian/v1/operations.proto` has new messages.
-- **An absolute expiry only.** `hold --expires 10s` would then have other content on each try, and its retry would be a conflict.
-- **Currency codes of eight bytes.** They would change the runs' layout, the packed transfer and the digests. Five letters fit in the three bytes that are stored, beside the old codes: 12.3M values of the 15.1M that are free. Codes with digits do not.
+- **Open holds in the checkpoint's state.** All ten million would be written with every checkpoint.
+- **Held money as postings to a second slot.** Each debit would have needed a read of the past.
+- **New fields on gRPC's `Transfer`.** A node of the last release ignores them, and would post a transfer past its deadline.
+- **The reason inside `Verdict::Declined`.** It is neater, but breaks every Rust caller that matches on a verdict.
+- **An absolute expiry only.** `hold --expires 10s` would have other content on each try.
+- **Currency codes of eight bytes.** They would change the runs' layout and the digests. Five letters fit in the three bytes that are stored.
+- **A draw always has its original's owner** (`bdce9b17`). That needs no message, and is still the default. But a shop could not keep its refunds among its own ids.
+  Another owner now costs a question to the original's group and one retry by the front. `models/draws.pml` holds in 962 states and catches three planted faults. It was written with the code, not before it.
+
+## What it costs
+Three alternated runs on a 32-core VM with 40M wallets, `4654d256` against `61a9a41c`, before commit was batched. The host was shared, and four of the six runs waited 73 to 363 s for its CPUs.
+
+| | before | after |
+|---|---|---|
+| `peak` at 600,000/s, confirmed per core-second | 42,776; 30,907 (4.5M missed); 36,232 | 42,017; 40,102; 45,377 |
+| `peak` at 120,000/s | 25,613; 18,723; 31,466 | 25,656; 19,375; 32,486 |
+| `cards` at 120,000/s for 50 s with 10M holds open, p99 in ms | | 490 (13 missed); 20.5; 17.6 |
+| its cores | | 9.3; 8.4; 7.3 |
+| restart of all nodes afterwards, in s | | 13.6; 10.6; 10.1 |
+
+No loss to `peak` shows, but the noise is well above 5%. The bad run of `cards` is the one that waited longest. Placing the 10M holds took 28 to 35 s.
+In a local run of the first index, 2M holds added 300 MB to each node, memtables included, and 380 MB to its books.
+
+That index searched a B-tree for every debit of a wallet with a hold, which was 3.5% of the profile of `cards`. Each wallet's sum now says until when it is true. That change was not measured alone.
 
 ## What the checks found
-`models/holds.pml` holds in 7,001 and 16,529 states, and catches ten planted faults. `crates/money/tests/rules` races random operations through groups with wrong clocks, 20,000 seeds of 400 steps, and replays the outcomes one at a time.
+`models/holds.pml` holds in 7,001 and 16,529 states, and catches ten planted faults.
 
-Nine rules were then removed from the code in turn. Eight removals failed within 101 seeds. The ninth passed: a capture without legs did not have to notice that the hold had changed since its plan.
-The twin had taken the plan's legs on trust. Once it did not, it found a real fault at seed 74. Such a capture waited at the hold's owner for a partial capture, which the wallet had applied already.
-The wallet said that too little was left, and "capture the rest" was declined for good. It is now planned again whenever another draw is undecided.
+The pure rules first had a protocol of their own, with votes, raced in `crates/money/tests/rules` (`a3a3bd00`). There a capture without legs was once declined for good because a partial one was undecided. Taking turns removes that case.
+The engine did not use those votes, so they and their races were deleted. Their examples are now `sim/tests/commit/operations/features.rs`, and the seeds race the engine itself against the history checker's rules.
+A second oracle (`5550456b`) was written at the same time as that one, ran 13 seeds, and was dropped.
 
-Two rules were added on paper, before any check ran:
+Nine rules were then removed from the engine in turn. The scripted simulations missed five: the draw and the claims that a successor inherits, an undecided void, the forgetting of low balances, and riding beside a chargeback.
+Each was given a story. MUTANTS
 
-- **A privileged debit that passes the limit waits for undecided debits.** It could otherwise commit below one of them, and overdraw a payment that was promised its money (`PRIVILEGE_DOES_NOT_WAIT`).
-- **A void passes a closed wallet.** Of two held wallets, one may have been captured to zero and closed.
+The seeds found two faults:
 
-## What an attack found
-Reading the rules found no run that overdraws, or captures or refunds too much. But they leave these to whoever serves them:
+- **4112.** A capture without legs paid the one payee of two that had anything left, where the rule is that the caller must say. The planner had drifted from the rule when it was rewritten.
+- **63003442.** A privileged debit that fitted, but queued behind an older one, was declined for funds at a past timestamp.
 
-- **Anyone could capture a hold into a wallet of their own.** A capture may credit any wallet, and one without legs, like a void, names no debit. So a token's `--debits` must be checked against the *plan*, and a hold should name who may settle it.
-  The held wallet's token is the wrong one for that, since a shop captures its customer's hold. A privileged posting and a change of terms need roles too.
-- **A freeze can wait for ever.** It waits while any claim is open, and `Claims` has only steps that had a yes, so a waiting freeze holds nobody back. A thief who keeps two debits in flight is never frozen.
-  The same goes for a chargeback that passes the limit. Escrow must queue later steps behind them. The model checks no progress.
-- **A chargeback must wait for riders too.** It waits if `Undecided::debits` is above zero, and the engine's escrow counts that less what was drawn from credits. A wallet has 0, a credit of 100 is undecided, and a debit of 100 rides on it.
-  The sum is 0, so a chargeback of 50 passes, may commit first, and overdraws the rider. `Claims::before` counts the whole debit, and must go on doing so. Neither the model nor the races have riders that spend.
-- **Two captures can wait for each other,** one claimed at the wallet and the other at the hold's owner. The order of age must cover draws.
-- **All prepared no longer means committed.** Everything that infers an outcome from Prepares must call `Plan::decide`, also the search for half-applied transfers.
-- **A capture can take a wallet below its limit with no mark,** after a chargeback has spent the held money or the limit was lowered. That is meant, and the promise "no wallet passes its limit" must say so.
-- **An exchange can be refunded or captured in one currency alone,** since each leg has its own tally. A caller that wants both must send both.
+## Limits, and what is left
+- An exchange can be refunded or captured in one currency alone, since each leg has its own tally.
+- A page of open holds passes over settled ones until they would have expired.
+- A start reads every change of terms that was ever made. Merges could drop those that are superseded from that scan.
+- Expired holds leave memory only when later holds are placed on nearby wallets.
+- A hold takes about 190 bytes on each replica's disk, most of it the operation in Borsh. Backups pin that spelling.
+- The Go and Python clients give a capture or void no owner of its own.

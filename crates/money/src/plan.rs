@@ -179,15 +179,16 @@ fn rest_of(hold: &Original) -> Result<Vec<ResolvedLeg>, Invalid> {
         change: leg.change.signum() * hold.left(leg.wallet),
         ..*leg
     };
-    let mut legs: Vec<_> = hold.legs.iter().map(rest).filter(|leg| leg.change != 0).collect();
+    let mut legs: Vec<_> = hold.legs.iter().map(rest).collect();
     for (currency, excess) in imbalances(&legs) {
-        let has_debit = legs.iter().any(|leg| leg.currency == currency && leg.change < 0);
-        let mut credits = legs.iter_mut().filter(|leg| leg.currency == currency && leg.change > 0);
+        let pairs = legs.iter_mut().zip(&hold.legs);
+        let mut credits = pairs.filter(|(_, leg)| leg.currency == currency && leg.change > 0);
         match (credits.next(), credits.next()) {
-            _ if !has_debit => legs.retain(|leg| leg.currency != currency),
-            (Some(credit), None) if excess > 0 => credit.change -= excess as i64,
+            (Some((credit, _)), None) if excess > 0 => credit.change -= excess as i64,
+            _ if hold.open_debits().next().is_none() => return Ok(vec![]),
             _ => return Err(Invalid::LegsNeeded),
         }
     }
+    legs.retain(|leg| leg.change != 0);
     Ok(legs)
 }

@@ -55,9 +55,11 @@ fn a_capture_needs_legs_if_the_rest_could_be_shared_out_in_several_ways() {
     let held = bank.confirms(hold(&[(a, -80), (b, 78), (c, 2)], WEEK)).identity;
     bank.confirms(capture(held, &[(a, -30), (other, 30)], true));
     bank.rejects(capture(held, &[], false), Invalid::LegsNeeded);
+    bank.confirms(capture(held, &[(a, -2), (c, 2)], true));
+    bank.rejects(capture(held, &[], false), Invalid::LegsNeeded);
     bank.confirms(Kind::Void { hold: held });
     bank.declines(capture(held, &[], false), Reason::Settled);
-    assert_eq!(bank.posted_and_held(a), (70, 0));
+    assert_eq!(bank.posted_and_held(a), (68, 0));
     bank.end();
 }
 

@@ -1,6 +1,7 @@
 //! Holds, refunds, exchanges, changes of terms and deadlines, among three groups that share no node.
 
 mod features;
+mod full_batches;
 mod races;
 mod restarts;
 
