@@ -64,7 +64,7 @@ The engine did not use those votes, so they and their races were deleted. Their 
 A second oracle (`5550456b`) was written at the same time as that one, ran 13 seeds, and was dropped.
 
 Nine rules were then removed from the engine in turn. The scripted simulations missed five: the draw and the claims that a successor inherits, an undecided void, the forgetting of low balances, and riding beside a chargeback.
-Each was given a story. MUTANTS
+Each was given a story.
 
 The seeds found two faults:
 

@@ -6,6 +6,7 @@ use super::*;
 
 #[test]
 fn full_batches_that_are_lost_repeated_and_late_decide_each_row_once_as_leaders_change() {
+    let mut repeated = 0;
     for step in 0..24 {
         let mut bank = Bank::open();
         let wallets = [bank.euros, bank.more_euros].concat();
@@ -32,8 +33,11 @@ fn full_batches_that_are_lost_repeated_and_late_decide_each_row_once_as_leaders_
             0 => Fault::Crash { node, loss: Loss::Unsynced, length },
             _ => Fault::Stop { node, notice: ms(50), length },
         });
-        let confirmed = calls.into_iter().filter(|&call| bank.outcome(call).reason.is_none());
-        assert!((200..600).contains(&confirmed.count()) && bank.count("repeated_prepares") > 0);
+        let confirmed =
+            calls.into_iter().filter(|&call| bank.outcome(call).reason.is_none()).count();
+        assert!((200..600).contains(&confirmed), "{confirmed} at step {step}");
+        repeated += bank.count("repeated_prepares");
         bank.end();
     }
+    assert!(repeated > 64, "{repeated}");
 }
