@@ -199,3 +199,19 @@ fn a_capture_void_or_refund_may_be_owned_by_any_of_its_wallets() {
     assert_eq!(bank.holds_at(c, bank.world.now()), []);
     bank.end();
 }
+
+#[test]
+fn malformed_operations_are_refused_before_they_are_planned() {
+    let new = |owner, kind| {
+        Transfer::of_kind(1, owner, kind, None, "".into()).map(|it| it.identity.owner)
+    };
+    let held = Identity { owner: 2, id: 7 };
+    assert_eq!(new(None, capture(held, &[(1, -5), (3, 5)], false)), Ok(2));
+    assert_eq!(new(Some(3), capture(held, &[(1, -5), (3, 5)], false)), Ok(3));
+    assert_eq!(
+        new(Some(4), capture(held, &[(1, -5), (3, 5)], false)),
+        Err(Invalid::OwnerNotALeg { owner: 4 })
+    );
+    assert_eq!(new(None, limit(1, -1)), Err(Invalid::Terms));
+    assert_eq!(new(None, hold(&[(1, -5), (2, 5)], Span::ZERO)), Err(Invalid::Expiry));
+}

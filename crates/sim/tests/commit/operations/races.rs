@@ -312,3 +312,29 @@ fn a_debit_is_not_declined_in_a_past_that_had_a_higher_limit() {
     assert_eq!(bank.count("past_declines"), 0);
     bank.end();
 }
+
+#[test]
+fn a_capture_of_the_rest_is_not_declined_for_a_wallet_that_has_nothing_left_in_the_hold() {
+    for step in 1..12 {
+        let mut bank = Bank::open();
+        let (payer, other_payer, shop) = (bank.euros[0], bank.more_euros[1], bank.euros[1]);
+        let changes = [(payer, -5), (other_payer, -5), (shop, 10)];
+        let call = bank.send_as(payer, hold(&changes, ms(60_000)));
+        bank.outcome(call);
+        let held = Identity { owner: payer, id: bank.ids };
+        // It may not have an owner in another group, where the delay below would outdate its plan.
+        let owned =
+            |by| Transfer::of_kind(99, Some(by), capture(held, &[], false), None, "".into());
+        let rest = bank.call(Request::Transfer(owned(shop).or(owned(payer)).unwrap()));
+        bank.wait(Span::from_micros(100) * step);
+        let cut = Cut { from: vec![8], to: vec![bank.leader(1)], delays: true };
+        bank.world.inject(Fault::Cut { cut, length: ms(60) });
+        let part = capture(held, &[(other_payer, -5), (shop, 5)], true);
+        for kind in [part, set(other_payer, WalletStatus::Frozen)] {
+            let request = Request::Transfer(bank.request(kind, None));
+            let call = bank.world.ask(Endpoint { node: 0, lane: 0 }, request).unwrap();
+            bank.outcome(call);
+        }
+        assert_eq!(bank.outcome(rest).reason, None, "at step {step}");
+    }
+}
