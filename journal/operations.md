@@ -66,6 +66,8 @@ A second oracle (`5550456b`) was written at the same time as that one, ran 13 se
 Nine rules were then removed from the engine in turn. The scripted simulations missed five: the draw and the claims that a successor inherits, an undecided void, the forgetting of low balances, and riding beside a chargeback.
 Each was given a story.
 
+A reader found that a capture without legs, with an owner in another group, could be declined on an old plan: for a frozen wallet that no longer had a part in it. Such a capture must have its hold's owner.
+
 The seeds found two faults:
 
 - **4112.** A capture without legs paid the one payee of two that had anything left, where the rule is that the caller must say. The planner had drifted from the rule when it was rewritten.

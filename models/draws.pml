@@ -1,9 +1,9 @@
 /*
  * Draws on one hold whose owners are in other groups, as in commit/src/leader/planning.rs.
  *
- * The hold is of 2. Two draws capture 1 each, and one captures all that is left. Each gets a plan from the
+ * The hold is of 2. Two draws capture 1 each, and one frees all that is left. Each gets a plan from the
  * hold's leader, which binds nobody, and later sends its Prepare. It may abort and start again, and the
- * hold's leader may be replaced at any moment. Left out: how votes survive leaders (commit.pml).
+ * hold's leader may be replaced at any moment. Left out: how votes survive leaders (commit.pml), and declines.
  */
 
 #define DRAWS 3

@@ -195,6 +195,12 @@ impl Transfer {
             Kind::Amend { wallet, .. } if owner.is_some_and(|owner| owner != wallet) => {
                 return Err(Invalid::WrongOwner { required: wallet });
             }
+            // Its legs would come from another group's answer, and a decline could rest on old ones.
+            Kind::Capture { hold, ref legs, .. }
+                if legs.is_empty() && owner.is_some_and(|owner| owner != hold.owner) =>
+            {
+                return Err(Invalid::WrongOwner { required: hold.owner });
+            }
             Kind::Amend { wallet, .. } => Some(wallet),
             _ => kind.original().map(|original| original.owner),
         };

@@ -47,7 +47,8 @@ impl Operations {
             (Some(kind), chance) => {
                 let held = self.holds.iter().rfind(|it| Some(it.0) == kind.original());
                 let legs = held.filter(|_| kind.legs().is_empty()).map_or(kind.legs(), |it| &it.1);
-                let owner = (chance < 4).then(|| self.dice.pick(legs).wallet);
+                let takes_rest = matches!(&kind, Kind::Capture { legs, .. } if legs.is_empty());
+                let owner = (chance < 4 && !takes_rest).then(|| self.dice.pick(legs).wallet);
                 (kind, owner)
             }
             (_, 0..3) => {

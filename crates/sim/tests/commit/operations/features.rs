@@ -183,13 +183,15 @@ fn a_capture_void_or_refund_may_be_owned_by_any_of_its_wallets() {
         (b, capture(one, &[(c, -4), (b, 4)], true), None),
         (c, refund(captured, &[(c, 3), (b, -3)]), None),
         (c, refund(captured, &[(c, 2), (b, -2)]), Some(Reason::Exceeded)),
-        (near, capture(one, &[], false), None),
+        (near, capture(one, &[(a, -20), (c, -6), (b, 21), (near, 5)], false), None),
         (b, Kind::Void { hold: one }, Some(Reason::Settled)),
         (c, Kind::Void { hold: two }, None),
     ] {
         let call = bank.send_as(owner, kind);
         assert_eq!(bank.outcome(call).reason, reason);
     }
+    let rest = Transfer::of_kind(1, Some(b), capture(one, &[], false), None, "".into());
+    assert_eq!(rest, Err(Invalid::WrongOwner { required: one.owner }));
     let not_a_leg = Invalid::OwnerNotALeg { owner: stranger };
     for (hold, why) in [(one, not_a_leg), (Identity { id: 99, ..one }, Invalid::UnknownHold)] {
         let call = bank.send_as(stranger, Kind::Void { hold });
