@@ -73,6 +73,13 @@ The seeds found two faults:
 - **4112.** A capture without legs paid the one payee of two that had anything left, where the rule is that the caller must say. The planner had drifted from the rule when it was rewritten.
 - **63003442.** A privileged debit that fitted, but queued behind an older one, was declined for funds at a past timestamp.
 
+## What an attack found
+**A capture without legs, whose owner was in another group, could be declined for good on an outdated plan.** A partial capture took all of one held wallet, which was then frozen.
+The owner's group declined the rest for that wallet, before the hold's group had checked the plan again. `draws.pml` has no declines, and a scripted simulation showed it. Such a capture now keeps its hold's owner.
+
+The deleted test of malformed operations had no replacement, and is back. These held on real processes: holds of the largest amounts, an expiry of one nanosecond, a capture and a void whose owner is closed,
+a capture of one currency and then the rest, and deadlines in the past and at the end of time. By reading, so did a capture that is posted after its expired reservation has left memory.
+
 ## Limits, and what is left
 - An exchange can be refunded or captured in one currency alone, since each leg has its own tally.
 - A page of open holds passes over settled ones until they would have expired.
