@@ -2,8 +2,8 @@
 
 import itertools
 import statistics
-import time
 import tempfile
+import time
 from collections.abc import Callable
 from pathlib import Path
 
