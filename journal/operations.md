@@ -64,7 +64,8 @@ The engine did not use those votes, so they and their races were deleted. Their 
 A second oracle (`5550456b`) was written at the same time as that one, ran 13 seeds, and was dropped.
 
 Nine rules were then removed from the engine in turn. The scripted simulations missed five: the draw and the claims that a successor inherits, an undecided void, the forgetting of low balances, and riding beside a chargeback.
-Each was given a story.
+Each was given a story, and all five removals now fail. But that of the low balances fails only in `full_batches.rs`: its own story does not reach the past decline.
+A tenth removal, of counting riders in full for a chargeback, was not run.
 
 A reader found that a capture without legs, with an owner in another group, could be declined on an old plan: for a frozen wallet that no longer had a part in it. Such a capture must have its hold's owner.
 
