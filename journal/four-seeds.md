@@ -34,3 +34,7 @@ These were read from traces, and not taken further.
 | 61057284 | A step of 3 s is undone across regions, on clocks 15 ms wide, after a node's pause. It fits the known issue of an undone step. |
 | 61043684 | A step of 53 ms is undone, between regions 60 ms apart. One node has not joined after 7.1 s. |
 | 61067516 | The masters step by 68 ms within 275 ms, on clocks 8 ms wide. One node has not joined after 1 s. |
+
+## 63003442, later: a chargeback was declined for funds
+A privileged debit that fitted, but queued behind an older debit, was declined as of a moment when its wallet had been short. It now waits its turn.
+Three kinds of random load did not reproduce that. The story needs an older debit that waits for *another* wallet's money, and a chargeback that arrives long after its stamp.

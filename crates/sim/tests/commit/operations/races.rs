@@ -358,7 +358,8 @@ fn a_chargeback_that_queues_at_a_wallet_that_was_empty_is_not_declined() {
     };
 
     // A credit cannot be decided. The next transfer moves the log's time on, so nothing rides on it.
-    for node in bank.world.topology().placement[2].wanted.to_vec() {
+    let paused = bank.world.topology().placement[2].wanted.to_vec();
+    for node in paused {
         bank.world.inject(Fault::Pause { node, length: ms(1_000) });
     }
     send_by(&mut bank, leader, pay(&[(payer, -51), (payee, 50), (remote, 1)]));
