@@ -18,7 +18,10 @@
 - One acknowledgement from C commits its own drop and the transfer behind it. B learns of the drop without the transfer, and A's disk is put back.
 - C's acknowledgement as a learner commits a transfer the moment that its promotion is applied. Neither B nor C knows that C votes, so A's start ignores C's log.
 
-Pausing proposals during a change would not do, since a new leader appends an entry behind an inherited change. A field in the Raft library was planned, and proved needless: the replica ignores those answers.
+Pausing proposals during a change would not do, since a new leader appends an entry behind an inherited change. The replica ignores those answers instead.
+
+At first a voter could not be elected while its log held its own drop. Seed 4300 stopped for good with all nodes up: only that voter had the entry, and the rebooted leader supported no shorter log.
+It may now lead, and a field in the Raft library keeps its own log out of the count.
 
 The model gained one shortcut. If half of the voters have rejoined and no log has an undecided change, a start needs no search and no census. Without it a reboot beside a dropped voter would take 2 s more. `HALF_IS_ALWAYS_ENOUGH` shows that the second condition is needed.
 

@@ -101,18 +101,30 @@ impl Replica {
             MessageType::MsgRequestVoteResponse | MessageType::MsgRequestPreVoteResponse => {
                 if matches!(self.raft.raft.state, StateRole::Candidate | StateRole::PreCandidate) {
                     self.dropping = self.pending_drop();
+                    self.raft.raft.mut_prs().uncounted = self.dropping.map(|it| it.0);
                 }
-                message.reject || self.dropping.is_none_or(|it| it != from && it != self.id)
+                message.reject || self.heeds(lane, from)
             }
-            MessageType::MsgHeartbeatResponse => !self.leads() || self.dropping != Some(from),
+            MessageType::MsgHeartbeatResponse => !self.leads() || self.heeds(lane, from),
             MessageType::MsgAppendResponse if self.leads() && message.term == self.term() => {
                 let is_unaware = message.commit < self.members.changed_at
                     && self.members.voters.last() == Some(&from)
                     && message.index > self.raft.raft.raft_log.committed;
-                self.dropping != Some(from) && (message.reject || !is_unaware)
+                self.heeds(lane, from) && (message.reject || !is_unaware)
             }
             _ => true,
         };
         counts || !lane.turn.keeps(Safeguard::Announcements)
+    }
+
+    /// A voter that alone holds its own drop may have the only log that can win. It leads until the others have
+    /// committed that, and so only while enough of them are there.
+    fn heeds(&self, lane: View, from: ReplicaId) -> bool {
+        if self.dropping != Some(self.id) {
+            return self.dropping != Some(from);
+        }
+        let others = self.electorate().filter(|&it| it != self.id);
+        2 * others.filter(|it| !self.is_absent(lane, it.node())).count()
+            >= self.members.voters.len()
     }
 }

@@ -113,6 +113,7 @@ impl Replica {
             .incarnations
             .retain(|id| id == me.0 || !members.has_removed(ReplicaId(id)));
         self.tell_raft_the_members();
+        self.raft.raft.mut_prs().uncounted = None;
         // No leader proposes its own removal, but it may inherit one. Raft would let it lead on.
         // And the votes that a candidate has were asked of other voters.
         let state = self.raft.raft.state;

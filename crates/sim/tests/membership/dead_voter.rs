@@ -211,6 +211,25 @@ fn a_voter_helps_to_commit_nothing_once_its_drop_is_proposed() -> Ending {
     story.end(&[])
 }
 
+/// The leader loses power before it has synced the entry, and then supports no log without it.
+#[test]
+fn a_voter_that_alone_has_logged_its_own_drop_does_not_stop_its_group() -> Ending {
+    let mut story = Story::begin(3, 3, Options::default())?;
+    let [a, b, c] = story.nodes();
+    story.mute(&[c], &[a, b]);
+    assert!(story.wait_for(a, Step::Removes(c), DROPPED_WITHIN)?);
+    story.then(Fault::SlowDisk { node: a, length: secs(1) });
+    story.mute(&[a, c], &[b]);
+    story.wait(BRIEFLY)?;
+    story.restart(a, Loss::Unsynced);
+    story.then(Fault::Mend);
+    story.wait(BRIEFLY)?;
+    let [on_a, on_b, on_c] = [a, b, c].map(|it| story.replica(it).unwrap().last_index);
+    assert!(on_c > on_a.max(on_b), "{on_a} {on_b} {on_c}");
+    assert!(story.pays_within(b, (1, 2), secs(10))?, "{:?}", story.world.unsettled());
+    story.end(&[])
+}
+
 #[test]
 fn an_empty_disk_beside_a_dropped_voter_is_refilled_unaided() -> Ending {
     for places in PLACES {
