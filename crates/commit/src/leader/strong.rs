@@ -3,8 +3,8 @@
 //! Its timestamp comes from two clocks, and both may have stood still. So the leader notes two things
 //! when the read arrives, and neither is a time of day:
 //!
-//! - The next round in which it asks its followers to confirm its term. Once a majority have, no later
-//!   leader had been elected when the read began. All the reads of a batch share the round.
+//! - Its next entry. Once that is committed, a majority have followed it since the read began, so no
+//!   later leader had confirmed anything by then. All the reads that wait share the entry.
 //! - Which Prepares anyone can have voted for. Only those can belong to a confirmed transfer. Their
 //!   owners choose the timestamps, so the read waits until those on its wallets are decided.
 //!
@@ -20,8 +20,9 @@ use meridian_protocol::ports::Book;
 use meridian_protocol::wire::Answer;
 use meridian_time::{Span, Timestamp};
 
+use super::Leader;
 use super::reads::Obstacle;
-use super::{Leader, Leadership};
+use crate::ledger::Record;
 
 /// The places that an empty queue keeps of those that a burst gave it.
 const QUEUE_KEPT: usize = 512;
@@ -31,8 +32,8 @@ const STEPS_MAX: usize = 4_096;
 /// What a strong read must still wait for.
 #[derive(Clone, Copy)]
 pub struct Confirmation {
-    /// Any round from this one on began after it arrived.
-    round: u64,
+    /// The first batch that is proposed after it arrived.
+    batch: u64,
     pub has_moved_up: bool,
     /// No Prepare above this had a vote when it arrived. None once those on its wallets are decided.
     pub voted: Option<Timestamp>,
@@ -102,37 +103,17 @@ impl Overshoots {
     }
 }
 
-/// Answers that wait for their round. One that was long blocked may wait behind a later round's.
+/// Answers that wait for their batch. One that was long blocked may wait behind a later batch's.
 #[derive(Default)]
-pub struct Unconfirmed {
-    answers: VecDeque<(u64, Caller, Timestamp, Answer)>,
-    /// Whether a read has arrived since the last round began.
-    pub needs_round: bool,
-    begun: u64,
-    confirmed: u64,
-}
+pub struct Unconfirmed(VecDeque<(u64, Caller, Timestamp, Answer)>);
 
 impl Unconfirmed {
-    /// Takes from the replica the newest round that has begun, and the newest that is confirmed.
-    #[inline]
-    pub fn note_rounds(&mut self, (begun, confirmed): (u64, u64)) {
-        (self.begun, self.confirmed) = (begun, confirmed);
+    pub fn fronts(&self) -> impl Iterator<Item = Endpoint> {
+        self.0.iter().map(|it| it.1.front)
     }
 
-    pub(super) fn fronts(&self) -> impl Iterator<Item = Endpoint> {
-        self.answers.iter().map(|it| it.1.front)
-    }
-
-    pub(super) fn shrink(&mut self) {
-        self.answers.shrink_to(2 * self.answers.len().max(QUEUE_KEPT));
-    }
-}
-
-impl Leadership {
-    /// Whether a read at `at` waits for records that are yet to be proposed.
-    pub(super) fn needs_batch_to_reach(&self, at: Timestamp) -> bool {
-        let proposed = self.unapplied.back().map_or(Timestamp::ZERO, |it| it.2);
-        at > proposed.max(self.lease_asked) && !self.batch.is_empty()
+    pub fn shrink(&mut self) {
+        self.0.shrink_to(2 * self.0.len().max(QUEUE_KEPT));
     }
 }
 
@@ -141,12 +122,19 @@ impl<B: Book> Leader<'_, B> {
     #[inline]
     pub(super) fn ask_majority(&mut self) -> Confirmation {
         let leadership = &mut *self.leadership;
-        leadership.unconfirmed.needs_round = true;
+        if leadership.batch.is_empty() {
+            leadership.log(&Record::Close(Timestamp::ZERO));
+        }
+        // A group that is busy will soon propose anyway, and a sweep does if it does not. Entries
+        // for reads alone would add a third to those of a loaded cluster.
+        let is_busy =
+            self.lane.turn.batching.period.0 > Span::ZERO && !leadership.unapplied.is_empty();
+        leadership.batch_awaited |= !is_busy;
         // Stamps rise along the log. We vote for what we have applied, and followers for what we have announced.
         let announced = leadership.unapplied.iter().take(leadership.announced_ahead).next_back();
         let voted = announced.map_or(self.ledger.state.closed, |it| it.2);
         Confirmation {
-            round: leadership.unconfirmed.begun + 1,
+            batch: leadership.batches_proposed + 1,
             has_moved_up: false,
             voted: Some(voted),
         }
@@ -180,25 +168,24 @@ impl<B: Book> Leader<'_, B> {
     #[inline]
     pub(super) fn answer_once_confirmed(
         &mut self,
-        Confirmation { round, .. }: Confirmation,
+        Confirmation { batch, .. }: Confirmation,
         caller: Caller,
         after: Timestamp,
         answer: Answer,
     ) {
-        if round <= self.leadership.unconfirmed.confirmed {
+        if batch <= self.leadership.batches_applied {
             self.answer(caller, after, answer);
-        } else if self.leadership.unconfirmed.answers.len() >= self.lane.turn.config.limits.requests
-        {
+        } else if self.leadership.unconfirmed.0.len() >= self.lane.turn.config.limits.requests {
             self.answer(caller, after, Answer::Again);
         } else {
-            self.leadership.unconfirmed.answers.push_back((round, caller, after, answer));
+            self.leadership.unconfirmed.0.push_back((batch, caller, after, answer));
         }
     }
 
     pub(super) fn answer_confirmed(&mut self) {
-        let confirmed = self.leadership.unconfirmed.confirmed;
+        let applied = self.leadership.batches_applied;
         while let Some((_, caller, after, answer)) =
-            self.leadership.unconfirmed.answers.pop_front_if(|first| first.0 <= confirmed)
+            self.leadership.unconfirmed.0.pop_front_if(|first| first.0 <= applied)
         {
             self.answer(caller, after, answer);
         }

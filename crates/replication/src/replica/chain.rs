@@ -119,7 +119,6 @@ impl Replica {
                 _ => return None,
             },
             ReplicaMessage::Poll(_) | ReplicaMessage::Report(_) => last()?,
-            ReplicaMessage::ConfirmTerm { .. } | ReplicaMessage::TermConfirmed { .. } => last()?,
             ReplicaMessage::Saved { end, .. } => end.index,
             &ReplicaMessage::Differs { index, .. } => index,
             _ => return None,

@@ -19,7 +19,6 @@ mod leaving;
 mod log;
 mod members;
 mod polls;
-mod read_index;
 mod rejoin;
 mod release;
 mod search;
@@ -55,7 +54,6 @@ use healing::Healing;
 pub use log::{EntryReader, Log, cost};
 use members::RecoveringMembers;
 use polls::Answers;
-use read_index::ReadIndex;
 use state::{Disk, State};
 
 /// Appends that may be unacknowledged: enough for a turn every half millisecond across regions.
@@ -110,7 +108,6 @@ pub struct Replica {
     pub ruling: Option<CommandResult>,
     freeze: Option<Freeze>,
     early_commit: EarlyCommit,
-    read_index: ReadIndex,
     /// The last term that we led.
     led: u64,
     started_at: Monotonic,
@@ -221,7 +218,6 @@ impl Replica {
             ruling: None,
             freeze: None,
             early_commit: EarlyCommit::default(),
-            read_index: ReadIndex::new(first),
             led,
             started_at: lane.turn.now,
             beat_at: lane.turn.now,
@@ -381,7 +377,6 @@ impl Replica {
         }
         let (kind, term) = (message.msg_type, message.term);
         let (own_term, led) = (self.term(), self.leads());
-        let stands_again = self.is_from_outrun_handover_target(&message);
         // It fails only for messages that are to be ignored, such as a removed peer's answer.
         let _ = self.raft.step(message);
         if self.term() > own_term {
@@ -391,9 +386,6 @@ impl Replica {
         if led && !self.leads() {
             self.leader_heard_at = Some(lane.turn.now);
             self.await_leader(lane);
-            if stands_again {
-                (self.election_at, lane.turn.tick_at) = (lane.turn.now, lane.turn.now);
-            }
         } else if !led && self.leads() {
             // At once, because a tick may follow in this turn and find that no majority has answered.
             self.led_since = lane.turn.now;

@@ -4,7 +4,6 @@
 mod chain;
 mod changes;
 mod lane;
-mod read_index;
 mod starts;
 mod validation;
 mod write_off;
