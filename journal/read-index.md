@@ -1,5 +1,7 @@
 # Strong reads without an entry or a sync
 
+**This is built and measured, but not shipped,** because [two fault tests fail](#why-it-was-taken-back). `bf42726f` has it, and reverting `fab46449` brings it back. The files named here are in that commit.
+
 ## The problem
 Since [two frozen machines](two-frozen-machines.md) served a stale read, a leader had committed an entry for each strong read. So a read waited for a majority's disks, and was slower than a transfer:
 a median of 3.1 ms against 2.4 at 5,000/s, and of 7.2 against 6.2 at 120,000/s. The entry only showed that a majority still followed the leader, which they know without a disk.
@@ -21,7 +23,7 @@ a median of 3.1 ms against 2.4 at 5,000/s, and of 7.2 against 6.2 at 120,000/s. 
 | It carried the Commit to which a read had moved up | Such a read asks for the entry itself |
 
 ## What went wrong
-- **A round in every turn that had a read** buried nodes that were short of CPU. `a_few_starved_payers_do_not_block_the_merchants_reads` served 0%, and a starved node was late in calling itself sick.
+- **A round in every turn that had a read** seemed to bury nodes that were short of CPU. `a_few_starved_payers_do_not_block_the_merchants_reads` served 0%, and a starved node was late in calling itself sick.
   Now the question leaves with the group's entry, and a slow follower gets at most eight. In the simulator that costs reads 0.15 to 0.4 ms, and saves 3 to 5% of the CPU.
 - **Questions piled up in a cut link.** When it healed, their receiver stalled for 13 ms, and `links_cut_down_to_a_ring_cost_only_a_pause` failed. So any follower in the leader's region gets at most eight.
   Most of that stall is other frames, and is still there. The test allows 1.5 times the usual p99, so its margin shrinks whenever the usual p99 does.
@@ -30,8 +32,27 @@ a median of 3.1 ms against 2.4 at 5,000/s, and of 7.2 against 6.2 at 120,000/s. 
 - **One story relied on the entries.** `a_write_off_of_two_replaced_machines_prevents_or_ends_the_wait_after_a_step` compared the followers' books right after its reads. It now lets a heartbeat bring them the last commit, and checks the same.
 
 ## The gain
-On 32 cores, reads are now quicker than transfers. These are single runs from [the trials of rounds](rounds.md): 1.9 ms against 2.3 at 5,000/s, and 6.4 and 5.8 against 6.7 and 6.3 at 120,000/s.
+Three alternated pairs of `scripts/bench.sh peak --seconds 8` on 32 cores, `5d715ec2` against `bf42726f`, with 1M wallets at 5,000/s and 10M at 120,000/s. Nothing was missed or wrong. Times are in ms.
+
+| rate | figure | an entry | from memory |
+|---|---|---|---|
+| 5,000/s | reads' median | 3.05, 2.87, 2.92 | 1.95, 1.81, 1.85 |
+| | reads' p99 | 7.7, 6.7, 6.9 | 3.6, 3.1, 3.2 |
+| | transfers' median | 2.37, 2.26, 2.28 | 2.39, 2.25, 2.26 |
+| | cores | 3.94, 3.82, 3.89 | **4.20, 4.08, 4.19** |
+| 120,000/s | reads' median | 7.4, 7.0, 7.0 | 5.7, 5.0, 5.7 |
+| | reads' p99 | 14.7, 11.6, 11.5 | 9.2, 8.8, 9.2 |
+| | transfers' median | 6.4, 6.1, 6.0 | 6.1, 5.5, 6.0 |
+| | cores | 4.9, 4.5, 3.9 | 4.7, 3.8, 5.1 |
+
 The target of 2 ms at 120,000/s is missed. A read waits for its batch and its group's proposal, and takes six hops: two for the witness, two to the leader and back, and two for the round.
+
+## Why it was taken back
+At `bf42726f`, `a_few_starved_payers_do_not_block_the_merchants_reads` again served 0% in seed 1, and `no_lead_is_given_up_when_all_nodes_lose_packets_alike` failed. Both had passed in three builds before it.
+So the bound on questions was not the whole cure, or no cure at all. Neither failure was traced. Begin with the first: four seconds in which no read of a busy wallet is served in time are not a matter of margin.
+
+Of four campaigns of 1,000 fresh seeds on earlier builds, three were clean. The fourth had a capture that shared out its hold ambiguously, which `1bbb5d92` is thought to have mended.
+A second reader found no fault, in a build from before voters could be dropped. The fix for handovers stands by itself, and that fault is still there without it.
 
 ## Not done
 - The front could ask the leader and a near follower at once, which saves two hops, and a round trip across regions.

@@ -5,7 +5,7 @@ A lone transfer caused 18 frames, 30 turns, 6 syncs and 18 wake-ups of the lanes
 The targets were 0.75 ms for a lone caller, 1.2 ms on 1.2 cores at 5,000/s, and 3 ms on 2.1 cores at 120,000/s. **All are missed, and lanes still send their own frames.**
 
 ## The method
-`35190bd9` has each design behind a switch of `MERIDIAN_TRY`. Figures are single runs of 3 s on a 32-core VM, with [commit by the batch](commit-by-the-batch.md) in its first form and [the new reads](read-index.md).
+`35190bd9` has each design behind a switch of `MERIDIAN_TRY`. Figures are single runs of 3 s on a 32-core VM, with [commit by the batch](commit-by-the-batch.md) in its first form and [reads confirmed from memory](read-index.md).
 Rates are `peak`, with 1M wallets at 5,000/s and 10M above. Callers ran `uniform`. Each cell has the transfers' median in ms and the servers' cores.
 The machine drifted: work that no switch touches cost from 135 to 190 µs a lone call. So differences under 15% show nothing.
 
