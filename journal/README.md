@@ -121,6 +121,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [reviews-of-the-api](reviews-of-the-api.md): each round of attack on what a caller is told, and a frozen client that was refused for minutes.
 - [renames](renames.md): the usual words in place of private ones, with the old and new names of types, files and tests.
 - [load-generator](load-generator.md): a load that cannot hide a stall.
+- [against-tigerbeetle](against-tigerbeetle.md): where TigerBeetle was ahead of 0.1.0 on one machine, and where behind.
 - [checking-histories](checking-histories.md): checking every run, in memory.
 - [checks-that-could-not-fail](checks-that-could-not-fail.md): four impossible histories that passed, and a merge that checked nothing.
 - [independent-audit](independent-audit.md): a client and checker that share no code with Meridian.
@@ -129,7 +130,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 ## Bugs since `a56edbc`
 
 One entry each: how it showed, the cause, the fix, its cost and the test. Read the first of an area first, since many of the rest were found in its fix.
-† marks an entry that names a test of something still open, and [the README](../docs/known-issues.md) lists those. [costs.md](../docs/costs.md) gathers the costs, and the [glossary](../docs/glossary.md) has the terms.
+† marks an entry that names a test of something still open, and the [known issues](../docs/known-issues.md) list those. [costs.md](../docs/costs.md) gathers the costs, and the [glossary](../docs/glossary.md) has the terms.
 
 ### Money and commits
 - [rider-circle](rider-circle.md): two riders that waited for each other.

@@ -11,7 +11,7 @@ payee's region, and the vote came back. That is four crossings, and after the se
 the coordinator. Only nobody there knew that the leader had it on disk too.
 
 Now the leader says so, and of three voters that makes a majority. The follower commits, applies, and sends the vote itself
-([`shortcut.rs`](../crates/replication/src/replica/shortcut.rs)). The leader's own vote still comes, and covers every case in which
+([`early_commit.rs`](../crates/replication/src/replica/early_commit.rs)). The leader's own vote still comes, and covers every case in which
 the follower does not dare: five replicas, a change of members, a restart.
 
 | 10,000/s, wallets in two regions | p50 / p99 ms | reads, p99 |

@@ -44,7 +44,7 @@ These could stop a group or a node:
 - No model has two write-offs that part, slow links between a restored machine and its peers, or the length of an absence.
 
 ## Aims that are missed
-At `abe3501`, strong reads at 120,000/s had [a p99 of about 12 ms](../docs/costs.md#speed), where the aim is 10. The rest were measured before `a56edbc`.
+At `abe3501`, strong reads at 120,000/s had a p99 of about 12 ms, where the aim is 10. The rest were measured before `a56edbc`.
 
 - Lending for load works only with the links' gap, which [came back for its sake](second-pruning.md#the-links-gap-came-back).
 - [On separate machines](sick-machines.md), a killed or paused node costs 655 to 852 ms across regions, a client's backlog outlasts an outage by seconds, and slow masters are ridden out for only 8 or 9 s under the references.
