@@ -68,4 +68,6 @@ Of 1,500 fresh seeds one stopped, and is named below. The next 1,500 had no viol
 - **Three nodes that lose power with one dead still wait,** since their census misses none. Masters in one region could stand for the third, if a write-off waited until most of them had saved its epoch.
 - **A write-off that leaves under a third of the machines** is not sure to be heard. If the lost are started again out of the survivors' reach, only the masters can tell them. The command could refuse until enough of those names run on empty disks.
 - Five replicas could recover from rejoined voters that meet every quorum, without hearing all. That would end the wait of seed 71001167.
+- **Seed 73000187 stops** at 9486b65f's change. Of five voters one is gone and one recovers, and by the trace the leader holds its own drop. `heeds` counts the recovering one as there, so it leads and commits nothing.
+  A report should say whether its sender is recovering, and such a leader should count only those that are not. The group would then have no leader, and a write-off would act. It has no scripted test yet.
 - `init --trust-disks` is not built.
