@@ -130,7 +130,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 ## Bugs since `a56edbc`
 
 One entry each: how it showed, the cause, the fix, its cost and the test. Read the first of an area first, since many of the rest were found in its fix.
-† marks an entry that names a test of something still open, and the [known issues](../docs/known-issues.md) list those. [costs.md](../docs/costs.md) gathers the costs, and the [glossary](../docs/glossary.md) has the terms.
+† marks an entry that names a test of something still open, and the [known issues](../docs/known-issues.md) list those. [costs-of-the-fixes](costs-of-the-fixes.md) gathers the costs, and the [glossary](../docs/glossary.md) has the terms.
 
 ### Money and commits
 - [rider-circle](rider-circle.md): two riders that waited for each other.

@@ -11,7 +11,7 @@
 - The control reboots the masters too.
 
 **What it costs.** The control is as strict as it was: it must still be reported as breaking P1, and it only removes a defence that lies outside what it tests.
-The release is checked as strictly for its outcome. In the three episodes that release, a clock may now wait beside a missing node, which is [a price](../docs/costs.md) of the mends. Every episode without a release still demands service with no operator.
+The release is checked as strictly for its outcome. In the three episodes that release, a clock may now wait beside a missing node, which is [a price](costs-of-the-fixes.md) of the mends. Every episode without a release still demands service with no operator.
 
 One more run ended early on a busy host, because the id of a killed node's process had gone to another, and the audit waited for that node. It now remembers whom it has killed.
 
