@@ -29,7 +29,6 @@ pub enum FundsCheck {
 }
 
 /// A transfer that is parked or being attempted. There is one at a time for an identity.
-#[repr(align(64))]
 pub struct PendingTransfer {
     /// None if an earlier tenure began it.
     pub caller: Option<Caller>,
@@ -139,19 +138,10 @@ pub struct TransferKey {
     hash: u64,
 }
 
-/// Its entries are only hashes and pointers, so that it stays in the cache, and a search touches no other transfer.
+/// Its entries are only pointers, so that it stays in the cache.
 pub struct Transfers {
     hasher: IdentityHash,
-    table: HashTable<Entry>,
-}
-
-type Entry = (u64, Box<PendingTransfer>);
-
-impl TransferKey {
-    #[inline(always)]
-    fn finds(&self, (hash, pending): &Entry) -> bool {
-        *hash == self.hash && pending.transfer.identity == self.identity
-    }
+    table: HashTable<Box<PendingTransfer>>,
 }
 
 /// What finds a transfer.
@@ -192,14 +182,14 @@ impl Transfers {
 
     #[inline]
     pub fn get(&self, key: impl ToKey) -> Option<&PendingTransfer> {
-        let key = key.to_key(self);
-        self.table.find(key.hash, |it| key.finds(it)).map(|it| &*it.1)
+        let TransferKey { identity, hash } = key.to_key(self);
+        self.table.find(hash, |it| it.transfer.identity == identity).map(|it| &**it)
     }
 
     #[inline]
     pub fn get_mut(&mut self, key: impl ToKey) -> Option<&mut PendingTransfer> {
-        let key = key.to_key(self);
-        self.table.find_mut(key.hash, |it| key.finds(it)).map(|it| &mut *it.1)
+        let TransferKey { identity, hash } = key.to_key(self);
+        self.table.find_mut(hash, |it| it.transfer.identity == identity).map(|it| &mut **it)
     }
 
     pub fn contains_key(&self, identity: &Identity) -> bool {
@@ -208,30 +198,29 @@ impl Transfers {
 
     #[inline]
     pub fn prefetch(&self, key: TransferKey) {
-        self.table.find(key.hash, |it| it.0 == key.hash).inspect(|it| prefetch_whole(&*it.1));
+        self.table.find(key.hash, |_| true).inspect(|it| prefetch_whole::<PendingTransfer>(it));
     }
 
     /// Its identity must not be here yet.
     #[inline]
     pub fn insert(&mut self, underway: Box<PendingTransfer>) {
         debug_assert!(self.get(underway.key()).is_none(), "an identity is under way once");
-        self.table.insert_unique(underway.hash, (underway.hash, underway), |it| it.0);
+        self.table.insert_unique(underway.hash, underway, |it| it.hash);
     }
 
     #[inline]
     pub fn remove(&mut self, key: impl ToKey) -> Option<Box<PendingTransfer>> {
-        let key = key.to_key(self);
-        let ((_, pending), _) = self.table.find_entry(key.hash, |it| key.finds(it)).ok()?.remove();
-        Some(pending)
+        let TransferKey { identity, hash } = key.to_key(self);
+        Some(self.table.find_entry(hash, |it| it.transfer.identity == identity).ok()?.remove().0)
     }
 
     pub fn fronts(&self) -> impl Iterator<Item = Endpoint> {
-        self.table.iter().flat_map(|it| it.1.fronts())
+        self.table.iter().flat_map(|it| it.fronts())
     }
 
     /// See [`shrink_after_burst`](super::tables::shrink_after_burst).
     pub fn shrink(&mut self, needed: usize) {
-        self.table.shrink_to(4 * self.len().max(needed).max(16), |it| it.0);
+        self.table.shrink_to(4 * self.len().max(needed).max(16), |it| it.hash);
     }
 }
 

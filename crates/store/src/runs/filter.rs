@@ -39,25 +39,12 @@ fn bits_of(hash: u64) -> [u64; 7] {
     std::array::from_fn(|word| 1 << (mixed >> (6 * word) & 63))
 }
 
-/// A hash with its bits, which are the same in every filter.
-pub struct Pattern {
-    pub hash: u64,
-    bits: [u64; 7],
-}
-
-impl Pattern {
-    #[inline]
-    pub fn of(hash: u64) -> Self {
-        Self { hash, bits: bits_of(hash) }
-    }
-
-    /// Whether it gets through the first words of its line. Each word is a filter by itself, which
-    /// lets through about a third of the absent identities.
-    #[inline(always)]
-    pub fn passes(&self, words: &[u64]) -> bool {
-        let absent = words.iter().zip(&self.bits).map(|(word, bit)| bit & !u64::from_le(*word));
-        absent.fold(0, |any, bit| any | bit) == 0
-    }
+/// Whether a hash gets through the first words of its line. Each word is a filter by itself, which
+/// lets through about a third of the absent identities.
+#[inline]
+pub fn passes(hash: u64, words: &[u64]) -> bool {
+    let absent = words.iter().zip(bits_of(hash)).map(|(word, bit)| bit & !u64::from_le(*word));
+    absent.fold(0, |any, bit| any | bit) == 0
 }
 
 /// It also fails for a sound line of another place, or of another history's filter.
@@ -129,6 +116,6 @@ impl Filter {
     pub fn may_hold(self, source: Source, hash: u64) -> io::Result<bool> {
         let mut line = [[0; LINE_WORDS]];
         self.read(source, line_of(hash, self.lines), &mut line)?;
-        Ok(Pattern::of(hash).passes(&line[0]))
+        Ok(passes(hash, &line[0]))
     }
 }

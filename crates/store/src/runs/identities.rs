@@ -14,7 +14,7 @@ use meridian_model::{Identity, TransferId};
 
 use super::RunArchive;
 use super::file::RunFile;
-use super::filter::{Filter, Pattern};
+use super::filter::Filter;
 use super::run::Run;
 use super::sieve::Sieve;
 use crate::cache::Patience;
@@ -106,10 +106,9 @@ impl RunArchive {
     pub fn probes(&self, identity: Identity, sifter: &mut Sifter) -> Option<Vec<Probe<'_>>> {
         self.fill(sifter);
         let (hash, mut first, mut probes) = (self.hasher.hash(identity), 0, vec![]);
-        let pattern = Pattern::of(hash);
         if let Some((union, (runs, sieve))) = self.union.as_ref().zip(sifter.union.as_ref()) {
             first = *runs;
-            if sieve.may_hold(&pattern) && sifter.reaching(identity.id, 0).any(|it| it.0 < first) {
+            if sieve.may_hold(hash) && sifter.reaching(identity.id, 0).any(|it| it.0 < first) {
                 probes.push(Probe {
                     filter: union.filter,
                     file: &union.file,
@@ -118,8 +117,7 @@ impl RunArchive {
                 });
             }
         }
-        for (run, sieve) in sifter.reaching(identity.id, first).filter(|it| it.1.may_hold(&pattern))
-        {
+        for (run, sieve) in sifter.reaching(identity.id, first).filter(|it| it.1.may_hold(hash)) {
             let Run { filter, file, .. } = &*self.runs[run];
             probes.push((!sieve.is_whole()).then_some(Probe {
                 filter: *filter,
@@ -145,12 +143,10 @@ impl RunArchive {
             return Ok(None);
         }
         self.fill(sifter);
-        let pattern = LazyCell::new(|| Pattern::of(self.hasher.hash(identity)));
-        let first =
-            sifter.union.as_ref().filter(|it| !it.1.may_hold(&pattern)).map_or(0, |it| it.0);
+        let hash = LazyCell::new(|| self.hasher.hash(identity));
+        let first = sifter.union.as_ref().filter(|it| !it.1.may_hold(*hash)).map_or(0, |it| it.0);
         let earlier = LazyCell::new(|| earlier().filter(|it| it.identity == identity));
-        for (number, sieve) in
-            sifter.reaching(identity.id, first).filter(|it| it.1.may_hold(&pattern))
+        for (number, sieve) in sifter.reaching(identity.id, first).filter(|it| it.1.may_hold(*hash))
         {
             match &*earlier {
                 Some(Finding { decision: Some(decision), .. }) => {
@@ -163,8 +159,8 @@ impl RunArchive {
                 _ => {}
             }
             let run = &self.runs[number];
-            if (sieve.is_whole() || run.filter.may_hold(run.file.source(patience), pattern.hash)?)
-                && let Some(decision) = run.decision(pattern.hash, identity, patience)?
+            if (sieve.is_whole() || run.filter.may_hold(run.file.source(patience), *hash)?)
+                && let Some(decision) = run.decision(*hash, identity, patience)?
             {
                 return Ok(Some(decision));
             }

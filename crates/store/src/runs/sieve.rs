@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use super::file::Source;
-use super::filter::{Filter, LINE_WORDS, Pattern, line_of};
+use super::filter::{Filter, LINE_WORDS, line_of, passes};
 use crate::host::Host;
 use crate::memory::Words;
 use crate::stats::Counters;
@@ -110,13 +110,9 @@ impl Sieve {
         }
     }
 
-    #[inline(always)]
-    pub fn may_hold(&self, pattern: &Pattern) -> bool {
-        let words = self.line(line_of(pattern.hash, self.lines));
-        // The usual width needs no loop.
-        words
-            .first_chunk::<LINE_WORDS>()
-            .map_or_else(|| pattern.passes(words), |whole| pattern.passes(whole))
+    #[inline]
+    pub fn may_hold(&self, hash: u64) -> bool {
+        passes(hash, self.line(line_of(hash, self.lines)))
     }
 
     /// Whether the filter in the file has nothing to add.
