@@ -44,9 +44,30 @@ A pair repeats to within about 3%, and hot-credit to within 8%. The figures are 
 
 Not measured alone: a Prepare's head decoded once, escrow's table of places, and columns that the API sizes before it decodes them.
 
+## On a cluster
+`scripts/bench.sh CASE --seconds 4` on a quiet machine with 32 cores, three alternating runs each. The later commit also has other changes.
+
+| | `bdce9b17` | `634cb4bd` | Goal |
+|---|---|---|---|
+| `peak`, 700,000/s, 8M wallets: confirmed per core-second | 38,475, 42,964, 40,263 | 49,454, 50,316, 49,529 | 120,000 |
+| Its p99, ms | 27, 20, 21 | 19, 18, 19 | |
+| `hot-debit`, 600,000/s offered: confirmed/s. Both miss requests. | 322,506, 339,094, 308,379 | 469,880, 502,045, 459,361 | 1,000,000 |
+| `hot-credit`, 1,000,000/s offered: confirmed/s | 619,179, 672,889, 594,080 | 996,307, 997,275, **800,357** | 1,000,000 |
+| Its p99, ms | missed requests | 50, 23, **3,299** | |
+
+With only the first row of the table above (`b5e03b06`), `peak` gave 42,754 to 44,385, and `hot-debit` 440,000 to 497,000. So the other rows did nothing for a real hot payer.
+
 ## What lost
+- **Working out an identity's bits once for all sieves, and keeping hashes in the table of pending transfers** (`2d0d1095`) gained nothing in `lane_cost`, though the two were a fifth of a hot leader's profile.
+  It won two pairs on a cluster, but on a machine too busy to trust.
 - **Prefetching a few rows ahead** rather than 32 at a time (`b0512c4d`) cost up to 9% more, at two distances and also in the ledger alone.
 
 ## The wrong guess
-*The messages and hash tables are the cost.* They were a seventh of the lanes'. A transfer and its read took 34,000 instructions, of which commit had 7,000, and the time follows
+*The messages and hash tables are the cost.* Removing most of them saved a seventh of the lanes' time. A transfer and its read took 34,000 instructions, of which commit had 7,000, and the time follows
 the cache lines that a row touches. The sketch does far less for each row.
+
+## What is left
+- **A hot payee near its limit is slow to recover.** In the bad run above, leaders turned away 126,000 attempts a second. On a busy machine the cause was the bound on attempts under way.
+  A refusal and its Abort still travel one by one, which probably makes it worse.
+- **A hot payer's lane takes 1.6 to 2 µs a row,** and no file has a tenth of that.
+- **Reads are still a message for each group,** and the front keeps a call for each request.
