@@ -71,3 +71,9 @@ the cache lines that a row touches. The sketch does far less for each row.
   A refusal and its Abort still travel one by one, which probably makes it worse.
 - **A hot payer's lane takes 1.6 to 2 µs a row,** and no file has a tenth of that.
 - **Reads are still a message for each group,** and the front keeps a call for each request.
+
+## What an attack found
+No fault. These were read and held: the short cut for rows above an owner's newest serial (against fences, parked rows and the clearing of that table), positions that are wrong or
+come from a follower, a Begin and its Abort in one entry, a second leadership in one term, outboxes at a resignation, the strong read's bound by whole entries, and the largest message.
+
+A seed's few clients seldom fill a message. So `operations/full_batches.rs` sends 600 rows at once, with holds and deadlines among them, while frames are lost, repeated and late and either leader crashes or hands over.
