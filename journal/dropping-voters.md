@@ -18,7 +18,10 @@
 - One acknowledgement from C commits its own drop and the transfer behind it. B learns of the drop without the transfer, and A's disk is put back.
 - C's acknowledgement as a learner commits a transfer the moment that its promotion is applied. Neither B nor C knows that C votes, so A's start ignores C's log.
 
-Pausing proposals during a change would not do, since a new leader appends an entry behind an inherited change. A field in the Raft library was planned, and proved needless: the replica ignores those answers.
+Pausing proposals during a change would not do, since a new leader appends an entry behind an inherited change. The replica ignores those answers instead.
+
+At first a voter could not be elected while its log held its own drop. Seed 4300 stopped for good with all nodes up: only that voter had the entry, and the rebooted leader supported no shorter log.
+It may now lead, and a field in the Raft library keeps its own log out of the count.
 
 The model gained one shortcut. If half of the voters have rejoined and no log has an undecided change, a start needs no search and no census. Without it a reboot beside a dropped voter would take 2 s more. `HALF_IS_ALWAYS_ENOUGH` shows that the second condition is needed.
 
@@ -65,4 +68,6 @@ Of 1,500 fresh seeds one stopped, and is named below. The next 1,500 had no viol
 - **Three nodes that lose power with one dead still wait,** since their census misses none. Masters in one region could stand for the third, if a write-off waited until most of them had saved its epoch.
 - **A write-off that leaves under a third of the machines** is not sure to be heard. If the lost are started again out of the survivors' reach, only the masters can tell them. The command could refuse until enough of those names run on empty disks.
 - Five replicas could recover from rejoined voters that meet every quorum, without hearing all. That would end the wait of seed 71001167.
+- **Seed 73000187 stops** at 9486b65f's change. Of five voters one is gone and one recovers, and by the trace the leader holds its own drop. `heeds` counts the recovering one as there, so it leads and commits nothing.
+  A report should say whether its sender is recovering, and such a leader should count only those that are not. The group would then have no leader, and a write-off would act. It has no scripted test yet.
 - `init --trust-disks` is not built.
