@@ -2,7 +2,7 @@
 
 **Problem.** A node of 48 carried 59% of what a node of 12 did, where 70% is wanted, and nobody had profiled it.
 All runs here are `peak` in one region, on VMs of 2 cores, with 4M wallets for 5 s, once each.
-[scale.md](../docs/scale.md) has the measurements proper.
+[scale.md](runs-on-many-machines.md) has the measurements proper.
 
 **Where a VM's time goes.** At 400,000/s on 48 nodes, an ordinary VM spent 17% of its two cores in the network's tunnel and 7% in
 the kernel's workers, against 22% in the engine and its sockets. It spent about as much at 240,000/s: most of the cost is packets and

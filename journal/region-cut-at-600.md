@@ -75,7 +75,7 @@ most 120, and once each. `orphaned_prepare.rs` now also loses the announcement, 
 
 At `161b938`, on 39 VMs where the failures had 90, the same test missed nothing. A harder one, which cuts off the merchant's
 region, recovered from the cut and then missed 3,365 requests in a second disturbance that began 14 s later. That is not explained: a starved VM
-with 15 nodes on it is the suspect, and there was no time for another run. [scale.md](../docs/scale.md) has both.
+with 15 nodes on it is the suspect, and there was no time for another run. [scale.md](runs-on-many-machines.md) has both.
 
 ## On less CPU
 

@@ -30,7 +30,7 @@ runs that it lacks, and the copy ends when a round lasts at most four checkpoint
 | 0.38 | 21 | 47 | 71 |
 | 0.45 | 961 starts had not ended after 200 | 1,988 had not | none had ended |
 
-Up to 0.38, no copy sent more than 2.1 times the final history. [storage.md](../docs/storage.md#copies) has the proof that survived, for ρ ≤ 1/16.
+Up to 0.38, no copy sent more than 2.1 times the final history. [The last section](#why-a-copy-ends) has the proof that survived, for ρ ≤ 1/16.
 One source with 120,000 transfers a second has ρ = 0.11, and the limit is near 400,000.
 
 ## What else it took
@@ -56,3 +56,20 @@ In the run above, the replica needed two rounds and one installation, and was a 
 The cost to payments was measured with 1.5 GB of history in one group, `bench --workload uniform --rate 20000 --seconds 8`, and all three nodes and the client on four cores of
 a host with a load average of 55 to 92 on 32 cores. Three pairs of runs gave a p99 of 14.0, 14.5 and 15.2 ms with all replicas whole, and of 12.6, 23.5 and 24.4 ms during a copy.
 No request was missed. The receiver ended with 133 to 144 MB resident. A quiet machine has not been measured.
+
+## Why a copy ends
+
+Let history grow at a share ρ of the copy's speed. Without merges, a round that
+sends m bytes leaves ρm for the next, so the rounds shrink until one fits in the log. A merge is a setback, because the merged run
+must be fetched although its parts were. But a run of size s is made only once in s bytes of new history, and in that time a copy sends s/ρ.
+
+Take ρ ≤ 1/16, and suppose that a round starts with at most 2s missing, where s is the size of the runs of some level. If no run of size s is made
+during it, what is missing afterwards is the new history, at most s/8, and at most one run of the level below that straddles the old end.
+That is 2s/8, the same position one level down. If a run of size s is made, the copy is back at 2s, but the next such merge is now
+almost s away. Going down all the levels, with one setback at each, lets history grow by at most 4ρs(1 + 1/4 + 1/16 + …) ≤ s/3.
+So no level sets the copy back twice on its way down, and it ends. Only ρ matters, and not the size of history.
+
+A book's first run of each level is up to 15/8 of the usual size, and takes that much longer to gather.
+
+That bound is cautious. In the model of the merges, copies always ended at ρ = 0.38, and often did not at 0.45.
+One source whose groups take 120,000 transfers a second has ρ = 0.07.

@@ -22,7 +22,7 @@ Our guess was that admission's window never closed far enough. That was wrong.
 
 Each shortage's first second is left out. † With the new fault added. ‡ Its third and fourth rows, and the simulated ones, are of drafts just before it. § Just before it.
 
-600 processes on VMs are in [scale.md](../docs/scale.md). The real runs here are single ones on a shared machine, and **they are noisy**: one build at 180 nodes gave about 7,000 and about 20,000 in two runs of the same
+600 processes on VMs are in [scale.md](runs-on-many-machines.md). The real runs here are single ones on a shared machine, and **they are noisy**: one build at 180 nodes gave about 7,000 and about 20,000 in two runs of the same
 case. We first took that for the effect of a setting, until the order of the runs was reversed.
 
 ## What was wrong

@@ -1,7 +1,7 @@
 # Equal machines are not equal, and 1,400,000 a second on 48 of them
 
 **Problem.** A node of 48 carried 66% of what a node of 12 did, and the best run at 48 repeated once in four. Runs here are `peak` with 40M wallets on VMs of
-2 cores, for 7 or 8 s, once each. [scale.md](../docs/scale.md) has the measurements proper.
+2 cores, for 7 or 8 s, once each. [scale.md](runs-on-many-machines.md) has the measurements proper.
 
 **How we knew where to look.** With 48 processes on one machine at 480,000/s, the two hot wallets' leaders used 0.62 cores each, and the others 0.34.
 And the same small job took between 0.06 and 0.26 s on
