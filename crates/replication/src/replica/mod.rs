@@ -377,6 +377,7 @@ impl Replica {
         }
         let (kind, term) = (message.msg_type, message.term);
         let (own_term, led) = (self.term(), self.leads());
+        let stands_again = self.is_from_outrun_handover_target(&message);
         // It fails only for messages that are to be ignored, such as a removed peer's answer.
         let _ = self.raft.step(message);
         if self.term() > own_term {
@@ -386,6 +387,9 @@ impl Replica {
         if led && !self.leads() {
             self.leader_heard_at = Some(lane.turn.now);
             self.await_leader(lane);
+            if stands_again {
+                (self.election_at, lane.turn.tick_at) = (lane.turn.now, lane.turn.now);
+            }
         } else if !led && self.leads() {
             // At once, because a tick may follow in this turn and find that no majority has answered.
             self.led_since = lane.turn.now;
