@@ -1,0 +1,72 @@
+# The tests that changed with drops, generations and operations
+
+A fault test that is wrong must be replaced by one as strict, and someone who did not write the change checks that. This is that check, from `a3a3bd00` to `4809c3f5`.
+
+It was done by reading, and **nothing was run**. Each claim about what a story would now do is an argument from the code.
+The changes for drops and operations were read by commit, and the rest as net diffs. Moves and renames, new test files and the history's formats were not read.
+A dagger (†) marks a change that its author's entry does not list.
+
+## Promises that have narrowed
+
+### Written-off voters can form a second group beside a surviving voter
+There are four machines under stock time servers. A, B and C vote.
+
+1. The processes of B, C and D end. The operator writes them off, which is accepted, and A goes on.
+2. The three start again with their old cluster file, out of A's reach.
+3. Their census misses one machine of four, which `missed_max` allows. So `has_newest_file` holds, and `rejoin_if_backed` lets B and C rejoin with no backer.
+
+After a reboot they wait for A instead, but `may_be_released` now accepts a plain release. Before `42396a88` they needed a backer.
+Meridian's own masters prevent it only if one that those nodes ask has heard of the fence. A node asks its own region's, so regions that were lost whole have no such master.
+It needs over two thirds of the machines to return, so three machines are safe, as are three equal regions of which one survives whole.
+
+`promises.md` admits a second group only "for a copy that none of them counts as a voter", which leaves this story out. `known-issues.md` and the changelog do not have it.
+No test tells it. The stories with a surviving voter have three nodes or masters that remember, and `generations.pml` with `CENSUS` assumes that a census always finds the fence.
+To restore the promise, a start that has no backers must hear every voter, or a write-off must wait until a third of the machines have the fence.
+
+### Restored cluster files
+A second group used to need every machine of the old file. Half are now enough. `promises.md` says so, but the changelog does not tell users of 0.1.0.
+That page also says that a case counts as a known issue where waiting would help. Waiting did help here, and `known-issues.md` has no row.
+
+## Looser
+
+| test or rule | how it is looser | what would restore it |
+|---|---|---|
+| `reverted_machines_wait_for_a_spare…`, `a_start_waits_for_a_spare…` (4 nodes to 5), `restored_hosts_wait_for_a_node…`, `machines_that_are_reverted_in_turn…` (6 to 8) | At the old sizes the census no longer stops them. Default masters that remember the epoch still do. Under stock servers each forms a second group. `promises.md` admits all four. | Keep the old sizes too: asserting a wait under own masters, and as `limit_` tests under stock servers. |
+| `after_a_power_cut_a_voter_that_does_not_return…` | It asserted that a release is refused while a voter is silent, and now that it works. That refusal guarded against the second group above. | The same story with the spare written off too, asserting a refusal. |
+| The limit on disks (`run/damage.rs`) | A bad disk on a wanted node counts even after a stand-in has its place. So seeds no longer add a second bad disk then. The promise narrowed with it, and both pages of promises say so. The changelog does not. | A start that asks every spare again, and not only the announced nodes. |
+| Erasing a damaged copy after a write-off (`watch.rs`, `destroys`) † | The excuse ended when the group was whole again. It is now `generation() > 0`, which holds for the rest of the run, even for the last copy. | `log.is_regrowing` in its place. |
+| Replaying what was given up (`watch.rs`, `applies`) † | Only a named node under its old id could apply such an entry. Now any follower whose log is of an earlier generation goes unchecked, be it a survivor or under a new id. | Excuse only the ids that the install named. |
+| The simulated operator (`has_a_fit_majority`) † | It now helps a sound majority whose replicas say that they wait. So the product's own word can hide a needless wait. | Excuse only a group with an undecided drop. |
+| `a_release_ends_the_wait_for_a_node_that_is_not_listed` (`1a5733e8`) † | It asserted a serving leader while a node was away. It now gives the clocks no command, and asserts only an election. | Write off the two for the clocks, and pay before they start. |
+| `groups_with_no_replica_on_the_missing_node…` and `a_node_that_loses_power_beside_a_dropped_voter…on_any_disk` (`cc37a2c6`) † | Both are new. They lost the cases of three missing nodes and of an empty disk. The replacements assert recovery and no service. The docs state both waits of the clocks. | Keep the cases as `known_bug_` tests. |
+| `held_by` in backup (`4079d5dc`), which is no test | Any owner may now draw on a hold, so the check had to go. But a lost transfer that shares a wallet and a timestamp with another owner's capture or void is given that draw. The fingerprint covers held money, so the backup should fail rather than be wrong. | Leave out draws that recorded events explain. Test a lost capture with another owner, and a tie. |
+| `full_batches.rs` † | Confirmed rows went from 200..600 to 1..600, in a commit about something else. Repeated Prepares were needed in each of 24 runs, and now over 64 in all. The oracle still judges each outcome. | A floor worked out from the funds, or one on the sum of the runs. |
+| The races of `money/tests/rules` | The code that they raced is gone. But they asserted that each kind was confirmed and each rule was met, and the seeds do not. A capture at the very instant of expiry is now told only to the history checker. | Add the kinds and reasons to `RARE_PATHS`, and drops too. Tell that capture to the engine. |
+| The history checker after a chargeback (`7dd9f885`) | The old rule was wrong. But one privileged debit now lifts the limit on a wallet's unknown transfers for good. | Raise it by the sum of such debits. |
+| `machines_whose_restore_a_step_has_hidden…`, `a_disk_from_a_backup_is_not_released…`, `a_backup_of_an_idle_node…` and two in `new_ids.rs` | Putting drops off keeps each fault alive, but none is now told under default limits. Reading found no loss with drops on. The first also went from 8 nodes to 12. | Run each with drops too, judged by the oracle alone. |
+| `new_ids_form_no_group_by_a_restart_or_a_release` † | Its write-off was taken out, so no restart or release meets one that is half done. | Interrupt a write-off there. |
+| `a_frozen_replica_takes_no_late_append…` and `a_survivor_that_skipped_from_the_same_term…` | The first no longer shows that the append came in time to matter. The second waits 1 s where it stopped at the first saved entry. | Assert the arrival, and aim at that entry. |
+
+## The fault no longer exists
+
+| test | why |
+|---|---|
+| The removed stories and unit tests of takeovers: own write-offs, claims, skips, former ids and marks of survivors | One entry now removes the lost, and that code is gone. `interrupted_write_offs.rs` covers the states in between. |
+| The sabotages `best-copy` and `far-skips`, and that of asking spares in a write-off | The switches are gone or guard something else. The stories stay, and `ONE_LOG_IS_ENOUGH` is caught. |
+| `takeover.cases`, and the write-offs of `rejoin.cases` and `search.cases` | They modelled takeovers. But `generations.pml` leaves out changes of members, so no model now has a write-off during a move. |
+| `without_crash_vectors_a_learner…` | A stand-in now stands among two voters, and needs both. Two other tests still miss that safeguard. Nothing now shows that the two stories of learners can fail. |
+| `a_stand_in_is_promoted_only_once…` and `dropped_clock.cases` | The announcement and the exclusion took their places, each with its own checks. |
+
+## As strict
+
+| test or rule | why |
+|---|---|
+| Erasing a damaged one of two voters | The old rule asked for two other copies, which two voters cannot have. The code accepts any other node's copy, where the journal says the other voter's. A committed drop makes those the same. |
+| The other retold stories of write-offs | They keep their faults and the oracle. `serves_an_old_generation` also objects to a follower, and any leader of an old generation is now a violation. Those in which a retired node was refused now assert a fence, under masters that remember. |
+| The four stories of clocks under stock servers, and the changed offset | They keep their assertions. They asserted a wait with no step, so serving under own masters is no wrong answer. |
+| `restored_out_of_reach`, `a_healed_group_outlives…`, the restarts that overlap, the two known bugs that pass, and `shortens` | They ask for more than before. |
+| The reordered stories of stand-ins, and two in `searching.rs` | They reach the same states by the new steps. |
+| Batched commit | It changed no fault test. The round trips moved to `wire/batch.rs`, and the ring's test was renamed. |
+| The other examples of `money/tests/rules` | They are in `features.rs`. |
+| The rot of one replica, the rival operators, the oracles for operations and the feed, and the expired hold in `serial.rs` | They mend the check or add to it. |
+| `census.cases`, `generations.cases`, the races of operations, `checkers/` and the other tests on real processes | They follow the design as built, or add cases. |
