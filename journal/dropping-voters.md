@@ -64,6 +64,14 @@ Of 1,500 fresh seeds one stopped, and is named below. The next 1,500 had no viol
 | `without_crash_vectors_a_learner_is_a_second_leader` | Removed with its sabotage. A stand-in is now promoted among two voters, and would need both votes. Its twin with a removed voter stays. |
 | The simulator's limit on disks, and its check of erasures | A dropped node that is still wanted counts against the limit. A damaged one of two voters may be erased if the other has all its commits. |
 
+## What an attack found
+No lost transfer or wrong answer. 400 random stories on three to seven nodes held, with about 2,000 drops, one old disk, clean stops, and 48 write-offs that promised to lose nothing.
+So did a write-off whose only survivor had its own drop in its log, and an interrupted one whose lost nodes went on by a census. Three lesser faults are mended, each with a test:
+
+- **A drop with no way back.** While a file had not spread, a leader dropped voters but took none back. It now does, if the logged file wants the same nodes. If it wants others, the group still stays one short.
+- **A needless quarantine.** A node that was written off after a power cut, and then dropped, could not tell that its log had been kept. Its files were set aside for good.
+- **A drop revived an old write-off** (found by reading). A node that had long since returned lost its vote on the cluster file whenever it was dropped, so two files could have parted.
+
 ## What is left
 - **Three nodes that lose power with one dead still wait,** since their census misses none. Masters in one region could stand for the third, if a write-off waited until most of them had saved its epoch.
 - **A write-off that leaves under a third of the machines** is not sure to be heard. If the lost are started again out of the survivors' reach, only the masters can tell them. The command could refuse until enough of those names run on empty disks.

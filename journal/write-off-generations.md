@@ -43,6 +43,10 @@ The pass over the wallets, and the totals, still grow with their number.
 - By reading, a write-off that loses nothing still counts as lost history, so `backup` copies the whole ledger again.
 - Every test that the change removed is accounted for below, by name. The bodies of those that changed were not compared.
 
+## What was run
+3,500 fresh seeds had no violation, before voters could be dropped. The independent audit played 11 write-offs after a power cut, on three, five and six nodes, with none.
+Three clusters had a takeover under 0.1.0, were migrated, and had a new write-off. Each kept its balances. That was done by hand, and has no test.
+
 ## What it does not do
 - Lost voters that count no survivor as a voter, and reach no node or master that has the fence, can form a second group. So can a command that is given an outdated file, if no node that it reaches has a newer one.
 - A node that cannot save its cluster file stops the command after the freeze. It must be stopped and named.
