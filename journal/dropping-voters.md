@@ -66,9 +66,10 @@ Of 1,500 fresh seeds one stopped, and is named below. The next 1,500 had no viol
 
 ## What an attack found
 No lost transfer or wrong answer. 400 random stories on three to seven nodes held, with about 2,000 drops, one old disk, clean stops, and 48 write-offs that promised to lose nothing.
-So did a write-off whose only survivor had its own drop in its log, and an interrupted one whose lost nodes went on by a census. Three lesser faults are mended, each with a test:
+So did a write-off whose only survivor had its own drop in its log, and an interrupted one whose lost nodes went on by a census. It found three lesser faults. **They are still open:** `bd7a4816` mends each with a test, and passes the scripted simulations,
+but was set aside before the rest of CI had run on it. `git revert 24fe4820` brings it back.
 
-- **A drop with no way back.** While a file had not spread, a leader dropped voters but took none back. It now does, if the logged file wants the same nodes. If it wants others, the group still stays one short.
+- **A drop with no way back.** While a file had not spread, a leader dropped voters but took none back. With the mend it does, if the logged file wants the same nodes. If it wants others, the group still stays one short.
 - **A needless quarantine.** A node that was written off after a power cut, and then dropped, could not tell that its log had been kept. Its files were set aside for good.
 - **A drop revived an old write-off** (found by reading). A node that had long since returned lost its vote on the cluster file whenever it was dropped, so two files could have parted.
 
