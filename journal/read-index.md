@@ -52,7 +52,7 @@ At `bf42726f`, `a_few_starved_payers_do_not_block_the_merchants_reads` again ser
 So the bound on questions was not the whole cure, or no cure at all. Neither failure was traced. Begin with the first: four seconds in which no read of a busy wallet is served in time are not a matter of margin.
 
 Of four campaigns of 1,000 fresh seeds on earlier builds, three were clean. The fourth had a capture that shared out its hold ambiguously, which `1bbb5d92` is thought to have mended.
-A second reader found no fault, in a build from before voters could be dropped. The fix for handovers stands by itself, and that fault is still there without it.
+A second reader found no fault, in a build from before voters could be dropped. The fix for handovers stands by itself, and is in the product (`4809c3f5`): the ring in `cut_links.rs` failed without it. Nobody else has reviewed it.
 
 ## Not done
 - The front could ask the leader and a near follower at once, which saves two hops, and a round trip across regions.
