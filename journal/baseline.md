@@ -10,7 +10,7 @@ those three choices and the tuning since, and little else. Today's build gives t
 `up --admission locks --store fjall --groups 2000`.
 
 All figures are single runs of `scripts/bench.sh`, 3 to 6 s long, with 3 nodes and 1M wallets on an
-otherwise idle 32-core VM. Runs alternated with the present design are in `docs/performance.md`.
+otherwise idle 32-core VM. Runs alternated with the present design are in [performance-of-0.1.0](performance-of-0.1.0.md#against-earlier-versions).
 
 ## `peak`
 

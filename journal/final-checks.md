@@ -12,7 +12,7 @@ The first 100,000 seeds, at `0f1e775`, [found a wrong reading of the clock](bugs
 | the audit's client and checker on five VMs, with power cuts | [below](#on-separate-machines) | 0 violations in 3,293,245 tries, at `ea8d359` |
 | the [independent audit](#the-independent-audit), on the node code of `ea8d359` | `checkers/audit/whole` | 0 violations in 58.8M tries. At `0f1e775` four runs of nine had failed on needless refusals, which `ea8d359` mends. |
 | a region cut off from 600 nodes | [scale.md](runs-on-many-machines.md) | no wrong answer, but **two runs failed** on [a client that collapsed](region-cut-at-600.md#a-client-that-collapsed), which is not mended |
-| the [benchmarks](../docs/performance.md) | `scripts/bench.sh` | 0 violations |
+| the [benchmarks](performance-of-0.1.0.md) | `scripts/bench.sh` | 0 violations |
 
 The changed fault tests have their verdicts in [review](review.md).
 

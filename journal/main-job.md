@@ -5,7 +5,7 @@ After the mends and [the new batching](batching.md), `peak` at 120,000/s had a m
 At 600,000/s it confirmed 35,000 to 38,000 a core-second, against 40,000 to 56,000 for `7f03ef9` ("old"), and one run missed 1.77M requests.
 
 Figures are `scripts/bench.sh peak --wallets 40000000` on a 32-core AMD EPYC VM, one run each: the median and p99 in ms, and thousands confirmed per core-second.
-The switches are in `22344f6` and `66c4965`, with a script that also prints each thread's time and what the host stole. [performance.md](../docs/performance.md#at-65f71a6) has the result.
+The switches are in `22344f6` and `66c4965`, with a script that also prints each thread's time and what the host stole. [performance-of-0.1.0](performance-of-0.1.0.md#at-65f71a6) has the result.
 
 ## What a trace of every turn showed
 - **A decline cost the whole node a second round.** A payment that lacks money waited 3/8 of a period from its own arrival, so it always missed its batch's entry.

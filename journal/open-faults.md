@@ -54,7 +54,7 @@ At `abe3501`, strong reads at 120,000/s had a p99 of about 12 ms, where the aim 
 - A dead node [costs more than the aim](failover.md) across regions (570 ms against 430), where it was a relay of the grid (789 ms against 250), and on real processes of a busy host (234 to 296 ms, and seconds if a survivor's one lane has no room for its share).
 - A flood of wide transfers in the largest batches raises other payers' p99 about fourfold, and old wide reads that never stop two- to threefold. Nothing is missed,
   but [the aim](bulk-beside-payers.md) was twice at most.
-- 600,000/s for 45 s has a p99 of [25.4 to 57 ms](../docs/performance.md#at-65f71a6), and high rates cost up to a seventh more CPU than at `7f03ef9`. A host that steals much makes a light load wait for batches.
+- 600,000/s for 45 s has a p99 of [25.4 to 57 ms](performance-of-0.1.0.md#at-65f71a6), and high rates cost up to a seventh more CPU than at `7f03ef9`. A host that steals much makes a light load wait for batches.
 - [An aged ledger](aged-ledger.md) held 120,000/s within 25 ms only in a short run at half the size, and missed it on a busy disk. After a start its first seconds are slow, and we expect the same after a change of leader.
 - A transfer is written in [233 bytes](fewer-bytes.md) only while history has two levels, and without the log's zeros and part-filled pages. Packing costs the store about an eighth more CPU.
 - A node that loses packets is tried again when it has led nothing for a while, and a hot group never leaves a slow machine that it fills by itself. [There is more](health.md#not-solved).
