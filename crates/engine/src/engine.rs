@@ -2,7 +2,8 @@
 
 mod frames;
 
-use meridian_model::{Endpoint, GroupId, NodeId, Topology, prefetch_all};
+use meridian_model::limits::PAGE_WEIGHT;
+use meridian_model::{Endpoint, GroupId, NodeId, Topology};
 use meridian_protocol::batching::Period;
 use meridian_protocol::ports::*;
 use meridian_protocol::wire::{Answer, LedgerMessage, Message, ReplicaId};
@@ -27,9 +28,8 @@ pub struct Engine<D: Disk> {
     bulk: BulkReads,
     /// Empty between uses. It changes places with the inbox, which its messages may add to.
     taken: Vec<(Endpoint, Message)>,
-    /// Requests that wait for the next batch, and how many they are.
-    next_batch: Vec<Requests>,
-    waiting: usize,
+    /// Requests that wait for the next batch.
+    next_batch: Vec<Input<D::Book>>,
     sweep_at: Monotonic,
     /// Whether the next sweep might find work. If not, the lane sleeps until the next tick.
     busy: bool,
@@ -65,7 +65,6 @@ impl<D: Disk> Engine<D> {
             bulk: BulkReads::default(),
             taken: vec![],
             next_batch: vec![],
-            waiting: 0,
             sweep_at: Monotonic::ZERO,
             busy: false,
         }
@@ -81,7 +80,7 @@ impl<D: Disk> Engine<D> {
         self.groups.iter().map(|group| crate::probe::ReplicaView::of(&group.replica))
     }
 
-    /// How many messages of the commit protocol it has handled, with each row of a batch as one. The simulator charges for each.
+    /// How many messages of the commit protocol it has handled. The simulator charges for each.
     #[cfg(feature = "sabotage")]
     pub fn messages(&self) -> u64 {
         self.lane.turn.counters.messages
@@ -171,7 +170,7 @@ impl<D: Disk> Engine<D> {
     /// Before each turn: the time of the newest proof that is on the node's disk. One that is
     /// [`SAVING_LATE`](crate::SAVING_LATE) beyond that is to be saved at once, since stamps wait for it.
     #[inline]
-    pub fn note_saved_past(&mut self, saved: ProvedPast) {
+    pub fn note_saved_past(&mut self, saved: Timestamp) {
         self.lane.order.note_saved_past(&self.lane.turn, saved);
     }
 
@@ -227,7 +226,7 @@ impl<D: Disk> Engine<D> {
     /// Until this many more requests have come, a driver need not wake the lane for them: they would
     /// only join a batch whose start the last turn's wait allows for.
     pub fn room_in_batch(&self) -> usize {
-        self.lane.turn.batching.room(self.waiting)
+        self.lane.turn.batching.room(self.next_batch.len())
     }
 
     /// Takes back the buffer of an [`Effect::Send`], for a later frame. This is optional.
@@ -243,9 +242,8 @@ impl<D: Disk> Engine<D> {
                 .groups
                 .iter()
                 .any(|it| it.replica.could_hand_over(self.lane.view())),
-            delays_stop: self.groups.iter().any(|it| it.replica.delays_stop(self.lane.view())),
             disk_wait: self.lane.replication.disk_wait(&self.lane.turn).to_duration(),
-            requests_under_way: self.front.under_way() + self.waiting,
+            requests_under_way: self.front.under_way() + self.next_batch.len(),
             load: self.lane.turn.load.wanted,
             sickness: self.lane.peers.health.sickness,
             clock_waits_for: self.lane.order.clock_waits_for(&self.lane.turn),
@@ -257,21 +255,24 @@ impl<D: Disk> Engine<D> {
         }
     }
 
+    /// A request that is as much work as a page is a batch in itself, and does not wait for one.
     fn take_all(&mut self, inputs: impl IntoIterator<Item = Input<D::Book>>) {
-        let starts = self.lane.turn.batching.starts(self.front.under_way(), self.waiting);
+        let starts = self.lane.turn.batching.starts(self.front.under_way(), self.next_batch.len());
         if starts {
             self.start_batch();
         }
         for input in inputs {
-            match input {
-                Input::Requests(requests) if !starts && !requests.has_heavy => {
-                    self.waiting += requests.requests.len();
-                    self.next_batch.push(requests)
+            match &input {
+                Input::Request { request, .. } if !starts && request.weight() < PAGE_WEIGHT => {
+                    meridian_model::prefetch_end(&self.next_batch);
+                    self.next_batch.push(input)
                 }
-                input => self.take(input),
+                _ => self.take(input),
             }
         }
-        if !self.next_batch.is_empty() && !self.lane.turn.batching.requests_wait(self.waiting) {
+        if !self.next_batch.is_empty()
+            && !self.lane.turn.batching.requests_wait(self.next_batch.len())
+        {
             self.start_batch();
         }
     }
@@ -279,33 +280,16 @@ impl<D: Disk> Engine<D> {
     fn start_batch(&mut self) {
         let mut batch = std::mem::take(&mut self.next_batch);
         self.lane.turn.counters.batches += u64::from(!batch.is_empty());
-        self.waiting = 0;
-        let mut rest = batch.drain(..);
-        while let Some(requests) = rest.next() {
-            if let Some(next) = rest.as_slice().first() {
-                prefetch_all(&next.requests);
-                prefetch_all(&next.times);
-            }
-            self.take_requests(requests);
-        }
-        drop(rest);
+        batch.drain(..).for_each(|request| self.take(request));
         self.next_batch = batch;
-    }
-
-    fn take_requests(&mut self, Requests { first_ticket, requests, times, .. }: Requests) {
-        for (at, request) in requests.into_iter().enumerate() {
-            self.front.accept(&mut self.lane, first_ticket + at as Ticket, request, times[at]);
-            // While its messages are still in the cache.
-            if self.lane.peers.inbox.len() >= PREFETCH_BATCH {
-                self.empty_inbox();
-            }
-        }
     }
 
     fn take(&mut self, input: Input<D::Book>) {
         let lane = &mut self.lane;
         match input {
-            Input::Requests(requests) => self.take_requests(requests),
+            Input::Request { ticket, request, time } => {
+                self.front.accept(lane, ticket, request, time)
+            }
             Input::Frame { from, frame } => self.take_frame(from, &frame),
             Input::Persisted { batch } => self.groups.persisted(lane, batch),
             Input::Fetched { group, book } => self.groups.fetched(lane, group, book),
@@ -317,24 +301,15 @@ impl<D: Disk> Engine<D> {
                 lane.turn.profile = timing::Profile::of(&topology);
                 lane.turn.config.topology = topology;
                 self.front.topology_changed(lane);
-                self.groups.each(|group| group.follow_fence(lane));
             }
             Input::Topology(_) => {}
-            Input::Leave => {
-                lane.replication.is_leaving = true;
-                lane.order.note_leaving();
-            }
+            Input::Leave => lane.replication.is_leaving = true,
             Input::UnknownToPeer => {
                 lane.replication.unknown_until = lane.turn.now + timing::UNKNOWN_TO_PEER
             }
-            Input::Release { group, release } => {
+            Input::OperatorCommand { group, command } => {
                 if let Some(group) = self.groups.mark_dirty(group) {
-                    group.replica.release(&mut lane.for_replica(), release);
-                }
-            }
-            Input::WriteOff { group, order } => {
-                if let Some(group) = self.groups.mark_dirty(group) {
-                    group.take_order(lane, order);
+                    group.replica.handle_command(&mut lane.for_replica(), command);
                 }
             }
             Input::ClockCommand { mark_id, lost } => {
@@ -531,15 +506,9 @@ impl<D: Disk> Engine<D> {
         let mut taken = std::mem::take(&mut self.taken);
         while !self.lane.peers.inbox.is_empty() {
             std::mem::swap(&mut taken, &mut self.lane.peers.inbox);
-            let mut rest = &mut taken[..];
-            while !rest.is_empty() {
-                let (mut count, mut rows) = (0, 0);
-                while count < rest.len() && rows < PREFETCH_BATCH {
-                    (count, rows) = (count + 1, rows + rest[count].1.rows());
-                }
-                self.lane.turn.counters.messages += rows as u64;
-                let batch = rest.split_off_mut(..count).expect("they were counted");
-                for step in 0..3 {
+            self.lane.turn.counters.messages += taken.len() as u64;
+            for batch in taken.chunks_mut(PREFETCH_BATCH) {
+                for step in 0..2 {
                     batch.iter().for_each(|(_, message)| self.prefetch(message, step));
                 }
                 batch.iter_mut().for_each(|(from, message)| self.deliver(*from, message));

@@ -62,7 +62,6 @@ pub struct Routes {
 
 /// When, and by which route, a question was last sent.
 #[derive(Clone, Copy, Debug)]
-#[repr(Rust, packed(4))]
 pub struct Sent {
     at: Monotonic,
     version: u32,

@@ -2,7 +2,6 @@
 //! beyond checking its own invariants and spelling itself.
 
 mod currency;
-pub mod feed;
 mod few;
 mod fingerprint;
 pub mod limits;
@@ -14,7 +13,6 @@ mod request;
 mod settings;
 mod topology;
 mod transfer;
-mod write_off;
 
 pub use currency::Currency;
 pub use few::Few;
@@ -26,4 +24,3 @@ pub use request::*;
 pub use settings::*;
 pub use topology::*;
 pub use transfer::*;
-pub use write_off::*;

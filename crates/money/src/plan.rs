@@ -68,22 +68,14 @@ pub fn plan(
             };
             draft.hold = Some((hold.id, Expiry::At(expiry)));
             if original.open_debits().next().is_none() {
-                draft.decline = Some((owner.wallet, Reason::Settled));
+                draft.decline = Some((hold.owner, Reason::Settled));
             }
             draft.settle(&legs, keeps_rest, original)?;
         }
         Kind::Amend { amendment, .. } => draft.add(owner, Action::Amend(amendment)),
     }
-    if original.is_some_and(|it| it.leg(owner.wallet).is_none())
-        && !draft.steps.contains_key(&owner.wallet)
-    {
-        return Err(Invalid::OwnerNotALeg { owner: owner.wallet });
-    }
-    // The groups of its owner and of its original take part, so each needs a step even if that changes nothing.
-    let keeper = original.zip(request.original()).and_then(|(it, identity)| it.leg(identity.owner));
-    for leg in keeper.into_iter().chain([owner]) {
-        draft.add(ResolvedLeg { change: 0, ..leg }, Action::Release(0));
-    }
+    // The owner's group takes part in every attempt, so it needs a step even if that changes nothing.
+    draft.add(owner, Action::Release(0));
     if draft.steps.len() > LEGS_MAX {
         return Err(Invalid::LegCount { count: draft.steps.len() as u64 });
     }
@@ -179,16 +171,15 @@ fn rest_of(hold: &Original) -> Result<Vec<ResolvedLeg>, Invalid> {
         change: leg.change.signum() * hold.left(leg.wallet),
         ..*leg
     };
-    let mut legs: Vec<_> = hold.legs.iter().map(rest).collect();
+    let mut legs: Vec<_> = hold.legs.iter().map(rest).filter(|leg| leg.change != 0).collect();
     for (currency, excess) in imbalances(&legs) {
-        let pairs = legs.iter_mut().zip(&hold.legs);
-        let mut credits = pairs.filter(|(_, leg)| leg.currency == currency && leg.change > 0);
+        let has_debit = legs.iter().any(|leg| leg.currency == currency && leg.change < 0);
+        let mut credits = legs.iter_mut().filter(|leg| leg.currency == currency && leg.change > 0);
         match (credits.next(), credits.next()) {
-            (Some((credit, _)), None) if excess > 0 => credit.change -= excess as i64,
-            _ if hold.open_debits().next().is_none() => return Ok(vec![]),
+            _ if !has_debit => legs.retain(|leg| leg.currency != currency),
+            (Some(credit), None) if excess > 0 => credit.change -= excess as i64,
             _ => return Err(Invalid::LegsNeeded),
         }
     }
-    legs.retain(|leg| leg.change != 0);
     Ok(legs)
 }

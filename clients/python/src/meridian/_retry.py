@@ -55,11 +55,10 @@ class TryFailed(Exception):
         message = f"{node.name}: {failure.message}"
         if failure.HasField("invalid"):
             kind = _KINDS.get(failure.invalid.kind, "UNSPECIFIED")
-            if kind in ("DEBIT_DENIED", "NOT_PERMITTED"):
+            if kind == "DEBIT_DENIED":
                 return cls(message, no_effect=True, permanent=Denied(failure.message))
             wallet = failure.invalid.wallet if kind in _NAMES_WALLET.split() else None
-            error = Invalid(failure.message, kind, wallet, failure.invalid.timestamp or None)
-            return cls(message, no_effect=True, permanent=error)
+            return cls(message, no_effect=True, permanent=Invalid(failure.message, kind, wallet))
         if failure.HasField("half_applied"):
             return cls(message, permanent=HalfApplied(failure.message))
         if not failure.HasField("refused"):

@@ -15,4 +15,3 @@ pub mod resume;
 mod shape;
 pub mod status;
 pub mod token;
-mod write_off;

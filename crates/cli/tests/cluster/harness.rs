@@ -17,7 +17,7 @@ pub const BINARY: &str = env!("CARGO_BIN_EXE_meridian");
 pub struct Cluster {
     pub fleet: Fleet,
     pub client: Client,
-    pub folder: TempDir,
+    folder: TempDir,
 }
 
 /// Three nodes of two lanes, and twelve shards.

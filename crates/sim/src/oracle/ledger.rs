@@ -6,7 +6,6 @@ use std::sync::Arc;
 use meridian_engine::{Account, Decision};
 use meridian_history::serial::{SerialLedger, Wallets};
 use meridian_history::{Kind, Operation};
-use meridian_model::feed::Event;
 use meridian_model::{
     Currency, GroupId, Identity, Leg, StatementLine, Terms, Transfer, Verdict, WalletId,
     WalletState,
@@ -43,8 +42,6 @@ pub struct Ledger {
     pub decisions: BTreeMap<Identity, Arc<Decision>>,
     /// The decisions again, by position.
     pub in_order: Vec<Arc<Decision>>,
-    /// Each group's feed.
-    pub events: Vec<Vec<Event>>,
     /// Holds, refunds and terms.
     pub serial: SerialLedger,
 }
@@ -94,7 +91,6 @@ impl Ledger {
         in_order.iter().try_for_each(|decision| ledger.replay(decision))?;
         ledger.in_order = in_order;
         books.iter().try_for_each(|book| ledger.check_postings(book))?;
-        ledger.events = books.iter().map(super::feed::events_of).collect::<Result<_, _>>()?;
         Ok(ledger)
     }
 

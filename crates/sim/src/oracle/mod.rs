@@ -5,7 +5,6 @@
 //! real runs use give a second opinion, from the replies alone. What must be seen as it happens
 //! (readings, P4, a second reply, and replication against each group's `log`) is checked by the world.
 
-mod feed;
 mod ledger;
 mod log;
 mod outside;
@@ -17,7 +16,6 @@ use std::fmt;
 use serde::Serialize;
 
 use crate::World;
-pub(crate) use feed::Consumed;
 pub(crate) use ledger::disagreement;
 pub(crate) use log::GroupLog;
 pub(crate) use outside::second_opinion;
@@ -85,14 +83,7 @@ pub(crate) use require;
 impl World {
     /// Checks the books and every reply so far. The cluster must have settled.
     pub fn judge(&self) -> Judgement {
-        self.judge_with(None)
-    }
-
-    /// Also checks what a consumer of the feed was sent.
-    pub(crate) fn judge_with(&self, consumed: Option<&Consumed>) -> Judgement {
-        let ledger = ledger::Ledger::rebuild(self)?;
-        replies::check(self, &ledger)?;
-        consumed.map_or(Ok(()), |consumed| feed::check(self, &ledger, consumed))
+        replies::check(self, &ledger::Ledger::rebuild(self)?)
     }
 
     /// The checks that need no settled cluster: each reply against true time and against earlier ones.

@@ -68,7 +68,7 @@ impl Nemesis {
                 };
                 ("aimed: at a change of members", faults)
             }
-            Step::Elected | Step::CommitsChange | Step::BeginsGeneration => {
+            Step::Elected | Step::CommitsChange => {
                 let subject = self.any_node(world);
                 ("aimed: at an election or a commit", self.tell_few(world, node, subject, length))
             }

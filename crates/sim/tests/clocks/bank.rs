@@ -218,7 +218,12 @@ impl Bank {
     /// less than the wait for missing machines.
     pub fn write_off(&mut self, lost: &[NodeId]) -> Result<(), Violation> {
         self.world.run_for(ms(8_000))?;
-        self.world.inject(Fault::WriteOff { groups: vec![], lost: lost.to_vec() });
+        for node in self.world.node_ids() {
+            for replica in self.world.replicas_on(node) {
+                let (group, lost) = (replica.group, lost.to_vec());
+                self.world.inject(Fault::WriteOff { node, group, lost });
+            }
+        }
         Ok(())
     }
 

@@ -181,8 +181,7 @@ impl Decisions {
 /// Finds the decisions of one memtable by identity.
 #[derive(Default)]
 pub struct DecisionIndex {
-    /// Nearly every search is a miss.
-    index: HashIndex<50>,
+    index: HashIndex,
     /// Seeded at random, because clients choose the ids.
     hasher: foldhash::quality::RandomState,
     rows: u32,
