@@ -3,6 +3,8 @@
 An entry for each decision or hard bug: the problem, what was tried, the figures and the wrong guesses.
 Entries tell how things stood when they were written. [`docs/`](../docs) tells how they stand now.
 
+**Several recent entries describe code that is [set aside](going-back.md).**
+
 [The bugs since `a56edbc`](#bugs-since-a56edbc) come last, by area. [open-faults](open-faults.md) lists what is suspected or unproved now.
 
 ## Decisions, and earlier bugs
