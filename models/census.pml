@@ -1,29 +1,27 @@
 /*
- * A design that nodes do not run yet: a census that need not hear every node.
+ * A census that need not hear every node.
  *
  * Hosts that are restored with an old cluster file can form a group that has since moved away. So replicas that
  * recover together first ask the nodes of their file whether any has a newer one. They do without MISSED of them,
  * and no group moves by a file until all but UNTOLD of the nodes have saved it.
  * What must hold: the census is fooled only if at least half of the machines were restored.
  *
- * The old voters that answer count too. Either all three do, or the third was dropped, and in both cases two
- * of them logged the move (dropping.pml). Left out: the masters, which can only add to those that know.
+ * MISSED is under a third, so that one region of three is sure to be heard if it has written off the others.
+ * Left out: the masters and the old voters' logs, which can only add to those that know.
  */
 
 #ifndef NODES
 #define NODES 6
 #endif
-#define max(a, b) ((a) > (b) -> (a) : (b))
 /* NODES is the size of the old file. The share must hold of its nodes, however many the newer file has. */
 #ifdef COUNTS_IN_A_GROWN_FILE
-#define UNTOLD (3 * NODES / 6)
-#define MISSED (NODES / 2 - NODES / 6)
-#endif
-#ifndef UNTOLD
-#define UNTOLD max(1, NODES / 6)
+#define UNTOLD (3 * NODES / 2 - (3 * NODES - 1) / 3)
 #endif
 #ifndef MISSED
-#define MISSED max(1, NODES / 2 - UNTOLD)
+#define MISSED ((NODES - 1) / 3)
+#endif
+#ifndef UNTOLD
+#define UNTOLD (NODES / 2 - (NODES - 1) / 3)
 #endif
 
 byte untold, missed, restored;
@@ -36,9 +34,6 @@ init {
             if :: is_told = true :: is_told = false fi;
             if :: is_restored = true :: is_restored = false fi;
             if :: answers = true :: answers = false fi;
-#ifndef VOTERS_NEED_NOT_KNOW
-            (n >= 2 || is_told && answers);
-#endif
             /* The census goes on only if this node does not speak of the newer file. */
             !(is_told && answers) || is_restored;
             untold = untold + !is_told; missed = missed + !answers; restored = restored + is_restored

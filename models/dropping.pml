@@ -1,5 +1,5 @@
 /*
- * A design that nodes do not run yet: a voter that is gone is dropped through the log, so that the rest
+ * A voter that is gone is dropped through the log, so that the rest
  * can recover from each other, and a start asks no spare that was never announced.
  *
  * Silence cannot be told from slowness, so any voter may be dropped at any time. That also covers a node
@@ -9,7 +9,8 @@
  * time. All logs are prefixes of one, since an election cuts off at once what its winner lacks.
  * A recovery is one step, which hears any set of nodes and copies the best of their logs.
  *
- * Left out: terms, late messages and crash vectors (rejoin.pml), and moves (stand_in.pml, census.pml).
+ * Left out: terms, late messages and crash vectors (rejoin.pml), moves (stand_in.pml, census.pml), and
+ * transfers behind an undecided change (change_in_flight.pml).
  */
 
 #ifndef N
@@ -90,6 +91,13 @@ inline weigh() {
     for (i : 0 .. NODES - 1) { best = ((heard >> i & 1) -> max(best, length[i]) : best) }
 #if !defined(ASKS_ONLY_VOTERS) && !defined(IGNORES_UNAPPLIED_ANNOUNCEMENTS)
     needed = needed | announced[best];
+#endif
+    /* Voters that have forgotten nothing, and have a part in every quorum, excuse it from hearing the learners. */
+    set = heard & voters[newest] & ~recovering;
+#ifdef HALF_IS_ALWAYS_ENOUGH
+    needed = (2 * count(set) >= count(voters[newest]) -> voters[newest] : needed);
+#else
+    needed = (2 * count(set) + (best == newest) > count(voters[newest]) -> voters[newest] : needed);
 #endif
 #ifdef AN_UNDECIDED_DROP_COUNTS
     for (i : 0 .. NODES - 1) { needed = ((heard >> i & 1) && lost[i] && length[i] == best -> lost[i] : needed) }

@@ -1,15 +1,16 @@
 /*
- * A design that nodes do not run yet: a write-off as one resumable command, outside Raft. It takes a number
- * from the cluster file, freezes every replica that is not named as lost, reads their logs, fences the lost in the
- * file, and installs the best log under a new generation.
+ * A write-off: one resumable command, outside Raft. It reads the survivors, freezes each under a new generation,
+ * records that generation in the cluster file, waits out the old leases, and installs the best log on the replica
+ * that has it. Raft then gives that log to the others.
  *
  * Two commands may run side by side, each on nodes of its own choosing, and stop at any step. So the second
  * may be a rival or a resumption. Any replica may restart at any time, and the lost return with their disks.
- * The operator's one duty is that a node is down when it is named.
+ * No majority of the nodes is needed: a command's number is above the file's and above each survivor's.
+ * The operator's duties are that a node is down when it is named, and that the file is the newest.
+ * With UNSEEN the command cannot see a named node come back, but a start that has no backers hears every node.
  *
- * Raft is one step here: a majority of one generation's voters take their longest log, and commit one more entry.
- * Left out: elections, old disks (rejoin.pml), and the agreement on the cluster file (epoch.pml).
- * A_SURVIVOR_IS_REWOUND shows that these rules alone do not withstand one old disk.
+ * Raft is one step here: a majority of the best log's voters take that log, and commit one more entry.
+ * Left out: elections, changes of members (dropping.pml) and old disks but for REWINDS (rejoin.pml).
  */
 
 #ifndef N
@@ -28,25 +29,33 @@
 #define most(some, all) (2 * count((some) & (all)) > count(all))
 #define has(set, n) ((set) >> (n) & 1)
 
-/* On disk. A log is the set of its entries. A command's number is its generation. */
-byte generation[N], voters[N] = ALL, log[N], frozen_by[N];
-byte promised[N];  /* The highest command that has frozen it. */
-byte down, unbacked;
-/* For each command: the nodes that it names, and the replicas that have backed one of those since. */
-byte named[COMMANDS + 1], has_met[COMMANDS + 1];
+/* On disk: the generations of a replica's term and of its log's end. A log is the set of its entries. */
+byte promised[N], installed[N], voters[N] = ALL, log[N];
+/* In memory: the command that froze it. */
+byte frozen_by[N];
+byte down, unbacked, rewound;
+/* For each command: the replicas whose views have ended since it read them. */
+byte moved_on[COMMANDS + 1];
 
-byte fenced, commands;  /* The cluster file. */
-byte confirmed, entries, serving, crashes;
+/* The newest generation in the operator's cluster file, which the masters hear of too. */
+byte fence;
+byte confirmed, entries, serving, leased, crashes, begun;
 
 hidden byte i, best, peers;
 
-#define rank(n) (generation[n] * 8 + count(log[n]))
-#ifdef GENERATIONS_MIX
-#define may_talk(n, p) true
+#define is_frozen(n) (promised[n] > installed[n])
+/* A sole voter is a majority by itself, which shows nothing. */
+#define is_backed(n) (!has(rewound, n) && voters[n] != 1 << n && most(peers & ~unbacked | 1 << n, voters[n]))
+#ifdef UNSEEN
+#define asked(n) ALL
 #else
-#define may_talk(n, p) (generation[n] == generation[p])
+#define asked(n) voters[n]
 #endif
-#define takes_part(n) (!has(down | unbacked, n) && !frozen_by[n])
+#ifdef RANKS_BY_LENGTH
+#define rank(n) (count(log[n]) * 8 + installed[n])
+#else
+#define rank(n) (installed[n] * 8 + count(log[n]))
+#endif
 
 proctype quorum(byte nodes) {
 end:
@@ -55,17 +64,29 @@ end:
             best = N; peers = 0;
             for (i : 0 .. N - 1) { best = (has(nodes, i) && (best == N || rank(i) > rank(best % N)) -> i : best) }
             for (i : 0 .. N - 1) {
-                peers = peers | (takes_part(i) && may_talk(i, best)) << i
+                /* One that has been frozen since its start has promised nothing in the new generation. */
+                peers = peers | (!has(down, i) && promised[i] <= installed[best]
+                    && (!has(unbacked, i) || frozen_by[i] && promised[i] == installed[best])) << i
             }
             if
             :: !(nodes & ~peers) && most(nodes, voters[best]) ->
-                assert(generation[best] >= serving);      /* No older generation serves again. */
-                assert(!(confirmed & ~log[best]));        /* Only what no survivor had was given up. */
+                assert(installed[best] >= serving);                /* No older generation serves again. */
+                assert(!(confirmed & ~log[best]));                 /* Only what no survivor had was given up. */
+                assert(!(leased & (1 << installed[best]) - 1));    /* Nothing is stamped within an older lease. */
 #ifdef REACH
-                assert(generation[best] < COMMANDS || !confirmed);
+                assert(installed[best] < COMMANDS || !confirmed);
 #endif
-                serving = generation[best]; confirmed = log[best] | 1 << entries; entries++;
-                for (i : 0 .. N - 1) { log[i] = (has(nodes, i) -> confirmed : log[i]) }
+                serving = installed[best]; leased = 1 << serving;
+                confirmed = log[best] | 1 << entries; entries++;
+                unbacked = unbacked & ~nodes;
+                for (i : 0 .. N - 1) {
+                    if
+                    :: has(nodes, i) ->
+                        log[i] = confirmed; voters[i] = voters[best]; frozen_by[i] = 0;
+                        promised[i] = serving; installed[i] = serving
+                    :: else
+                    fi
+                }
             :: else
             fi }
     od
@@ -76,65 +97,84 @@ end:
     do
     :: d_step { crashes < CRASHES && !has(down, n) ->
             crashes++; down = down | 1 << n; unbacked = unbacked | 1 << n;
-#ifdef A_MEETING_IS_NOT_SAVED
-            for (i : 1 .. COMMANDS) { has_met[i] = has_met[i] & ~(1 << n) }
+#ifndef A_RESTART_KEEPS_THE_VIEW
+            for (i : 1 .. COMMANDS) { moved_on[i] = moved_on[i] | 1 << n }
+#else
+            for (i : 1 .. COMMANDS) { moved_on[i] = moved_on[i] & ~(1 << n) }
 #endif
-#ifdef A_SURVIVOR_IS_REWOUND
-            if
-            :: crashes == CRASHES && generation[n] ->
-                generation[n] = 0; voters[n] = ALL; log[n] = 0; frozen_by[n] = 0; promised[n] = 0
-            :: else
-            fi;
-#endif
-#ifdef FREEZE_IS_NOT_SAVED
-            frozen_by[n] = 0
+#ifndef INSTALLS_AFTER_A_RESTART
+            frozen_by[n] = 0;
 #endif
         }
+#ifdef REWINDS
+    /* Its disk is put back to before any write-off. */
+    :: d_step { has(down, n) && !rewound && installed[n] ->
+            rewound = 1 << n; promised[n] = 0; installed[n] = 0; voters[n] = ALL; log[n] = 0 }
+#endif
     :: d_step { has(down, n) -> down = down & ~(1 << n) }
-    /* A restart needs a majority with voters that have rejoined, or else every voter. A frozen one backs nobody. */
+    /* The cluster file reaches it. */
+    :: d_step { !has(down, n) && promised[n] < fence -> promised[n] = fence; frozen_by[n] = 0 }
+    /*
+     * A restart needs a majority with voters that have rejoined, or else every voter and the newest file.
+     * It follows an answer from a later generation instead of counting it, and a frozen replica gives none.
+     */
     :: d_step { has(unbacked & ~down, n) ->
-            peers = 0; best = 0;
+            peers = 0;
             for (i : 0 .. N - 1) {
-                peers = peers | (!has(down, i) && !frozen_by[i] && may_talk(i, n)) << i
+#ifdef THE_FROZEN_ANSWER
+                peers = peers | (!has(down, i) && installed[i] <= promised[n]) << i
+#else
+                peers = peers | (!has(down, i) && promised[i] <= promised[n]) << i
+#endif
             }
             if
 #ifdef ANY_MAJORITY_BACKS
             :: most(peers, voters[n]) ->
+#elif defined(CENSUS)
+            /* The cluster has more nodes, so a proved start may learn of the newest file without any survivor. */
+            :: (!(asked(n) & ~peers) || !has(rewound, n)) && promised[n] >= fence || is_backed(n) ->
+#elif defined(NO_START_ASKS_FOR_THE_FILE)
+            :: !(asked(n) & ~peers) || is_backed(n) ->
 #else
-            :: !(voters[n] & ~peers) || most(peers & ~unbacked | 1 << n, voters[n]) ->
+            :: !(asked(n) & ~peers) && promised[n] >= fence || is_backed(n) ->
 #endif
                 unbacked = unbacked & ~(1 << n);
-                for (i : 1 .. COMMANDS) { has_met[i] = has_met[i] | (has(named[i], n) -> peers : 0) }
+#ifndef BACKING_KEEPS_THE_VIEW
+                for (i : 1 .. COMMANDS) { moved_on[i] = moved_on[i] | peers & ~(1 << n) }
+#endif
             :: else
             fi }
     od
 }
 
-proctype command() {
-    byte number, survivors, done, n, best_rank, best_log;
+proctype command(byte me) {
+    byte number, survivors, done, n;
     atomic {
+        begun == me - 1;
         select(survivors : 1 .. ALL);
-        !(ALL & ~survivors & ~(down | fenced)) && !(survivors & fenced);
-        commands++; number = commands; named[number] = ALL & ~survivors
+        !(ALL & ~survivors & ~down) && !(survivors & down);
+#ifndef OUTDATED_FILE
+        number = fence;
+#endif
+#ifndef NUMBERS_BY_THE_FILE
+        for (n : 0 .. N - 1) { number = (has(survivors, n) && promised[n] > number -> promised[n] : number) }
+#endif
+        begun++; number++; moved_on[me] = 0; n = 0;
+#ifdef WAITS_BEFORE_THE_FREEZE
+        leased = 0
+#endif
     };
     do
     :: atomic { done != survivors ->
             select(n : 0 .. N - 1);
             d_step {
                 if
-#ifdef THE_LOST_MAY_BE_MET
-                :: has(survivors & ~done & ~down, n) && promised[n] < number ->
+#ifdef NUMBERS_BY_THE_FILE
+                :: has(survivors & ~done & ~down & ~moved_on[me], n) && promised[n] <= number ->
 #else
-                :: has(survivors & ~done & ~down & ~has_met[number], n) && promised[n] < number ->
+                :: has(survivors & ~done & ~down & ~moved_on[me], n) && promised[n] < number ->
 #endif
-                    promised[n] = number; done = done | 1 << n;
-#ifndef NO_FREEZE
-                    frozen_by[n] = number;
-#endif
-                    if
-                    :: rank(n) >= best_rank -> best_rank = rank(n); best_log = log[n]
-                    :: else
-                    fi
+                    promised[n] = number; frozen_by[n] = me; done = done | 1 << n
                 :: else
                 fi;
                 n = 0
@@ -146,39 +186,37 @@ proctype command() {
 #endif
     od;
     atomic {
-#ifndef ANY_COMMAND_FENCES
-        number == commands;
-#endif
+        moved_on[me] = ALL;
 #ifndef NO_FENCE
-        fenced = fenced | named[number];
+        fence = (number > fence -> number : fence)
 #endif
-        named[number] = 0; has_met[number] = 0;
+    };
+#ifndef WAITS_BEFORE_THE_FREEZE
+    leased = 0;
+#endif
+    /* It reads the frozen logs. A named node that starts from now on will hear of the fence. */
+    atomic {
+#if !defined(UNSEEN) && !defined(NO_SECOND_LOOK)
+        !(ALL & ~survivors & ~down);
+#endif
+        best = N; peers = 0;
+        for (n : 0 .. N - 1) {
+            best = (has(done, n) && (best == N || rank(n) > rank(best % N)) -> n : best);
+            peers = peers | (frozen_by[n] == me) << n
+        };
+        n = (done & ~peers -> N : best)
+    };
+    d_step {
+        n < N && !has(down, n) && frozen_by[n % N] == me ->
         /* What only the lost had is given up. */
         peers = 0;
         for (i : 0 .. N - 1) { peers = peers | (has(survivors, i) -> log[i] : 0) }
-        confirmed = confirmed & peers; done = 0
-    };
-    do
-    :: atomic { done != survivors ->
-            select(n : 0 .. N - 1);
-            d_step {
-                if
-#ifdef ANY_COMMAND_INSTALLS
-                :: has(survivors & ~done & ~down, n) ->
-#else
-                :: has(survivors & ~done & ~down, n) && promised[n] == number ->
-#endif
-                    generation[n] = number; voters[n] = survivors; log[n] = best_log;
-#ifdef AN_INSTALL_ENDS_A_RESTART
-                    unbacked = unbacked & ~(1 << n);
-#endif
-                    frozen_by[n] = 0; done = done | 1 << n
-                :: else
-                fi;
-                n = 0
-            } }
-    :: done == survivors -> break
-    od
+        confirmed = confirmed & peers;
+        /* Survivors that are a majority keep the voters, so a node that returns needs no new copy. */
+        voters[n] = (has(voters[n], n) && most(survivors, voters[n]) -> voters[n] : voters[n] & survivors | 1 << n);
+        installed[n] = number; frozen_by[n] = 0; unbacked = unbacked & ~(1 << n);
+        number = 0; survivors = 0; done = 0; n = 0
+    }
 }
 
 init {
@@ -186,6 +224,6 @@ init {
     atomic {
         for (n : 1 .. ALL) { run quorum(n) }
         for (n : 0 .. N - 1) { run replica(n) }
-        for (n : 1 .. COMMANDS) { run command() }
+        for (n : 1 .. COMMANDS) { moved_on[n] = ALL; run command(n) }
     }
 }

@@ -3,15 +3,15 @@
  * A write-off cuts the log, so a later id can be lower. The replica goes by a report, which may be from any
  * earlier moment: one that was written off, and is started again, reports what it knew then.
  *
- * Every entry here is committed, and each takeover has a term of its own.
+ * Every entry here is committed, and each write-off has a term of its own.
  */
 
 #define ENTRIES 5
-#define TAKEOVERS 2
+#define WRITE_OFFS 2
 
 typedef Log { byte length, terms[ENTRIES + 1], ids[ENTRIES + 1] } /* The node's id from each entry on, or 0. */
 Log group, ours;
-byte term, kept[TAKEOVERS + 1]; /* The end of the survivor's log at each takeover. */
+byte term, kept[WRITE_OFFS + 1]; /* The end of the survivor's log at each write-off. */
 byte id;
 
 /* The report. */
@@ -41,7 +41,7 @@ inline quarantine() {
 }
 
 #define TAKE_OVER(keep) \
-    d_step { term < TAKEOVERS && keep <= group.length && group.terms[keep] == term -> \
+    d_step { term < WRITE_OFFS && keep <= group.length && group.terms[keep] == term -> \
         for (i : keep + 1 .. ENTRIES) { group.terms[i] = 0; group.ids[i] = 0 }; \
         group.length = keep; term++; kept[term] = end_of(group); append(present_id) }
 

@@ -4,7 +4,7 @@
  *
  * A newer node has told all masters but FORGETFUL of them, which stand for those that were out of reach or have
  * rebooted since. The host waits for ENOUGH answers, so it is safe if that is more. The code also listens for 2 s,
- * in which any one master that remembers is enough. Left out: the census of the nodes, which `takeover.pml` has.
+ * in which any one master that remembers is enough. Left out: the census of the nodes, which `census.pml` has.
  */
 
 #define MASTERS 5

@@ -1,6 +1,6 @@
 /*
  * Rule 4 and changes of membership: a Raft group whose replicas restart, come back on old or empty
- * disks, run twice, move to other nodes, are stood in for, and are written off.
+ * disks, run twice, move to other nodes, and are stood in for. Write-offs are in generations.pml.
  *
  * A request and its answer are one step, which may come at any later time for as long as the asker
  * keeps its role. That is how messages are delayed: what a candidate or leader has counted outlives
@@ -11,13 +11,10 @@
  * An old disk holds any prefix of the log, and has forgotten every later term, its vote and its
  * crash vector. The same disk may be put back more than once.
  *
- * An operator's word names the nodes that have no copy at that moment. Its polls and its decision are
- * later steps, so the word and every answer to it can be any amount late.
- *
  * Left out: pre-votes, checkpoints, the follower's early commit, cluster files that
  * differ, the entry that adds a learner, and forgetting a removed replica's incarnation. An erased
- * replica is one that never speaks again. Only nodes that were written off start proved: for any other
- * such a start is a pause. A machine that is restored exits, and starts as from an old disk: see `mark.pml`.
+ * replica is one that never speaks again. A start that proves its disk is a pause.
+ * A machine that is restored exits, and starts as from an old disk: see `mark.pml`.
  *
  * `search.pml` has the search for a group that goes on moving, and `stand_in.pml` has long runs of changes,
  * on more nodes than fit here.
@@ -56,21 +53,6 @@
 #ifndef RELEASES
 #define RELEASES 0 /* 1: an operator may release any replica that is on its own good disk. */
 #endif
-#ifndef LOSSES
-#define LOSSES 0   /* Nodes that go for good, whatever the limit on disks. */
-#endif
-#ifndef RETURNS
-#define RETURNS 0  /* 1: those come back blank once they have been written off. */
-#endif
-#ifndef PROOFS
-#define PROOFS 0   /* 1: those come back at any time with their disks, and with marks that prove them. */
-#endif
-#ifndef WORDS
-#define WORDS 0    /* Write-offs, each given to one replica. */
-#endif
-#ifndef FOLLOWERS_ARE_TOLD
-#define FOLLOWERS_ARE_TOLD 1 /* 0: only a recovering replica is given one. */
-#endif
 #ifndef VICTIMS
 #define VICTIMS 255 /* The nodes that faults may strike, one bit each. */
 #endif
@@ -81,7 +63,7 @@
 #define CUT_OFF 0    /* The nodes that never stand, and after a calm hear nobody from the first old disk on. */
 #endif
 #ifndef STARTS
-#define STARTS (RESTARTS + REWINDS + WIPES + RETURNS + 2 * TWINS) /* The highest incarnation. */
+#define STARTS (RESTARTS + REWINDS + WIPES + 2 * TWINS) /* The highest incarnation. */
 #endif
 
 #define NODES (N + MOVES + SPARES)
@@ -121,26 +103,14 @@ typedef Replica {
 #ifdef NO_CRASH_VECTORS
     byte nominees;       /* Learners whose promotion is in a reported log, which it then asks too. */
 #endif
-#if WORDS
-    byte word;           /* The nodes that a write-off names, until it is decided or its view ends. */
-    byte asked;          /* Who has answered in that word's round. */
-    bool outranked;
-#endif
-#if PROOFS
-    bool proved;         /* It recovers in its old incarnation. */
-    byte claimed_in;     /* Its term when it last answered a write-off's poll. */
-#endif
-    byte bar;            /* It supports no log of lower rank. */
-    byte salvaged        /* The voters that a write-off left it. */
+    byte bar             /* It supports no log of lower rank. */
 }
 Replica on[PROCESSES];
 
-byte restarts, rewinds, wipes, losses, words;
+byte restarts, rewinds, wipes;
 byte used[NODES];        /* Incarnations are random in part, so no two are equal. */
 byte bad;                /* Nodes that count against the limit on disks. */
 byte replaced;           /* Nodes that the group has removed. */
-byte gone;
-bool written_off;        /* The operator has named the nodes that are gone. */
 
 byte elected = 2;        /* The terms that have had a leader. */
 byte safe_terms[ENTRIES + 1], safe_length, safe_term, safe_voters = FOUNDERS; /* What is committed. */
@@ -149,21 +119,9 @@ hidden byte i, j, k, ok;
 
 #define rank(r) (on[r].terms[on[r].length] * 8 + on[r].length)
 #define applied(r) on[r].voters[on[r].commit]
-#define electorate(r) (on[r].salvaged -> on[r].salvaged : applied(r))
 #define logged(r) on[r].voters[on[r].length]
 #define own(r) on[r].vector[node(r)]
-#if WORDS
-#define must_ask(r, p) (on[r].word && !((on[r].word | on[r].asked) & flag(p)))
-#define forget_word(r) on[r].word = 0; on[r].asked = 0; on[r].outranked = false
-#else
 #define must_ask(r, p) false
-#define forget_word(r) skip
-#endif
-#ifdef WORD_OUTLIVES_VIEW
-#define end_view(r) on[r].asked = 0; on[r].outranked = false
-#else
-#define end_view(r) forget_word(r)
-#endif
 #define outranks(p, r) (rank(p) > rank(r) || rank(p) == rank(r) && p < r)
 #define takes_part(r) (on[r].role != recovering && on[r].role != absent)
 #define is_behind(r) (on[r].role == recovering || on[r].bar > 0)
@@ -171,15 +129,9 @@ hidden byte i, j, k, ok;
     (on[r].term == 1 || on[r].terms[on[r].length] == on[r].term))
 #define holds(r, n) (on[r].length >= (n) && on[r].terms[n] == safe_terms[n])
 #define is_cut_off(nodes) ((CUT_OFF & (nodes)) && (!CALM_UNTIL || rewinds))
-/* A survivor that has taken over says nothing to those that it has left out. */
-#if PROOFS && !defined(ANSWERS_THE_WRITTEN_OFF)
-#define shuns(r, p) (on[r].salvaged && (applied(r) & ~on[r].salvaged & flag(p)))
-#else
-#define shuns(r, p) false
-#endif
-#define linked(r, p) (!is_cut_off(flag(r) | flag(p)) && !shuns(r, p) && !shuns(p, r))
+#define linked(r, p) (!is_cut_off(flag(r) | flag(p)))
 #define is_exposed(r) ((VICTIMS & flag(r)) && safe_length >= CALM_UNTIL)
-#define may_fail(r) (is_exposed(r) && ((flag(r) & replaced) || 2 * count((bad | gone | flag(r)) & ~replaced) < N))
+#define may_fail(r) (is_exposed(r) && ((flag(r) & replaced) || 2 * count((bad | flag(r)) & ~replaced) < N))
 
 inline step_down(who) {
     if
@@ -211,19 +163,7 @@ inline cut_log(who, keep) {
 
 /* Takes the lowest free incarnation above `floor`. Without one it stays down. */
 inline start(who, floor) {
-    step_down(who); forget_reports(who); on[who].bar = 0; on[who].salvaged = 0; end_view(who);
-#if PROOFS
-    on[who].proved = false;
-#endif
-#if WORDS && !defined(WORD_OUTLIVES_VIEW)
-    /* Its next answer shows another life, so a word that still needs one is as good as void. */
-    for (i : 0 .. NODES - 1) {
-        if
-        :: on[i].word && !((on[i].word | on[i].asked) & flag(who)) -> forget_word(i)
-        :: else
-        fi
-    }
-#endif
+    step_down(who); forget_reports(who); on[who].bar = 0;
     k = floor + 1;
     do
     :: k <= STARTS && (used[node(who)] & 1 << k) -> k++
@@ -318,11 +258,10 @@ inline propose(r) {
 
 inline try_commit(r) {
     if
-    :: most(on[r].counted, electorate(r)) && on[r].commit < on[r].length ->
-        assert(written_off || 2 * count(on[r].counted) > N);  /* On a majority of the configured number. */
+    :: most(on[r].counted, applied(r)) && on[r].commit < on[r].length ->
+        assert(2 * count(on[r].counted) > N);  /* On a majority of the configured number. */
         assert(holds(r, min(on[r].length, safe_length)));     /* Commits never fork. */
         on[r].commit = on[r].length; on[r].counted = 0;
-        on[r].salvaged = (applied(r) == on[r].salvaged -> 0 : on[r].salvaged);
         if
         :: on[r].length > safe_length ->
             for (i : 0 .. ENTRIES) { safe_terms[i] = on[r].terms[i] }
@@ -333,7 +272,7 @@ inline try_commit(r) {
         :: else
         fi;
         if
-        :: !(electorate(r) & flag(r)) -> step_down(r)
+        :: !(applied(r) & flag(r)) -> step_down(r)
         :: else
         fi
     :: else
@@ -342,11 +281,11 @@ inline try_commit(r) {
 
 inline try_win(r) {
     if
-    :: most(on[r].counted, electorate(r)) ->
+    :: most(on[r].counted, applied(r)) ->
         assert(!(elected & 1 << on[r].term));                 /* One leader a term. */
         assert(on[r].term < safe_term || holds(r, safe_length)); /* Nothing committed is lost. */
         elected = elected | 1 << on[r].term;
-        on[r].role = leader; on[r].counted = 0; on[r].news = (1 << NODES) - 1; end_view(r)
+        on[r].role = leader; on[r].counted = 0; on[r].news = (1 << NODES) - 1
     :: else
     fi
 }
@@ -369,7 +308,7 @@ inline weigh_reports(r, named) {
         fi
     }
 #ifndef ASKS_ONLY_VOTERS
-    /* The group may be on any node that the file lists. A write-off has asked everywhere. */
+    /* The group may be on any node that the file lists. */
     ok = ok && (named || (LISTED & ~on[r].answered & ~flag(r)) == 0 ||
 #if defined(SEARCH_GIVES_UP)
         2 * count(WANTED & on[r].newest) > max(N, count(on[r].newest)))
@@ -381,19 +320,13 @@ inline weigh_reports(r, named) {
 #endif
 }
 
-/* The highest term that a survivor knows of, in `j`. */
-inline surviving_term() {
-    j = 0;
-    for (i : 0 .. NODES - 1) { j = ((gone & 1 << i) -> j : max(j, on[i].term)) }
-}
-
 /* What process r does to, or asks of, its peer p. */
 proctype pair(byte r, p) {
 end:
     do
     /* A vote. */
     :: d_step { on[r].role == candidate && linked(r, p) && takes_part(p) && on[p].term <= on[r].term &&
-                (electorate(r) & ~on[r].counted & flag(p)) ->
+                (applied(r) & ~on[r].counted & flag(p)) ->
             meet(r, p);
             if
             :: ok ->
@@ -416,7 +349,7 @@ end:
             meet(r, p);
             if
             :: ok ->
-                hear(p, on[r].term); step_down(p); on[p].salvaged = 0; end_view(p);
+                hear(p, on[r].term); step_down(p);
                 if
                 :: rank(p) <= rank(r) ->
                     for (i : 0 .. ENTRIES) { on[p].terms[i] = on[r].terms[i]; on[p].voters[i] = on[r].voters[i] }
@@ -435,39 +368,6 @@ end:
     :: d_step { on[r].role != absent && linked(r, p) && on[p].role != absent &&
                 (must_ask(r, p) || is_behind(r) && ((applied(r) | on[r].newest | LISTED) & flag(p))) ->
             meet(r, p);
-#if PROOFS && !defined(STARTS_LEAVE_VIEWS)
-            /* To hear of a start ends p's view, and its life, and so any word that still needs its answer. */
-            for (i : 0 .. NODES - 1) {
-                if
-                :: on[r].proved && on[r].role == recovering && (i == p || must_ask(i, p)) -> forget_word(i)
-                :: else
-                fi
-            }
-#endif
-#if WORDS
-            if
-            :: ok && on[r].word && on[p].role != leader ->
-#if PROOFS
-                on[p].claimed_in = on[p].term;
-#endif
-                on[r].asked = on[r].asked | flag(p) & ~on[r].word;
-                on[r].outranked = on[r].outranked || !on[p].blank && outranks(p, r);
-                /* Its poll claims the group, and a worse copy gives way. */
-                if
-                :: outranks(r, p) ->
-                    on[p].outranked = on[p].word != 0;
-                    if
-                    :: on[p].salvaged -> on[p].salvaged = 0; step_down(p)
-                    :: else
-                    fi
-                :: else
-                fi
-            :: else
-            fi;
-#ifdef WORD_IS_PASSED_ON
-            on[r].word = (ok && !on[r].blank -> on[r].word | on[p].word & ~flag(r) : on[r].word);
-#endif
-#endif
             if
             :: ok && is_behind(r) ->
                 if
@@ -498,18 +398,6 @@ end:
                 :: else
                 fi;
                 weigh_reports(r, 0);
-#if PROOFS
-                /* Of three voters, one that has rejoined makes a majority with the proved one. */
-                if
-                :: !ok && on[r].proved && (on[r].newest & flag(r)) && most(flag(r) | flag(p), on[r].newest) &&
-#ifndef ANY_VOTER_BACKS
-                   !is_behind(p) &&
-#endif
-                   on[p].terms[on[p].length] >= (on[p].claimed_in -> on[p].claimed_in + 1 : 0) ->
-                    ok = true; k = rank(p)
-                :: else
-                fi;
-#endif
                 if
                 :: ok -> j = k; rejoin(r, 0, j)
                 :: else
@@ -527,10 +415,10 @@ end:
 #endif
     /* A move: first one voter more, and then one less. So it is for a stand-in, and for the way home. */
 #define may_join(r) (WANTED | (count(applied(r)) == N && most(applied(r) & ~RELIEVED, WANTED) -> SPARE : 0))
-    :: d_step { is_established(r) && on[r].length < ENTRIES && !on[r].salvaged &&
+    :: d_step { is_established(r) && on[r].length < ENTRIES &&
                 count(applied(r)) <= N && (may_join(r) & ~applied(r) & flag(p)) ->
             k = applied(r) | flag(p); propose(r) }
-    :: d_step { is_established(r) && on[r].length < ENTRIES && !on[r].salvaged && (applied(r) & flag(p)) &&
+    :: d_step { is_established(r) && on[r].length < ENTRIES && (applied(r) & flag(p)) &&
 #if defined(REMOVES_THE_RECOVERING)
                 on[p].role == recovering && count(applied(r)) > REMOVES_THE_RECOVERING ->
 #else
@@ -546,13 +434,13 @@ end:
     :: d_step { (on[r].role == follower || on[r].role == candidate) && on[r].term < TERMS &&
                 !is_behind(r) && !on[r].blank && safe_length >= CALM_UNTIL && !(CUT_OFF & flag(r)) &&
 #ifdef LEARNER_STANDS
-                ((electorate(r) | logged(r)) & flag(r)) ->
+                ((applied(r) | logged(r)) & flag(r)) ->
 #else
-                (electorate(r) & flag(r)) ->
+                (applied(r) & flag(r)) ->
 #endif
             on[r].term++; on[r].vote = node(r); on[r].role = candidate; on[r].counted = flag(r); try_win(r) }
     :: d_step { on[r].role == leader && on[r].length < ENTRIES && safe_length >= CALM_UNTIL ->
-            k = (on[r].salvaged -> on[r].salvaged : logged(r)); propose(r) }
+            k = logged(r); propose(r) }
 
     :: d_step { restarts < RESTARTS && on[r].role != absent && is_exposed(r) -> restarts++; j = own(r); start(r, j) }
 #define REWIND(keep, floor) \
@@ -586,83 +474,6 @@ end:
             fi }
 #endif
 
-#if LOSSES
-    :: d_step { losses < LOSSES && on[r].role != absent && !written_off && safe_length >= CALM_UNTIL ->
-            losses++; gone = gone | flag(r); step_down(r); forget_word(r); on[r].role = absent }
-#endif
-#if PROOFS
-    :: d_step { (gone & flag(r)) && written_off && on[r].role == absent ->
-#ifdef PROOF_IS_ENOUGH
-            on[r].role = follower }
-#else
-            on[r].role = recovering; on[r].proved = true }
-#endif
-#endif
-#if RETURNS
-    :: d_step { (gone & flag(r)) && written_off ->
-            gone = gone & ~flag(r); rewind(r, 0, 0); on[r].blank = true }
-#endif
-#if WORDS
-    /* A word that is refused gives nothing up, and with `PROOFS` the lost bring it all back. To keep
-       the books simple, there they have no commit or term that the survivor lacks. */
-#define gives_up_nothing(r) (holds(r, safe_length) && on[r].term >= max(on[0].term, max(on[1].term, on[2].term)))
-    /* The operator tells the truth. What only the nodes that are gone had, commits and terms, is given up. */
-    :: d_step { words < WORDS && !on[r].blank &&
-                (on[r].role == recovering || on[r].role == follower && FOLLOWERS_ARE_TOLD) &&
-                losses == LOSSES && (gone || wipes) && (!PROOFS || !written_off && gives_up_nothing(r)) ->
-            words++; forget_word(r); k = gone;
-            for (i : 0 .. NODES - 1) { k = (on[i].blank -> k | 1 << i : k) }
-            on[r].word = k;
-            if
-            :: gone && !written_off ->
-                written_off = true;
-                do
-                :: ok = false;
-                    for (i : 0 .. NODES - 1) { ok = ok || !(gone & 1 << i) && holds(i, safe_length) }
-                    if
-                    :: ok -> break
-                    :: else -> safe_terms[safe_length] = 0; safe_length--
-                    fi
-                od;
-                /* The code skips the terms of the lost. With so few, they are used again. */
-                surviving_term(); elected = elected & (2 << j) - 1; safe_term = j + 1
-            :: else
-            fi }
-    /* The decision, once every node that is not named has answered. */
-#ifdef WRITE_OFF_ASKS_ONLY_VOTERS
-#define holders(r) (applied(r) | on[r].newest)
-#elif defined(WRITE_OFF_SKIPS_SPARES)
-#define holders(r) (applied(r) | on[r].newest | WANTED)
-#else
-#define holders(r) ((1 << NODES) - 1)
-#endif
-    :: d_step { on[r].word && on[r].role != absent && !on[r].blank &&
-                !(holders(r) & ~on[r].word & ~on[r].asked & ~flag(r)) ->
-            if
-            :: is_behind(r) ->
-                on[r].newest = (on[r].newest -> on[r].newest : applied(r));
-                weigh_reports(r, on[r].word);
-#ifndef ONLY_VOTERS_SET_THE_BAR
-                for (i : 0 .. NODES - 1) { k = ((on[r].word & 1 << i) -> k : max(k + 1, on[r].reports[i]) - 1) }
-#endif
-                if
-                :: ok -> surviving_term(); j = (written_off -> j : 0); rejoin(r, j, k)
-                :: else
-                fi
-            :: else
-            fi;
-            if
-            :: !is_behind(r) && !on[r].outranked && !most(~on[r].word, applied(r)) ->
-                on[r].salvaged = applied(r) & ~on[r].word | flag(r);
-                surviving_term(); hear(r, j); step_down(r)
-            /* Most voters are left, but a copy that has no vote is the best. It joins them, and none is left out. */
-            :: !is_behind(r) && !on[r].outranked && most(~on[r].word, applied(r)) && !(applied(r) & flag(r)) ->
-                on[r].salvaged = applied(r) | flag(r);
-                surviving_term(); hear(r, j); step_down(r)
-            :: else
-            fi;
-            forget_word(r) }
-#endif
     od
 }
 

@@ -4,9 +4,6 @@
  * it has left forgets it. With STAND_INS it also returns to nodes that have lost it, as it does to a spare,
  * and to a node that has lost its disk. They may go on by themselves only if the group is on none of those nodes.
  * `stand_in.pml` shows which nodes those are.
- *
- * With WRITE_OFF an operator names some nodes that have no copy at that moment. The group may move to
- * them afterwards, and the word and every answer may be any amount late.
  */
 
 #ifndef BETWEEN
@@ -24,14 +21,11 @@ byte on_its_way[NEWER + 1]; /* The rounds and lives in which the node has said t
 byte erased;           /* A node begins another life when it erases its copy. */
 byte heard[NEWER + 1]; /* One more than the life that each node's last answer named. */
 byte named;
-mtype = { unsaid, said, received, void };
-mtype word = unsaid;
 
-/* An answer from that life arrives. Round 1 is the search's newest, or the one that follows the word. */
+/* An answer from that life arrives. Round 1 is the search's newest. */
 #define HEAR(of_life, of_round) \
     d_step { on_its_way[n] & 1 << (2 * of_round + of_life) -> hear(n, of_life, of_round) }
 
-#ifndef WRITE_OFF
 byte i;
 
 /* A life that is heard for the first time begins the search again. */
@@ -61,45 +55,6 @@ inline hear(from, its_life, its_round) {
     assert(answered != ALL)
 #endif
 }
-#else
-inline hear(from, its_life, its_round) {
-#ifndef WORD_NAMES_NO_VIEW
-#ifdef ANSWERS_NAME_NO_LIFE
-    word = (word != unsaid && !heard[from] -> void : word);
-#else
-    word = (word != unsaid && heard[from] != its_life + 1 -> void : word);
-#endif
-#endif
-    heard[from] = its_life + 1;
-#ifdef WORD_TAKES_NO_ROUND
-    answered = answered | 1 << from
-#else
-    answered = answered | its_round << from
-#endif
-}
-
-active proctype operator() {
-    byte n;
-    atomic {
-        !has_newer_file; /* The command has the newest file. */
-        for (n : 0 .. BETWEEN) {
-            if
-            :: !(copies & 1 << n) -> named = named | 1 << n
-            :: true
-            fi
-        }
-        word = said
-    }
-end:
-    d_step { word == said -> word = received; round = 1 }
-    /* The decision would be that the group is nowhere. */
-#ifdef WRITE_OFF_SKIPS_SPARES
-    d_step { word == received && (answered | named | 1) == ALL && life(0) -> assert(false) }
-#else
-    d_step { word == received && (answered | named) == ALL -> assert(false) }
-#endif
-}
-#endif
 
 proctype node(byte n) {
 end:
@@ -131,8 +86,6 @@ end:
 
 init {
     byte n;
-#ifndef WRITE_OFF
     round = 1;
-#endif
     atomic { for (n : 0 .. NEWER) { run node(n) } }
 }

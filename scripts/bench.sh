@@ -9,6 +9,7 @@
 #   callers        uniform, by unary calls from --callers N connections (64); a closed loop without --rate
 #   trace          the file given with --trace FILE, in place of a workload, its rate and its length
 #   audit          peak, with one full audit
+#   feed           peak, with --consumers N (1) that share the feed. FEED_LAG names a build of that example
 #   wide           peak, with ten 1,000-leg transfers a second
 #   kill           peak; a node is killed, and restarted at two thirds
 #   gone           peak; a node is killed for good. Give `up` some --nodes to spare and a short --heal-after-s
@@ -37,7 +38,7 @@ usage() { sed -n '2,/^set /s/^# \?//p' "$0" >&2; exit 2; }
 name=$1; shift
 case $name in
     peak | uniform | hot-credit | hot-debit | merchant | trace) workload=$name ;;
-    audit | wide | kill | gone | stop | pause | delay | starved | overload | restart | idle) workload=peak ;;
+    audit | feed | wide | kill | gone | stop | pause | delay | starved | overload | restart | idle) workload=peak ;;
     callers) workload=uniform callers=64 ;;
     bytes) workload=uniform ;;
     clock-1ms | clock-18ms | unlocked | liar | clock-clients) workload=hot-credit ;;
@@ -48,7 +49,7 @@ rate=10000 seconds=30 warmup=2 wallets=1000000 shards=2000 bench_flags=()
 [[ $name != callers ]] || rate=null
 while [[ $# -gt 0 && $1 != -- ]]; do
     case $1 in
-        --callers | --rate | --seconds | --trace | --warmup | --wallets | --shards | --workload)
+        --callers | --consumers | --rate | --seconds | --trace | --warmup | --wallets | --shards | --workload)
             printf -v "${1#--}" %s "${2:?$1 needs a value}"; shift ;;
         *) bench_flags+=("$1") ;;
     esac
@@ -61,6 +62,11 @@ if [[ -z ${MERIDIAN:-} ]]; then
     cargo build --quiet --release --manifest-path "$root/Cargo.toml" --package meridian
     MERIDIAN=${CARGO_TARGET_DIR:-$root/target}/release/meridian
     : "${LABEL:=$(git -C "$root" describe --always --dirty --tags 2>/dev/null || true)}"
+fi
+
+if [[ $name == feed && -z ${FEED_LAG:-} ]]; then
+    cargo build --quiet --release --manifest-path "$root/Cargo.toml" --package meridian-client --example feed_lag
+    FEED_LAG=${CARGO_TARGET_DIR:-$root/target}/release/examples/feed_lag
 fi
 
 dir=$(mktemp -d -t meridian-bench.XXXXXX)
@@ -141,6 +147,7 @@ during_load() {
             for _ in $(seq "${LOOPS:-3}"); do taskset -c "$core" sh -c 'while :; do :; done' & done
             note fault_at_s $((warmup + third)) ;;
         bytes) store_totals >"$dir/before" ;;
+        feed) sleep "$warmup"; note feed "$("$FEED_LAG" "$MERIDIAN_CLUSTER" "${consumers:-1}" "$seconds")" ;;
         overload) note fault_at_s $((warmup + third)); note return_at_s $((warmup + 2 * third)) ;;
         clock-clients)
             note clock "$("$MERIDIAN" clock-bench --cluster "$MERIDIAN_CLUSTER" --clients 1000 \

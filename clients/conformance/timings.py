@@ -3,6 +3,7 @@
 import itertools
 import statistics
 import tempfile
+import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -31,6 +32,13 @@ def main() -> None:
         first = next(wallets)
         return f"open {first} {first + count - 1} 0"
 
+    holds: list[int] = []
+    captures: list[int] = []
+
+    def remembered(used: list[int]) -> int:
+        used.append(next(ids))
+        return used[-1]
+
     # The reads come first, while the ledger has the size that their names give.
     calls: list[tuple[str, Callable[[], str], int]] = [
         ("now", lambda: "now", 300),
@@ -39,11 +47,22 @@ def main() -> None:
         ("10,000 balances", lambda: f"balances 0 {many_wallets}", 9),
         ("statement of 1,000 rows", lambda: "statement 1", 9),
         ("journal of 100,000 rows", lambda: "journal", 3),
+        ("newest 20 postings", lambda: "newest 1 20", 100),
+        ("feed of 100,000 events", lambda: f"feed 0 1 {time.time_ns()}", 3),
         ("audit of 100,000 wallets", lambda: "audit", 3),
         ("list of 100,000 wallets", lambda: "every", 3),
         ("transfer of 2 legs", lambda: f"transfer {next(ids)} 1:-1 2:1", 300),
         ("transfer of 1,000 legs", lambda: f"transfer {next(ids)} 2000:-999 {wide}", 9),
         ("100,000 transfers", lambda: f"many {next(ids)} {ROWS} 1", 3),
+        ("hold of 2 legs", lambda: f"hold {remembered(holds)} 3600 1:-1 2:1", 300),
+        ("capture of 2 legs", lambda: f"capture {remembered(captures)} 1:{holds.pop()}", 300),
+        ("refund of 2 legs", lambda: f"refund {next(ids)} 1:{captures.pop()} 2:-1 1:1", 300),
+        ("hold of 1,000 legs", lambda: f"hold {remembered(holds)} 3600 2000:-999 {wide}", 9),
+        ("list of 40 holds", lambda: "holds 2000", 30),
+        ("capture of 1,000 legs", lambda: f"capture {next(ids)} 2000:{holds.pop()}", 9),
+        ("new limit", lambda: f"limit {next(ids)} 1 5", 300),
+        ("terms of 2 wallets", lambda: "wallets 1 2", 300),
+        ("terms of 10,000 wallets", lambda: f"wallets {many_wallets}", 9),
         ("open 1 wallet", lambda: opening(1), 30),
         ("open 100,000 wallets", lambda: opening(ROWS), 3),
     ]

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"meridian.example/meridian/clients/go/pb"
 )
 
@@ -18,16 +20,20 @@ const (
 	walletsPerBatch = 8192
 )
 
-// An item is a transfer with its owner set, or else a read of balances.
+// An item is a transfer with its owner set, an operation, or else a read of balances.
 type item struct {
-	transfer *Transfer
-	wallets  []uint64
-	at       ReadAt
+	transfer  *Transfer
+	operation *pb.Operation
+	wallets   []uint64
+	at        ReadAt
 }
 
 func (i *item) weight() int {
 	if i.transfer != nil {
 		return 1 + len(i.transfer.Legs)
+	} else if i.operation != nil {
+		// A batch may have only half as many operations as wallets.
+		return 2 + max(len(legsOf(i.operation)), proto.Size(i.operation)/32)
 	}
 	return 1 + len(i.wallets)
 }
@@ -147,6 +153,10 @@ func (c *Client) send(n *node, waiters []waiter) (map[uint64]waiter, *failure) {
 }
 
 func (i *item) addTo(batch *pb.Batch, tag uint64, millisLeft uint32, seen Timestamp) {
+	if i.operation != nil {
+		batch.Operations = append(batch.Operations, &pb.BatchedOperation{Tag: tag, Operation: i.operation, MillisLeft: millisLeft})
+		return
+	}
 	if t := i.transfer; t != nil {
 		c := batch.Transfers
 		high, low := t.ID.halves()
@@ -185,8 +195,11 @@ func deliver(n *node, answers *pb.Answers, waiting map[uint64]waiter) bool {
 		give(tag, answer{Snapshot: Snapshot{Timestamp: Timestamp(confirmed.Timestamps[i])}})
 	}
 	for i, tag := range declined.GetTags() {
-		at := Timestamp(declined.Timestamps[i])
-		give(tag, answer{Snapshot: Snapshot{Timestamp: at}, err: &DeclinedError{declined.Wallets[i], at}})
+		at, reason := Timestamp(declined.Timestamps[i]), pb.DeclineReason_DECLINE_REASON_UNSPECIFIED
+		if i < len(declined.Reasons) {
+			reason = declined.Reasons[i]
+		}
+		give(tag, answer{Snapshot: Snapshot{Timestamp: at}, err: &DeclinedError{declined.Wallets[i], at, reasonName(reason)}})
 	}
 	for _, tag := range answers.Conflicts {
 		give(tag, answer{err: ErrConflict})

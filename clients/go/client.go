@@ -201,6 +201,9 @@ func (c *Client) OpenWallets(ctx context.Context, first, last uint64, terms Term
 
 // Transfer returns no error only if the money has moved. After [ErrUnknown], send the same transfer again.
 func (c *Client) Transfer(ctx context.Context, t Transfer) (Timestamp, error) {
+	if !t.isPlain() {
+		return c.Apply(ctx, t)
+	}
 	// Any of these would spoil the batch that it shares with others.
 	switch {
 	case t.ID == ID{}:
@@ -216,12 +219,7 @@ func (c *Client) Transfer(ctx context.Context, t Transfer) (Timestamp, error) {
 	}
 	// A slow try may outlast this call, so it must share nothing with the caller.
 	t.Legs = slices.Clone(t.Legs)
-	owner := slices.MinFunc(t.Legs, func(a, b Leg) int {
-		return cmp.Or(count(b.Change < 0)-count(a.Change < 0), cmp.Compare(a.Wallet, b.Wallet))
-	}).Wallet
-	if t.Owner != nil {
-		owner = *t.Owner
-	}
+	owner := ownerOf(t.Owner, t.Legs)
 	t.Owner = &owner
 	outcome, err := c.exchange(ctx, tries{wallet: owner, writes: true}, &item{transfer: &t})
 	return outcome.Timestamp, err
@@ -252,16 +250,28 @@ func (c *Client) Lookup(ctx context.Context, owner uint64, id ID) (Found, error)
 	case err != nil:
 		return Found{}, err
 	case reply.State == pb.LookupReply_STATE_NOTHING:
-		return Found{State: Nothing}, nil
+		return Found{State: Nothing, Timestamp: Timestamp(reply.Timestamp)}, nil
 	case reply.Outcome == nil:
 		return Found{State: Pending}, nil
 	}
-	found := Found{Confirmed, decodeTransfer(reply.Transfer), Timestamp(reply.Outcome.Timestamp), reply.Outcome.GetDeclinedWallet()}
-	if reply.Outcome.DeclinedWallet != nil {
-		found.State = Declined
+	c.Observe(Timestamp(reply.Outcome.Timestamp))
+	return decodeFinal(reply), nil
+}
+
+// A final is any message that has an operation with its outcome.
+type final interface {
+	GetTransfer() *pb.Transfer
+	GetOutcome() *pb.Outcome
+	GetOperation() *pb.RecordedOperation
+}
+
+func decodeFinal(wire final) Found {
+	outcome := wire.GetOutcome()
+	found := Found{Confirmed, decodeTransfer(wire.GetTransfer()), Timestamp(outcome.GetTimestamp()), outcome.GetDeclinedWallet(), "", decodeDetails(wire.GetOperation())}
+	if outcome != nil && outcome.DeclinedWallet != nil {
+		found.State, found.Reason = Declined, reasonName(outcome.Reason)
 	}
-	c.Observe(found.Timestamp)
-	return found, nil
+	return found
 }
 
 // Balances reads up to 10,000 wallets in one snapshot. With none, it only picks a timestamp.

@@ -114,16 +114,44 @@ func (c *Client) Statement(ctx context.Context, wallet uint64, period Period) it
 		open: func(ctx context.Context, ledger pb.LedgerClient, period Period) (pb.Ledger_StatementClient, error) {
 			return ledger.Statement(ctx, &pb.StatementRequest{Wallet: wallet, Period: period.encode(), Seen: c.seen.Load()})
 		},
-		rows: func(part *pb.StatementPart) []Posting {
-			rows := make([]Posting, len(part.Lines))
-			for i, line := range part.Lines {
-				at := line.Position
-				rows[i] = Posting{Timestamp(at.GetTimestamp()), at.GetOwner(), decodeID(at.GetId()), line.Change, line.BalanceAfter, Cursor(line.Cursor)}
-			}
-			return rows
-		},
+		rows:   decodePostings,
 		cursor: func(row Posting) Cursor { return row.Cursor },
 	})
+}
+
+// NewestPostings returns up to count postings, newest first and with their references.
+// For the next page, give the last one's cursor as before.
+func (c *Client) NewestPostings(ctx context.Context, wallet uint64, count int, before Cursor) (rows []Posting, _ error) {
+	if count <= 0 {
+		return nil, invalid("MALFORMED", "the count of postings is %d, and must be positive", count)
+	}
+	for row, err := range rowsOf(ctx, c, longRead[pb.StatementPart, Posting]{
+		period: Period{After: before},
+		open: func(ctx context.Context, ledger pb.LedgerClient, rest Period) (pb.Ledger_StatementClient, error) {
+			return ledger.Statement(ctx, &pb.StatementRequest{
+				Wallet: wallet, Seen: c.seen.Load(), BeforeCursor: string(rest.After),
+				NewestFirst: true, Limit: uint64(count - len(rows)), WithReferences: true,
+			})
+		},
+		rows:   decodePostings,
+		cursor: func(row Posting) Cursor { return row.Cursor },
+	}) {
+		if err != nil {
+			return nil, err
+		} else if rows = append(rows, row); len(rows) == count {
+			break
+		}
+	}
+	return rows, nil
+}
+
+func decodePostings(part *pb.StatementPart) []Posting {
+	rows := make([]Posting, len(part.Lines))
+	for i, line := range part.Lines {
+		at := line.Position
+		rows[i] = Posting{Timestamp(at.GetTimestamp()), at.GetOwner(), decodeID(at.GetId()), line.Change, line.BalanceAfter, Cursor(line.Cursor), line.Reference}
+	}
+	return rows
 }
 
 // Journal yields every confirmed transfer in order. They are complete if it yields no error.
@@ -136,7 +164,7 @@ func (c *Client) Journal(ctx context.Context, period Period) iter.Seq2[Commit, e
 		rows: func(part *pb.JournalPart) []Commit {
 			rows := make([]Commit, len(part.Commits))
 			for i, commit := range part.Commits {
-				rows[i] = Commit{Timestamp(commit.Timestamp), decodeTransfer(commit.Transfer), Cursor(commit.Cursor)}
+				rows[i] = Commit{Timestamp(commit.Timestamp), decodeTransfer(commit.Transfer), Cursor(commit.Cursor), decodeDetails(commit.Operation)}
 			}
 			return rows
 		},

@@ -69,6 +69,14 @@ type Transfer struct {
 	Currency string
 	// Reference is free text of up to 140 bytes.
 	Reference string
+	// Currencies names those of single wallets. The legs in each currency sum to zero.
+	Currencies map[uint64]string
+	// Refunds is the transfer or capture that it reverses part of. It then has that one's owner.
+	Refunds *Identity
+	// Privileged lets it pass a limit or a freeze, as a chargeback must. It takes a token that allows this.
+	Privileged bool
+	// ValidUntil, unless it is zero, is the last timestamp at which it may commit. Give the same on every try.
+	ValidUntil Timestamp
 }
 
 func decodeTransfer(wire *pb.Transfer) Transfer {
@@ -76,7 +84,7 @@ func decodeTransfer(wire *pb.Transfer) Transfer {
 	for i, leg := range wire.GetLegs() {
 		legs[i] = Leg{leg.Wallet, leg.Change}
 	}
-	return Transfer{decodeID(wire.GetId()), legs, new(wire.GetOwner()), wire.GetCurrency(), wire.GetReference()}
+	return Transfer{ID: decodeID(wire.GetId()), Legs: legs, Owner: new(wire.GetOwner()), Currency: wire.GetCurrency(), Reference: wire.GetReference()}
 }
 
 // A Result is what [Client.Transfer] would have returned for one of many transfers.
@@ -88,7 +96,7 @@ type Result struct {
 // A State says what is known of a transfer.
 type State string
 
-// The states of a transfer. Nothing does not rule out a copy that is still on its way.
+// The states of a transfer. After Nothing, a copy that is still on its way can commit only above the lookup's Timestamp.
 const (
 	Nothing   State = "nothing"
 	Pending   State = "pending"
@@ -96,12 +104,16 @@ const (
 	Declined  State = "declined"
 )
 
-// Found is the answer to a lookup. Only a confirmed or declined transfer has more than a State.
+// Found is the answer to a lookup. Only a confirmed or declined transfer has more than a State and a Timestamp.
 type Found struct {
 	State          State
 	Transfer       Transfer
 	Timestamp      Timestamp
 	DeclinedWallet uint64
+	// Reason is as in [DeclinedError].
+	Reason string
+	// Details is nil for a plain transfer.
+	Details *Details
 }
 
 // Terms are what a wallet is opened with.
@@ -143,7 +155,7 @@ type Snapshot struct {
 	Balances  []int64
 }
 
-// A Cursor is the place after a row of a statement or journal, as text that can be saved.
+// A Cursor is the place after a row of a statement, journal or feed, as text that can be saved.
 type Cursor string
 
 // A Period is a stretch of the commit order. The zero value is everything confirmed so far.
@@ -168,6 +180,8 @@ type Commit struct {
 	Timestamp Timestamp
 	Transfer  Transfer
 	Cursor    Cursor
+	// Details is nil for a plain transfer.
+	Details *Details
 }
 
 // A Posting is a row of a statement.
@@ -177,6 +191,8 @@ type Posting struct {
 	ID                   ID
 	Change, BalanceAfter int64
 	Cursor               Cursor
+	// Reference is set only by [Client.NewestPostings].
+	Reference string
 }
 
 // A WalletBalance is a row of the list of every wallet.

@@ -70,6 +70,7 @@ var withinModel = []episode{
 	{"old-disk-kill-all", func(s *scene) { s.backUp(s.b); s.pause(1, 2); s.kill(s.nodes...); s.forget(s.b); s.start(s.nodes...) }},
 	{"empty-disk-kill-all", func(s *scene) { s.kill(s.nodes...); s.forget(s.b); s.start(s.nodes...); s.release() }},
 	{"lost-then-restart", func(s *scene) { s.kill(s.a, s.b); s.start(s.b); s.release(); s.replace(s.a) }},
+	{"power-cut-one-missing", (*scene).powerCutOneMissing},
 	{"too-uncertain", (*scene).tooUncertain},
 	{"surge-kill", func(s *scene) {
 		s.dials.Surge.Store(true)
@@ -367,6 +368,36 @@ func (s *scene) release() {
 		s.meridian("status", "--wait", "led", "--timeout-s", "10")
 	}
 	awaitAll(time.Now(), " to serve after the release", (*pb.NodeStatus).GetServing)
+}
+
+// powerCutOneMissing writes off a node that a power cut has left down, and then starts it after all. No disk is
+// old, so nothing may be lost.
+func (s *scene) powerCutOneMissing() {
+	s.kill(s.nodes...)
+	others := slices.DeleteFunc(slices.Clone(s.nodes), func(m *member) bool { return m == s.a })
+	s.start(others...)
+	for _, m := range others {
+		await(recovery, m.Name+" to answer", func() bool { return s.node(m).Status(false) != nil })
+	}
+	s.pause(4, 4)
+	// The command must hear from every node that it is not told to do without, retired ones too.
+	file, err := s.cluster.File()
+	must(err)
+	var lost []string
+	for _, node := range file.Nodes {
+		if !slices.ContainsFunc(others, func(m *member) bool { return m.Name == node.Name }) {
+			lost = append(lost, node.Name)
+		}
+	}
+	// It fails where no group needs it, as after a mere kill. Then all must have leaders without it.
+	if said, err := s.command("release", "--write-off", strings.Join(lost, ","), "--accept-data-loss").CombinedOutput(); err == nil {
+		s.cluster.NoteReached("write-offs after a power cut", 1)
+	} else {
+		log.Printf("  the write-off said: %s", said[max(0, len(said)-400):])
+	}
+	s.meridian("status", "--wait", "led", "--timeout-s", "20")
+	s.pause(0, 3)
+	s.start(s.a)
 }
 
 func (s *scene) replace(m *member) { s.meridian("replace", m.Name, "--timeout-s", "120") }

@@ -18,7 +18,7 @@ import (
 
 func main() {
 	// A file comes after those that it imports.
-	names := []string{"meridian/v1/types.proto", "meridian/v1/operations.proto", "meridian/v1/ledger.proto", "meridian/v1/admin.proto"}
+	names := []string{"meridian/v1/types.proto", "meridian/v1/operations.proto", "meridian/v1/feed.proto", "meridian/v1/ledger.proto", "meridian/v1/admin.proto"}
 	compiler := protocompile.Compiler{Resolver: &protocompile.SourceResolver{ImportPaths: []string{"../../proto"}}}
 	files, err := compiler.Compile(context.Background(), names...)
 	must(err)

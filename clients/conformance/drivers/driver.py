@@ -3,6 +3,7 @@
 import sys
 import time
 from collections.abc import Iterator
+from datetime import timedelta
 
 import meridian
 
@@ -17,6 +18,39 @@ def result_line(result: meridian.Outcome | meridian.Failed) -> Line:
     return "declined", result.timestamp, result.declined_wallet
 
 
+def event_words(event: meridian.Event) -> Line:
+    if isinstance(event, meridian.Decided):
+        return "commit" if event.outcome else "decline", event.currency, event.transfer.id
+    if isinstance(event, meridian.Opening):
+        return "open", event.currency, len(event.wallets)
+    return ("complete",)
+
+
+def operation(command: str, id: int, first: str, rest: list[str]) -> meridian.Operation:
+    if command == "freeze":
+        return meridian.Amendment(id, int(first), status="frozen")
+    if command == "limit":
+        return meridian.Amendment(id, int(first), overdraft_limit=int(rest[0]))
+    parts = [leg.split(":") for leg in rest]
+    legs = {int(leg[0]): int(leg[1]) for leg in parts}
+    if command == "hold":
+        return meridian.Hold(id, legs, timedelta(seconds=int(first)))
+    if command == "until":
+        currencies = {int(leg[0]): leg[2] for leg in parts if leg[2:]}
+        return meridian.Transfer(id, legs, currencies=currencies, valid_until=int(first))
+    original = meridian.Identity(*map(int, first.split(":")))
+    if command == "refund":
+        return meridian.Transfer(id, legs, refunds=original)
+    return (
+        meridian.Void(id, original) if command == "void" else meridian.Capture(id, original, legs)
+    )
+
+
+def applied(client: meridian.Client, operation: meridian.Operation) -> Line:
+    outcome = client.apply(operation)
+    return result_line(outcome) if outcome else ("declined", outcome.reason)
+
+
 def run(client: meridian.Client, words: list[str]) -> Iterator[Line]:
     match words:
         case ["now"]:
@@ -27,6 +61,19 @@ def run(client: meridian.Client, words: list[str]) -> Iterator[Line]:
         case ["transfer", id, *legs]:
             changes = {int(wallet): int(by) for wallet, by in (leg.split(":") for leg in legs)}
             yield result_line(client.transfer(meridian.Transfer(int(id), changes)))
+        case ["hold" | "capture" | "void" | "refund" | "until" | "freeze" | "limit", *_]:
+            yield applied(client, operation(words[0], int(words[1]), words[2], words[3:]))
+        case ["details", owner, id]:
+            found = client.lookup(int(owner), int(id))
+            if details := found.details:
+                yield from ((*it, details.held.get(it[0], 0)) for it in details.currencies.items())
+            yield applied(client, details.request) if details else (found.timestamp,)
+        case ["wallets", *asked]:
+            for state in client.wallets(map(int, asked)).wallets.values():
+                amounts = state.posted, state.held, state.overdraft_limit
+                yield state.currency, *amounts, str(state.status == "frozen").lower()
+        case ["holds", wallet]:
+            yield from ((*it.hold, it.amount, it.expires_at) for it in client.holds(int(wallet)))
         case ["many", *numbers]:
             first_id, count, base = map(int, numbers)
             transfers = (
@@ -46,6 +93,12 @@ def run(client: meridian.Client, words: list[str]) -> Iterator[Line]:
         case ["journal", *after]:
             for commit in client.journal(after[0] if after else 0):
                 yield commit.timestamp, commit.transfer.owner, commit.transfer.id, commit.cursor
+        case ["newest", wallet, most, *before]:
+            for it in client.newest_postings(int(wallet), int(most), "".join(before)):
+                yield it.timestamp, it.owner, it.id, it.cursor, it.reference
+        case ["feed", index, parts, until, *after]:
+            for event in client.feed("".join(after) or 0, int(until), (int(index), int(parts))):
+                yield event.timestamp, event.cursor, *event_words(event)
         case ["audit"]:
             yield from ((total.wallets, total.balance) for total in client.audit().totals.values())
         case ["every"]:

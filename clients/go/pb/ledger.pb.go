@@ -505,10 +505,15 @@ func (x *LookupRequest) GetSeen() int64 {
 }
 
 type LookupReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	State         LookupReply_State      `protobuf:"varint,1,opt,name=state,proto3,enum=meridian.v1.LookupReply_State" json:"state,omitempty"`
-	Transfer      *Transfer              `protobuf:"bytes,2,opt,name=transfer,proto3" json:"transfer,omitempty"`
-	Outcome       *Outcome               `protobuf:"bytes,3,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	State    LookupReply_State      `protobuf:"varint,1,opt,name=state,proto3,enum=meridian.v1.LookupReply_State" json:"state,omitempty"`
+	Transfer *Transfer              `protobuf:"bytes,2,opt,name=transfer,proto3" json:"transfer,omitempty"`
+	Outcome  *Outcome               `protobuf:"bytes,3,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	// With STATE_FINAL, unless it is a plain transfer.
+	Operation *RecordedOperation `protobuf:"bytes,4,opt,name=operation,proto3" json:"operation,omitempty"`
+	// With STATE_NOTHING: the identity can never commit at or below this. So once this has reached an
+	// operation's `valid_until`, that operation will never commit.
+	Timestamp     int64 `protobuf:"fixed64,5,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -562,6 +567,20 @@ func (x *LookupReply) GetOutcome() *Outcome {
 		return x.Outcome
 	}
 	return nil
+}
+
+func (x *LookupReply) GetOperation() *RecordedOperation {
+	if x != nil {
+		return x.Operation
+	}
+	return nil
+}
+
+func (x *LookupReply) GetTimestamp() int64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
 }
 
 type BalancesRequest struct {
@@ -689,7 +708,9 @@ type Batch struct {
 	Ping bool `protobuf:"varint,3,opt,name=ping,proto3" json:"ping,omitempty"`
 	// When it was sent, by any steady count of microseconds that lasts as long as the stream, or zero.
 	// From it the node learns how long the batch lay in sockets, and takes that off `millis_left`.
-	SentMicros    uint64 `protobuf:"fixed64,4,opt,name=sent_micros,json=sentMicros,proto3" json:"sent_micros,omitempty"`
+	SentMicros uint64 `protobuf:"fixed64,4,opt,name=sent_micros,json=sentMicros,proto3" json:"sent_micros,omitempty"`
+	// At most 4,096, with 16,384 legs among them. They are answered as transfers are.
+	Operations    []*BatchedOperation `protobuf:"bytes,5,rep,name=operations,proto3" json:"operations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -752,6 +773,74 @@ func (x *Batch) GetSentMicros() uint64 {
 	return 0
 }
 
+func (x *Batch) GetOperations() []*BatchedOperation {
+	if x != nil {
+		return x.Operations
+	}
+	return nil
+}
+
+type BatchedOperation struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Tag       uint64                 `protobuf:"fixed64,1,opt,name=tag,proto3" json:"tag,omitempty"`
+	Operation *Operation             `protobuf:"bytes,2,opt,name=operation,proto3" json:"operation,omitempty"`
+	// As in TransferColumns.
+	MillisLeft    uint32 `protobuf:"varint,3,opt,name=millis_left,json=millisLeft,proto3" json:"millis_left,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchedOperation) Reset() {
+	*x = BatchedOperation{}
+	mi := &file_meridian_v1_ledger_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchedOperation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchedOperation) ProtoMessage() {}
+
+func (x *BatchedOperation) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_ledger_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchedOperation.ProtoReflect.Descriptor instead.
+func (*BatchedOperation) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *BatchedOperation) GetTag() uint64 {
+	if x != nil {
+		return x.Tag
+	}
+	return 0
+}
+
+func (x *BatchedOperation) GetOperation() *Operation {
+	if x != nil {
+		return x.Operation
+	}
+	return nil
+}
+
+func (x *BatchedOperation) GetMillisLeft() uint32 {
+	if x != nil {
+		return x.MillisLeft
+	}
+	return 0
+}
+
 // The fields of Transfer, in columns.
 type TransferColumns struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -777,7 +866,7 @@ type TransferColumns struct {
 
 func (x *TransferColumns) Reset() {
 	*x = TransferColumns{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[11]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +878,7 @@ func (x *TransferColumns) String() string {
 func (*TransferColumns) ProtoMessage() {}
 
 func (x *TransferColumns) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[11]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +891,7 @@ func (x *TransferColumns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferColumns.ProtoReflect.Descriptor instead.
 func (*TransferColumns) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TransferColumns) GetTags() []uint64 {
@@ -901,7 +990,7 @@ type ReadColumns struct {
 
 func (x *ReadColumns) Reset() {
 	*x = ReadColumns{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[12]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -913,7 +1002,7 @@ func (x *ReadColumns) String() string {
 func (*ReadColumns) ProtoMessage() {}
 
 func (x *ReadColumns) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[12]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -926,7 +1015,7 @@ func (x *ReadColumns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadColumns.ProtoReflect.Descriptor instead.
 func (*ReadColumns) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadColumns) GetTags() []uint64 {
@@ -995,7 +1084,7 @@ type Answers struct {
 
 func (x *Answers) Reset() {
 	*x = Answers{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[13]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1096,7 @@ func (x *Answers) String() string {
 func (*Answers) ProtoMessage() {}
 
 func (x *Answers) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[13]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1109,7 @@ func (x *Answers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answers.ProtoReflect.Descriptor instead.
 func (*Answers) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Answers) GetConfirmed() *ConfirmedColumns {
@@ -1075,7 +1164,7 @@ type ConfirmedColumns struct {
 
 func (x *ConfirmedColumns) Reset() {
 	*x = ConfirmedColumns{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[14]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1176,7 @@ func (x *ConfirmedColumns) String() string {
 func (*ConfirmedColumns) ProtoMessage() {}
 
 func (x *ConfirmedColumns) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[14]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1189,7 @@ func (x *ConfirmedColumns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmedColumns.ProtoReflect.Descriptor instead.
 func (*ConfirmedColumns) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ConfirmedColumns) GetTags() []uint64 {
@@ -1121,15 +1210,16 @@ type DeclinedColumns struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Tags       []uint64               `protobuf:"fixed64,1,rep,packed,name=tags,proto3" json:"tags,omitempty"`
 	Timestamps []int64                `protobuf:"fixed64,2,rep,packed,name=timestamps,proto3" json:"timestamps,omitempty"`
-	// The wallet that lacked the funds.
-	Wallets       []uint64 `protobuf:"fixed64,3,rep,packed,name=wallets,proto3" json:"wallets,omitempty"`
+	// These two are as in Outcome.
+	Wallets       []uint64        `protobuf:"fixed64,3,rep,packed,name=wallets,proto3" json:"wallets,omitempty"`
+	Reasons       []DeclineReason `protobuf:"varint,4,rep,packed,name=reasons,proto3,enum=meridian.v1.DeclineReason" json:"reasons,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeclinedColumns) Reset() {
 	*x = DeclinedColumns{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[15]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1141,7 +1231,7 @@ func (x *DeclinedColumns) String() string {
 func (*DeclinedColumns) ProtoMessage() {}
 
 func (x *DeclinedColumns) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[15]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1154,7 +1244,7 @@ func (x *DeclinedColumns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclinedColumns.ProtoReflect.Descriptor instead.
 func (*DeclinedColumns) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DeclinedColumns) GetTags() []uint64 {
@@ -1178,6 +1268,13 @@ func (x *DeclinedColumns) GetWallets() []uint64 {
 	return nil
 }
 
+func (x *DeclinedColumns) GetReasons() []DeclineReason {
+	if x != nil {
+		return x.Reasons
+	}
+	return nil
+}
+
 type BalanceColumns struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Tags       []uint64               `protobuf:"fixed64,1,rep,packed,name=tags,proto3" json:"tags,omitempty"`
@@ -1191,7 +1288,7 @@ type BalanceColumns struct {
 
 func (x *BalanceColumns) Reset() {
 	*x = BalanceColumns{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[16]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1203,7 +1300,7 @@ func (x *BalanceColumns) String() string {
 func (*BalanceColumns) ProtoMessage() {}
 
 func (x *BalanceColumns) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[16]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1216,7 +1313,7 @@ func (x *BalanceColumns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceColumns.ProtoReflect.Descriptor instead.
 func (*BalanceColumns) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *BalanceColumns) GetTags() []uint64 {
@@ -1258,7 +1355,7 @@ type FailedItems struct {
 
 func (x *FailedItems) Reset() {
 	*x = FailedItems{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[17]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1270,7 +1367,7 @@ func (x *FailedItems) String() string {
 func (*FailedItems) ProtoMessage() {}
 
 func (x *FailedItems) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[17]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1283,7 +1380,7 @@ func (x *FailedItems) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailedItems.ProtoReflect.Descriptor instead.
 func (*FailedItems) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FailedItems) GetTags() []uint64 {
@@ -1311,7 +1408,7 @@ type RoutesRequest struct {
 
 func (x *RoutesRequest) Reset() {
 	*x = RoutesRequest{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[18]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1420,7 @@ func (x *RoutesRequest) String() string {
 func (*RoutesRequest) ProtoMessage() {}
 
 func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[18]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1433,7 @@ func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesRequest.ProtoReflect.Descriptor instead.
 func (*RoutesRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RoutesRequest) GetMembersFromEpoch() uint32 {
@@ -1363,7 +1460,7 @@ type RoutesReply struct {
 
 func (x *RoutesReply) Reset() {
 	*x = RoutesReply{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[19]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1375,7 +1472,7 @@ func (x *RoutesReply) String() string {
 func (*RoutesReply) ProtoMessage() {}
 
 func (x *RoutesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[19]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1388,7 +1485,7 @@ func (x *RoutesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesReply.ProtoReflect.Descriptor instead.
 func (*RoutesReply) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RoutesReply) GetGroups() []uint32 {
@@ -1444,7 +1541,7 @@ type Members struct {
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[20]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1553,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[20]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1566,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Members) GetClusterId() string {
@@ -1528,7 +1625,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[21]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1540,7 +1637,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[21]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1553,7 +1650,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Member) GetName() string {
@@ -1605,7 +1702,7 @@ type Period struct {
 
 func (x *Period) Reset() {
 	*x = Period{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[22]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1617,7 +1714,7 @@ func (x *Period) String() string {
 func (*Period) ProtoMessage() {}
 
 func (x *Period) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[22]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1630,7 +1727,7 @@ func (x *Period) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Period.ProtoReflect.Descriptor instead.
 func (*Period) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Period) GetAfter() isPeriod_After {
@@ -1716,7 +1813,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[23]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1728,7 +1825,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[23]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1741,7 +1838,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *End) GetRows() uint64 {
@@ -1752,17 +1849,24 @@ func (x *End) GetRows() uint64 {
 }
 
 type StatementRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Wallet        uint64                 `protobuf:"fixed64,1,opt,name=wallet,proto3" json:"wallet,omitempty"`
-	Period        *Period                `protobuf:"bytes,2,opt,name=period,proto3" json:"period,omitempty"`
-	Seen          int64                  `protobuf:"fixed64,3,opt,name=seen,proto3" json:"seen,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Wallet      uint64                 `protobuf:"fixed64,1,opt,name=wallet,proto3" json:"wallet,omitempty"`
+	Period      *Period                `protobuf:"bytes,2,opt,name=period,proto3" json:"period,omitempty"`
+	Seen        int64                  `protobuf:"fixed64,3,opt,name=seen,proto3" json:"seen,omitempty"`
+	NewestFirst bool                   `protobuf:"varint,4,opt,name=newest_first,json=newestFirst,proto3" json:"newest_first,omitempty"`
+	// At most so many lines. Zero means all.
+	Limit uint64 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Only the lines before the one with this cursor. With `newest_first`, it gives the next page.
+	BeforeCursor string `protobuf:"bytes,6,opt,name=before_cursor,json=beforeCursor,proto3" json:"before_cursor,omitempty"`
+	// Sets each line's `reference`, which costs a lookup in its owner's group.
+	WithReferences bool `protobuf:"varint,7,opt,name=with_references,json=withReferences,proto3" json:"with_references,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StatementRequest) Reset() {
 	*x = StatementRequest{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[24]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1774,7 +1878,7 @@ func (x *StatementRequest) String() string {
 func (*StatementRequest) ProtoMessage() {}
 
 func (x *StatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[24]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1787,7 +1891,7 @@ func (x *StatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementRequest.ProtoReflect.Descriptor instead.
 func (*StatementRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StatementRequest) GetWallet() uint64 {
@@ -1811,6 +1915,34 @@ func (x *StatementRequest) GetSeen() int64 {
 	return 0
 }
 
+func (x *StatementRequest) GetNewestFirst() bool {
+	if x != nil {
+		return x.NewestFirst
+	}
+	return false
+}
+
+func (x *StatementRequest) GetLimit() uint64 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *StatementRequest) GetBeforeCursor() string {
+	if x != nil {
+		return x.BeforeCursor
+	}
+	return ""
+}
+
+func (x *StatementRequest) GetWithReferences() bool {
+	if x != nil {
+		return x.WithReferences
+	}
+	return false
+}
+
 type StatementPart struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The end of the period, the same in every part.
@@ -1823,7 +1955,7 @@ type StatementPart struct {
 
 func (x *StatementPart) Reset() {
 	*x = StatementPart{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[25]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1835,7 +1967,7 @@ func (x *StatementPart) String() string {
 func (*StatementPart) ProtoMessage() {}
 
 func (x *StatementPart) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[25]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1848,7 +1980,7 @@ func (x *StatementPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementPart.ProtoReflect.Descriptor instead.
 func (*StatementPart) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StatementPart) GetTimestamp() int64 {
@@ -1877,15 +2009,17 @@ type StatementLine struct {
 	Position     *Position              `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
 	Change       int64                  `protobuf:"fixed64,2,opt,name=change,proto3" json:"change,omitempty"`
 	BalanceAfter int64                  `protobuf:"fixed64,3,opt,name=balance_after,json=balanceAfter,proto3" json:"balance_after,omitempty"`
-	// For Period.after_cursor.
-	Cursor        string `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// For Period.after_cursor or StatementRequest.before_cursor.
+	Cursor string `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// That of its transfer, if it was asked for.
+	Reference     string `protobuf:"bytes,5,opt,name=reference,proto3" json:"reference,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatementLine) Reset() {
 	*x = StatementLine{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[26]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1897,7 +2031,7 @@ func (x *StatementLine) String() string {
 func (*StatementLine) ProtoMessage() {}
 
 func (x *StatementLine) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[26]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1910,7 +2044,7 @@ func (x *StatementLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementLine.ProtoReflect.Descriptor instead.
 func (*StatementLine) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StatementLine) GetPosition() *Position {
@@ -1941,6 +2075,13 @@ func (x *StatementLine) GetCursor() string {
 	return ""
 }
 
+func (x *StatementLine) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
 type JournalRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Period        *Period                `protobuf:"bytes,1,opt,name=period,proto3" json:"period,omitempty"`
@@ -1951,7 +2092,7 @@ type JournalRequest struct {
 
 func (x *JournalRequest) Reset() {
 	*x = JournalRequest{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[27]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1963,7 +2104,7 @@ func (x *JournalRequest) String() string {
 func (*JournalRequest) ProtoMessage() {}
 
 func (x *JournalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[27]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1976,7 +2117,7 @@ func (x *JournalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JournalRequest.ProtoReflect.Descriptor instead.
 func (*JournalRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *JournalRequest) GetPeriod() *Period {
@@ -2005,7 +2146,7 @@ type JournalPart struct {
 
 func (x *JournalPart) Reset() {
 	*x = JournalPart{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[28]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2017,7 +2158,7 @@ func (x *JournalPart) String() string {
 func (*JournalPart) ProtoMessage() {}
 
 func (x *JournalPart) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[28]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2030,7 +2171,7 @@ func (x *JournalPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JournalPart.ProtoReflect.Descriptor instead.
 func (*JournalPart) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *JournalPart) GetTimestamp() int64 {
@@ -2060,14 +2201,16 @@ type Commit struct {
 	Timestamp int64                  `protobuf:"fixed64,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	Transfer  *Transfer              `protobuf:"bytes,2,opt,name=transfer,proto3" json:"transfer,omitempty"`
 	// For Period.after_cursor.
-	Cursor        string `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Cursor string `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Unless it is a plain transfer.
+	Operation     *RecordedOperation `protobuf:"bytes,4,opt,name=operation,proto3" json:"operation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[29]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2079,7 +2222,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[29]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2092,7 +2235,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Commit) GetTimestamp() int64 {
@@ -2116,6 +2259,144 @@ func (x *Commit) GetCursor() string {
 	return ""
 }
 
+func (x *Commit) GetOperation() *RecordedOperation {
+	if x != nil {
+		return x.Operation
+	}
+	return nil
+}
+
+type FeedPart struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of its last event, or zero.
+	Timestamp int64    `protobuf:"fixed64,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Events    []*Event `protobuf:"bytes,2,rep,name=events,proto3" json:"events,omitempty"`
+	// Only a feed with `until` ends.
+	End           *End   `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	Packed        []byte `protobuf:"bytes,4,opt,name=packed,proto3" json:"packed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedPart) Reset() {
+	*x = FeedPart{}
+	mi := &file_meridian_v1_ledger_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedPart) ProtoMessage() {}
+
+func (x *FeedPart) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_ledger_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedPart.ProtoReflect.Descriptor instead.
+func (*FeedPart) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *FeedPart) GetTimestamp() int64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *FeedPart) GetEvents() []*Event {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+func (x *FeedPart) GetEnd() *End {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *FeedPart) GetPacked() []byte {
+	if x != nil {
+		return x.Packed
+	}
+	return nil
+}
+
+type PostingsPart struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The end of the period, the same in every part.
+	Timestamp     int64                   `protobuf:"fixed64,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Postings      []*PostingsPart_Posting `protobuf:"bytes,2,rep,name=postings,proto3" json:"postings,omitempty"`
+	End           *End                    `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PostingsPart) Reset() {
+	*x = PostingsPart{}
+	mi := &file_meridian_v1_ledger_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PostingsPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PostingsPart) ProtoMessage() {}
+
+func (x *PostingsPart) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_ledger_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PostingsPart.ProtoReflect.Descriptor instead.
+func (*PostingsPart) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *PostingsPart) GetTimestamp() int64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *PostingsPart) GetPostings() []*PostingsPart_Posting {
+	if x != nil {
+		return x.Postings
+	}
+	return nil
+}
+
+func (x *PostingsPart) GetEnd() *End {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
 type AuditRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	At    *ReadAt                `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
@@ -2128,7 +2409,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[30]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2140,7 +2421,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[30]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2153,7 +2434,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AuditRequest) GetAt() *ReadAt {
@@ -2191,7 +2472,7 @@ type AuditPart struct {
 
 func (x *AuditPart) Reset() {
 	*x = AuditPart{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[31]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2203,7 +2484,7 @@ func (x *AuditPart) String() string {
 func (*AuditPart) ProtoMessage() {}
 
 func (x *AuditPart) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[31]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2216,7 +2497,7 @@ func (x *AuditPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditPart.ProtoReflect.Descriptor instead.
 func (*AuditPart) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AuditPart) GetTimestamp() int64 {
@@ -2261,7 +2542,7 @@ type BalanceRun struct {
 
 func (x *BalanceRun) Reset() {
 	*x = BalanceRun{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[32]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2273,7 +2554,7 @@ func (x *BalanceRun) String() string {
 func (*BalanceRun) ProtoMessage() {}
 
 func (x *BalanceRun) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[32]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2286,7 +2567,7 @@ func (x *BalanceRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceRun.ProtoReflect.Descriptor instead.
 func (*BalanceRun) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *BalanceRun) GetCurrency() string {
@@ -2324,13 +2605,18 @@ type Total struct {
 	// The sums are in decimal, as they may not fit 64 bits. Money is conserved if they are equal.
 	Balance        string `protobuf:"bytes,3,opt,name=balance,proto3" json:"balance,omitempty"`
 	OpeningBalance string `protobuf:"bytes,4,opt,name=opening_balance,json=openingBalance,proto3" json:"opening_balance,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A digest of these wallets' ids, balances, held money and terms, in 32 hexadecimal digits. It does
+	// not depend on the cluster's layout. The snapshot's is the sum over all currencies, modulo 2^128.
+	Fingerprint string `protobuf:"bytes,8,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	// The part of it that follows from the openings and the postings alone.
+	PostedFingerprint string `protobuf:"bytes,9,opt,name=posted_fingerprint,json=postedFingerprint,proto3" json:"posted_fingerprint,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Total) Reset() {
 	*x = Total{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[33]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2342,7 +2628,7 @@ func (x *Total) String() string {
 func (*Total) ProtoMessage() {}
 
 func (x *Total) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[33]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2355,7 +2641,7 @@ func (x *Total) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Total.ProtoReflect.Descriptor instead.
 func (*Total) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Total) GetCurrency() string {
@@ -2386,11 +2672,85 @@ func (x *Total) GetOpeningBalance() string {
 	return ""
 }
 
+func (x *Total) GetFingerprint() string {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return ""
+}
+
+func (x *Total) GetPostedFingerprint() string {
+	if x != nil {
+		return x.PostedFingerprint
+	}
+	return ""
+}
+
+type PostingsPart_Posting struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Wallet        uint64                 `protobuf:"fixed64,1,opt,name=wallet,proto3" json:"wallet,omitempty"`
+	Position      *Position              `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
+	Change        int64                  `protobuf:"fixed64,3,opt,name=change,proto3" json:"change,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PostingsPart_Posting) Reset() {
+	*x = PostingsPart_Posting{}
+	mi := &file_meridian_v1_ledger_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PostingsPart_Posting) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PostingsPart_Posting) ProtoMessage() {}
+
+func (x *PostingsPart_Posting) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_ledger_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PostingsPart_Posting.ProtoReflect.Descriptor instead.
+func (*PostingsPart_Posting) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{32, 0}
+}
+
+func (x *PostingsPart_Posting) GetWallet() uint64 {
+	if x != nil {
+		return x.Wallet
+	}
+	return 0
+}
+
+func (x *PostingsPart_Posting) GetPosition() *Position {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *PostingsPart_Posting) GetChange() int64 {
+	if x != nil {
+		return x.Change
+	}
+	return 0
+}
+
 var File_meridian_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x18meridian/v1/ledger.proto\x12\vmeridian.v1\x1a\x17meridian/v1/types.proto\" \n" +
+	"\x18meridian/v1/ledger.proto\x12\vmeridian.v1\x1a\x16meridian/v1/feed.proto\x1a\x1cmeridian/v1/operations.proto\x1a\x17meridian/v1/types.proto\" \n" +
 	"\n" +
 	"NowRequest\x12\x12\n" +
 	"\x04seen\x18\x01 \x01(\x10R\x04seen\"\x83\x02\n" +
@@ -2418,11 +2778,13 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\rLookupRequest\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x06R\x05owner\x12'\n" +
 	"\x02id\x18\x02 \x01(\v2\x17.meridian.v1.TransferIdR\x02id\x12\x12\n" +
-	"\x04seen\x18\x03 \x01(\x10R\x04seen\"\xfd\x01\n" +
+	"\x04seen\x18\x03 \x01(\x10R\x04seen\"\xd9\x02\n" +
 	"\vLookupReply\x124\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1e.meridian.v1.LookupReply.StateR\x05state\x121\n" +
 	"\btransfer\x18\x02 \x01(\v2\x15.meridian.v1.TransferR\btransfer\x12.\n" +
-	"\aoutcome\x18\x03 \x01(\v2\x14.meridian.v1.OutcomeR\aoutcome\"U\n" +
+	"\aoutcome\x18\x03 \x01(\v2\x14.meridian.v1.OutcomeR\aoutcome\x12<\n" +
+	"\toperation\x18\x04 \x01(\v2\x1e.meridian.v1.RecordedOperationR\toperation\x12\x1c\n" +
+	"\ttimestamp\x18\x05 \x01(\x10R\ttimestamp\"U\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATE_NOTHING\x10\x01\x12\x11\n" +
@@ -2434,13 +2796,21 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\x04seen\x18\x03 \x01(\x10R\x04seen\"I\n" +
 	"\rBalancesReply\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\x12\x1a\n" +
-	"\bbalances\x18\x02 \x03(\x10R\bbalances\"\xa8\x01\n" +
+	"\bbalances\x18\x02 \x03(\x10R\bbalances\"\xe7\x01\n" +
 	"\x05Batch\x12:\n" +
 	"\ttransfers\x18\x01 \x01(\v2\x1c.meridian.v1.TransferColumnsR\ttransfers\x12.\n" +
 	"\x05reads\x18\x02 \x01(\v2\x18.meridian.v1.ReadColumnsR\x05reads\x12\x12\n" +
 	"\x04ping\x18\x03 \x01(\bR\x04ping\x12\x1f\n" +
 	"\vsent_micros\x18\x04 \x01(\x06R\n" +
-	"sentMicros\"\xb5\x02\n" +
+	"sentMicros\x12=\n" +
+	"\n" +
+	"operations\x18\x05 \x03(\v2\x1d.meridian.v1.BatchedOperationR\n" +
+	"operations\"{\n" +
+	"\x10BatchedOperation\x12\x10\n" +
+	"\x03tag\x18\x01 \x01(\x06R\x03tag\x124\n" +
+	"\toperation\x18\x02 \x01(\v2\x16.meridian.v1.OperationR\toperation\x12\x1f\n" +
+	"\vmillis_left\x18\x03 \x01(\rR\n" +
+	"millisLeft\"\xb5\x02\n" +
 	"\x0fTransferColumns\x12\x12\n" +
 	"\x04tags\x18\x01 \x03(\x06R\x04tags\x12\x17\n" +
 	"\aid_high\x18\x02 \x03(\x06R\x06idHigh\x12\x15\n" +
@@ -2480,13 +2850,14 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\x04tags\x18\x01 \x03(\x06R\x04tags\x12\x1e\n" +
 	"\n" +
 	"timestamps\x18\x02 \x03(\x10R\n" +
-	"timestamps\"_\n" +
+	"timestamps\"\x95\x01\n" +
 	"\x0fDeclinedColumns\x12\x12\n" +
 	"\x04tags\x18\x01 \x03(\x06R\x04tags\x12\x1e\n" +
 	"\n" +
 	"timestamps\x18\x02 \x03(\x10R\n" +
 	"timestamps\x12\x18\n" +
-	"\awallets\x18\x03 \x03(\x06R\awallets\"x\n" +
+	"\awallets\x18\x03 \x03(\x06R\awallets\x124\n" +
+	"\areasons\x18\x04 \x03(\x0e2\x1a.meridian.v1.DeclineReasonR\areasons\"x\n" +
 	"\x0eBalanceColumns\x12\x12\n" +
 	"\x04tags\x18\x01 \x03(\x06R\x04tags\x12\x1e\n" +
 	"\n" +
@@ -2527,31 +2898,50 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\x0fwithout_cursors\x18\x05 \x01(\bR\x0ewithoutCursorsB\a\n" +
 	"\x05after\"\x19\n" +
 	"\x03End\x12\x12\n" +
-	"\x04rows\x18\x01 \x01(\x04R\x04rows\"k\n" +
+	"\x04rows\x18\x01 \x01(\x04R\x04rows\"\xf2\x01\n" +
 	"\x10StatementRequest\x12\x16\n" +
 	"\x06wallet\x18\x01 \x01(\x06R\x06wallet\x12+\n" +
 	"\x06period\x18\x02 \x01(\v2\x13.meridian.v1.PeriodR\x06period\x12\x12\n" +
-	"\x04seen\x18\x03 \x01(\x10R\x04seen\"\x83\x01\n" +
+	"\x04seen\x18\x03 \x01(\x10R\x04seen\x12!\n" +
+	"\fnewest_first\x18\x04 \x01(\bR\vnewestFirst\x12\x14\n" +
+	"\x05limit\x18\x05 \x01(\x04R\x05limit\x12#\n" +
+	"\rbefore_cursor\x18\x06 \x01(\tR\fbeforeCursor\x12'\n" +
+	"\x0fwith_references\x18\a \x01(\bR\x0ewithReferences\"\x83\x01\n" +
 	"\rStatementPart\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\x120\n" +
 	"\x05lines\x18\x02 \x03(\v2\x1a.meridian.v1.StatementLineR\x05lines\x12\"\n" +
-	"\x03end\x18\x03 \x01(\v2\x10.meridian.v1.EndR\x03end\"\x97\x01\n" +
+	"\x03end\x18\x03 \x01(\v2\x10.meridian.v1.EndR\x03end\"\xb5\x01\n" +
 	"\rStatementLine\x121\n" +
 	"\bposition\x18\x01 \x01(\v2\x15.meridian.v1.PositionR\bposition\x12\x16\n" +
 	"\x06change\x18\x02 \x01(\x10R\x06change\x12#\n" +
 	"\rbalance_after\x18\x03 \x01(\x10R\fbalanceAfter\x12\x16\n" +
-	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"Q\n" +
+	"\x06cursor\x18\x04 \x01(\tR\x06cursor\x12\x1c\n" +
+	"\treference\x18\x05 \x01(\tR\treference\"Q\n" +
 	"\x0eJournalRequest\x12+\n" +
 	"\x06period\x18\x01 \x01(\v2\x13.meridian.v1.PeriodR\x06period\x12\x12\n" +
 	"\x04seen\x18\x02 \x01(\x10R\x04seen\"~\n" +
 	"\vJournalPart\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\x12-\n" +
 	"\acommits\x18\x02 \x03(\v2\x13.meridian.v1.CommitR\acommits\x12\"\n" +
-	"\x03end\x18\x03 \x01(\v2\x10.meridian.v1.EndR\x03end\"q\n" +
+	"\x03end\x18\x03 \x01(\v2\x10.meridian.v1.EndR\x03end\"\xaf\x01\n" +
 	"\x06Commit\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\x121\n" +
 	"\btransfer\x18\x02 \x01(\v2\x15.meridian.v1.TransferR\btransfer\x12\x16\n" +
-	"\x06cursor\x18\x03 \x01(\tR\x06cursor\"l\n" +
+	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12<\n" +
+	"\toperation\x18\x04 \x01(\v2\x1e.meridian.v1.RecordedOperationR\toperation\"\x90\x01\n" +
+	"\bFeedPart\x12\x1c\n" +
+	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\x12*\n" +
+	"\x06events\x18\x02 \x03(\v2\x12.meridian.v1.EventR\x06events\x12\"\n" +
+	"\x03end\x18\x03 \x01(\v2\x10.meridian.v1.EndR\x03end\x12\x16\n" +
+	"\x06packed\x18\x04 \x01(\fR\x06packed\"\xfd\x01\n" +
+	"\fPostingsPart\x12\x1c\n" +
+	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\x12=\n" +
+	"\bpostings\x18\x02 \x03(\v2!.meridian.v1.PostingsPart.PostingR\bpostings\x12\"\n" +
+	"\x03end\x18\x03 \x01(\v2\x10.meridian.v1.EndR\x03end\x1al\n" +
+	"\aPosting\x12\x16\n" +
+	"\x06wallet\x18\x01 \x01(\x06R\x06wallet\x121\n" +
+	"\bposition\x18\x02 \x01(\v2\x15.meridian.v1.PositionR\bposition\x12\x16\n" +
+	"\x06change\x18\x03 \x01(\x10R\x06change\"l\n" +
 	"\fAuditRequest\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.meridian.v1.ReadAtR\x02at\x12#\n" +
 	"\revery_balance\x18\x02 \x01(\bR\feveryBalance\x12\x12\n" +
@@ -2566,23 +2956,30 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\bcurrency\x18\x01 \x01(\tR\bcurrency\x12\x18\n" +
 	"\awallets\x18\x02 \x03(\x06R\awallets\x12\x1a\n" +
 	"\bbalances\x18\x03 \x03(\x10R\bbalances\x12)\n" +
-	"\x10opening_balances\x18\x04 \x03(\x12R\x0fopeningBalances\"\x80\x01\n" +
+	"\x10opening_balances\x18\x04 \x03(\x12R\x0fopeningBalances\"\xd1\x01\n" +
 	"\x05Total\x12\x1a\n" +
 	"\bcurrency\x18\x01 \x01(\tR\bcurrency\x12\x18\n" +
 	"\awallets\x18\x02 \x01(\x04R\awallets\x12\x18\n" +
 	"\abalance\x18\x03 \x01(\tR\abalance\x12'\n" +
-	"\x0fopening_balance\x18\x04 \x01(\tR\x0eopeningBalance2\x99\x05\n" +
+	"\x0fopening_balance\x18\x04 \x01(\tR\x0eopeningBalance\x12 \n" +
+	"\vfingerprint\x18\b \x01(\tR\vfingerprint\x12-\n" +
+	"\x12posted_fingerprint\x18\t \x01(\tR\x11postedFingerprint2\xd7\a\n" +
 	"\x06Ledger\x125\n" +
 	"\x03Now\x12\x17.meridian.v1.NowRequest\x1a\x15.meridian.v1.Interval\x12M\n" +
 	"\vOpenWallets\x12\x1f.meridian.v1.OpenWalletsRequest\x1a\x1d.meridian.v1.OpenWalletsReply\x12=\n" +
-	"\bTransfer\x12\x15.meridian.v1.Transfer\x1a\x1a.meridian.v1.TransferReply\x12>\n" +
+	"\bTransfer\x12\x15.meridian.v1.Transfer\x1a\x1a.meridian.v1.TransferReply\x12;\n" +
+	"\x05Apply\x12\x16.meridian.v1.Operation\x1a\x1a.meridian.v1.TransferReply\x12>\n" +
 	"\x06Lookup\x12\x1a.meridian.v1.LookupRequest\x1a\x18.meridian.v1.LookupReply\x12D\n" +
-	"\bBalances\x12\x1c.meridian.v1.BalancesRequest\x1a\x1a.meridian.v1.BalancesReply\x128\n" +
+	"\bBalances\x12\x1c.meridian.v1.BalancesRequest\x1a\x1a.meridian.v1.BalancesReply\x12A\n" +
+	"\aWallets\x12\x1b.meridian.v1.WalletsRequest\x1a\x19.meridian.v1.WalletsReply\x12;\n" +
+	"\x05Holds\x12\x19.meridian.v1.HoldsRequest\x1a\x17.meridian.v1.HoldsReply\x128\n" +
 	"\bExchange\x12\x12.meridian.v1.Batch\x1a\x14.meridian.v1.Answers(\x010\x01\x12>\n" +
 	"\x06Routes\x12\x1a.meridian.v1.RoutesRequest\x1a\x18.meridian.v1.RoutesReply\x12H\n" +
 	"\tStatement\x12\x1d.meridian.v1.StatementRequest\x1a\x1a.meridian.v1.StatementPart0\x01\x12B\n" +
-	"\aJournal\x12\x1b.meridian.v1.JournalRequest\x1a\x18.meridian.v1.JournalPart0\x01\x12<\n" +
-	"\x05Audit\x12\x19.meridian.v1.AuditRequest\x1a\x16.meridian.v1.AuditPart0\x01B)Z'meridian.example/meridian/clients/go/pbb\x06proto3"
+	"\aJournal\x12\x1b.meridian.v1.JournalRequest\x1a\x18.meridian.v1.JournalPart0\x01\x12D\n" +
+	"\bPostings\x12\x1b.meridian.v1.JournalRequest\x1a\x19.meridian.v1.PostingsPart0\x01\x12<\n" +
+	"\x05Audit\x12\x19.meridian.v1.AuditRequest\x1a\x16.meridian.v1.AuditPart0\x01\x129\n" +
+	"\x04Feed\x12\x18.meridian.v1.FeedRequest\x1a\x15.meridian.v1.FeedPart0\x01B)Z'meridian.example/meridian/clients/go/pbb\x06proto3"
 
 var (
 	file_meridian_v1_ledger_proto_rawDescOnce sync.Once
@@ -2597,110 +2994,143 @@ func file_meridian_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_meridian_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meridian_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_meridian_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_meridian_v1_ledger_proto_goTypes = []any{
-	(LookupReply_State)(0),     // 0: meridian.v1.LookupReply.State
-	(*NowRequest)(nil),         // 1: meridian.v1.NowRequest
-	(*OpenWalletsRequest)(nil), // 2: meridian.v1.OpenWalletsRequest
-	(*WalletRange)(nil),        // 3: meridian.v1.WalletRange
-	(*OpenWalletsReply)(nil),   // 4: meridian.v1.OpenWalletsReply
-	(*TransferReply)(nil),      // 5: meridian.v1.TransferReply
-	(*Conflict)(nil),           // 6: meridian.v1.Conflict
-	(*LookupRequest)(nil),      // 7: meridian.v1.LookupRequest
-	(*LookupReply)(nil),        // 8: meridian.v1.LookupReply
-	(*BalancesRequest)(nil),    // 9: meridian.v1.BalancesRequest
-	(*BalancesReply)(nil),      // 10: meridian.v1.BalancesReply
-	(*Batch)(nil),              // 11: meridian.v1.Batch
-	(*TransferColumns)(nil),    // 12: meridian.v1.TransferColumns
-	(*ReadColumns)(nil),        // 13: meridian.v1.ReadColumns
-	(*Answers)(nil),            // 14: meridian.v1.Answers
-	(*ConfirmedColumns)(nil),   // 15: meridian.v1.ConfirmedColumns
-	(*DeclinedColumns)(nil),    // 16: meridian.v1.DeclinedColumns
-	(*BalanceColumns)(nil),     // 17: meridian.v1.BalanceColumns
-	(*FailedItems)(nil),        // 18: meridian.v1.FailedItems
-	(*RoutesRequest)(nil),      // 19: meridian.v1.RoutesRequest
-	(*RoutesReply)(nil),        // 20: meridian.v1.RoutesReply
-	(*Members)(nil),            // 21: meridian.v1.Members
-	(*Member)(nil),             // 22: meridian.v1.Member
-	(*Period)(nil),             // 23: meridian.v1.Period
-	(*End)(nil),                // 24: meridian.v1.End
-	(*StatementRequest)(nil),   // 25: meridian.v1.StatementRequest
-	(*StatementPart)(nil),      // 26: meridian.v1.StatementPart
-	(*StatementLine)(nil),      // 27: meridian.v1.StatementLine
-	(*JournalRequest)(nil),     // 28: meridian.v1.JournalRequest
-	(*JournalPart)(nil),        // 29: meridian.v1.JournalPart
-	(*Commit)(nil),             // 30: meridian.v1.Commit
-	(*AuditRequest)(nil),       // 31: meridian.v1.AuditRequest
-	(*AuditPart)(nil),          // 32: meridian.v1.AuditPart
-	(*BalanceRun)(nil),         // 33: meridian.v1.BalanceRun
-	(*Total)(nil),              // 34: meridian.v1.Total
-	(*Outcome)(nil),            // 35: meridian.v1.Outcome
-	(*TransferId)(nil),         // 36: meridian.v1.TransferId
-	(*Transfer)(nil),           // 37: meridian.v1.Transfer
-	(*ReadAt)(nil),             // 38: meridian.v1.ReadAt
-	(ReadAt_Kind)(0),           // 39: meridian.v1.ReadAt.Kind
-	(*Failure)(nil),            // 40: meridian.v1.Failure
-	(*Position)(nil),           // 41: meridian.v1.Position
-	(*Interval)(nil),           // 42: meridian.v1.Interval
+	(LookupReply_State)(0),       // 0: meridian.v1.LookupReply.State
+	(*NowRequest)(nil),           // 1: meridian.v1.NowRequest
+	(*OpenWalletsRequest)(nil),   // 2: meridian.v1.OpenWalletsRequest
+	(*WalletRange)(nil),          // 3: meridian.v1.WalletRange
+	(*OpenWalletsReply)(nil),     // 4: meridian.v1.OpenWalletsReply
+	(*TransferReply)(nil),        // 5: meridian.v1.TransferReply
+	(*Conflict)(nil),             // 6: meridian.v1.Conflict
+	(*LookupRequest)(nil),        // 7: meridian.v1.LookupRequest
+	(*LookupReply)(nil),          // 8: meridian.v1.LookupReply
+	(*BalancesRequest)(nil),      // 9: meridian.v1.BalancesRequest
+	(*BalancesReply)(nil),        // 10: meridian.v1.BalancesReply
+	(*Batch)(nil),                // 11: meridian.v1.Batch
+	(*BatchedOperation)(nil),     // 12: meridian.v1.BatchedOperation
+	(*TransferColumns)(nil),      // 13: meridian.v1.TransferColumns
+	(*ReadColumns)(nil),          // 14: meridian.v1.ReadColumns
+	(*Answers)(nil),              // 15: meridian.v1.Answers
+	(*ConfirmedColumns)(nil),     // 16: meridian.v1.ConfirmedColumns
+	(*DeclinedColumns)(nil),      // 17: meridian.v1.DeclinedColumns
+	(*BalanceColumns)(nil),       // 18: meridian.v1.BalanceColumns
+	(*FailedItems)(nil),          // 19: meridian.v1.FailedItems
+	(*RoutesRequest)(nil),        // 20: meridian.v1.RoutesRequest
+	(*RoutesReply)(nil),          // 21: meridian.v1.RoutesReply
+	(*Members)(nil),              // 22: meridian.v1.Members
+	(*Member)(nil),               // 23: meridian.v1.Member
+	(*Period)(nil),               // 24: meridian.v1.Period
+	(*End)(nil),                  // 25: meridian.v1.End
+	(*StatementRequest)(nil),     // 26: meridian.v1.StatementRequest
+	(*StatementPart)(nil),        // 27: meridian.v1.StatementPart
+	(*StatementLine)(nil),        // 28: meridian.v1.StatementLine
+	(*JournalRequest)(nil),       // 29: meridian.v1.JournalRequest
+	(*JournalPart)(nil),          // 30: meridian.v1.JournalPart
+	(*Commit)(nil),               // 31: meridian.v1.Commit
+	(*FeedPart)(nil),             // 32: meridian.v1.FeedPart
+	(*PostingsPart)(nil),         // 33: meridian.v1.PostingsPart
+	(*AuditRequest)(nil),         // 34: meridian.v1.AuditRequest
+	(*AuditPart)(nil),            // 35: meridian.v1.AuditPart
+	(*BalanceRun)(nil),           // 36: meridian.v1.BalanceRun
+	(*Total)(nil),                // 37: meridian.v1.Total
+	(*PostingsPart_Posting)(nil), // 38: meridian.v1.PostingsPart.Posting
+	(*Outcome)(nil),              // 39: meridian.v1.Outcome
+	(*TransferId)(nil),           // 40: meridian.v1.TransferId
+	(*Transfer)(nil),             // 41: meridian.v1.Transfer
+	(*RecordedOperation)(nil),    // 42: meridian.v1.RecordedOperation
+	(*ReadAt)(nil),               // 43: meridian.v1.ReadAt
+	(*Operation)(nil),            // 44: meridian.v1.Operation
+	(ReadAt_Kind)(0),             // 45: meridian.v1.ReadAt.Kind
+	(DeclineReason)(0),           // 46: meridian.v1.DeclineReason
+	(*Failure)(nil),              // 47: meridian.v1.Failure
+	(*Position)(nil),             // 48: meridian.v1.Position
+	(*Event)(nil),                // 49: meridian.v1.Event
+	(*WalletsRequest)(nil),       // 50: meridian.v1.WalletsRequest
+	(*HoldsRequest)(nil),         // 51: meridian.v1.HoldsRequest
+	(*FeedRequest)(nil),          // 52: meridian.v1.FeedRequest
+	(*Interval)(nil),             // 53: meridian.v1.Interval
+	(*WalletsReply)(nil),         // 54: meridian.v1.WalletsReply
+	(*HoldsReply)(nil),           // 55: meridian.v1.HoldsReply
 }
 var file_meridian_v1_ledger_proto_depIdxs = []int32{
 	3,  // 0: meridian.v1.OpenWalletsRequest.ranges:type_name -> meridian.v1.WalletRange
-	35, // 1: meridian.v1.TransferReply.outcome:type_name -> meridian.v1.Outcome
+	39, // 1: meridian.v1.TransferReply.outcome:type_name -> meridian.v1.Outcome
 	6,  // 2: meridian.v1.TransferReply.conflict:type_name -> meridian.v1.Conflict
-	36, // 3: meridian.v1.LookupRequest.id:type_name -> meridian.v1.TransferId
+	40, // 3: meridian.v1.LookupRequest.id:type_name -> meridian.v1.TransferId
 	0,  // 4: meridian.v1.LookupReply.state:type_name -> meridian.v1.LookupReply.State
-	37, // 5: meridian.v1.LookupReply.transfer:type_name -> meridian.v1.Transfer
-	35, // 6: meridian.v1.LookupReply.outcome:type_name -> meridian.v1.Outcome
-	38, // 7: meridian.v1.BalancesRequest.at:type_name -> meridian.v1.ReadAt
-	12, // 8: meridian.v1.Batch.transfers:type_name -> meridian.v1.TransferColumns
-	13, // 9: meridian.v1.Batch.reads:type_name -> meridian.v1.ReadColumns
-	39, // 10: meridian.v1.ReadColumns.at_kinds:type_name -> meridian.v1.ReadAt.Kind
-	15, // 11: meridian.v1.Answers.confirmed:type_name -> meridian.v1.ConfirmedColumns
-	16, // 12: meridian.v1.Answers.declined:type_name -> meridian.v1.DeclinedColumns
-	17, // 13: meridian.v1.Answers.balances:type_name -> meridian.v1.BalanceColumns
-	18, // 14: meridian.v1.Answers.failed:type_name -> meridian.v1.FailedItems
-	40, // 15: meridian.v1.FailedItems.failure:type_name -> meridian.v1.Failure
-	21, // 16: meridian.v1.RoutesReply.members:type_name -> meridian.v1.Members
-	22, // 17: meridian.v1.Members.nodes:type_name -> meridian.v1.Member
-	41, // 18: meridian.v1.Period.after_position:type_name -> meridian.v1.Position
-	38, // 19: meridian.v1.Period.until:type_name -> meridian.v1.ReadAt
-	23, // 20: meridian.v1.StatementRequest.period:type_name -> meridian.v1.Period
-	27, // 21: meridian.v1.StatementPart.lines:type_name -> meridian.v1.StatementLine
-	24, // 22: meridian.v1.StatementPart.end:type_name -> meridian.v1.End
-	41, // 23: meridian.v1.StatementLine.position:type_name -> meridian.v1.Position
-	23, // 24: meridian.v1.JournalRequest.period:type_name -> meridian.v1.Period
-	30, // 25: meridian.v1.JournalPart.commits:type_name -> meridian.v1.Commit
-	24, // 26: meridian.v1.JournalPart.end:type_name -> meridian.v1.End
-	37, // 27: meridian.v1.Commit.transfer:type_name -> meridian.v1.Transfer
-	38, // 28: meridian.v1.AuditRequest.at:type_name -> meridian.v1.ReadAt
-	33, // 29: meridian.v1.AuditPart.balances:type_name -> meridian.v1.BalanceRun
-	34, // 30: meridian.v1.AuditPart.totals:type_name -> meridian.v1.Total
-	24, // 31: meridian.v1.AuditPart.end:type_name -> meridian.v1.End
-	1,  // 32: meridian.v1.Ledger.Now:input_type -> meridian.v1.NowRequest
-	2,  // 33: meridian.v1.Ledger.OpenWallets:input_type -> meridian.v1.OpenWalletsRequest
-	37, // 34: meridian.v1.Ledger.Transfer:input_type -> meridian.v1.Transfer
-	7,  // 35: meridian.v1.Ledger.Lookup:input_type -> meridian.v1.LookupRequest
-	9,  // 36: meridian.v1.Ledger.Balances:input_type -> meridian.v1.BalancesRequest
-	11, // 37: meridian.v1.Ledger.Exchange:input_type -> meridian.v1.Batch
-	19, // 38: meridian.v1.Ledger.Routes:input_type -> meridian.v1.RoutesRequest
-	25, // 39: meridian.v1.Ledger.Statement:input_type -> meridian.v1.StatementRequest
-	28, // 40: meridian.v1.Ledger.Journal:input_type -> meridian.v1.JournalRequest
-	31, // 41: meridian.v1.Ledger.Audit:input_type -> meridian.v1.AuditRequest
-	42, // 42: meridian.v1.Ledger.Now:output_type -> meridian.v1.Interval
-	4,  // 43: meridian.v1.Ledger.OpenWallets:output_type -> meridian.v1.OpenWalletsReply
-	5,  // 44: meridian.v1.Ledger.Transfer:output_type -> meridian.v1.TransferReply
-	8,  // 45: meridian.v1.Ledger.Lookup:output_type -> meridian.v1.LookupReply
-	10, // 46: meridian.v1.Ledger.Balances:output_type -> meridian.v1.BalancesReply
-	14, // 47: meridian.v1.Ledger.Exchange:output_type -> meridian.v1.Answers
-	20, // 48: meridian.v1.Ledger.Routes:output_type -> meridian.v1.RoutesReply
-	26, // 49: meridian.v1.Ledger.Statement:output_type -> meridian.v1.StatementPart
-	29, // 50: meridian.v1.Ledger.Journal:output_type -> meridian.v1.JournalPart
-	32, // 51: meridian.v1.Ledger.Audit:output_type -> meridian.v1.AuditPart
-	42, // [42:52] is the sub-list for method output_type
-	32, // [32:42] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	41, // 5: meridian.v1.LookupReply.transfer:type_name -> meridian.v1.Transfer
+	39, // 6: meridian.v1.LookupReply.outcome:type_name -> meridian.v1.Outcome
+	42, // 7: meridian.v1.LookupReply.operation:type_name -> meridian.v1.RecordedOperation
+	43, // 8: meridian.v1.BalancesRequest.at:type_name -> meridian.v1.ReadAt
+	13, // 9: meridian.v1.Batch.transfers:type_name -> meridian.v1.TransferColumns
+	14, // 10: meridian.v1.Batch.reads:type_name -> meridian.v1.ReadColumns
+	12, // 11: meridian.v1.Batch.operations:type_name -> meridian.v1.BatchedOperation
+	44, // 12: meridian.v1.BatchedOperation.operation:type_name -> meridian.v1.Operation
+	45, // 13: meridian.v1.ReadColumns.at_kinds:type_name -> meridian.v1.ReadAt.Kind
+	16, // 14: meridian.v1.Answers.confirmed:type_name -> meridian.v1.ConfirmedColumns
+	17, // 15: meridian.v1.Answers.declined:type_name -> meridian.v1.DeclinedColumns
+	18, // 16: meridian.v1.Answers.balances:type_name -> meridian.v1.BalanceColumns
+	19, // 17: meridian.v1.Answers.failed:type_name -> meridian.v1.FailedItems
+	46, // 18: meridian.v1.DeclinedColumns.reasons:type_name -> meridian.v1.DeclineReason
+	47, // 19: meridian.v1.FailedItems.failure:type_name -> meridian.v1.Failure
+	22, // 20: meridian.v1.RoutesReply.members:type_name -> meridian.v1.Members
+	23, // 21: meridian.v1.Members.nodes:type_name -> meridian.v1.Member
+	48, // 22: meridian.v1.Period.after_position:type_name -> meridian.v1.Position
+	43, // 23: meridian.v1.Period.until:type_name -> meridian.v1.ReadAt
+	24, // 24: meridian.v1.StatementRequest.period:type_name -> meridian.v1.Period
+	28, // 25: meridian.v1.StatementPart.lines:type_name -> meridian.v1.StatementLine
+	25, // 26: meridian.v1.StatementPart.end:type_name -> meridian.v1.End
+	48, // 27: meridian.v1.StatementLine.position:type_name -> meridian.v1.Position
+	24, // 28: meridian.v1.JournalRequest.period:type_name -> meridian.v1.Period
+	31, // 29: meridian.v1.JournalPart.commits:type_name -> meridian.v1.Commit
+	25, // 30: meridian.v1.JournalPart.end:type_name -> meridian.v1.End
+	41, // 31: meridian.v1.Commit.transfer:type_name -> meridian.v1.Transfer
+	42, // 32: meridian.v1.Commit.operation:type_name -> meridian.v1.RecordedOperation
+	49, // 33: meridian.v1.FeedPart.events:type_name -> meridian.v1.Event
+	25, // 34: meridian.v1.FeedPart.end:type_name -> meridian.v1.End
+	38, // 35: meridian.v1.PostingsPart.postings:type_name -> meridian.v1.PostingsPart.Posting
+	25, // 36: meridian.v1.PostingsPart.end:type_name -> meridian.v1.End
+	43, // 37: meridian.v1.AuditRequest.at:type_name -> meridian.v1.ReadAt
+	36, // 38: meridian.v1.AuditPart.balances:type_name -> meridian.v1.BalanceRun
+	37, // 39: meridian.v1.AuditPart.totals:type_name -> meridian.v1.Total
+	25, // 40: meridian.v1.AuditPart.end:type_name -> meridian.v1.End
+	48, // 41: meridian.v1.PostingsPart.Posting.position:type_name -> meridian.v1.Position
+	1,  // 42: meridian.v1.Ledger.Now:input_type -> meridian.v1.NowRequest
+	2,  // 43: meridian.v1.Ledger.OpenWallets:input_type -> meridian.v1.OpenWalletsRequest
+	41, // 44: meridian.v1.Ledger.Transfer:input_type -> meridian.v1.Transfer
+	44, // 45: meridian.v1.Ledger.Apply:input_type -> meridian.v1.Operation
+	7,  // 46: meridian.v1.Ledger.Lookup:input_type -> meridian.v1.LookupRequest
+	9,  // 47: meridian.v1.Ledger.Balances:input_type -> meridian.v1.BalancesRequest
+	50, // 48: meridian.v1.Ledger.Wallets:input_type -> meridian.v1.WalletsRequest
+	51, // 49: meridian.v1.Ledger.Holds:input_type -> meridian.v1.HoldsRequest
+	11, // 50: meridian.v1.Ledger.Exchange:input_type -> meridian.v1.Batch
+	20, // 51: meridian.v1.Ledger.Routes:input_type -> meridian.v1.RoutesRequest
+	26, // 52: meridian.v1.Ledger.Statement:input_type -> meridian.v1.StatementRequest
+	29, // 53: meridian.v1.Ledger.Journal:input_type -> meridian.v1.JournalRequest
+	29, // 54: meridian.v1.Ledger.Postings:input_type -> meridian.v1.JournalRequest
+	34, // 55: meridian.v1.Ledger.Audit:input_type -> meridian.v1.AuditRequest
+	52, // 56: meridian.v1.Ledger.Feed:input_type -> meridian.v1.FeedRequest
+	53, // 57: meridian.v1.Ledger.Now:output_type -> meridian.v1.Interval
+	4,  // 58: meridian.v1.Ledger.OpenWallets:output_type -> meridian.v1.OpenWalletsReply
+	5,  // 59: meridian.v1.Ledger.Transfer:output_type -> meridian.v1.TransferReply
+	5,  // 60: meridian.v1.Ledger.Apply:output_type -> meridian.v1.TransferReply
+	8,  // 61: meridian.v1.Ledger.Lookup:output_type -> meridian.v1.LookupReply
+	10, // 62: meridian.v1.Ledger.Balances:output_type -> meridian.v1.BalancesReply
+	54, // 63: meridian.v1.Ledger.Wallets:output_type -> meridian.v1.WalletsReply
+	55, // 64: meridian.v1.Ledger.Holds:output_type -> meridian.v1.HoldsReply
+	15, // 65: meridian.v1.Ledger.Exchange:output_type -> meridian.v1.Answers
+	21, // 66: meridian.v1.Ledger.Routes:output_type -> meridian.v1.RoutesReply
+	27, // 67: meridian.v1.Ledger.Statement:output_type -> meridian.v1.StatementPart
+	30, // 68: meridian.v1.Ledger.Journal:output_type -> meridian.v1.JournalPart
+	33, // 69: meridian.v1.Ledger.Postings:output_type -> meridian.v1.PostingsPart
+	35, // 70: meridian.v1.Ledger.Audit:output_type -> meridian.v1.AuditPart
+	32, // 71: meridian.v1.Ledger.Feed:output_type -> meridian.v1.FeedPart
+	57, // [57:72] is the sub-list for method output_type
+	42, // [42:57] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_ledger_proto_init() }
@@ -2708,13 +3138,15 @@ func file_meridian_v1_ledger_proto_init() {
 	if File_meridian_v1_ledger_proto != nil {
 		return
 	}
+	file_meridian_v1_feed_proto_init()
+	file_meridian_v1_operations_proto_init()
 	file_meridian_v1_types_proto_init()
 	file_meridian_v1_ledger_proto_msgTypes[4].OneofWrappers = []any{
 		(*TransferReply_Outcome)(nil),
 		(*TransferReply_Conflict)(nil),
 	}
-	file_meridian_v1_ledger_proto_msgTypes[18].OneofWrappers = []any{}
-	file_meridian_v1_ledger_proto_msgTypes[22].OneofWrappers = []any{
+	file_meridian_v1_ledger_proto_msgTypes[19].OneofWrappers = []any{}
+	file_meridian_v1_ledger_proto_msgTypes[23].OneofWrappers = []any{
 		(*Period_AfterTimestamp)(nil),
 		(*Period_AfterPosition)(nil),
 		(*Period_AfterCursor)(nil),
@@ -2725,7 +3157,7 @@ func file_meridian_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_ledger_proto_rawDesc), len(file_meridian_v1_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   34,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

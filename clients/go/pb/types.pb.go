@@ -26,6 +26,80 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// The rule that a declined transfer met. If it met several, any one is given.
+type DeclineReason int32
+
+const (
+	// Release 0.1.0 gives no reason, and declines only for funds.
+	DeclineReason_DECLINE_REASON_UNSPECIFIED DeclineReason = 0
+	DeclineReason_DECLINE_REASON_FUNDS       DeclineReason = 1
+	// Its timestamp would have been above its `valid_until`.
+	DeclineReason_DECLINE_REASON_DEADLINE DeclineReason = 2
+	// Its timestamp would have been above its hold's expiry.
+	DeclineReason_DECLINE_REASON_EXPIRED DeclineReason = 3
+	// The hold had been voided, or captured for the last time.
+	DeclineReason_DECLINE_REASON_SETTLED DeclineReason = 4
+	// Less was left of the hold, or of the refunded transfer, than it asked for.
+	DeclineReason_DECLINE_REASON_EXCEEDED DeclineReason = 5
+	DeclineReason_DECLINE_REASON_CLOSED   DeclineReason = 6
+	DeclineReason_DECLINE_REASON_FROZEN   DeclineReason = 7
+	// A wallet cannot be closed with money posted or held.
+	DeclineReason_DECLINE_REASON_NOT_EMPTY DeclineReason = 8
+)
+
+// Enum value maps for DeclineReason.
+var (
+	DeclineReason_name = map[int32]string{
+		0: "DECLINE_REASON_UNSPECIFIED",
+		1: "DECLINE_REASON_FUNDS",
+		2: "DECLINE_REASON_DEADLINE",
+		3: "DECLINE_REASON_EXPIRED",
+		4: "DECLINE_REASON_SETTLED",
+		5: "DECLINE_REASON_EXCEEDED",
+		6: "DECLINE_REASON_CLOSED",
+		7: "DECLINE_REASON_FROZEN",
+		8: "DECLINE_REASON_NOT_EMPTY",
+	}
+	DeclineReason_value = map[string]int32{
+		"DECLINE_REASON_UNSPECIFIED": 0,
+		"DECLINE_REASON_FUNDS":       1,
+		"DECLINE_REASON_DEADLINE":    2,
+		"DECLINE_REASON_EXPIRED":     3,
+		"DECLINE_REASON_SETTLED":     4,
+		"DECLINE_REASON_EXCEEDED":    5,
+		"DECLINE_REASON_CLOSED":      6,
+		"DECLINE_REASON_FROZEN":      7,
+		"DECLINE_REASON_NOT_EMPTY":   8,
+	}
+)
+
+func (x DeclineReason) Enum() *DeclineReason {
+	p := new(DeclineReason)
+	*p = x
+	return p
+}
+
+func (x DeclineReason) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (DeclineReason) Descriptor() protoreflect.EnumDescriptor {
+	return file_meridian_v1_types_proto_enumTypes[0].Descriptor()
+}
+
+func (DeclineReason) Type() protoreflect.EnumType {
+	return &file_meridian_v1_types_proto_enumTypes[0]
+}
+
+func (x DeclineReason) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use DeclineReason.Descriptor instead.
+func (DeclineReason) EnumDescriptor() ([]byte, []int) {
+	return file_meridian_v1_types_proto_rawDescGZIP(), []int{0}
+}
+
 type ReadAt_Kind int32
 
 const (
@@ -68,11 +142,11 @@ func (x ReadAt_Kind) String() string {
 }
 
 func (ReadAt_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_meridian_v1_types_proto_enumTypes[0].Descriptor()
+	return file_meridian_v1_types_proto_enumTypes[1].Descriptor()
 }
 
 func (ReadAt_Kind) Type() protoreflect.EnumType {
-	return &file_meridian_v1_types_proto_enumTypes[0]
+	return &file_meridian_v1_types_proto_enumTypes[1]
 }
 
 func (x ReadAt_Kind) Number() protoreflect.EnumNumber {
@@ -115,12 +189,27 @@ const (
 	// count: about how many wallets the cluster has memory for, those that are open included
 	Invalid_KIND_LEDGER_FULL Invalid_Kind = 15
 	Invalid_KIND_CURSOR      Invalid_Kind = 16
+	// timestamp: a write-off may have changed the feed's events after it, and the cursor is from before that
+	Invalid_KIND_HISTORY_LOST    Invalid_Kind = 50
+	Invalid_KIND_OTHER_PARTITION Invalid_Kind = 51
 	// timestamp: the start of the period, which is after its end
 	Invalid_KIND_PERIOD Invalid_Kind = 17
 	// timestamp
 	Invalid_KIND_ANCIENT_TIMESTAMP Invalid_Kind = 18
 	// The token may not debit `wallet`. Only an item of a stream fails so: a single call is PERMISSION_DENIED.
 	Invalid_KIND_DEBIT_DENIED Invalid_Kind = 30
+	// Likewise, if the token may not send this kind of operation.
+	Invalid_KIND_NOT_PERMITTED Invalid_Kind = 31
+	// expected: the currency; sum
+	Invalid_KIND_UNBALANCED_CURRENCY Invalid_Kind = 40
+	Invalid_KIND_EXPIRY              Invalid_Kind = 41
+	// wallet: the owner that the operation must have
+	Invalid_KIND_WRONG_OWNER      Invalid_Kind = 42
+	Invalid_KIND_UNKNOWN_HOLD     Invalid_Kind = 43
+	Invalid_KIND_UNKNOWN_TRANSFER Invalid_Kind = 44
+	// wallet
+	Invalid_KIND_LEG_NOT_ALLOWED Invalid_Kind = 45
+	Invalid_KIND_LEGS_NEEDED     Invalid_Kind = 46
 )
 
 // Enum value maps for Invalid_Kind.
@@ -143,31 +232,51 @@ var (
 		14: "KIND_OVERSIZED",
 		15: "KIND_LEDGER_FULL",
 		16: "KIND_CURSOR",
+		50: "KIND_HISTORY_LOST",
+		51: "KIND_OTHER_PARTITION",
 		17: "KIND_PERIOD",
 		18: "KIND_ANCIENT_TIMESTAMP",
 		30: "KIND_DEBIT_DENIED",
+		31: "KIND_NOT_PERMITTED",
+		40: "KIND_UNBALANCED_CURRENCY",
+		41: "KIND_EXPIRY",
+		42: "KIND_WRONG_OWNER",
+		43: "KIND_UNKNOWN_HOLD",
+		44: "KIND_UNKNOWN_TRANSFER",
+		45: "KIND_LEG_NOT_ALLOWED",
+		46: "KIND_LEGS_NEEDED",
 	}
 	Invalid_Kind_value = map[string]int32{
-		"KIND_UNSPECIFIED":        0,
-		"KIND_LEG_COUNT":          1,
-		"KIND_UNBALANCED":         2,
-		"KIND_MOVES_NOTHING":      3,
-		"KIND_REPEATED_WALLET":    4,
-		"KIND_OWNER_NOT_A_LEG":    5,
-		"KIND_REFERENCE_TOO_LONG": 6,
-		"KIND_CURRENCY_CODE":      7,
-		"KIND_TERMS":              8,
-		"KIND_OTHER_TERMS":        9,
-		"KIND_UNKNOWN_WALLET":     10,
-		"KIND_WRONG_CURRENCY":     11,
-		"KIND_OVERFLOW":           12,
-		"KIND_FUTURE_TIMESTAMP":   13,
-		"KIND_OVERSIZED":          14,
-		"KIND_LEDGER_FULL":        15,
-		"KIND_CURSOR":             16,
-		"KIND_PERIOD":             17,
-		"KIND_ANCIENT_TIMESTAMP":  18,
-		"KIND_DEBIT_DENIED":       30,
+		"KIND_UNSPECIFIED":         0,
+		"KIND_LEG_COUNT":           1,
+		"KIND_UNBALANCED":          2,
+		"KIND_MOVES_NOTHING":       3,
+		"KIND_REPEATED_WALLET":     4,
+		"KIND_OWNER_NOT_A_LEG":     5,
+		"KIND_REFERENCE_TOO_LONG":  6,
+		"KIND_CURRENCY_CODE":       7,
+		"KIND_TERMS":               8,
+		"KIND_OTHER_TERMS":         9,
+		"KIND_UNKNOWN_WALLET":      10,
+		"KIND_WRONG_CURRENCY":      11,
+		"KIND_OVERFLOW":            12,
+		"KIND_FUTURE_TIMESTAMP":    13,
+		"KIND_OVERSIZED":           14,
+		"KIND_LEDGER_FULL":         15,
+		"KIND_CURSOR":              16,
+		"KIND_HISTORY_LOST":        50,
+		"KIND_OTHER_PARTITION":     51,
+		"KIND_PERIOD":              17,
+		"KIND_ANCIENT_TIMESTAMP":   18,
+		"KIND_DEBIT_DENIED":        30,
+		"KIND_NOT_PERMITTED":       31,
+		"KIND_UNBALANCED_CURRENCY": 40,
+		"KIND_EXPIRY":              41,
+		"KIND_WRONG_OWNER":         42,
+		"KIND_UNKNOWN_HOLD":        43,
+		"KIND_UNKNOWN_TRANSFER":    44,
+		"KIND_LEG_NOT_ALLOWED":     45,
+		"KIND_LEGS_NEEDED":         46,
 	}
 )
 
@@ -182,11 +291,11 @@ func (x Invalid_Kind) String() string {
 }
 
 func (Invalid_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_meridian_v1_types_proto_enumTypes[1].Descriptor()
+	return file_meridian_v1_types_proto_enumTypes[2].Descriptor()
 }
 
 func (Invalid_Kind) Type() protoreflect.EnumType {
-	return &file_meridian_v1_types_proto_enumTypes[1]
+	return &file_meridian_v1_types_proto_enumTypes[2]
 }
 
 func (x Invalid_Kind) Number() protoreflect.EnumNumber {
@@ -260,11 +369,11 @@ func (x Refused_Reason) String() string {
 }
 
 func (Refused_Reason) Descriptor() protoreflect.EnumDescriptor {
-	return file_meridian_v1_types_proto_enumTypes[2].Descriptor()
+	return file_meridian_v1_types_proto_enumTypes[3].Descriptor()
 }
 
 func (Refused_Reason) Type() protoreflect.EnumType {
-	return &file_meridian_v1_types_proto_enumTypes[2]
+	return &file_meridian_v1_types_proto_enumTypes[3]
 }
 
 func (x Refused_Reason) Number() protoreflect.EnumNumber {
@@ -529,8 +638,10 @@ func (x *Transfer) GetSeen() int64 {
 type Outcome struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Timestamp int64                  `protobuf:"fixed64,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	// Set if the transfer was declined: the wallet that lacked the funds. Otherwise it is confirmed.
-	DeclinedWallet *uint64 `protobuf:"fixed64,2,opt,name=declined_wallet,json=declinedWallet,proto3,oneof" json:"declined_wallet,omitempty"`
+	// Set if the transfer was declined: the wallet that the reason is about, or else the owner.
+	// Otherwise it is confirmed.
+	DeclinedWallet *uint64       `protobuf:"fixed64,2,opt,name=declined_wallet,json=declinedWallet,proto3,oneof" json:"declined_wallet,omitempty"`
+	Reason         DeclineReason `protobuf:"varint,3,opt,name=reason,proto3,enum=meridian.v1.DeclineReason" json:"reason,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -577,6 +688,13 @@ func (x *Outcome) GetDeclinedWallet() uint64 {
 		return *x.DeclinedWallet
 	}
 	return 0
+}
+
+func (x *Outcome) GetReason() DeclineReason {
+	if x != nil {
+		return x.Reason
+	}
+	return DeclineReason_DECLINE_REASON_UNSPECIFIED
 }
 
 // A commit's place in the one order that everyone sees: by timestamp, then owner, then id.
@@ -1112,10 +1230,11 @@ const file_meridian_v1_types_proto_rawDesc = "" +
 	"\bcurrency\x18\x04 \x01(\tR\bcurrency\x12\x1c\n" +
 	"\treference\x18\x05 \x01(\tR\treference\x12\x12\n" +
 	"\x04seen\x18\x06 \x01(\x10R\x04seenB\b\n" +
-	"\x06_owner\"i\n" +
+	"\x06_owner\"\x9d\x01\n" +
 	"\aOutcome\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\x12,\n" +
-	"\x0fdeclined_wallet\x18\x02 \x01(\x06H\x00R\x0edeclinedWallet\x88\x01\x01B\x12\n" +
+	"\x0fdeclined_wallet\x18\x02 \x01(\x06H\x00R\x0edeclinedWallet\x88\x01\x01\x122\n" +
+	"\x06reason\x18\x03 \x01(\x0e2\x1a.meridian.v1.DeclineReasonR\x06reasonB\x12\n" +
 	"\x10_declined_wallet\"g\n" +
 	"\bPosition\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\x12\x14\n" +
@@ -1138,7 +1257,7 @@ const file_meridian_v1_types_proto_rawDesc = "" +
 	"\fhalf_applied\x18\x05 \x01(\v2\x18.meridian.v1.HalfAppliedH\x00R\vhalfAppliedB\a\n" +
 	"\x05class\"+\n" +
 	"\vHalfApplied\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\"\x96\x05\n" +
+	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\"\x86\a\n" +
 	"\aInvalid\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.meridian.v1.Invalid.KindR\x04kind\x12\x16\n" +
 	"\x06wallet\x18\x02 \x01(\x06R\x06wallet\x12\x14\n" +
@@ -1146,7 +1265,7 @@ const file_meridian_v1_types_proto_rawDesc = "" +
 	"\x03sum\x18\x04 \x01(\tR\x03sum\x12\x14\n" +
 	"\x05holds\x18\x05 \x01(\tR\x05holds\x12\x1a\n" +
 	"\bexpected\x18\x06 \x01(\tR\bexpected\x12\x1c\n" +
-	"\ttimestamp\x18\a \x01(\x10R\ttimestamp\"\xcb\x03\n" +
+	"\ttimestamp\x18\a \x01(\x10R\ttimestamp\"\xbb\x05\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eKIND_LEG_COUNT\x10\x01\x12\x13\n" +
@@ -1166,10 +1285,20 @@ const file_meridian_v1_types_proto_rawDesc = "" +
 	"\x15KIND_FUTURE_TIMESTAMP\x10\r\x12\x12\n" +
 	"\x0eKIND_OVERSIZED\x10\x0e\x12\x14\n" +
 	"\x10KIND_LEDGER_FULL\x10\x0f\x12\x0f\n" +
-	"\vKIND_CURSOR\x10\x10\x12\x0f\n" +
+	"\vKIND_CURSOR\x10\x10\x12\x15\n" +
+	"\x11KIND_HISTORY_LOST\x102\x12\x18\n" +
+	"\x14KIND_OTHER_PARTITION\x103\x12\x0f\n" +
 	"\vKIND_PERIOD\x10\x11\x12\x1a\n" +
 	"\x16KIND_ANCIENT_TIMESTAMP\x10\x12\x12\x15\n" +
-	"\x11KIND_DEBIT_DENIED\x10\x1e\"\xf0\x03\n" +
+	"\x11KIND_DEBIT_DENIED\x10\x1e\x12\x16\n" +
+	"\x12KIND_NOT_PERMITTED\x10\x1f\x12\x1c\n" +
+	"\x18KIND_UNBALANCED_CURRENCY\x10(\x12\x0f\n" +
+	"\vKIND_EXPIRY\x10)\x12\x14\n" +
+	"\x10KIND_WRONG_OWNER\x10*\x12\x15\n" +
+	"\x11KIND_UNKNOWN_HOLD\x10+\x12\x19\n" +
+	"\x15KIND_UNKNOWN_TRANSFER\x10,\x12\x18\n" +
+	"\x14KIND_LEG_NOT_ALLOWED\x10-\x12\x14\n" +
+	"\x10KIND_LEGS_NEEDED\x10.\"\xf0\x03\n" +
 	"\aRefused\x123\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1b.meridian.v1.Refused.ReasonR\x06reason\x12*\n" +
 	"\x11retry_after_nanos\x18\x02 \x01(\x03R\x0fretryAfterNanos\x12*\n" +
@@ -1188,7 +1317,17 @@ const file_meridian_v1_types_proto_rawDesc = "" +
 	"\x17REASON_CLOCK_NOT_JOINED\x10\a\x12\x18\n" +
 	"\x14REASON_BEHIND_CALLER\x10\b\x12\x14\n" +
 	"\x10REASON_DISK_FULL\x10\x14\"\t\n" +
-	"\aUnknownB)Z'meridian.example/meridian/clients/go/pbb\x06proto3"
+	"\aUnknown*\x8f\x02\n" +
+	"\rDeclineReason\x12\x1e\n" +
+	"\x1aDECLINE_REASON_UNSPECIFIED\x10\x00\x12\x18\n" +
+	"\x14DECLINE_REASON_FUNDS\x10\x01\x12\x1b\n" +
+	"\x17DECLINE_REASON_DEADLINE\x10\x02\x12\x1a\n" +
+	"\x16DECLINE_REASON_EXPIRED\x10\x03\x12\x1a\n" +
+	"\x16DECLINE_REASON_SETTLED\x10\x04\x12\x1b\n" +
+	"\x17DECLINE_REASON_EXCEEDED\x10\x05\x12\x19\n" +
+	"\x15DECLINE_REASON_CLOSED\x10\x06\x12\x19\n" +
+	"\x15DECLINE_REASON_FROZEN\x10\a\x12\x1c\n" +
+	"\x18DECLINE_REASON_NOT_EMPTY\x10\bB)Z'meridian.example/meridian/clients/go/pbb\x06proto3"
 
 var (
 	file_meridian_v1_types_proto_rawDescOnce sync.Once
@@ -1202,41 +1341,43 @@ func file_meridian_v1_types_proto_rawDescGZIP() []byte {
 	return file_meridian_v1_types_proto_rawDescData
 }
 
-var file_meridian_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_meridian_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
 var file_meridian_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_meridian_v1_types_proto_goTypes = []any{
-	(ReadAt_Kind)(0),    // 0: meridian.v1.ReadAt.Kind
-	(Invalid_Kind)(0),   // 1: meridian.v1.Invalid.Kind
-	(Refused_Reason)(0), // 2: meridian.v1.Refused.Reason
-	(*Interval)(nil),    // 3: meridian.v1.Interval
-	(*TransferId)(nil),  // 4: meridian.v1.TransferId
-	(*Leg)(nil),         // 5: meridian.v1.Leg
-	(*Transfer)(nil),    // 6: meridian.v1.Transfer
-	(*Outcome)(nil),     // 7: meridian.v1.Outcome
-	(*Position)(nil),    // 8: meridian.v1.Position
-	(*ReadAt)(nil),      // 9: meridian.v1.ReadAt
-	(*Failure)(nil),     // 10: meridian.v1.Failure
-	(*HalfApplied)(nil), // 11: meridian.v1.HalfApplied
-	(*Invalid)(nil),     // 12: meridian.v1.Invalid
-	(*Refused)(nil),     // 13: meridian.v1.Refused
-	(*Unknown)(nil),     // 14: meridian.v1.Unknown
+	(DeclineReason)(0),  // 0: meridian.v1.DeclineReason
+	(ReadAt_Kind)(0),    // 1: meridian.v1.ReadAt.Kind
+	(Invalid_Kind)(0),   // 2: meridian.v1.Invalid.Kind
+	(Refused_Reason)(0), // 3: meridian.v1.Refused.Reason
+	(*Interval)(nil),    // 4: meridian.v1.Interval
+	(*TransferId)(nil),  // 5: meridian.v1.TransferId
+	(*Leg)(nil),         // 6: meridian.v1.Leg
+	(*Transfer)(nil),    // 7: meridian.v1.Transfer
+	(*Outcome)(nil),     // 8: meridian.v1.Outcome
+	(*Position)(nil),    // 9: meridian.v1.Position
+	(*ReadAt)(nil),      // 10: meridian.v1.ReadAt
+	(*Failure)(nil),     // 11: meridian.v1.Failure
+	(*HalfApplied)(nil), // 12: meridian.v1.HalfApplied
+	(*Invalid)(nil),     // 13: meridian.v1.Invalid
+	(*Refused)(nil),     // 14: meridian.v1.Refused
+	(*Unknown)(nil),     // 15: meridian.v1.Unknown
 }
 var file_meridian_v1_types_proto_depIdxs = []int32{
-	4,  // 0: meridian.v1.Transfer.id:type_name -> meridian.v1.TransferId
-	5,  // 1: meridian.v1.Transfer.legs:type_name -> meridian.v1.Leg
-	4,  // 2: meridian.v1.Position.id:type_name -> meridian.v1.TransferId
-	0,  // 3: meridian.v1.ReadAt.kind:type_name -> meridian.v1.ReadAt.Kind
-	12, // 4: meridian.v1.Failure.invalid:type_name -> meridian.v1.Invalid
-	13, // 5: meridian.v1.Failure.refused:type_name -> meridian.v1.Refused
-	14, // 6: meridian.v1.Failure.unknown:type_name -> meridian.v1.Unknown
-	11, // 7: meridian.v1.Failure.half_applied:type_name -> meridian.v1.HalfApplied
-	1,  // 8: meridian.v1.Invalid.kind:type_name -> meridian.v1.Invalid.Kind
-	2,  // 9: meridian.v1.Refused.reason:type_name -> meridian.v1.Refused.Reason
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	5,  // 0: meridian.v1.Transfer.id:type_name -> meridian.v1.TransferId
+	6,  // 1: meridian.v1.Transfer.legs:type_name -> meridian.v1.Leg
+	0,  // 2: meridian.v1.Outcome.reason:type_name -> meridian.v1.DeclineReason
+	5,  // 3: meridian.v1.Position.id:type_name -> meridian.v1.TransferId
+	1,  // 4: meridian.v1.ReadAt.kind:type_name -> meridian.v1.ReadAt.Kind
+	13, // 5: meridian.v1.Failure.invalid:type_name -> meridian.v1.Invalid
+	14, // 6: meridian.v1.Failure.refused:type_name -> meridian.v1.Refused
+	15, // 7: meridian.v1.Failure.unknown:type_name -> meridian.v1.Unknown
+	12, // 8: meridian.v1.Failure.half_applied:type_name -> meridian.v1.HalfApplied
+	2,  // 9: meridian.v1.Invalid.kind:type_name -> meridian.v1.Invalid.Kind
+	3,  // 10: meridian.v1.Refused.reason:type_name -> meridian.v1.Refused.Reason
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_types_proto_init() }
@@ -1257,7 +1398,7 @@ func file_meridian_v1_types_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_types_proto_rawDesc), len(file_meridian_v1_types_proto_rawDesc)),
-			NumEnums:      3,
+			NumEnums:      4,
 			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,

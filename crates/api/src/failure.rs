@@ -206,6 +206,10 @@ fn encode_invalid(invalid: Invalid) -> pb::Invalid {
             pb::Invalid { count: wallets_max, ..plain(Kind::LedgerFull) }
         }
         Invalid::Cursor => plain(Kind::Cursor),
+        Invalid::OtherPartition => plain(Kind::OtherPartition),
+        Invalid::HistoryLost { after } => {
+            pb::Invalid { timestamp: after.as_nanos(), ..plain(Kind::HistoryLost) }
+        }
         Invalid::Period { start } => {
             pb::Invalid { timestamp: start.as_nanos(), ..plain(Kind::Period) }
         }
@@ -253,6 +257,8 @@ fn decode_invalid(wire: &pb::Invalid) -> Option<Invalid> {
         Kind::LegsNeeded => Invalid::LegsNeeded,
         Kind::LedgerFull => Invalid::LedgerFull { wallets_max: wire.count },
         Kind::Cursor => Invalid::Cursor,
+        Kind::OtherPartition => Invalid::OtherPartition,
+        Kind::HistoryLost => Invalid::HistoryLost { after: Timestamp::from_nanos(wire.timestamp) },
         Kind::Period => Invalid::Period { start: Timestamp::from_nanos(wire.timestamp) },
         Kind::AncientTimestamp => {
             Invalid::AncientTimestamp { timestamp: Timestamp::from_nanos(wire.timestamp) }

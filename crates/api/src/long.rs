@@ -1,7 +1,10 @@
 //! Conversions for the long answers: Statement, Journal and Audit.
 
+use std::num::NonZeroU64;
+
 use meridian_model::{
     Commit, Currency, Identity, Invalid, Position, ReadAt, StatementLine, Total, WalletBalance,
+    WalletId, WalletPosting,
 };
 use meridian_time::Timestamp;
 use prost::Message;
@@ -55,6 +58,41 @@ impl pb::Period {
     }
 }
 
+/// Which of a period's lines a statement gives, and how. The default is all, oldest first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Lines {
+    pub newest_first: bool,
+    pub limit: Option<NonZeroU64>,
+    /// Only those below this. With `newest_first`, the last line's position gives the next page.
+    pub before: Option<Position>,
+    /// Each costs a lookup in its transfer's group. Otherwise they are left empty.
+    pub with_references: bool,
+}
+
+impl pb::StatementRequest {
+    pub fn new(wallet: WalletId, period: Period, lines: Lines, cursors: Cursors) -> Self {
+        Self {
+            wallet,
+            period: Some(period.into()),
+            seen: 0,
+            newest_first: lines.newest_first,
+            limit: lines.limit.map_or(0, NonZeroU64::get),
+            before_cursor: lines.before.map(|it| cursors.at(it).to_string()).unwrap_or_default(),
+            with_references: lines.with_references,
+        }
+    }
+
+    pub fn lines(&self, cursors: Cursors) -> Result<Lines, Invalid> {
+        let before = Some(&self.before_cursor).filter(|text| !text.is_empty());
+        Ok(Lines {
+            newest_first: self.newest_first,
+            limit: NonZeroU64::new(self.limit),
+            before: before.map(|text| cursors.position(text.parse()?)).transpose()?,
+            with_references: self.with_references,
+        })
+    }
+}
+
 impl From<Position> for pb::Position {
     fn from(Position { timestamp, identity }: Position) -> Self {
         Self {
@@ -88,6 +126,7 @@ pub fn statement_part(
         change,
         balance_after,
         cursor: cursor_text(cursors, position),
+        reference: String::new(),
     };
     let lines = lines.iter().map(line).collect();
     pb::StatementPart { timestamp: timestamp.as_nanos(), lines, end: None }
@@ -98,6 +137,20 @@ impl TryFrom<pb::StatementLine> for StatementLine {
     fn try_from(wire: pb::StatementLine) -> Result<Self, Malformed> {
         let position = wire.position.ok_or(Malformed("a line has no position"))?.try_into()?;
         Ok(Self { position, change: wire.change, balance_after: wire.balance_after })
+    }
+}
+
+impl From<WalletPosting> for pb::postings_part::Posting {
+    fn from(WalletPosting { wallet, position, change }: WalletPosting) -> Self {
+        Self { wallet, position: Some(position.into()), change }
+    }
+}
+
+impl TryFrom<pb::postings_part::Posting> for WalletPosting {
+    type Error = Malformed;
+    fn try_from(wire: pb::postings_part::Posting) -> Result<Self, Malformed> {
+        let position = wire.position.ok_or(Malformed("a posting has no position"))?.try_into()?;
+        Ok(Self { wallet: wire.wallet, position, change: wire.change })
     }
 }
 

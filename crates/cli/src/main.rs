@@ -1,5 +1,6 @@
 //! The `meridian` command. Each family of subcommands has a module; this file only dispatches.
 
+mod backup;
 mod clock;
 mod common;
 mod heap;
@@ -54,6 +55,10 @@ enum Command {
     Resume(resume::Args),
     /// Bring the data of an earlier release up to date: a stopped local cluster, or one node's folder.
     Migrate(migrate::Args),
+    /// Back up the ledger to a folder or to S3, once or continuously.
+    Backup(backup::Args),
+    /// Make a new cluster from a backup, as the ledger was at any instant.
+    Restore(backup::restore::Args),
     /// Add, revoke and list the tokens of a running cluster.
     Token(operate::token::Args),
     /// Replace the nodes' certificates and their authority, or revoke a retired node's.
@@ -103,6 +108,8 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Release(args) => release::run(args),
         Command::Resume(args) => resume::run(args),
         Command::Migrate(args) => migrate::run(args),
+        Command::Backup(args) => backup::run(args),
+        Command::Restore(args) => backup::restore::run(args),
         Command::Token(args) => operate::token::run(args),
         Command::Cert(args) => operate::cert::run(args),
         Command::Placement(args) => placement::run(args),

@@ -5,9 +5,9 @@ use std::str::FromStr;
 use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, stream};
-use meridian_client::{Client, Credentials, Error, Options, Period, SetupError};
+use meridian_client::{Client, Credentials, Error, Lines, Options, Period, SetupError};
 use meridian_model::*;
-use meridian_time::Timestamp;
+use meridian_time::{Span, Timestamp};
 
 fn parse<T: FromStr<Err: std::fmt::Debug>>(word: &str) -> T {
     word.parse().expect("the suite sends only valid words")
@@ -31,6 +31,84 @@ fn result_line(result: Result<Outcome, Error>) -> String {
 
 async fn pay(client: &Client, id: TransferId, legs: Few<Leg>) -> Result<Outcome, Error> {
     client.transfer(Transfer::new(id, None, legs, None, "".into())?).await
+}
+
+fn operation(
+    command: &str,
+    id: TransferId,
+    first: &str,
+    rest: &[&str],
+) -> Result<Transfer, Invalid> {
+    let leg = |word: &&str| {
+        let parts = Vec::from_iter(word.split(':'));
+        let currency = parts.get(2).map(|code| parse(code));
+        AskedLeg { wallet: parse(parts[0]), change: parse(parts[1]), currency }
+    };
+    let legs = || rest.iter().map(leg).collect();
+    let original =
+        first.split_once(':').map(|(owner, id)| Identity { owner: parse(owner), id: parse(id) });
+    let amend = |amendment| Kind::Amend { wallet: parse(first), amendment };
+    let kind = match (command, original) {
+        ("freeze", _) => amend(Amendment::Status(WalletStatus::Frozen)),
+        ("limit", _) => amend(Amendment::OverdraftLimit(parse(rest[0]))),
+        ("hold", _) => {
+            Kind::Hold { legs: legs(), expiry: Expiry::After(Span::from_secs(parse(first))) }
+        }
+        ("void", Some(hold)) => Kind::Void { hold },
+        ("capture", Some(hold)) => Kind::Capture { hold, legs: legs(), keeps_rest: false },
+        (_, refunds) => Kind::Transfer { legs: legs(), refunds, is_privileged: false },
+    };
+    let deadline = (command == "until").then(|| Timestamp::from_nanos(parse(first)));
+    Transfer::of_kind(id, None, kind, deadline, "".into())
+}
+
+async fn applied(client: &Client, operation: Transfer) -> String {
+    match client.transfer(operation).await {
+        Ok(Outcome { reason: Some(reason), .. }) => format!("declined {}", reason.name()),
+        result => result_line(result),
+    }
+}
+
+async fn details(client: &Client, identity: Identity) -> Result<Vec<String>, Error> {
+    let (found, timestamp) = client.lookup_with_timestamp(identity).await?;
+    let Found::Final(found) = found else { return Ok(vec![timestamp.to_string()]) };
+    let line = |&Step { wallet, currency, action }| match action {
+        Action::Reserve(amount) => format!("{wallet} {currency} {amount}"),
+        Action::Release(amount) => format!("{wallet} {currency} {}", -amount),
+        _ => format!("{wallet} {currency} 0"),
+    };
+    let mut lines =
+        Vec::from_iter(found.0.operation.iter().flat_map(|it| &it.plan.steps).map(line));
+    lines.push(applied(client, found.0).await);
+    Ok(lines)
+}
+
+async fn read_feed(client: &Client, words: &[&str]) -> Result<Vec<String>, Error> {
+    let partition = feed::Partition::new(parse(words[0]), parse(words[1])).expect("it is valid");
+    let start = match words.get(3) {
+        Some(cursor) => client.feed_after(cursor.parse()?, partition)?,
+        None => feed::Query::after_time(Timestamp::ZERO),
+    };
+    let query =
+        feed::Query { partition, until: Some(Timestamp::from_nanos(parse(words[2]))), ..start };
+    let line = |event: feed::Event| {
+        let what = match &event.kind {
+            feed::Kind::Decided { outcome, currency, .. } => {
+                let kind = if outcome.verdict == Verdict::Confirmed { "commit" } else { "decline" };
+                format!("{kind} {currency} {}", { event.position.identity.id })
+            }
+            feed::Kind::Opened { terms, wallets } => {
+                format!("open {} {}", terms.currency, wallets.len())
+            }
+            feed::Kind::Complete => "complete".into(),
+        };
+        format!("{} {} {what}", event.position.timestamp, client.feed_cursor(query, &event))
+    };
+    let (mut events, mut lines) = (client.feed(query), vec![]);
+    while let Some(more) = events.next().await? {
+        lines.extend(more.into_iter().map(line));
+    }
+    Ok(lines)
 }
 
 async fn run(client: &Client, words: &[&str]) -> Result<Vec<String>, Error> {
@@ -58,6 +136,27 @@ async fn run(client: &Client, words: &[&str]) -> Result<Vec<String>, Error> {
             let legs = legs.iter().filter_map(|leg| leg.split_once(':'));
             let legs = legs.map(|(wallet, by)| Leg { wallet: parse(wallet), change: parse(by) });
             lines.push(result_line(pay(client, parse(id), legs.collect()).await));
+        }
+        ["hold" | "capture" | "void" | "refund" | "until" | "freeze" | "limit", id, first, ..] => {
+            lines.push(applied(client, operation(words[0], parse(id), first, &words[3..])?).await);
+        }
+        ["details", owner, id] => {
+            lines = details(client, Identity { owner: parse(owner), id: parse(id) }).await?
+        }
+        ["wallets", ref wallets @ ..] => {
+            let wallets = Vec::from_iter(wallets.iter().map(|wallet| parse(wallet)));
+            for state in client.wallets(&wallets, ReadAt::Strong).await?.wallets {
+                let WalletState { currency, posted, held, overdraft_limit, status } = state;
+                let is_frozen = status == WalletStatus::Frozen;
+                lines.push(format!("{currency} {posted} {held} {overdraft_limit} {is_frozen}"));
+            }
+        }
+        ["holds", wallet] => {
+            let line = |OpenHold { hold: Identity { owner, id }, amount, expiry }| {
+                format!("{owner} {id} {amount} {expiry}")
+            };
+            let each = |holds: Vec<OpenHold>| lines.extend(holds.into_iter().map(line));
+            client.holds(parse(wallet), ReadAt::Strong, each).await?;
         }
         ["many", first_id, count, base] => {
             let (first_id, base): (u64, u64) = (parse(first_id), parse(base));
@@ -98,6 +197,19 @@ async fn run(client: &Client, words: &[&str]) -> Result<Vec<String>, Error> {
             let each = |rows: Vec<Commit>| lines.extend(rows.iter().map(|it| row(it.position())));
             client.journal(period(after)?, each).await?;
         }
+        ["newest", wallet, count, ref before @ ..] => {
+            let before = (!before.is_empty()).then_some(period(before)?.after);
+            let wanted = Lines {
+                newest_first: true,
+                limit: Some(parse(count)),
+                before,
+                with_references: true,
+            };
+            let line = |(it, text): (StatementLine, _)| format!("{} {text}", row(it.position));
+            let each = |rows: Vec<_>| lines.extend(rows.into_iter().map(line));
+            client.statement_with(parse(wallet), Period::all(), wanted, each).await?;
+        }
+        ["feed", ref words @ ..] => lines = read_feed(client, words).await?,
         ["audit"] => {
             let totals = client.audit(ReadAt::Strong).await?.totals;
             lines.extend(totals.iter().map(|it| format!("{} {}", it.wallets, it.balance)));

@@ -36,11 +36,11 @@ mod seen;
 
 use std::time::Duration;
 
-pub use calls::{Audit, Client, Opened, Wallets};
+pub use calls::{Audit, Client, Events, Opened, Wallets};
 pub use dial::Credentials;
 pub use error::{Cause, Error, SetupError};
 pub use files::Courier;
-pub use meridian_api::{Cursor, Period};
+pub use meridian_api::{Cursor, Lines, Period};
 pub use meridian_cluster::Role;
 use meridian_time::Timestamp;
 pub use pipeline::{Answer, Completion, Feed, Item, Pipeline, Snapshot};

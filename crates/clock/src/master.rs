@@ -4,7 +4,7 @@
 //! Invariant, unless it is told to lie: true time was within the stated bound of `receive` when the
 //! request arrived, and of `transmit` at a moment before the answer left.
 
-use meridian_time::{Interval, Monotonic, Reminder, Span};
+use meridian_time::{Interval, LineId, Monotonic, Reminder, Span};
 
 use crate::ntp::{self, Datagram, Dropped, Key, Mode, Packet, Reject, WireSpan, WireTime};
 use crate::reminders::{self, Counts};
@@ -24,6 +24,8 @@ pub struct Moment {
     pub now: Monotonic,
     /// Its newest knowledge of the reference, usually from a [`Client`](crate::Client) of it.
     pub estimate: Option<Estimate>,
+    /// It travels as NTP's reference timestamp.
+    pub line_id: Option<LineId>,
 }
 
 #[derive(Debug, Default)]
@@ -34,6 +36,8 @@ pub struct Master {
     faults: Faults,
     counts: Counts,
     unsaved: Option<reminders::Record>,
+    /// The id and the count of the last epoch that it was told, and whether that is yet to be taken.
+    epoch: ((u64, u64), bool),
     answered: u64,
     dropped: Dropped,
 }
@@ -54,7 +58,7 @@ impl Master {
         Self { key, ..Self::default() }
     }
 
-    /// At a start, with the records that the last process has left, each in its place.
+    /// At a start, with the records that the last process has left.
     pub fn recall(&mut self, memory: &[u8]) {
         self.counts = Counts::recall(memory);
     }
@@ -62,6 +66,12 @@ impl Master {
     /// To be saved before the last answer leaves.
     pub fn take_record(&mut self) -> Option<reminders::Record> {
         self.unsaved.take()
+    }
+
+    /// The record of the cluster file's epoch, if that has changed. It is to outlast a reboot too.
+    pub fn take_epoch_record(&mut self) -> Option<reminders::RecordBytes> {
+        let (id, count) = self.epoch.0;
+        std::mem::take(&mut self.epoch.1).then(|| reminders::record(id, count).1)
     }
 
     /// A reference takes a new name with each new time, so that two like answers with one name show
@@ -119,6 +129,9 @@ impl Master {
     fn remember(&mut self, question: Reminder) -> Datagram {
         let count = self.counts.raise(question.id, question.count);
         self.unsaved = Some(reminders::record(question.id, count));
+        if question.is_of_epoch() && self.epoch.0 != (question.id, count) {
+            self.epoch = ((question.id, count), true);
+        }
         reminders::encode_answer(Reminder { count, ..question }, self.key.as_ref())
     }
 
@@ -136,7 +149,7 @@ impl Master {
 
     /// Fills in the times, or gives `None` if the master cannot bound its error.
     fn stamp(&mut self, blank: Packet, client: u64, moment: Moment) -> Option<Packet> {
-        let Moment { received, now, estimate } = moment;
+        let Moment { received, now, estimate, line_id } = moment;
         let (estimate, admitted) = match &mut self.faults.lost_reference {
             Some((error, held)) => {
                 *held = held.or(estimate);
@@ -171,7 +184,7 @@ impl Master {
             stratum: if holdover { 2 } else { 1 },
             root_dispersion: WireSpan::covering(bound)?,
             reference_id: self.reference_id.unwrap_or(source),
-            reference: (estimate.interval.earliest + shift).into(),
+            reference: line_id.map(|it| it.0.into()).unwrap_or_default(),
             receive: middle(arrival)?,
             transmit: middle(departure)?,
             ..blank

@@ -1,7 +1,7 @@
 //! The counts that a master remembers for its nodes, by which they notice an old disk or an old cluster file.
 //! A [`Reminder`] goes to the same port as NTP, with the same length and key, in its reserved mode.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::BorshDeserialize;
 use meridian_time::Reminder;
@@ -14,13 +14,14 @@ const ANSWER: [u8; 4] = *b" RM!";
 const COUNTS_KEPT: usize = 1 << 16;
 const PLACE_BITS: u32 = 16;
 /// A power of two, so that no record spans two pages and is written by halves.
-const RECORD_BYTES: usize = 32;
+pub const RECORD_BYTES: usize = 32;
 /// Of all records together.
 pub const MEMORY_BYTES: usize = RECORD_BYTES << PLACE_BITS;
 
 /// One count as a master keeps it for its next process, and where. It may take another's place, which is
 /// then forgotten until its node tells it again.
-pub type Record = (usize, [u8; RECORD_BYTES]);
+pub type Record = (usize, RecordBytes);
+pub type RecordBytes = [u8; RECORD_BYTES];
 
 pub(crate) fn record(id: u64, count: u64) -> Record {
     // Fibonacci hashing, so that every bit of the id counts.
@@ -75,8 +76,9 @@ impl Counts {
             let (_, id, count) = <(u32, u64, u64)>::deserialize(&mut &*bytes).ok()?;
             (record(id, count).1 == bytes).then_some((id, count))
         };
-        let older = memory.chunks_exact(RECORD_BYTES).filter_map(read).collect();
-        Self { recent: BTreeMap::new(), older }
+        // In order, so that the highest count under an id comes last.
+        let records: BTreeSet<_> = memory.chunks_exact(RECORD_BYTES).filter_map(read).collect();
+        Self { recent: BTreeMap::new(), older: records.into_iter().collect() }
     }
 
     pub(crate) fn raise(&mut self, id: u64, count: u64) -> u64 {

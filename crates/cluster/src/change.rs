@@ -7,6 +7,7 @@ use std::fs::File;
 use meridian_model::{GroupId, NodeId, Topology};
 use serde::{Deserialize, Serialize};
 
+use crate::write_off::Fence;
 use crate::{ClusterFile, Error, Grant, Node, Pin, Result, Revocation, pieces};
 
 /// A file and a change travel in one message of 4 MiB. Other hosts' copies of the file may be a little longer.
@@ -18,7 +19,7 @@ const TEXT_BYTES_MAX: usize = (4 << 20) - (64 << 10);
 pub struct Change {
     pub add: Vec<Node>,
     pub retire: Vec<String>,
-    /// Retired nodes that are to be told of a write-off: see [`Node::survivor`].
+    /// Revoked nodes whose copies a write-off needs: see [`Node::survivor`].
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub survivors: Vec<String>,
     pub pin: Vec<Lead>,
@@ -26,6 +27,8 @@ pub struct Change {
     pub tokens: Vec<Grant>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub revoke: Vec<Revocation>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub write_offs: Vec<Fence>,
 }
 
 /// A group, and the node that is to lead it. It becomes a [`Pin`].
@@ -78,7 +81,11 @@ impl Change {
         let revoked = self.revoke.iter().flat_map(|it| it.token.iter().chain(&it.node));
         let credentials = tokens.chain(revoked.map(|name| format!("revokes {name}")));
         let all = added.chain(retired).chain(marked).chain(pinned).chain(credentials);
-        all.collect::<Vec<_>>().join(", ")
+        let fences = self
+            .write_offs
+            .iter()
+            .map(|it| format!("begins generation {} of {} groups", it.generation, it.groups.len()));
+        all.chain(fences).collect::<Vec<_>>().join(", ")
     }
 
     pub fn to_text(&self) -> std::result::Result<String, String> {
@@ -96,6 +103,7 @@ impl Change {
         self.pin.extend(more.pin);
         self.tokens.extend(more.tokens);
         self.revoke.extend(more.revoke);
+        self.write_offs.extend(more.write_offs);
     }
 }
 
@@ -123,6 +131,7 @@ impl ClusterFile {
             next.nodes[usize::from(id)].survivor.get_or_insert(epoch);
         }
         next.add_credentials(change);
+        next.write_offs.extend(change.write_offs.iter().map(|it| Fence { epoch, ..it.clone() }));
         let mut names_bytes = 0;
         for &Lead { group, node, extra_load } in &change.pin {
             let unknown = || Error::NoSuch { kind: "node", name: node.to_string() };

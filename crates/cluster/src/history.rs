@@ -1,12 +1,13 @@
 //! Passing new epochs from one copy of the file to another.
 //!
-//! The *history* is the nodes, pins and credentials, by epoch. A copy takes from
+//! The *history* is the nodes, pins, credentials and write-offs, by epoch. A copy takes from
 //! another only what continues its own history. So a host's addresses, paths and settings are never
 //! changed from afar, and of two different epochs with one number a copy holds the first that it got.
 
 use std::fmt::Write;
 use std::fs::File;
 
+use crate::write_off::Fence;
 use crate::{ClusterFile, Error, Pin, Restores, Result, validate};
 
 impl ClusterFile {
@@ -22,6 +23,9 @@ impl ClusterFile {
         for Pin { epoch, group, node, extra_load } in &self.pins {
             let _ = writeln!(text, "{epoch} {group} {extra_load} {node}");
         }
+        for Fence { epoch, generation, nodes, groups } in &self.write_offs {
+            let _ = writeln!(text, "write-off {epoch} {generation} {nodes:?} {groups:?}");
+        }
         text += &self.credentials_until(self.epoch);
         hex::encode(&ring::digest::digest(&ring::digest::SHA256, text.as_bytes()).as_ref()[..8])
     }
@@ -35,6 +39,7 @@ impl ClusterFile {
         }
         let mut next = Self { epoch: other.epoch, pins: other.pins.clone(), ..self.clone() };
         (next.tokens, next.revocations) = (other.tokens.clone(), other.revocations.clone());
+        next.write_offs = other.write_offs.clone();
         for (ours, theirs) in next.nodes.iter_mut().zip(&other.nodes) {
             (ours.retired, ours.survivor) = (theirs.retired, theirs.survivor);
         }

@@ -77,6 +77,7 @@ impl ClusterFile {
             groups: groups.unwrap_or(default_groups(shards, nodes.len() as u32, regions)),
             replicas,
             secrets: secure.then(|| PathBuf::from("secrets")),
+            restored: None,
             settings,
             references,
             masters,
@@ -84,6 +85,7 @@ impl ClusterFile {
             pins: Vec::new(),
             tokens: Vec::new(),
             revocations: Vec::new(),
+            write_offs: Vec::new(),
         }
     }
 

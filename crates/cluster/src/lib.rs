@@ -15,6 +15,7 @@ mod pieces;
 mod placement;
 mod secrets;
 mod validate;
+pub mod write_off;
 
 pub use address::Address;
 pub use ballot::{Electorate, Vote};

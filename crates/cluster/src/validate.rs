@@ -37,6 +37,7 @@ pub(crate) fn check(cluster: &ClusterFile) -> Verdict {
     check_masters(cluster)?;
     check_nodes(cluster)?;
     cluster.check_credentials()?;
+    cluster.check_write_offs()?;
     check_pins(cluster)
 }
 
@@ -45,8 +46,8 @@ fn check_sizes(cluster: &ClusterFile) -> Verdict {
     require!(is_plain_name(&cluster.id), "`id` must be letters, digits, `-`, `_` or `.`");
     // Every change adds one of these, so a file that is at its limit can still be changed.
     let ends = cluster.nodes.iter().flat_map(|node| node.retired.into_iter().chain(node.survivor));
-    let credentials = cluster.tokens.len() + cluster.revocations.len();
-    let most = EPOCH_MAX + cluster.nodes.len() + ends.count() + cluster.pins.len() + credentials;
+    let records = cluster.tokens.len() + cluster.revocations.len() + cluster.write_offs.len();
+    let most = EPOCH_MAX + cluster.nodes.len() + ends.count() + cluster.pins.len() + records;
     require!(epoch as usize <= most, "`epoch` is {epoch}, but must be at most {most}");
     require!((1..=64).contains(&regions), "`regions` is {regions}, but must be from 1 to 64");
     require!(
@@ -259,6 +260,11 @@ pub(crate) fn check_successor(old: &ClusterFile, new: &ClusterFile) -> Verdict {
     require!(
         old.credentials_until(old.epoch) == new.credentials_until(old.epoch),
         "it rewrites the tokens or revocations of epoch {} or earlier",
+        old.epoch
+    );
+    require!(
+        old.write_offs_until(old.epoch).eq(new.write_offs_until(old.epoch)),
+        "it rewrites the write-offs of epoch {} or earlier",
         old.epoch
     );
     Ok(())

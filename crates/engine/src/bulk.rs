@@ -6,10 +6,11 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
+use meridian_model::feed::Event;
 use meridian_model::limits::{
-    BULK_AGE, BULK_DISK_READS, BULK_WAITING_WALLETS, BULK_WALLETS, SMALL_READ_WALLETS,
+    BULK_AGE, BULK_DISK_READS, BULK_WAITING_WALLETS, BULK_WALLETS, PAGE_ROWS, SMALL_READ_WALLETS,
 };
-use meridian_model::{Few, GroupId};
+use meridian_model::{Few, GroupId, Page, Rows, Scan};
 use meridian_protocol::ports::{Disk, PagingIn, Read};
 use meridian_protocol::wire::{Answer, LedgerMessage, Query, ReadMode};
 use meridian_protocol::{Caller, timing};
@@ -23,6 +24,8 @@ use crate::paging::{DeferredMessage, POLL};
 const STEP_WALLETS: usize = 4;
 /// The disk is asked for those of several steps at once.
 const DISK_WALLETS: usize = 8 * STEP_WALLETS;
+/// A page of the feed is large, so that few round trips keep up with a group, and takes several steps.
+const STEP_EVENTS: u32 = PAGE_ROWS;
 /// What a wallet of the present costs, to be charged for the reads that a turn will do.
 const PRESENT_WALLET: Span = Span::from_nanos(100);
 
@@ -34,8 +37,28 @@ struct Job {
     since: Monotonic,
     /// Those that earlier steps have read.
     balances: Few<i64>,
+    events: Vec<Event>,
     /// The next step does not wait for the disk again, so it gets through however little is cached.
     is_paged_in: bool,
+}
+
+impl Job {
+    /// Keeps a step's events for later, or else makes `page` the whole answer.
+    fn goes_on_after(&mut self, page: &mut Page) -> bool {
+        let (Query::Scan { scan, limit }, Rows::Feed(rows)) = (&mut self.query, &mut page.rows)
+        else {
+            return false;
+        };
+        let read: usize = rows.events.iter().map(Event::rows).sum();
+        *limit = scan.rows(*limit).saturating_sub(read as u32);
+        self.events.append(&mut rows.events);
+        let rest = page.next.filter(|_| *limit > 0);
+        match rest {
+            Some(rest) => *scan = rest,
+            None => rows.events = std::mem::take(&mut self.events),
+        }
+        rest.is_some()
+    }
 }
 
 /// In wallets.
@@ -109,7 +132,16 @@ impl BulkReads {
             self.known.insert((caller, group));
             self.sizes[queue] += size(&query);
             let (since, balances) = (lane.turn.now, Few::default());
-            let job = Job { caller, group, at, query, since, balances, is_paged_in: false };
+            let job = Job {
+                caller,
+                group,
+                at,
+                query,
+                since,
+                balances,
+                events: vec![],
+                is_paged_in: false,
+            };
             self.queues[queue].push_back(job);
         }
     }
@@ -143,6 +175,9 @@ impl BulkReads {
                 let read = if how == ReadMode::States { Read::States } else { Read::Balances };
                 read(&rest[..rest.len().min(most)], job.at)
             }
+            Query::Scan { scan: scan @ Scan::Feed { .. }, limit } => {
+                Read::Page(scan, job.at, scan.rows(limit).min(STEP_EVENTS))
+            }
             Query::Scan { scan, limit } => Read::Page(scan, job.at, scan.rows(limit)),
             _ => unreachable!("no other question is taken"),
         };
@@ -169,6 +204,13 @@ impl BulkReads {
                     return Some(Span::ZERO);
                 }
                 Answer::Balances(std::mem::take(&mut job.balances))
+            }
+            Ok(Answer::Page(mut page)) => {
+                if job.goes_on_after(&mut page) {
+                    self.queues[self.last].push_front(job);
+                    return Some(Span::ZERO);
+                }
+                Answer::Page(page)
             }
             Ok(answer) => answer,
             // The replica is about to go out of service, and the front then finds another.

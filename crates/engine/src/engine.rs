@@ -2,8 +2,7 @@
 
 mod frames;
 
-use meridian_model::limits::PAGE_WEIGHT;
-use meridian_model::{Endpoint, GroupId, NodeId, Topology};
+use meridian_model::{Endpoint, GroupId, NodeId, Topology, prefetch_all};
 use meridian_protocol::batching::Period;
 use meridian_protocol::ports::*;
 use meridian_protocol::wire::{Answer, LedgerMessage, Message, ReplicaId};
@@ -28,8 +27,9 @@ pub struct Engine<D: Disk> {
     bulk: BulkReads,
     /// Empty between uses. It changes places with the inbox, which its messages may add to.
     taken: Vec<(Endpoint, Message)>,
-    /// Requests that wait for the next batch.
-    next_batch: Vec<Input<D::Book>>,
+    /// Requests that wait for the next batch, and how many they are.
+    next_batch: Vec<Requests>,
+    waiting: usize,
     sweep_at: Monotonic,
     /// Whether the next sweep might find work. If not, the lane sleeps until the next tick.
     busy: bool,
@@ -65,6 +65,7 @@ impl<D: Disk> Engine<D> {
             bulk: BulkReads::default(),
             taken: vec![],
             next_batch: vec![],
+            waiting: 0,
             sweep_at: Monotonic::ZERO,
             busy: false,
         }
@@ -80,7 +81,7 @@ impl<D: Disk> Engine<D> {
         self.groups.iter().map(|group| crate::probe::ReplicaView::of(&group.replica))
     }
 
-    /// How many messages of the commit protocol it has handled. The simulator charges for each.
+    /// How many messages of the commit protocol it has handled, with each row of a batch as one. The simulator charges for each.
     #[cfg(feature = "sabotage")]
     pub fn messages(&self) -> u64 {
         self.lane.turn.counters.messages
@@ -170,7 +171,7 @@ impl<D: Disk> Engine<D> {
     /// Before each turn: the time of the newest proof that is on the node's disk. One that is
     /// [`SAVING_LATE`](crate::SAVING_LATE) beyond that is to be saved at once, since stamps wait for it.
     #[inline]
-    pub fn note_saved_past(&mut self, saved: Timestamp) {
+    pub fn note_saved_past(&mut self, saved: ProvedPast) {
         self.lane.order.note_saved_past(&self.lane.turn, saved);
     }
 
@@ -226,7 +227,7 @@ impl<D: Disk> Engine<D> {
     /// Until this many more requests have come, a driver need not wake the lane for them: they would
     /// only join a batch whose start the last turn's wait allows for.
     pub fn room_in_batch(&self) -> usize {
-        self.lane.turn.batching.room(self.next_batch.len())
+        self.lane.turn.batching.room(self.waiting)
     }
 
     /// Takes back the buffer of an [`Effect::Send`], for a later frame. This is optional.
@@ -242,8 +243,9 @@ impl<D: Disk> Engine<D> {
                 .groups
                 .iter()
                 .any(|it| it.replica.could_hand_over(self.lane.view())),
+            delays_stop: self.groups.iter().any(|it| it.replica.delays_stop(self.lane.view())),
             disk_wait: self.lane.replication.disk_wait(&self.lane.turn).to_duration(),
-            requests_under_way: self.front.under_way() + self.next_batch.len(),
+            requests_under_way: self.front.under_way() + self.waiting,
             load: self.lane.turn.load.wanted,
             sickness: self.lane.peers.health.sickness,
             clock_waits_for: self.lane.order.clock_waits_for(&self.lane.turn),
@@ -255,24 +257,21 @@ impl<D: Disk> Engine<D> {
         }
     }
 
-    /// A request that is as much work as a page is a batch in itself, and does not wait for one.
     fn take_all(&mut self, inputs: impl IntoIterator<Item = Input<D::Book>>) {
-        let starts = self.lane.turn.batching.starts(self.front.under_way(), self.next_batch.len());
+        let starts = self.lane.turn.batching.starts(self.front.under_way(), self.waiting);
         if starts {
             self.start_batch();
         }
         for input in inputs {
-            match &input {
-                Input::Request { request, .. } if !starts && request.weight() < PAGE_WEIGHT => {
-                    meridian_model::prefetch_end(&self.next_batch);
-                    self.next_batch.push(input)
+            match input {
+                Input::Requests(requests) if !starts && !requests.has_heavy => {
+                    self.waiting += requests.requests.len();
+                    self.next_batch.push(requests)
                 }
-                _ => self.take(input),
+                input => self.take(input),
             }
         }
-        if !self.next_batch.is_empty()
-            && !self.lane.turn.batching.requests_wait(self.next_batch.len())
-        {
+        if !self.next_batch.is_empty() && !self.lane.turn.batching.requests_wait(self.waiting) {
             self.start_batch();
         }
     }
@@ -280,16 +279,33 @@ impl<D: Disk> Engine<D> {
     fn start_batch(&mut self) {
         let mut batch = std::mem::take(&mut self.next_batch);
         self.lane.turn.counters.batches += u64::from(!batch.is_empty());
-        batch.drain(..).for_each(|request| self.take(request));
+        self.waiting = 0;
+        let mut rest = batch.drain(..);
+        while let Some(requests) = rest.next() {
+            if let Some(next) = rest.as_slice().first() {
+                prefetch_all(&next.requests);
+                prefetch_all(&next.times);
+            }
+            self.take_requests(requests);
+        }
+        drop(rest);
         self.next_batch = batch;
+    }
+
+    fn take_requests(&mut self, Requests { first_ticket, requests, times, .. }: Requests) {
+        for (at, request) in requests.into_iter().enumerate() {
+            self.front.accept(&mut self.lane, first_ticket + at as Ticket, request, times[at]);
+            // While its messages are still in the cache.
+            if self.lane.peers.inbox.len() >= PREFETCH_BATCH {
+                self.empty_inbox();
+            }
+        }
     }
 
     fn take(&mut self, input: Input<D::Book>) {
         let lane = &mut self.lane;
         match input {
-            Input::Request { ticket, request, time } => {
-                self.front.accept(lane, ticket, request, time)
-            }
+            Input::Requests(requests) => self.take_requests(requests),
             Input::Frame { from, frame } => self.take_frame(from, &frame),
             Input::Persisted { batch } => self.groups.persisted(lane, batch),
             Input::Fetched { group, book } => self.groups.fetched(lane, group, book),
@@ -301,15 +317,24 @@ impl<D: Disk> Engine<D> {
                 lane.turn.profile = timing::Profile::of(&topology);
                 lane.turn.config.topology = topology;
                 self.front.topology_changed(lane);
+                self.groups.each(|group| group.follow_fence(lane));
             }
             Input::Topology(_) => {}
-            Input::Leave => lane.replication.is_leaving = true,
+            Input::Leave => {
+                lane.replication.is_leaving = true;
+                lane.order.note_leaving();
+            }
             Input::UnknownToPeer => {
                 lane.replication.unknown_until = lane.turn.now + timing::UNKNOWN_TO_PEER
             }
-            Input::OperatorCommand { group, command } => {
+            Input::Release { group, release } => {
                 if let Some(group) = self.groups.mark_dirty(group) {
-                    group.replica.handle_command(&mut lane.for_replica(), command);
+                    group.replica.release(&mut lane.for_replica(), release);
+                }
+            }
+            Input::WriteOff { group, order } => {
+                if let Some(group) = self.groups.mark_dirty(group) {
+                    group.take_order(lane, order);
                 }
             }
             Input::ClockCommand { mark_id, lost } => {
@@ -506,9 +531,15 @@ impl<D: Disk> Engine<D> {
         let mut taken = std::mem::take(&mut self.taken);
         while !self.lane.peers.inbox.is_empty() {
             std::mem::swap(&mut taken, &mut self.lane.peers.inbox);
-            self.lane.turn.counters.messages += taken.len() as u64;
-            for batch in taken.chunks_mut(PREFETCH_BATCH) {
-                for step in 0..2 {
+            let mut rest = &mut taken[..];
+            while !rest.is_empty() {
+                let (mut count, mut rows) = (0, 0);
+                while count < rest.len() && rows < PREFETCH_BATCH {
+                    (count, rows) = (count + 1, rows + rest[count].1.rows());
+                }
+                self.lane.turn.counters.messages += rows as u64;
+                let batch = rest.split_off_mut(..count).expect("they were counted");
+                for step in 0..3 {
                     batch.iter().for_each(|(_, message)| self.prefetch(message, step));
                 }
                 batch.iter_mut().for_each(|(from, message)| self.deliver(*from, message));

@@ -8,6 +8,7 @@
 //! | `engine` | one turn: hands each input to its part and gathers the effects |
 //! | `front` | a client's request: stamp it, ask the groups, hold the reply at the gate |
 //! | `bulk`, `paging` | reads that wait: for spare time between turns, and for the disk |
+//! | [`feed`] | merges the groups' pages for one consumer. The driver runs it, beside the engine |
 //! | `group` | one group's replica, ledger and leader, kept in step |
 //! | `lane` | owns the state of the crates below, and lends each what it may use |
 //!
@@ -21,24 +22,27 @@
 
 mod bulk;
 mod engine;
+pub mod feed;
 mod front;
 mod group;
 mod lane;
 mod paging;
 #[cfg(feature = "sabotage")]
 pub mod probe;
+mod restore;
 
 pub use meridian_links::relay;
 pub use meridian_protocol::batching::Period;
 pub use meridian_protocol::ports::{self, *};
 pub use meridian_protocol::sizes::FRAME_BYTES_MAX;
 pub use meridian_protocol::timing::{
-    LEADERLESS, LOGGED_AHEAD_MAX, PROVED_SAVING, SAVING_LATE, STAMP_AHEAD_MAX, WRITE_OFF,
+    LEADERLESS, LOGGED_AHEAD_MAX, PROVED_SAVING, SAVING_LATE, STAMP_AHEAD_MAX,
 };
 #[cfg(feature = "sabotage")]
 use meridian_protocol::wire;
 
 pub use engine::Engine;
+pub use restore::RestoredGroup;
 
 /// Runs every decoder of peers' and disks' bytes over `bytes`, for fuzzing. None may panic.
 #[cfg(feature = "sabotage")]

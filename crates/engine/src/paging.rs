@@ -46,6 +46,10 @@ fn read_of(message: &LedgerMessage) -> Option<Read<'_>> {
             // A page is read later, as a bulk read.
             Query::Scan { .. } | Query::Open { .. } | Query::Newest => return None,
         },
+        LedgerMessage::Plan(request) => request
+            .transfer
+            .original()
+            .map(|original| Read::Draw { identity: original, original })?,
         LedgerMessage::Inquire { identity, .. } => Read::Decision(*identity),
         _ => return None,
     })

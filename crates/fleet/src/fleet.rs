@@ -44,6 +44,18 @@ impl Fleet {
         base_port: Option<u16>,
         lifetime: Lifetime,
     ) -> Result<Self> {
+        Self::create_with(binary, folder, layout, base_port, lifetime, Self::format_founders)
+    }
+
+    /// The same, with another way to make the data folders.
+    pub fn create_with(
+        binary: &Path,
+        folder: &Path,
+        layout: &LocalLayout,
+        base_port: Option<u16>,
+        lifetime: Lifetime,
+        format: impl FnOnce(&Self) -> Result<()>,
+    ) -> Result<Self> {
         let folder = std::path::absolute(folder)?;
         for taken in [FILE_NAME, "data"].map(|name| folder.join(name)) {
             ensure!(!taken.exists(), "cannot make a new cluster: {} exists", taken.display());
@@ -64,7 +76,7 @@ impl Fleet {
         cluster.create()?;
         let mut fleet = Self::of(binary, cluster, lifetime);
         fleet._ports = ports;
-        fleet.format_founders()?;
+        format(&fleet)?;
         for reference in &fleet.cluster.references {
             allow_creation(&fleet.cluster.locate(&reference.state_file))?;
         }
@@ -79,7 +91,7 @@ impl Fleet {
         Self { binary: binary.to_owned(), cluster, lifetime, children: Vec::new(), _ports: None }
     }
 
-    fn format_founders(&self) -> Result<()> {
+    pub fn format_founders(&self) -> Result<()> {
         let format = |name: &str| {
             let mut command = self.command("node");
             command.args(["--name", name, "--create"]).stdout(Stdio::null()).stderr(Stdio::piped());

@@ -27,16 +27,18 @@ const RANDOM_BITS: u32 = 40;
 
 /// Who must take a change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Quorum {
+pub enum Quorum<'a> {
     Majority,
     /// The operator's word that the nodes which do not answer are not running.
     ThoseThatAnswer,
+    /// The same for just these nodes, which are being written off.
+    Without(&'a [NodeId]),
 }
 
 pub(crate) struct Proposer<'a> {
     pub base: &'a ClusterFile,
     pub courier: &'a Courier,
-    pub quorum: Quorum,
+    pub quorum: Quorum<'a>,
 }
 
 /// Who votes in one attempt.
@@ -110,6 +112,9 @@ impl Proposer<'_> {
         if !electorate.has_majority(is_present) {
             match self.quorum {
                 Quorum::ThoseThatAnswer => electorate.strike_out(|node| !is_present(node)),
+                Quorum::Without(lost) => {
+                    electorate.strike_out(|node| !is_present(node) && lost.contains(&node));
+                }
                 Quorum::Majority if electorate.nodes().any(is_present) => {
                     let gone = self.written_off()?;
                     electorate.strike_out(|node| !is_present(node) && gone.contains(&node));

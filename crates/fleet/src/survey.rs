@@ -158,7 +158,7 @@ impl Survey<'_> {
 
     /// A leader that was cut off may not know that it has been replaced, so the last term counts.
     /// But a candidate whose disk hangs has not saved its term, and so has told nobody of it.
-    /// And a removed replica that was told of a write-off skips to a term that nobody need ever lead.
+    /// And a removed replica that a write-off has frozen is in a term that nobody need ever lead.
     pub fn leader(&self, group: GroupId) -> Option<(NodeId, &GroupStatus)> {
         self.newest_in(group, &[Role::Leader])
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use meridian_api::pb::GroupStatus;
 use meridian_api::pb::group_status::Role;
-use meridian_model::{GroupId, NodeId};
+use meridian_model::{GroupId, NodeId, generation_of};
 
 use crate::Survey;
 
@@ -14,7 +14,10 @@ impl Survey<'_> {
     /// In words: whom the clocks and the replicas of leaderless groups wait for, and what ends that.
     pub fn waits(&self) -> Option<String> {
         let old_files = self.old_files(0..self.cluster.groups);
-        let groups = old_files.or_else(|| self.holds()).or_else(|| self.lost_majorities());
+        let groups = old_files
+            .or_else(|| self.frozen())
+            .or_else(|| self.holds())
+            .or_else(|| self.lost_majorities());
         [groups, self.clock_waits()].into_iter().flatten().reduce(|all, next| all + "\n" + &next)
     }
 
@@ -72,6 +75,26 @@ impl Survey<'_> {
         })
     }
 
+    /// Whether a write-off has frozen the replica, and no replica that answers has the log that would end that.
+    fn is_left_frozen(&self, replica: &GroupStatus) -> bool {
+        let generation = generation_of(replica.term);
+        generation > generation_of(replica.last_term)
+            && self.replicas(replica.group).all(|it| generation_of(it.1.last_term) < generation)
+    }
+
+    fn frozen(&self) -> Option<String> {
+        let replicas = self.nodes.iter().flatten().flat_map(|it| &it.groups);
+        let frozen = replicas.filter(|it| self.is_left_frozen(it)).map(|it| it.group);
+        let groups = BTreeSet::from_iter(frozen).len();
+        (groups > 0).then(|| {
+            format!(
+                "{groups} groups have replicas that a write-off has frozen. Start its survivors if they \
+                 are down. If it was interrupted, run `meridian release --write-off` again, and name \
+                 only the nodes that are still gone, which may be none."
+            )
+        })
+    }
+
     /// No replica is held, so a plain release has nothing to end.
     fn lost_majorities(&self) -> Option<String> {
         let (mut groups, mut awaited) = (0, BTreeSet::new());
@@ -107,7 +130,7 @@ impl Survey<'_> {
                  safe. If you cannot, and no held disk was emptied or restored from an older copy, \
                  `meridian release` ends the wait. If one was, or if that is refused, it takes \
                  `meridian release --write-off` of the nodes that are switched off or have lost their \
-                 data. A retired node may be named here only because that command must name it too."
+                 data."
             )
         })
     }
@@ -116,6 +139,8 @@ impl Survey<'_> {
     pub(crate) fn wait_of(&self, replica: &GroupStatus) -> String {
         if replica.logged_epoch > self.cluster.epoch {
             format!(", which needs epoch {} of the cluster file", replica.logged_epoch)
+        } else if self.is_left_frozen(replica) {
+            ", frozen by a write-off".into()
         } else if replica.waiting_for.is_empty() {
             String::new()
         } else {

@@ -42,6 +42,10 @@ impl Original {
         drawn.fold(whole, |left, (_, leg)| (left - leg.change.saturating_abs()).max(0))
     }
 
+    fn has_ended(&self, now: Timestamp) -> bool {
+        self.settled_at.is_some() || self.expiry.is_some_and(|expiry| expiry < now)
+    }
+
     /// What a hold that has not expired reserves.
     fn reserved(&self, at: Timestamp) -> impl Iterator<Item = (WalletId, i64)> {
         let is_open = self.confirmed_at <= at && self.settled_at.is_none_or(|then| at < then);
@@ -161,7 +165,7 @@ impl SerialLedger {
                 excess if alike().filter(|it| it.change > 0).count() == 1 => {
                     rest(leg).wrapping_sub(excess)
                 }
-                _ if hold.settled_at.is_some() => return Ok(Few::default()),
+                _ if hold.has_ended(self.now) => return Ok(Few::default()),
                 _ => return Err("what is left of its hold could be shared out in several ways"),
             };
             if change != 0 {
@@ -202,9 +206,7 @@ impl SerialLedger {
                 object(free + i128::from(change) < 0, Reason::Funds, wallet);
             }
             if let Some(original) = original.filter(|_| change < 0 || !is_capture) {
-                let has_ended =
-                    original.settled_at.is_some() || original.expiry.is_some_and(|it| it < now);
-                let left = if has_ended { 0 } else { original.left(wallet, now) };
+                let left = if original.has_ended(now) { 0 } else { original.left(wallet, now) };
                 object(change.saturating_abs() > left, Reason::Exceeded, wallet);
             }
         }

@@ -80,6 +80,14 @@ fn a_capture_without_legs_posts_what_is_left() {
 }
 
 #[test]
+fn a_rest_that_could_be_shared_out_in_several_ways_is_never_captured_but_can_expire() {
+    let hold = HOLD.0.replace("[2,60]", "[2,50],[3,10]");
+    let before = [(&*hold, "confirmed"), (PART, "confirmed"), PAUSE];
+    only(&before[..2], CAPTURE, "unknown", "confirmed");
+    only(&before, CAPTURE, "expired", "confirmed");
+}
+
+#[test]
 fn a_snapshot_shows_a_hold_until_its_expiry() {
     let (held, free) = (shown(100, 60, "open"), shown(100, 0, "open"));
     tells(&[HOLD, PAUSE], (&held, "ok"), (&free, "ok"), Promise::Whole);
@@ -140,6 +148,15 @@ fn a_capture_with_no_known_outcome_excuses_only_its_own_wallets() {
     let read = |balances| format!("'op':'read','wallets':[1,2,3],'balances':[{balances}]");
     let before = [HOLD, (CAPTURE, "unknown")];
     tells(&before, (&read("40,160,100"), "ok"), (&read("40,160,101"), "ok"), Promise::Whole);
+}
+
+#[test]
+fn an_unknown_debit_may_have_come_before_a_chargeback_but_cannot_overdraw_by_itself() {
+    let read = ("'op':'read','wallets':[1],'balances':[-10]", "ok");
+    let violations =
+        |paid| check(&[history(&[(SPEND, "unknown"), paid, read])]).unwrap().violations;
+    let chargeback = format!("{},'privileged':true", PAID.0);
+    assert_eq!([violations((&chargeback, "confirmed")), violations(PAID)], [0, 1]);
 }
 
 #[test]

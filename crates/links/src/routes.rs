@@ -62,6 +62,7 @@ pub struct Routes {
 
 /// When, and by which route, a question was last sent.
 #[derive(Clone, Copy, Debug)]
+#[repr(Rust, packed(4))]
 pub struct Sent {
     at: Monotonic,
     version: u32,

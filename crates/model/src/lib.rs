@@ -2,6 +2,7 @@
 //! beyond checking its own invariants and spelling itself.
 
 mod currency;
+pub mod feed;
 mod few;
 mod fingerprint;
 pub mod limits;
@@ -13,6 +14,7 @@ mod request;
 mod settings;
 mod topology;
 mod transfer;
+mod write_off;
 
 pub use currency::Currency;
 pub use few::Few;
@@ -24,3 +26,4 @@ pub use request::*;
 pub use settings::*;
 pub use topology::*;
 pub use transfer::*;
+pub use write_off::*;

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use meridian_time::Span;
 
-use crate::{READ_WALLETS_MAX, ReadAt, Request, Scan};
+use crate::{READ_WALLETS_MAX, ReadAt, Request};
 
 const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
@@ -280,7 +280,7 @@ impl Metered {
                 ReadAt::Strong | ReadAt::Unblocked => Self::Small,
                 ReadAt::Timestamp(_) | ReadAt::Stale(_) => Self::Past,
             },
-            Request::Scan { scan: Scan::Statement { .. } | Scan::Holds { .. }, .. } => Self::Past,
+            Request::Scan { scan, .. } if scan.wallet().is_some() => Self::Past,
             Request::Scan { .. } => Self::Page,
         })
     }
@@ -336,7 +336,7 @@ pub const LIMITED_REQUESTS: usize = Metered::Small.limit().under_way
         + Metered::WideTransfer.limit().under_way / (1 + SMALL_TRANSFER_LEGS / 4)
         + PAGES_AT_ONCE);
 
-// Statements, journals and audits.
+// Statements, journals, audits and feeds.
 
 /// For each token, and for one connection, which must leave some to the others.
 pub const LONG_READS: usize = 32;
@@ -357,6 +357,11 @@ pub const PAGE_ROWS: u32 = 512;
 pub const JOURNAL_ROWS_BUFFERED: u32 = 64 << 10;
 pub const JOURNAL_ROW_BYTES: usize = 192;
 const _: () = assert!(LONG_READS_PER_CONNECTION < LONG_READS);
+
+/// The most rows of each page, when so many groups are merged.
+pub fn merged_page_rows(groups: u32) -> u32 {
+    (JOURNAL_ROWS_BUFFERED / groups.max(1)).clamp(16, crate::PAGE_ROWS_MAX)
+}
 
 /// How many rows of a journal's page a transfer counts as.
 #[inline]

@@ -175,8 +175,8 @@ impl Transfer {
     /// Checks all that can be checked without the ledger, and puts it in canonical form. What
     /// [`Transfer::new`] could have made comes out the same.
     ///
-    /// A capture, void or refund has the owner of its original, and a change of terms its wallet.
-    /// Any other has `owner`, or without one its lowest-numbered debited wallet.
+    /// Without an `owner`, a capture, void or refund has that of its original, a change of terms its
+    /// wallet, and any other its lowest-numbered debited wallet.
     pub fn of_kind(
         id: TransferId,
         owner: Option<WalletId>,
@@ -184,7 +184,7 @@ impl Transfer {
         deadline: Option<Timestamp>,
         reference: Box<str>,
     ) -> Result<Self, Invalid> {
-        let required = match kind {
+        let usual_owner = match kind {
             _ if reference.len() > REFERENCE_BYTES_MAX => return Err(Invalid::ReferenceTooLong),
             Kind::Hold { expiry: Expiry::After(span), .. } if span <= Span::ZERO => {
                 return Err(Invalid::Expiry);
@@ -192,23 +192,28 @@ impl Transfer {
             Kind::Amend { amendment: Amendment::OverdraftLimit(..0), .. } => {
                 return Err(Invalid::Terms);
             }
+            Kind::Amend { wallet, .. } if owner.is_some_and(|owner| owner != wallet) => {
+                return Err(Invalid::WrongOwner { required: wallet });
+            }
+            // Its legs would come from another group's answer, and a decline could rest on old ones.
+            Kind::Capture { hold, ref legs, .. }
+                if legs.is_empty() && owner.is_some_and(|owner| owner != hold.owner) =>
+            {
+                return Err(Invalid::WrongOwner { required: hold.owner });
+            }
             Kind::Amend { wallet, .. } => Some(wallet),
             _ => kind.original().map(|original| original.owner),
         };
-        if let Some(required) = required.filter(|&it| owner.is_some_and(|owner| owner != it)) {
-            return Err(Invalid::WrongOwner { required });
-        }
         let leg = |it: &AskedLeg| Leg { wallet: it.wallet, change: it.change };
         let legs: Few<Leg> = kind.legs().iter().map(leg).collect();
-        let mut transfer = match required {
-            Some(owner) if legs.is_empty() && !matches!(kind, Kind::Transfer { .. }) => {
-                let identity = Identity { owner, id };
+        let mut transfer = match usual_owner.map(|it| Identity { owner: owner.unwrap_or(it), id }) {
+            Some(identity) if legs.is_empty() && !matches!(kind, Kind::Transfer { .. }) => {
                 Self { identity, legs, currency: None, reference, operation: None }
             }
-            Some(owner) => Self {
-                identity: Identity { owner, id },
-                ..Self::new(id, None, legs, None, reference)?
-            },
+            Some(identity) => {
+                let among_legs = owner.filter(|_| owner != usual_owner);
+                Self { identity, ..Self::new(id, among_legs, legs, None, reference)? }
+            }
             None => Self::new(id, owner, legs, None, reference)?,
         };
         if let Kind::Transfer { legs, .. } | Kind::Hold { legs, .. } | Kind::Capture { legs, .. } =
@@ -261,7 +266,7 @@ impl Transfer {
         let (plain, asked, owner): (&[Leg], &[AskedLeg], _) = match self.kind() {
             None => (&self.legs, &[], None),
             Some(Kind::Transfer { legs, .. } | Kind::Hold { legs, .. }) => (&[], legs, None),
-            Some(_) => (&[], &[], Some(self.identity.owner)),
+            Some(kind) => (&[], &[], Some(kind.original().unwrap_or(self.identity).owner)),
         };
         let plain = plain.iter().filter(|leg| leg.change < 0).map(|leg| leg.wallet);
         plain.chain(asked.iter().filter(|leg| leg.change < 0).map(|leg| leg.wallet)).chain(owner)

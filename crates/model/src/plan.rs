@@ -9,10 +9,19 @@ use crate::{Amendment, Currency, Expiry, GroupId, Sharding, Transfer, TransferId
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Plan {
-    /// The hold that it places or settles, which has the same owner.
+    /// The id of the hold that it places or settles, and its expiry.
     pub hold: Option<(TransferId, Expiry)>,
     /// One for each leg, in their order.
     pub steps: Vec<Step>,
+}
+
+/// What one group is told of a plan.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct GroupPlan {
+    /// It has only the steps of that group's legs.
+    pub own: Plan,
+    /// The whole of a capture, void or refund whose owner is not that of its original.
+    pub draw: Option<Transfer>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -59,9 +68,20 @@ impl Plan {
 impl Transfer {
     /// The part of its plan that goes with one group's legs.
     #[inline]
-    pub fn plan_for(&self, group: GroupId, sharding: Sharding) -> Option<Box<Plan>> {
+    pub fn plan_for(&self, group: GroupId, sharding: Sharding) -> Option<Box<GroupPlan>> {
         let Plan { hold, steps } = &self.operation.as_ref()?.plan;
         let steps = steps.iter().filter(|step| sharding.group_of(step.wallet) == group);
-        Some(Box::new(Plan { hold: *hold, steps: steps.copied().collect() }))
+        let draw =
+            self.original().filter(|it| it.owner != self.identity.owner).map(|_| self.clone());
+        Some(Box::new(GroupPlan {
+            own: Plan { hold: *hold, steps: steps.copied().collect() },
+            draw,
+        }))
+    }
+
+    /// As its plan has it.
+    pub fn currency_of(&self, wallet: WalletId) -> Option<Currency> {
+        let mut steps = self.operation.as_ref()?.plan.steps.iter();
+        steps.find(|step| step.wallet == wallet).map(|step| step.currency)
     }
 }

@@ -11,7 +11,9 @@ pub fn prefetch_whole<T>(value: &T) {
     for line in 0..size_of::<T>().div_ceil(64) {
         prefetch_beyond(value, 64 * line);
     }
-    prefetch_beyond(value, size_of::<T>().saturating_sub(1));
+    if align_of::<T>() < 64 {
+        prefetch_beyond(value, size_of::<T>().saturating_sub(1));
+    }
 }
 
 /// For a list that another thread has just written.

@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_time::{ClockRefusal, Interval, Span, Timestamp};
 
+use crate::feed::GroupEvents;
 use crate::limits::Limit;
 use crate::{
     Currency, Few, GroupId, Identity, LEGS_MAX, OpenHold, Outcome, Position, REFERENCE_BYTES_MAX,
@@ -13,6 +14,8 @@ use crate::{
 pub const OPEN_WALLETS_MAX: usize = 4_096;
 pub const READ_WALLETS_MAX: usize = 10_000;
 pub const PAGE_ROWS_MAX: u32 = 4_096;
+/// How many wallets a page of [`Scan::Postings`] may pass over.
+pub const POSTINGS_WALLETS_MAX: u32 = 1 << 15;
 /// Adding a wallet up costs much less than sending its row.
 pub const TOTALS_ROWS_MAX: u32 = 16_384;
 
@@ -73,8 +76,15 @@ pub enum Scan {
     Journal { after: Position },
     /// One wallet's postings, likewise.
     Statement { wallet: WalletId, after: Position },
+    /// Its postings below `before` and up to the scan's timestamp, newest first.
+    StatementBefore { wallet: WalletId, before: Position },
+    /// The group's events, above `after` and up to the scan's timestamp.
+    Feed { after: Position },
     /// One wallet's open holds, soonest to expire first. `after` is an expiry and a hold.
     Holds { wallet: WalletId, after: Position },
+    /// The postings of all wallets above `since`, wallet by wallet in the order of opening. It skips the first
+    /// `from` wallets, and the next one's postings up to `after`.
+    Postings { since: Timestamp, from: u32, after: Position },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -90,7 +100,16 @@ pub enum Rows {
     Totals(Vec<Total>),
     Journal(Vec<Commit>),
     Statement(Vec<StatementLine>),
+    Feed(GroupEvents),
     Holds(Vec<OpenHold>),
+    Postings(Vec<WalletPosting>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct WalletPosting {
+    pub wallet: WalletId,
+    pub position: Position,
+    pub change: i64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -144,6 +163,16 @@ impl Total {
 }
 
 impl Scan {
+    /// If it reads only one.
+    pub fn wallet(self) -> Option<WalletId> {
+        match self {
+            Self::Statement { wallet, .. }
+            | Self::StatementBefore { wallet, .. }
+            | Self::Holds { wallet, .. } => Some(wallet),
+            _ => None,
+        }
+    }
+
     /// The rows of its page, if `asked` were asked for.
     pub fn rows(self, asked: u32) -> u32 {
         let most =
@@ -345,4 +374,10 @@ pub enum Invalid {
          privileged postings a payer's that was added with --privileged"
     )]
     NotPermitted,
+    #[error(
+        "the cursor is from a history that the cluster has lost: events after {after} may differ"
+    )]
+    HistoryLost { after: Timestamp },
+    #[error("the cursor belongs to another partition of the feed")]
+    OtherPartition,
 }

@@ -31,8 +31,6 @@ pub struct NodeInfo {
     pub retired: bool,
     /// The epoch that retired it.
     pub retired_in: Option<u32>,
-    /// It was retired, and a write-off has since been said to it. So it may have taken a group over.
-    pub is_survivor: bool,
 }
 
 impl NodeInfo {
@@ -100,10 +98,12 @@ pub struct GroupPlacement {
     /// The nodes that may stand in for one that is gone, and those that once could.
     pub spares: Vec<NodeId>,
     pub former_spares: Vec<NodeId>,
-    /// The last epoch that changed which nodes are [listed](Self::listed), or retired one that once was.
+    /// The last epoch that changed which nodes are wanted or [listed](Self::listed), or retired one that once was.
     pub epoch: u32,
     /// The nodes that are no longer listed, each with the epoch that last dropped it or has retired it since.
     pub dropped: Vec<(NodeId, u32)>,
+    /// Of its newest write-off, or 0. No replica takes part in an earlier one.
+    pub generation: u32,
 }
 
 impl GroupPlacement {

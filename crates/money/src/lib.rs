@@ -3,7 +3,7 @@
 //! Commit has no path of its own for holds, refunds, changes of terms or deadlines:
 //!
 //! 1. The owner's group [plans](plan()) the operation: a leg and a [step](meridian_model::Step) for each
-//!    wallet. It also keeps the [`Original`] that the operation draws on, and plans one draw on it at a time.
+//!    wallet. The group that keeps an [`Original`] plans the draws on it, one at a time.
 //! 2. Each wallet's group asks whether the wallet's status [forbids] the step, and whether its
 //!    [`Funds`] can take it. A yes must hold at the group's stamp and at every later timestamp, however
 //!    the undecided steps end. A no must hold at the stamp.

@@ -1,5 +1,5 @@
-//! What is left of a hold or transfer. Its captures, voids and refunds all have its owner, and take
-//! turns in that group, so together they never exceed it.
+//! What is left of a hold or transfer. Its captures, voids and refunds take
+//! turns in its owner's group, so together they never exceed it.
 
 use std::collections::BTreeMap;
 

@@ -68,14 +68,22 @@ pub fn plan(
             };
             draft.hold = Some((hold.id, Expiry::At(expiry)));
             if original.open_debits().next().is_none() {
-                draft.decline = Some((hold.owner, Reason::Settled));
+                draft.decline = Some((owner.wallet, Reason::Settled));
             }
             draft.settle(&legs, keeps_rest, original)?;
         }
         Kind::Amend { amendment, .. } => draft.add(owner, Action::Amend(amendment)),
     }
-    // The owner's group takes part in every attempt, so it needs a step even if that changes nothing.
-    draft.add(owner, Action::Release(0));
+    if original.is_some_and(|it| it.leg(owner.wallet).is_none())
+        && !draft.steps.contains_key(&owner.wallet)
+    {
+        return Err(Invalid::OwnerNotALeg { owner: owner.wallet });
+    }
+    // The groups of its owner and of its original take part, so each needs a step even if that changes nothing.
+    let keeper = original.zip(request.original()).and_then(|(it, identity)| it.leg(identity.owner));
+    for leg in keeper.into_iter().chain([owner]) {
+        draft.add(ResolvedLeg { change: 0, ..leg }, Action::Release(0));
+    }
     if draft.steps.len() > LEGS_MAX {
         return Err(Invalid::LegCount { count: draft.steps.len() as u64 });
     }
@@ -171,15 +179,16 @@ fn rest_of(hold: &Original) -> Result<Vec<ResolvedLeg>, Invalid> {
         change: leg.change.signum() * hold.left(leg.wallet),
         ..*leg
     };
-    let mut legs: Vec<_> = hold.legs.iter().map(rest).filter(|leg| leg.change != 0).collect();
+    let mut legs: Vec<_> = hold.legs.iter().map(rest).collect();
     for (currency, excess) in imbalances(&legs) {
-        let has_debit = legs.iter().any(|leg| leg.currency == currency && leg.change < 0);
-        let mut credits = legs.iter_mut().filter(|leg| leg.currency == currency && leg.change > 0);
+        let pairs = legs.iter_mut().zip(&hold.legs);
+        let mut credits = pairs.filter(|(_, leg)| leg.currency == currency && leg.change > 0);
         match (credits.next(), credits.next()) {
-            _ if !has_debit => legs.retain(|leg| leg.currency != currency),
-            (Some(credit), None) if excess > 0 => credit.change -= excess as i64,
+            (Some((credit, _)), None) if excess > 0 => credit.change -= excess as i64,
+            _ if hold.open_debits().next().is_none() => return Ok(vec![]),
             _ => return Err(Invalid::LegsNeeded),
         }
     }
+    legs.retain(|leg| leg.change != 0);
     Ok(legs)
 }

@@ -1,5 +1,6 @@
 //! Stopping on SIGTERM. Nothing is flushed or closed: the process still ends as in a crash, which is
-//! always safe. It only gives away its leads first, so that no group waits for an election.
+//! always safe. It only gives away its leads first, so that no group waits for an election,
+//! and has its groups drop their silent voters, so that its next start need not wait for those.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -11,7 +12,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::Node;
 
-/// A handover takes milliseconds. This allows for hundreds, and for one that must be tried again.
+/// A handover takes milliseconds. This allows for hundreds, for one that must be tried again, and for a drop.
 const HANDOVERS_MAX: Duration = Duration::from_secs(5);
 const LOOK_PERIOD: Duration = Duration::from_millis(50);
 /// Lets requests under way finish, and health checks and clients' routes turn away from the node.
@@ -38,7 +39,7 @@ impl Node {
         self.is_leaving.store(true, Relaxed);
         (0..self.lanes.count()).for_each(|lane| self.lanes.tell(lane, Input::Leave));
         let handed_over = async {
-            while self.could_hand_over().await {
+            while self.is_still_needed().await {
                 sleep(LOOK_PERIOD).await;
             }
         };
@@ -49,8 +50,8 @@ impl Node {
     }
 
     /// Not if all its peers are stopping too, or down.
-    async fn could_hand_over(&self) -> bool {
+    async fn is_still_needed(&self) -> bool {
         let reports = self.lanes.reports(HANDOVERS_MAX).await;
-        reports.iter().flatten().any(|report| report.status.could_hand_over)
+        reports.iter().flatten().any(|it| it.status.could_hand_over || it.status.delays_stop)
     }
 }

@@ -27,6 +27,7 @@ mod past;
 mod peers;
 mod port;
 mod reload;
+mod restore;
 mod service;
 mod spread;
 mod start;
@@ -57,6 +58,7 @@ pub use log_output::LogOutput;
 pub use meridian_engine::relay::DIRECT_PEERS_MAX;
 pub use meridian_store::{EXIT_DISK_FAILED, FORMAT, OpenError};
 pub use observe::resident_bytes;
+pub use restore::{Founders, GroupBuilder};
 pub use start::{create, run};
 
 /// How one process runs. Nodes of a cluster may differ in all of it.

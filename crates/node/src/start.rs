@@ -39,6 +39,10 @@ pub fn create(cluster: &ClusterFile, name: &str) -> anyhow::Result<()> {
         node.joined == 0,
         "{name} joined the cluster after it was founded: start it without --create"
     );
+    anyhow::ensure!(
+        cluster.restored.is_none(),
+        "this cluster is founded on a backup: use `meridian restore --from URL --name {name}`"
+    );
     let founding = Engine::<Disk>::founding_writes(&cluster.topology(), id);
     let folder = cluster.locate(&node.data_dir);
     Store::create(&folder, &folder::label(cluster, id), founding)?;
@@ -132,6 +136,7 @@ pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result
         last_survey: observe::Latest::new(),
         last_serving: observe::Latest::new(),
     });
+    node.lanes.recall_past(mark.past);
     start_lanes(&node, (&topology, limits), stored, &crew, &mark)?;
     past.keep_saving(node.lanes.clone(), node.disk_watch.clone(), mark.clone())?;
 

@@ -1,6 +1,7 @@
 //! Ordering by time: whether a lane's clock may be used, which stamps it may give, and when a reply
 //! may leave. [`TimeOrder`] holds all of that. It knows nothing of logs or money.
 
+mod exclusion;
 mod gate;
 mod haste;
 mod joining;
@@ -16,6 +17,7 @@ use meridian_protocol::wire::{Answer, Header, Message, Sequence, Time};
 use meridian_protocol::{Caller, Turn};
 use meridian_time::{ClockRefusal, Interval, Monotonic, Timestamp};
 
+use exclusion::Excluding;
 use gate::Gate;
 use joining::Joining;
 use past::Past;
@@ -31,6 +33,7 @@ pub struct TimeOrder {
     pub gate: Gate,
     pub past: Past,
     pub joining: Joining,
+    excluding: Excluding,
     /// Whether the last reading was below the time that is proved past.
     is_behind: bool,
     /// False if the whole cluster is one machine, which then has one clock.
@@ -50,6 +53,7 @@ impl Default for TimeOrder {
             gate: Gate::default(),
             past: Past::default(),
             joining: Joining::default(),
+            excluding: Excluding::default(),
             is_behind: false,
             has_other_machines: true,
             last_told_time: None,
@@ -99,6 +103,7 @@ impl TimeOrder {
         let Time { earliest, proved } = header.time;
         self.past.raise(proved);
         self.note_proof_from(turn, peers, from.node, header.heard);
+        self.excluding.note_frame(from.node, turn.now);
         let has_reading = earliest != Timestamp::ZERO;
         let Some(machine) = turn.other_machine(from.node).filter(|_| has_reading) else { return };
         self.last_told_time = Some(from);

@@ -38,7 +38,7 @@ counters! {
     entries_differed tails_dropped
     starts_proved messages_refused rejoined votes_withheld vouches superseded releases write_offs
     replicas_created replicas_reused replicas_destroyed replicas_damaged replicas_repaired
-    stand_ins_added voters_relieved room_refused
+    voters_dropped stand_ins_added voters_relieved room_refused
     promotions removals checkpoints compactions paged_in fetches fetches_outdated installs
     segments_checked digests_agreed flawed_ledgers disputes breaches wrong_copies
 }

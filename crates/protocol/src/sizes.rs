@@ -50,7 +50,14 @@ const _: () = assert!(meridian_model::limits::journal_rows(8) > 1);
 const PAGE_BYTES_MAX: usize = PAGE_ROWS_MAX as usize * (FIXED + REFERENCE_BYTES_MAX)
     + (PAGE_LEGS_FULL + LEGS_MAX) * (size_of::<Leg>() + OPERATION_LEG);
 
+/// The most attempts in one message of the commit protocol.
+pub const BATCH_ROWS_MAX: usize = 64;
+
 const MESSAGE_BYTES_MAX: usize = 6 << 20;
+/// A row has its legs, and may have a step of a plan for each, and then the whole operation.
+const ROW_BYTES_MAX: usize =
+    2 * FIXED + REFERENCE_BYTES_MAX + LEGS_MAX * (4 * NUMBER + size_of::<Leg>() + OPERATION_LEG);
+const _: () = assert!(BATCH_ROWS_MAX * ROW_BYTES_MAX <= MESSAGE_BYTES_MAX);
 const _: () = assert!(APPEND_BYTES_MAX <= MESSAGE_BYTES_MAX);
 const _: () = assert!(PAGE_BYTES_MAX <= MESSAGE_BYTES_MAX);
 const _: () = assert!(TOTALS_ROWS_MAX as usize * FIXED <= MESSAGE_BYTES_MAX);

@@ -96,6 +96,8 @@ pub const HANDBACK_SPREAD: Span = ms(2_500);
 pub const CLOCK_GRACE: Span = ms(500);
 /// A replica with no leader for this long asks whether it has been removed.
 pub const ORPHANED: Span = ms(2_000);
+/// While a voter's node is stopping, a member that has been silent for this long is dropped.
+pub const DROP_BEFORE_STOP: Span = ms(2_000);
 /// For this long after it was last told that a peer does not know its node, a lane leaves the lead to others.
 /// It outlasts one question to that peer that gets no answer.
 pub const UNKNOWN_TO_PEER: Span = ms(5_000);
@@ -110,8 +112,6 @@ pub const LEADERLESS: Span = ms(5_000);
 /// When most of a group's voters have restarted, each node that they ask has this long to be offered a newer
 /// cluster file. It is the only defence against hosts that were all restored with their old ones.
 pub const NEWER_FILE: Span = ms(2_000);
-/// A write-off is refused if its round of polls takes longer.
-pub const WRITE_OFF: Span = ms(2_000);
 /// How often a leader that has lost a voter asks its peers, the region and a spare how they are.
 pub const LIVENESS_CHECK: Span = ms(500);
 /// A checkpoint that takes longer shows that the store is not keeping up.

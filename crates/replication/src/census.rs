@@ -1,15 +1,19 @@
 //! Whether any node knows more than our cluster file does.
 //!
 //! Hosts that are restored together have old files too, and the one node that was not restored may be
-//! any. So a start that may be one of them hears from every active node. Once in a boot is enough,
+//! any. So a start that may be one of them asks every active node. Once in a boot is enough,
 //! for all of a lane's groups: what it has forgotten happened before that began.
+//!
+//! It does without fewer than a third of the machines, and no group moves by a file until about five sixths have
+//! saved it. So at least half must have been restored before none that answers knows: see `models/census.pml`.
 //!
 //! They may all have been restored, so it also hears from its masters, which remember the newest epoch.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use meridian_links::Peers;
-use meridian_model::{Endpoint, GroupId, NodeId};
+use meridian_model::{Endpoint, GroupId, NodeId, NodeInfo};
 use meridian_protocol::wire::Message;
 use meridian_protocol::{Turn, timing};
 use meridian_time::Monotonic;
@@ -25,29 +29,60 @@ pub struct Census {
     strays: BTreeSet<(GroupId, NodeId)>,
 }
 
+/// Of so many machines, how many a census does without.
+fn missed_max(machines: usize) -> usize {
+    machines.saturating_sub(1) / 3
+}
+
+/// Of so many machines, how many may lack a file that a group moves by.
+fn untold_max(machines: usize) -> usize {
+    (machines / 2 - missed_max(machines)).max(1)
+}
+
+fn count_machines<'a>(nodes: impl Iterator<Item = &'a NodeInfo>) -> usize {
+    BTreeSet::from_iter(nodes.map(|it| it.machine)).len()
+}
+
 impl Replication {
-    /// The active nodes that have not answered, or whose files are newer than ours.
+    /// The active nodes whose files are newer than ours, and those that have not answered if they are too many.
     pub fn uncounted(&self, turn: &Turn, group: GroupId) -> impl Iterator<Item = Endpoint> {
-        let ours = turn.config.topology.epoch;
+        let (ours, is_short) =
+            (turn.config.topology.epoch, !self.has_heard_enough(turn, group, &[]));
         let active = self.epochs(turn, group).filter(|it| !turn.is_retired(it.0.node));
-        active.filter(move |it| it.1.is_none_or(|epoch| epoch > ours)).map(|it| it.0)
+        active.filter(move |it| it.1.map_or(is_short, |epoch| epoch > ours)).map(|it| it.0)
+    }
+
+    /// Whether enough machines have answered, even if the nodes in `without` had not.
+    pub fn has_heard_enough(&self, turn: &Turn, group: GroupId, without: &[NodeId]) -> bool {
+        let nodes = &turn.config.topology.nodes;
+        let silent =
+            self.epochs(turn, group).filter(|it| it.1.is_none() || without.contains(&it.0.node));
+        let silent = silent.map(|it| &nodes[usize::from(it.0.node)]);
+        count_machines(silent.filter(|it| !it.retired))
+            <= missed_max(count_machines(nodes.iter().filter(|it| !it.retired)))
+    }
+
+    /// Whether enough nodes have said that they have the file at the end of `epochs`. A census goes by its own file, so
+    /// that must hold of each earlier file's machines. One that has been retired since counts as restored if it runs.
+    pub fn has_spread(&self, turn: &Turn, group: GroupId, epochs: Range<u32>) -> bool {
+        let nodes = &turn.config.topology.nodes;
+        let untold = self.epochs(turn, group).filter(|it| it.1 < Some(epochs.end));
+        let untold = untold.map(|it| &nodes[usize::from(it.0.node)]).filter(|it| !it.retired);
+        let untold = Vec::from_iter(untold);
+        let changes = nodes.iter().flat_map(|it| [Some(it.joined), it.retired_in]).flatten();
+        let files =
+            BTreeSet::from_iter(changes.filter(|it| epochs.contains(it)).chain([epochs.start]));
+        files.into_iter().all(|epoch| {
+            let all = count_machines(nodes.iter().filter(|it| it.is_active_in(epoch)));
+            count_machines(untold.iter().copied().filter(|it| it.is_active_in(epoch)))
+                <= untold_max(all)
+        })
     }
 
     /// Whether the masters have heard of a newer file than ours, or are yet to say.
     pub fn may_lack_the_newest_file(&self, turn: &Turn) -> bool {
         let ours = turn.config.topology.epoch;
         turn.rollback_evidence.newest_epoch.is_none_or(|it| it > ours)
-    }
-
-    /// Whether every census that goes by a file of `epoch` or a later one asks a node that has our file.
-    /// It asks those that are active by that file, although they may have been retired since.
-    pub fn has_spread_since(&self, turn: &Turn, group: GroupId, epoch: u32) -> bool {
-        let topology = &turn.config.topology;
-        let told = self.epochs(turn, group).filter(|it| it.1 == Some(topology.epoch));
-        let told = Vec::from_iter(told.map(|it| it.0.node).chain([turn.config.me.node]));
-        (epoch..=topology.epoch).all(|epoch| {
-            told.iter().any(|&node| topology.nodes[usize::from(node)].is_active_in(epoch))
-        })
     }
 
     /// What each other node has last said.
@@ -58,9 +93,8 @@ impl Replication {
         lanes.map(|it| (it, self.census.epochs.get(&it).copied()))
     }
 
-    /// Only a retired node asks the retired too, for `has_spread_since`.
     pub fn take_census(&mut self, turn: &Turn, peers: &mut Peers, group: GroupId) {
-        let is_asked = |node| !turn.is_retired(node) || turn.is_retired(turn.config.me.node);
+        let is_asked = |node| !turn.is_retired(node);
         let differing =
             self.epochs(turn, group).filter(|it| it.1 != Some(turn.config.topology.epoch));
         for peer in Vec::from_iter(differing.map(|it| it.0).filter(|it| is_asked(it.node))) {

@@ -32,7 +32,7 @@ pub enum Safeguard {
 }
 
 impl Safeguard {
-    pub const ALL: [(&str, Self); 23] = [
+    pub const ALL: [(&str, Self); 21] = [
         ("commit-wait", Self::Engine(meridian_engine::Safeguard::CommitWait)),
         ("second-clock", Self::Engine(meridian_engine::Safeguard::SecondClock)),
         ("third-clock", Self::Engine(meridian_engine::Safeguard::ThirdClock)),
@@ -50,12 +50,10 @@ impl Safeguard {
         ("voter-floor", Self::Engine(meridian_engine::Safeguard::VoterFloor)),
         ("ask-wanted", Self::Engine(meridian_engine::Safeguard::AskWanted)),
         ("keep-copies", Self::Engine(meridian_engine::Safeguard::KeepCopies)),
-        ("best-copy", Self::Engine(meridian_engine::Safeguard::BestCopy)),
         ("agreed-moves", Self::Engine(meridian_engine::Safeguard::AgreedMoves)),
         ("few-stand-ins", Self::Engine(meridian_engine::Safeguard::FewStandIns)),
-        ("ask-spares", Self::Engine(meridian_engine::Safeguard::AskSpares)),
+        ("ask-spares", Self::Engine(meridian_engine::Safeguard::Announcements)),
         ("backers", Self::Engine(meridian_engine::Safeguard::Backers)),
-        ("far-skips", Self::Engine(meridian_engine::Safeguard::FarSkips)),
     ];
     /// Those of the store, which its simulated host defeats.
     pub const OF_STORE: [(&str, Self); 6] = [

@@ -85,12 +85,11 @@ fn a_seed_replays_exactly_on_any_thread_and_when_traced() {
 #[test]
 fn each_safeguard_is_missed_within_500_seeds() {
     // These guard against faults too rare for so few seeds. `membership` and `clocks` have their stories.
-    let rare =
-        ["crash-vectors", "voter-floor", "ask-wanted", "keep-copies", "best-copy", "agreed-moves"];
+    let rare = ["crash-vectors", "voter-floor", "ask-wanted", "keep-copies", "agreed-moves"];
     let rare = [&rare[..], &["few-stand-ins", "ask-spares", "backers"]].concat();
     // Only one seed in eight steps the sources, and `timekeeping` runs those.
     let rare = [&rare[..], &["mark-log", "step-pause", "floor", "fresh-reading"]].concat();
-    let rare = [&rare[..], &["joining", "read-round", "far-skips"]].concat();
+    let rare = [&rare[..], &["joining", "read-round"]].concat();
     // It guards against two wrong clocks, and the oracle then excuses the order.
     let rare = [&rare[..], &["third-clock"]].concat();
     for (name, safeguard) in Safeguard::ALL.into_iter().filter(|it| !rare.contains(&it.0)) {

@@ -5,9 +5,12 @@
 //!     cargo run --release -p meridian-store --example lane_cost
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-use clap::Parser;
-use meridian_engine::{Config, Effect, Engine, Input, Limits, Load, Reading};
+use clap::{Parser, ValueEnum};
+use meridian_engine::{
+    Config, Effect, Engine, Input, Limits, Load, Reading, Requests, RollbackEvidence,
+};
 use meridian_model::*;
 use meridian_store::{Book, Disk, Label, Options, Store};
 use meridian_time::{Interval, Monotonic, Span, Timestamp};
@@ -18,13 +21,24 @@ use rand::{Rng, SeedableRng};
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const NODES: u16 = 3;
+const REQUESTS_TOGETHER: usize = 32;
 const TURN: Span = Span::from_micros(400);
 const TURNS_PER_WAVE: usize = 10;
 const MERCHANT: WalletId = 1;
 const FEES: WalletId = 2;
 
+/// Roughly those of `meridian bench`. Only `peak` has reads.
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+enum Workload {
+    Peak,
+    HotDebit,
+    HotCredit,
+}
+
 #[derive(Parser)]
 struct Args {
+    #[arg(long, default_value = "peak")]
+    workload: Workload,
     #[arg(long, default_value_t = 10_000_000)]
     wallets: u64,
     #[arg(long, default_value_t = 24)]
@@ -46,6 +60,8 @@ struct Cluster {
     effects: Vec<Effect>,
     elapsed: Span,
     unanswered: usize,
+    /// The time that each lane's turns have taken.
+    busy: Vec<Duration>,
 }
 
 impl Cluster {
@@ -62,7 +78,6 @@ impl Cluster {
             joined: 0,
             retired: false,
             retired_in: None,
-            is_survivor: false,
         };
         let (nodes, placement) = ((0..NODES).map(node).collect(), (0..groups).map(place).collect());
         let topology = Arc::new(Topology { epoch: 0, sharding, nodes, placement, stripe: 3 });
@@ -89,22 +104,36 @@ impl Cluster {
                     has_forked: false,
                 };
                 let own = stored.extract_if(.., |it| topology.endpoint(node, it.group) == me);
-                engines.push(Engine::new(config, store.disk(), own.collect()));
+                let mut engine = Engine::new(config, store.disk(), own.collect());
+                engine.set_rollback_evidence(RollbackEvidence {
+                    newest_epoch: Some(0),
+                    ..RollbackEvidence::default()
+                });
+                engines.push(engine);
             }
             stores.push(store);
         }
         let (inputs, elapsed) = (engines.iter().map(|_| vec![]).collect(), Span::ZERO);
-        (Self { topology, lanes, engines, inputs, effects: vec![], elapsed, unanswered: 0 }, stores)
+        let (effects, busy) = (vec![], vec![Duration::ZERO; engines.len()]);
+        (Self { topology, lanes, engines, inputs, effects, elapsed, unanswered: 0, busy }, stores)
     }
 
     fn send(&mut self, wallet: WalletId, request: Request) {
         let group = self.topology.sharding.group_of(wallet);
         let leader = self.topology.endpoint(group as u16 % NODES, group);
-        self.inputs[usize::from(leader.node * self.lanes + leader.lane)].push(Input::Request {
-            ticket: 0,
-            request,
-            time: Default::default(),
-        });
+        let inputs = &mut self.inputs[usize::from(leader.node * self.lanes + leader.lane)];
+        match inputs.last_mut() {
+            Some(Input::Requests(it)) if it.requests.len() < REQUESTS_TOGETHER => {
+                it.requests.push(request);
+                it.times.push(Default::default());
+            }
+            _ => {
+                let mut first = Requests::one(0, request, Default::default());
+                first.requests.reserve(REQUESTS_TOGETHER);
+                first.times.reserve(REQUESTS_TOGETHER);
+                inputs.push(Input::Requests(first));
+            }
+        }
         self.unanswered += 1;
     }
 
@@ -118,8 +147,11 @@ impl Cluster {
         let reading = Reading { counter, interval, may_witness: true, run, load };
         for me in 0..self.engines.len() {
             let from = Endpoint { node: me as u16 / self.lanes, lane: me as u16 % self.lanes };
-            self.engines[me].note_saved_past(earliest);
+            let saved = meridian_engine::ProvedPast { time: earliest, ..Default::default() };
+            self.engines[me].note_saved_past(saved);
+            let began = Instant::now();
             self.engines[me].turn(reading, self.inputs[me].drain(..), &mut self.effects);
+            self.busy[me] += began.elapsed();
             for effect in self.effects.drain(..) {
                 match effect {
                     Effect::Send { to, frame, .. } => self.inputs
@@ -156,8 +188,16 @@ impl Cluster {
     }
 }
 
-/// Roughly the `peak` workload: skewed wallets, one merchant and a fee wallet.
-fn payment(random: &mut SmallRng, wallets: u64) -> (WalletId, WalletId, Few<Leg>) {
+/// `peak` has skewed wallets, one merchant and a fee wallet.
+fn payment(random: &mut SmallRng, args: &Args) -> (WalletId, WalletId, Few<Leg>) {
+    let wallets = args.wallets;
+    if args.workload != Workload::Peak {
+        let other = random.random_range(3..=wallets);
+        let (payer, payee) =
+            if args.workload == Workload::HotDebit { (MERCHANT, other) } else { (other, MERCHANT) };
+        let legs = [Leg { wallet: payer, change: -10 }, Leg { wallet: payee, change: 10 }];
+        return (payer, payee, legs.into_iter().collect());
+    }
     let payer = 3 + (random.random::<f64>().powi(5) * (wallets - 3) as f64) as u64;
     let ranked = wallets + 1 - ((wallets - 3) as f64).powf(random.random()) as u64;
     let payee = if random.random_ratio(1, 5) || ranked == payer { MERCHANT } else { ranked };
@@ -175,17 +215,20 @@ fn main() {
     let args = Args::parse();
     let folder = tempfile::tempdir().unwrap();
     let (mut cluster, _stores) = Cluster::start(folder.path(), args.groups, args.lanes);
+    // The clocks must first join, and the groups elect their leaders.
+    (0..12_000).for_each(|_| cluster.turn());
     cluster.open(args.wallets);
+    cluster.busy.fill(Duration::ZERO);
     eprintln!("opened");
     let (mut random, began) = (SmallRng::seed_from_u64(0), thread_seconds());
     for sent in 0..args.transfers {
-        let (payer, payee, legs) = payment(&mut random, args.wallets);
+        let (payer, payee, legs) = payment(&mut random, &args);
         let transfer = Transfer::new(random.random(), None, legs, None, "".into()).unwrap();
         cluster.send(payer, Request::Transfer(transfer));
-        cluster.send(
-            payer,
-            Request::Balances { wallets: [payer, payee].into_iter().collect(), at: ReadAt::Strong },
-        );
+        if args.workload == Workload::Peak {
+            let wallets = [payer, payee].into_iter().collect();
+            cluster.send(payer, Request::Balances { wallets, at: ReadAt::Strong });
+        }
         if sent % args.per_wave == 0 {
             (0..TURNS_PER_WAVE).for_each(|_| cluster.turn());
         }
@@ -193,4 +236,6 @@ fn main() {
     cluster.finish();
     let micros = (thread_seconds() - began) * 1e6 / args.transfers as f64;
     println!("{micros:.2} µs for a transfer and its read, on all three replicas together");
+    let (most, all) = (cluster.busy.iter().max().unwrap(), cluster.busy.iter().sum());
+    println!("{:.1}% of the lanes' time is the busiest one's", 100.0 * most.div_duration_f64(all));
 }

@@ -312,7 +312,8 @@ fn measure_reads(lane: &[Group], end: Timestamp) {
     println!("an audit 30 s ago, per wallet: {:.1?}", start.elapsed() / book.wallets());
     let early =
         |random: &mut SmallRng| Timestamp::from_nanos(random.random_range(0..end.as_nanos() / 2));
-    let commits = book.journal(Position::end_of(Timestamp::ZERO), end, 100_000).unwrap().commits;
+    let commits =
+        book.journal(Position::end_of(Timestamp::ZERO), end, 100_000).unwrap().into_commits();
     let identity =
         |random: &mut SmallRng| commits[random.random_range(0..commits.len())].transfer.identity;
     let slot = |random: &mut SmallRng| book.find(identity(random).owner).unwrap();

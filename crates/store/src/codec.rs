@@ -8,8 +8,8 @@ use std::io;
 use meridian_engine::{Decision, PackedDecision, Serial, Slot};
 use meridian_model::packing::Unpacker;
 pub use meridian_model::packing::{put_signed, put_unsigned};
-use meridian_model::{Currency, Outcome, Position, Reason, Terms, Verdict, WalletId};
-use meridian_time::Timestamp;
+use meridian_model::{Currency, Position, Reason, Terms, Verdict, WalletId};
+use meridian_time::{Span, Timestamp};
 
 use crate::failure::{damaged, ensure};
 
@@ -60,8 +60,8 @@ impl<'a> Input<'a> {
 }
 
 pub fn decision_bytes_max(decision: &PackedDecision) -> usize {
-    // Three numbers, each of which is written as a whole word before it is cut to size.
-    1 + 3 * 9 + decision.content.len()
+    // Four numbers, each of which is written as a whole word before it is cut to size.
+    1 + 4 * 9 + decision.content.len()
 }
 
 /// Writes all of a decision but its position, as a memtable keeps it.
@@ -72,6 +72,7 @@ pub fn put_decision(out: &mut Vec<u8>, decision: &PackedDecision) {
         Verdict::Declined { wallet } => {
             out.push(Reason::code(decision.reason));
             put_unsigned(out, wallet);
+            put_signed(out, decision.backdated.as_nanos());
         }
     }
     put_unsigned(out, decision.attempt.term);
@@ -87,8 +88,10 @@ pub fn packed_decision(position: Position, bytes: &[u8]) -> Option<PackedDecisio
         [CONFIRMED] => (Verdict::Confirmed, None),
         [code] => (Verdict::Declined { wallet: input.unsigned()? }, Some(Reason::from_code(code)?)),
     };
+    let backdated =
+        Span::from_nanos(if verdict == Verdict::Confirmed { 0 } else { input.signed()? });
     let attempt = Serial { term: input.unsigned()?, sequence: input.unsigned()? };
-    Some(PackedDecision { position, verdict, reason, attempt, content: input.0 })
+    Some(PackedDecision { position, verdict, reason, backdated, attempt, content: input.0 })
 }
 
 pub fn decision(position: Position, bytes: &[u8]) -> io::Result<Decision> {
@@ -96,11 +99,11 @@ pub fn decision(position: Position, bytes: &[u8]) -> io::Result<Decision> {
 }
 
 pub fn unpack(decision: &PackedDecision) -> io::Result<Decision> {
-    let PackedDecision { position, verdict, reason, attempt, content } = *decision;
+    let PackedDecision { position, attempt, content, .. } = *decision;
     let transfer = Unpacker(content).transfer(position.identity);
     Ok(Decision {
         transfer: transfer.ok_or_else(|| damaged("a decision's transfer is malformed"))?,
-        outcome: Outcome { verdict, timestamp: position.timestamp, reason },
+        outcome: decision.outcome(),
         attempt,
     })
 }
@@ -143,7 +146,7 @@ impl Opening {
 
 #[cfg(test)]
 mod tests {
-    use meridian_model::{Leg, Transfer};
+    use meridian_model::{Leg, Outcome, Transfer};
 
     use super::*;
     use crate::testing::mutations;

@@ -163,6 +163,22 @@ impl Interval {
     }
 }
 
+/// Names the references' time line. Time never goes back under one id, and an id that has ended never returns.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+pub struct LineId(pub Timestamp);
+
 /// A stretch in which a node's clock keeps to one line. Other machines must bear out each anew.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Run {
@@ -181,6 +197,8 @@ pub struct Run {
     pub apart: Span,
     /// This long after that, every other clock refuses.
     pub holdover: Span,
+    /// What an honest master has lately called its line. Stock servers name none.
+    pub line_id: Option<LineId>,
 }
 
 /// Why a clock will not tell the time. A refusal carries no interval, so none can be used by mistake.
@@ -203,4 +221,11 @@ pub struct Reminder {
     pub count: u64,
     /// It comes back unchanged, so that the node can tell which of its reminders is answered.
     pub round: u64,
+}
+
+impl Reminder {
+    /// The high half of an id names a node. The one count of the whole cluster is the epoch of its file.
+    pub fn is_of_epoch(self) -> bool {
+        self.id >> 32 == 0
+    }
 }

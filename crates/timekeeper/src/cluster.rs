@@ -12,8 +12,8 @@ use meridian_cluster::{Address, ClusterFile, Role};
 use meridian_time::Span;
 
 use crate::{
-    Clock, ClockOptions, FaultPort, FaultTarget, MasterOptions, MasterServer, Reference,
-    ReferenceOptions, TimeSource, generation, inquiry, reference, send_fault,
+    Clock, ClockOptions, FaultPort, FaultTarget, MasterFiles, MasterOptions, MasterServer,
+    Reference, ReferenceOptions, TimeSource, generation, inquiry, reference, send_fault,
 };
 
 /// Starts the clock of the node called `name`, and its fault port if the file allows faults.
@@ -40,7 +40,9 @@ pub fn start_master(
     generation::watch(cluster, name)?;
     let options =
         MasterOptions { listen, key: key(cluster)?, references: reference_sources(cluster)? };
-    let server = MasterServer::start_with(options, Some(&cluster.counts_path(name)))
+    let files =
+        MasterFiles { counts: &cluster.counts_path(name), epoch: &cluster.epoch_path(name) };
+    let server = MasterServer::start_with(options, Some(files))
         .with_context(|| format!("cannot bind {listen}"))?;
     let control = master.control.as_ref();
     let port = fault_port(cluster, name, control, master.bind, insecure, server.clone())?;
@@ -130,9 +132,9 @@ pub fn clock_options(cluster: &ClusterFile, region: u16) -> Result<ClockOptions>
 /// A node's clock also pauses after a step, since others answer for the same ledger.
 pub fn node_clock_options(cluster: &ClusterFile, region: u16) -> Result<ClockOptions> {
     let offset = Span::from_secs(cluster.settings.time_offset_s.into());
-    let may_hurry = cluster.masters_to_ask(region).all(|master| !master.external);
+    let has_own_masters = cluster.masters_to_ask(region).all(|master| !master.external);
     let role = meridian_clock::Role::Node;
-    Ok(ClockOptions { role, offset, may_hurry, ..clock_options(cluster, region)? })
+    Ok(ClockOptions { role, offset, has_own_masters, ..clock_options(cluster, region)? })
 }
 
 pub fn reference_sources(cluster: &ClusterFile) -> Result<Vec<TimeSource>> {

@@ -7,6 +7,7 @@ pub mod bench;
 mod clock;
 pub mod cluster;
 mod control;
+mod epoch_file;
 pub mod generation;
 mod inquiry;
 mod os;
@@ -25,4 +26,4 @@ pub use os::{precise, random, run_until_terminated};
 pub use reference::{
     Line, Reference, ReferenceOptions, allow_creation, checksum as state_checksum,
 };
-pub use server::{MasterOptions, MasterServer};
+pub use server::{MasterFiles, MasterOptions, MasterServer};

@@ -10,6 +10,7 @@ use std::net::SocketAddr;
 use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::mpsc::Sender;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use meridian_clock::ntp::{Dropped, Key};
@@ -20,7 +21,7 @@ use crate::clock::View;
 use crate::os::counter::raw_counter;
 use crate::os::socket::StampedSocket;
 use crate::os::worker::{Bell, Worker};
-use crate::{Clock, ClockOptions, FaultTarget, TimeSource, generation, shared_memory};
+use crate::{Clock, ClockOptions, FaultTarget, TimeSource, epoch_file, generation, shared_memory};
 
 /// Dropped datagrams are logged as totals, at most this often, so a flood cannot fill the disk.
 const LOG_PERIOD: Span = Span::from_secs(10);
@@ -46,20 +47,18 @@ impl MasterServer {
         Self::start_with(options, None)
     }
 
-    /// It takes the nodes' `counts` over from its last process, and keeps them in that file for the next.
-    pub fn start_with(options: MasterOptions, counts: Option<&Path>) -> io::Result<Self> {
+    /// It takes the nodes' counts over from its last process, and keeps them for the next.
+    pub fn start_with(options: MasterOptions, files: Option<MasterFiles>) -> io::Result<Self> {
         let MasterOptions { listen, key, references } = options;
         let socket = StampedSocket::bind(listen)?;
         let mut master = Master::new(key);
-        let complain = |error: &io::Error| {
-            tracing::warn!(%error, "cannot keep the nodes' counts, so a restart forgets them");
-        };
-        let memory = counts.and_then(|path| recall(&mut master, path).inspect_err(complain).ok());
+        let memory = files.map(|it| Memory::recall(&mut master, it)).unwrap_or_default();
         let clock = Clock::start(ClockOptions::of_references(references))?;
         let theirs = clock.clone();
         let responder = Responder::start(socket, master, memory, move |arrival| {
-            let View { raw, oscillator, estimate, .. } = theirs.view();
-            Moment { received: oscillator.read(arrival), now: oscillator.read(raw), estimate }
+            let View { raw, oscillator, estimate, sync_state } = theirs.view();
+            let [received, now] = [arrival, raw].map(|it| oscillator.read(it));
+            Moment { received, now, estimate, line_id: sync_state.run.line_id }
         })?;
         Ok(Self { clock, responder: Arc::new(responder) })
     }
@@ -78,11 +77,49 @@ impl MasterServer {
     }
 }
 
-fn recall(master: &mut Master, path: &Path) -> io::Result<File> {
-    let (file, mut memory) = (shared_memory::open(path)?, Vec::new());
-    (&file).take(reminders::MEMORY_BYTES as u64).read_to_end(&mut memory)?;
-    master.recall(&memory);
-    Ok(file)
+/// Where a master keeps what the nodes tell it.
+#[derive(Clone, Copy)]
+pub struct MasterFiles<'a> {
+    /// In shared memory.
+    pub counts: &'a Path,
+    /// On disk.
+    pub epoch: &'a Path,
+}
+
+/// A master tells the time without either.
+#[derive(Default)]
+struct Memory {
+    counts: Option<File>,
+    epoch: Option<Sender<reminders::RecordBytes>>,
+}
+
+impl Memory {
+    fn recall(master: &mut Master, files: MasterFiles) -> Self {
+        let mut records = Vec::new();
+        let epoch = epoch_file::open(files.epoch, &mut records).inspect_err(|error| {
+            let path = files.epoch.display();
+            tracing::warn!(%error, "cannot keep the newest epoch in {path}, so a reboot forgets it");
+        });
+        let counts = shared_memory::open(files.counts).and_then(|file| {
+            (&file).take(reminders::MEMORY_BYTES as u64).read_to_end(&mut records)?;
+            Ok(file)
+        });
+        if let Err(error) = &counts {
+            tracing::warn!(%error, "cannot keep the nodes' counts, so a restart forgets them");
+        }
+        master.recall(&records);
+        Self { counts: counts.ok(), epoch: epoch.ok() }
+    }
+
+    fn save(&self, master: &mut Master) {
+        if let Some((file, (place, bytes))) = self.counts.as_ref().zip(master.take_record()) {
+            // Only the first write to a page needs room, so a failure leaves no older record behind.
+            let _ = file.write_all_at(&bytes, place as u64);
+        }
+        if let Some((writer, record)) = self.epoch.as_ref().zip(master.take_epoch_record()) {
+            writer.send(record).expect("the writer ends only with its sender");
+        }
+    }
 }
 
 impl FaultTarget for MasterServer {
@@ -108,7 +145,7 @@ impl Responder {
     fn start(
         socket: StampedSocket,
         master: Master,
-        memory: Option<File>,
+        memory: Memory,
         moment: impl Fn(Monotonic) -> Moment + Send + 'static,
     ) -> io::Result<Self> {
         let address = socket.local_address()?;
@@ -123,7 +160,7 @@ impl Responder {
 fn serve(
     mut socket: StampedSocket,
     master: &Mutex<Master>,
-    memory: Option<File>,
+    memory: Memory,
     moment: impl Fn(Monotonic) -> Moment,
     bell: &Bell,
 ) {
@@ -148,11 +185,7 @@ fn serve(
         // and that wait would be in their bounds.
         let answer = lock(master).answer(arrival.bytes(), client.finish(), moment(arrival.at));
         generation::check();
-        let record = lock(master).take_record();
-        if let Some((file, (place, bytes))) = memory.as_ref().zip(record) {
-            // Only the first write to a page needs room, so a failure leaves no older record behind.
-            let _ = file.write_all_at(&bytes, place as u64);
-        }
+        memory.save(&mut lock(master));
         match answer {
             Some(answer) => socket.reply(&answer, &arrival),
             None if arrival.at >= next_log => {
@@ -175,20 +208,28 @@ fn a_master_takes_the_counts_over_from_its_last_process() {
     use meridian_time::Reminder;
 
     let folder = tempfile::tempdir().unwrap();
-    let ask_a_new_process = |file: &str, count| {
-        let (mut master, path) = (Master::new(None), folder.path().join(file));
-        let memory = recall(&mut master, &path).unwrap();
+    let ask_a_new_process = |boot: &str, id, count| {
+        let (counts, epoch) = (&folder.path().join(boot), &folder.path().join("epoch"));
+        let mut master = Master::new(None);
+        let memory = Memory::recall(&mut master, MasterFiles { counts, epoch });
         let socket = StampedSocket::bind(([127, 0, 0, 1], 0).into()).unwrap();
-        let moment = |now| Moment { received: now, now, estimate: None };
-        let responder = Responder::start(socket, master, Some(memory), moment).unwrap();
-        let (question, mut bytes) = (Reminder { id: u64::MAX, count, round: 1 }, [0; 128]);
+        let moment = |now| Moment { received: now, now, estimate: None, line_id: None };
+        let responder = Responder::start(socket, master, memory, moment).unwrap();
+        let (question, mut bytes) = (Reminder { id, count, round: 1 }, [0; 128]);
         let asker = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
         asker.send_to(&reminders::encode_question(question, None), responder.address).unwrap();
         let length = asker.recv(&mut bytes).unwrap();
         reminders::decode_answer(&bytes[..length], None).unwrap().count
     };
-    assert_eq!(ask_a_new_process("kept", 5), 5);
-    assert_eq!(ask_a_new_process("kept", 9), 9);
-    assert_eq!(ask_a_new_process("kept", 7), 9);
-    assert_eq!(ask_a_new_process("another", 7), 7);
+    assert_eq!(ask_a_new_process("kept", u64::MAX, 5), 5);
+    assert_eq!(ask_a_new_process("kept", u64::MAX, 9), 9);
+    assert_eq!(ask_a_new_process("kept", u64::MAX, 7), 9);
+    assert_eq!(ask_a_new_process("another", u64::MAX, 7), 7);
+
+    // Only the epoch outlasts a reboot.
+    assert_eq!(ask_a_new_process("kept", 1, 9), 9);
+    while std::fs::read(folder.path().join("epoch")).unwrap().iter().all(|&it| it == 0) {
+        std::thread::yield_now();
+    }
+    assert_eq!(ask_a_new_process("a third", 1, 7), 9);
 }

@@ -50,6 +50,51 @@ func period(after []string) meridian.Period {
 	return meridian.Period{After: meridian.Cursor(strings.Join(after, ""))}
 }
 
+func eventWords(event meridian.Event) []any {
+	if event.Decided != nil {
+		kinds := map[meridian.State]string{meridian.Confirmed: "commit", meridian.Declined: "decline"}
+		return []any{kinds[event.Decided.State], event.Currency, event.Decided.Transfer.ID}
+	} else if event.Opened != nil {
+		return []any{"open", event.Currency, len(event.Opened.Wallets)}
+	}
+	return []any{"complete"}
+}
+
+func operation(command string, own meridian.ID, first string, rest []string) meridian.Operation {
+	if command == "freeze" {
+		return meridian.Amendment{ID: own, Wallet: unsigned(first), Status: meridian.Frozen}
+	} else if command == "limit" {
+		return meridian.Amendment{ID: own, Wallet: unsigned(first), OverdraftLimit: new(signed(rest[0]))}
+	}
+	var legs []meridian.Leg
+	currencies := map[uint64]string{}
+	for _, leg := range rest {
+		parts := strings.Split(leg+":", ":")
+		legs = append(legs, meridian.Leg{Wallet: unsigned(parts[0]), Change: signed(parts[1])})
+		currencies[unsigned(parts[0])] = parts[2]
+	}
+	if command == "hold" {
+		return meridian.Hold{ID: own, Legs: legs, ExpiresAfter: time.Duration(signed(first)) * time.Second}
+	} else if command == "until" {
+		return meridian.Transfer{ID: own, Legs: legs, Currencies: currencies, ValidUntil: meridian.Timestamp(signed(first))}
+	}
+	owner, number, _ := strings.Cut(first, ":")
+	original := meridian.Identity{Owner: unsigned(owner), ID: id(number)}
+	return map[string]meridian.Operation{
+		"refund":  meridian.Transfer{ID: own, Legs: legs, Refunds: &original},
+		"void":    meridian.Void{ID: own, Hold: original},
+		"capture": meridian.Capture{ID: own, Hold: original, Legs: legs},
+	}[command]
+}
+
+func applied(ctx context.Context, client *meridian.Client, operation meridian.Operation) []any {
+	at, err := client.Apply(ctx, operation)
+	if declined, is := errors.AsType[*meridian.DeclinedError](err); is {
+		return []any{"declined", declined.Reason}
+	}
+	return resultLine(at, err)
+}
+
 func run(ctx context.Context, client *meridian.Client, command string, args []string) (lines [][]any, err error) {
 	switch command {
 	case "now":
@@ -66,6 +111,31 @@ func run(ctx context.Context, client *meridian.Client, command string, args []st
 			transfer.Legs = append(transfer.Legs, meridian.Leg{Wallet: unsigned(wallet), Change: signed(change)})
 		}
 		return [][]any{resultLine(client.Transfer(ctx, transfer))}, nil
+	case "hold", "capture", "void", "refund", "until", "freeze", "limit":
+		return [][]any{applied(ctx, client, operation(command, id(args[0]), args[1], args[2:]))}, nil
+	case "details":
+		found, err := client.Lookup(ctx, unsigned(args[0]), id(args[1]))
+		if found.Details == nil {
+			return [][]any{{found.Timestamp}}, err
+		}
+		for wallet, currency := range found.Details.Currencies {
+			lines = append(lines, []any{wallet, currency, found.Details.Held[wallet]})
+		}
+		lines = append(lines, applied(ctx, client, found.Details.Request))
+	case "wallets":
+		var wallets []uint64
+		for _, wallet := range args {
+			wallets = append(wallets, unsigned(wallet))
+		}
+		states, _, err := client.Wallets(ctx, meridian.Strong(), wallets...)
+		for _, w := range states {
+			lines = append(lines, []any{w.Currency, w.Posted, w.Held, w.OverdraftLimit, w.Status == meridian.Frozen})
+		}
+		return lines, err
+	case "holds":
+		for row, failed := range client.Holds(ctx, unsigned(args[0]), meridian.Strong()) {
+			lines, err = append(lines, []any{row.Hold.Owner, row.Hold.ID, row.Amount, row.ExpiresAt}), failed
+		}
 	case "many":
 		var transfers []meridian.Transfer
 		firstID, base := unsigned(args[0]), unsigned(args[2])
@@ -105,6 +175,19 @@ func run(ctx context.Context, client *meridian.Client, command string, args []st
 				return nil, failed
 			}
 			lines = append(lines, []any{row.Timestamp, *row.Transfer.Owner, row.Transfer.ID, row.Cursor})
+		}
+	case "newest":
+		rows, err := client.NewestPostings(ctx, unsigned(args[0]), int(signed(args[1])), period(args[2:]).After)
+		for _, row := range rows {
+			lines = append(lines, []any{row.Timestamp, row.Owner, row.ID, row.Cursor, row.Reference})
+		}
+		return lines, err
+	case "feed":
+		for event, failed := range client.Feed(ctx, meridian.FeedQuery{
+			Partition: uint32(unsigned(args[0])), Partitions: uint32(unsigned(args[1])),
+			Until: meridian.Timestamp(signed(args[2])), After: period(args[3:]).After,
+		}) {
+			lines, err = append(lines, append([]any{event.Timestamp, event.Cursor}, eventWords(event)...)), failed
 		}
 	case "audit":
 		audit, err := client.Audit(ctx, meridian.Strong())

@@ -18,8 +18,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import meridian.client.Answers.Found;
 import meridian.client.Client;
+import meridian.client.Event;
+import meridian.client.FeedQuery;
 import meridian.client.Leg;
 import meridian.client.MeridianException;
+import meridian.client.Operation;
 import meridian.client.Options;
 import meridian.client.Period;
 import meridian.client.ReadAt;
@@ -38,18 +41,71 @@ public final class Driver {
     return new UUID(number.shiftRight(64).longValue(), number.longValue());
   }
 
-  private static String row(Instant time, long owner, UUID id, String cursor) {
+  private static BigInteger number(UUID id) {
     var bytes =
         ByteBuffer.allocate(16)
             .putLong(id.getMostSignificantBits())
             .putLong(id.getLeastSignificantBits());
-    return nanos(time)
-        + " "
-        + toUnsignedString(owner)
-        + " "
-        + new BigInteger(1, bytes.array())
-        + " "
-        + cursor;
+    return new BigInteger(1, bytes.array());
+  }
+
+  private static String row(Instant time, long owner, UUID id, String cursor) {
+    return nanos(time) + " " + toUnsignedString(owner) + " " + number(id) + " " + cursor;
+  }
+
+  private static String eventLine(Event event) {
+    String what = "complete";
+    if (event instanceof Event.Opening it) {
+      what = "open " + it.currency() + " " + it.wallets().size();
+    } else if (event instanceof Event.Decided it && it.found() instanceof Found.Confirmed found) {
+      what = "commit " + it.currency() + " " + number(found.transfer().id());
+    } else if (event instanceof Event.Decided it && it.found() instanceof Found.Declined found) {
+      what = "decline " + it.currency() + " " + number(found.transfer().id());
+    }
+    return nanos(event.time()) + " " + event.cursor() + " " + what;
+  }
+
+  private static FeedQuery feedQuery(List<String> words) {
+    var query =
+        FeedQuery.ALL
+            .partition(Integer.parseInt(words.get(1)), Integer.parseInt(words.get(2)))
+            .until(Instant.EPOCH.plusNanos(parseLong(words.get(3))));
+    return words.size() > 4 ? query.after(words.get(4)) : query;
+  }
+
+  private static Operation operation(String command, UUID id, String first, List<String> rest) {
+    var legs =
+        rest.stream()
+            .map(leg -> (leg + ":").split(":", -1))
+            .map(it -> new Leg(parseUnsignedLong(it[0]), parseLong(it[1]), it[2]));
+    return switch (command) {
+      case "freeze" -> Operation.setStatus(id, parseUnsignedLong(first), Operation.Status.FROZEN);
+      case "limit" ->
+          Operation.setOverdraftLimit(id, parseUnsignedLong(first), parseLong(rest.get(0)));
+      case "hold" ->
+          Operation.hold(Transfer.of(id, legs.toList()), Duration.ofSeconds(parseLong(first)));
+      case "until" ->
+          Operation.of(Transfer.of(id, legs.toList()))
+              .withValidUntil(Instant.EPOCH.plusNanos(parseLong(first)));
+      case "refund" -> Operation.refund(id, identity(first), legs.toList());
+      case "void" -> Operation.voidHold(id, identity(first));
+      default -> Operation.capture(id, identity(first), legs.toList(), false);
+    };
+  }
+
+  private static Operation.Identity identity(String word) {
+    String[] parts = word.split(":", 2);
+    return new Operation.Identity(parseUnsignedLong(parts[0]), id(parts[1]));
+  }
+
+  private static String applied(Client client, Operation operation) {
+    try {
+      return "confirmed " + nanos(client.apply(operation).join());
+    } catch (CompletionException error) {
+      return error.getCause() instanceof MeridianException.Declined it
+          ? "declined " + it.reason
+          : errorLine(error);
+    }
   }
 
   private static String errorLine(Throwable error) {
@@ -100,6 +156,38 @@ public final class Driver {
                 .map(it -> new Leg(parseUnsignedLong(it[0]), parseLong(it[1])));
         lines.add(resultLine(client.transfer(Transfer.of(id(words.get(1)), legs.toList()))));
       }
+      case "hold", "capture", "void", "refund", "until", "freeze", "limit" -> {
+        var rest = words.subList(3, words.size());
+        lines.add(applied(client, operation(words.get(0), id(words.get(1)), words.get(2), rest)));
+      }
+      case "details" -> {
+        var found = client.lookup(parseUnsignedLong(words.get(1)), id(words.get(2))).join();
+        if (found instanceof Found.Confirmed it) {
+          var details = it.details().orElseThrow();
+          details
+              .currencies()
+              .forEach(
+                  (wallet, code) ->
+                      lines.add(
+                          wallet + " " + code + " " + details.held().getOrDefault(wallet, 0L)));
+          lines.add(applied(client, details.request()));
+        } else {
+          lines.add("" + nanos(((Found.Nothing) found).time()));
+        }
+      }
+      case "wallets" -> {
+        var wallets = words.stream().skip(1).map(Long::parseUnsignedLong).toList();
+        for (var it : client.wallets(wallets, ReadAt.STRONG).join().wallets()) {
+          String amounts = it.posted() + " " + it.held() + " " + it.overdraftLimit();
+          lines.add(it.currency() + " " + amounts + " " + (it.status() == Operation.Status.FROZEN));
+        }
+      }
+      case "holds" -> {
+        for (var it : client.holds(parseUnsignedLong(words.get(1)), ReadAt.STRONG).join()) {
+          String hold = toUnsignedString(it.hold().owner()) + " " + number(it.hold().id());
+          lines.add(hold + " " + it.amount() + " " + nanos(it.expiry()));
+        }
+      }
       case "many" -> {
         var transfers = new ArrayList<Transfer>();
         for (long i = 0, count = parseLong(words.get(2)); i < count; i++) {
@@ -136,6 +224,14 @@ public final class Driver {
               it ->
                   lines.add(
                       row(it.time(), it.transfer().owner(), it.transfer().id(), it.cursor())));
+      case "newest" -> {
+        String before = words.size() > 3 ? words.get(3) : "";
+        int count = Integer.parseInt(words.get(2));
+        for (var it : client.newestPostings(parseUnsignedLong(words.get(1)), count, before)) {
+          lines.add(row(it.time(), it.owner(), it.id(), it.cursor()) + " " + it.reference());
+        }
+      }
+      case "feed" -> client.feed(feedQuery(words), it -> lines.add(eventLine(it)));
       case "audit" ->
           client
               .audit(ReadAt.STRONG)

@@ -10,14 +10,15 @@ import time
 from collections import deque
 from collections.abc import AsyncGenerator, Iterable, Iterator, Sequence
 from dataclasses import dataclass
+from datetime import datetime
 from pathlib import Path
 from typing import Any, Literal, Self, TypeVar
 
-from meridian import _calls, _files, _wire
+from meridian import _calls, _feed, _files, _operations, _wire
 from meridian._batches import Batcher
 from meridian._cluster import Cluster
 from meridian._errors import Invalid, MeridianError, Refused, Unknown
-from meridian._items import Item, Payment, Read, Results
+from meridian._items import Item, Read, Results, write_item
 from meridian._links import Links
 from meridian._retry import Tries
 from meridian._values import (
@@ -28,6 +29,8 @@ from meridian._values import (
     Interval,
     Lookup,
     Opened,
+    OpenHold,
+    Operation,
     Outcome,
     Posting,
     ReadAt,
@@ -35,8 +38,11 @@ from meridian._values import (
     Total,
     Transfer,
     WalletBalance,
+    Wallets,
 )
+from meridian.v1 import feed_pb2
 from meridian.v1 import ledger_pb2 as ledger
+from meridian.v1 import operations_pb2 as operations
 from meridian.v1 import types_pb2 as pb
 
 _WALLETS_PER_CALL = 1 << 17
@@ -194,10 +200,14 @@ class AsyncClient:
 
     async def transfer(self, transfer: Transfer) -> Outcome:
         """A decline is an outcome, not an error. After `Unknown`, send the same transfer again."""
-        outcome: Outcome = await self._exchange(Payment(transfer, self._deadline()))
+        return await self.apply(transfer)
+
+    async def apply(self, operation: Operation) -> Outcome:
+        """The same for a hold, a capture, a void or an amendment."""
+        outcome: Outcome = await self._exchange(write_item(operation, self._deadline()))
         return outcome
 
-    async def transfer_many(self, transfers: Iterable[Transfer]) -> list[Outcome | Failed]:
+    async def transfer_many(self, transfers: Iterable[Operation]) -> list[Outcome | Failed]:
         """The outcome or the error of each, at its place. Only a confirmed outcome is true.
 
         They are separate transfers, and take effect in any order: one that spends what another
@@ -210,7 +220,7 @@ class AsyncClient:
             results, deadline = Results(len(step)), self._deadline()
             for index, transfer in enumerate(step):
                 try:
-                    batcher.submit(Payment(transfer, deadline), results, index)
+                    batcher.submit(write_item(transfer, deadline), results, index)
                 except Invalid as invalid:
                     results.set(index, invalid)
                 except (TypeError, ValueError) as error:
@@ -232,13 +242,44 @@ class AsyncClient:
         if reply.state == ledger.LookupReply.STATE_FINAL:
             self._note(reply.outcome.timestamp)
             transfer = _wire.decode_transfer(reply.transfer)
-            return Lookup("final", transfer, _wire.decode_outcome(reply.outcome))
-        return Lookup("nothing" if reply.state == ledger.LookupReply.STATE_NOTHING else "pending")
+            details = _operations.decode_details(reply.operation)
+            return Lookup("final", transfer, _wire.decode_outcome(reply.outcome), details)
+        if reply.state == ledger.LookupReply.STATE_NOTHING:
+            return Lookup("nothing", timestamp=reply.timestamp)
+        return Lookup("pending")
 
     async def balances(self, wallets: Iterable[int], at: ReadAt = None) -> Snapshot:
         """Up to 10,000 wallets in one snapshot. With none, it only picks a timestamp."""
         snapshot: Snapshot = await self._exchange(Read(wallets, at, self._deadline()))
         return snapshot
+
+    async def wallets(self, wallets: Iterable[int], at: ReadAt = None) -> Wallets:
+        """The same, with what each has held and its terms."""
+        read = Read(wallets, at, self._deadline())
+        request = operations.WalletsRequest(wallets=read.wallets, at=read.at)
+        links = self._session().links
+        reply = await _calls.read(links, read, "Wallets", request, operations.WalletsReply)
+        self._note(reply.timestamp)
+        states = map(_operations.decode_wallet, reply.wallets)
+        return Wallets(reply.timestamp, dict(zip(read.wallets, states, strict=True)))
+
+    def holds(self, wallet: int, at: ReadAt = None) -> AsyncGenerator[OpenHold, None]:
+        """The wallet's open holds in one snapshot, soonest to expire first."""
+        return _rows(self._hold_pages(wallet, at))
+
+    async def _hold_pages(
+        self, wallet: int, at: ReadAt
+    ) -> AsyncGenerator[Iterator[OpenHold], None]:
+        request = operations.HoldsRequest(wallet=wallet, at=_wire.encode_at(at))
+        while True:
+            links, tries = self._session().links, Tries(wallet, self._deadline())
+            page = await _calls.read(links, tries, "Holds", request, operations.HoldsReply)
+            self._note(page.timestamp)
+            yield map(_operations.decode_open_hold, page.holds)
+            if not page.HasField("next"):
+                return
+            request.at.CopyFrom(_wire.encode_at(page.timestamp))
+            request.after.CopyFrom(page.next)
 
     def statement(
         self, wallet: int, after: After = 0, until: ReadAt = None
@@ -249,6 +290,38 @@ class AsyncClient:
     def journal(self, after: After = 0, until: ReadAt = None) -> AsyncGenerator[Commit, None]:
         """Every commit above `after`, in order. It ends normally only when complete."""
         return _rows(self._journal_pages(after, until))
+
+    async def newest_postings(self, wallet: int, count: int, before: str = "") -> list[Posting]:
+        """Newest first, with references. The last one's cursor, as `before`, gives the next."""
+        if count <= 0:
+            raise ValueError(f"the count of postings is {count}, and must be positive")
+        request = ledger.StatementRequest(
+            wallet=wallet,
+            newest_first=True,
+            limit=count,
+            before_cursor=before,
+            with_references=True,
+        )
+        found: list[Posting] = []
+        async with self._parts(
+            "Statement", request, ledger.StatementPart, lambda part: len(part.lines)
+        ) as parts:
+            async for part in parts:
+                found += map(_wire.decode_posting, part.lines)
+                request.before_cursor = found[-1].cursor if found else before
+        return found[:count]
+
+    def feed(
+        self,
+        after: After = 0,
+        until: int | datetime | None = None,
+        partition: tuple[int, int] = (0, 1),
+    ) -> AsyncGenerator[_feed.Event, None]:
+        """Each event once and in order, as it happens, up to the watermark of `until` or for ever.
+
+        `partition` is (i, n), with i from 0 to n - 1. The n partitions split the shards.
+        """
+        return _rows(self._feed_pages(after, until, partition))
 
     def every_balance(self, at: ReadAt = None) -> AsyncGenerator[WalletBalance, None]:
         """Every wallet in one snapshot, in no order. After an error, discard what it gave."""
@@ -290,7 +363,24 @@ class AsyncClient:
             async for part in parts:
                 if part.commits:
                     request.period.after_position.CopyFrom(_wire.position_of(part.commits[-1]))
-                    yield map(_wire.decode_commit, part.commits)
+                    yield map(_operations.decode_commit, part.commits)
+
+    async def _feed_pages(
+        self, after: After, until: int | datetime | None, partition: tuple[int, int]
+    ) -> AsyncGenerator[Iterator[_feed.Event], None]:
+        end = None if until is None else _wire.encode_time(until)
+        request = feed_pb2.FeedRequest(partition=partition[0], partitions=partition[1], until=end)
+        if isinstance(after, str):
+            request.after_cursor = after
+        else:
+            request.after_timestamp = _wire.encode_time(after)
+        async with self._parts(
+            "Feed", request, ledger.FeedPart, lambda part: len(part.events)
+        ) as parts:
+            async for part in parts:
+                if part.events:
+                    request.after_cursor = part.events[-1].cursor
+                    yield _feed.decode(part)
 
     async def _balance_pages(self, at: ReadAt) -> AsyncGenerator[Iterator[WalletBalance], None]:
         def count(part: ledger.AuditPart) -> int:

@@ -70,7 +70,7 @@ class Batcher:
         due, self._due = self._due, []
         first_picks: dict[tuple[int, bool], Node] = {}
         # Reads and transfers go apart, since a token may be denied the one and not the other.
-        piles: dict[tuple[Node, bool], list[Item]] = defaultdict(list)
+        piles: dict[tuple[Node, type[Item]], list[Item]] = defaultdict(list)
         for item in due:
             if item.failures:
                 node = item.pick(self._cluster)
@@ -78,7 +78,7 @@ class Batcher:
                 node = first_picks[to]
             else:
                 node = first_picks[to] = item.pick(self._cluster)
-            piles[node, item.writes].append(item)
+            piles[node, type(item)].append(item)
         for (node, _), pile in piles.items():
             start = weight = 0
             for end, item in enumerate(pile, 1):

@@ -19,7 +19,9 @@ from meridian.v1 import ledger_pb2 as ledger
 from meridian.v1 import types_pb2 as pb
 
 _Reply = TypeVar("_Reply", bound=Message)
-_Part = TypeVar("_Part", ledger.StatementPart, ledger.JournalPart, ledger.AuditPart)
+_Part = TypeVar(
+    "_Part", ledger.StatementPart, ledger.JournalPart, ledger.AuditPart, ledger.FeedPart
+)
 
 
 @contextlib.contextmanager
@@ -98,7 +100,9 @@ async def parts(
     once it has given out rows it can only fail.
     """
     resumable = method != "Audit"
-    until: pb.ReadAt = request.period.until if resumable else request.at
+    until = pb.ReadAt()  # A feed's end is not pinned.
+    if method != "Feed":
+        until = request.period.until if resumable else request.at
     tries, may_move = Tries(random.getrandbits(64), time.monotonic() + timeout), True
     while True:
         node, rows = tries.pick(links.cluster), 0

@@ -5,9 +5,11 @@ import os
 import threading
 import weakref
 from collections.abc import AsyncGenerator, Coroutine, Iterable, Iterator, Sequence
+from datetime import datetime
 from typing import Any, Literal, Self, TypedDict, TypeVar, Unpack
 
 from meridian._async import AsyncClient
+from meridian._feed import Event
 from meridian._values import (
     After,
     Audit,
@@ -16,12 +18,15 @@ from meridian._values import (
     Interval,
     Lookup,
     Opened,
+    OpenHold,
+    Operation,
     Outcome,
     Posting,
     ReadAt,
     Snapshot,
     Transfer,
     WalletBalance,
+    Wallets,
 )
 
 _T = TypeVar("_T")
@@ -122,7 +127,11 @@ class Client:
         """A decline is an outcome, not an error. After `Unknown`, send the same transfer again."""
         return _run(self._inner.transfer(transfer))
 
-    def transfer_many(self, transfers: Iterable[Transfer]) -> list[Outcome | Failed]:
+    def apply(self, operation: Operation) -> Outcome:
+        """The same for a hold, a capture, a void or an amendment."""
+        return _run(self._inner.apply(operation))
+
+    def transfer_many(self, transfers: Iterable[Operation]) -> list[Outcome | Failed]:
         """The outcome or the error of each, at its place. See `AsyncClient.transfer_many`."""
         return _run(self._inner.transfer_many(list(transfers)))
 
@@ -134,6 +143,14 @@ class Client:
         """Up to 10,000 wallets in one snapshot. With none, it only picks a timestamp."""
         return _run(self._inner.balances(list(wallets), at))
 
+    def wallets(self, wallets: Iterable[int], at: ReadAt = None) -> Wallets:
+        """The same, with what each has held and its terms."""
+        return _run(self._inner.wallets(list(wallets), at))
+
+    def holds(self, wallet: int, at: ReadAt = None) -> Iterator[OpenHold]:
+        """The wallet's open holds in one snapshot, soonest to expire first."""
+        return _rows(self._inner._hold_pages(wallet, at))
+
     def statement(self, wallet: int, after: After = 0, until: ReadAt = None) -> Iterator[Posting]:
         """The wallet's postings above `after`, in order. It ends normally only when complete."""
         return _rows(self._inner._statement_pages(wallet, after, until))
@@ -141,6 +158,19 @@ class Client:
     def journal(self, after: After = 0, until: ReadAt = None) -> Iterator[Commit]:
         """Every commit above `after`, in order. It ends normally only when complete."""
         return _rows(self._inner._journal_pages(after, until))
+
+    def newest_postings(self, wallet: int, count: int, before: str = "") -> list[Posting]:
+        """Newest first, with references. The last one's cursor, as `before`, gives the next."""
+        return _run(self._inner.newest_postings(wallet, count, before))
+
+    def feed(
+        self,
+        after: After = 0,
+        until: int | datetime | None = None,
+        partition: tuple[int, int] = (0, 1),
+    ) -> Iterator[Event]:
+        """Each event once and in order, as it happens. See `AsyncClient.feed`."""
+        return _rows(self._inner._feed_pages(after, until, partition))
 
     def audit(self, at: ReadAt = None) -> Audit:
         """The totals of all wallets in one snapshot."""

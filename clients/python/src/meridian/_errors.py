@@ -8,16 +8,20 @@ class MeridianError(Exception):
 class Invalid(MeridianError):
     """Nothing changed, and the request will fail again as it is."""
 
-    def __init__(self, message: str, kind: str, wallet: int | None = None) -> None:
+    def __init__(
+        self, message: str, kind: str, wallet: int | None = None, timestamp: int | None = None
+    ) -> None:
         super().__init__(message)
         self.kind = kind
         """As in docs/api.md, such as "UNKNOWN_WALLET"."""
         self.wallet = wallet
         """The wallet at fault, for the kinds that name one."""
+        self.timestamp = timestamp
+        """Likewise. After "HISTORY_LOST", read the feed again from there."""
 
     def __reduce__(self) -> tuple[object, ...]:
         """So that a worker process can hand it to its parent."""
-        return type(self), (str(self), self.kind, self.wallet)
+        return type(self), (str(self), self.kind, self.wallet, self.timestamp)
 
 
 class Conflict(MeridianError):

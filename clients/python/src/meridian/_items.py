@@ -3,13 +3,13 @@
 import asyncio
 from array import array
 from collections.abc import Iterable, Iterator, Sequence
-from itertools import chain, islice
+from itertools import chain, islice, repeat
 from typing import Any
 
-from meridian import _wire
+from meridian import _operations, _wire
 from meridian._errors import Conflict, Invalid, MeridianError
 from meridian._retry import Tries
-from meridian._values import Outcome, ReadAt, Snapshot, Transfer
+from meridian._values import Operation, Outcome, ReadAt, Snapshot, Transfer
 from meridian.v1 import ledger_pb2 as ledger
 
 _LEGS_MAX = 1_000
@@ -59,23 +59,30 @@ def _millis_left(items: Sequence[Item], now: float) -> list[int]:
     return [int(min(max((item.deadline - now) * 1000, 1), _MILLIS_MAX)) for item in items]
 
 
+def _leg_count(count: int) -> Invalid:
+    return Invalid(f"a transfer has 2 to {_LEGS_MAX} legs, not {count}", "LEG_COUNT")
+
+
+def _check_texts(reference: str, currency: str) -> None:
+    """A node would refuse these too, but they may not even fit in a message."""
+    if len(str.encode(reference)) > _REFERENCE_BYTES_MAX:
+        message = f"the reference is longer than {_REFERENCE_BYTES_MAX} bytes"
+        raise Invalid(message, "REFERENCE_TOO_LONG")
+    if len(str.encode(currency)) > _REFERENCE_BYTES_MAX:
+        raise Invalid("a currency is a short code, such as EUR", "CURRENCY_CODE")
+
+
 class Payment(Item):
     def __init__(self, transfer: Transfer, deadline: float) -> None:
         legs = transfer.legs
         self.id = _wire.checked_id(transfer.id)
         self.wallets, self.changes = _numbers("Q", legs), _numbers("q", legs.values())
         self.currency, self.reference = transfer.currency or "", transfer.reference or ""
-        # A node would refuse these too, but they may not even fit in a message.
         if not 2 <= len(legs) <= _LEGS_MAX:
-            raise Invalid(f"a transfer has 2 to {_LEGS_MAX} legs, not {len(legs)}", "LEG_COUNT")
-        if len(str.encode(self.reference)) > _REFERENCE_BYTES_MAX:
-            message = f"the reference is longer than {_REFERENCE_BYTES_MAX} bytes"
-            raise Invalid(message, "REFERENCE_TOO_LONG")
-        if len(str.encode(self.currency)) > _REFERENCE_BYTES_MAX:
-            raise Invalid("a currency is a short code, such as EUR", "CURRENCY_CODE")
+            raise _leg_count(len(legs))
+        _check_texts(self.reference, self.currency)
         if transfer.owner is None:
-            debited = [wallet for wallet, change in legs.items() if change < 0]
-            owner = int(min(debited or legs))
+            owner = _operations.default_owner(legs)
         else:
             owner = _numbers("Q", [transfer.owner])[0]
         super().__init__(owner, deadline, writes=True)
@@ -96,6 +103,33 @@ class Payment(Item):
         columns.millis_left.extend(_millis_left(items, now))
         columns.seen.extend([seen] * len(items))
         return batch
+
+
+class Application(Item):
+    """Any write but a plain transfer."""
+
+    def __init__(self, operation: Operation, deadline: float) -> None:
+        self.wire = wire = _operations.encode(operation)
+        legs = [*wire.transfer.legs, *wire.hold.legs, *wire.capture.legs]
+        if len(legs) > _LEGS_MAX:
+            raise _leg_count(len(legs))
+        _check_texts(wire.reference, max((leg.currency for leg in legs), key=len, default=""))
+        self.wallets = _numbers("Q", [wire.owner, *(leg.wallet for leg in legs)])
+        super().__init__(wire.owner, deadline, writes=True)
+
+    @staticmethod
+    def batch(items: Sequence["Application"], tags: range, now: float, seen: int) -> ledger.Batch:
+        batch = ledger.Batch()
+        for item, tag, left in zip(items, tags, _millis_left(items, now), strict=True):
+            item.wire.seen = seen
+            batch.operations.add(tag=tag, operation=item.wire, millis_left=left)
+        return batch
+
+
+def write_item(operation: Operation, deadline: float) -> Item:
+    if isinstance(operation, Transfer) and _operations.is_plain(operation):
+        return Payment(operation, deadline)
+    return Application(operation, deadline)
 
 
 class Read(Item):
@@ -126,8 +160,9 @@ def final_answers(
     confirmed, declined, read = answers.confirmed, answers.declined, answers.balances
     for tag, at in zip(confirmed.tags, confirmed.timestamps, strict=True):
         yield waiting.pop(tag), Outcome(at, None)
+    reasons = chain(declined.reasons, repeat(0))
     for tag, at, wallet in zip(declined.tags, declined.timestamps, declined.wallets, strict=True):
-        yield waiting.pop(tag), Outcome(at, wallet)
+        yield waiting.pop(tag), Outcome(at, wallet, _wire.decode_reason(next(reasons)))
     for tag in answers.conflicts:
         item = waiting.pop(tag)
         yield item, Conflict(f"wallet {item.wallet} has used this id for another transfer")

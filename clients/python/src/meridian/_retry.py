@@ -55,10 +55,11 @@ class TryFailed(Exception):
         message = f"{node.name}: {failure.message}"
         if failure.HasField("invalid"):
             kind = _KINDS.get(failure.invalid.kind, "UNSPECIFIED")
-            if kind == "DEBIT_DENIED":
+            if kind in ("DEBIT_DENIED", "NOT_PERMITTED"):
                 return cls(message, no_effect=True, permanent=Denied(failure.message))
             wallet = failure.invalid.wallet if kind in _NAMES_WALLET.split() else None
-            return cls(message, no_effect=True, permanent=Invalid(failure.message, kind, wallet))
+            error = Invalid(failure.message, kind, wallet, failure.invalid.timestamp or None)
+            return cls(message, no_effect=True, permanent=error)
         if failure.HasField("half_applied"):
             return cls(message, permanent=HalfApplied(failure.message))
         if not failure.HasField("refused"):

@@ -3,8 +3,8 @@
 import enum
 from collections.abc import Mapping
 from dataclasses import dataclass, field
-from datetime import datetime
-from typing import Final, Literal, TypeAlias
+from datetime import datetime, timedelta
+from typing import Final, Literal, NamedTuple, TypeAlias
 
 from meridian._errors import MeridianError
 
@@ -15,6 +15,13 @@ class Interval:
 
     earliest: int
     latest: int
+
+
+class Identity(NamedTuple):
+    """Names a transfer or another operation. A plain pair will do."""
+
+    owner: int
+    id: int
 
 
 @dataclass(frozen=True, slots=True)
@@ -29,6 +36,107 @@ class Transfer:
     """One of the legs' wallets. By default the lowest-numbered debited one."""
     currency: str | None = None
     reference: str = ""
+    currencies: Mapping[int, str] | None = None
+    """Those of single wallets. The legs in each currency sum to zero."""
+    refunds: Identity | None = None
+    """The transfer or capture that it reverses part of. It then has that one's owner."""
+    privileged: bool = False
+    """It may pass a limit or a freeze, as a chargeback must. Its token must allow that."""
+    valid_until: int | datetime | None = None
+    """It never commits after this. Give the same on every try."""
+
+
+@dataclass(frozen=True, slots=True)
+class Hold:
+    """Reserves the debits of its legs. A token that may debit its owner can capture or void it."""
+
+    id: int
+    legs: Mapping[int, int]
+    expires: timedelta | int | datetime
+    """A length of time counts from the hold's own timestamp."""
+    owner: int | None = None
+    currencies: Mapping[int, str] | None = None
+    reference: str = ""
+    valid_until: int | datetime | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class Capture:
+    """Posts held money. It has its hold's owner."""
+
+    id: int
+    hold: Identity
+    legs: Mapping[int, int] = field(default_factory=dict)
+    """They may debit only the held wallets. Without any, it takes all that is left."""
+    keep_rest: bool = False
+    currencies: Mapping[int, str] | None = None
+    reference: str = ""
+    valid_until: int | datetime | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class Void:
+    """Frees all that is left of a hold. It has that hold's owner."""
+
+    id: int
+    hold: Identity
+    reference: str = ""
+    valid_until: int | datetime | None = None
+
+
+Status: TypeAlias = Literal["open", "debits-frozen", "frozen", "closed"]
+
+
+@dataclass(frozen=True, slots=True)
+class Amendment:
+    """Changes either the overdraft limit or the status of a wallet, which is its owner."""
+
+    id: int
+    wallet: int
+    overdraft_limit: int | None = None
+    status: Status | None = None
+    reference: str = ""
+    valid_until: int | datetime | None = None
+
+
+Operation: TypeAlias = Transfer | Hold | Capture | Void | Amendment
+"""They all share their ids."""
+
+
+@dataclass(frozen=True, slots=True)
+class Details:
+    """Of anything but a plain transfer. The transfer beside them has the legs that it posts."""
+
+    request: Operation
+    currencies: Mapping[int, str]
+    held: Mapping[int, int]
+    """By how much it changes what wallets have held."""
+
+
+@dataclass(frozen=True, slots=True)
+class Wallet:
+    """It can spend `posted - held + overdraft_limit`."""
+
+    currency: str
+    posted: int
+    held: int
+    overdraft_limit: int
+    status: Status
+
+
+@dataclass(frozen=True, slots=True)
+class Wallets:
+    timestamp: int
+    wallets: Mapping[int, Wallet]
+
+
+@dataclass(frozen=True, slots=True)
+class OpenHold:
+    """What one hold still reserves of one wallet."""
+
+    hold: Identity
+    amount: int
+    expires_at: int
 
 
 @dataclass(frozen=True, slots=True)
@@ -37,7 +145,9 @@ class Outcome:
 
     timestamp: int
     declined_wallet: int | None
-    """The wallet that lacked the funds, if the transfer was declined."""
+    """If the transfer was declined: the wallet that the reason is about, or else the owner."""
+    reason: str | None = field(default=None, compare=False)
+    """As in the guide to payments, such as "funds" or "frozen"."""
 
     @property
     def confirmed(self) -> bool:
@@ -64,6 +174,9 @@ class Lookup:
     state: Literal["nothing", "pending", "final"]
     transfer: Transfer | None = None
     outcome: Outcome | None = None
+    details: Details | None = None
+    timestamp: int = field(default=0, compare=False)
+    """If it found nothing, the transfer can never commit at or below this."""
 
     def __bool__(self) -> bool:
         return bool(self.outcome)
@@ -88,6 +201,7 @@ class Commit:
     transfer: Transfer
     cursor: str = field(default="", compare=False)
     """Give it as `after` to go on. Commits share timestamps, so a row's own would skip some."""
+    details: Details | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -99,6 +213,8 @@ class Posting:
     balance_after: int
     cursor: str = field(default="", compare=False)
     """As in `Commit`."""
+    reference: str = ""
+    """Only `newest_postings` sets it."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -149,4 +265,4 @@ ReadAt: TypeAlias = int | datetime | Stale | Unblocked | None
 """Which snapshot to read: a time, or by default one with every transfer confirmed so far."""
 
 After: TypeAlias = str | int | datetime
-"""Where a statement or journal starts: after a row's cursor, or after a time."""
+"""Where a statement, journal or feed starts: after a row's cursor, or after a time."""

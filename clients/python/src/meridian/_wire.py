@@ -3,9 +3,14 @@
 import operator
 from datetime import UTC, datetime, timedelta
 
-from meridian._values import UNBLOCKED, After, Commit, Outcome, Posting, ReadAt, Stale, Transfer
+from meridian._values import UNBLOCKED, After, Outcome, Posting, ReadAt, Stale, Transfer
 from meridian.v1 import ledger_pb2 as ledger
 from meridian.v1 import types_pb2 as pb
+
+_REASONS = {
+    number: name.removeprefix("DECLINE_REASON_").lower().replace("_", "-")
+    for name, number in pb.DeclineReason.items()
+}
 
 
 def checked_id(id: int) -> int:
@@ -28,22 +33,25 @@ def decode_transfer(wire: pb.Transfer) -> Transfer:
     return Transfer(decode_id(wire.id), legs, wire.owner, wire.currency or None, wire.reference)
 
 
-def decode_commit(wire: ledger.Commit) -> Commit:
-    return Commit(wire.timestamp, decode_transfer(wire.transfer), wire.cursor)
-
-
 def position_of(wire: ledger.Commit) -> pb.Position:
     return pb.Position(timestamp=wire.timestamp, owner=wire.transfer.owner, id=wire.transfer.id)
 
 
 def decode_posting(wire: ledger.StatementLine) -> Posting:
     at, change, balance = wire.position, wire.change, wire.balance_after
-    return Posting(at.timestamp, at.owner, decode_id(at.id), change, balance, wire.cursor)
+    return Posting(
+        at.timestamp, at.owner, decode_id(at.id), change, balance, wire.cursor, wire.reference
+    )
+
+
+def decode_reason(number: int) -> str:
+    return _REASONS.get(number or pb.DECLINE_REASON_FUNDS, str(number))
 
 
 def decode_outcome(wire: pb.Outcome) -> Outcome:
-    declined = wire.HasField("declined_wallet")
-    return Outcome(wire.timestamp, wire.declined_wallet if declined else None)
+    if wire.HasField("declined_wallet"):
+        return Outcome(wire.timestamp, wire.declined_wallet, decode_reason(wire.reason))
+    return Outcome(wire.timestamp, None)
 
 
 def encode_at(at: ReadAt) -> pb.ReadAt:

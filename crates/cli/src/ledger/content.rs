@@ -72,6 +72,13 @@ impl<'a> From<&'a Transfer> for Content<'a> {
     }
 }
 
+impl Content<'_> {
+    /// Names the owner's currency, even if the sender did not.
+    pub fn in_currency(self, currency: Currency) -> Self {
+        Self { currency: Some(currency.to_string()), ..self }
+    }
+}
+
 impl From<&Operation> for Details {
     fn from(Operation { plan, kind, deadline }: &Operation) -> Self {
         let held = |step: &Step| match step.action {

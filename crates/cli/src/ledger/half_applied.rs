@@ -1,4 +1,4 @@
-//! `audit --transfers`: each leg in the journal against its posting in its wallet's statement.
+//! `audit --transfers`: each leg in the journal against its posting. It reads only the period that is asked for.
 //!
 //! Balances cannot show this. A wallet that has lost both a credit and the debit that spent it holds
 //! just what it should. History does not fit in memory, so transfers share a fixed number of sums of
@@ -9,9 +9,10 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::hash::{BuildHasher, RandomState};
 
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::future::try_join;
+use indicatif::ProgressBar;
 use meridian_client::{Audit, Client, Error, Period};
-use meridian_model::{Commit, Leg, Position, ReadAt, StatementLine, WalletBalance, WalletId};
+use meridian_model::{Commit, Leg, Position, ReadAt, WalletId, WalletPosting};
 use meridian_time::Timestamp;
 use serde::Serialize;
 
@@ -20,7 +21,6 @@ use super::times::date;
 
 /// They take 32 MiB.
 const SUMS: usize = 1 << 22;
-const STATEMENTS_AT_ONCE: usize = 4;
 
 #[derive(Serialize)]
 #[serde(transparent)]
@@ -39,32 +39,39 @@ struct HalfApplied {
     unrecorded: Vec<(Exact<WalletId>, Exact<i64>)>,
 }
 
-/// Shows each leg of the journal with 1, and each posting with -1.
+/// Shows each leg of the journal with 1, and each posting with -1. `bar` counts them.
 async fn read(
     client: &Client,
-    wallets: &[WalletId],
     period: Period,
+    bar: &ProgressBar,
     add: impl FnMut(Position, Leg, i64),
 ) -> Result<(), Error> {
     let add = &RefCell::new(add);
-    let commit = |Commit { timestamp, transfer }| {
-        let position = Position { timestamp, identity: transfer.identity };
-        transfer.legs.iter().for_each(|&leg| add.borrow_mut()(position, leg, 1));
+    let commits = |commits: Vec<Commit>| {
+        bar.inc(commits.iter().map(|it| it.transfer.legs.len() as u64).sum());
+        for commit in commits {
+            commit
+                .transfer
+                .legs
+                .iter()
+                .for_each(|&leg| add.borrow_mut()(commit.position(), leg, 1));
+        }
     };
-    client.journal(period, |commits| commits.into_iter().for_each(commit)).await?;
-    let statement = |&wallet| async move {
-        let line = |StatementLine { position, change, .. }| {
+    let postings = |postings: Vec<WalletPosting>| {
+        bar.inc(postings.len() as u64);
+        for WalletPosting { wallet, position, change } in postings {
             add.borrow_mut()(position, Leg { wallet, change }, -1);
-        };
-        client.statement(wallet, period, |lines| lines.into_iter().for_each(line)).await.map(drop)
+        }
     };
-    stream::iter(wallets).map(statement).buffer_unordered(STATEMENTS_AT_ONCE).try_collect().await
+    try_join(client.journal(period, commits), client.postings(period, postings)).await.map(drop)
 }
 
-pub async fn find(client: &Client, period: Period) -> Result<(Audit, List), Error> {
-    let mut wallets = vec![];
-    let each = |rows: Vec<WalletBalance>| wallets.extend(rows.iter().map(|row| row.wallet));
-    let audit = client.audit_balances(period.until, each).await?;
+pub async fn find(
+    client: &Client,
+    period: Period,
+    bar: &ProgressBar,
+) -> Result<(Audit, List), Error> {
+    let audit = client.audit(period.until).await?;
     let period = Period { until: ReadAt::Timestamp(audit.timestamp), ..period };
 
     let (hasher, mut sums) = (RandomState::new(), vec![0i64; SUMS]);
@@ -73,16 +80,17 @@ pub async fn find(client: &Client, period: Period) -> Result<(Audit, List), Erro
         let (sum, hash) = (&mut sums[place(position)], hasher.hash_one((position, leg)) as i64);
         *sum = sum.wrapping_add(hash.wrapping_mul(sign));
     };
-    read(client, &wallets, period, add).await?;
+    read(client, period, bar, add).await?;
 
     let mut counts = BTreeMap::<Position, BTreeMap<(WalletId, i64), i64>>::new();
     if sums.iter().any(|&sum| sum != 0) {
+        bar.set_message(", some differ: reading again to name them");
         let add = |position, Leg { wallet, change }, sign| {
             if sums[place(position)] != 0 {
                 *counts.entry(position).or_default().entry((wallet, change)).or_default() += sign;
             }
         };
-        read(client, &wallets, period, add).await?;
+        read(client, period, bar, add).await?;
     }
     counts.retain(|_, legs| legs.values().any(|&count| count != 0));
     let named = counts.into_iter().map(|(Position { timestamp, identity }, legs)| {
@@ -97,6 +105,24 @@ pub async fn find(client: &Client, period: Period) -> Result<(Audit, List), Erro
 }
 
 impl List {
+    /// As a backup keeps them, but for their holds.
+    pub fn into_records(self) -> Vec<meridian_backup::HalfApplied> {
+        let legs = |legs: Vec<_>| {
+            legs.into_iter().map(|(Exact(wallet), Exact(change))| Leg { wallet, change }).collect()
+        };
+        let record = |HalfApplied { ts, owner, id: Id(id), missing, unrecorded }| {
+            let position =
+                Position { timestamp: ts, identity: meridian_model::Identity { owner, id } };
+            meridian_backup::HalfApplied {
+                position,
+                held: vec![],
+                missing: legs(missing),
+                unrecorded: legs(unrecorded),
+            }
+        };
+        self.0.into_iter().map(record).collect()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

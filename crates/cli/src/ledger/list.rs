@@ -5,10 +5,11 @@
 
 use std::fmt;
 use std::io::{self, BufWriter, IsTerminal, StdoutLock, Write};
+use std::num::NonZeroU64;
 
 use anyhow::ensure;
 use indicatif::ProgressBar;
-use meridian_client::{Client, Cursor, Error, Period, Role};
+use meridian_client::{Client, Cursor, Error, Lines, Period, Role};
 use meridian_model::{Commit, Position, StatementLine, WalletBalance, WalletId};
 use meridian_time::Timestamp;
 use serde::Serialize;
@@ -80,6 +81,15 @@ impl<R: fmt::Display> fmt::Display for WithCursor<R> {
 pub struct Statement {
     /// The wallet's number.
     wallet: WalletId,
+    /// List the newest N, newest first and with their references. --after CURSOR gives the next N.
+    #[arg(long, value_name = "N")]
+    newest: Option<NonZeroU64>,
+    /// List the oldest N.
+    #[arg(long, value_name = "N", conflicts_with = "newest")]
+    limit: Option<NonZeroU64>,
+    /// Give each line's reference. That makes a long statement much slower.
+    #[arg(long)]
+    references: bool,
     #[command(flatten)]
     period: PeriodArgs,
     #[command(flatten)]
@@ -89,15 +99,23 @@ pub struct Statement {
 impl Statement {
     pub async fn run(self) -> anyhow::Result<()> {
         let (client, _) = self.session.connect(Role::Auditor)?;
-        let period = self.session.explain(self.period.resolve(&client).await)?;
+        let mut period = self.session.explain(self.period.resolve(&client).await)?;
+        let newest_first = self.newest.is_some();
+        let goes_on = newest_first && matches!(self.period.after, Some(Start::Cursor(_)));
+        let lines = Lines {
+            newest_first,
+            limit: self.newest.or(self.limit),
+            before: goes_on.then(|| std::mem::replace(&mut period.after, Period::all().after)),
+            with_references: newest_first || self.references,
+        };
         let header =
             format!("{:30}  {:>14}  {:>16}  {:>10}  id", "time", "change", "balance", "owner");
         let mut listing = Listing::new(&self.session, "postings", self.period.header(&header));
-        let row = |line: &StatementLine| {
-            self.period.row(client.cursor(line.position), Posting::from(line))
+        let row = |row: (StatementLine, String)| {
+            self.period.row(client.cursor(row.0.position), Posting::from(row))
         };
-        let each = |lines: Vec<StatementLine>| listing.add(lines.iter().map(row));
-        let until = client.statement(self.wallet, period, each).await;
+        let each = |rows: Vec<_>| listing.add(rows.into_iter().map(row));
+        let until = client.statement_with(self.wallet, period, lines, each).await;
         listing.finish(until.map(|ts| Complete { ts }))
     }
 }
@@ -140,8 +158,8 @@ pub struct Audit {
     /// Also check each wallet's balance against the journal. This reads all of history.
     #[arg(long, conflicts_with = "balances")]
     journal: bool,
-    /// Also name every transfer that is half applied, as after a write-off. This reads the statement
-    /// of every wallet.
+    /// Also name every transfer that is half applied, as after a write-off. This reads all postings
+    /// and the journal, so give --after.
     #[arg(long, conflicts_with_all = ["balances", "journal"])]
     transfers: bool,
     /// With --transfers, look only at what happened after this. [default: the beginning]
@@ -175,8 +193,9 @@ impl Audit {
         } else if self.transfers {
             let period = period_after(self.after, &client).await;
             let period = Period { until: at, ..self.session.explain(period)? };
-            let bar = progress("{spinner} reading every statement and the journal, {elapsed}");
-            let found = half_applied::find(&client, period).await;
+            let bar =
+                progress("{spinner} compared {human_pos} legs and postings in {elapsed}{msg}");
+            let found = half_applied::find(&client, period, &bar).await;
             bar.finish_and_clear();
             let (audit, half_applied) = self.session.explain(found)?;
             let found = Compared { totals: audit.into(), half_applied };
@@ -309,10 +328,13 @@ struct Posting {
     change: i64,
     #[serde(serialize_with = "exact")]
     balance: i64,
+    #[serde(skip_serializing_if = "String::is_empty")]
+    reference: String,
 }
 
-impl From<&StatementLine> for Posting {
-    fn from(&StatementLine { position, change, balance_after }: &StatementLine) -> Self {
+impl From<(StatementLine, String)> for Posting {
+    fn from((line, reference): (StatementLine, String)) -> Self {
+        let StatementLine { position, change, balance_after } = line;
         let Position { timestamp, identity } = position;
         Self {
             ts: timestamp,
@@ -320,14 +342,16 @@ impl From<&StatementLine> for Posting {
             id: Id(identity.id),
             change,
             balance: balance_after,
+            reference,
         }
     }
 }
 
 impl fmt::Display for Posting {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Self { ts, owner, id, change, balance } = self;
-        write!(f, "{}  {change:>+14}  {balance:>16}  {owner:>10}  {id}", date(*ts))
+        let Self { ts, owner, id, change, balance, reference } = self;
+        write!(f, "{}  {change:>+14}  {balance:>16}  {owner:>10}  {id}", date(*ts))?;
+        if reference.is_empty() { Ok(()) } else { write!(f, "  {reference:?}") }
     }
 }
 

@@ -4,7 +4,8 @@
 //! `refused` or `unknown`. Only the last may have had an effect.
 
 mod content;
-mod half_applied;
+mod feed;
+pub mod half_applied;
 mod import;
 mod json;
 mod list;
@@ -12,7 +13,7 @@ mod open;
 mod pay;
 mod read;
 mod reconcile;
-mod times;
+pub mod times;
 mod wallet;
 mod write;
 
@@ -54,6 +55,8 @@ pub enum Command {
     Statement(list::Statement),
     /// List every confirmed transfer, on all shards, in order.
     Journal(list::Journal),
+    /// Follow every outcome and opening as it happens, in order.
+    Feed(feed::Feed),
     /// Add up all wallets in one snapshot, and check that money is conserved.
     Audit(list::Audit),
 }
@@ -73,6 +76,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
             Command::Balance(args) => args.run().await,
             Command::Statement(args) => args.run().await,
             Command::Journal(args) => args.run().await,
+            Command::Feed(args) => args.run().await,
             Command::Audit(args) => args.run().await,
         }
     })
@@ -161,6 +165,12 @@ fn explain(error: Error) -> anyhow::Error {
         Error::Invalid(Invalid::UnknownHold | Invalid::UnknownTransfer) => {
             "Nothing changed. Check its owner and id with `meridian lookup`."
         }
+        Error::Invalid(Invalid::HistoryLost { after }) => {
+            &format!("Read again with --after {after}, and compare with what you have since then.")
+        }
+        Error::Invalid(Invalid::OtherPartition) => {
+            "Give the same --part as before, or start from the time of a watermark."
+        }
         Error::Invalid(_) => "Nothing changed.",
         Error::Conflict => "`meridian lookup` shows that transfer. Give this one a new --id.",
         Error::HalfApplied { .. } => {
@@ -187,7 +197,7 @@ fn explain(error: Error) -> anyhow::Error {
 }
 
 /// Drawn on stderr, and only on a terminal.
-fn progress(template: &'static str) -> ProgressBar {
+pub fn progress(template: &'static str) -> ProgressBar {
     let style = ProgressStyle::with_template(template).expect("the templates are valid");
     let bar = ProgressBar::no_length().with_style(style);
     bar.enable_steady_tick(Duration::from_millis(200));

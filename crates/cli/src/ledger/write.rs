@@ -17,7 +17,7 @@ pub struct Write {
     id: Option<Id>,
     /// The wallet that the id belongs to. [default: the lowest-numbered debited wallet]
     ///
-    /// A capture, void or refund has the owner of its original, and a change of terms its wallet.
+    /// For a capture, void or refund the default is the owner of its original. A change of terms has its wallet.
     #[arg(long, value_name = "WALLET")]
     owner: Option<WalletId>,
     /// Never commit after this time on the ledger's clock. Give the same one on every try.

@@ -62,6 +62,8 @@ pub struct Args {
     allow_faults: bool,
     #[command(flatten)]
     output: Output,
+    #[command(flatten)]
+    backup: crate::backup::restore::InitArgs,
 }
 
 #[derive(Default)]
@@ -197,7 +199,9 @@ pub fn run(args: Args) -> Result<()> {
     shape.settings.allow_faults = args.allow_faults;
     shape.settings.restores = args.restores;
     let mut cluster = ClusterFile::found(&args.dir, shape, references, masters, nodes);
+    cluster.restored = args.backup.restored()?;
     cluster.create()?;
+    let format = if cluster.restored.is_some() { "restore --name" } else { "node --create" };
     if let Some(first) = cluster.references.first() {
         allow_creation(&cluster.locate(&first.state_file))?;
     }
@@ -210,7 +214,7 @@ pub fn run(args: Args) -> Result<()> {
     args.output.print(&json!({ "cluster": cluster.path, "id": cluster.id }), |_| {
         format!(
             "Wrote {}: {} nodes, {} shards in {} groups, safe with {} lying masters a region.\n\
-             Copy it and the keys to the hosts, run `meridian node --create` once for each node,\n\
+             Copy it and the keys to the hosts, run `meridian {format}` once for each node,\n\
              then start every process. docs/deploy.md has the steps.",
             cluster.path.display(),
             cluster.nodes.len(),

@@ -70,11 +70,21 @@ impl LayoutArgs {
         base_port: Option<u16>,
         lifetime: Lifetime,
     ) -> Result<Fleet> {
+        self.create_with(folder, base_port, lifetime, Fleet::format_founders)
+    }
+
+    pub fn create_with(
+        &self,
+        folder: &Path,
+        base_port: Option<u16>,
+        lifetime: Lifetime,
+        format: impl FnOnce(&Fleet) -> Result<()>,
+    ) -> Result<Fleet> {
         let layout = self.layout();
         let why = "a timestamp needs the clocks of two nodes; the least is --nodes 2 --replicas 1";
         ensure!(layout.nodes >= 2, Usage(why.to_owned()));
-        let created =
-            Fleet::create(&std::env::current_exe()?, folder, &layout, base_port, lifetime);
+        let binary = std::env::current_exe()?;
+        let created = Fleet::create_with(&binary, folder, &layout, base_port, lifetime, format);
         created.map_err(|error| match error.downcast_ref() {
             // It was never written, so there is no file to blame.
             Some(Error::Faulty { problem, .. }) => {

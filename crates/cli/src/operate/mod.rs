@@ -15,3 +15,4 @@ pub mod resume;
 mod shape;
 pub mod status;
 pub mod token;
+mod write_off;

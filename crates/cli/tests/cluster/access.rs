@@ -65,16 +65,18 @@ fn methods() -> Vec<String> {
 
 fn role_needed(path: &str) -> Role {
     match path.rsplit('/').next().unwrap() {
-        "Now" | "Lookup" | "Balances" | "Statement" | "Journal" | "Audit" => Role::Auditor,
+        "Now" | "Lookup" | "Balances" | "Statement" | "Journal" | "Postings" | "Audit" => {
+            Role::Auditor
+        }
         // An exchange may carry only reads. Its transfers are tried below.
         "Routes" | "Status" | "Exchange" => Role::Auditor,
         // The role for an operation depends on its kind, which `payments.rs` tries.
         "Wallets" | "Holds" | "Apply" => Role::Auditor,
-        "GetClusterFile" => Role::Auditor,
+        "GetClusterFile" | "Feed" => Role::Auditor,
         "Check" | "Watch" | "ServerReflectionInfo" => Role::Auditor,
         "Transfer" => Role::Payer,
         "OpenWallets" => Role::Registrar,
-        "Release" | "Resume" | "CutLinks" | "OfferClusterFile" => Role::Operator,
+        "Release" | "WriteOff" | "Resume" | "CutLinks" | "OfferClusterFile" => Role::Operator,
         "SickenDisk" | "VoteOnChange" => Role::Operator,
         method => panic!("say which role may call {method}"),
     }

@@ -85,3 +85,35 @@ fn a_stale_read_finds_a_wallet_that_was_just_opened() {
     }
     cluster.run("balance 6 --stale 1h").fails(1, "does not exist");
 }
+
+#[test]
+fn a_statement_pages_from_its_newest_line_with_the_references_of_other_groups() {
+    let cluster = Cluster::start();
+    cluster.open(20, 1_000);
+    let pay = |id: u64| {
+        let paying = transfer(id.into(), &[(1, 1), (2 + id % 19, -1)]);
+        let reference = format!("order {id}").into();
+        cluster.client.transfer(meridian_model::Transfer { reference, ..paying })
+    };
+    assert!(block_on(join_all((0..1_500).map(pay))).iter().all(Result::is_ok));
+    let rows = |arguments: &str| {
+        let listed = cluster.run(&format!("statement 1 --json --timeout 2m {arguments}")).json();
+        listed["postings"].as_array().unwrap().clone()
+    };
+    let mut all = rows("--references");
+    assert_eq!((all.len(), &rows("--references --limit 3")[..]), (1_500, &all[..3]));
+    assert!(
+        all.iter().all(|it| it["reference"] == format!("order {}", it["id"].as_str().unwrap()))
+    );
+    all.reverse();
+    let mut after = String::new();
+    for page in all.chunks(700) {
+        assert_eq!(rows(&format!("--newest 700 {after}")), page);
+        after = format!("--after {}", page.last().unwrap()["cursor"].as_str().unwrap());
+    }
+    assert!(rows(&format!("--newest 700 {after}")).is_empty());
+    let since = all[1_000]["ts"].as_i64();
+    all.retain(|it| it["ts"].as_i64() > since);
+    assert_eq!(rows(&format!("--newest 2000 --after {}", since.unwrap())), all);
+    cluster.run("statement 1 --newest 0").fails(2, "--newest");
+}

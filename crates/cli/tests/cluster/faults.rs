@@ -236,7 +236,7 @@ fn with_most_replicas_gone_the_survivor_serves_only_once_they_are_written_off() 
             .all(|group| survey.replica(0, group).is_some_and(|it| it.waiting_for.len() == 2))
     });
     cluster.run("release --accept-data-loss").fails(1, "no such group");
-    cluster.run("release --write-off node2 --accept-data-loss").fails(1, "no such group");
+    cluster.run("release --write-off node2 --accept-data-loss").fails(1, "waits for node1");
     cluster.run("release --write-off node1,node2").fails(1, "had not reached node0 are lost");
     cluster.run("release --write-off node1,node2 --accept-data-loss").succeeds();
 

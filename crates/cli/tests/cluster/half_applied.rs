@@ -47,7 +47,7 @@ fn an_audit_names_each_half_applied_transfer_although_the_money_adds_up() {
 }
 
 /// The nodes of wallet 1's group, and a wallet whose group keeps a majority without the first two of them.
-fn start_with_groups_apart() -> (Cluster, [String; 3], u64) {
+pub fn start_with_groups_apart() -> (Cluster, [String; 3], u64) {
     let mut layout = small();
     layout.nodes = 5;
     let cluster = Cluster::start_with(&layout);
@@ -62,7 +62,7 @@ fn start_with_groups_apart() -> (Cluster, [String; 3], u64) {
     (cluster, names, other)
 }
 
-fn write_off(cluster: &mut Cluster, lost: [&str; 2], survivor: &str) {
+pub fn write_off(cluster: &mut Cluster, lost: [&str; 2], survivor: &str) {
     for name in lost {
         cluster.fleet.kill(name).unwrap();
         disk::erase(&cluster.fleet.data_dir(name).unwrap()).unwrap();
@@ -89,6 +89,25 @@ fn a_resend_or_lookup_after_a_write_off_is_told_that_its_transfer_is_half_applie
     cluster.run(&format!("lookup --owner {PAYER} --id 2")).fails(1, "half applied");
     cluster.pay(3, &[(PAYER, -1), (bob, 1)]);
     assert_eq!(cluster.balances(&[PAYER, bob]), [99, 110]);
+}
+
+#[test]
+fn the_feed_refuses_a_cursor_from_the_history_that_a_write_off_lost() {
+    let (mut cluster, [one, two, survivor], bob) = start_with_groups_apart();
+    let feed = |cluster: &Cluster, after: &str| {
+        cluster.run(&format!("feed --json --timeout 2m --until now --after {after}"))
+    };
+    let cursor = |event: &serde_json::Value| event["cursor"].as_str().unwrap().to_owned();
+    cluster.fleet.kill(&survivor).unwrap();
+    cluster.pay(2, &[(PAYER, -9), (bob, 9)]);
+    let before = crate::feed::lines(feed(&cluster, "0"));
+    assert!(before.iter().any(|event| event["id"] == "2"));
+    write_off(&mut cluster, [&one, &two], &survivor);
+
+    feed(&cluster, &cursor(before.last().unwrap())).fails(1, "history that the cluster has lost");
+    let after = crate::feed::lines(feed(&cluster, &cursor(&before[0])));
+    assert!(after.iter().all(|event| event["id"] != "2"));
+    feed(&cluster, &cursor(after.last().unwrap())).succeeds();
 }
 
 #[test]

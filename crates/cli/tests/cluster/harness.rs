@@ -17,7 +17,7 @@ pub const BINARY: &str = env!("CARGO_BIN_EXE_meridian");
 pub struct Cluster {
     pub fleet: Fleet,
     pub client: Client,
-    folder: TempDir,
+    pub folder: TempDir,
 }
 
 /// Three nodes of two lanes, and twelve shards.

@@ -3,6 +3,8 @@
 
 mod access;
 mod agreeing;
+mod backup;
+mod backup_s3;
 mod bad_input;
 mod chrony;
 mod client_commands;
@@ -11,11 +13,13 @@ mod commands;
 mod cookbook;
 mod cursors;
 mod damage;
+mod dead_node;
 mod digests;
 mod edited_file;
 mod exchange;
 mod far_ahead;
 mod faults;
+mod feed;
 mod full_disk;
 mod half_applied;
 mod harness;

@@ -75,7 +75,7 @@ fn a_write_off_on_a_retired_host_does_not_pass_over_its_successor() {
 
 /// No node is left that would tell the lost of the newest file, so the operator does what the refusal says.
 #[test]
-fn a_retired_host_takes_over_once_the_lost_are_started_on_empty_folders() {
+fn a_retired_host_survives_a_write_off_once_the_lost_are_started_on_empty_folders() {
     let mut hosts = Hosts::start(&layout(1));
     hosts.cluster.open(2, 100);
     hosts.pay(1);

@@ -25,10 +25,8 @@ fn a_list_that_repeats_its_nodes_is_not_logged_whole() {
     let cluster = Cluster::start();
     let operator = token(&cluster, Role::Operator);
     let many = || vec![2; 1 << 20];
-    let replicas = (0..cluster.fleet.cluster().groups)
-        .map(|group| pb::release_request::Replica { group, ..Default::default() })
-        .collect();
-    let release = pb::ReleaseRequest { replicas, write_off: many(), ..Default::default() };
+    let era = cluster.surveyor().survey().nodes.swap_remove(0).unwrap().era;
+    let release = pb::ReleaseRequest { era, write_off: many(), ..Default::default() };
     call(&cluster, "/meridian.v1.Admin/Release", Some(&operator), release).unwrap();
     let cut = pb::CutLinksRequest { drop_to: many(), drop_from: many(), ..Default::default() };
     call(&cluster, "/meridian.v1.Admin/CutLinks", Some(&operator), cut).unwrap();

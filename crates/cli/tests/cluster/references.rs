@@ -3,7 +3,7 @@
 use std::thread::sleep;
 use std::time::Duration;
 
-use meridian_fleet::{Goal, Traffic};
+use meridian_fleet::{Goal, Traffic, block_on};
 
 use crate::harness::{Cluster, assert_sound, eventually};
 
@@ -114,4 +114,23 @@ fn after_a_power_cut_time_resumes_by_itself_above_all_that_was_said() {
     }
     cluster.fleet.up().unwrap();
     assert!(cluster.pay(2, &[(1, -1), (2, 1)]).timestamp.as_nanos() > paid.as_nanos() + DAY);
+}
+
+/// Neither disk is proved, so only the id that the masters pass on can let them.
+#[test]
+fn two_rebooted_nodes_tell_the_time_beside_a_dead_one() {
+    let mut cluster = Cluster::start();
+    cluster.fleet.wait_for(Goal::Settled).unwrap();
+    let rebooted = ["node0", "node1"];
+    for node in rebooted {
+        let saved =
+            || std::fs::read(cluster.fleet.data_dir(node).unwrap().join("proved-past")).ok();
+        for _ in 0..2 {
+            let before = saved();
+            eventually("the time is saved again", || saved() != before);
+        }
+    }
+    ["node2", "node0", "node1"].iter().for_each(|node| cluster.fleet.kill(node).unwrap());
+    rebooted.iter().for_each(|node| cluster.fleet.start(node).unwrap());
+    eventually("they tell the time", || block_on(cluster.client.now_on(0)).is_ok());
 }

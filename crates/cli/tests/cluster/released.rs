@@ -82,6 +82,12 @@ impl Released {
             let then: Value = serde_json::from_str(&self.answer(name)).unwrap();
             assert_includes(&self.ask(&format!("{command} --until {}", then["ts"])), &then);
         }
+        let events = crate::feed::lines(self.run("feed --until now --timeout 120s --json"));
+        for outcome in outcomes.lines().map(|it| serde_json::from_str::<Value>(it).unwrap()) {
+            let is_its = |it: &&Value| it["id"] == outcome["id"] && it["ts"] == outcome["ts"];
+            let due = usize::from(outcome["ts"].is_number());
+            assert_eq!(events.iter().filter(is_its).count(), due, "{outcome}");
+        }
         // The transfers that were under way at the kill have ended whole too.
         self.run("audit --journal --timeout 120s").succeeds();
         self.run("audit --transfers --timeout 120s").succeeds();
@@ -140,4 +146,19 @@ fn folders_of_format_24_open_whole_after_each_host_has_migrated_its_own() {
     }
     released.assert_whole();
     released.run("migrate --name node0").fails(1, "in use");
+}
+
+#[test]
+fn a_migrated_cluster_that_is_backed_up_and_restored_gives_the_release_s_answers() {
+    let mut old = Released::unpack(24);
+    meridian(&format!("migrate --dir {}", old.dir().display())).succeeds();
+    old.fleet.reload().and_then(|()| old.fleet.up()).unwrap();
+    let [place, dir] = ["backup", "restored"].map(|it| old.folder.path().join(it));
+    old.run(&format!("backup --to {}", place.display())).succeeds();
+    old.fleet.kill_all().unwrap();
+    meridian(&format!("restore --from {} --dir {} --shards 5", place.display(), dir.display()))
+        .succeeds();
+    let file = ClusterFile::load(dir.join(FILE_NAME)).unwrap();
+    old.fleet = Fleet::of(BINARY.as_ref(), file, Lifetime::Tied);
+    old.assert_whole();
 }

@@ -27,15 +27,11 @@ fn write_off(hosts: &Hosts, lost: &str) {
 }
 
 #[test]
-fn a_write_off_says_what_to_do_about_a_revoked_node_that_still_runs() {
+fn a_write_off_does_without_a_revoked_node_that_still_runs() {
     let mut hosts = with_one_payment();
     replace_and_revoke(&mut hosts, "node2", "node3");
     ["node0", "node1"].into_iter().for_each(|node| hosts.destroy(node));
-    let line = "release --write-off node0,node1 --accept-data-loss";
-    let refusal = || String::from_utf8(hosts.run(OPERATOR, line).0.stderr).unwrap();
-    eventually("the cause is named", || refusal().contains("no node listens to node2"));
-    hosts.power_off("node2");
-    write_off(&hosts, "node0,node1,node2");
+    write_off(&hosts, "node0,node1");
     hosts.boot("node0");
     assert_eq!(hosts.balances(OPERATOR), [90, 110]);
 }
@@ -51,7 +47,7 @@ fn a_power_cut_does_not_wait_for_a_revoked_node() {
 }
 
 #[test]
-fn a_revoked_node_with_the_only_copy_takes_over() {
+fn a_revoked_node_with_the_only_copy_survives_a_write_off() {
     let mut hosts = with_one_payment();
     let backup = hosts.home("node2").join("backup");
     hosts.host("node2").pause("node2").unwrap();

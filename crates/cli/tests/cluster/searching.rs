@@ -1,7 +1,7 @@
 //! A group that restarts cannot rule out that it has moved to a node which is gone.
 
 use meridian_api::pb::group_status::Role;
-use meridian_cluster::LocalLayout;
+use meridian_cluster::{Change, LOOPBACK, LocalLayout};
 use meridian_fleet::{Goal, disk};
 
 use crate::harness::{Cluster, eventually, small};
@@ -25,10 +25,19 @@ fn cut_the_power(cluster: &mut Cluster, voters: &[String], gone: &str) {
     voters.iter().for_each(|it| cluster.fleet.start(it).unwrap());
 }
 
+/// The voters start with a cluster file that their logs do not know, so the group may have moved by it.
+fn cut_the_power_as_a_node_is_added(cluster: &mut Cluster, voters: &[String], gone: &str) {
+    cluster.fleet.kill(gone).unwrap();
+    voters.iter().for_each(|it| cluster.fleet.kill(it).unwrap());
+    let add = vec![cluster.fleet.cluster().next_node(0, LOOPBACK)];
+    cluster.fleet.change(&Change { add, ..Change::default() }).unwrap();
+    voters.iter().for_each(|it| cluster.fleet.start(it).unwrap());
+}
+
 #[test]
 fn status_names_the_spare_that_a_group_waits_for_and_a_release_ends_the_wait() {
     let (mut cluster, voters, spare) = begin();
-    cut_the_power(&mut cluster, &voters, &spare);
+    cut_the_power_as_a_node_is_added(&mut cluster, &voters, &spare);
     let surveyor = cluster.surveyor();
     eventually("each voter waits only for the spare", || {
         surveyor.survey().describe(0).matches(&format!("waiting for {spare}")).count() == 3
@@ -48,7 +57,7 @@ fn a_release_that_only_one_voter_accepts_fails() {
         let folder = cluster.fleet.data_dir(voter).unwrap();
         std::fs::write(folder.join("mark-machine"), "another machine\n").unwrap();
     }
-    cut_the_power(&mut cluster, &voters, &spare);
+    cut_the_power_as_a_node_is_added(&mut cluster, &voters, &spare);
     let surveyor = cluster.surveyor();
     eventually("each voter waits only for the spare", || {
         surveyor.survey().describe(0).matches(&format!("waiting for {spare}")).count() == 3
@@ -100,9 +109,9 @@ fn a_spare_may_be_stopped_for_good_as_soon_as_it_is_drained() {
     assert_eq!(cluster.balances(&[1, 2]), [90, 110]);
 }
 
-/// The voter that stays away may have written the others off, and only its own write-off rules that out.
+/// The spare would know if the voter that stays away had written the others off.
 #[test]
-fn after_a_power_cut_a_voter_that_does_not_return_is_written_off_and_nothing_is_lost() {
+fn a_release_ends_the_wait_for_a_voter_that_does_not_return_from_a_power_cut() {
     let (mut cluster, voters, _) = begin();
     let gone = &voters[0];
     cut_the_power(&mut cluster, &voters[1..], gone);
@@ -110,9 +119,7 @@ fn after_a_power_cut_a_voter_that_does_not_return_is_written_off_and_nothing_is_
     eventually("both wait for it", || {
         surveyor.survey().describe(0).matches(&format!("waiting for {gone}")).count() == 2
     });
-    let write_off = format!("release --write-off {gone} --accept-data-loss");
-    cluster.run("release --accept-data-loss").fails(1, &write_off);
-    cluster.run(&write_off).succeeds();
+    cluster.release();
     assert_eq!(cluster.balances(&[1, 2]), [90, 110]);
 }
 

@@ -47,6 +47,7 @@ fn every_call_is_refused_for_a_seen_far_ahead_and_served_for_a_true_one() {
         check!(&operator, "OpenWallets", OpenWalletsRequest { wallets: vec![3] }, opening);
         check!(&auditor, "Statement", StatementRequest { wallet: 1 }, <_>::default());
         check!(&auditor, "Journal", JournalRequest {}, <_>::default());
+        check!(&auditor, "Postings", JournalRequest {}, <_>::default());
         check!(&auditor, "Audit", AuditRequest {}, <_>::default());
     }
     assert_eq!(cluster.balances(&[1, 2, 3]), [98, 102, 0]);

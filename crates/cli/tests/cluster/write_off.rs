@@ -1,9 +1,9 @@
 //! The operator's last resort passes over no better copy, and says what it did.
 
-use meridian_api::pb::ReleaseRequest;
 use meridian_api::pb::group_status::Role;
 use meridian_api::pb::release_request::Replica;
-use meridian_client::{Client, Options};
+use meridian_api::pb::write_off_request::Freeze;
+use meridian_api::pb::{ReleaseRequest, WriteOffRequest};
 use meridian_cluster::LocalLayout;
 use meridian_fleet::{Goal, block_on, disk};
 use meridian_model::GroupId;
@@ -58,10 +58,10 @@ fn a_write_off_waits_for_a_replica_that_the_survivor_has_never_heard_of() {
 
     // No word is kept, so the one that node3 missed must be said again.
     cluster.fleet.start("node3").unwrap();
-    eventually("both wait only for the lost", || {
+    eventually("both wait for the lost", || {
         let survey = surveyor.survey();
         let waits =
-            |node, group| survey.replica(node, group).is_some_and(|it| it.waiting_for == [0, 1]);
+            |node, group| survey.replica(node, group).is_some_and(|it| it.waiting_for.contains(&0));
         (0..groups).all(|group| waits(2, group) && waits(3, group))
     });
     cluster.run(write_off).succeeds();
@@ -69,44 +69,83 @@ fn a_write_off_waits_for_a_replica_that_the_survivor_has_never_heard_of() {
     assert_eq!(cluster.balances(&[1, 2]), [90, 110]);
 }
 
-/// By the time that it arrives, the nodes that it names may have been filled again.
+/// The first step of the command, for every replica of node0.
+fn freeze(cluster: &Cluster, command: u64) -> WriteOffRequest {
+    let replicas = cluster.surveyor().survey().nodes.swap_remove(0).unwrap().groups;
+    let freezes =
+        replicas.iter().map(|it| Freeze { group: it.group, generation: 1, view: it.view() });
+    WriteOffRequest { command, freezes: freezes.collect(), installs: vec![] }
+}
+
+fn await_freeze(cluster: &Cluster, command: u64) {
+    eventually("node0 is frozen", || {
+        let replicas = cluster.surveyor().survey().nodes.swap_remove(0).unwrap().groups;
+        replicas.iter().all(|it| it.frozen_by == Some(command))
+    });
+}
+
+/// By the time that it arrives, the nodes that its command names may have been filled again.
 #[test]
-fn a_request_that_was_made_before_a_restart_writes_nothing_off() {
+fn a_freeze_that_was_ordered_before_a_restart_is_refused() {
     let mut cluster = Cluster::start();
     cluster.fleet.wait_for(Goal::Whole).unwrap();
     ["node1", "node2"].into_iter().for_each(|name| cluster.fleet.kill(name).unwrap());
-    let (surveyor, groups) = (cluster.surveyor(), cluster.fleet.cluster().groups);
-    let request = || {
-        eventually("every group misses both", || {
-            let survey = surveyor.survey();
-            (0..groups).all(|it| survey.replica(0, it).is_some_and(|it| it.waiting_for == [1, 2]))
-        });
-        let survey = surveyor.survey();
-        let named =
-            |group| Replica { group, view: survey.replica(0, group).unwrap().view.unwrap() };
-        ReleaseRequest {
-            replicas: (0..groups).map(named).collect(),
-            write_off: vec![1, 2],
-            ..Default::default()
-        }
-    };
-    let late = request();
-    let advice = surveyor.survey().waits().unwrap();
-    assert!(advice.contains("node1, node2") && advice.contains("release --write-off"), "{advice}");
+    eventually("status advises a write-off", || {
+        let advice = cluster.surveyor().survey().waits().unwrap_or_default();
+        advice.contains("node1, node2") && advice.contains("release --write-off")
+    });
+    let late = freeze(&cluster, 1);
     cluster.fleet.kill("node0").unwrap();
     cluster.fleet.start("node0").unwrap();
-    // Sooner than 2 s after its start it would refuse any word.
-    request();
-    std::thread::sleep(std::time::Duration::from_millis(2_500));
-    let client = Client::new(cluster.fleet.cluster(), Options::default()).unwrap();
-    let released = |request| block_on(client.release(0, request)).unwrap().len();
-    assert_eq!((released(late), surveyor.survey().total("write_offs")), (0, 0));
-    assert_eq!(released(request()), groups as usize);
+    eventually("node0 answers", || cluster.surveyor().survey().replica(0, 0).is_some());
+    // Had the first been taken, the second would be refused for its generation.
+    for request in [late, freeze(&cluster, 2)] {
+        block_on(cluster.client.write_off(0, request)).unwrap();
+    }
+    await_freeze(&cluster, 2);
 }
 
-/// The two are only cut off until just before the call, and are started as soon as it is answered.
 #[test]
-fn nodes_that_restart_at_once_after_a_write_off_through_the_api_do_not_back_each_other() {
+fn an_interrupted_write_off_whose_nodes_return_is_finished_without_accepting_any_loss() {
+    let mut cluster = Cluster::start();
+    cluster.open(2, 100);
+    cluster.pay(1, &[(1, -10), (2, 10)]);
+    cluster.fleet.wait_for(Goal::Whole).unwrap();
+    ["node1", "node2"].into_iter().for_each(|name| cluster.fleet.kill_process(name).unwrap());
+    cluster.run("release --write-off node1,node2").fails(1, "add --accept-data-loss");
+    block_on(cluster.client.write_off(0, freeze(&cluster, 1))).unwrap();
+    await_freeze(&cluster, 1);
+
+    ["node1", "node2"].into_iter().for_each(|name| cluster.fleet.start(name).unwrap());
+    eventually("all answer", || cluster.surveyor().survey().nodes.iter().all(Result::is_ok));
+    cluster.run("status").fails(1, "a write-off has frozen");
+    assert!(cluster.run("release --write-off").succeeds().contains("groups lose nothing:"));
+    cluster.fleet.wait_for(Goal::Whole).unwrap();
+    assert_eq!(cluster.balances(&[1, 2]), [90, 110]);
+}
+
+#[test]
+fn malformed_orders_of_a_write_off_are_refused_and_change_nothing() {
+    let cluster = Cluster::start();
+    cluster.open(2, 100);
+    for (group, generation, why) in
+        [(0, u32::MAX, "must be at most"), (u32::MAX, 1, "has no group")]
+    {
+        let mut request = freeze(&cluster, 1);
+        request.freezes.push(Freeze { group, generation, view: 0 });
+        let refusal = block_on(cluster.client.write_off(0, request)).unwrap_err().to_string();
+        assert!(refusal.contains(why), "{refusal}");
+    }
+    let replicas = vec![Replica { group: 0, view: 0 }];
+    let old = ReleaseRequest { replicas, write_off: vec![1, 2], ..Default::default() };
+    let refusal = block_on(cluster.client.release(0, old)).unwrap_err().to_string();
+    assert!(refusal.contains("meridian release --write-off"), "{refusal}");
+    cluster.fleet.wait_for(Goal::Whole).unwrap();
+}
+
+/// The two are only cut off until just before the command, and are started as soon as it has ended.
+#[test]
+fn nodes_that_restart_at_once_after_a_write_off_do_not_back_each_other() {
     let mut cluster = Cluster::start();
     cluster.open(2, 100);
     cluster.fleet.wait_for(Goal::Whole).unwrap();
@@ -116,13 +155,8 @@ fn nodes_that_restart_at_once_after_a_write_off_through_the_api_do_not_back_each
         let survey = surveyor.survey();
         (0..groups).all(|it| survey.replica(0, it).is_some_and(|it| it.waiting_for == [1, 2]))
     });
-    let survey = surveyor.survey();
-    let named = |group| Replica { group, view: survey.replica(0, group).unwrap().view.unwrap() };
-    let replicas = (0..groups).map(named).collect();
-    let request = ReleaseRequest { replicas, write_off: vec![1, 2], ..Default::default() };
-    let client = Client::new(cluster.fleet.cluster(), Options::default()).unwrap();
     ["node1", "node2"].into_iter().for_each(|name| cluster.fleet.kill_process(name).unwrap());
-    block_on(client.release(0, request)).unwrap();
+    cluster.run("release --write-off node1,node2 --accept-data-loss").succeeds();
     ["node1", "node2"].into_iter().for_each(|name| cluster.fleet.start(name).unwrap());
 
     eventually("both have waited for the survivor", || {
@@ -170,7 +204,7 @@ fn a_write_off_says_so_if_its_new_leaders_wait_for_the_time() {
 
 /// The drained node misses its removal, and is then the only one with a copy.
 #[test]
-fn a_write_off_marks_a_retired_node_as_a_survivor_so_that_it_takes_over() {
+fn a_write_off_installs_the_log_of_a_retired_node() {
     let mut cluster = Cluster::start();
     cluster.open(2, 100);
     cluster.pay(1, &[(1, -10), (2, 10)]);
@@ -202,8 +236,7 @@ fn a_write_off_marks_a_retired_node_as_a_survivor_so_that_it_takes_over() {
     });
     cluster.run("release --write-off node1,node2 --accept-data-loss").succeeds();
     cluster.fleet.reload().unwrap();
-    let marks = Vec::from_iter(cluster.fleet.cluster().nodes.iter().map(|it| it.survivor));
-    assert_eq!(marks, [Some(4), None, None, None, None, None]);
+    assert_eq!(cluster.fleet.cluster().write_offs[0].nodes, [1, 2]);
     assert_eq!(cluster.balances(&[1, 2]), [90, 110]);
 }
 
@@ -227,6 +260,11 @@ fn a_release_ends_the_wait_of_the_clocks_for_a_rebooted_node_without_replicas() 
                 .is_some_and(|it| !matches!(it.role(), Role::Held | Role::CatchingUp))
         });
     }
+    // On the line that they last served, they would need nobody's disk.
+    let mut file = cluster.fleet.cluster().clone();
+    file.settings.time_offset_s = 1;
+    file.save().unwrap();
+    cluster.fleet.reload().unwrap();
     cluster.fleet.start("node3").unwrap();
     eventually("the clocks wait", || {
         let survey = surveyor.survey();

@@ -4,8 +4,14 @@
 //! last row on another node, and the caller sees each row once. An audit's wallets come in no
 //! particular order, so once it has given some out it can only fail.
 
-use meridian_api::{Cursor, Malformed, Period, pb};
-use meridian_model::{Commit, Position, ReadAt, StatementLine, Total, WalletBalance, WalletId};
+use std::num::NonZeroU64;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use meridian_api::{Cursor, Lines, Malformed, Period, pb};
+use meridian_model::{
+    Commit, Position, ReadAt, StatementLine, Total, WalletBalance, WalletId, WalletPosting,
+};
 use meridian_time::Timestamp;
 use tonic::{Response, Status, Streaming};
 
@@ -53,12 +59,16 @@ trait Long {
 }
 
 impl Long for pb::StatementPart {
-    type Row = StatementLine;
-    fn decode(self) -> Result<Part<StatementLine>, Malformed> {
-        let rows = decode_all(self.lines)?;
+    type Row = (StatementLine, String);
+    fn decode(self) -> Result<Part<Self::Row>, Malformed> {
+        let row = |mut line: pb::StatementLine| {
+            let reference = std::mem::take(&mut line.reference);
+            Ok((line.try_into()?, reference))
+        };
+        let rows = self.lines.into_iter().map(row).collect::<Result<_, _>>()?;
         Ok(Part { timestamp: self.timestamp, rows, totals: Vec::new(), end: self.end })
     }
-    fn position(line: &StatementLine) -> Option<Position> {
+    fn position((line, _): &Self::Row) -> Option<Position> {
         Some(line.position)
     }
 }
@@ -71,6 +81,17 @@ impl Long for pb::JournalPart {
     }
     fn position(commit: &Commit) -> Option<Position> {
         Some(commit.position())
+    }
+}
+
+impl Long for pb::PostingsPart {
+    type Row = WalletPosting;
+    fn decode(self) -> Result<Part<WalletPosting>, Malformed> {
+        let rows = decode_all(self.postings)?;
+        Ok(Part { timestamp: self.timestamp, rows, totals: Vec::new(), end: self.end })
+    }
+    fn position(_: &WalletPosting) -> Option<Position> {
+        None
     }
 }
 
@@ -107,13 +128,35 @@ impl Client {
         &self,
         wallet: WalletId,
         period: Period,
-        each: impl FnMut(Vec<StatementLine>),
+        mut each: impl FnMut(Vec<StatementLine>),
     ) -> Result<Timestamp, Error> {
-        let seen = self.0.seen.nanos();
-        let call = |mut to: Connection, period: Period| async move {
-            to.ledger
-                .statement(pb::StatementRequest { wallet, period: Some(period.into()), seen })
-                .await
+        let each = |rows: Vec<(_, _)>| each(rows.into_iter().map(|row| row.0).collect());
+        self.statement_with(wallet, period, Lines::default(), each).await
+    }
+
+    /// The same newest first, with a limit, or with each line's reference beside it.
+    pub async fn statement_with(
+        &self,
+        wallet: WalletId,
+        period: Period,
+        lines: Lines,
+        mut each: impl FnMut(Vec<(StatementLine, String)>),
+    ) -> Result<Timestamp, Error> {
+        let (seen, left) = (self.0.seen.nanos(), AtomicU64::new(lines.limit.map_or(!0, u64::from)));
+        let call = |mut to: Connection, mut rest: Period| {
+            // If only the end marker is missing, one more line is asked for and dropped.
+            let limit = lines.limit.and(NonZeroU64::new(left.load(Relaxed).max(1)));
+            let mut lines = Lines { limit, ..lines };
+            if lines.newest_first && rest.after != period.after {
+                lines.before = Some(std::mem::replace(&mut rest.after, period.after));
+            }
+            let request = pb::StatementRequest::new(wallet, rest, lines, self.0.cursors);
+            async move { to.ledger.statement(pb::StatementRequest { seen, ..request }).await }
+        };
+        let each = |mut rows: Vec<_>| {
+            rows.truncate(left.load(Relaxed) as usize);
+            left.fetch_sub(rows.len() as u64, Relaxed);
+            each(rows);
         };
         Ok(self.follow(wallet, period, call, each).await?.timestamp)
     }
@@ -127,6 +170,19 @@ impl Client {
         let seen = self.0.seen.nanos();
         let call = |mut to: Connection, period: Period| async move {
             to.ledger.journal(pb::JournalRequest { period: Some(period.into()), seen }).await
+        };
+        Ok(self.follow(rand::random(), period, call, each).await?.timestamp)
+    }
+
+    /// Gives every wallet's postings in the period to `each`, in no order. After an error, discard what it was given.
+    pub async fn postings(
+        &self,
+        period: Period,
+        each: impl FnMut(Vec<WalletPosting>),
+    ) -> Result<Timestamp, Error> {
+        let seen = self.0.seen.nanos();
+        let call = |mut to: Connection, period: Period| async move {
+            to.ledger.postings(pb::JournalRequest { period: Some(period.into()), seen }).await
         };
         Ok(self.follow(rand::random(), period, call, each).await?.timestamp)
     }

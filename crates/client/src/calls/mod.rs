@@ -3,6 +3,7 @@
 //! Transfers and reads of balances go through a [`Pipeline`] that the client starts when it first
 //! needs one, so concurrent callers share batches. The other calls are rare and go one by one.
 
+mod feed;
 mod long;
 mod open;
 mod tries;
@@ -24,6 +25,7 @@ use crate::pipeline::{Feed, Pump};
 use crate::routes::Routes;
 use crate::seen::Seen;
 use crate::{Answer, Cause, Completion, Error, Item, Options, Pipeline, SetupError, Snapshot};
+pub use feed::Events;
 pub use long::Audit;
 pub use open::Opened;
 use tries::{Effect, Peer};
@@ -256,13 +258,18 @@ impl Client {
         node: NodeId,
         request: pb::ReleaseRequest,
     ) -> Result<Vec<u32>, Error> {
-        // So that the node can say at once if that is too short for a write-off.
-        let mut request = tonic::Request::new(request);
-        request.set_timeout(self.0.options.deadline);
         let reply = self.call_once(node, Effect::Writes, |mut to| async move {
             to.admin.release(request).await
         });
         Ok(reply.await?.released)
+    }
+
+    /// Gives `node` the orders of one step of a write-off.
+    pub async fn write_off(&self, node: NodeId, request: pb::WriteOffRequest) -> Result<(), Error> {
+        let reply = self.call_once(node, Effect::Writes, |mut to| async move {
+            to.admin.write_off(request).await
+        });
+        reply.await.map(drop)
     }
 
     /// Lets the replica of `group` on `node` take transfers again, after one of them broke a rule.

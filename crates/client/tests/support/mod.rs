@@ -101,7 +101,13 @@ impl pb::ledger_server::Ledger for StandIn {
     type ExchangeStream = Parts<pb::Answers>;
     type StatementStream = Parts<pb::StatementPart>;
     type JournalStream = Parts<pb::JournalPart>;
+    type PostingsStream = Parts<pb::PostingsPart>;
     type AuditStream = Parts<pb::AuditPart>;
+    type FeedStream = Parts<pb::FeedPart>;
+
+    async fn feed(&self, _: Request<pb::FeedRequest>) -> Answer<Parts<pb::FeedPart>> {
+        Err(Status::unimplemented("the feed is tested on real nodes"))
+    }
 
     async fn exchange(&self, request: Request<Streaming<pb::Batch>>) -> Answer<Parts<pb::Answers>> {
         let (denies, delay) = (self.denies_transfers, self.delay);
@@ -143,6 +149,10 @@ impl pb::ledger_server::Ledger for StandIn {
         let end = Some(pb::End { rows: parts.len() as u64 });
         parts.push(pb::JournalPart { timestamp: until.as_nanos(), commits: Vec::new(), end });
         self.maybe_cut(parts)
+    }
+
+    async fn postings(&self, _: Request<pb::JournalRequest>) -> Answer<Parts<pb::PostingsPart>> {
+        Err(Status::unimplemented("no test reads postings"))
     }
 
     async fn audit(&self, _: Request<pb::AuditRequest>) -> Answer<Parts<pb::AuditPart>> {

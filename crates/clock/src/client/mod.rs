@@ -28,11 +28,14 @@
 //! it stands still. The ledger's second clock covers that.
 
 mod diagnostics;
+mod line_id;
 mod runs;
 mod source;
 mod together;
 
-use meridian_time::{ClockRefusal, ERROR_BOUND_MAX, Interval, Monotonic, Run, Span, Timestamp};
+use meridian_time::{
+    ClockRefusal, ERROR_BOUND_MAX, Interval, LineId, Monotonic, Run, Span, Timestamp,
+};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -110,8 +113,8 @@ pub struct ClientOptions {
     pub jitter_percent: u8,
     pub drift: Drift,
     pub role: Role,
-    /// Whether the sources may be [asked between rounds](Client::hurry). Stock servers limit their clients' rate.
-    pub may_hurry: bool,
+    /// Such sources name their line, and may be [asked between rounds](Client::hurry). Stock servers limit their clients' rate.
+    pub has_own_masters: bool,
     /// It is added to all that the sources say, so a change of it is a step of theirs.
     pub offset: Span,
     /// Must differ at every start, or an answer from an earlier life could be replayed.
@@ -128,7 +131,7 @@ impl ClientOptions {
             jitter_percent: 25,
             drift: Drift::UNDER_SERVERS,
             role: Role::Observer,
-            may_hurry: false,
+            has_own_masters: false,
             offset: Span::ZERO,
             seed,
         }
@@ -172,6 +175,7 @@ pub struct Client {
     runs: Runs,
     /// See [`Run::checked_at`].
     checked_at: Monotonic,
+    line_id: Option<LineId>,
     /// When a source last left that line. It may have been the first to step.
     line_left_at: Option<Monotonic>,
     /// No estimate is given out before the counter reads this.
@@ -211,6 +215,7 @@ impl Client {
             line: None,
             runs: Runs::default(),
             checked_at: NEVER,
+            line_id: None,
             line_left_at: None,
             pause_ends: None,
             witnesses_from: None,
@@ -239,7 +244,7 @@ impl Client {
         assert_eq!(options.validate(), Ok(()));
         self.observe(now);
         self.sources = options.take_sources();
-        self.options = options;
+        (self.options, self.line_id) = (options, None);
         (self.next_source, self.next_round) = (self.sources.len(), now);
     }
 
@@ -275,6 +280,7 @@ impl Client {
             checked_at: self.checked_at,
             apart: self.apart(),
             holdover: self.options.drift.holdover(),
+            line_id: self.line_id,
         }
     }
 
@@ -335,6 +341,7 @@ impl Client {
             Ok(()) => {
                 self.agree(now);
                 self.note_check(now);
+                self.line_id = self.agreed_line_id(now);
             }
             Err(reject) => self.dropped.count(reject),
         }
@@ -343,7 +350,7 @@ impl Client {
     /// Asks each source once more, as soon as it has answered its last request, so that
     /// [`Run::checked_at`] soon passes the present. The rounds go on as they would have.
     pub fn hurry(&mut self, now: Monotonic) {
-        let from = self.options.may_hurry.then_some(now + Span::NANOSECOND);
+        let from = self.options.has_own_masters.then_some(now + Span::NANOSECOND);
         self.sources.iter_mut().for_each(|it| it.wanted_from = from);
     }
 
@@ -357,7 +364,7 @@ impl Client {
 
     fn drop_samples(&mut self, now: Monotonic) {
         self.resyncs += 1;
-        (self.estimate, self.checked_at) = (None, NEVER);
+        (self.estimate, self.checked_at, self.line_id) = (None, NEVER, None);
         self.sources.iter_mut().for_each(Source::forget);
         self.counter = now;
         self.next_source = self.sources.len();

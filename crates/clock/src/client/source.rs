@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use meridian_time::{Interval, Monotonic, Span, Timestamp};
+use meridian_time::{Interval, LineId, Monotonic, Span, Timestamp};
 
 use super::SourceOptions;
 use crate::estimate::gap;
@@ -41,6 +41,8 @@ pub(super) struct Source {
     named: ([u8; 4], usize),
     /// Whether what it says missed the clock's line when that was last looked at.
     pub has_left_line: bool,
+    /// In its last answer. It means nothing from a stock server.
+    pub line_id: Option<LineId>,
     /// If a request is wanted before the next round.
     pub wanted_from: Option<Monotonic>,
     pub last_answer: Option<(Monotonic, Claim)>,
@@ -62,6 +64,7 @@ impl Source {
             samples: VecDeque::new(),
             named: Default::default(),
             has_left_line: false,
+            line_id: None,
             wanted_from: None,
             last_answer: None,
             contradicted_itself_at: None,
@@ -117,6 +120,9 @@ impl Source {
         self.samples.push_back((sent, Estimate { at: received, interval, drift }));
         let before = if self.named.0 == packet.reference_id { self.named.1 } else { 0 };
         self.named = (packet.reference_id, keep.min(before + 1));
+        // Another offset makes another line.
+        self.line_id = (packet.reference.0 != 0)
+            .then(|| LineId(packet.reference.to_timestamp() + self.offset));
         let holdover = packet.reference_id == ntp::REFERENCE_HOLDOVER;
         self.last_answer = Some((received, if holdover { Claim::Holdover } else { Claim::Locked }));
         self.round_trip = Some((received - sent) - (left - arrived));
@@ -225,6 +231,7 @@ fn a_late_answer_is_taken_for_a_few_rounds_even_if_all_later_ones_have_come() {
                 received: now,
                 now,
                 estimate: Some(Estimate { at: now, interval, drift }),
+                line_id: None,
             };
             Master::new(None).answer(&source.request(round as u64 + 1, now), 0, moment).unwrap()
         };

@@ -44,6 +44,7 @@ impl Reference {
                 && me.pledge.is_some_and(|(_, mine)| mine == seen)
                 && let Some(first) = self.first_time(other, TICK * so_far.min(theirs).into(), now)
             {
+                self.keep_line_id_if_shared(other);
                 return self.start_cold(first, now);
             }
         }
@@ -93,6 +94,7 @@ impl Reference {
         let is_near = first <= line.latest && line.latest <= first + OFFER_REACH;
         if self.state.known.is_none() && is_unserved && is_near {
             (self.state.known, self.state.is_copy) = (Some(estimate(now, line)), true);
+            self.set_line_id(None);
         }
     }
 }

@@ -63,6 +63,7 @@ impl Reference {
             (self.may_create, self.state.is_copy) = (false, false);
             // The sample's upper end rests on our counter too, so it is no second word.
             self.raise_ceiling(own.latest.min(stated.latest));
+            self.share_line_id(heard.status, own.earliest);
         }
     }
 

@@ -25,12 +25,13 @@
 
 mod founding;
 mod knowing;
+mod line_id;
 mod opinions;
 mod peer;
 mod pledging;
 mod wire;
 
-use meridian_time::{Generation, Interval, Monotonic, Span, Timestamp};
+use meridian_time::{Generation, Interval, LineId, Monotonic, Span, Timestamp};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
@@ -106,6 +107,8 @@ pub struct State {
     /// The host's when this was saved. A clone or a restored machine has the same boot id, but not this.
     #[serde(default, skip_serializing_if = "is_unsignalled")]
     generation: Generation,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    line_id: Option<LineId>,
 }
 
 fn is_unsignalled(generation: &Generation) -> bool {
@@ -134,7 +137,7 @@ struct Pledge {
 impl State {
     /// What is left of it in another boot or on another host, where the counter means nothing.
     pub fn in_new_boot(self) -> Self {
-        Self { ceiling: self.ceiling, era: self.era, ..Self::default() }
+        Self { ceiling: self.ceiling, era: self.era, line_id: self.line_id, ..Self::default() }
     }
 
     fn durable(&self) -> Durable {
@@ -253,6 +256,8 @@ impl Reference {
     /// of any earlier time there was none. It lapses once the time is known.
     pub fn create(&mut self) {
         (self.may_create, self.state.has_joined, self.has_unsaved) = (true, true, true);
+        // Its file may be an old copy, and it will not hear the reference that could tell.
+        self.set_line_id(None);
     }
 
     /// `system_time` matters only to a cold start, which does not rely on it.
@@ -298,7 +303,8 @@ impl Reference {
             return None;
         }
         if !Message::is_one(datagram) {
-            let moment = Moment { received, now, estimate: self.served(now) };
+            let (estimate, line_id) = (self.served(now), self.state.line_id);
+            let moment = Moment { received, now, estimate, line_id };
             return self.server.answer(datagram, 0, moment).map(|answer| answer.to_vec());
         }
         match Message::decode(datagram, self.key.as_ref())? {
@@ -343,6 +349,7 @@ impl Reference {
             turn: self.turn,
             offers: self.offer.map(|offer| offer.first),
             era: self.state.era,
+            line_id: self.state.line_id,
             ceiling: self.state.ceiling,
             saved_ceiling: self.durable.ceiling,
             system_time: self.system_time,

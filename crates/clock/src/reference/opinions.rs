@@ -140,7 +140,10 @@ impl Reference {
         (self.doubt, self.yielded_in) = (None, self.ticks);
         self.server.rename(self.rng.random());
         match finding {
-            Finding::Take(time) => self.state.known = Some(time),
+            Finding::Take(time) => {
+                self.state.known = Some(time);
+                self.set_line_id(None);
+            }
             Finding::Outvoted | Finding::Aside => {
                 self.outvoted = self.outvoted.saturating_add(1);
                 self.state.corrections = self.state.corrections.wrapping_add(1);

@@ -4,7 +4,7 @@
 //! cluster file. So a copy of a reference that runs at another address has no say.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridian_time::{Interval, Timestamp};
+use meridian_time::{Interval, LineId, Timestamp};
 
 use super::COUNT;
 use crate::ntp::Key;
@@ -50,6 +50,7 @@ pub struct Status {
     /// The time at which its new line began, while its backers may still copy that line.
     pub offers: Option<Timestamp>,
     pub era: u32,
+    pub line_id: Option<LineId>,
     pub ceiling: Timestamp,
     /// The ceiling that is on its disk.
     pub saved_ceiling: Timestamp,

@@ -51,13 +51,14 @@ pub(crate) fn replay(cluster: &ClusterFile) -> Topology {
                 group.founders = group.wanted.clone();
             } else if before.iter().any(|node| !group.wanted.contains(node)) {
                 group.wanted_before.push((before.clone(), epoch));
+                group.epoch = epoch;
             }
             group.former.splice(0..0, before);
             group.former.retain(|node| !group.wanted.contains(node));
         }
         (0..cluster.groups).for_each(|group| placer.choose_spares(group));
         for (group, before) in placer.topology.placement.iter_mut().zip(listed) {
-            // It may have taken the group over, and a start's census will find it no more.
+            // It may have survived a write-off, and a start's census will find it no more.
             for (node, dropped_in) in &mut group.dropped {
                 if cluster.nodes[usize::from(*node)].retired == Some(epoch) {
                     (*dropped_in, group.epoch) = (epoch, epoch);
@@ -69,6 +70,12 @@ pub(crate) fn replay(cluster: &ClusterFile) -> Topology {
                 group.dropped.retain(|it| !now.contains(&it.0));
                 group.dropped.extend(before.difference(&now).map(|&node| (node, epoch)));
             }
+        }
+    }
+    for fence in &cluster.write_offs {
+        for &group in &fence.groups {
+            let generation = &mut placer.topology.placement[group as usize].generation;
+            *generation = fence.generation.max(*generation);
         }
     }
     placer.topology
@@ -92,7 +99,6 @@ impl<'a> Placer<'a> {
                 joined: node.joined,
                 retired,
                 retired_in: node.retired,
-                is_survivor: node.survivor.is_some(),
             }
         });
         let topology = Topology {

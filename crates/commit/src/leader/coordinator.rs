@@ -13,84 +13,22 @@
 //! A *trial* is an attempt that claims nothing anywhere, and only asks whether it could. It can be
 //! declined like any other, but never commits, since no participant prepares it.
 
-use meridian_links::Sent;
-use meridian_model::{Endpoint, Few, GroupId, Identity, Invalid, Outcome, Transfer, Verdict};
+use meridian_model::{Endpoint, GroupId, Identity, Outcome, Verdict};
 use meridian_protocol::ports::{Book, Decision, Serial};
-use meridian_protocol::terms::may_have_lost_entries;
 use meridian_protocol::timing;
-use meridian_protocol::wire::{Answer, AttemptId, LedgerMessage, Prepare, Trace, Vote, digest};
-use meridian_time::{Monotonic, Span, Timestamp};
+use meridian_protocol::wire::{Answer, Batch, LedgerMessage, Stamped, StampedHead, Vote};
+use meridian_time::Timestamp;
 
+use super::attempt::{Attempt, Ending, Participant, Participants, participants};
 use super::escrow::{Claimant, EscrowVerdict};
-use super::transfers::{FundsCheck, PendingTransfer};
-use super::{AfterCommit, Leader, RareAfterCommit};
-use crate::Context;
-use crate::ledger::{DependencyState, Posting, PrepareNumber, Record};
-
-pub struct Attempt {
-    prepare: PrepareNumber,
-    identity: Identity,
-    /// Our own Prepare's stamp, and the highest so far.
-    stamp: Timestamp,
-    timestamp: Timestamp,
-    opened_at: Monotonic,
-    inherited: bool,
-    begun: bool,
-    /// Sorted by group.
-    participants: Few<Participant>,
-    votes_missing: usize,
-    /// The participants that are yet to claim a debit. A careful attempt sends to no others meanwhile.
-    payers_missing: usize,
-    /// As in [`Claimant::depth`], of the debits so far.
-    depth: u32,
-    is_careful: bool,
-    is_trial: bool,
-    /// It is careful, has one payer elsewhere, and nobody has lately waited for its wallets here.
-    is_harmless: bool,
-    has_resent: bool,
-    ending: Option<Ending>,
-}
-
-struct Participant {
-    group: GroupId,
-    sent: Option<Sent>,
-    is_payer_missing: bool,
-    prepared: bool,
-}
-
-#[derive(Clone, Copy)]
-enum Ending {
-    Retry,
-    Lost,
-    /// A trial that every participant would have prepared.
-    Passed,
-    Declined(Outcome),
-    /// A participant declined it before the others had shown that it is valid.
-    Unchecked,
-    Invalid(Invalid),
-}
+use super::pending::{FundsCheck, PendingTransfer, ToKey};
+use super::{Leader, RareAfterCommit};
+use crate::ledger::{DependencyState, PrepareNumber, Record};
 
 impl<B: Book> Leader<'_, B> {
     pub(super) fn next_serial(&mut self) -> Serial {
         self.leadership.next_sequence += 1;
         Serial { term: self.leadership.term, sequence: self.leadership.next_sequence - 1 }
-    }
-
-    fn participants(&self, transfer: &Transfer) -> Few<Participant> {
-        let sharding = self.lane.turn.config.topology.sharding;
-        let mut participants = Few::<Participant>::default();
-        for leg in transfer.legs.iter() {
-            let (group, pays) = (sharding.group_of(leg.wallet), leg.change < 0);
-            match participants.binary_search_by_key(&group, |other| other.group) {
-                _ if group == self.group() => {}
-                Ok(at) => participants[at].is_payer_missing |= pays,
-                Err(at) => participants.insert(
-                    at,
-                    Participant { group, sent: None, is_payer_missing: pays, prepared: false },
-                ),
-            }
-        }
-        participants
     }
 
     /// Returns false if a participant has no known leader: an attempt that cannot finish would only
@@ -101,7 +39,7 @@ impl<B: Book> Leader<'_, B> {
         stamp: Timestamp,
         ruling: EscrowVerdict,
     ) -> bool {
-        let participants = self.participants(&underway.transfer);
+        let participants = participants(&underway.transfer, self.group(), self.ledger.sharding);
         if participants
             .iter()
             .any(|other| self.lane.peers.route(self.lane.turn, other.group).is_none())
@@ -111,31 +49,27 @@ impl<B: Book> Leader<'_, B> {
             self.begin_trial(underway, stamp, participants);
             return true;
         }
-        let (serial, identity) = (self.next_serial(), underway.transfer.identity);
+        let (serial, now) = (self.next_serial(), self.lane.turn.now);
         self.leadership.batch.begin(serial, stamp, &underway.postings, &underway.transfer);
-        let prepare = self.leadership.await_prepare(stamp, AfterCommit::Begun(serial));
-        let attempt = Attempt::new(prepare, identity, stamp, participants, self.lane.turn.now);
-        let mut attempt = self.leadership.spare_attempts.boxed(attempt);
-        let (age, is_funded) = (underway.claim_request().age, attempt.payers_missing == 0);
-        let mut claimant = Claimant { prepare, stamp, age, is_funded, depth: 0 };
+        let prepare = self.leadership.await_prepare(stamp);
+        let is_funded = !participants.iter().any(|it| it.is_payer_missing);
+        let mut claimant =
+            Claimant { prepare, stamp, age: underway.claim_request().age, is_funded, depth: 0 };
         underway.place = self.claim(&underway.postings, &mut claimant, ruling);
+        let attempt = Attempt::new(prepare, underway.key(), stamp, participants, now);
+        let attempt = self.leadership.attempts.insert(serial, attempt);
         attempt.depth = claimant.depth;
         // A credit whose debit then has to wait can be neither spent nor ruled out, and holds up
         // its wallet's own debits. But care costs two hops, so it is taken only after a loss.
-        attempt.is_careful = !is_funded
-            && (underway.has_lost() || self.lane.turn.now < self.leadership.careful_until);
+        attempt.is_careful =
+            !is_funded && (underway.has_lost() || now < self.leadership.careful_until);
         attempt.is_harmless = attempt.is_careful
             && attempt.payers_missing == 1
             && !self.leadership.escrow.has_recent_waiters(&underway.postings);
         self.lane.turn.counters.careful_attempts += u64::from(attempt.is_careful);
         self.lane.turn.counters.harmless_attempts += u64::from(attempt.is_harmless);
-        attempt.send_prepares(
-            &mut self.lane,
-            underway,
-            self.ledger.own(serial),
-            self.leadership.watermark,
-        );
-        self.leadership.attempts.insert(serial, attempt);
+        let id = self.ledger.own(serial);
+        attempt.send_prepares(&mut self.lane, &mut self.leadership.prepares, underway, id);
         true
     }
 
@@ -146,22 +80,17 @@ impl<B: Book> Leader<'_, B> {
         &mut self,
         underway: &PendingTransfer,
         stamp: Timestamp,
-        mut asked: Few<Participant>,
+        mut asked: Participants,
     ) {
         self.lane.turn.counters.trials += 1;
         asked.iter_mut().for_each(|it| it.is_payer_missing = true);
-        let (serial, identity) = (self.next_serial(), underway.transfer.identity);
+        let serial = self.next_serial();
         self.leadership.batch.begin(serial, stamp, &[], &underway.transfer);
-        let prepare = self.leadership.await_prepare(stamp, AfterCommit::Begun(serial));
-        let mut attempt = Attempt::new(prepare, identity, stamp, asked, self.lane.turn.now);
+        let (id, prepare) = (self.ledger.own(serial), self.leadership.await_prepare(stamp));
+        let attempt = Attempt::new(prepare, underway.key(), stamp, asked, self.lane.turn.now);
+        let attempt = self.leadership.attempts.insert(serial, attempt);
         (attempt.is_trial, attempt.is_careful, attempt.is_harmless) = (true, true, true);
-        attempt.send_prepares(
-            &mut self.lane,
-            underway,
-            self.ledger.own(serial),
-            self.leadership.watermark,
-        );
-        self.leadership.attempts.insert(serial, Box::new(attempt));
+        attempt.send_prepares(&mut self.lane, &mut self.leadership.prepares, underway, id);
     }
 
     pub(super) fn inherit_attempt(&mut self, prepare: PrepareNumber) {
@@ -172,27 +101,26 @@ impl<B: Book> Leader<'_, B> {
         let (identity, stamp, postings) =
             (transfer.identity, prepared.stamp, prepared.body.claims(&self.ledger.book));
         self.leadership.note_draw(&transfer);
-        let mut attempt = Attempt::new(
-            prepare,
-            identity,
-            stamp,
-            self.participants(&transfer),
-            self.lane.turn.now,
+        let key = identity.to_key(&self.leadership.transfers);
+        assert!(
+            self.leadership.transfers.get(key).is_none(),
+            "P5: two attempts are open for {identity:?}"
         );
+        let participants = participants(&transfer, self.group(), self.ledger.sharding);
+        let mut attempt = Attempt::new(prepare, key, stamp, participants, self.lane.turn.now);
         // Any other attempt has the owner's own leg.
         (attempt.inherited, attempt.is_trial) = (true, postings.is_empty());
-        self.leadership.attempts.insert(serial, Box::new(attempt));
-        let other = self
-            .leadership
+        self.leadership.attempts.insert(serial, attempt);
+        self.leadership
             .transfers
-            .insert(identity, PendingTransfer::inherited(stamp, transfer, postings));
-        assert!(other.is_none(), "P5: two attempts are open for {identity:?}");
+            .insert(Box::new(PendingTransfer::new(key, None, stamp, transfer, postings)));
         self.begun(serial);
     }
 
+    #[inline]
     pub(super) fn begun(&mut self, serial: Serial) {
         let attempt =
-            self.leadership.attempts.get_mut(&serial).expect("nothing ends before its Begin");
+            self.leadership.attempts.get_mut(serial).expect("nothing ends before its Begin");
         attempt.begun = true;
         if attempt.has_all_votes()
             || self.ledger.state.rides.dependency_state(attempt.prepare) == DependencyState::Void
@@ -204,11 +132,11 @@ impl<B: Book> Leader<'_, B> {
     /// Ends the attempt if its result is known.
     #[inline]
     pub(super) fn conclude(&mut self, serial: Serial) {
-        let Some(attempt) = self.leadership.attempts.get_mut(&serial) else { return };
+        let Some(attempt) = self.leadership.attempts.get_mut(serial) else { return };
         match self.ledger.state.rides.dependency_state(attempt.prepare) {
             DependencyState::Covered(earliest) if attempt.has_all_votes() => {
                 attempt.timestamp = attempt.timestamp.max(earliest);
-                let transfer = &self.leadership.transfers[&attempt.identity].transfer;
+                let transfer = &self.leadership.transfers[attempt.transfer].transfer;
                 match transfer.outcome_at(attempt.timestamp) {
                     Outcome { verdict: Verdict::Confirmed, .. } => self.commit(serial),
                     too_late => self.abort(serial, Ending::Declined(too_late)),
@@ -224,8 +152,20 @@ impl<B: Book> Leader<'_, B> {
         }
     }
 
+    pub(super) fn count_all(&mut self, Batch { head, rows }: &Batch<Stamped>) {
+        for row in rows {
+            self.count_at(head.serial(row), head.from, Vote::Prepared(row.at), row.position);
+        }
+    }
+
     pub(super) fn count(&mut self, serial: Serial, participant: GroupId, vote: Vote) {
-        let Some(attempt) = self.leadership.attempts.get_mut(&serial) else { return };
+        self.count_at(serial, participant, vote, 0);
+    }
+
+    /// Always inlined, so that a batch of votes pays nothing for the other kinds.
+    #[inline(always)]
+    fn count_at(&mut self, serial: Serial, participant: GroupId, vote: Vote, position: u64) {
+        let Some(attempt) = self.leadership.attempts.get_mut(serial) else { return };
         let Ok(at) = attempt.participants.binary_search_by_key(&participant, |p| p.group) else {
             return;
         };
@@ -236,20 +176,15 @@ impl<B: Book> Leader<'_, B> {
             && std::mem::take(&mut attempt.participants[at].is_payer_missing)
         {
             attempt.payers_missing -= 1;
-            let underway =
-                self.leadership.transfers.get_mut(&attempt.identity).expect("it is open");
+            let underway = self.leadership.transfers.get_mut(attempt.transfer).expect("it is open");
             if let Vote::Claimed { since, depth, term } = vote {
                 self.lane.peers.routes.hear_term(participant, term);
                 attempt.depth = attempt.depth.max(depth);
                 underway.since = underway.since.min(since);
             }
             if attempt.is_careful && attempt.payers_missing == 0 {
-                attempt.send_prepares(
-                    &mut self.lane,
-                    underway,
-                    self.ledger.own(serial),
-                    self.leadership.watermark,
-                );
+                let id = self.ledger.own(serial);
+                attempt.send_prepares(&mut self.lane, &mut self.leadership.prepares, underway, id);
             }
         }
         match vote {
@@ -262,7 +197,8 @@ impl<B: Book> Leader<'_, B> {
                 self.abort(serial, Ending::Retry)
             }
             Vote::Prepared(stamp) | Vote::Upheld(stamp) => {
-                attempt.participants[at].prepared = true;
+                let voter = &mut attempt.participants[at];
+                (voter.prepared, voter.position) = (true, position);
                 attempt.votes_missing -= 1;
                 attempt.timestamp = attempt.timestamp.max(stamp);
                 if attempt.has_all_votes() {
@@ -297,7 +233,7 @@ impl<B: Book> Leader<'_, B> {
                 self.abort(serial, Ending::Lost);
             }
             Vote::Unbacked => {
-                let underway = self.leadership.transfers.get_mut(&attempt.identity);
+                let underway = self.leadership.transfers.get_mut(attempt.transfer);
                 underway.expect("it is open").backing = FundsCheck::Wanted;
                 self.abort(serial, Ending::Lost);
             }
@@ -311,18 +247,18 @@ impl<B: Book> Leader<'_, B> {
     }
 
     fn commit(&mut self, serial: Serial) {
-        let attempt = self.leadership.attempts.remove(&serial).expect("it has just committed");
-        let (id, timestamp) = (self.ledger.own(serial), attempt.timestamp);
+        let attempt = self.leadership.attempts.take(serial).expect("it has just committed");
+        let timestamp = attempt.timestamp;
         self.lane.turn.counters.inherited_commits += u64::from(attempt.inherited);
         self.post(attempt.prepare, timestamp);
-        let underway = self.release(id, &attempt, Some(timestamp));
-        self.leadership.spare_attempts.give_back(attempt);
+        let underway = self.release(serial, &attempt, Some(timestamp));
+
         self.reply(underway, timestamp, Answer::Outcome(Outcome::confirmed(timestamp)));
     }
 
     fn abort(&mut self, serial: Serial, ending: Ending) {
-        let attempt = self.leadership.attempts.get_mut(&serial).expect("it is open");
-        let underway = &self.leadership.transfers[&attempt.identity];
+        let attempt = self.leadership.attempts.get_mut(serial).expect("it is open");
+        let underway = &self.leadership.transfers[attempt.transfer];
         // A verdict is as of the request's stamp, and one clock does not vouch for that.
         let ending = match ending {
             Ending::Declined(_) | Ending::Invalid(_) if underway.second_clock.is_some() => {
@@ -334,7 +270,7 @@ impl<B: Book> Leader<'_, B> {
             }
             ending => ending,
         };
-        attempt.ending = Some(ending);
+        attempt.ending = Some(Box::new(ending));
         let claims = attempt.claims(underway);
         self.lane.turn.counters.claims_forgone +=
             u64::from(self.leadership.escrow.has_recent_waiters(claims));
@@ -355,10 +291,10 @@ impl<B: Book> Leader<'_, B> {
 
     pub(super) fn aborted(&mut self, serial: Serial) {
         let attempt =
-            self.leadership.attempts.remove(&serial).expect("it stays until its Abort commits");
+            self.leadership.attempts.take(serial).expect("it stays until its Abort commits");
         self.lane.turn.counters.inherited_aborts += u64::from(attempt.inherited);
-        let mut underway = self.release(self.ledger.own(serial), &attempt, None);
-        let (after, answer) = match attempt.ending {
+        let mut underway = self.release(serial, &attempt, None);
+        let (after, answer) = match attempt.ending.as_deref().copied() {
             Some(Ending::Declined(outcome)) => (outcome.timestamp, Answer::Outcome(outcome)),
             Some(Ending::Invalid(why)) => (attempt.stamp, Answer::Invalid(why)),
             Some(Ending::Lost) => return self.back_off(underway),
@@ -373,14 +309,15 @@ impl<B: Book> Leader<'_, B> {
     }
 
     /// Frees the attempt's claims, here and at its participants. One that misses this will ask.
+    #[inline(always)]
     fn release(
         &mut self,
-        id: AttemptId,
+        serial: Serial,
         attempt: &Attempt,
         committed: Option<Timestamp>,
     ) -> Box<PendingTransfer> {
         let underway =
-            self.leadership.transfers.remove(&attempt.identity).expect("it has an attempt");
+            self.leadership.transfers.remove(attempt.transfer).expect("it has an attempt");
         self.leadership.escrow.release(
             attempt.claims(&underway),
             attempt.stamp,
@@ -392,7 +329,7 @@ impl<B: Book> Leader<'_, B> {
             .iter()
             .for_each(|posting| self.leadership.reads.mark_wallet_dirty(posting.slot));
         self.leadership.reads_dirty = true;
-        for &Participant { group, .. } in attempt.participants.iter() {
+        for &Participant { group, position, .. } in &attempt.participants {
             // A leader that we cannot hear may have the Prepare, and its readers wait for this.
             if let Some(leader) = self
                 .lane
@@ -400,11 +337,27 @@ impl<B: Book> Leader<'_, B> {
                 .route(self.lane.turn, group)
                 .or_else(|| self.lane.peers.routes.silent(group))
             {
-                let resolution = self.resolution(id, committed);
-                self.lane.peers.tell(leader, group, resolution);
+                self.tell_result((leader, group, position), serial, committed);
             }
         }
         underway
+    }
+
+    #[inline(always)]
+    fn tell_result(
+        &mut self,
+        (to, participant, position): (Endpoint, GroupId, PrepareNumber),
+        serial: Serial,
+        committed: Option<Timestamp>,
+    ) {
+        if let Some(at) = committed {
+            let head = StampedHead { from: self.group(), term: serial.term };
+            let rows = self.leadership.commits.rows(self.lane.peers, to, participant, head);
+            rows.push(Stamped { sequence: serial.sequence, position, at });
+        } else {
+            let (attempt, lost_until) = (self.ledger.own(serial), self.lost_until());
+            self.lane.peers.tell(to, participant, LedgerMessage::Abort { attempt, lost_until });
+        }
     }
 
     pub(super) fn inquired(
@@ -420,7 +373,7 @@ impl<B: Book> Leader<'_, B> {
             return self.tell_not_leading(from, None);
         }
         self.lane.peers.take_for_leader(self.lane.turn, participant, from);
-        if self.leadership.attempts.contains_key(&serial) {
+        if self.leadership.attempts.get(serial).is_some() {
             return;
         }
         let Ok(decision) = self.ledger.book.decision(identity) else {
@@ -433,15 +386,14 @@ impl<B: Book> Leader<'_, B> {
             .map(|decision| decision.outcome.timestamp);
         self.lane.turn.counters.inquiry_commits += u64::from(committed.is_some());
         self.lane.turn.counters.inquiry_aborts += u64::from(committed.is_none());
-        let resolution = self.resolution(self.ledger.own(serial), committed);
-        self.lane.peers.tell(from, participant, resolution);
+        self.tell_result((from, participant, 0), serial, committed);
     }
 
     pub(super) fn sweep_attempts(&mut self) {
         let mut timed_out = vec![];
         let open =
             self.leadership.attempts.iter_mut().filter(|(_, attempt)| attempt.ending.is_none());
-        for (&serial, attempt) in open {
+        for (serial, attempt) in open {
             let id = self.ledger.own(serial);
             let mut stranded = self.ledger.state.rides.dependency_state(attempt.prepare)
                 == DependencyState::Waiting;
@@ -457,15 +409,15 @@ impl<B: Book> Leader<'_, B> {
                 ) {
                     stranded |= self.lane.peers.routes.leader(group).is_none();
                 } else if attempt.inherited {
-                    let transfer = &self.leadership.transfers[&attempt.identity].transfer;
+                    let transfer = &self.leadership.transfers[attempt.transfer].transfer;
                     attempt.send_fence(&mut self.lane, transfer, id, self.leadership.term, at);
                 } else {
-                    let underway = &self.leadership.transfers[&attempt.identity];
+                    let underway = &self.leadership.transfers[attempt.transfer];
                     attempt.send_prepare(
                         &mut self.lane,
+                        &mut self.leadership.prepares,
                         underway,
                         id,
-                        self.leadership.watermark,
                         at,
                     );
                 }
@@ -484,136 +436,5 @@ impl<B: Book> Leader<'_, B> {
             self.lane.turn.counters.attempts_timed_out += 1;
             self.abort(serial, Ending::Retry);
         }
-    }
-}
-
-impl Attempt {
-    /// Its Prepare and its transfer, if the next vote is the last.
-    #[inline]
-    pub fn about_to_end(&self) -> Option<(PrepareNumber, Identity)> {
-        (self.votes_missing == 1).then_some((self.prepare, self.identity))
-    }
-
-    #[inline(always)]
-    fn new(
-        prepare: PrepareNumber,
-        identity: Identity,
-        stamp: Timestamp,
-        participants: Few<Participant>,
-        now: Monotonic,
-    ) -> Self {
-        Self {
-            prepare,
-            identity,
-            stamp,
-            timestamp: stamp,
-            opened_at: now,
-            inherited: false,
-            begun: false,
-            votes_missing: participants.len(),
-            payers_missing: participants.iter().filter(|it| it.is_payer_missing).count(),
-            depth: 0,
-            is_careful: false,
-            is_trial: false,
-            is_harmless: false,
-            has_resent: false,
-            participants,
-            ending: None,
-        }
-    }
-
-    #[inline]
-    fn claims<'a>(&self, underway: &'a PendingTransfer) -> &'a [Posting] {
-        if self.is_trial { &[] } else { &underway.postings }
-    }
-
-    /// Of the slowest leader whose vote it lacks, or our own.
-    fn delay(&self, lane: &Context) -> Span {
-        let own = lane.peers.delay_at(lane.turn, lane.turn.config.me);
-        let missing = self.participants.iter().filter(|it| !it.prepared);
-        let leaders = missing.filter_map(|it| lane.peers.routes.leader(it.group));
-        leaders.map(|it| lane.peers.delay_at(lane.turn, it)).fold(own, Span::max)
-    }
-
-    fn has_all_votes(&self) -> bool {
-        self.begun && self.votes_missing == 0 && self.ending.is_none()
-    }
-
-    /// Whether it is this participant's turn to vote.
-    #[inline]
-    fn awaits(&self, at: usize) -> bool {
-        let Participant { is_payer_missing, prepared, .. } = self.participants[at];
-        !prepared && (!self.is_careful || is_payer_missing || self.payers_missing == 0)
-    }
-
-    #[inline]
-    fn send_prepares(
-        &mut self,
-        lane: &mut Context,
-        underway: &PendingTransfer,
-        id: AttemptId,
-        watermark: Serial,
-    ) {
-        for at in 0..self.participants.len() {
-            if self.awaits(at) && self.participants[at].sent.is_none() {
-                self.send_prepare(lane, underway, id, watermark, at);
-            }
-        }
-    }
-
-    fn send_fence(
-        &mut self,
-        lane: &mut Context,
-        transfer: &Transfer,
-        id: AttemptId,
-        term: u64,
-        at: usize,
-    ) {
-        let (sharding, to) = (lane.turn.config.topology.sharding, &mut self.participants[at]);
-        let legs = || transfer.legs.iter().filter(|leg| sharding.group_of(leg.wallet) == to.group);
-        let leg = *legs().next().expect("a leg made it a participant");
-        let digest = digest(self.identity, legs().copied());
-        let may_have_ended = may_have_lost_entries(id.serial.term, term);
-        let trace =
-            Trace { identity: self.identity, leg, stamp: self.stamp, may_have_ended, digest };
-        to.sent =
-            lane.peers.ask_leader(lane.turn, to.group, LedgerMessage::Fence { attempt: id, trace });
-    }
-
-    fn send_prepare(
-        &mut self,
-        lane: &mut Context,
-        underway: &PendingTransfer,
-        id: AttemptId,
-        watermark: Serial,
-        at: usize,
-    ) {
-        let (sharding, to) = (lane.turn.config.topology.sharding, &mut self.participants[at]);
-        let legs =
-            underway.transfer.legs.iter().filter(|leg| sharding.group_of(leg.wallet) == to.group);
-        // A claim can be lost with its leader. Were the debit then claimed again, after its
-        // credits had been drawn on, it could ride on their riders, and all would wait for each other.
-        self.has_resent |= to.sent.is_some();
-        let is_in_order = !(self.is_careful && self.has_resent);
-        let prepare = Prepare {
-            attempt: id,
-            watermark,
-            identity: underway.transfer.identity,
-            stamp: underway.stamp,
-            since: underway.since,
-            currency: underway.currency.expect("the owner's own leg has set it"),
-            is_funded: is_in_order && self.payers_missing == usize::from(to.is_payer_missing),
-            is_careful: self.is_careful && to.is_payer_missing,
-            may_ride: is_in_order && underway.may_ride(),
-            term: if self.is_careful { lane.peers.routes.term(to.group) } else { 0 },
-            is_harmless: self.is_harmless,
-            is_backed: underway.backing == FundsCheck::Shown,
-            is_trial: self.is_trial,
-            depth: self.depth,
-            needs_clock: underway.second_clock == Some(to.group),
-            legs: legs.copied().collect(),
-            plan: underway.transfer.plan_for(to.group, sharding),
-        };
-        to.sent = lane.peers.ask_leader(lane.turn, to.group, LedgerMessage::Prepare(prepare));
     }
 }

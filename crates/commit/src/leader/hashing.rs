@@ -15,7 +15,7 @@ pub type IdentityMap<V> = HashMap<Identity, V, IdentityHash>;
 pub type SmallKeyMap<K, V> = HashMap<K, V, SmallKeyHash>;
 
 #[derive(Clone, Copy)]
-pub struct IdentityHash(u64);
+pub struct IdentityHash(pub u64);
 
 #[derive(Clone, Copy)]
 pub struct SmallKeyHash(u64);

@@ -1,6 +1,6 @@
 //! Turning a transfer's legs into postings, for the owner's group and a participant alike.
 
-use meridian_model::{Currency, Few, Invalid, Leg, Plan, WalletId};
+use meridian_model::{Currency, Few, GroupPlan, Invalid, Leg, WalletId};
 use meridian_protocol::ports::{Book, Safeguard, Slot};
 use meridian_time::Timestamp;
 
@@ -21,33 +21,29 @@ impl<B: Book> Leader<'_, B> {
     pub(super) fn look_up<'l>(
         &self,
         legs: impl Iterator<Item = &'l Leg>,
-        plan: Option<&Plan>,
+        plan: Option<&GroupPlan>,
         stamp: Timestamp,
         currency: &mut Option<Currency>,
     ) -> Result<Few<Posting>, LookupError> {
         if let Some(plan) = plan {
-            *currency = plan.steps.first().map(|step| step.currency);
+            *currency = plan.own.steps.first().map(|step| step.currency);
             return self.look_up_steps(legs.copied().collect(), plan, stamp);
         }
-        let mut unfit = None;
-        // Collecting a `Result` is not inlined, and costs more than the look-up.
-        let postings = legs.map_while(|&Leg { wallet, change }| {
-            let slot =
-                self.slot_of(wallet, stamp, currency).map_err(|why| unfit = Some(why)).ok()?;
-            Some(Posting::plain(slot, change))
-        });
-        let postings = postings.collect();
-        unfit.map_or(Ok(postings), Err)
+        let mut postings = Few::default();
+        for &Leg { wallet, change } in legs {
+            postings.push(Posting::plain(self.slot_of(wallet, stamp, currency)?, change));
+        }
+        Ok(postings)
     }
 
     #[inline(never)]
     fn look_up_steps(
         &self,
         legs: Few<Leg>,
-        plan: &Plan,
+        plan: &GroupPlan,
         stamp: Timestamp,
     ) -> Result<Few<Posting>, LookupError> {
-        let postings = legs.iter().zip(&plan.steps).map(|(leg, step)| {
+        let postings = legs.iter().zip(&plan.own.steps).map(|(leg, step)| {
             let slot = self.slot_of(leg.wallet, stamp, &mut Some(step.currency))?;
             Ok(Posting::plain(slot, leg.change).with(step.action))
         });

@@ -35,7 +35,7 @@ impl<B: Book> Leader<'_, B> {
     }
 
     pub(super) fn list(&mut self, to: Endpoint, peer: GroupId, asked: Listing) {
-        // A late Resolve from the lost leader may yet post it. The peer asks again.
+        // A late commit from the lost leader may yet post it. The peer asks again.
         if self.ledger.state.prepared.iter().any(|(_, it)| it.attempt.owner == peer) {
             return;
         }

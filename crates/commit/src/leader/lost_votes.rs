@@ -10,15 +10,15 @@
 //! riders. `models/lost_vote.pml` has the argument.
 
 use meridian_protocol::ports::Book;
-use meridian_protocol::wire::{AttemptId, LedgerMessage, Vote};
+use meridian_protocol::wire::Vote;
 use meridian_time::Timestamp;
 
-use super::{Leader, RemoteAttempt};
+use super::Leader;
 use crate::ledger::{AgreementRecord, PrepareNumber, Second, timestamp_of};
 
 impl<B: Book> Leader<'_, B> {
     /// Above all that the group may have lost, since that is where its sums are compared from.
-    fn lost_until(&self) -> Option<Timestamp> {
+    pub(super) fn lost_until(&self) -> Option<Timestamp> {
         let agreement = &self.ledger.state.agreement;
         let until = if self.has_usable_sums() { agreement.valid_from } else { Second::MAX };
         (agreement.round > 0 || self.leadership.has_unlogged_loss(self.ledger))
@@ -27,28 +27,6 @@ impl<B: Book> Leader<'_, B> {
 
     pub(super) fn fenced_vote(&self) -> Vote {
         self.lost_until().map_or(Vote::Fenced, Vote::FencedAfterLoss)
-    }
-
-    #[inline]
-    pub(super) fn resolution(
-        &self,
-        attempt: AttemptId,
-        committed: Option<Timestamp>,
-    ) -> LedgerMessage {
-        match committed.is_none().then(|| self.lost_until()).flatten() {
-            Some(until) => LedgerMessage::AbortedAfterLoss { attempt, until },
-            None => LedgerMessage::Resolve { attempt, committed },
-        }
-    }
-
-    #[cold]
-    pub(super) fn abort_remote_after_loss(&mut self, attempt: AttemptId, until: Timestamp) {
-        if let Some(prepare) =
-            self.leadership.remote_attempts.get(&attempt).and_then(RemoteAttempt::prepare)
-        {
-            self.reconcile_if_in_doubt(prepare, until, false);
-        }
-        self.resolve(attempt, None);
     }
 
     /// Before the Prepare's Abort, while it still holds the safe time below all that depends on it.

@@ -7,6 +7,7 @@
 //! lease. Each new stamp is above it, which is what makes a read repeatable.
 
 mod agreement;
+mod attempt;
 mod coordinator;
 mod escrow;
 mod hashing;
@@ -14,12 +15,15 @@ mod legs;
 mod listing;
 mod lost_votes;
 mod opening;
+mod outbox;
 mod participant;
+mod pending;
 mod planning;
 mod prefetch;
 mod reads;
 mod recall;
 mod reconcile;
+mod remote_attempts;
 mod strong;
 mod tables;
 mod transfers;
@@ -32,39 +36,36 @@ use meridian_protocol::Caller;
 use meridian_protocol::ports::{Book, Safeguard, Serial, Slot};
 use meridian_protocol::sizes::{ENTRY_BYTES_FULL, UNFINISHED_BYTES_MAX};
 use meridian_protocol::terms::{may_have_gone_back, may_have_lost_entries};
-use meridian_protocol::wire::{self, Answer, AttemptId, LedgerMessage, Query, Vote};
+use meridian_protocol::wire::{self, Answer, AttemptId, LedgerMessage, Query, Stamped, Vote};
 use meridian_time::{Monotonic, Span, Timestamp};
-use rustc_hash::FxHashMap;
 
 use crate::Context;
 use crate::ledger::{Draft, Ledger, Posting, PrepareNumber, Prepared, Record};
 use agreement::{AgreementStep, SumChecks};
-use coordinator::Attempt;
+use attempt::{Attempts, Prepares};
 use escrow::{
     Age, ClaimRequest, Claimant, Escrow, EscrowVerdict, Horizon, Place, RetryAges, Waiter,
 };
-use hashing::{IdentityMap, identity_map};
 use legs::LookupError;
 pub use listing::LISTING_PER_TICK;
 use listing::Listings;
 use opening::Openings;
-use participant::{Aging, RemoteAttempt};
+use outbox::Outbox;
+pub use outbox::vote_for_leader;
+use pending::{PendingTransfer, Transfers};
+use planning::Planning;
 use reads::{BlockedReads, Served};
 use recall::Search;
 use reconcile::Lists;
+use remote_attempts::{RemoteAttempt, RemoteAttempts};
 use strong::{Overshoots, Unconfirmed};
-use tables::{Spares, shrink_after_burst};
-use transfers::PendingTransfer;
+use tables::Spares;
 use wallet_check::PendingWalletCheck;
 
-/// What to do once a record is committed.
-enum AfterCommit {
-    Begun(Serial),
-    Prepared(AttemptId),
-    /// Boxed, so that the common two take little room.
-    Rarely(Box<RareAfterCommit>),
-}
+/// So many Prepares of an entry are followed up together, and their cache misses overlap.
+const PREPARES_AT_ONCE: u64 = 32;
 
+/// What to do once a record other than a Prepare is committed.
 enum RareAfterCommit {
     Aborted(Serial),
     Declined(Identity),
@@ -73,6 +74,7 @@ enum RareAfterCommit {
     Fenced(AttemptId),
     Recalled(Serial, GroupId, Vote),
     Vote(Endpoint, AttemptId, Vote),
+    Planned(Endpoint, Box<wire::PlanAnswer>),
     Denied(Endpoint, wire::WalletCheck, Invalid),
     Answer(Caller, Timestamp, Answer),
     Opened,
@@ -81,11 +83,10 @@ enum RareAfterCommit {
     Agreement(Box<AgreementStep>),
 }
 
-impl AfterCommit {
+impl RareAfterCommit {
     /// Who waits for it, if no table of the tenure says so.
     fn waiter(&self) -> Option<Endpoint> {
-        let Self::Rarely(rare) = self else { return None };
-        match **rare {
+        match *self {
             RareAfterCommit::Answer(caller, ..) => Some(caller.front),
             RareAfterCommit::Vote(to, ..) | RareAfterCommit::Denied(to, ..) => Some(to),
             _ => None,
@@ -106,31 +107,33 @@ pub struct Leadership {
     lease_asked: Timestamp,
     next_sequence: u64,
     next_prepare: PrepareNumber,
+    /// The first Prepare that is yet to be committed and followed up.
+    next_applied: PrepareNumber,
     /// The Prepares below this are from earlier tenures.
     inherited_below: PrepareNumber,
-    watermark: Serial,
+    /// What this turn has for other groups.
+    prepares: Prepares,
+    votes: Outbox<Stamped>,
+    commits: Outbox<Stamped>,
     /// Whether the group has less than its share of what the lane has yet to save. If so, turning
     /// its remote attempts away would not relieve the lane.
     pub is_saved_enough: bool,
     escrow: Escrow,
     seniority: RetryAges,
-    transfers: IdentityMap<Box<PendingTransfer>>,
-    /// For an original, the last draw on it that was planned. That may have ended since.
-    draws: IdentityMap<Identity>,
+    transfers: Transfers,
+    planning: Planning,
     /// Transfers that will be declined in a moment, and the debit that each cannot pay.
     deferred_declines: Vec<(Identity, Posting)>,
     wallet_checks: BTreeMap<u64, PendingWalletCheck>,
-    attempts: FxHashMap<Serial, Box<Attempt>>,
+    attempts: Attempts,
     /// Until then, attempts send their credits only once other groups have claimed their debits.
     careful_until: Monotonic,
-    remote_attempts: FxHashMap<AttemptId, RemoteAttempt>,
-    aging: Aging,
+    remote_attempts: RemoteAttempts,
     searches: VecDeque<Search>,
     comparisons: SumChecks,
     lists: Lists,
     listings: Listings,
     spare_transfers: Spares<PendingTransfer>,
-    spare_attempts: Spares<Attempt>,
     /// The careful remote attempts that were parked, when each is next held to wait-die, and how many times
     /// it will be let off.
     patient: VecDeque<(Monotonic, AttemptId, u8)>,
@@ -159,7 +162,7 @@ pub struct Leadership {
     /// When each batch that is yet to be applied was proposed, its bytes, and `closing` then.
     unapplied: VecDeque<(Monotonic, usize, Timestamp)>,
     unapplied_bytes: usize,
-    then: VecDeque<(u64, AfterCommit)>,
+    then: VecDeque<(u64, RareAfterCommit)>,
 }
 
 /// A tenure, with the ledger and the lane that it acts on.
@@ -174,6 +177,8 @@ impl Leadership {
         let state = &ledger.state;
         let leased =
             if lane.turn.keeps(Safeguard::Lease) { state.lease_end } else { Timestamp::ZERO };
+        let next_sequence =
+            if state.next_serial.term == term { state.next_serial.sequence } else { 0 };
         let mut leadership = Box::new(Self {
             term,
             term_heard_of: term,
@@ -182,31 +187,31 @@ impl Leadership {
             closing: state.closed,
             lease_end: Timestamp::ZERO,
             lease_asked: Timestamp::ZERO,
-            next_sequence: if state.next_serial.term == term {
-                state.next_serial.sequence
-            } else {
-                0
-            },
+            next_sequence,
+            next_applied: state.prepared.next_number(),
             next_prepare: state.prepared.next_number(),
             inherited_below: state.prepared.next_number(),
-            watermark: ledger.watermark(),
+            prepares: Prepares {
+                outbox: Outbox::new(LedgerMessage::Prepares),
+                watermark: ledger.watermark(),
+            },
+            votes: Outbox::new(LedgerMessage::Votes),
+            commits: Outbox::new(LedgerMessage::Commits),
             is_saved_enough: true,
             escrow: Escrow::new(lane.turn.profile.starving, lane.turn.config.seed),
             seniority: RetryAges::new(lane.turn.config.seed),
-            transfers: identity_map(lane.turn.config.seed),
-            draws: identity_map(lane.turn.config.seed),
+            transfers: Transfers::new(lane.turn.config.seed),
+            planning: Planning::new(lane.turn.config.seed),
             deferred_declines: vec![],
             wallet_checks: BTreeMap::new(),
-            attempts: FxHashMap::default(),
+            attempts: Attempts::new(Serial { term, sequence: next_sequence }),
             careful_until: Monotonic::ZERO,
-            remote_attempts: FxHashMap::default(),
-            aging: Aging::new(lane.turn.now, state.prepared.next_number()),
+            remote_attempts: RemoteAttempts::new(lane.turn.now, state.prepared.next_number()),
             searches: VecDeque::new(),
             comparisons: SumChecks::default(),
             lists: Lists::default(),
             listings: Listings::new(),
             spare_transfers: Spares::default(),
-            spare_attempts: Spares::default(),
             patient: VecDeque::new(),
             resting: BTreeSet::new(),
             expire_at: lane.turn.now + meridian_protocol::timing::EXPIRY,
@@ -239,7 +244,7 @@ impl Leadership {
     /// Whether a sweep could find anything to do.
     pub fn is_busy(&self) -> bool {
         self.attempts.len() + self.remote_attempts.len() + self.reads.len() + self.batch.len() > 0
-            || !self.transfers.is_empty()
+            || self.transfers.len() > 0
             || !self.searches.is_empty()
             || self.escrow.has_alarms()
     }
@@ -291,11 +296,7 @@ impl Leadership {
 
     fn log_then(&mut self, record: &Record, then: RareAfterCommit) {
         self.log(record);
-        self.await_batch(AfterCommit::Rarely(Box::new(then)));
-    }
 
-    #[inline]
-    fn await_batch(&mut self, then: AfterCommit) {
         self.batch_awaited = true;
         self.then.push_back((self.batches_proposed + self.batch.entries_ahead() + 1, then));
     }
@@ -308,9 +309,9 @@ impl Leadership {
 
     /// For a Begin or a Prepare just put in the batch. Returns the number the ledger will give it.
     #[inline]
-    fn await_prepare(&mut self, stamp: Timestamp, then: AfterCommit) -> PrepareNumber {
+    fn await_prepare(&mut self, stamp: Timestamp) -> PrepareNumber {
         self.close_at(stamp);
-        self.await_batch(then);
+        self.batch_awaited = true;
         self.next_prepare += 1;
         self.next_prepare - 1
     }
@@ -344,7 +345,8 @@ impl<B: Book> Leader<'_, B> {
             if attempt.owner == self.group() {
                 self.inherit_attempt(prepare);
             } else {
-                self.leadership.remote_attempts.insert(attempt, RemoteAttempt::inherited(prepare));
+                self.leadership.note_remote_draw(body.original(), attempt);
+                self.leadership.remote_attempts.insert(prepare, RemoteAttempt::inherited(attempt));
             }
         }
         self.sweep(true);
@@ -366,20 +368,22 @@ impl<B: Book> Leader<'_, B> {
                     read => self.read(caller, stamp, read),
                 }
             }
-            LedgerMessage::Prepare(ref prepare) => self.prepare(from, prepare),
+            LedgerMessage::Prepares(ref batch) => self.prepare_all(from, batch),
+            // They may be for other transfers, if that term's leader was restored from a snapshot.
+            LedgerMessage::Votes(ref batch) if batch.head.term != self.leadership.term => {}
+            LedgerMessage::Votes(ref batch) => self.count_all(batch),
+            LedgerMessage::Commits(ref batch) => self.commit_all(batch),
+            LedgerMessage::Abort { attempt, lost_until } => self.abort_remote(attempt, lost_until),
             LedgerMessage::WalletCheck(ref wallet_check) => self.wallet_check(from, wallet_check),
+            LedgerMessage::Plan(ref request) => self.answer_plan(from, request),
+            LedgerMessage::Planned(ref answer) => self.receive_plan(answer),
             LedgerMessage::WalletsChecked { id, participant, finding } => {
                 self.wallets_checked(id, participant, finding)
             }
             LedgerMessage::Fence { attempt, trace } => self.fence(from, attempt, trace),
-            LedgerMessage::Resolve { attempt, committed } => self.resolve(attempt, committed),
-            LedgerMessage::AbortedAfterLoss { attempt, until } => {
-                self.abort_remote_after_loss(attempt, until)
-            }
             LedgerMessage::Vote { vote: Vote::Outdated(term), .. } => self.hear_of_term(term),
-            // It may be for another transfer, if that term's leader was restored from a snapshot.
-            LedgerMessage::Vote { serial, vote: Vote::Prepared(_), .. }
-                if serial.term != self.leadership.term => {}
+            // Those come only in batches.
+            LedgerMessage::Vote { vote: Vote::Prepared(_), .. } => {}
             // It answers a Fence from before the write-off. We ask again, for the wallet's history.
             LedgerMessage::Vote { serial, vote: Vote::Upheld(_), .. }
                 if may_have_lost_entries(serial.term, self.leadership.term) => {}
@@ -416,18 +420,31 @@ impl<B: Book> Leader<'_, B> {
             self.leadership.unapplied.pop_front().map_or(0, |it| it.1);
         self.leadership.reads_dirty = true;
         let applied = self.leadership.batches_applied;
-        let due = self.leadership.then.partition_point(|(batch, _)| *batch <= applied);
-        self.leadership.prefetch_then(self.ledger, due);
+        self.leadership.overshoots.end_entry(self.ledger.state.closed);
+        self.follow_up_prepares();
         while let Some((_, then)) =
             self.leadership.then.pop_front_if(|(batch, _)| *batch <= applied)
         {
-            match then {
-                AfterCommit::Begun(serial) => self.begun(serial),
-                AfterCommit::Prepared(attempt) => self.prepared(attempt),
-                AfterCommit::Rarely(rare) => self.follow_up(*rare),
-            }
+            self.follow_up(then);
         }
         self.answer_confirmed();
+    }
+
+    fn follow_up_prepares(&mut self) {
+        let end = self.ledger.state.prepared.next_number();
+        while self.leadership.next_applied < end {
+            let first = self.leadership.next_applied;
+            self.leadership.next_applied = end.min(first + PREPARES_AT_ONCE);
+            self.leadership.prefetch_applied(self.ledger, first..self.leadership.next_applied);
+            for prepare in first..self.leadership.next_applied {
+                match self.ledger.state.prepared.get(prepare) {
+                    Some(it) if it.attempt.owner == self.group() => self.begun(it.attempt.serial),
+                    Some(it) => self.prepared(prepare, it.stamp),
+                    // The same entry has aborted it.
+                    None => {}
+                }
+            }
+        }
     }
 
     fn follow_up(&mut self, then: RareAfterCommit) {
@@ -441,6 +458,7 @@ impl<B: Book> Leader<'_, B> {
                 self.count(serial, participant, vote)
             }
             RareAfterCommit::Vote(to, attempt, vote) => self.vote(to, attempt, vote),
+            RareAfterCommit::Planned(to, answer) => self.send_plan(to, answer),
             RareAfterCommit::Denied(to, wallet_check, why) => self.deny(to, &wallet_check, why),
             RareAfterCommit::Answer(caller, after, answer) => self.answer(caller, after, answer),
             RareAfterCommit::Opened => self.leadership.openings.finish_oldest(),
@@ -450,7 +468,8 @@ impl<B: Book> Leader<'_, B> {
         }
     }
 
-    /// Gives another chance to whatever waited for this turn's events.
+    /// Gives another chance to whatever waited for this turn's events, and sends the batches that the turn has filled.
+    /// It is due after every other call.
     pub fn wake(&mut self) {
         if self.leadership.escrow.has_alarms() {
             let horizon = self.horizon();
@@ -468,6 +487,16 @@ impl<B: Book> Leader<'_, B> {
         if std::mem::take(&mut self.leadership.reads_dirty) {
             self.retry_reads();
         }
+        self.send_batches();
+        self.leadership.attempts.tidy();
+        self.leadership.remote_attempts.tidy();
+    }
+
+    /// Commits go first, since a Prepare may spend what they pay.
+    fn send_batches(&mut self) {
+        self.leadership.commits.flush(self.lane.peers);
+        self.leadership.votes.flush(self.lane.peers);
+        self.leadership.prepares.outbox.flush(self.lane.peers);
     }
 
     fn serve_queue(&mut self, slot: Slot) {
@@ -509,7 +538,7 @@ impl<B: Book> Leader<'_, B> {
     /// Logs what was left to ride. If `thorough`, it also looks over all that is under way, to send
     /// again what seems lost and give up on what is too old.
     pub fn sweep(&mut self, thorough: bool) {
-        self.leadership.watermark = self.ledger.watermark();
+        self.leadership.prepares.watermark = self.ledger.watermark();
         self.leadership.overshoots.forget(self.ledger.safe_time());
         self.apply_deferred_wait_die();
         self.retry_after_backoff();
@@ -519,17 +548,18 @@ impl<B: Book> Leader<'_, B> {
             self.sweep_remote_attempts();
             self.sweep_wallet_checks();
             self.expire_parked();
-            self.leadership.forget_ended_draws();
+            self.leadership.sweep_planning(self.lane.turn.now);
             self.leadership.reads.mark_all_dirty();
             self.leadership.reads_dirty = true;
             let needed = std::mem::take(&mut self.leadership.most_under_way);
-            shrink_after_burst(&mut self.leadership.transfers, needed);
-            shrink_after_burst(&mut self.leadership.attempts, needed);
-            shrink_after_burst(&mut self.leadership.remote_attempts, needed);
+            self.leadership.transfers.shrink(needed);
+
+            self.leadership.remote_attempts.shrink(needed);
+            self.leadership.prepares.outbox.shrink(needed);
+            self.leadership.commits.shrink(needed);
             self.leadership.escrow.shrink(needed);
             self.leadership.unconfirmed.shrink();
             self.leadership.spare_transfers.shrink(needed);
-            self.leadership.spare_attempts.shrink(needed);
         }
         // In a busy group the next entry is about to come anyway.
         let leadership = &mut self.leadership;
@@ -542,13 +572,12 @@ impl<B: Book> Leader<'_, B> {
     /// Ends the tenure, and tells everyone who waits on it to look for the next. Returns its last
     /// records, which cut the lease back so that a chosen successor need not wait it out.
     pub fn resign(mut self, handover_target: Option<NodeId>) -> Draft {
+        self.send_batches();
         self.leadership.log(&Record::CutLease { end: self.leadership.floor });
         let mut fronts: Vec<Endpoint> = self.leadership.reads.fronts().collect();
         fronts.extend(self.leadership.unconfirmed.fronts());
-        fronts.extend(self.leadership.transfers.values().flat_map(|underway| underway.fronts()));
-        fronts.extend(
-            self.leadership.remote_attempts.values().filter_map(RemoteAttempt::coordinator),
-        );
+        fronts.extend(self.leadership.transfers.fronts());
+        fronts.extend(self.leadership.remote_attempts.coordinators());
         fronts.extend(self.leadership.then.iter().filter_map(|(_, then)| then.waiter()));
         fronts.sort_unstable();
         fronts.dedup();
@@ -620,7 +649,7 @@ impl<B: Book> Leader<'_, B> {
     fn ride_ended(&mut self, rider: PrepareNumber) {
         match self.ledger.state.prepared.get(rider).map(|prepared| prepared.attempt) {
             Some(attempt) if attempt.owner == self.group() => self.conclude(attempt.serial),
-            Some(attempt) => self.give_vote(attempt),
+            Some(_) => self.give_vote(rider),
             None => {}
         }
     }
@@ -647,8 +676,9 @@ impl<B: Book> Leader<'_, B> {
 
     fn is_beyond(&mut self, times_the_limit: u64, unsaved_bytes: u64) -> bool {
         let (leadership, limits) = (&self.leadership, self.lane.turn.config.limits);
-        let underway =
-            leadership.transfers.len() + leadership.remote_attempts.len() + leadership.then.len();
+        let uncommitted =
+            (leadership.next_prepare - leadership.next_applied) as usize + leadership.then.len();
+        let underway = leadership.transfers.len() + leadership.remote_attempts.len() + uncommitted;
         let full = unsaved_bytes > times_the_limit * 3 * limits.unsaved_bytes
             || underway as u64 >= times_the_limit * 2 * limits.requests as u64;
         self.lane.turn.counters.congested += u64::from(full);

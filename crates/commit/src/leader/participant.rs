@@ -4,17 +4,20 @@
 //! owner's group tells it the result, and it asks if that takes long. A remote attempt that rides gets
 //! its vote only once the credits that it spends are committed.
 
-use meridian_links::Sent;
-use meridian_model::{Endpoint, Few, Invalid, Leg, Reason};
+use meridian_model::{Endpoint, Invalid, Leg, Reason};
 use meridian_protocol::ports::Book;
 use meridian_protocol::terms::may_have_gone_back;
 use meridian_protocol::timing;
-use meridian_protocol::wire::{AttemptId, LedgerMessage, Prepare, Trace, Vote, digest};
-use meridian_time::{Monotonic, Span, Timestamp};
+use meridian_protocol::wire::{
+    AttemptId, Batch, LedgerMessage, Prepare, PrepareHead, Stamped, StampedHead, Trace, Vote,
+    digest,
+};
+use meridian_time::{Span, Timestamp};
 
-use super::escrow::{Age, ClaimRequest, Claimant, EscrowVerdict, Place, Waiter};
-use super::{AfterCommit, Leader, Leadership, LookupError, RareAfterCommit};
-use crate::ledger::{DependencyState, Posting, PrepareNumber, Prepared, Record, VoteState};
+use super::escrow::{Age, ClaimRequest, Claimant, EscrowVerdict, Waiter};
+use super::remote_attempts::{ParkedPrepare, RemoteAttempt, Unprepared};
+use super::{Leader, Leadership, LookupError, RareAfterCommit};
+use crate::ledger::{DependencyState, Posting, PrepareNumber, Record, VoteState};
 
 /// An owner that says nothing is waiting for a third group, which more asking does not hurry.
 const INQUIRY_DOUBLINGS: u8 = 2;
@@ -24,54 +27,6 @@ const POSTED_LATE: &str =
     "posted a committed transfer late, as it was prepared twice: run `meridian audit --transfers`";
 const LEFT_OUT: &str =
     "left out a committed transfer that spends a lost one: run `meridian audit --transfers`";
-
-pub struct RemoteAttempt {
-    /// Who waits for our vote.
-    coordinator: Option<Endpoint>,
-    /// The [`Trace::digest`] of a successor that has asked.
-    asked_about: Option<u64>,
-    stage: Stage,
-    pub place: Place,
-}
-
-enum Stage {
-    Parked(Box<(Prepare, Few<Posting>)>),
-    Fencing,
-    /// The result may come first: an abort, or a commit on the vote of one of our followers.
-    Proposed {
-        prepare: PrepareNumber,
-        result: Option<Option<Timestamp>>,
-    },
-    Prepared {
-        prepare: PrepareNumber,
-        asked: Option<Sent>,
-        inquiries: u8,
-        /// An earlier leader may have voted for a rider whose credits we have yet to hear of.
-        committed: Option<Timestamp>,
-    },
-}
-
-impl RemoteAttempt {
-    fn new(coordinator: Option<Endpoint>, stage: Stage) -> Self {
-        Self { coordinator, asked_about: None, stage, place: Place::default() }
-    }
-
-    pub fn inherited(prepare: PrepareNumber) -> Self {
-        Self::new(None, Stage::Prepared { prepare, asked: None, inquiries: 0, committed: None })
-    }
-
-    #[inline]
-    pub fn prepare(&self) -> Option<PrepareNumber> {
-        match self.stage {
-            Stage::Proposed { prepare, .. } | Stage::Prepared { prepare, .. } => Some(prepare),
-            Stage::Parked(_) | Stage::Fencing => None,
-        }
-    }
-
-    pub fn coordinator(&self) -> Option<Endpoint> {
-        self.coordinator
-    }
-}
 
 fn claim_request<'a>(prepare: &Prepare, postings: &'a [Posting]) -> ClaimRequest<'a> {
     let age = Age::new(prepare.since, prepare.identity);
@@ -100,18 +55,27 @@ impl<B: Book> Leader<'_, B> {
         digest(body.identity(), body.postings().iter().map(leg)) == asked_about
     }
 
-    /// The vote for a Prepare that is committed.
-    fn prepared_vote(&self, attempt: AttemptId, stamp: Timestamp, asked: Option<u64>) -> Vote {
-        let Some(asked) = asked else { return Vote::Prepared(stamp) };
+    /// Votes for a Prepare that is committed, and `open` if it has no result yet. A successor has `asked` about a digest.
+    #[inline(always)]
+    fn vote_for(
+        &mut self,
+        to: Endpoint,
+        AttemptId { owner, serial }: AttemptId,
+        (open, stamp): (Option<PrepareNumber>, Timestamp),
+        asked: Option<u64>,
+    ) {
+        let Some(asked) = asked else {
+            let head = StampedHead { from: self.group(), term: serial.term };
+            let row = Stamped { sequence: serial.sequence, position: open.unwrap_or(0), at: stamp };
+            return self.leadership.votes.rows(self.lane.peers, to, owner, head).push(row);
+        };
         // One that is no longer open was ended by the owner's log, so its Begin is the one in that log.
-        match self.leadership.remote_attempts.get(&attempt).map(|remote| &remote.stage) {
-            Some(&Stage::Prepared { prepare, .. } | &Stage::Proposed { prepare, .. })
-                if !self.matches_trace(prepare, asked) =>
-            {
-                Vote::Fenced
-            }
-            _ => Vote::Upheld(stamp),
-        }
+        let is_upheld = open.is_none_or(|prepare| self.matches_trace(prepare, asked));
+        self.vote(
+            to,
+            AttemptId { owner, serial },
+            if is_upheld { Vote::Upheld(stamp) } else { Vote::Fenced },
+        );
     }
 
     /// Repeats the durable vote if there is one. Returns whether the attempt is new to the log.
@@ -126,28 +90,47 @@ impl<B: Book> Leader<'_, B> {
                 }
             }
             VoteState::Riding => {
-                self.leadership
-                    .remote_attempts
-                    .entry(attempt)
-                    .and_modify(|it| it.coordinator = Some(from));
+                if let Some(prepare) = self.leadership.remote_attempts.find(attempt) {
+                    self.leadership.remote_attempts.at(prepare).coordinator = Some(from);
+                }
             }
             VoteState::Fenced => self.vote(from, attempt, Vote::Fenced),
             VoteState::Prepared(stamp) => {
                 self.lane.turn.counters.repeated_prepares += 1;
-                self.vote(from, attempt, self.prepared_vote(attempt, stamp, asked));
+                let open = self.leadership.remote_attempts.find(attempt);
+                self.vote_for(from, attempt, (open, stamp), asked);
             }
         }
         false
     }
 
-    pub(super) fn prepare(&mut self, from: Endpoint, prepare: &Prepare) {
-        let attempt = prepare.attempt;
-        if !self.is_unseen(from, attempt, None)
-            || self.leadership.remote_attempts.contains_key(&attempt)
-        {
-            return;
+    pub(super) fn prepare_all(&mut self, from: Endpoint, Batch { head, rows }: &Batch<Prepare>) {
+        let Some(highest) = rows.iter().max_by_key(|row| row.sequence) else { return };
+        let unlogged = self.leadership.remote_attempts.raise_newest(head.attempt(highest));
+        // Nearly every row is above all its owner's earlier ones, and so cannot be a copy.
+        let mut newest = unlogged.max(self.ledger.state.participant_votes.newest(head.owner));
+        for row in rows {
+            let attempt = head.attempt(row);
+            if attempt.serial > newest || self.is_new(from, attempt) {
+                newest = newest.max(attempt.serial);
+                self.prepare(from, head, row);
+            }
         }
-        if self.is_full_for_remote_attempts() {
+    }
+
+    #[inline(never)]
+    fn is_new(&mut self, from: Endpoint, attempt: AttemptId) -> bool {
+        self.is_unseen(from, attempt, None)
+            && self.leadership.remote_attempts.find(attempt).is_none()
+            && !self.leadership.remote_attempts.unprepared.contains_key(&attempt)
+    }
+
+    #[inline]
+    fn prepare(&mut self, from: Endpoint, head: &PrepareHead, prepare: &Prepare) {
+        let attempt = head.attempt(prepare);
+        if self.is_full_for_remote_attempts()
+            || prepare.plan.as_ref().is_some_and(|it| !self.admits_draw(attempt, prepare.stamp, it))
+        {
             return self.vote(from, attempt, Vote::Busy);
         }
         if self.leadership.lacks_disk_room {
@@ -161,9 +144,17 @@ impl<B: Book> Leader<'_, B> {
         ) {
             // It may be a copy of one that we claimed and lost in an earlier term, whose credits have
             // been drawn on since. One that names this term was sent after the earlier ones had ended.
-            Ok(ref postings) if prepare.is_careful && prepare.term != self.leadership.term => self
-                .schedule_remote(from, &Prepare { may_ride: false, ..prepare.clone() }, postings),
-            Ok(ref postings) => self.schedule_remote(from, prepare, postings),
+            Ok(ref postings)
+                if prepare.is_careful && head.participant_term != self.leadership.term =>
+            {
+                self.schedule_remote(
+                    from,
+                    head,
+                    &Prepare { may_ride: false, ..prepare.clone() },
+                    postings,
+                )
+            }
+            Ok(ref postings) => self.schedule_remote(from, head, prepare, postings),
             Err(LookupError::NotYet) => self.vote(from, attempt, Vote::Busy),
             Err(LookupError::Invalid(why)) => {
                 self.vote_as_of(prepare.stamp, from, attempt, Vote::Invalid(why))
@@ -196,9 +187,15 @@ impl<B: Book> Leader<'_, B> {
             && postings.iter().any(|it| self.leadership.reads.wait_for(it.slot))
     }
 
-    fn schedule_remote(&mut self, from: Endpoint, prepare: &Prepare, postings: &[Posting]) {
-        let Prepare { attempt, watermark, identity, since, is_funded, depth, is_careful, .. } =
-            *prepare;
+    fn schedule_remote(
+        &mut self,
+        from: Endpoint,
+        head: &PrepareHead,
+        prepare: &Prepare,
+        postings: &[Posting],
+    ) {
+        let Prepare { identity, since, is_funded, depth, is_careful, .. } = *prepare;
+        let (attempt, plan) = (head.attempt(prepare), prepare.plan.as_deref());
         if self.has_too_much_unfinished(2) || self.would_hold_up_reads(from, postings) {
             return self.vote(from, attempt, Vote::Busy);
         }
@@ -208,7 +205,7 @@ impl<B: Book> Leader<'_, B> {
             return self.vote(from, attempt, Vote::Busy);
         };
         let stamp = self.leadership.stamp_above_floor(stamp);
-        let coordinator = Some(from);
+        let wallet_at = |slot| self.ledger.book.account(slot).wallet;
         match self.rule(claim_request) {
             EscrowVerdict::Claim | EscrowVerdict::Ride if prepare.is_trial => {
                 self.vote(
@@ -221,21 +218,19 @@ impl<B: Book> Leader<'_, B> {
             ruling @ (EscrowVerdict::Claim | EscrowVerdict::Ride) => {
                 self.leadership.batch.prepare(
                     attempt,
-                    watermark,
+                    head.watermark,
                     stamp,
                     postings,
                     identity,
-                    prepare.plan.as_deref(),
+                    plan,
                 );
-                let prepare = self.leadership.await_prepare(stamp, AfterCommit::Prepared(attempt));
+                let prepare = self.leadership.await_prepare(stamp);
                 let mut claimant =
                     Claimant { prepare, stamp, age: claim_request.age, is_funded, depth };
                 let place = self.claim(postings, &mut claimant, ruling);
-                let stage = Stage::Proposed { prepare, result: None };
-                self.leadership.remote_attempts.insert(
-                    attempt,
-                    RemoteAttempt { coordinator, asked_about: None, stage, place },
-                );
+                self.leadership
+                    .remote_attempts
+                    .insert(prepare, RemoteAttempt::new(attempt, Some(from), place));
                 if is_careful {
                     let (depth, term) = (claimant.depth, self.leadership.term);
                     self.vote(from, attempt, Vote::Claimed { since, depth, term });
@@ -250,48 +245,40 @@ impl<B: Book> Leader<'_, B> {
                 }
                 self.lane.turn.counters.legs_parked += 1;
                 self.park(claim_request, Waiter::RemoteAttempt(attempt));
-                let stage =
-                    Stage::Parked(Box::new((prepare.clone(), postings.iter().copied().collect())));
+                let postings = postings.iter().copied().collect();
+                let parked =
+                    Box::new(ParkedPrepare { head: *head, row: prepare.clone(), postings });
                 self.leadership
                     .remote_attempts
-                    .insert(attempt, RemoteAttempt::new(coordinator, stage));
+                    .unprepared
+                    .insert(attempt, Unprepared::Parked(from, parked));
             }
             EscrowVerdict::Wait | EscrowVerdict::Yield => self.vote(from, attempt, Vote::Contended),
             EscrowVerdict::Decline(slot) => {
-                let wallet = self.ledger.book.account(slot).wallet;
-                self.vote_as_of(
-                    stamp,
-                    from,
-                    attempt,
-                    Vote::Declined { wallet, at: stamp, reason: Reason::Funds },
-                );
+                let (wallet, reason) = (wallet_at(slot), Reason::Funds);
+                self.vote_as_of(stamp, from, attempt, Vote::Declined { wallet, at: stamp, reason });
             }
             EscrowVerdict::DeclineAt(slot, at) => {
+                let (wallet, reason) = (wallet_at(slot), Reason::Funds);
                 self.lane.turn.counters.past_declines += 1;
-                let wallet = self.ledger.book.account(slot).wallet;
-                self.vote_as_of(
-                    at,
-                    from,
-                    attempt,
-                    Vote::Declined { wallet, at, reason: Reason::Funds },
-                );
+                self.vote_as_of(at, from, attempt, Vote::Declined { wallet, at, reason });
             }
             EscrowVerdict::Forbidden(wallet, reason) => {
                 self.vote_as_of(stamp, from, attempt, Vote::Declined { wallet, at: stamp, reason });
             }
             EscrowVerdict::Overflow(slot) => {
-                let wallet = self.ledger.book.account(slot).wallet;
+                let wallet = wallet_at(slot);
                 self.vote_as_of(stamp, from, attempt, Vote::Invalid(Invalid::Overflow { wallet }));
             }
         }
     }
 
     pub(super) fn retry_remote(&mut self, attempt: AttemptId) {
-        if let Stage::Parked(parked) = &self.leadership.remote_attempts[&attempt].stage
-            && self.rule(claim_request(&parked.0, &parked.1)) != EscrowVerdict::Wait
-            && let Some((from, prepare, postings)) = self.unpark_remote(attempt)
+        if let Unprepared::Parked(_, parked) = &self.leadership.remote_attempts.unprepared[&attempt]
+            && self.rule(claim_request(&parked.row, &parked.postings)) != EscrowVerdict::Wait
+            && let Some((from, parked)) = self.unpark_remote(attempt)
         {
-            self.schedule_remote(from, &prepare, &postings);
+            self.schedule_remote(from, &parked.head, &parked.row, &parked.postings);
         }
     }
 
@@ -308,9 +295,11 @@ impl<B: Book> Leader<'_, B> {
         while let Some((_, attempt, more)) =
             self.leadership.patient.pop_front_if(|first| first.0 <= now)
         {
-            let stage = self.leadership.remote_attempts.get(&attempt).map(|remote| &remote.stage);
-            let Some(Stage::Parked(parked)) = stage else { continue };
-            if more > 0 || self.leadership.escrow.may_park(claim_request(&parked.0, &parked.1)) {
+            let found = self.leadership.remote_attempts.unprepared.get(&attempt);
+            let Some(Unprepared::Parked(_, parked)) = found else { continue };
+            if more > 0
+                || self.leadership.escrow.may_park(claim_request(&parked.row, &parked.postings))
+            {
                 self.defer_wait_die(attempt, more.saturating_sub(1));
             } else {
                 self.lane.turn.counters.patience_lost += 1;
@@ -328,66 +317,62 @@ impl<B: Book> Leader<'_, B> {
     pub(super) fn unpark_remote(
         &mut self,
         attempt: AttemptId,
-    ) -> Option<(Endpoint, Prepare, Few<Posting>)> {
-        self.leadership
-            .remote_attempts
-            .get(&attempt)
-            .filter(|it| matches!(it.stage, Stage::Parked(_)))?;
-        let Some(RemoteAttempt { coordinator: Some(from), stage: Stage::Parked(parked), .. }) =
-            self.leadership.remote_attempts.remove(&attempt)
-        else {
-            unreachable!("a parked remote attempt has a coordinator");
+    ) -> Option<(Endpoint, Box<ParkedPrepare>)> {
+        let unprepared = &mut self.leadership.remote_attempts.unprepared;
+        unprepared.get(&attempt).filter(|it| matches!(it, Unprepared::Parked(..)))?;
+        let Unprepared::Parked(from, mut parked) = unprepared.remove(&attempt)? else {
+            return None;
         };
-        let (mut prepare, postings) = *parked;
-        let age = Age::new(prepare.since, prepare.identity);
+        let ParkedPrepare { row, postings, .. } = &mut *parked;
+        let age = Age::new(row.since, row.identity);
         // Its credits are yet to be sent, and must pass younger drains as an owner's would.
-        if prepare.is_careful {
-            prepare.since = self.inherited_age(&postings, prepare.since);
+        if row.is_careful {
+            row.since = self.inherited_age(postings, row.since);
         }
-        self.leadership.escrow.unpark(&postings, age, Waiter::RemoteAttempt(attempt));
-        Some((from, prepare, postings))
+        self.leadership.escrow.unpark(postings, age, Waiter::RemoteAttempt(attempt));
+        Some((from, parked))
     }
 
-    pub(super) fn prepared(&mut self, attempt: AttemptId) {
-        let remote = self
-            .leadership
-            .remote_attempts
-            .get_mut(&attempt)
-            .expect("a remote attempt stays until it is resolved");
-        let Stage::Proposed { prepare, result } = remote.stage else {
-            unreachable!("a remote attempt is proposed once");
-        };
-        let stamp = self.ledger.prepared(prepare).stamp;
-        let asked = Some(self.lane.peers.sent_now(self.lane.turn, attempt.owner));
-        remote.stage = Stage::Prepared { prepare, asked, inquiries: 0, committed: None };
-        if let Some(committed) = result {
+    /// Its Prepare is committed, with this stamp.
+    #[inline]
+    pub(super) fn prepared(&mut self, prepare: PrepareNumber, stamp: Timestamp) {
+        let remote = self.leadership.remote_attempts.at(prepare);
+        let RemoteAttempt { attempt, asked_about, .. } = *remote;
+        remote.asked = Some(self.lane.peers.sent_now(self.lane.turn, attempt.owner));
+        remote.is_prepared = true;
+        if let Some(committed) = remote.result.take() {
             self.lane.turn.counters.results_ahead += u64::from(committed.is_some());
-            self.resolve(attempt, committed);
+            self.resolve(prepare, committed);
         } else if self.ledger.state.rides.dependency_state(prepare)
             != DependencyState::Covered(Timestamp::ZERO)
         {
-            self.give_vote(attempt);
+            self.give_vote(prepare);
         } else if let Some(to) = remote.coordinator.take() {
-            let asked = remote.asked_about;
-            self.vote(to, attempt, self.prepared_vote(attempt, stamp, asked));
+            self.vote_for(to, attempt, (Some(prepare), stamp), asked_about);
         }
     }
 
     /// For a rider, if its credits are decided.
-    pub(super) fn give_vote(&mut self, attempt: AttemptId) {
-        let Some(remote) = self.leadership.remote_attempts.get_mut(&attempt) else { return };
-        if let Stage::Prepared { committed: committed @ Some(_), .. } = remote.stage {
-            return self.resolve(attempt, committed);
+    pub(super) fn give_vote(&mut self, prepare: PrepareNumber) {
+        let Some(&RemoteAttempt { attempt, asked_about, result, .. }) =
+            self.leadership.remote_attempts.get(prepare)
+        else {
+            return;
+        };
+        if let Some(committed) = result {
+            return self.resolve(prepare, committed);
         }
         let stamp = match self.ledger.state.participant_votes.recall(attempt) {
             VoteState::Prepared(stamp) => Some(stamp),
             VoteState::Fenced => None,
             VoteState::Riding | VoteState::Past | VoteState::Unseen => return,
         };
-        if let Some(to) = remote.coordinator.take() {
-            let asked = remote.asked_about;
-            let vote = stamp.map_or(Vote::Fenced, |it| self.prepared_vote(attempt, it, asked));
-            self.vote(to, attempt, vote);
+        match (self.leadership.remote_attempts.at(prepare).coordinator.take(), stamp) {
+            (Some(to), Some(stamp)) => {
+                self.vote_for(to, attempt, (Some(prepare), stamp), asked_about)
+            }
+            (Some(to), None) => self.vote(to, attempt, Vote::Fenced),
+            (None, _) => {}
         }
     }
 
@@ -401,69 +386,82 @@ impl<B: Book> Leader<'_, B> {
         if needs_history {
             return self.recall(from, attempt, trace);
         }
-        self.leadership
-            .remote_attempts
-            .entry(attempt)
-            .and_modify(|it| it.asked_about = Some(trace.digest));
+        let open = self.leadership.remote_attempts.find(attempt);
+        if let Some(prepare) = open {
+            self.leadership.remote_attempts.at(prepare).asked_about = Some(trace.digest);
+        }
         if !self.is_unseen(from, attempt, Some(trace.digest)) {
             return;
         }
         self.unpark_remote(attempt);
-        if let Some(remote) = self.leadership.remote_attempts.get_mut(&attempt) {
-            remote.coordinator = Some(from);
-        } else {
+        if let Some(prepare) = open {
+            self.leadership.remote_attempts.at(prepare).coordinator = Some(from);
+        } else if self
+            .leadership
+            .remote_attempts
+            .unprepared
+            .insert(attempt, Unprepared::Fencing(from))
+            .is_none()
+        {
             self.lane.turn.counters.fences += 1;
-            self.leadership
-                .remote_attempts
-                .insert(attempt, RemoteAttempt::new(Some(from), Stage::Fencing));
+            self.leadership.remote_attempts.raise_newest(attempt);
             self.leadership.log_then(&Record::Fence { attempt }, RareAfterCommit::Fenced(attempt));
         }
     }
 
     pub(super) fn fenced(&mut self, attempt: AttemptId) {
-        if let Some(to) =
-            self.leadership.remote_attempts.remove(&attempt).and_then(|remote| remote.coordinator)
+        if let Some(Unprepared::Fencing(to)) =
+            self.leadership.remote_attempts.unprepared.remove(&attempt)
         {
             self.vote(to, attempt, Vote::Fenced);
         }
     }
 
-    pub(super) fn resolve(&mut self, attempt: AttemptId, committed: Option<Timestamp>) {
-        let Some(remote) = self.leadership.remote_attempts.get_mut(&attempt) else { return };
-        match &mut remote.stage {
-            Stage::Prepared { prepare, committed: kept, .. }
-                if committed.is_some()
-                    && self.ledger.state.rides.dependency_state(*prepare)
-                        == DependencyState::Waiting =>
-            {
-                *kept = committed
+    pub(super) fn commit_all(&mut self, Batch { head, rows }: &Batch<Stamped>) {
+        for row in rows {
+            let attempt = AttemptId { owner: head.from, serial: head.serial(row) };
+            if let Some(prepare) = self.leadership.remote_attempts.find_at(attempt, row.position) {
+                self.resolve(prepare, Some(row.at));
             }
-            &mut Stage::Prepared { prepare, .. } => {
-                let place = remote.place;
-                self.leadership.remote_attempts.remove(&attempt);
-                let committed = committed.and_then(|at| self.posting_time(prepare, at));
-                match committed {
-                    Some(timestamp) => self.post(prepare, timestamp),
-                    None => {
-                        self.leadership.log(&Record::Abort { prepare });
-                        self.leadership.batch_awaited |=
-                            self.ledger.state.rides.first_rider(prepare).is_some();
-                    }
-                }
-                let prepared = self.ledger.prepared(prepare);
-                let Leadership { escrow, reads, .. } = &mut *self.leadership;
-                prepared.body.for_each_posting(|posting| {
-                    escrow.release(&[posting], prepared.stamp, place, committed);
-                    reads.mark_wallet_dirty(posting.slot);
-                });
-                self.leadership.reads_dirty = true;
-            }
-            Stage::Proposed { result, .. } => *result = Some(committed),
-            // A commit of what we have not even proposed means that we no longer lead.
-            _ if committed.is_some() => {}
-            Stage::Parked(_) => drop(self.unpark_remote(attempt)),
-            Stage::Fencing => {}
         }
+    }
+
+    /// The owner's group may have lost commits from before `lost_until`.
+    pub(super) fn abort_remote(&mut self, attempt: AttemptId, lost_until: Option<Timestamp>) {
+        if let Some(prepare) = self.leadership.remote_attempts.find(attempt) {
+            lost_until.inspect(|&until| self.reconcile_if_in_doubt(prepare, until, false));
+            self.resolve(prepare, None);
+        } else {
+            self.unpark_remote(attempt);
+        }
+    }
+
+    fn resolve(&mut self, prepare: PrepareNumber, committed: Option<Timestamp>) {
+        let remote = self.leadership.remote_attempts.at(prepare);
+        let awaits_credits =
+            || self.ledger.state.rides.dependency_state(prepare) == DependencyState::Waiting;
+        if !remote.is_prepared || committed.is_some() && awaits_credits() {
+            remote.result = Some(committed);
+            return;
+        }
+        let place = remote.place;
+        self.leadership.remote_attempts.remove(prepare);
+        let committed = committed.and_then(|at| self.posting_time(prepare, at));
+        match committed {
+            Some(timestamp) => self.post(prepare, timestamp),
+            None => {
+                self.leadership.log(&Record::Abort { prepare });
+                self.leadership.batch_awaited |=
+                    self.ledger.state.rides.first_rider(prepare).is_some();
+            }
+        }
+        let prepared = self.ledger.prepared(prepare);
+        let Leadership { escrow, reads, .. } = &mut *self.leadership;
+        prepared.body.for_each_posting(|posting| {
+            escrow.release(&[posting], prepared.stamp, place, committed);
+            reads.mark_wallet_dirty(posting.slot);
+        });
+        self.leadership.reads_dirty = true;
     }
 
     /// When to post a remote attempt that its owner has committed `at`. That is `at`, unless a write-off has
@@ -483,52 +481,23 @@ impl<B: Book> Leader<'_, B> {
         earliest
     }
 
-    /// A hot group has tens of thousands, and nearly all are too young to ask after. Those that came
-    /// before a given moment are a prefix of the open Prepares.
+    /// Asks after the results that are overdue.
     pub(super) fn sweep_remote_attempts(&mut self) {
-        let (participant, prepared) = (self.group(), &self.ledger.state.prepared);
-        let Leadership { remote_attempts, aging, .. } = &mut *self.leadership;
-        let old_below = aging.old_below(self.lane.turn.now, prepared.next_number());
-        let old = prepared.iter().take_while(|&(number, _)| number < old_below);
-        for (_, Prepared { attempt, body, .. }) in old {
-            let Some(Stage::Prepared { asked, inquiries, .. }) =
-                remote_attempts.get_mut(attempt).map(|remote| &mut remote.stage)
-            else {
-                continue;
-            };
-            if self.lane.peers.should_resend(
-                self.lane.turn,
-                attempt.owner,
-                *asked,
-                timing::INQUIRY * (1 << *inquiries),
-            ) {
-                self.lane.turn.counters.inquiries += 1;
+        let (participant, lane) = (self.group(), &mut self.lane);
+        let old = self
+            .leadership
+            .remote_attempts
+            .old(lane.turn.now, self.ledger.state.prepared.next_number());
+        for (prepare, RemoteAttempt { attempt, asked, inquiries, .. }) in old {
+            let patience = timing::INQUIRY * (1 << *inquiries);
+            if lane.peers.should_resend(lane.turn, attempt.owner, *asked, patience) {
+                lane.turn.counters.inquiries += 1;
                 *inquiries = (*inquiries + 1).min(INQUIRY_DOUBLINGS);
-                let (serial, identity) = (attempt.serial, body.identity());
+                let (serial, identity) =
+                    (attempt.serial, self.ledger.prepared(prepare).body.identity());
                 let inquiry = LedgerMessage::Inquire { serial, participant, identity };
-                *asked = self.lane.peers.ask_leader(self.lane.turn, attempt.owner, inquiry);
+                *asked = lane.peers.ask_leader(lane.turn, attempt.owner, inquiry);
             }
         }
-    }
-}
-
-/// Which Prepares have been in the ledger for [`timing::YOUNG`], or up to twice that.
-pub struct Aging {
-    old_below: PrepareNumber,
-    /// The number of the next Prepare, a while ago.
-    mark: (Monotonic, PrepareNumber),
-}
-
-impl Aging {
-    /// All that a tenure inherits is old.
-    pub fn new(now: Monotonic, next: PrepareNumber) -> Self {
-        Self { old_below: next, mark: (now, next) }
-    }
-
-    fn old_below(&mut self, now: Monotonic, next: PrepareNumber) -> PrepareNumber {
-        if now - self.mark.0 >= timing::YOUNG {
-            self.old_below = std::mem::replace(&mut self.mark, (now, next)).1;
-        }
-        self.old_below
     }
 }

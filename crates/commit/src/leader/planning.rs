@@ -1,36 +1,84 @@
 //! An operation gets its plan at its owner's leader, and from then on is a transfer like any other.
 //!
-//! The plan of a capture, void or refund rests on what is left of its original, which has the same owner.
-//! **Only one draw on an original is under way at a time,** so no plan is out of date when it commits. The
-//! others are told to ask again. They have claimed nothing, so no two can wait for each other.
+//! The plan of a capture, void or refund rests on what is left of its original. **Only one draw on an
+//! original is under way at a time in the group that keeps it,** so no plan is out of date when it commits.
+//! The others are turned away and not made to wait, so no two can wait for each other.
+//!
+//! A draw mostly has its original's owner. Otherwise its own leader asks the original's for the plan, and
+//! uses the answer when the front asks again. That binds nobody: the original's group takes part in the
+//! attempt, and prepares it only if it would make the same plan again. `models/draws.pml` has the argument.
 
-use meridian_model::{Identity, Invalid, Reason, Transfer};
+use std::collections::BTreeMap;
+
+use meridian_model::{
+    Currency, Endpoint, GroupPlan, Identity, Invalid, Reason, Transfer, WalletId,
+};
 use meridian_money::Planned;
-use meridian_protocol::Caller;
 use meridian_protocol::ports::Book;
-use meridian_protocol::wire::Answer;
-use meridian_time::Timestamp;
+use meridian_protocol::wire::{Answer, AttemptId, LedgerMessage, PlanAnswer, PlanRequest};
+use meridian_protocol::{Caller, timing};
+use meridian_time::{Monotonic, Timestamp};
 
+use super::hashing::{IdentityMap, identity_map};
 use super::tables::shrink_after_burst;
 use super::{Leader, Leadership, LookupError, RareAfterCommit};
 use crate::ledger::Record;
 
+/// Further answers are dropped, and asked for again.
+const ANSWERS_MAX: usize = 1_024;
+
+#[derive(Clone, Copy)]
+enum Draw {
+    Own(Identity),
+    Remote(AttemptId),
+}
+
+pub struct Planning {
+    /// For an original of this group, the last draw on it that was let in. That may have ended since.
+    draws: IdentityMap<Draw>,
+    /// From other groups, by their request's identity and stamp, with the time at which each came.
+    answers: BTreeMap<(Identity, Timestamp), (Monotonic, PlanAnswer)>,
+}
+
+impl Planning {
+    pub fn new(seed: u64) -> Self {
+        Self { draws: identity_map(seed), answers: BTreeMap::new() }
+    }
+}
+
 impl Leadership {
-    /// For a transfer that is about to be under way, be it new or inherited.
+    /// For a transfer of ours that is about to be under way, be it new or inherited.
     pub(super) fn note_draw(&mut self, transfer: &Transfer) {
-        self.draws.extend(transfer.original().map(|original| (original, transfer.identity)));
+        self.planning
+            .draws
+            .extend(transfer.original().map(|it| (it, Draw::Own(transfer.identity))));
     }
 
-    pub(super) fn forget_ended_draws(&mut self) {
-        let needed = self.draws.len();
-        self.draws.retain(|_, draw| self.transfers.contains_key(draw));
-        shrink_after_burst(&mut self.draws, needed);
+    /// The same for another group's.
+    pub(super) fn note_remote_draw(&mut self, original: Option<Identity>, attempt: AttemptId) {
+        self.planning.draws.extend(original.map(|it| (it, Draw::Remote(attempt))));
+    }
+
+    fn is_under_way(&mut self, draw: Draw) -> bool {
+        let remote = &mut self.remote_attempts;
+        match draw {
+            Draw::Own(identity) => self.transfers.contains_key(&identity),
+            Draw::Remote(it) => remote.find(it).is_some() || remote.unprepared.contains_key(&it),
+        }
     }
 
     /// Whether the original itself is under way, or a draw on it.
-    fn may_change(&self, original: Identity) -> bool {
-        let mut identities = [&original].into_iter().chain(self.draws.get(&original));
-        identities.any(|identity| self.transfers.contains_key(identity))
+    fn may_change(&mut self, original: Identity) -> bool {
+        let draws = [Some(Draw::Own(original)), self.planning.draws.get(&original).copied()];
+        draws.into_iter().flatten().any(|draw| self.is_under_way(draw))
+    }
+
+    pub(super) fn sweep_planning(&mut self, now: Monotonic) {
+        let mut draws = Vec::from_iter(self.planning.draws.drain());
+        shrink_after_burst(&mut self.planning.draws, draws.len());
+        draws.retain(|&(_, draw)| self.is_under_way(draw));
+        self.planning.draws.extend(draws);
+        self.planning.answers.retain(|_, (came, _)| now - *came < timing::RESEND * 2);
     }
 }
 
@@ -60,40 +108,140 @@ impl<B: Book> Leader<'_, B> {
         None
     }
 
-    fn try_plan(&self, stamp: Timestamp, request: &Transfer) -> Result<Planned, LookupError> {
+    fn try_plan(&mut self, stamp: Timestamp, request: &Transfer) -> Result<Planned, LookupError> {
         let owner = request.identity.owner;
-        let currency =
-            self.ledger.book.account(self.slot_of(owner, stamp, &mut None)?).terms.currency;
-        let original = match request.original() {
-            None => None,
-            Some(original) if self.leadership.may_change(original) => {
-                return Err(LookupError::NotYet);
+        let currency = self.currency_of(owner, stamp)?;
+        let mut planned = match request.original() {
+            Some(original) if !self.keeps(original) => {
+                self.ask_for_plan(original, stamp, request, currency)?
             }
-            // If it cannot be read, the tenure is about to end.
-            Some(original) => {
-                match self.ledger.original(original, currency).or(Err(LookupError::NotYet))? {
-                    None if matches!(
-                        self.uncertain_lookup_answer(original),
-                        Some(Answer::Again)
-                    ) =>
-                    {
-                        return Err(LookupError::NotYet);
-                    }
-                    // Like a wallet, it does not exist below its timestamp, where a decline could be dated.
-                    Some((_, timestamp)) if timestamp >= stamp => {
-                        return Err(LookupError::Invalid(Invalid::FutureTimestamp { timestamp }));
-                    }
-                    found => found.map(|(original, _)| original),
-                }
-            }
+            _ => self.plan_here(stamp, request, currency)?,
         };
-        let mut planned = meridian_money::plan(request, currency, original.as_ref())
-            .map_err(LookupError::Invalid)?;
         // This only spares it an attempt. What counts is the check of its final timestamp.
         match (planned.transfer.too_late_at(stamp), planned.decline) {
             (None, _) | (Some(Reason::Expired), Some((_, Reason::Settled))) => {}
             (Some(reason), _) => planned.decline = Some((owner, reason)),
         }
         Ok(planned)
+    }
+
+    fn keeps(&self, original: Identity) -> bool {
+        self.ledger.sharding.group_of(original.owner) == self.group()
+    }
+
+    fn currency_of(&self, wallet: WalletId, stamp: Timestamp) -> Result<Currency, LookupError> {
+        Ok(self.ledger.book.account(self.slot_of(wallet, stamp, &mut None)?).terms.currency)
+    }
+
+    /// `currency` is that of the owner's wallet.
+    fn plan_here(
+        &mut self,
+        stamp: Timestamp,
+        request: &Transfer,
+        currency: Currency,
+    ) -> Result<Planned, LookupError> {
+        let mut found = None;
+        if let Some(original) = request.original() {
+            if self.leadership.may_change(original) {
+                return Err(LookupError::NotYet);
+            }
+            // If it cannot be read, the leadership is about to end.
+            let read = self.ledger.original(original, self.currency_of(original.owner, stamp)?);
+            match read.or(Err(LookupError::NotYet))? {
+                None if matches!(self.uncertain_lookup_answer(original), Some(Answer::Again)) => {
+                    return Err(LookupError::NotYet);
+                }
+                // Like a wallet, it does not exist below its timestamp, where a decline could be dated.
+                Some((_, timestamp)) if timestamp >= stamp => {
+                    return Err(LookupError::Invalid(Invalid::FutureTimestamp { timestamp }));
+                }
+                read => found = read.map(|(original, _)| original),
+            }
+        }
+        meridian_money::plan(request, currency, found.as_ref()).map_err(LookupError::Invalid)
+    }
+
+    /// Each answer is used once, so an attempt whose plan was out of date gets a new one.
+    fn ask_for_plan(
+        &mut self,
+        original: Identity,
+        stamp: Timestamp,
+        request: &Transfer,
+        currency: Currency,
+    ) -> Result<Planned, LookupError> {
+        let answer = self.leadership.planning.answers.remove(&(request.identity, stamp));
+        let Some((_, answer)) = answer.filter(|it| it.1.transfer.is_same_request(request)) else {
+            let question = PlanRequest { transfer: request.clone(), stamp, currency };
+            let group = self.ledger.sharding.group_of(original.owner);
+            self.lane.peers.ask_leader(
+                self.lane.turn,
+                group,
+                LedgerMessage::Plan(Box::new(question)),
+            );
+            return Err(LookupError::NotYet);
+        };
+        let decline = answer.decline.map_err(LookupError::Invalid)?;
+        if decline.is_some() {
+            self.leadership.floor = self.leadership.floor.max(answer.drawn_by);
+        }
+        Ok(Planned { transfer: answer.transfer, decline })
+    }
+
+    pub(super) fn receive_plan(&mut self, answer: &PlanAnswer) {
+        let answers = &mut self.leadership.planning.answers;
+        if answers.len() >= ANSWERS_MAX {
+            self.leadership.sweep_planning(self.lane.turn.now);
+        } else {
+            answers.insert(
+                (answer.transfer.identity, answer.stamp),
+                (self.lane.turn.now, answer.clone()),
+            );
+        }
+    }
+
+    /// As the leader of the original's group.
+    pub(super) fn answer_plan(
+        &mut self,
+        to: Endpoint,
+        &PlanRequest { ref transfer, stamp, currency }: &PlanRequest,
+    ) {
+        let (transfer, decline) = match self.plan_here(stamp, transfer, currency) {
+            Ok(planned) => (planned.transfer, Ok(planned.decline)),
+            Err(LookupError::Invalid(why)) => (transfer.clone(), Err(why)),
+            Err(LookupError::NotYet) => return,
+        };
+        let answer =
+            Box::new(PlanAnswer { transfer, stamp, decline, drawn_by: self.leadership.closing });
+        if decline.is_ok() {
+            return self.send_plan(to, answer);
+        }
+        // Committing the stamp proves that no newer leader has confirmed the original.
+        self.leadership.log_then(&Record::Close(stamp), RareAfterCommit::Planned(to, answer));
+    }
+
+    pub(super) fn send_plan(&mut self, to: Endpoint, answer: Box<PlanAnswer>) {
+        let group = self.ledger.sharding.group_of(answer.transfer.identity.owner);
+        self.lane.peers.tell(to, group, LedgerMessage::Planned(answer));
+    }
+
+    /// Whether another group's Prepare may go on. It then has its turn on any original of ours.
+    #[inline(never)]
+    pub(super) fn admits_draw(
+        &mut self,
+        attempt: AttemptId,
+        stamp: Timestamp,
+        plan: &GroupPlan,
+    ) -> bool {
+        let Some(draw) =
+            plan.draw.as_ref().filter(|it| it.original().is_some_and(|it| self.keeps(it)))
+        else {
+            return true;
+        };
+        let again = draw
+            .currency_of(draw.identity.owner)
+            .and_then(|it| self.plan_here(stamp, draw, it).ok());
+        let is_current = again.is_some_and(|it| it.decline.is_none() && it.transfer == *draw);
+        self.leadership.note_remote_draw(draw.original().filter(|_| is_current), attempt);
+        is_current
     }
 }

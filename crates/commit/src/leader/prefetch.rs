@@ -1,48 +1,73 @@
 //! Hints to the processor's cache, which change nothing but speed.
 //!
 //! A vote leads to its attempt, that to its transfer and its Prepare, and those to a wallet and a
-//! claim. By then all are out of the cache, and one message would wait for each in turn. So a batch
-//! of messages is followed one `step` at a time beforehand, and their waits overlap.
+//! claim. By then all are out of the cache, and one row would wait for each in turn. So many rows
+//! are followed one `step` at a time beforehand, and their waits overlap.
 
-use meridian_model::prefetch_whole;
-use meridian_protocol::ports::{Book, Serial, Slot};
-use meridian_protocol::wire::AttemptId;
+use std::ops::Range;
 
+use meridian_protocol::ports::{Book, Slot};
+use meridian_protocol::wire::{Batch, Stamped};
+
+use super::Leadership;
 use super::escrow::Place;
-use super::{AfterCommit, Leadership};
 use crate::ledger::{Ledger, PrepareNumber};
 
 impl Leadership {
-    /// For a vote.
     #[inline]
-    pub fn prefetch_attempt(&self, ledger: &Ledger<impl Book>, serial: Serial, step: u8) {
-        let Some(attempt) = self.attempts.get(&serial) else { return };
+    pub fn prefetch_votes(&self, ledger: &Ledger<impl Book>, votes: &Batch<Stamped>, step: u8) {
+        for serial in votes.rows.iter().map(|row| votes.head.serial(row)) {
+            if step == 0 {
+                self.attempts.prefetch(serial);
+            } else if let Some(attempt) = self.attempts.get(serial)
+                && attempt.begun
+                && attempt.votes_missing == 1
+            {
+                if step == 1 {
+                    self.transfers.prefetch(attempt.transfer);
+                    ledger.state.prepared.prefetch(attempt.prepare);
+                } else {
+                    self.prefetch_postings(ledger, attempt.prepare, Place::default());
+                }
+            }
+        }
+    }
+
+    #[inline]
+    pub fn prefetch_commits(&self, ledger: &Ledger<impl Book>, commits: &Batch<Stamped>, step: u8) {
+        let positions = commits.rows.iter().map(|row| row.position);
         if step == 0 {
-            prefetch_whole(&**attempt);
-        } else if let Some((prepare, identity)) = attempt.about_to_end() {
-            self.transfers.get(&identity).inspect(|underway| prefetch_whole(&***underway));
-            self.prefetch_postings(ledger, prepare, Place::default());
+            for prepare in positions {
+                self.remote_attempts.prefetch(prepare);
+                ledger.state.prepared.prefetch(prepare);
+            }
+        } else if step == 1 {
+            for prepare in positions {
+                let place = self.remote_attempts.get(prepare).map(|it| it.place);
+                self.prefetch_postings(ledger, prepare, place.unwrap_or_default());
+            }
         }
     }
 
-    /// For a Resolve.
-    #[inline]
-    pub fn prefetch_remote(&self, ledger: &Ledger<impl Book>, attempt: AttemptId, step: u8) {
-        let Some(remote) = self.remote_attempts.get(&attempt) else { return };
-        match remote.prepare() {
-            Some(prepare) if step == 0 => ledger.state.prepared.prefetch(prepare),
-            Some(prepare) => self.prefetch_postings(ledger, prepare, remote.place),
-            None => {}
+    /// For Prepares that the ledger has just applied.
+    pub(super) fn prefetch_applied(
+        &self,
+        ledger: &Ledger<impl Book>,
+        numbers: Range<PrepareNumber>,
+    ) {
+        let open = numbers.filter_map(|it| Some((it, ledger.state.prepared.get(it)?.attempt)));
+        for (prepare, attempt) in open.clone() {
+            if attempt.owner == ledger.group {
+                self.attempts.prefetch(attempt.serial);
+            } else {
+                self.remote_attempts.prefetch(prepare);
+            }
         }
-    }
-
-    /// For the first `count` things that wait for a record to be committed.
-    pub(super) fn prefetch_then(&self, ledger: &Ledger<impl Book>, count: usize) {
-        for (_, then) in self.then.range(..count) {
-            match *then {
-                AfterCommit::Begun(serial) => self.prefetch_attempt(ledger, serial, 0),
-                AfterCommit::Prepared(attempt) => self.prefetch_remote(ledger, attempt, 0),
-                AfterCommit::Rarely(_) => {}
+        let own = open.filter(|it| it.1.owner == ledger.group);
+        for attempt in own.filter_map(|it| self.attempts.get(it.1.serial)) {
+            if attempt.votes_missing == 0 {
+                self.transfers.prefetch(attempt.transfer);
+                self.prefetch_postings(ledger, attempt.prepare, Place::default());
             }
         }
     }
@@ -52,7 +77,7 @@ impl Leadership {
         self.escrow.prefetch(slot);
     }
 
-    #[inline]
+    #[inline(always)]
     fn prefetch_postings(&self, ledger: &Ledger<impl Book>, prepare: PrepareNumber, place: Place) {
         let Some(prepared) = ledger.state.prepared.get(prepare) else { return };
         prepared.body.for_each_posting(|posting| {

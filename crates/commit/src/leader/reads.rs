@@ -6,8 +6,8 @@
 //! One open Prepare on a popular wallet can hold up tens of thousands of reads. They wait in order
 //! of timestamp behind their obstacle, and cost nothing until it moves.
 
-use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
 
 use meridian_model::{Endpoint, Few, Found, WalletId};
 use meridian_protocol::ports::{Book, Safeguard, Slot, Unreadable};
@@ -70,18 +70,60 @@ impl Kept {
     }
 }
 
+/// The reads behind one obstacle.
+#[derive(Default)]
+struct Queue {
+    /// Strong reads that came in order, as nearly all do.
+    in_order: VecDeque<(Place, BlockedRead)>,
+    others: BTreeMap<Place, BlockedRead>,
+}
+
+impl Queue {
+    /// Returns whether it is new.
+    fn insert(&mut self, place: Place, blocked: BlockedRead) -> bool {
+        let is_in_order = self.in_order.back().is_none_or(|(last, _)| last.0 <= place.0);
+        if blocked.read.confirmation.is_some() && is_in_order {
+            self.in_order.push_back((place, blocked));
+            return true;
+        }
+        self.others.insert(place, blocked).is_none()
+    }
+
+    fn pop_if(
+        &mut self,
+        due: impl Fn(Timestamp, &BlockedRead) -> bool,
+    ) -> Option<(Place, BlockedRead)> {
+        self.in_order.pop_front_if(|(place, it)| due(place.0, it)).or_else(|| {
+            let first = self.others.first_entry().filter(|it| due(it.key().0, it.get()))?;
+            Some(first.remove_entry())
+        })
+    }
+
+    fn places(&self) -> impl Iterator<Item = &Place> {
+        self.in_order.iter().map(|it| &it.0).chain(self.others.keys())
+    }
+}
+
 pub struct BlockedReads {
-    queues: SmallKeyMap<Obstacle, BTreeMap<Place, BlockedRead>>,
+    queues: SmallKeyMap<Obstacle, Queue>,
     len: usize,
     /// A strong read that is sent again would wait for later Prepares, and so get another place.
     strong: SmallKeyMap<Caller, ()>,
     /// The obstacles that may have moved. A busy group has hundreds that have not.
     dirty: Vec<Obstacle>,
+    /// Empty between uses.
+    taken: Vec<(Place, BlockedRead)>,
 }
 
 impl BlockedReads {
     pub fn new(seed: u64) -> Self {
-        Self { queues: small_key_map(seed), len: 0, strong: small_key_map(seed), dirty: vec![] }
+        Self {
+            queues: small_key_map(seed),
+            len: 0,
+            strong: small_key_map(seed),
+            dirty: vec![],
+            taken: vec![],
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -89,7 +131,7 @@ impl BlockedReads {
     }
 
     pub fn fronts(&self) -> impl Iterator<Item = Endpoint> {
-        self.queues.values().flat_map(BTreeMap::keys).map(|(_, caller)| caller.front)
+        self.queues.values().flat_map(Queue::places).map(|(_, caller)| caller.front)
     }
 
     /// Whether any is held up by a claim on this wallet.
@@ -103,7 +145,7 @@ impl BlockedReads {
             self.strong.insert(caller, ());
         }
         let place = (blocked.read.waits_for(), caller);
-        let is_new = self.queues.entry(obstacle).or_default().insert(place, blocked).is_none();
+        let is_new = self.queues.entry(obstacle).or_default().insert(place, blocked);
         self.len += usize::from(is_new);
         is_new
     }
@@ -123,6 +165,7 @@ impl BlockedReads {
     pub fn mark_all_dirty(&mut self) {
         super::tables::shrink_after_burst(&mut self.queues, 0);
         super::tables::shrink_after_burst(&mut self.strong, self.len);
+        self.taken.shrink_to(self.taken.capacity() / 2);
         self.dirty.extend(self.queues.keys());
     }
 
@@ -138,18 +181,18 @@ impl BlockedReads {
         &mut self,
         due: impl Fn(Obstacle, Timestamp, &BlockedRead) -> bool,
     ) -> Vec<(Place, BlockedRead)> {
-        let mut taken = vec![];
+        let mut taken = std::mem::take(&mut self.taken);
         for obstacle in self.dirty.drain(..) {
             let Entry::Occupied(mut queue) = self.queues.entry(obstacle) else { continue };
-            while let Some(first) = queue.get_mut().first_entry()
-                && due(obstacle, first.key().0, first.get())
+            while let Some((place, blocked)) =
+                queue.get_mut().pop_if(|at, it| due(obstacle, at, it))
             {
-                if first.get().read.confirmation.is_some() {
-                    self.strong.remove(&first.key().1);
+                if blocked.read.confirmation.is_some() {
+                    self.strong.remove(&place.1);
                 }
-                taken.push(first.remove_entry());
+                taken.push((place, blocked));
             }
-            if queue.get().is_empty() {
+            if queue.get().places().next().is_none() {
                 queue.remove();
             }
         }
@@ -267,13 +310,13 @@ impl<B: Book> Leader<'_, B> {
         let Leadership { reads, escrow, .. } = &mut *self.leadership;
         reads.mark_others_dirty();
         let expired = |it: &BlockedRead| now - it.since > timing::REQUEST_DEADLINE;
-        let due = reads.take_due(|obstacle, at, blocked| match obstacle {
+        let mut due = reads.take_due(|obstacle, at, blocked| match obstacle {
             _ if expired(blocked) => true,
             Obstacle::Lease => at <= readable,
             Obstacle::Claim(slot) => escrow.oldest_claim(slot).is_none_or(|stamp| stamp > at),
             Obstacle::Other | Obstacle::Bulk => true,
         });
-        for ((_, caller), mut blocked) in due {
+        for ((_, caller), mut blocked) in due.drain(..) {
             let query = match blocked.query {
                 Kept::Balance(wallet) => &Query::Balances {
                     wallets: [wallet].into_iter().collect(),
@@ -291,6 +334,7 @@ impl<B: Book> Leader<'_, B> {
                 }
             }
         }
+        self.leadership.reads.taken = due;
     }
 
     /// The answer, and the timestamp that it depends on.

@@ -15,7 +15,7 @@ use meridian_protocol::ports::{Book, Slot};
 use meridian_protocol::wire::{AttemptId, Trace, Vote};
 use meridian_time::{Span, Timestamp};
 
-use super::{Leader, RareAfterCommit, RemoteAttempt};
+use super::{Leader, RareAfterCommit};
 use crate::ledger::{DependencyState, PrepareNumber, Record};
 
 const PAGE_ROWS: usize = 256;
@@ -40,7 +40,7 @@ impl<B: Book> Leader<'_, B> {
         let Some(slot) = self.ledger.book.find(trace.leg.wallet) else {
             return self.vote(to, attempt, Vote::Recalled(None));
         };
-        let open = self.leadership.remote_attempts.get(&attempt).and_then(RemoteAttempt::prepare);
+        let open = self.leadership.remote_attempts.find(attempt);
         let (searches, until) = (&mut self.leadership.searches, self.leadership.floor);
         if let Some(search) = searches.iter_mut().find(|it| it.attempt == attempt) {
             search.to = to;
@@ -89,11 +89,11 @@ impl<B: Book> Leader<'_, B> {
             (_, None) => posted,
             // A later attempt has posted the transfer, so this one was aborted, and we missed that.
             (Some(_), Some(_)) => {
-                self.resolve(attempt, None);
+                self.abort_remote(attempt, None);
                 posted
             }
             (None, Some(prepare)) => {
-                let is_open = self.leadership.remote_attempts.contains_key(&attempt)
+                let is_open = self.leadership.remote_attempts.get(prepare).is_some()
                     && self.ledger.state.prepared.get(prepare).is_some();
                 // The owner will ask again.
                 if !is_open

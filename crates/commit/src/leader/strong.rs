@@ -47,18 +47,42 @@ pub struct Overshoots {
     steps: VecDeque<(Timestamp, Timestamp)>,
     /// The highest timestamp that has left `steps` by its front.
     forgotten: Timestamp,
+    /// How far the log was closed after each recent entry. Reads ask only about those, so the commits of one entry share a step.
+    entry_ends: VecDeque<Timestamp>,
 }
 
 impl Overshoots {
     #[inline]
     pub fn add(&mut self, stamp: Timestamp, timestamp: Timestamp) {
-        if timestamp > stamp && timestamp > self.prepared_by(stamp) {
-            let from = self.steps.partition_point(|it| it.0 < stamp);
-            self.steps.drain(from..self.steps.partition_point(|it| it.1 <= timestamp).max(from));
-            self.steps.insert(from, (stamp, timestamp));
+        if timestamp <= stamp {
+            return;
+        }
+        let earlier_end = self.entry_ends.partition_point(|&end| end < stamp).checked_sub(1);
+        let stamp = earlier_end.map_or(stamp, |at| self.entry_ends[at] + Span::NANOSECOND);
+        let mut next = self.steps.partition_point(|it| it.0 <= stamp);
+        match next.checked_sub(1).map(|at| &mut self.steps[at]) {
+            None if timestamp <= self.forgotten => return,
+            Some(step) if timestamp <= step.1 => return,
+            Some(step) if step.0 == stamp => step.1 = timestamp,
+            _ => {
+                self.steps.insert(next, (stamp, timestamp));
+                next += 1;
+            }
+        }
+        while self.steps.get(next).is_some_and(|it| it.1 <= timestamp) {
+            self.steps.remove(next);
         }
         if self.steps.len() > STEPS_MAX {
             self.forget(self.steps[0].1);
+        }
+    }
+
+    pub fn end_entry(&mut self, closed: Timestamp) {
+        if self.entry_ends.len() == STEPS_MAX {
+            self.entry_ends.pop_front();
+        }
+        if self.entry_ends.back() != Some(&closed) {
+            self.entry_ends.push_back(closed);
         }
     }
 
@@ -66,6 +90,9 @@ impl Overshoots {
     pub fn forget(&mut self, up_to: Timestamp) {
         while let Some((_, timestamp)) = self.steps.pop_front_if(|first| first.1 <= up_to) {
             self.forgotten = timestamp;
+        }
+        while self.entry_ends.get(1).is_some_and(|&second| second <= up_to) {
+            self.entry_ends.pop_front();
         }
     }
 
@@ -183,5 +210,24 @@ fn no_commit_is_above_the_bound_for_its_stamp_in_whatever_order_they_come() {
                 assert!(bound == due || forgets && bound > due);
             }
         }
+    }
+}
+
+#[test]
+fn the_commits_of_an_entry_share_a_step_and_the_bound_at_its_end_stays_exact() {
+    let (mut overshoots, mut posted, at) = (Overshoots::default(), vec![], Timestamp::from_nanos);
+    (0..=100).step_by(10).for_each(|end| overshoots.end_entry(at(end)));
+    for random in (1..500).map(meridian_model::scatter) {
+        let stamp = 1 + (random % 100) as i64;
+        let commit = (at(stamp), at(stamp + ((random >> 32) % 30) as i64));
+        overshoots.add(commit.0, commit.1);
+        posted.push(commit);
+        for stamp in 0..=100 {
+            let due =
+                posted.iter().filter(|it| it.0 <= at(stamp)).fold(at(stamp), |a, b| a.max(b.1));
+            let bound = overshoots.prepared_by(at(stamp));
+            assert!(bound == due || stamp % 10 != 0 && bound > due);
+        }
+        assert!(overshoots.steps.len() <= 10);
     }
 }

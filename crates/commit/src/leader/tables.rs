@@ -29,7 +29,9 @@ impl<T> Spares<T> {
     #[inline(always)]
     pub fn boxed(&mut self, value: T) -> Box<T> {
         let Some(mut spare) = self.0.pop() else { return Box::new(value) };
-        self.0.last().inspect(|next| prefetch_whole::<T>(next));
+        if let [.., soon, _, _] = &self.0[..] {
+            prefetch_whole::<T>(soon);
+        }
         *spare = value;
         spare
     }

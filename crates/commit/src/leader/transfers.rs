@@ -3,138 +3,22 @@
 //! An identity has one transfer under way at a time, and none once it has an outcome. What the
 //! wallets allow is ruled by [`escrow`](super::escrow), and an attempt is the coordinator's.
 
-use meridian_model::{
-    Currency, Endpoint, Few, GroupId, Identity, Invalid, Outcome, Reason, Transfer, WalletId,
-};
-use meridian_protocol::ports::{Book, Decision, Serial, Slot};
+use meridian_model::{GroupId, Identity, Invalid, Outcome, Reason, Transfer};
+use meridian_protocol::ports::{Book, Decision, Slot};
 use meridian_protocol::wire::Answer;
 use meridian_protocol::{Caller, timing};
 use meridian_time::{Span, Timestamp};
 
-use super::escrow::{Age, ClaimRequest, EscrowVerdict, Place, Waiter};
+use super::escrow::{EscrowVerdict, Waiter};
+use super::pending::{PendingTransfer, RIDING_LOSSES_MAX, ToKey};
 use super::{Leader, LookupError, RareAfterCommit};
-use crate::ledger::{Posting, Record};
+use crate::ledger::Record;
 
 /// Further requests for an identity that is under way are told to come back.
 const JOINERS_MAX: usize = 16;
 /// A transfer that loses to an older one is tried again here. After this many losses it goes
 /// back to its front, which knows whether anyone still waits for it.
 const LOSSES_MAX: u8 = 16;
-/// A rider can lose even if it is the oldest, so after this many losses it waits for sure money.
-const RIDING_LOSSES_MAX: u8 = 2;
-
-/// Whether a transfer's payers in other groups have been seen to hold the money.
-#[derive(Clone, Copy, PartialEq)]
-pub enum FundsCheck {
-    Unknown,
-    /// A participant wants to know, so the next attempt is a trial.
-    Wanted,
-    /// They have, or there are none.
-    Shown,
-}
-
-/// A transfer that is parked or being attempted. There is one at a time for an identity.
-pub struct PendingTransfer {
-    /// None if an earlier tenure began it.
-    caller: Option<Caller>,
-    pub stamp: Timestamp,
-    /// The stamp of the first request for this identity, which gives it its age.
-    pub since: Timestamp,
-    /// Set if `stamp` is from one clock: the participant that adds the second.
-    pub second_clock: Option<GroupId>,
-    pub backing: FundsCheck,
-    /// Whether all its wallets are known to exist, in one currency. See [`wallet_check`](super::wallet_check).
-    pub are_wallets_checked: bool,
-    losses: u8,
-    /// Whether it is yet to be found unaffordable for the first time.
-    may_defer_decline: bool,
-    pub transfer: Transfer,
-    /// Set if planning has found that it must be declined.
-    forbidden: Option<(WalletId, Reason)>,
-    pub currency: Option<Currency>,
-    pub postings: Few<Posting>,
-    pub place: Place,
-    /// Other requests with this identity. Their content conflicts only with a final outcome.
-    joiners: Vec<(Caller, Timestamp, Transfer)>,
-    /// How many of those, from the first, were here before it was looked at.
-    early_joiners: usize,
-}
-
-impl PendingTransfer {
-    pub fn inherited(stamp: Timestamp, transfer: Transfer, postings: Few<Posting>) -> Box<Self> {
-        Box::new(Self::new(None, stamp, transfer, postings))
-    }
-
-    #[inline(always)]
-    fn new(
-        caller: Option<Caller>,
-        stamp: Timestamp,
-        transfer: Transfer,
-        postings: Few<Posting>,
-    ) -> Self {
-        let debits = transfer.legs.iter().filter(|leg| leg.change < 0).count();
-        let pays_here = debits == postings.iter().filter(|it| it.change < 0).count();
-        Self {
-            caller,
-            stamp,
-            since: stamp,
-            second_clock: None,
-            backing: if pays_here { FundsCheck::Shown } else { FundsCheck::Unknown },
-            are_wallets_checked: postings.len() == transfer.legs.len(),
-            losses: 0,
-            may_defer_decline: true,
-            transfer,
-            forbidden: None,
-            currency: None,
-            postings,
-            place: Place::default(),
-            joiners: vec![],
-            early_joiners: 0,
-        }
-    }
-
-    #[inline]
-    pub fn claim_request(&self) -> ClaimRequest<'_> {
-        let (age, may_ride) = (Age::new(self.since, self.transfer.identity), self.may_ride());
-        let (postings, is_backed) = (&self.postings, self.backing == FundsCheck::Shown);
-        ClaimRequest { postings, age, stamp: self.stamp, may_ride, is_backed, is_watched: false }
-    }
-
-    #[inline]
-    pub fn may_ride(&self) -> bool {
-        self.losses < RIDING_LOSSES_MAX
-    }
-
-    pub fn has_lost(&self) -> bool {
-        self.losses > 0
-    }
-
-    pub fn is_inherited(&self) -> bool {
-        self.caller.is_none()
-    }
-
-    /// Whether a rejection holds for the joiner at this place too. One that came later, or has a later
-    /// stamp, may have been sent after the missing wallet was opened.
-    fn speaks_for(&self, place: usize) -> bool {
-        let (_, stamp, transfer) = &self.joiners[place];
-        place < self.early_joiners
-            && *stamp <= self.stamp
-            && transfer.is_same_request(&self.transfer)
-    }
-
-    /// One for each request that will be told so, since a late copy of any must not take effect.
-    pub fn rejections(&self, serial: Serial, why: Invalid) -> Vec<Record> {
-        let caller = self.caller.expect("only the tenure that began a transfer finds it invalid");
-        let joiners = self.joiners.iter().enumerate().filter(|it| self.speaks_for(it.0));
-        let requests = joiners.map(|(_, it)| (it.0, it.1)).chain([(caller, self.stamp)]);
-        requests.map(|(it, stamp)| Record::Reject { serial, stamp, call: it.call, why }).collect()
-    }
-
-    pub fn fronts(&self) -> impl Iterator<Item = Endpoint> {
-        let callers = self.caller.iter().chain(self.joiners.iter().map(|joiner| &joiner.0));
-        callers.map(|caller| caller.front)
-    }
-}
 
 impl<B: Book> Leader<'_, B> {
     pub(super) fn transfer(&mut self, caller: Caller, stamp: Timestamp, transfer: &Transfer) {
@@ -172,7 +56,8 @@ impl<B: Book> Leader<'_, B> {
         transfer: &Transfer,
     ) -> Option<Box<PendingTransfer>> {
         let (identity, is_hasty) = (transfer.identity, second_clock.is_some());
-        if let Some(underway) = self.leadership.transfers.get_mut(&identity) {
+        let key = identity.to_key(&self.leadership.transfers);
+        if let Some(underway) = self.leadership.transfers.get_mut(key) {
             if underway.caller == Some(caller) || underway.joiners.iter().any(|j| j.0 == caller) {
                 return None;
             } else if is_hasty {
@@ -222,7 +107,7 @@ impl<B: Book> Leader<'_, B> {
         match self.look_up(own_legs, plan.as_deref(), stamp, &mut currency) {
             Ok(postings) => {
                 let underway =
-                    PendingTransfer::new(Some(caller), stamp, transfer.clone(), postings);
+                    PendingTransfer::new(key, Some(caller), stamp, transfer.clone(), postings);
                 let mut underway = self.leadership.spare_transfers.boxed(underway);
                 underway.since = self.leadership.seniority.since(identity, stamp);
                 self.lane.turn.counters.ages_kept += u64::from(underway.since < stamp);
@@ -344,7 +229,7 @@ impl<B: Book> Leader<'_, B> {
                 self.reject(&underway, stamp, Invalid::Overflow { wallet });
             }
         }
-        self.leadership.transfers.insert(identity, underway);
+        self.leadership.transfers.insert(underway);
     }
 
     /// The answer waits until the log keeps a late copy of the request from taking effect.
@@ -404,7 +289,7 @@ impl<B: Book> Leader<'_, B> {
         self.lane.turn.counters.steps_aside += 1;
         self.leadership
             .log_then(&Record::Close(underway.stamp), RareAfterCommit::BackedOff(identity));
-        self.leadership.transfers.insert(identity, underway);
+        self.leadership.transfers.insert(underway);
     }
 
     /// What it lost to lasts a few rounds, and under overload rounds are long. Trying again at once

@@ -14,7 +14,7 @@ use meridian_protocol::wire::{Answer, LedgerMessage, WalletCheck, WalletCheckRes
 use meridian_time::Monotonic;
 use rand::Rng;
 
-use super::transfers::PendingTransfer;
+use super::pending::PendingTransfer;
 use super::{Leader, LookupError, RareAfterCommit};
 use crate::Context;
 use crate::ledger::{Ledger, Record};
@@ -69,7 +69,7 @@ impl Asked {
 impl<B: Book> Ledger<B> {
     pub fn passes(&self, wallet_check: &WalletCheck) -> bool {
         let currency = |at: usize| {
-            wallet_check.plan.as_ref().map_or(wallet_check.currency, |it| it.steps[at].currency)
+            wallet_check.plan.as_ref().map_or(wallet_check.currency, |it| it.own.steps[at].currency)
         };
         let mut found = wallet_check
             .legs
@@ -118,7 +118,7 @@ impl<B: Book> Leader<'_, B> {
         self.leadership
             .wallet_checks
             .insert(id, PendingWalletCheck { identity, began: self.lane.turn.now, groups });
-        self.leadership.transfers.insert(identity, underway);
+        self.leadership.transfers.insert(underway);
     }
 
     /// As the leader of another group.
@@ -168,7 +168,7 @@ impl<B: Book> Leader<'_, B> {
                     groups[at].send(
                         &mut self.lane,
                         (self.ledger.group, id),
-                        &self.leadership.transfers[identity],
+                        &self.leadership.transfers[&*identity],
                     );
                 }
             }
@@ -189,7 +189,7 @@ impl<B: Book> Leader<'_, B> {
             }
             WalletCheckResult::Invalid(why) => {
                 self.reject(&underway, stamp, why);
-                self.leadership.transfers.insert(identity, underway);
+                self.leadership.transfers.insert(underway);
             }
             _ => self.reply(underway, stamp, Answer::Again),
         }
@@ -208,7 +208,11 @@ impl<B: Book> Leader<'_, B> {
                     if std::mem::take(&mut asked.is_nearby) {
                         lane.peers.watch_nearby_replica(lane.turn, asked.group);
                     }
-                    asked.send(lane, (self.ledger.group, id), &self.leadership.transfers[identity]);
+                    asked.send(
+                        lane,
+                        (self.ledger.group, id),
+                        &self.leadership.transfers[&*identity],
+                    );
                 }
             }
         }

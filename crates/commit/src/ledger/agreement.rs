@@ -11,12 +11,12 @@ use std::collections::BTreeMap;
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use meridian_model::feed::Loss;
 use meridian_model::{GroupId, Identity, Position};
 use meridian_protocol::ports::{Book, Disagreement, Reconciling};
 use meridian_time::Timestamp;
 use rustc_hash::FxHashMap;
 
-use super::checks::Legs;
 use super::pairs::{Baseline, Pair, Second, leg_hasher, second_at_or_above, timestamp_of};
 use super::{Ledger, PrepareNumber, Prepared};
 
@@ -80,6 +80,8 @@ pub struct Agreement {
     is_waived: bool,
     /// With the timestamp of the legs that were posted. They are kept for ever.
     pub half_applied: BTreeMap<Identity, Timestamp>,
+    /// Kept for ever too, so that the feed can refuse a cursor from before one.
+    pub losses: Vec<Loss>,
 }
 
 impl Agreement {
@@ -130,14 +132,14 @@ impl<B: Book> Ledger<B> {
     pub(super) fn add_to_sums(&mut self, number: PrepareNumber, timestamp: Timestamp) {
         let Some(Prepared { attempt, body, .. }) = self.state.prepared.get(number) else { return };
         let (pairs, second) = (&mut self.state.agreement.pairs, second_at_or_above(timestamp));
-        let (identity, content) = body.unpack(|_, _| ());
+        let identity = body.identity();
         let hash = leg_hasher(Position { timestamp, identity });
         if attempt.owner != self.group {
             let pair = pairs.entry(attempt.owner).or_default();
             return body.for_each_posting(|posting| pair.add(second, hash(posting.change)));
         }
-        let mut legs = Legs::of(content);
-        while let Some(leg) = legs.next() {
+        let mut legs = body.legs();
+        for leg in std::iter::from_fn(|| legs.next()).filter(|leg| leg.wallet != identity.owner) {
             let peer = self.sharding.group_of(leg.wallet);
             if peer != self.group {
                 pairs.entry(peer).or_default().add(second, hash(leg.change));
@@ -155,6 +157,7 @@ impl<B: Book> Ledger<B> {
                 // After a disagreement the sums stay, so that a peer which has yet to notice it still does.
                 agreement.are_sums_spoiled |= !std::mem::take(&mut agreement.must_skip_terms);
                 agreement.term = term;
+                agreement.losses.push(Loss { after: safe_time, group, term });
                 agreement.begin_round(peers.map(|peer| (peer, safe_time)));
             }
             AgreementRecord::SumsSpoiled => agreement.are_sums_spoiled = true,
@@ -176,6 +179,8 @@ impl<B: Book> Ledger<B> {
             AgreementRecord::Accepted { until } => {
                 let agreed = |peer| (peer, timestamp_of(agreement.pair(peer).baseline.at));
                 let peers: Vec<_> = peers.map(agreed).collect();
+                let after = peers.iter().map(|it| it.1).fold(safe_time, Timestamp::min);
+                agreement.losses.push(Loss { after, group, term: until.into() });
                 agreement.begin_round(peers.into_iter());
                 agreement.valid_from = agreement.valid_from.max(until);
                 (agreement.disagreement, agreement.must_skip_terms) = (None, true);

@@ -1,16 +1,18 @@
-//! What a Prepare will post if it commits. It stays packed, as the log has it, until then: a
-//! replica holds thousands, and what they cost is the cache lines that they cover.
+//! What a Prepare will post if it commits. A replica holds thousands, and what they cost is the cache lines
+//! that they cover. So only the identity and the first posting are unpacked, which is all that most have.
 
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_model::packing::{Unpacker, put_content, put_plan, put_signed, put_unsigned};
-use meridian_model::{Action, Few, Identity, Plan, Transfer};
+use meridian_model::{Action, Few, GroupPlan, Identity, Transfer};
 use meridian_money::ActionKind;
 use meridian_protocol::ports::{Book, Slot};
 
-/// With its length and its tag, a cache line. That is enough for a payment with a fee.
-const SHORT_BYTES: usize = 62;
+use super::checks::Legs;
+
+/// With this a Prepare takes two cache lines. It is enough for a payment with a fee.
+const SHORT_BYTES: usize = 38;
 const INTACT: &str = "a body that passed its checksum unpacks";
 
 /// A leg whose wallet has been looked up.
@@ -44,16 +46,34 @@ impl Posting {
 
 /// The identity, the group's own postings, and in the owner's group the rest of the transfer. In another
 /// group, an operation has its part of the plan there.
-pub enum Body {
+pub struct Body {
+    identity: Identity,
+    postings: u16,
+    /// Of the first posting, if there is one.
+    slot: Slot,
+    change: i64,
+    /// How many bytes the log has for the fields above.
+    head_bytes: u8,
+    tail: Tail,
+}
+
+/// The rest, as the log has it.
+enum Tail {
     Short { length: u8, bytes: [u8; SHORT_BYTES] },
     Long(Box<[u8]>),
 }
 
 #[inline(always)]
 fn pack(out: &mut Vec<u8>, postings: &[Posting], identity: Identity) {
+    pack_first(out, postings, postings.len(), identity);
+}
+
+/// These are the first of `count` postings.
+#[inline(always)]
+fn pack_first(out: &mut Vec<u8>, postings: &[Posting], count: usize, identity: Identity) {
     out.extend_from_slice(&identity.id.to_le_bytes());
     put_unsigned(out, identity.owner);
-    put_unsigned(out, postings.len() as u64);
+    put_unsigned(out, count as u64);
     for posting in postings {
         put_unsigned(out, posting.slot.into());
         put_signed(out, posting.posted());
@@ -71,87 +91,125 @@ pub fn pack_with_plan(
     out: &mut Vec<u8>,
     postings: &[Posting],
     identity: Identity,
-    plan: Option<&Plan>,
+    plan: Option<&GroupPlan>,
 ) {
     pack(out, postings, identity);
-    plan.inspect(|plan| put_plan(out, plan));
-}
-
-/// Returns the identity, and the bytes behind the postings.
-#[inline(always)]
-fn unpack(bytes: &[u8], mut each: impl FnMut(Identity, Posting)) -> Option<(Identity, &[u8])> {
-    let mut input = Unpacker(bytes);
-    let identity = Identity { id: u128::from_le_bytes(input.array()?), owner: input.unsigned()? };
-    for _ in 0..input.unsigned()? {
-        each(identity, Posting::plain(input.small()?, input.signed()?));
+    match plan {
+        None => {}
+        Some(GroupPlan { draw: Some(draw), .. }) => put_content(out, draw),
+        Some(GroupPlan { own, .. }) => put_plan(out, own),
     }
-    Some((identity, input.0))
 }
 
 impl Default for Body {
-    #[inline]
+    #[inline(always)]
     fn default() -> Self {
-        Self::Short { length: 0, bytes: [0; SHORT_BYTES] }
+        let (identity, tail) =
+            (Identity { owner: 0, id: 0 }, Tail::Short { length: 0, bytes: [0; SHORT_BYTES] });
+        Self { identity, postings: 0, slot: 0, change: 0, head_bytes: 0, tail }
     }
 }
 
 impl Body {
-    fn new(packed: &[u8]) -> Self {
+    fn new(packed: &[u8]) -> Option<Self> {
         let mut body = Self::default();
-        body.fill(packed);
-        body
+        body.fill(packed, packed.len()).map(|()| body)
     }
 
-    /// In place, because moving a body that was only just written stalls the processor.
-    #[inline]
-    pub fn fill(&mut self, packed: &[u8]) {
-        match self {
-            Self::Short { length, bytes } if packed.len() <= SHORT_BYTES => {
-                *length = packed.len() as u8;
-                bytes[..packed.len()].copy_from_slice(packed);
-            }
-            _ => *self = Self::Long(packed.into()),
+    /// From the first `length` of these bytes, unless they are malformed. It is done in place, because
+    /// moving a body that was only just written stalls the processor.
+    #[inline(always)]
+    pub fn fill(&mut self, bytes: &[u8], length: usize) -> Option<()> {
+        let mut input = Unpacker(bytes);
+        self.identity =
+            Identity { id: u128::from_le_bytes(input.array()?), owner: input.unsigned()? };
+        self.postings = input.unsigned()?.try_into().ok()?;
+        if self.postings > 0 {
+            (self.slot, self.change) = (input.small()?, input.signed()?);
         }
+        let head_bytes = bytes.len() - input.0.len();
+        self.head_bytes = head_bytes as u8;
+        match (&mut self.tail, bytes.get(head_bytes..length)?) {
+            (_, []) => {}
+            (Tail::Short { length, bytes }, tail) if tail.len() <= SHORT_BYTES => {
+                *length = tail.len() as u8;
+                bytes[..tail.len()].copy_from_slice(tail);
+            }
+            (_, tail) => self.tail = Tail::Long(tail.into()),
+        }
+        Some(())
     }
 
-    /// The bytes and their padding, and how many are not padding. A number is much quicker to read
+    /// The tail and its padding, and how many bytes are not padding. A number is much quicker to read
     /// with some bytes behind it.
     #[inline(always)]
-    fn padded(&self) -> (&[u8], usize) {
-        match self {
-            Self::Short { length, bytes } => (bytes, usize::from(*length)),
-            Self::Long(bytes) => (bytes, bytes.len()),
+    fn padded_tail(&self) -> (&[u8], usize) {
+        match &self.tail {
+            Tail::Short { length, bytes } => (bytes, usize::from(*length)),
+            Tail::Long(bytes) => (bytes, bytes.len()),
         }
     }
 
+    /// What it takes in the log.
     #[inline]
     pub fn bytes(&self) -> usize {
-        self.padded().1
+        usize::from(self.head_bytes) + self.padded_tail().1
     }
 
-    pub fn packed(&self) -> &[u8] {
-        let (bytes, length) = self.padded();
-        &bytes[..length]
+    /// As the log has it.
+    pub fn packed(&self) -> Vec<u8> {
+        let (mut out, (tail, length)) = (Vec::with_capacity(self.bytes() + 8), self.padded_tail());
+        let first = (self.postings > 0).then_some(Posting::plain(self.slot, self.change));
+        pack_first(&mut out, first.as_slice(), self.postings.into(), self.identity);
+        out.extend_from_slice(&tail[..length]);
+        out
+    }
+
+    /// Shows each posting, and returns what follows them with its padding.
+    #[inline(always)]
+    fn pass_postings(&self, mut each: impl FnMut(Posting)) -> &[u8] {
+        let (mut input, mut posting) =
+            (Unpacker(self.padded_tail().0), Posting::plain(self.slot, self.change));
+        for left in (0..self.postings).rev() {
+            each(posting);
+            if left > 0 {
+                posting =
+                    Posting::plain(input.small().expect(INTACT), input.signed().expect(INTACT));
+            }
+        }
+        input.0
     }
 
     /// Shows each posting. Returns the identity and the transfer's content, still packed. Outside the
-    /// owner's group that is at most a plan.
+    /// owner's group that is at most a [`GroupPlan`].
     #[inline(always)]
-    pub fn unpack(&self, each: impl FnMut(Identity, Posting)) -> (Identity, &[u8]) {
-        let (bytes, length) = self.padded();
-        let (identity, rest) = unpack(bytes, each).expect(INTACT);
-        (identity, &bytes[bytes.len() - rest.len()..length])
+    pub fn unpack(&self, mut each: impl FnMut(Identity, Posting)) -> (Identity, &[u8]) {
+        let (tail, length) = self.padded_tail();
+        let rest = self.pass_postings(|posting| each(self.identity, posting));
+        (self.identity, &tail[tail.len() - rest.len()..length])
     }
 
     #[inline(always)]
-    pub fn for_each_posting(&self, mut each: impl FnMut(Posting)) {
-        unpack(self.padded().0, |_, posting| each(posting)).expect(INTACT);
+    pub fn for_each_posting(&self, each: impl FnMut(Posting)) {
+        self.pass_postings(each);
+    }
+
+    /// Only the owner's group has them.
+    #[inline(always)]
+    pub(super) fn legs(&self) -> Legs<'_> {
+        Legs::of(self.pass_postings(|_| ()))
     }
 
     pub fn postings(&self) -> Few<Posting> {
         let mut postings = Few::default();
         self.for_each_posting(|posting| postings.push(posting));
         postings
+    }
+
+    /// What it draws on, if this group has been told.
+    pub fn original(&self) -> Option<Identity> {
+        let (identity, content) = self.unpack(|_, _| ());
+        Unpacker(content).transfer(identity)?.original()
     }
 
     /// The postings with their kinds, as the leader that prepared it had them.
@@ -161,8 +219,9 @@ impl Body {
         self.postings().into_iter().map(claim).collect()
     }
 
+    #[inline]
     pub fn identity(&self) -> Identity {
-        self.unpack(|_, _| ()).0
+        self.identity
     }
 
     /// Only the owner's group has it.
@@ -173,11 +232,13 @@ impl Body {
 
     #[cfg(any(test, feature = "sabotage"))]
     pub fn is_intact(packed: &[u8]) -> bool {
-        unpack(packed, |_, _| ()).is_some_and(|(identity, content)| {
-            content.is_empty()
-                || Unpacker(content).plan().is_some()
-                || Unpacker(content).transfer(identity).is_some()
-        })
+        let Some(body) = Self::new(packed) else { return false };
+        let (tail, length) = body.padded_tail();
+        let mut rest = Unpacker(&tail[..length]);
+        (1..body.postings).all(|_| rest.small().and_then(|_| rest.signed()).is_some())
+            && (rest.0.is_empty()
+                || rest.plan().is_some()
+                || rest.transfer(body.identity).is_some())
     }
 }
 
@@ -189,7 +250,7 @@ impl BorshSerialize for Body {
 
 impl BorshDeserialize for Body {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        Vec::deserialize_reader(reader).map(|packed| Self::new(&packed))
+        Self::new(&Vec::deserialize_reader(reader)?).ok_or(io::ErrorKind::InvalidData.into())
     }
 }
 
@@ -207,8 +268,22 @@ fn a_transfer_comes_back_whole_at_the_extremes() {
         let (transfer, mut packed) = (transfer.unwrap(), vec![]);
         pack_with_transfer(&mut packed, &postings, &transfer);
         assert!(Body::is_intact(&packed) && !Body::is_intact(&packed[..9]));
-        let body = Body::new(&packed);
+        let body = Body::new(&packed).unwrap();
         assert!(matches!(body.postings()[..], [Posting { slot: Slot::MAX, change: -7, .. }]));
         assert_eq!((body.identity(), body.transfer()), (transfer.identity, transfer));
+    }
+}
+
+#[test]
+fn a_body_packs_again_to_the_bytes_that_it_came_from() {
+    let postings = [(0, 1), (Slot::MAX, -i64::MAX), (300, 0), (7, i64::MAX), (8, i64::MAX)];
+    let postings = postings.map(|(slot, change)| Posting::plain(slot, change));
+    for count in 0..=postings.len() {
+        let mut packed = vec![];
+        pack(&mut packed, &postings[..count], Identity { owner: u64::MAX, id: 9 });
+        let body = Body::new(&packed).unwrap();
+        let pairs = |all: &[Posting]| Vec::from_iter(all.iter().map(|it| (it.slot, it.change)));
+        assert_eq!(pairs(&body.postings()), pairs(&postings[..count]));
+        assert_eq!((body.bytes(), body.packed()), (packed.len(), packed));
     }
 }

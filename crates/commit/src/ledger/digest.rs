@@ -15,6 +15,7 @@ use meridian_protocol::ports::{
 use meridian_time::Timestamp;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::checks::require;
 use super::{Flaw, Ledger, Posting, Prepared, State, tallies_of};
 
 /// So many wallets are read in one step, in about 0.15 ms. With fewer there would be so many sums
@@ -119,7 +120,10 @@ impl Digests {
         if stored.fold(0, u128::wrapping_add) != self.segments.get(segment).copied().unwrap_or(0) {
             return Err("a wallet in its book is not what its log makes it");
         }
-        Ok(())
+        require(
+            book.is_index_intact(self.slots(segment)),
+            "its holds or terms have changed in memory",
+        )
     }
 }
 
@@ -156,7 +160,7 @@ impl<B: Book> Ledger<B> {
         for (number, Prepared { attempt, stamp, body, committed }) in prepared.iter() {
             let (stamp, serial) = (stamp.as_nanos() as u64, attempt.serial);
             let head = [open, number, stamp, attempt.owner.into(), serial.term, serial.sequence];
-            open = xxh3_64_with_seed(body.packed(), hash_words(head));
+            open = xxh3_64_with_seed(&body.packed(), hash_words(head));
             let &Some(timestamp) = committed else { continue };
             let (identity, content) = body.unpack(|identity, Posting { slot, change, .. }| {
                 let weight = weight(slot, self.book.account(slot).wallet);

@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 
 use borsh::BorshDeserialize;
 use meridian_model::packing::{Unpacker, put_signed, put_sized, put_unsigned};
-use meridian_model::{Identity, Plan, Transfer, prefetch_end};
+use meridian_model::{GroupPlan, Identity, Transfer, prefetch_end};
 use meridian_protocol::ports::Serial;
 use meridian_protocol::sizes::{ENTRY_BYTES_FULL, ENTRY_BYTES_MAX};
 use meridian_protocol::wire::{self, AttemptId};
@@ -159,7 +159,7 @@ impl Draft {
         stamp: Timestamp,
         postings: &[Posting],
         identity: Identity,
-        plan: Option<&Plan>,
+        plan: Option<&GroupPlan>,
     ) {
         self.make_room();
         let (Self { bytes, latest, .. }, mut serial) = (&mut *self, attempt.serial);
@@ -203,23 +203,30 @@ impl Draft {
 }
 
 pub struct Items<'a> {
+    entry: &'a [u8],
     input: Unpacker<'a>,
     latest: Latest,
 }
 
 impl<'a> Items<'a> {
     pub fn of(entry: &'a [u8]) -> Self {
-        Self { input: Unpacker(entry), latest: Latest::default() }
+        Self { entry, input: Unpacker(entry), latest: Latest::default() }
     }
 
     pub fn are_left(&self) -> bool {
         !self.input.0.is_empty()
     }
 
+    /// The body that was just read, and all that follows it.
+    #[inline(always)]
+    pub fn padded(&self, body: &[u8]) -> &'a [u8] {
+        &self.entry[self.entry.len() - self.input.0.len() - body.len()..]
+    }
+
     /// None at the end, or if the entry is malformed.
     #[inline(always)]
     pub fn next(&mut self) -> Option<Item<'a>> {
-        let Self { input, latest } = self;
+        let Self { input, latest, .. } = self;
         let time = |nanos: u64| Timestamp::from_nanos(nanos as i64);
         let [first] = input.array()?;
         Some(match (first % (1 << KIND_BITS), u64::from(first >> KIND_BITS)) {

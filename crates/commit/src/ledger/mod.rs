@@ -12,19 +12,22 @@ mod body;
 mod checks;
 mod digest;
 mod entry;
+mod events;
 mod pairs;
 mod participant_votes;
 mod posting;
+mod postings;
 mod reads;
 mod record;
 mod rejections;
+mod restore;
 mod rides;
 mod ring;
 mod tallies;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_model::{GroupId, Sharding};
-use meridian_protocol::ports::{Book, Breach, Serial};
+use meridian_protocol::ports::{Book, Breach, Decision, Serial};
 use meridian_protocol::wire::AttemptId;
 use meridian_time::{Span, Timestamp};
 
@@ -47,12 +50,14 @@ pub use record::{PrepareNumber, Record};
 use rejections::Rejections;
 pub use rides::DependencyState;
 use rides::Rides;
-use ring::Ring;
+pub(crate) use ring::Ring;
 
 const COMMITS_AT_ONCE: usize = 64;
+const MALFORMED: Flaw = "an entry of its log cannot be decoded";
 const NOT_OPEN: Flaw = "its log names a Prepare that is not open";
 
 #[derive(BorshSerialize, BorshDeserialize)]
+#[repr(align(64))]
 pub struct Prepared {
     pub attempt: AttemptId,
     pub stamp: Timestamp,
@@ -60,6 +65,8 @@ pub struct Prepared {
     /// Set if it has been posted ahead of the log.
     pub committed: Option<Timestamp>,
 }
+
+const _: () = assert!(size_of::<Option<Prepared>>() == 128);
 
 /// All of the ledger that is not in the book. It is saved with each checkpoint.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -131,14 +138,13 @@ impl<B: Book> Ledger<B> {
     }
 
     fn apply_items(&mut self, mut items: Items) -> Result<(), Flaw> {
-        const MALFORMED: Flaw = "an entry of its log cannot be decoded";
         let mut commits = std::mem::take(&mut self.commits);
         while items.are_left() {
             let closes = match items.next().ok_or(MALFORMED)? {
                 Item::Begin { serial, stamp, body } => {
                     require(serial >= self.state.next_serial, "its log begins an attempt twice")?;
                     self.pass(serial);
-                    self.prepare(self.own(serial), stamp, body)?
+                    self.prepare(self.own(serial), stamp, items.padded(body), body.len())?
                 }
                 Item::Prepare { attempt, watermark, stamp, body } => {
                     self.state.participant_votes.remember(
@@ -146,7 +152,7 @@ impl<B: Book> Ledger<B> {
                         VoteState::Prepared(stamp),
                         watermark,
                     )?;
-                    self.prepare(attempt, stamp, body)?
+                    self.prepare(attempt, stamp, items.padded(body), body.len())?
                 }
                 Item::Commit { prepare, timestamp } => {
                     commits.push((prepare, timestamp));
@@ -166,12 +172,14 @@ impl<B: Book> Ledger<B> {
         commits.clear();
         self.commits = commits;
         self.state.prepared.tidy();
+
         Ok(())
     }
 
     /// No other record reads what a Commit writes. So an entry's Commits are left until its end,
     /// and then wait for memory side by side: first for their Prepares, and then for their wallets.
     fn commit(&mut self, commits: &[(PrepareNumber, Timestamp)]) -> Result<(), Flaw> {
+        commits.iter().for_each(|&(prepare, _)| self.state.prepared.prefetch(prepare));
         for &(prepare, _) in commits {
             if let Some(Prepared { body, committed: None, .. }) = self.state.prepared.get(prepare) {
                 body.for_each_posting(|posting| self.book.prefetch(posting.slot));
@@ -202,13 +210,8 @@ impl<B: Book> Ledger<B> {
                 self.state.prepared.get(rider).ok_or(NOT_OPEN)?;
                 self.state.ride(self.group, rider, &credits);
             }
-            Record::Decline(decision) => {
-                self.pass(decision.attempt);
-                let mut content = Vec::with_capacity(64);
-                let decision = decision.pack(&mut content);
-                self.state.digests.decide(&decision);
-                self.book.decide_packed(&decision);
-            }
+            Record::Decline(decision) => self.decline(&decision, self.state.closed),
+            Record::Decline24(decision) => self.decline(&decision, Timestamp::ZERO),
             Record::Reject { serial, stamp, call, why } => {
                 self.pass(serial);
                 self.state.rejections.remember(stamp, call, why);
@@ -233,22 +236,31 @@ impl<B: Book> Ledger<B> {
         Ok(())
     }
 
+    fn decline(&mut self, decision: &Decision, closed: Timestamp) {
+        self.pass(decision.attempt);
+        let mut content = Vec::with_capacity(64);
+        let decision = decision.pack(&mut content).filed_above(closed);
+        self.state.digests.decide(&decision);
+        self.book.decide_packed(&decision);
+    }
+
     fn pass(&mut self, serial: Serial) {
         let next = Serial { sequence: serial.sequence + 1, ..serial };
         self.state.next_serial = self.state.next_serial.max(next);
     }
 
-    #[inline]
+    #[inline(always)]
     fn prepare(
         &mut self,
         attempt: AttemptId,
         stamp: Timestamp,
-        body: &[u8],
+        bytes: &[u8],
+        length: usize,
     ) -> Result<Timestamp, Flaw> {
         require(stamp > self.state.closed, "its log stamps a Prepare in the closed past")?;
         let prepared = Prepared { attempt, stamp, body: Body::default(), committed: None };
-        self.state.prepared.push(prepared).body.fill(body);
-        self.prepared_bytes += body.len();
+        self.state.prepared.push(prepared).body.fill(bytes, length).ok_or(MALFORMED)?;
+        self.prepared_bytes += length;
         Ok(stamp)
     }
 

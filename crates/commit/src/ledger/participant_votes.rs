@@ -71,6 +71,12 @@ impl ParticipantVotes {
         self.ranges.get(&owner).map(|it| it.watermark).unwrap_or_default()
     }
 
+    /// All of this owner's attempts above this one are unseen.
+    #[inline]
+    pub fn newest(&self, owner: GroupId) -> Serial {
+        self.ranges.get(&owner).map(|it| it.newest.max(it.watermark)).unwrap_or_default()
+    }
+
     /// Hints that this owner's attempt is about to be recalled.
     #[inline]
     pub fn prefetch(&self, owner: GroupId) {
@@ -124,7 +130,12 @@ impl ParticipantVotes {
     #[cold]
     fn prune(&mut self) -> usize {
         let Self { ranges, noted, filed, .. } = self;
-        noted.retain(|(attempt, _)| attempt.serial >= ranges[&attempt.owner].watermark);
+        // An owner's attempts come in runs.
+        let mut last = None;
+        noted.retain(|&(AttemptId { owner, serial }, _)| {
+            last.take_if(|&mut (other, _)| other != owner);
+            serial >= last.get_or_insert_with(|| (owner, ranges[&owner].watermark)).1
+        });
         noted.shrink_to(4 * (noted.len() + PRUNING_SLACK));
         filed.retain(|owner, file| {
             let watermark = ranges[owner].watermark;

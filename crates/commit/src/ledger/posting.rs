@@ -1,20 +1,22 @@
 //! What a commit writes to the book: its postings, its tallies, and in the owner's group its decision.
 
 use meridian_model::packing::Unpacker;
-use meridian_model::{Action, Identity, Leg, Position, Step, WalletId};
+use meridian_model::{Action, Identity, Leg, Position, Step, Transfer, WalletId};
 use meridian_money::ActionKind;
 use meridian_protocol::ports::{Account, Book, Breach, PackedDecision, Rule, Tally, TallyKey};
 use meridian_time::Timestamp;
 
-use super::checks::{self, Legs, require};
+use super::checks::{self, require};
 use super::{Flaw, Ledger, NOT_OPEN, Posting, PrepareNumber, digest};
 
-/// What a commit at `position` adds to this book's tallies. `content` is its packed transfer, or for a
-/// participant just its plan. Nothing else matters, so a book can be rebuilt from decisions in any order.
+/// What a commit at `position` adds to this book's tallies. `content` is its packed transfer, or what a
+/// participant has of it. Nothing else matters, so a book can be rebuilt from decisions in any order.
 pub fn tallies_of(book: &impl Book, position: Position, content: &[u8]) -> Vec<(TallyKey, i64)> {
     let Some(plan) = Unpacker(content).plan() else { return vec![] };
     let (Position { timestamp: at, identity }, mut tallies) = (position, Vec::with_capacity(8));
     let mut add = |tally: Tally, amount| tallies.push((tally.key(), amount));
+    let transfer = Unpacker(content).transfer(identity);
+    let original = transfer.as_ref().and_then(Transfer::original);
     for Step { wallet, action, .. } in plan.steps {
         let held = action.held_change();
         if let Action::Amend(amendment) = action
@@ -24,15 +26,15 @@ pub fn tallies_of(book: &impl Book, position: Position, content: &[u8]) -> Vec<(
         } else if let Some((id, expiry)) = plan.hold.filter(|_| held != 0)
             && let Some(slot) = book.find(wallet)
         {
-            let (hold, expiry) = (Identity { id, ..identity }, expiry.of_hold_placed_at(at));
+            let (hold, expiry) =
+                (original.unwrap_or(Identity { id, ..identity }), expiry.of_hold_placed_at(at));
             add(Tally::Held { slot, at }, held);
             add(Tally::Hold { slot, expiry, hold, at }, held);
             add(Tally::Expiring { expiry, slot }, held);
         }
     }
-    if book.find(identity.owner).is_some()
-        && let Some(transfer) = Unpacker(content).transfer(identity)
-        && let Some(original) = transfer.original()
+    if let Some((transfer, original)) = transfer.zip(original)
+        && book.find(original.owner).is_some()
     {
         let draws = meridian_money::draws(&transfer);
         draws.for_each(|(wallet, amount)| add(Tally::Drawn { original, wallet }, amount));
@@ -64,7 +66,7 @@ impl<B: Book> Ledger<B> {
         let (identity, content) = prepared.body.unpack(|_, it| are_open &= digests.has(it.slot));
         require(are_open, "its log posts to a wallet that it never opened")?;
         let (position, mut broken) = (Position { timestamp, identity }, None);
-        let mut legs = (attempt.owner == self.group).then(|| Legs::of(content));
+        let mut legs = (attempt.owner == self.group).then(|| prepared.body.legs());
         prepared.body.for_each_posting(|posting @ Posting { slot, change, .. }| {
             let Account { wallet, balance, .. } = book.account(slot);
             let state = || book.account(slot).state(book.amendments(slot), 0);

@@ -1,7 +1,7 @@
 //! Answers from the book. The caller has made sure that nothing can change at or below `at`.
 
 use meridian_model::{Few, Found, Identity, Invalid, Page, Rows, Scan, WalletBalance, WalletId};
-use meridian_protocol::ports::{Account, Book, JournalPage, Slot, Unreadable};
+use meridian_protocol::ports::{Account, Book, Slot, Unreadable};
 use meridian_protocol::wire::{Answer, ReadMode};
 use meridian_time::Timestamp;
 
@@ -71,23 +71,31 @@ impl<B: Book> Ledger<B> {
                 Page { rows: Rows::Totals(totals), next }
             }
             Scan::Journal { after } => {
-                let JournalPage { commits: rows, full_at } =
-                    self.book.journal(after, at, limit as usize)?;
-                let next = full_at.map(|after| Scan::Journal { after });
-                Page { rows: Rows::Journal(rows), next }
+                let page = self.book.journal(after, at, limit as usize)?;
+                let next = page.full_at.map(|after| Scan::Journal { after });
+                Page { rows: Rows::Journal(page.into_commits()), next }
             }
             Scan::Holds { wallet, after } => match self.find_at(wallet, at) {
                 Ok((slot, _)) => self.open_holds(slot, after, at, limit as usize)?,
                 Err(unknown) => return Ok(Answer::Invalid(unknown)),
             },
-            Scan::Statement { wallet, after } => {
+            Scan::Postings { since, from, after } => {
+                self.postings((since, at), (from, after), limit as usize)?
+            }
+            Scan::Feed { after } => self.events(after, at, limit as usize)?,
+            Scan::Statement { wallet, after: edge }
+            | Scan::StatementBefore { wallet, before: edge } => {
                 let slot = match self.find_at(wallet, at) {
                     Ok((slot, _)) => slot,
                     Err(unknown) => return Ok(Answer::Invalid(unknown)),
                 };
-                let rows = self.book.statement(slot, after, at, limit as usize)?;
-                let last = rows.last().filter(|_| full(rows.len()));
-                let next = last.map(|last| Scan::Statement { wallet, after: last.position });
+                let rises = matches!(scan, Scan::Statement { .. });
+                let read = if rises { B::statement } else { B::statement_before };
+                let rows = read(&self.book, slot, edge, at, limit as usize)?;
+                let next = rows.last().filter(|_| full(rows.len())).map(|last| match rises {
+                    true => Scan::Statement { wallet, after: last.position },
+                    false => Scan::StatementBefore { wallet, before: last.position },
+                });
                 Page { rows: Rows::Statement(rows), next }
             }
         };

@@ -18,8 +18,8 @@ pub enum Record {
     Abort {
         prepare: PrepareNumber,
     },
-    /// A final outcome. If its attempt was begun, the Abort is just before it.
-    Decline(Decision),
+    /// A decline of format 24. It is filed at its own timestamp, as other replicas may have saved it.
+    Decline24(Decision),
     /// This attempt will never be prepared here.
     Fence {
         attempt: AttemptId,
@@ -53,6 +53,8 @@ pub enum Record {
         credits: Vec<PrepareNumber>,
     },
     Agreement(AgreementRecord),
+    /// A final outcome. If its attempt was begun, the Abort is just before it.
+    Decline(Decision),
 }
 
 impl Record {
@@ -61,7 +63,7 @@ impl Record {
     pub fn closes(&self) -> Timestamp {
         match self {
             Self::Open { stamp, .. } | Self::Close(stamp) => *stamp,
-            Self::Decline(decision) => decision.outcome.timestamp,
+            Self::Decline(decision) | Self::Decline24(decision) => decision.outcome.timestamp,
             Self::Abort { .. }
             | Self::Reject { .. }
             | Self::Agreement(_)

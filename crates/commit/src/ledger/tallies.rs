@@ -8,7 +8,7 @@ use meridian_model::{
 };
 use meridian_money::Original;
 use meridian_protocol::ports::{
-    Account, Amendments, Book, Slot, TALLIED_TOTALS_MAX, Tally, TallyIndex, TallyRange, Unreadable,
+    Account, Amendments, Book, Slot, Tally, TallyIndex, TallyRange, Unreadable, tallied_wallets,
 };
 use meridian_time::Timestamp;
 
@@ -59,16 +59,10 @@ impl<B: Book> Ledger<B> {
         at: Timestamp,
         totals: &mut Vec<Total>,
     ) -> Result<Slot, Unreadable> {
-        if !self.book.has_tallies() {
-            return self.book.add_up(slots, at, totals);
-        }
-        let Range { start, end } = slots;
-        let end = self.book.add_up(
-            start..end.min(start.saturating_add(TALLIED_TOTALS_MAX)),
-            at,
-            totals,
-        )?;
-        for slot in start..end {
+        let first_in = |range: &TallyRange| Ok(self.book.tallies(range, 1)?.pop().map(|it| it.0));
+        let (tallied, end) = tallied_wallets(slots.clone(), first_in)?;
+        let end = self.book.add_up(slots.start..end, at, totals)?;
+        for &slot in tallied.range(..end) {
             let account @ Account { wallet, terms, .. } = self.book.account(slot);
             let WalletState { held, overdraft_limit, status, .. } =
                 account.state(self.amendments_at(slot, at)?, self.held_at(slot, at)?);

@@ -53,7 +53,7 @@ impl<D: Disk> Engine<D> {
         if !is_for_the_inbox {
             let (_, message) = self.lane.peers.inbox.pop().expect("it was just pushed");
             self.take_at_once(from, header, fresh, message);
-        } else if self.lane.peers.inbox.len() >= PREFETCH_BATCH {
+        } else if self.lane.peers.inbox.len() * message.rows() >= PREFETCH_BATCH {
             self.empty_inbox();
         }
     }

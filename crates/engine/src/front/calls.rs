@@ -8,12 +8,14 @@ use meridian_model::{
 use meridian_protocol::ports::Ticket;
 use meridian_protocol::wire::{Answer, CallId, MovedUp, Query, ReadMode, Sequence};
 use meridian_time::{Monotonic, Timestamp};
+use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// A call's id is its slot and, above that, a count, so that a late answer finds no new call.
 const SLOT_BITS: u32 = 20;
 pub const CALLS_MAX: usize = 1 << SLOT_BITS;
 
+#[repr(align(64))]
 pub struct Call {
     pub id: CallId,
     pub ticket: Ticket,
@@ -38,6 +40,8 @@ pub struct Call {
     pub stage: Stage,
 }
 
+const _: () = assert!(size_of::<Option<Call>>() <= 6 * 64);
+
 pub enum Stage {
     Stamping,
     /// It was hasty, so a copy of it may yet take effect.
@@ -55,7 +59,7 @@ pub enum Stage {
 #[derive(Default)]
 pub struct Asking {
     /// Sorted by group.
-    pub parts: Few<Part>,
+    pub parts: SmallVec<[Part; 2]>,
     pub unanswered: usize,
     /// For a strong read: if it must be made again, the highest timestamp that a group has named.
     pub newest: Option<Timestamp>,
@@ -150,6 +154,9 @@ impl Call {
                             | (Rows::Totals(_), Scan::Totals { .. })
                             | (Rows::Journal(_), Scan::Journal { .. })
                             | (Rows::Statement(_), Scan::Statement { .. })
+                            | (Rows::Statement(_), Scan::StatementBefore { .. })
+                            | (Rows::Feed(_), Scan::Feed { .. })
+                            | (Rows::Postings(_), Scan::Postings { .. })
                             | (Rows::Holds(_), Scan::Holds { .. })
                     )
                 };
@@ -249,14 +256,25 @@ pub struct Calls {
     /// For each slot, when a sweep must first look at its call. Most have left by then, and a sweep
     /// that touched them all would spend its time waiting for memory.
     look_at: Vec<Monotonic>,
+    /// None of those is before this.
+    first_look_at: Monotonic,
     free: Vec<u32>,
+    /// About the most calls that it has lately had.
+    peak: usize,
     count: u64,
 }
 
 impl Calls {
     /// `count` starts at random, so that an answer to an earlier boot fits no call of this one.
     pub fn new(count: u64) -> Self {
-        Self { slots: vec![], look_at: vec![], free: vec![], count }
+        Self {
+            slots: vec![],
+            look_at: vec![],
+            first_look_at: Monotonic::MAX,
+            peak: 0,
+            free: vec![],
+            count,
+        }
     }
 
     /// In each turn. A machine that is restored from a snapshot must not give out the ids of the undone
@@ -277,10 +295,12 @@ impl Calls {
             self.look_at.push(look_at);
             self.slots.len() as u32 - 1
         });
-        if let [.., soon, _] = self.free[..] {
+        if let [.., soon, _, _] = self.free[..] {
             self.prefetch(soon.into());
         }
         self.look_at[slot as usize] = look_at;
+        self.first_look_at = self.first_look_at.min(look_at);
+        self.peak = self.peak.max(self.len());
         self.count = self.count.wrapping_add(1);
         let id = self.count << SLOT_BITS | u64::from(slot);
         self.slots[slot as usize].get_or_insert_with(|| call(id));
@@ -307,26 +327,34 @@ impl Calls {
         (ticket, arrived)
     }
 
-    pub fn remove(&mut self, id: CallId) -> Option<Call> {
-        let slot = id as usize % CALLS_MAX;
-        let call = self.slots.get_mut(slot)?.take_if(|call| call.id == id)?;
-        self.free.push(slot as u32);
-        Some(call)
+    /// Gives a new id to a read that is to be made again at another timestamp, so that no earlier answer finds it.
+    pub fn renumber(&mut self, id: CallId) -> CallId {
+        self.count = self.count.wrapping_add(1);
+        let new = self.count << SLOT_BITS | (id % CALLS_MAX as u64);
+        self.get(id).expect("it is under way").id = new;
+        new
     }
 
     /// From now on every sweep looks at it.
     pub fn watch(&mut self, id: CallId) {
         self.look_at[id as usize % CALLS_MAX] = Monotonic::ZERO;
+        self.first_look_at = Monotonic::ZERO;
     }
 
     pub fn due_by(&mut self, time: Monotonic) -> impl Iterator<Item = &mut Call> {
-        let slots = self.slots.iter_mut().zip(&self.look_at);
+        if self.first_look_at <= time {
+            self.first_look_at = self.look_at.iter().copied().min().unwrap_or(Monotonic::MAX);
+        }
+        let look_at = if self.first_look_at <= time { &self.look_at[..] } else { &[] };
+        let slots = self.slots.iter_mut().zip(look_at);
         slots.filter(move |&(_, &look_at)| look_at <= time).filter_map(|(slot, _)| slot.as_mut())
     }
 
     /// After a burst, gathers the calls to come at the front, so that sweeps become short again.
     pub fn tidy(&mut self) {
-        if self.slots.len() > 1_024 && self.len() < self.slots.len() / 8 {
+        // A busy lane may have no calls between two batches.
+        self.peak = self.len().max(self.peak / 2);
+        if self.slots.len() > 1_024 && self.peak < self.slots.len() / 8 {
             let used = self.slots.iter().rposition(Option::is_some).map_or(0, |last| last + 1);
             self.slots.truncate(used);
             self.look_at.truncate(used);

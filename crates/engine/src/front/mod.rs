@@ -16,7 +16,7 @@ mod witness;
 
 use meridian_model::{
     CommitWait, Endpoint, Failure, Few, GroupId, Invalid, OPEN_WALLETS_MAX, Overload,
-    READ_WALLETS_MAX, ReadAt, Refusal, Reply, Request, Scan, Sharding, Verdict, WalletState,
+    READ_WALLETS_MAX, ReadAt, Refusal, Reply, Request, Sharding, Verdict, WalletState,
 };
 use meridian_protocol::ports::{Effect, RequestTime, Safeguard, Ticket};
 use meridian_protocol::timing;
@@ -337,7 +337,8 @@ impl Front {
         if !matches!(answer, Answer::Outcome(_))
             && let Some(sharers) = self.sharing.take((id, group))
         {
-            for id in sharers {
+            for (at, &id) in sharers.iter().enumerate() {
+                sharers.get(at + 2).inspect(|&&soon| self.calls.prefetch(soon));
                 self.answered(lane, from, group, id, after, answer.clone());
             }
         }
@@ -381,7 +382,7 @@ impl Front {
             Answer::Blocked(stamp) => {
                 lane.turn.counters.reads_moved_back += 1;
                 call.has_moved_back = true;
-                let id = self.disown_answers(id);
+                let id = self.calls.renumber(id);
                 return self.start(lane, id, stamp - Span::NANOSECOND);
             }
             Answer::MovedUp(moved) => {
@@ -402,7 +403,7 @@ impl Front {
                     && matches!(call.request, Request::Balances { at: ReadAt::Strong, .. }) =>
             {
                 lane.turn.counters.reads_moved_up += 1;
-                let id = self.disown_answers(id);
+                let id = self.calls.renumber(id);
                 return self.start(lane, id, after);
             }
             Answer::Balances(balances) => {
@@ -420,7 +421,7 @@ impl Front {
             }
             Answer::Invalid(_) if stale::may_move_up(&call.request) => {
                 let present = stale::move_to_present(lane, call);
-                let id = self.disown_answers(id);
+                let id = self.calls.renumber(id);
                 return self.start(lane, id, present);
             }
             // The wallet may have been opened since, and its opener told so.
@@ -469,15 +470,9 @@ impl Front {
         if asking.unanswered == 0 {
             lane.turn.counters.reads_moved_up += u64::from(at > call.stamp);
             call.is_unconfirmed = false;
-            let id = self.disown_answers(id);
+            let id = self.calls.renumber(id);
             self.start_once_past(lane, id, at);
         }
-    }
-
-    /// Gives a new id to a read that is to be made again at another timestamp.
-    fn disown_answers(&mut self, id: CallId) -> CallId {
-        let call = self.calls.remove(id).expect("it was just answered");
-        self.calls.insert(call.arrived + timing::YOUNG, |id| Call { id, ..call })
     }
 
     /// Lets out all that has waited long enough.
@@ -559,7 +554,7 @@ impl Front {
         }
         self.has_more_to_resend = resent >= RESENDS_PER_SWEEP;
         for (id, oldest) in moved {
-            let id = self.disown_answers(id);
+            let id = self.calls.renumber(id);
             self.start(lane, id, oldest);
         }
         for &(id, ref failure) in &failed {
@@ -591,11 +586,9 @@ fn check(request: &Request, sharding: Sharding) -> Result<(), Invalid> {
         Request::Balances { wallets, .. } | Request::Wallets { wallets, .. } => {
             wallets.len() <= READ_WALLETS_MAX
         }
-        Request::Scan {
-            group,
-            scan: Scan::Statement { wallet, .. } | Scan::Holds { wallet, .. },
-            ..
-        } => sharding.group_of(*wallet) == *group,
+        Request::Scan { group, scan, .. } if let Some(wallet) = scan.wallet() => {
+            sharding.group_of(wallet) == *group
+        }
         Request::Scan { group, .. } => *group < sharding.groups,
         Request::Now | Request::Transfer(_) | Request::Lookup(_) | Request::Find(_) => true,
     };

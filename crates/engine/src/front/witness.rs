@@ -492,7 +492,6 @@ mod tests {
             joined: 0,
             retired: false,
             retired_in: None,
-            is_survivor: false,
         };
         let topology = Arc::new(Topology {
             epoch: 1,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use meridian_commit::ledger::{Ledger, State, check_saved_history};
-use meridian_model::{GroupId, NodeId};
+use meridian_model::{GroupId, NodeId, Topology};
 use meridian_protocol::ports::{
     Book, CopyProgress, Damage, Effect, LogWrite, ReplicaState, Stored,
 };
@@ -41,6 +41,10 @@ struct Saving {
     bytes: u64,
     history: u64,
     since: Monotonic,
+}
+
+pub fn encode_checkpoint(base: &Base, state: &State, sources: &[NodeId]) -> Arc<[u8]> {
+    borsh::to_vec(&(base, state, sources)).expect("it encodes").into()
 }
 
 /// The last part is the book's sources: see `comparing`. A checkpoint of format 24 ends without them.
@@ -122,8 +126,7 @@ impl<B: Book> Group<B> {
         }
         let (base, sources) =
             (self.replica.base(), self.comparison.sources(self.replica.id.node()));
-        let state: Arc<[u8]> =
-            borsh::to_vec(&(&base, &self.ledger.state, sources)).expect("it encodes").into();
+        let state = encode_checkpoint(&base, &self.ledger.state, &sources);
         // Its end could not be told from that of the last one.
         if self.ledger.book.saved().is_some_and(|saved| saved == state) {
             return;
@@ -215,8 +218,6 @@ impl<B: Book> Group<B> {
     ) {
         let leader = self.replica.leader().map(ReplicaId::node);
         let is_from_leader = leader.is_some() && self.copying.asked == leader;
-        let may_be_lost =
-            self.copying.asked.is_some_and(|it| self.replica.may_be_lost(lane.view(), it));
         let source = self.copying.asked;
         self.copying.end_round(lane.turn.now, progress, book.is_some() && !is_from_leader);
         self.copying.has_failed = book.is_none();
@@ -227,8 +228,7 @@ impl<B: Book> Group<B> {
         }
         // A replica that was written off may have saved entries that its group has since replaced.
         // An entry of the present term shows that all before it is in the leader's log too.
-        // But we may not have heard of the write-off, which went by what we had without this copy.
-        let is_ours = (is_from_leader || base.applied.term == self.replica.term()) && !may_be_lost;
+        let is_ours = is_from_leader || base.applied.term == self.replica.term();
         if !self.copying.is_recent_enough(base.applied.index) || !is_ours {
             lane.turn.counters.fetches_outdated += 1;
             return;
@@ -260,7 +260,11 @@ fn first_base(lane: &Lane, group: GroupId, state: &ReplicaState) -> Base {
     if state.commit < FOUNDING.index {
         return Base::default();
     }
-    let founders = &lane.turn.config.topology.placement[group as usize].founders;
+    founding_base(&lane.turn.config.topology, group)
+}
+
+pub fn founding_base(topology: &Topology, group: GroupId) -> Base {
+    let founders = &topology.placement[group as usize].founders;
     let voters = founders.iter().map(|&node| ReplicaId::new(FOUNDING.index, node)).collect();
     Base {
         applied: FOUNDING,

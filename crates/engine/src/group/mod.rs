@@ -12,15 +12,15 @@ mod quarantine;
 mod room;
 mod set;
 
-use meridian_commit::leader::{Leader, Leadership};
-use meridian_commit::ledger::{Draft, Ledger, PrepareNumber, Prepared, VoteState};
+use meridian_commit::leader::{Leader, Leadership, vote_for_leader};
+use meridian_commit::ledger::{Draft, Ledger};
 use meridian_model::limits::BULK_WALLETS;
-use meridian_model::{Endpoint, GroupId, NodeId, WalletId};
+use meridian_model::{Endpoint, GroupId, NodeId, WalletId, WriteOffOrder};
 use meridian_protocol::ports::{
     Book, BookSize, Damage, GroupStatus, PagingIn, Read, Role, Safeguard,
 };
 use meridian_protocol::wire::{
-    Answer, LedgerMessage, Message, Query, ReplicaId, Vote, WalletCheckResult,
+    Answer, Batch, LedgerMessage, Message, Query, ReplicaId, WalletCheckResult,
 };
 use meridian_protocol::{Caller, timing};
 use meridian_replication::StoreBacklog;
@@ -31,6 +31,7 @@ use crate::lane::Lane;
 use checkpoints::Checkpoints;
 #[cfg(feature = "sabotage")]
 pub use checkpoints::decode_checkpoint;
+pub use checkpoints::{encode_checkpoint, founding_base};
 use comparing::Comparison;
 use copying::Copying;
 pub use set::Groups;
@@ -119,9 +120,9 @@ impl<B: Book> Group<B> {
             );
         }
         // P4: without a clock we start nothing. Finishing what others decided needs none.
-        let starts_work = matches!(message, LedgerMessage::Ask { .. } | LedgerMessage::Prepare(_));
+        let starts_work = matches!(message, LedgerMessage::Ask { .. } | LedgerMessage::Prepares(_));
         self.has_far_coordinator |=
-            matches!(message, LedgerMessage::Prepare(_)) && !lane.turn.is_in_our_region(from.node);
+            matches!(message, LedgerMessage::Prepares(_)) && !lane.turn.is_in_our_region(from.node);
         if matches!(message, LedgerMessage::WhoLeads) {
             if self.askers.len() < ASKERS_MAX && !self.askers.contains(&from) {
                 self.askers.push(from);
@@ -163,10 +164,17 @@ impl<B: Book> Group<B> {
         let book = &self.ledger.book;
         let wallet = |wallet| self.prefetch_wallet(wallet, step);
         match message {
-            LedgerMessage::Prepare(prepare) => {
-                prepare.legs.iter().for_each(|leg| wallet(leg.wallet));
+            LedgerMessage::Votes(votes) if let Some(leadership) = &self.leadership => {
+                leadership.prefetch_votes(&self.ledger, votes, step);
+            }
+            LedgerMessage::Commits(commits) if let Some(leadership) = &self.leadership => {
+                leadership.prefetch_commits(&self.ledger, commits, step);
+            }
+            _ if step > 1 => {}
+            LedgerMessage::Prepares(Batch { head, rows }) => {
+                rows.iter().flat_map(|row| &row.legs).for_each(|leg| wallet(leg.wallet));
                 if step == 0 {
-                    self.ledger.state.participant_votes.prefetch(prepare.attempt.owner);
+                    self.ledger.state.participant_votes.prefetch(head.owner);
                 }
             }
             LedgerMessage::Ask { query: Query::Balances { wallets, .. }, .. } => {
@@ -180,12 +188,6 @@ impl<B: Book> Group<B> {
                 if step == 0 {
                     book.prefetch_decision(transfer.identity);
                 }
-            }
-            &LedgerMessage::Vote { serial, .. } if let Some(leadership) = &self.leadership => {
-                leadership.prefetch_attempt(&self.ledger, serial, step);
-            }
-            &LedgerMessage::Resolve { attempt, .. } if let Some(leadership) = &self.leadership => {
-                leadership.prefetch_remote(&self.ledger, attempt, step);
             }
             _ => {}
         }
@@ -231,9 +233,6 @@ impl<B: Book> Group<B> {
     }
 
     pub fn step(&mut self, lane: &mut Lane, message: raft::eraftpb::Message) {
-        if self.replica.has_written_off(ReplicaId(message.from)) {
-            return;
-        }
         // To the leader this is a lost append: it goes on with the others, and sends it again.
         // Heartbeats and votes still pass, so a stuck store causes no election.
         if !message.entries.is_empty() && lane.replication.books == StoreBacklog::Stuck {
@@ -268,6 +267,18 @@ impl<B: Book> Group<B> {
         {
             lane.peers.send(to, Message::Leading { group: self.id(), term: self.replica.term() });
         }
+    }
+
+    pub fn take_order(&mut self, lane: &mut Lane, order: WriteOffOrder) {
+        self.replica.take_order(&mut lane.for_replica(), order);
+        self.end_lost_leadership(lane);
+    }
+
+    /// Returns whether the replica is frozen.
+    pub fn follow_fence(&mut self, lane: &mut Lane) -> bool {
+        self.replica.follow_fence(&mut lane.for_replica());
+        self.end_lost_leadership(lane);
+        self.replica.is_frozen()
     }
 
     /// Called after all that can unseat a leader, so a tenure never sees another term's entries.
@@ -322,7 +333,6 @@ impl<B: Book> Group<B> {
         };
         if self.leadership.is_none()
             && self.replica.is_established()
-            && !self.replica.is_removing_the_lost()
             && self.is_trusted()
             && lane.order.clock.map_or(true, |own| waited(own.latest))
         {
@@ -360,7 +370,7 @@ impl<B: Book> Group<B> {
                     } else {
                         self.ledger.state.rides.news.clear();
                         if self.replica.is_ahead_at(entry.index) && self.is_trusted() {
-                            self.vote_for_leader(lane, first);
+                            vote_for_leader(&mut self.ledger, lane.for_leader(), first);
                         }
                     }
                 }
@@ -381,28 +391,6 @@ impl<B: Book> Group<B> {
             let (group, term) = (self.id(), self.replica.term());
             for asker in self.askers.drain(..) {
                 lane.peers.send(asker, Message::Leading { group, term });
-            }
-        }
-    }
-
-    /// That a Prepare is committed is a fact, whoever tells it. So a follower that knows first tells
-    /// the coordinators in its own region, of the Prepares from `first` on.
-    fn vote_for_leader(&mut self, lane: &mut Lane, first: PrepareNumber) {
-        let (participant, prepared) = (self.id(), &self.ledger.state.prepared);
-        let open = (first..prepared.next_number()).filter_map(|number| prepared.get(number));
-        for &Prepared { attempt, .. } in open.filter(|it| it.attempt.owner != participant) {
-            let coordinator = lane.peers.routes.leader(attempt.owner);
-            if let Some(to) = coordinator.filter(|to| lane.turn.is_in_our_region(to.node))
-                && let VoteState::Prepared(stamp) =
-                    self.ledger.state.participant_votes.recall(attempt)
-            {
-                lane.turn.counters.votes_from_followers += 1;
-                let (serial, vote) = (attempt.serial, Vote::Prepared(stamp));
-                lane.peers.tell(
-                    to,
-                    attempt.owner,
-                    LedgerMessage::Vote { serial, participant, vote },
-                );
             }
         }
     }
@@ -462,9 +450,6 @@ impl<B: Book> Group<B> {
         }
         self.end_lost_leadership(lane);
         if self.leadership.is_none() {
-            if self.is_trusted() {
-                self.replica.remove_the_lost(&mut lane.for_replica());
-            }
             return true;
         }
         let book = &self.ledger.book;
@@ -513,11 +498,15 @@ impl<B: Book> Group<B> {
             stand_ins: replica.stand_ins(lane.view()).map(|it| it.replica.node()).collect(),
             written_off: replica.members.written_off.iter().map(|it| it.0.node()).collect(),
             unheard_voters: replica.unheard_voters(lane.view()),
-            lost_voter: replica.lost_voter(lane.view()).map(ReplicaId::node),
+            lost_voter: replica.lost_voter(lane.view()),
             logged_epoch: replica.members.epoch,
             waiting_for: replica.waiting_for(lane.view()),
-            view: replica.view(),
-            ruling: replica.ruling(),
+            view: replica.view,
+            ruling: replica.ruling,
+            replica_id: replica.id.0,
+            applied_term: replica.applied.term,
+            is_intact: replica.is_intact(),
+            freeze: replica.saved_freeze(),
             wallets: self.ledger.book.wallets(),
             saved_bytes: self.ledger.book.saved_bytes(),
             open_prepares: self.ledger.state.prepared.len(),
@@ -549,7 +538,8 @@ pub fn turn_away(
     match *message {
         LedgerMessage::WhoLeads
         | LedgerMessage::WalletsChecked { .. }
-        | LedgerMessage::Vote { .. } => {}
+        | LedgerMessage::Vote { .. }
+        | LedgerMessage::Votes(_) => {}
         LedgerMessage::Ask { call, stamp, .. } => {
             if handover_target.is_some() {
                 lane.peers.send(from, Message::NotLeading { group, handover_target });

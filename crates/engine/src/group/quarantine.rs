@@ -6,7 +6,7 @@
 //! blank, and the disk keeps the old book beside it until it has caught up. A book that has diverged is
 //! kept for good, since it may have been the right one.
 
-use meridian_model::GroupId;
+use meridian_model::{GroupId, generation_of};
 use meridian_protocol::ports::{Book, Damage, Disk, Effect};
 use meridian_protocol::timing;
 use meridian_protocol::wire::{Members, Poll, ReplicaId, ReplicaMessage};
@@ -71,7 +71,8 @@ impl<D: Disk> Groups<D> {
                 // No replica will come here to tell, so the others are asked.
                 None if !is_wanted(lane, id) => {
                     let from = ReplicaId::new(0, lane.turn.config.me.node);
-                    let poll = Poll { from, is_recovering: false, round: 0, claim: None };
+                    let generation = lane.turn.config.topology.placement[id as usize].generation;
+                    let poll = Poll { from, is_recovering: false, round: 0, generation };
                     for node in lane.turn.config.topology.placement[id as usize].wanted.clone() {
                         lane.replication.send_to_replica(
                             &lane.turn,
@@ -133,7 +134,7 @@ fn note_if_overdue(lane: &mut Lane, id: GroupId) {
 /// The old files may be its only record. That the survivor has not named them shows nothing, since it may
 /// never have heard of their replica.
 fn may_hold_what_was_given_up(members: &Members) -> bool {
-    !members.written_off.is_empty()
+    generation_of(members.changed_in) > 0 || !members.written_off.is_empty()
 }
 
 fn is_wanted(lane: &Lane, id: GroupId) -> bool {

@@ -234,7 +234,8 @@ impl<D: Disk> Groups<D> {
         let Some(group) = self.mark_dirty(id) else {
             return self.receive_vacant(lane, from, id, message);
         };
-        let is_accepted = group.replica.accepts(&mut lane.for_replica(), from.node, theirs)
+        let is_accepted = !group.replica.ignores(&message)
+            && group.replica.accepts(&mut lane.for_replica(), from.node, theirs)
             && group.has_same_log(lane, from.node, &message, checksum);
         group.end_lost_leadership(lane);
         let (me, replica) = (group.replica.id, &mut group.replica);
@@ -280,6 +281,10 @@ impl<D: Disk> Groups<D> {
                 group.fill_vacancy(lane, member, disk_room)
             }
             ReplicaMessage::HasRoom => replica.has_room(lane.view(), from.node),
+            ReplicaMessage::Stopping => {
+                replica.peer_is_stopping(&mut lane.for_replica(), from.node)
+            }
+            ReplicaMessage::MayStop => replica.allow_stop(lane.view()),
             ReplicaMessage::SeekCopy => group.offer_copy(lane, from.node),
             ReplicaMessage::HasCopy => group.copying.other_source = Some(from.node),
             ReplicaMessage::Raft(_)

@@ -142,6 +142,9 @@ impl Chaos<'_> {
                 self.fleet.kill(name)?;
                 Surveyor::new(self.fleet.cluster())?.wait_for(Goal::Healed, PATIENCE, |_| Ok(()))
             }
+            Trouble::RebootBesideTheDead { node, dead, is_rewound } => {
+                self.reboot_beside(node, dead, *is_rewound)
+            }
             Trouble::Pause(name) => self.fleet.pause(name),
             Trouble::Partition { from, to, one_way } => {
                 self.fleet.cut(&self.ids(from)?, &self.ids(to)?, !one_way)
@@ -177,6 +180,7 @@ impl Chaos<'_> {
     fn end(&mut self, trouble: &Trouble) -> Result<()> {
         match trouble {
             Trouble::Kill(name) | Trouble::Vanish(name) => self.fleet.start(name),
+            Trouble::RebootBesideTheDead { dead, .. } => self.fleet.start(dead),
             Trouble::Pause(name) => self.fleet.resume(name),
             Trouble::ForgetTime(name) => {
                 let cluster = self.fleet.cluster();
@@ -223,6 +227,22 @@ impl Chaos<'_> {
             }
             Trouble::AddNode | Trouble::Drain(_) => Ok(()),
         }
+    }
+
+    fn reboot_beside(&mut self, node: &str, dead: &str, is_rewound: bool) -> Result<()> {
+        if is_rewound {
+            self.keep_copy(node)?;
+        }
+        self.fleet.kill(dead)?;
+        self.fleet.wait_for(Goal::Led)?;
+        self.linger(0..3_000);
+        self.fleet.stop(node)?;
+        self.fleet.kill(node)?;
+        if is_rewound {
+            disk::copy(&self.copy_of(node), &self.fleet.data_dir(node)?)?;
+        }
+        self.fleet.start(node)?;
+        self.fleet.wait_for(Goal::Led)
     }
 
     fn ids(&self, names: &[String]) -> Result<Vec<NodeId>> {

@@ -28,6 +28,12 @@ pub enum Trouble {
     Kill(String),
     /// It is killed, and stays away until others stand in for all its replicas, and through the round.
     Vanish(String),
+    /// While `dead` is down, `node` is shut down cleanly and rebooted, and the groups must serve again.
+    RebootBesideTheDead {
+        node: String,
+        dead: String,
+        is_rewound: bool,
+    },
     Pause(String),
     /// What the first nodes send to the others is lost, and the reverse too unless `one_way`.
     Partition {
@@ -70,7 +76,10 @@ pub fn draw(rng: &mut SmallRng, cluster: &ClusterFile, active: Option<usize>) ->
         if round.iter().all(|other| trouble.goes_with(other) && other.goes_with(&trouble)) {
             round.push(trouble);
             spared.pop();
-        } else if round == [Trouble::KillEverything] {
+        } else if matches!(
+            round[..],
+            [Trouble::KillEverything | Trouble::RebootBesideTheDead { .. }]
+        ) {
             break;
         }
     }
@@ -93,7 +102,7 @@ fn draw_one(
     let reference = active.map_or(any, |place| &cluster.references[place]).name.clone();
     let may_lie = cluster.masters_in(master.region).take(cluster.settings.liars as usize);
     let liar = may_lie.collect::<Vec<_>>().choose(rng).map(|it| it.name.clone());
-    match (rng.random_range(0..29), liar) {
+    match (rng.random_range(0..31), liar) {
         (0..=1, _) if can_heal(cluster, &victim) => Trouble::Vanish(victim),
         (0..=2, _) => Trouble::Kill(victim),
         (3..=4, _) => Trouble::Pause(victim),
@@ -122,6 +131,7 @@ fn draw_one(
         (23..=25, _) => bad_link(rng, cluster, victim),
         (26..=27, _) => Trouble::SickDisk(victim, DiskFault::Hang),
         (28, _) => Trouble::SickDisk(victim, DiskFault::Slow(span(rng, 1e7, 1e9).to_duration())),
+        (29..=30, _) => reboot_beside_the_dead(rng, cluster, victim),
         _ => resize(cluster, victim),
     }
 }
@@ -134,6 +144,16 @@ fn can_heal(cluster: &ClusterFile, victim: &str) -> bool {
     (1..=HEAL_AFTER_S_MAX).contains(&cluster.settings.heal_after_s)
         && cluster.replicas > 1
         && groups.iter().all(|it| !it.wanted.contains(&id) || it.spares.iter().any(is_near))
+}
+
+fn reboot_beside_the_dead(rng: &mut SmallRng, cluster: &ClusterFile, node: String) -> Trouble {
+    let others = cluster.active_nodes().map(|it| &it.1.name).filter(|&it| *it != node);
+    match Vec::from_iter(others).choose(rng) {
+        Some(&dead) if cluster.replicas > 1 => {
+            Trouble::RebootBesideTheDead { node, dead: dead.clone(), is_rewound: rng.random() }
+        }
+        _ => Trouble::Kill(node),
+    }
 }
 
 /// Cuts off the victim, or its whole region.
@@ -213,7 +233,8 @@ impl Trouble {
     fn goes_with(&self, other: &Self) -> bool {
         use Trouble::*;
         match (self, other) {
-            (KillEverything, _) | (Vanish(_), Vanish(_) | Partition { .. } | BadLink(..)) => false,
+            (KillEverything | RebootBesideTheDead { .. }, _)
+            | (Vanish(_), Vanish(_) | Partition { .. } | BadLink(..)) => false,
             (LoseDisk(..), Kill(_) | DiskFull(_) | LoseDisk(..) | AddNode | Drain(_)) => false,
             (BadClock(..), BadClock(..)) | (Partition { .. }, Partition { .. }) => false,
             (AddNode | Drain(_), AddNode | Drain(_)) => false,
@@ -234,6 +255,7 @@ impl Trouble {
             }
             BadClock(name, _) | BadMaster(name, _) | LoseDisk(name, _) => Some(name),
             BadLink(name, _) | SickDisk(name, _) | Vanish(name) => Some(name),
+            RebootBesideTheDead { node, .. } => Some(node),
             Partition { .. } | KillEverything | AddNode => None,
         }
     }
@@ -243,6 +265,8 @@ impl Trouble {
         match self {
             Self::Kill(_) => "kill",
             Self::Vanish(_) => "gone-until-healed",
+            Self::RebootBesideTheDead { is_rewound: false, .. } => "reboot-beside-dead",
+            Self::RebootBesideTheDead { is_rewound: true, .. } => "old-disk-beside-dead",
             Self::Pause(_) => "pause",
             Self::Partition { one_way: false, .. } => "partition",
             Self::Partition { one_way: true, .. } => "one-way-partition",
@@ -272,6 +296,7 @@ impl fmt::Display for Trouble {
             Self::BadClock(name, fault) | Self::BadMaster(name, fault) => {
                 write!(f, " {name} {fault:?}")
             }
+            Self::RebootBesideTheDead { node, dead, .. } => write!(f, " {node} | {dead}"),
             Self::BadLink(name, fault) => write!(f, " {name} {fault:?}"),
             Self::SickDisk(name, DiskFault::Slow(by)) => write!(f, " {name} {by:?}"),
             _ => self.process().map_or(Ok(()), |name| write!(f, " {name}")),
@@ -313,6 +338,6 @@ mod tests {
                 kinds.insert(trouble.kind());
             }
         }
-        assert_eq!(kinds.len(), 19, "{kinds:?}");
+        assert_eq!(kinds.len(), 21, "{kinds:?}");
     }
 }

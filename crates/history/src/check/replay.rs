@@ -10,7 +10,7 @@ use super::identities::Transfers;
 use super::undecided::Doubts;
 use super::{Domain, Event, Lines, Promise, Report};
 use crate::serial::{SerialLedger, Wallets};
-use crate::{Answer, Op, Operation, Record, Setup};
+use crate::{Answer, Kind, Op, Operation, Record, Setup};
 
 /// Wallets up to this number get a slot in an array, whose untouched pages cost nothing.
 const DENSE_WALLETS_MAX: u64 = 1 << 28;
@@ -44,6 +44,7 @@ fn replay<'a>(
         serial: SerialLedger::default(),
         originals: &transfers.originals,
         unclear: Unclear::of(transfers),
+        charged_back: FxHashSet::default(),
         doubts,
         total: setup.total.unwrap_or(i128::from(setup.wallets) * i128::from(setup.balance)),
         wrong_reads: 0,
@@ -72,6 +73,8 @@ struct Replay<'a, 'd> {
     serial: SerialLedger,
     originals: &'a FxHashSet<Identity>,
     unclear: Unclear,
+    /// The wallets that a privileged transfer has debited.
+    charged_back: FxHashSet<WalletId>,
     doubts: Doubts<'d>,
     total: i128,
     wrong_reads: u64,
@@ -202,6 +205,10 @@ impl Replay<'_, '_> {
             self.check_commit(&operation, &objections, record);
         }
         if reason.is_none() {
+            if let Kind::Transfer { is_privileged: true, .. } = operation.kind {
+                let debits = operation.legs.iter().filter(|leg| leg.change < 0);
+                self.charged_back.extend(debits.map(|leg| leg.wallet));
+            }
             let may_be_refunded = self.originals.contains(&operation.identity);
             self.balances.apply(self.serial.commit(&operation, may_be_refunded));
         }
@@ -265,8 +272,12 @@ impl Replay<'_, '_> {
         }
     }
 
-    /// An undecided debit may have committed under any limit that the wallet has had.
+    /// An undecided debit may have committed under any limit that the wallet has had, and before a
+    /// privileged debit that passed them all.
     fn highest_limit(&self, wallet: WalletId) -> i64 {
+        if self.charged_back.contains(&wallet) {
+            return i64::MAX;
+        }
         self.serial.limits_of(wallet).max().unwrap_or(0)
     }
 
@@ -301,7 +312,7 @@ impl Replay<'_, '_> {
                 let Some(proven) = self.doubts.explain(wallet, excess) else {
                     return self.wrong_read(wallet, seen, domain, record);
                 };
-                if excess < 0 && i128::from(seen) < -i128::from(self.highest_limit(wallet)) {
+                if excess != 0 && i128::from(seen) < -i128::from(self.highest_limit(wallet)) {
                     let what = format_args!("wallet {wallet} is overdrawn, to {seen}");
                     return self.report.add(Promise::Once, what, &[record]);
                 }

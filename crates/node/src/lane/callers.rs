@@ -5,8 +5,8 @@
 
 use std::time::Instant;
 
-use meridian_engine::{Input, RequestTime, Ticket};
-use meridian_model::{Reply, Request, prefetch_all, prefetch_end};
+use meridian_engine::{RequestTime, Requests, Ticket};
+use meridian_model::{Reply, Request, prefetch, prefetch_end};
 use meridian_time::{Monotonic, Span, Timestamp};
 use rustc_hash::FxHashMap;
 use slab::Slab;
@@ -31,6 +31,7 @@ pub struct Submission {
     pub(super) requests: Vec<Request>,
     /// The work it is, in units of an ordinary transfer.
     pub weight: usize,
+    has_heavy: bool,
     pub(super) arrived: Instant,
     /// Whether more like it would come if it waited. If not, it is no reason for a longer period.
     pub(super) expects_company: bool,
@@ -64,6 +65,7 @@ impl Submission {
         Self {
             caller,
             weight: requests.iter().map(Request::weight).sum(),
+            has_heavy: requests.iter().any(Requests::is_heavy),
             share: None,
             requests,
             arrived: Instant::now(),
@@ -147,19 +149,14 @@ struct Stream {
 
 impl Callers {
     /// `now` is one moment, by both ways of counting time.
-    pub fn admit<B>(
-        &mut self,
-        submission: Submission,
-        now: (Instant, Monotonic),
-    ) -> impl Iterator<Item = Input<B>> + use<B> {
-        prefetch_all(&submission.requests);
+    pub fn admit(&mut self, submission: Submission, now: (Instant, Monotonic)) -> Requests {
         let reply_to = match submission.caller {
             Caller::One(sender) => ReplyTo::One(sender),
             Caller::Stream { outlet, tags } => {
                 let slot = *self.stream_slots.entry(outlet.id).or_insert_with(|| {
                     self.streams.insert(Stream { outlet, unanswered: 0, replies: Vec::new() })
                 });
-                prefetch_all(&tags);
+
                 self.streams[slot].unanswered += tags.len();
                 ReplyTo::Stream { slot, unanswered: tags.len(), tags }
             }
@@ -167,22 +164,31 @@ impl Callers {
         let (arrived, share) = (submission.arrived, submission.share);
         let is_limited = share.is_some();
         let key = self.waiting.insert(Waiting { arrived, reply_to, share });
-        let tickets = (key as Ticket) << 32..;
+
         let sent = now.1 - Span::from(now.0 - arrived) - submission.transit;
         // A wait for its token's turn is no reason to refuse it.
         let sent_for_wait = if is_limited { now.1 } else { sent };
         let mut millis_left = submission.millis_left.into_iter();
         let mut seen = submission.seen.into_iter();
-        submission.requests.into_iter().zip(tickets).map(move |(request, ticket)| {
+        let time = |_| {
             let left = millis_left.next().filter(|&millis| millis > 0);
             let deadline = left.map_or(Monotonic::MAX, |it| sent + Span::from_millis(it.into()));
             let seen = seen.next().unwrap_or(Timestamp::ZERO);
-            Input::Request {
-                ticket,
-                request,
-                time: RequestTime { sent: sent_for_wait, deadline, seen },
-            }
-        })
+            RequestTime { sent: sent_for_wait, deadline, seen }
+        };
+        Requests {
+            first_ticket: (key as Ticket) << 32,
+            times: (0..submission.requests.len()).map(time).collect(),
+            requests: submission.requests,
+            has_heavy: submission.has_heavy,
+        }
+    }
+
+    /// Hints that this one is about to get its reply.
+    pub fn prefetch(&self, ticket: Ticket) {
+        if let ReplyTo::Stream { tags, .. } = &self.waiting[(ticket >> 32) as usize].reply_to {
+            prefetch(&tags[ticket as u32 as usize]);
+        }
     }
 
     pub fn reply(&mut self, ticket: Ticket, reply: Reply, now: Instant) {
@@ -241,13 +247,8 @@ mod tests {
         let mut callers = Callers::default();
         let tickets: Vec<Ticket> = [batch([10, 11]), single, batch([12, u64::MAX])]
             .into_iter()
-            .flat_map(|submission| {
-                callers.admit::<()>(submission, (Instant::now(), Monotonic::ZERO))
-            })
-            .map(|input| match input {
-                Input::Request { ticket, .. } => ticket,
-                _ => unreachable!(),
-            })
+            .map(|submission| callers.admit(submission, (Instant::now(), Monotonic::ZERO)))
+            .flat_map(|it| (it.first_ticket..).take(it.requests.len()))
             .collect();
 
         for (turn, tags) in [(&[4, 2, 0][..], [u64::MAX, 10]), (&[1, 3][..], [11, 12])] {

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::{Duration, Instant};
 
-use meridian_engine::{CaughtUp, Config, Effect, Engine, Input, LogBatch, Reading, Stored};
+use meridian_engine::{
+    CaughtUp, Config, Effect, Engine, Input, LogBatch, ProvedPast, Reading, Stored,
+};
 use meridian_model::{Endpoint, GroupId, NodeId};
 use meridian_store::{Book, Disk, Log, Store};
 use meridian_timekeeper::{Clock, generation};
@@ -48,6 +50,7 @@ pub struct Driver {
     batches: Vec<LogBatch>,
     has_replied: bool,
     caught_up: Option<CaughtUp>,
+    saved_past: ProvedPast,
     turns: u64,
     busy: Duration,
 }
@@ -76,10 +79,11 @@ impl Work for Driver {
             load,
         };
         let requests =
-            self.mail.submissions.drain(..).flat_map(|batch| self.callers.admit(batch, now));
+            self.mail.submissions.drain(..).map(|it| Input::Requests(self.callers.admit(it, now)));
         let mut effects = std::mem::take(&mut self.effects);
         let inputs = self.mail.inputs.drain(..).chain(self.mail.frames.drain()).chain(requests);
-        self.engine.note_saved_past(lanes.saved_past.time());
+        lanes.saved_past.refresh(&mut self.saved_past);
+        self.engine.note_saved_past(self.saved_past);
         // A turn can hand a checkpoint to the store, so it must take no mail from after a restore.
         generation::check();
         let wait = self.engine.turn(reading, inputs, &mut effects);
@@ -102,6 +106,11 @@ impl Work for Driver {
         }
 
         let turned = Instant::now();
+        for effect in &effects {
+            if let Effect::Reply { ticket, .. } = effect {
+                self.callers.prefetch(*ticket);
+            }
+        }
         effects.drain(..).for_each(|effect| self.perform(effect, turned));
         self.effects = effects;
         self.node.transport.send(self.me.lane, &mut self.outgoing);
@@ -157,6 +166,7 @@ impl Driver {
             batches: Vec::new(),
             has_replied: false,
             caught_up: None,
+            saved_past: ProvedPast::default(),
             turns: 0,
             busy: Duration::ZERO,
         }

@@ -97,6 +97,11 @@ impl Lanes {
         self.lanes.len()
     }
 
+    /// It stands for a lane until that has replayed its log.
+    pub fn recall_past(&self, saved: ProvedPast) {
+        self.lanes.iter().for_each(|lane| *lane.proved_past.lock() = saved);
+    }
+
     /// The highest time that any of them knows to be past.
     pub fn proved_past(&self) -> ProvedPast {
         let proofs = self.lanes.iter().map(|lane| *lane.proved_past.lock());

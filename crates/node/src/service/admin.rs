@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 use futures_util::FutureExt;
 use meridian_api::pb;
 use meridian_cluster::{Change, Error, Role, Vote};
-use meridian_engine::{Input, OperatorCommand, SavedTimeTrust, WRITE_OFF};
-use meridian_model::NodeId;
+use meridian_engine::{Input, Release, SavedTimeTrust};
+use meridian_model::{GENERATION_MAX, NodeId, WriteOffOrder};
 use meridian_store::sickness::{Sickness, sicken};
 use meridian_timekeeper::generation;
 use tokio::task::spawn_blocking;
@@ -24,6 +24,7 @@ pub struct Admin(pub Arc<Node>, pub Arc<tokio::sync::Mutex<()>>, pub Answering);
 
 /// How often a release looks for its replicas' rulings.
 const RULING_POLL: Duration = Duration::from_millis(20);
+const RULING_WAIT: Duration = Duration::from_secs(4);
 
 impl Admin {
     fn check_has_the_newest_file(&self) -> Result<(), Status> {
@@ -32,6 +33,18 @@ impl Admin {
                 "a peer has epoch {epoch} of the cluster file, which may name a better copy; \
                  give this node that file first"
             )));
+        }
+        Ok(())
+    }
+
+    fn check_has_not_moved(&self, is_release: bool) -> Result<(), Status> {
+        // A node that is written off may return, and would not know that the old machine is out of date.
+        if self.0.has_moved && (is_release || !self.0.mark.has_caught_up()) {
+            return Err(Status::permission_denied(
+                "its data has moved, and the machine that it came from could still go on with its own \
+                 copy; bring back the missing nodes. Or, if that machine is surely off, delete \
+                 `mark-machine` in the data folder, restart this node and try again",
+            ));
         }
         Ok(())
     }
@@ -95,14 +108,12 @@ impl pb::admin_server::Admin for Admin {
             }
             Err(number) => return Err(no_such_node(number)),
         };
-        // A node that is written off may return, and would not know that the old machine is out of date.
-        if self.0.has_moved && (lost.is_empty() || !self.0.mark.has_caught_up()) {
-            return Err(Status::permission_denied(
-                "its data has moved, and the machine that it came from could still go on with its own \
-                 copy; bring back the missing nodes. Or, if that machine is surely off, delete \
-                 `mark-machine` in the data folder, restart this node and try again",
+        if !lost.is_empty() && !replicas.is_empty() {
+            return Err(Status::failed_precondition(
+                "this call writes nodes off only for the clock; run `meridian release --write-off`",
             ));
         }
+        self.check_has_not_moved(lost.is_empty())?;
         if lost.is_empty() && self.0.mark.rollback_evidence().is_restored {
             return Err(Status::permission_denied(
                 "its machine was restored from a snapshot, so its disk is an old one; bring back \
@@ -130,16 +141,14 @@ impl pb::admin_server::Admin for Admin {
         }
         for group in survey.groups().map(|it| it.group) {
             if let Some(view) = views.remove(&group) {
-                tracing::warn!(group, write_off = ?lost, "the operator asks to release a waiting replica");
-                let command = OperatorCommand { id, view, lost: lost.clone(), epoch };
-                self.0
-                    .lanes
-                    .tell(self.0.lanes.of_group(group), Input::OperatorCommand { group, command });
+                tracing::warn!(group, "the operator asks to release a waiting replica");
+                let release = Release { id, view };
+                self.0.lanes.tell(self.0.lanes.of_group(group), Input::Release { group, release });
                 undecided.push(group);
             }
         }
         undecided.sort_unstable();
-        let deadline = Instant::now() + 2 * WRITE_OFF.to_duration();
+        let deadline = Instant::now() + RULING_WAIT;
         while !undecided.is_empty() {
             if Instant::now() > deadline {
                 let what = format!("groups {released:?} acted, and {undecided:?} have not said");
@@ -147,7 +156,7 @@ impl pb::admin_server::Admin for Admin {
             }
             tokio::time::sleep(RULING_POLL).await;
             for replica in self.0.survey().await.groups() {
-                if let Some(ruling) = replica.ruling.filter(|it| it.command == id)
+                if let Some(ruling) = replica.ruling.filter(|it| it.release == id)
                     && let Ok(at) = undecided.binary_search(&replica.group)
                 {
                     released.extend(Some(undecided.remove(at)).filter(|_| ruling.has_acted));
@@ -159,6 +168,39 @@ impl pb::admin_server::Admin for Admin {
             tell_clock(survey.mark_id());
         }
         Ok(Response::new(pb::ReleaseReply { released }))
+    }
+
+    async fn write_off(
+        &self,
+        call: Request<pb::WriteOffRequest>,
+    ) -> Result<Response<pb::WriteOffReply>, Status> {
+        require(&call, Role::Operator)?;
+        self.check_has_the_newest_file()?;
+        self.check_has_not_moved(false)?;
+        let pb::WriteOffRequest { command, freezes, installs } = call.into_inner();
+        let mut orders = BTreeMap::new();
+        for pb::write_off_request::Freeze { group, generation, view } in freezes {
+            if generation > GENERATION_MAX {
+                let what = format!("the generation must be at most {GENERATION_MAX}");
+                return Err(Status::invalid_argument(what));
+            }
+            orders.insert(group, WriteOffOrder::Freeze { command, generation, view });
+        }
+        for it in installs {
+            // The list goes into the log.
+            if it.survivors.len() > self.0.cluster.load().nodes.len() {
+                return Err(Status::invalid_argument("there are more survivors than nodes"));
+            }
+            let (survivors, applied) = (it.survivors, (it.applied_term, it.applied_index));
+            orders.insert(it.group, WriteOffOrder::Install { command, survivors, applied });
+        }
+        if let Some((group, _)) = orders.range(self.0.cluster.load().groups..).next() {
+            return Err(Status::invalid_argument(format!("the cluster has no group {group}")));
+        }
+        for (group, order) in orders {
+            self.0.lanes.tell(self.0.lanes.of_group(group), Input::WriteOff { group, order });
+        }
+        Ok(Response::new(pb::WriteOffReply {}))
     }
 
     async fn resume(

@@ -90,8 +90,10 @@ fn members_of(cluster: &ClusterFile) -> pb::Members {
 impl pb::ledger_server::Ledger for Ledger {
     type ExchangeStream = Exchange;
     type StatementStream = Parts<pb::StatementPart>;
+    type PostingsStream = Parts<pb::PostingsPart>;
     type JournalStream = Parts<pb::JournalPart>;
     type AuditStream = Parts<pb::AuditPart>;
+    type FeedStream = Parts<pb::FeedPart>;
 
     async fn now(&self, call: Call<pb::NowRequest>) -> Answer<pb::Interval> {
         match caller(&call).ask_within(Request::Now, Deadline::of(&call), call.get_ref().seen).await
@@ -205,13 +207,22 @@ impl pb::ledger_server::Ledger for Ledger {
     async fn statement(&self, call: Call<pb::StatementRequest>) -> Answer<Self::StatementStream> {
         pass(&call, call.get_ref().seen).await?;
         let caller = caller(&call);
+        let lines = call.get_ref().lines(self.long_reads.cursors).map_err(status_of)?;
         let pb::StatementRequest { wallet, period, .. } = call.into_inner();
         let (read, after, cursors) =
             self.long_reads.begin_period(caller, Some(wallet), period).await?;
         let empty = |timestamp| pb::StatementPart { timestamp, ..Default::default() };
         Ok(Response::new(
-            read.stream(empty, move |read, out| read.statement(wallet, after, cursors, out)),
+            read.stream(empty, move |read, out| read.statement(wallet, after, lines, cursors, out)),
         ))
+    }
+
+    async fn postings(&self, call: Call<pb::JournalRequest>) -> Answer<Self::PostingsStream> {
+        pass(&call, call.get_ref().seen).await?;
+        let (caller, period) = (caller(&call), call.into_inner().period);
+        let (read, after, _) = self.long_reads.begin_period(caller, None, period).await?;
+        let empty = |timestamp| pb::PostingsPart { timestamp, ..Default::default() };
+        Ok(Response::new(read.stream(empty, move |read, out| read.postings(after, out))))
     }
 
     async fn journal(&self, call: Call<pb::JournalRequest>) -> Answer<Self::JournalStream> {
@@ -221,6 +232,13 @@ impl pb::ledger_server::Ledger for Ledger {
         let (read, after, cursors) = self.long_reads.begin_period(caller, None, period).await?;
         let empty = |timestamp| pb::JournalPart { timestamp, ..Default::default() };
         Ok(Response::new(read.stream(empty, move |read, out| read.journal(after, cursors, out))))
+    }
+
+    async fn feed(&self, call: Call<pb::FeedRequest>) -> Answer<Self::FeedStream> {
+        pass(&call, call.get_ref().seen).await?;
+        super::feed::begin(&self.long_reads, caller(&call), call.into_inner())
+            .await
+            .map(Response::new)
     }
 
     async fn audit(&self, call: Call<pb::AuditRequest>) -> Answer<Self::AuditStream> {

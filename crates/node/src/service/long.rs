@@ -8,14 +8,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use meridian_api::{Cursors, Period, journal_parts, pb, statement_part, status_of};
+use meridian_api::{Cursors, Period, journal_parts, pb, status_of};
 use meridian_cluster::{ClusterFile, Role};
+use meridian_engine::feed::{Merge, in_pages};
 use meridian_model::limits::{
-    JOURNAL_ROW_BYTES, JOURNAL_ROWS_BUFFERED, LONG_READ_BYTES, PAGE_ROWS, PAGES_AT_ONCE,
-    TOTAL_BYTES, journal_rows,
+    JOURNAL_ROW_BYTES, LONG_READ_BYTES, PAGE_ROWS, PAGES_AT_ONCE, TOTAL_BYTES, journal_rows,
+    merged_page_rows,
 };
 use meridian_model::*;
-use meridian_time::Timestamp;
+use meridian_time::{Span, Timestamp};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
@@ -24,7 +25,6 @@ use tokio_stream::wrappers::ReceiverStream;
 use tonic::Status;
 
 use super::ledger::failure;
-use super::merge::Merge;
 use super::meters::Caller;
 use super::readers::{Reader, Readers};
 use crate::lane::Lanes;
@@ -166,7 +166,7 @@ pub struct LongReads {
     sharding: Sharding,
     nodes: usize,
     pub pages_at_once: usize,
-    cursors: Cursors,
+    pub cursors: Cursors,
     /// Indexed by role.
     readers: [Readers; Role::MAIN.len()],
     /// Merging a journal takes milliseconds at a time, so it is kept off the payers' threads.
@@ -242,9 +242,9 @@ impl LongReads {
 
 pub struct LongRead {
     lanes: Arc<Lanes>,
-    sharding: Sharding,
+    pub sharding: Sharding,
     nodes: usize,
-    pages_at_once: usize,
+    pub pages_at_once: usize,
     pub at: Timestamp,
     began: Instant,
     caller: Option<Caller>,
@@ -264,22 +264,32 @@ impl LongRead {
         stream_parts(&thread, (place, reader), (self.at, self.began), empty, |out| read(self, out))
     }
 
-    async fn page(&self, group: GroupId, scan: Scan, limit: u32) -> Result<Page, Status> {
+    pub async fn ask(&self, request: Request) -> Reply {
+        ask_patiently(&self.lanes, self.caller.as_ref(), request).await
+    }
+
+    pub async fn page(&self, group: GroupId, scan: Scan, limit: u32) -> Result<Page, Status> {
         let request = Request::Scan { group, at: self.at, scan, limit };
         let most = match scan {
             Scan::Journal { .. } => Some(limit as usize),
-            Scan::Balances { .. } => Some(journal_rows(limit as usize)),
+            Scan::Balances { .. } | Scan::Postings { .. } => Some(journal_rows(limit as usize)),
             // Totals are a few rows, and a statement has one page under way.
-            Scan::Totals { .. } | Scan::Statement { .. } | Scan::Holds { .. } => None,
+            _ => None,
         };
         let had = match self.caller.as_ref().zip(most) {
             Some((caller, most)) => Some(caller.wait_for_rows(most, self.nodes).await),
             None => None,
         };
-        let page = match ask_patiently(&self.lanes, self.caller.as_ref(), request).await {
+        let page = match self.ask(request).await {
             Reply::Page(page) => *page,
             other => return Err(failure(other)),
         };
+        // A feed's pages are large and mostly far from full, so they are paid for afterwards.
+        if let (Rows::Feed(rows), Some(caller)) = (&page.rows, &self.caller) {
+            _ = caller
+                .wait_for_rows(rows.events.iter().map(feed::Event::rows).sum(), self.nodes)
+                .await;
+        }
         // Only a scan's last page is not full, though declines may leave another without commits.
         if let Some(had) = had.filter(|_| page.next.is_none()) {
             had(match &page.rows {
@@ -287,7 +297,8 @@ impl LongRead {
                     all.iter().map(|it| journal_rows(it.transfer.legs.len())).sum()
                 }
                 Rows::Balances(all) => journal_rows(all.len()),
-                Rows::Totals(_) | Rows::Statement(_) | Rows::Holds(_) => 0,
+                Rows::Postings(all) => journal_rows(all.len()),
+                _ => 0,
             });
         }
         Ok(page)
@@ -304,33 +315,14 @@ impl LongRead {
         stream::try_unfold(Some(first), step).boxed()
     }
 
-    pub async fn statement(
-        self,
-        wallet: WalletId,
-        after: Position,
-        cursors: Option<Cursors>,
-        out: Out<pb::StatementPart>,
-    ) -> Result<(), Status> {
-        let (timestamp, mut rows) = (self.at.as_nanos(), 0);
-        let mut pages =
-            self.pages(self.sharding.group_of(wallet), Scan::Statement { wallet, after });
-        while let Some(page) = pages.try_next().await? {
-            let Rows::Statement(lines) = page else { panic!("a statement's page has other rows") };
-            rows += lines.len() as u64;
-            out.send(statement_part(self.at, &lines, cursors)).await?;
-        }
-        out.send(pb::StatementPart { timestamp, lines: Vec::new(), end: Some(pb::End { rows }) })
-            .await
-    }
-
     pub async fn journal(
         self,
         after: Position,
         cursors: Option<Cursors>,
         out: Out<pb::JournalPart>,
     ) -> Result<(), Status> {
-        let limit = (JOURNAL_ROWS_BUFFERED / self.sharding.groups).clamp(16, PAGE_ROWS);
-        let mut merge = Merge::new(self.sharding.groups, after, limit as usize / 2);
+        let limit = merged_page_rows(self.sharding.groups).min(PAGE_ROWS);
+        let mut merge = Merge::new(0..self.sharding.groups, after, limit as usize / 2);
         let (this, mut rows) = (&self, 0);
         let mut charge = self.caller.as_ref().map(|caller| caller.place.charge(0));
         while !merge.is_finished() {
@@ -339,10 +331,16 @@ impl LongRead {
             });
             let mut pages = pages.buffer_unordered(self.pages_at_once);
             while let Some((group, page)) = pages.try_next().await? {
-                merge.add(group, page);
+                match (page.rows, page.next) {
+                    (Rows::Journal(rows), Some(Scan::Journal { after })) => {
+                        merge.add(group, rows, Some(after))
+                    }
+                    (Rows::Journal(rows), None) => merge.add(group, rows, None),
+                    _ => panic!("a journal's page belongs to another scan"),
+                }
             }
             charge.iter_mut().for_each(|charge| charge.set(merge.rows() * JOURNAL_ROW_BYTES));
-            for commits in Merge::in_pages(&merge.take_ready(), PAGE_ROWS as usize) {
+            for commits in in_pages(&merge.take_ready(), PAGE_ROWS as usize) {
                 rows += commits.len() as u64;
                 for part in journal_parts(self.at, commits, cursors) {
                     out.send(part).await?;
@@ -358,6 +356,23 @@ impl LongRead {
         let pages =
             stream::iter(0..self.sharding.groups).map(move |group| self.pages(group, first));
         pages.flatten_unordered(self.pages_at_once).boxed()
+    }
+
+    pub async fn postings(self, after: Position, out: Out<pb::PostingsPart>) -> Result<(), Status> {
+        // The period may begin among the postings of one timestamp.
+        let since = after.timestamp - Span::NANOSECOND;
+        let (timestamp, mut rows) = (self.at.as_nanos(), 0);
+        let mut pages =
+            self.all_pages(Scan::Postings { since, from: 0, after: Position::end_of(since) });
+        while let Some(page) = pages.try_next().await? {
+            let Rows::Postings(all) = page else { panic!("a page of postings has other rows") };
+            let postings =
+                Vec::from_iter(all.into_iter().filter(|it| it.position > after).map(Into::into));
+            rows += postings.len() as u64;
+            out.send(pb::PostingsPart { timestamp, postings, end: None }).await?;
+        }
+        out.send(pb::PostingsPart { timestamp, postings: vec![], end: Some(pb::End { rows }) })
+            .await
     }
 
     pub async fn totals(&self) -> Result<Vec<Total>, Status> {

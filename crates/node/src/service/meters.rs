@@ -174,6 +174,11 @@ impl Caller {
         }
     }
 
+    /// By this node's clock alone.
+    pub fn earliest(&self) -> Result<Timestamp, Refusal> {
+        Ok(self.meters.clock.read().interval?.earliest)
+    }
+
     /// How long until `at` has passed, as far as this node's clock can tell.
     pub fn time_until(&self, at: Timestamp) -> Duration {
         let ahead =

@@ -49,7 +49,9 @@ impl Rules {
                 Self { is_stream: true, growth: LISTS, bytes: REFLECTION_BYTES, ..PLAIN }
             }
             "OpenWallets" => Self { role: Role::Registrar, ..COMMAND },
-            "Release" | "Resume" | "VoteOnChange" | "CutLinks" | "SickenDisk" => COMMAND,
+            "Release" | "WriteOff" | "Resume" | "VoteOnChange" | "CutLinks" | "SickenDisk" => {
+                COMMAND
+            }
             "OfferClusterFile" => Self { is_for_nodes: true, ..COMMAND },
             "GetClusterFile" | "Status" | "Routes" => Self { is_for_nodes: true, ..PLAIN },
             _ => PLAIN,

@@ -1,4 +1,4 @@
-//! The places for one token's statements, journals and audits.
+//! The places for one token's statements, journals, audits and feeds.
 
 use std::sync::{Arc, Weak};
 use std::time::Instant;

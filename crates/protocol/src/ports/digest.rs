@@ -24,8 +24,14 @@ pub fn posting_digest(slot: Slot, position: Position, change: i64) -> u64 {
 impl PackedDecision<'_> {
     #[inline]
     pub fn digest(&self) -> u64 {
-        let Self { position: Position { timestamp, identity }, verdict, reason, attempt, content } =
-            *self;
+        let Self {
+            position: Position { timestamp, identity },
+            verdict,
+            reason,
+            attempt,
+            content,
+            ..
+        } = *self;
         let (reason, wallet) = match verdict {
             Verdict::Confirmed => (0, 0),
             Verdict::Declined { wallet } => (Reason::code(reason).into(), wallet),
@@ -34,6 +40,6 @@ impl PackedDecision<'_> {
             (timestamp.as_nanos() as u64, (identity.id >> 64) as u64, identity.id as u64);
         let (term, sequence) = (attempt.term, attempt.sequence);
         let head = hash_words([at, identity.owner, high, low, term, sequence, reason, wallet]);
-        xxh3_64_with_seed(content, head)
+        xxh3_64_with_seed(content, head ^ self.backdated.as_nanos() as u64)
     }
 }

@@ -13,7 +13,7 @@ use meridian_model::{
     Commit, GroupId, Identity, NodeId, Outcome, Position, Reason, Scan, StatementLine, Terms,
     Total, Transfer, Verdict, WalletId,
 };
-use meridian_time::Timestamp;
+use meridian_time::{Span, Timestamp};
 pub use raft::eraftpb::Entry;
 
 use super::{Amendments, Incarnations, TallyKey, TallyRange};
@@ -67,14 +67,24 @@ impl Decision {
         put_content(content, &self.transfer);
         let Outcome { verdict, timestamp, reason } = self.outcome;
         let position = Position { timestamp, identity: self.transfer.identity };
-        PackedDecision { position, verdict, reason, attempt: self.attempt, content }
+        PackedDecision {
+            position,
+            verdict,
+            reason,
+            backdated: Span::ZERO,
+            attempt: self.attempt,
+            content,
+        }
     }
 }
 
 /// A decision whose transfer is still as the log has it. Most are never read, so never unpacked.
 pub struct PackedDecision<'a> {
+    /// Where it is filed, which is its place in the feed.
     pub position: Position,
     pub verdict: Verdict,
+    /// How far its outcome's timestamp is below its position. Only a decline's ever is.
+    pub backdated: Span,
     pub reason: Option<Reason>,
     pub attempt: Serial,
     /// As [`put_content`] writes it.
@@ -84,7 +94,29 @@ pub struct PackedDecision<'a> {
 impl<'a> PackedDecision<'a> {
     #[inline(always)]
     pub fn confirmed(position: Position, attempt: Serial, content: &'a [u8]) -> Self {
-        Self { position, verdict: Verdict::Confirmed, reason: None, attempt, content }
+        Self {
+            position,
+            verdict: Verdict::Confirmed,
+            reason: None,
+            backdated: Span::ZERO,
+            attempt,
+            content,
+        }
+    }
+
+    /// A decline can be dated in the `closed` past, which the feed may have passed. So it is filed above that.
+    pub fn filed_above(mut self, closed: Timestamp) -> Self {
+        let dated = self.outcome().timestamp;
+        self.position.timestamp = dated.max(closed + Span::NANOSECOND);
+        Self { backdated: self.position.timestamp - dated, ..self }
+    }
+
+    pub fn outcome(&self) -> Outcome {
+        Outcome {
+            verdict: self.verdict,
+            reason: self.reason,
+            timestamp: self.position.timestamp - self.backdated,
+        }
     }
 }
 
@@ -134,28 +166,31 @@ pub struct Unreadable;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct JournalPage {
-    /// In order.
-    pub commits: Vec<Commit>,
+    /// In the order of the positions at which they are filed.
+    pub decisions: Vec<(Position, Decision)>,
     /// The last decision, if the page ends there because it is full.
     pub full_at: Option<Position>,
 }
 
 impl JournalPage {
     /// Takes decisions, which must come in order, until it is full.
-    pub fn of(decisions: impl IntoIterator<Item = Decision>, limit: usize) -> Self {
-        let (mut page, mut rows) = (Self::default(), 0);
-        for Decision { transfer, outcome, .. } in decisions.into_iter().take(limit) {
-            let position = Position { timestamp: outcome.timestamp, identity: transfer.identity };
-            rows += journal_rows(transfer.legs.len());
-            if outcome.verdict == Verdict::Confirmed {
-                page.commits.push(Commit { timestamp: outcome.timestamp, transfer });
-            }
-            if rows >= limit {
-                page.full_at = Some(position);
-                break;
-            }
-        }
-        page
+    pub fn of(mut decisions: Vec<(Position, Decision)>, limit: usize) -> Self {
+        let mut rows = 0;
+        decisions.truncate(limit);
+        let last = decisions.iter().position(|(_, decision)| {
+            rows += journal_rows(decision.transfer.legs.len());
+            rows >= limit
+        });
+        last.inspect(|last| decisions.truncate(last + 1));
+        Self { full_at: last.map(|last| decisions[last].0), decisions }
+    }
+
+    pub fn into_commits(self) -> Vec<Commit> {
+        let commit = |(_, Decision { transfer, outcome, .. })| {
+            let Outcome { verdict, timestamp, .. } = outcome;
+            (verdict == Verdict::Confirmed).then_some(Commit { timestamp, transfer })
+        };
+        self.decisions.into_iter().filter_map(commit).collect()
     }
 }
 
@@ -205,11 +240,17 @@ pub trait Book {
         until: Timestamp,
         limit: usize,
     ) -> Result<Vec<StatementLine>, Unreadable>;
+    /// The last `limit` postings below `before` and at or below `until`, newest first.
+    fn statement_before(
+        &self,
+        slot: Slot,
+        before: Position,
+        until: Timestamp,
+        limit: usize,
+    ) -> Result<Vec<StatementLine>, Unreadable>;
 
     /// For a commit at `timestamp`, which has just posted to this book. The amount is not zero.
     fn add_to_tally(&mut self, key: TallyKey, amount: i64, timestamp: Timestamp);
-    /// It needs no disk.
-    fn has_tallies(&self) -> bool;
     /// The first `limit` in the range, in order. It must have none whose amounts have cancelled out.
     fn tallies(&self, range: &TallyRange, limit: usize)
     -> Result<Vec<(TallyKey, i64)>, Unreadable>;
@@ -222,6 +263,8 @@ pub trait Book {
     fn held_horizon(&self) -> Timestamp;
     /// Of every commit so far. It needs no disk.
     fn amendments(&self, slot: Slot) -> Amendments;
+    /// Whether the held money and the terms of these wallets are undamaged in memory.
+    fn is_index_intact(&self, slots: Range<Slot>) -> bool;
 
     /// Called once for an identity.
     fn decide_packed(&mut self, decision: &PackedDecision);
@@ -231,8 +274,7 @@ pub trait Book {
     /// Asked for every new transfer, so a miss must be cheap.
     fn decision(&self, identity: Identity) -> Result<Option<Decision>, Unreadable>;
     /// The first decisions above `after` and at or below `until`, up to the one with which their
-    /// [`journal_rows`] reach `limit`. Declines count, since
-    /// they are as dear to pass over, but only commits are returned.
+    /// [`journal_rows`] reach `limit`.
     fn journal(
         &self,
         after: Position,

@@ -12,6 +12,7 @@ mod digest;
 mod disk;
 mod incarnations;
 mod nonces;
+mod proved_past;
 mod status;
 mod tally;
 mod tally_index;
@@ -20,13 +21,16 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use meridian_model::{CommitWait, Endpoint, GroupId, NodeId, Reply, Request, Topology};
+use meridian_model::{
+    CommitWait, Endpoint, GroupId, NodeId, Reply, Request, Topology, WriteOffOrder,
+};
 use meridian_time::{ClockRefusal, Interval, Monotonic, Run, Span, Timestamp};
 
 pub use digest::{hash_words, posting_digest};
 pub use disk::*;
 pub use incarnations::*;
 pub use nonces::*;
+pub use proved_past::{Exclusion, ProvedPast};
 pub use status::*;
 pub use tally::*;
 pub use tally_index::*;
@@ -47,36 +51,6 @@ pub struct Reading {
     pub may_witness: bool,
     pub run: Run,
     pub load: Load,
-}
-
-/// A time that two machines have proved past, and what the counter read when that was learned.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
-)]
-pub struct ProvedPast {
-    pub time: Timestamp,
-    pub counter: Monotonic,
-    /// The last [mark](Config::mark_id) under which the clock had joined or was released, or 0. While that lasts, the disk is no old one.
-    pub mark_id: u32,
-    /// Of a cluster file with which it had joined. No drained node can still be serving by an older one.
-    pub epoch: u32,
-    /// A time at which all its replicas had rejoined. So an old disk keeps an old one until it has caught up.
-    pub whole_at: Timestamp,
-}
-
-impl ProvedPast {
-    /// The higher of the two times, with the mark of `newer`.
-    #[inline]
-    pub fn followed_by(self, newer: Self) -> Self {
-        let (epoch, whole_at) = (self.epoch.max(newer.epoch), self.whole_at.max(newer.whole_at));
-        Self { mark_id: newer.mark_id, epoch, whole_at, ..self.max(newer) }
-    }
-
-    /// For two lanes of one node. A mark counts only if both name it.
-    pub fn beside(self, other: Self) -> Self {
-        let mark_id = if self.mark_id == other.mark_id { self.mark_id } else { 0 };
-        Self { mark_id, whole_at: self.whole_at.min(other.whole_at), ..self.followed_by(other) }
-    }
 }
 
 /// It bears only on who leads, and on the [`Period`](crate::batching::Period).
@@ -169,7 +143,9 @@ pub struct Limits {
     pub retained_bytes: u64,
     /// The wallets that the whole node has memory for. Leaders open no more than any replica has.
     pub wallets: u64,
-    /// A voter that is silent for longer gets a stand-in. `None` is never.
+    /// A member that is silent for longer is dropped, and so is one that is due for a stand-in.
+    pub drop_after: Span,
+    /// A wanted node that is silent for longer gets a stand-in. `None` is never.
     pub heal_after: Option<Span>,
 }
 
@@ -184,8 +160,33 @@ impl Default for Limits {
             unsaved_bytes: 128 << 20,
             retained_bytes: 1 << 30,
             wallets: u64::MAX,
+            drop_after: Span::from_secs(20),
             heal_after: Some(Span::from_secs(300)),
         }
+    }
+}
+
+/// Requests that came together. They stay in these columns until their batch starts.
+pub struct Requests {
+    /// The others' follow it one by one.
+    pub first_ticket: Ticket,
+    pub requests: Vec<Request>,
+    /// One for each request.
+    pub times: Vec<RequestTime>,
+    /// Whether any [is a batch in itself](Self::is_heavy).
+    pub has_heavy: bool,
+}
+
+impl Requests {
+    pub fn one(ticket: Ticket, request: Request, time: RequestTime) -> Self {
+        let has_heavy = Self::is_heavy(&request);
+        Self { first_ticket: ticket, requests: vec![request], times: vec![time], has_heavy }
+    }
+
+    /// A request that is as much work as a page is a batch in itself, and does not wait for one.
+    #[inline]
+    pub fn is_heavy(request: &Request) -> bool {
+        request.weight() >= meridian_model::limits::PAGE_WEIGHT
     }
 }
 
@@ -207,28 +208,19 @@ impl Default for RequestTime {
     }
 }
 
-/// An operator's command to one replica of a group that has no leader. It may be late or repeated.
-#[derive(Clone, Debug)]
-pub struct OperatorCommand {
+/// An operator's statement that a replica's disk is no old copy, so that it may do without a minority of the
+/// voters. It may be late or repeated.
+#[derive(Clone, Copy, Debug)]
+pub struct Release {
     /// Chosen by the driver, to match the ruling with.
     pub id: u64,
-    /// The [`GroupStatus::view`] that the operator had read when the command was issued.
+    /// The [`GroupStatus::view`] that the operator had read when the statement was true.
     pub view: u64,
-    /// A *write-off*: these nodes have no copy, or have no process.
-    /// Commits that only they held are given up. With none it is a
-    /// *release*: this replica's disk is not an old one, so it may do without a minority of the voters.
-    pub lost: Vec<NodeId>,
-    /// Of the operator's cluster file. A lane with an older one may not know of a better copy.
-    pub epoch: u32,
 }
 
 pub enum Input<B> {
     /// Any lane serves any request. It is cheapest on the lane that leads the owner's group.
-    Request {
-        ticket: Ticket,
-        request: Request,
-        time: RequestTime,
-    },
+    Requests(Requests),
     Frame {
         from: Endpoint,
         frame: Bytes,
@@ -250,11 +242,15 @@ pub enum Input<B> {
     /// For a while the lane hands over the groups that it leads, and takes no more.
     UnknownToPeer,
     /// The replica's [`GroupStatus::ruling`] says what came of it.
-    OperatorCommand {
+    Release {
         group: GroupId,
-        command: OperatorCommand,
+        release: Release,
     },
-    /// An operator's [`OperatorCommand`] to the node's clock, for each lane. It holds only under the mark that the operator had read.
+    WriteOff {
+        group: GroupId,
+        order: WriteOffOrder,
+    },
+    /// A release of the node's clock, or with `lost` a write-off, for each lane. It holds only under the mark that the operator had read.
     /// A release is not for a node of which any lane is [blank](SavedTimeTrust::Blank), and is ignored while the [evidence of a rollback forbids it](RollbackEvidence::reason_to_refuse_release).
     ClockCommand {
         mark_id: u32,
@@ -324,7 +320,7 @@ pub enum Safeguard {
     ReadRound,
     Lease,
     Rejoin,
-    /// Without it a start voids nothing, and a learner may stand once its log holds its promotion.
+    /// Without it a start voids nothing.
     CrashVectors,
     /// Without it a voter that stays recovering is removed, however few that leaves.
     VoterFloor,
@@ -332,18 +328,14 @@ pub enum Safeguard {
     AskWanted,
     /// Without it a replica is erased as soon as it hears of its removal.
     KeepCopies,
-    /// Without it a write-off waits only for the members that the survivor knows of.
-    BestCopy,
     /// Without it a leader moves its group by its own cluster file alone.
     AgreedMoves,
     /// Without it any number of a group's voters may be stand-ins.
     FewStandIns,
-    /// Without it neither a search nor a write-off asks the spares.
-    AskSpares,
+    /// Without it a start waits for no learner or spare, and a voter counts whenever Raft says so.
+    Announcements,
     /// Without it a start that proves its disk asks nobody.
     Backers,
-    /// Without it two write-offs that skip from the same term often land near each other.
-    FarSkips,
     /// Without it nobody looks at the nonces in frames.
     Tokens,
     /// Without it entries are compared by their terms and indexes alone.

@@ -4,7 +4,7 @@ use std::fmt;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridian_model::{GroupId, NodeId, WalletId};
+use meridian_model::{Freeze, GroupId, NodeId, WalletId};
 use meridian_time::{Span, Timestamp};
 use serde::Serialize;
 
@@ -95,10 +95,9 @@ impl fmt::Display for Reconciling {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct CommandResult {
-    /// The [`OperatorCommand::id`](crate::ports::OperatorCommand::id).
-    #[serde(rename = "word")]
-    pub command: u64,
-    /// Whether the replica has stopped waiting, or has taken over. If not, it never will by this command.
+    /// The [`Release::id`](crate::ports::Release::id).
+    pub release: u64,
+    /// Whether the replica has stopped waiting. If not, it never will by this release.
     pub has_acted: bool,
 }
 
@@ -161,14 +160,20 @@ pub struct GroupStatus {
     pub lost_voter: Option<NodeId>,
     /// The epoch of the cluster file that its log follows. A start asks every node that was listed since.
     pub logged_epoch: u32,
-    /// The silent peers that keep it from rejoining, or its group from having a majority. After some
-    /// seconds with no leader, also every other node that a write-off would have to name.
+    /// The silent peers that keep it from rejoining, or its group from having a majority.
     /// Its own node, if its masters know of a newer cluster file or are yet to say.
     pub waiting_for: Vec<NodeId>,
-    /// For an operator's [`OperatorCommand`](crate::ports::OperatorCommand) to name. A leader takes none.
-    pub view: Option<u64>,
-    /// On the last command that it has decided.
+    /// For a release or a freeze to name.
+    pub view: u64,
+    /// On the last release that it was given.
     pub ruling: Option<CommandResult>,
+    /// Raft's.
+    pub replica_id: u64,
+    /// Of the entry at `applied_index`.
+    pub applied_term: u64,
+    /// It is known to have all that it ever acknowledged.
+    pub is_intact: bool,
+    pub freeze: Option<Freeze>,
     pub wallets: u32,
     /// What its book takes on disk.
     pub saved_bytes: u64,
@@ -208,6 +213,8 @@ pub struct Status {
     pub quarantined: Vec<(GroupId, Damage)>,
     /// Whether it leads a group that a peer could lead instead.
     pub could_hand_over: bool,
+    /// The node is stopping, and some group may first have a silent voter to drop.
+    pub delays_stop: bool,
     /// The age of its oldest write that is not yet durable.
     pub disk_wait: Duration,
     pub requests_under_way: usize,

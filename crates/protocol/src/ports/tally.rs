@@ -5,6 +5,7 @@
 //!
 //! The keys are on disk: a change needs a new `FORMAT` in the store.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use meridian_model::{Amendment, Identity, Position, WalletId, WalletStatus};
@@ -14,8 +15,8 @@ use super::{Slot, hash_words};
 
 pub type TallyKey = [u64; 6];
 
-/// In a book with tallies a page of totals has only so many wallets, since each may need a search.
-pub const TALLIED_TOTALS_MAX: u32 = 1_024;
+/// A page of totals has only so many wallets with tallies, since each needs searches.
+const TALLIED_WALLETS_MAX: usize = 512;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Tally {
@@ -117,6 +118,29 @@ pub fn tally_digest(key: TallyKey, amount: i64) -> u64 {
     (hash_words(key) | 1).wrapping_mul(amount as u64)
 }
 
+/// The first few of these wallets that have ever had a hold or a change of terms, and the slot up to
+/// which that list is complete. `first_in` gives the lowest key of a range.
+pub fn tallied_wallets<E>(
+    Range { start, mut end }: Range<Slot>,
+    mut first_in: impl FnMut(&TallyRange) -> Result<Option<TallyKey>, E>,
+) -> Result<(BTreeSet<Slot>, Slot), E> {
+    let mut found = BTreeSet::new();
+    for family in [HOLD, LIMIT, STATUS] {
+        let (key, mut next) = (|slot: Slot| first(&[family + u64::from(slot)]), start);
+        while next < end
+            && let Some([head, ..]) =
+                first_in(&TallyRange { keys: key(next)..key(end), after: EVER })?
+        {
+            found.insert(head as Slot);
+            next = head as Slot + 1;
+            if found.len() > TALLIED_WALLETS_MAX {
+                end = found.pop_last().expect("it has many");
+            }
+        }
+    }
+    Ok((found, end))
+}
+
 /// The tallies that a read wants.
 #[derive(Clone, Debug)]
 pub struct TallyRange {
@@ -166,4 +190,23 @@ impl TallyRange {
     pub fn indexed(horizon: Timestamp) -> Self {
         Self { keys: first(&[EXPIRING, word(horizon)])..beyond(&[]), after: EVER }
     }
+}
+
+#[test]
+fn pages_of_tallied_wallets_leave_none_out() {
+    let (at, hold) = (Timestamp::ZERO, Identity { owner: 1, id: 2 });
+    let held = (0..5_000).step_by(7).map(|slot| Tally::Hold { slot, expiry: at, hold, at });
+    let amendment = Amendment::OverdraftLimit(1);
+    let amended = (0..5_000).step_by(3).map(|slot| Tally::Amended { slot, at, amendment });
+    let (keys, mut listed, mut from) =
+        (BTreeSet::from_iter(held.chain(amended).map(Tally::key)), vec![], 0);
+    while from < 4_000 {
+        let first_in =
+            |range: &TallyRange| Ok::<_, ()>(keys.range(range.keys.clone()).next().copied());
+        let (page, end) = tallied_wallets(from..4_000, first_in).unwrap();
+        assert!(page.len() <= TALLIED_WALLETS_MAX);
+        listed.extend(page);
+        from = end;
+    }
+    assert_eq!(listed, Vec::from_iter((0..4_000).filter(|slot| slot % 7 == 0 || slot % 3 == 0)));
 }

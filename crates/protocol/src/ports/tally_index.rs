@@ -4,15 +4,18 @@
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
+use std::ops::Range;
 
-use meridian_model::{Amendment, WalletState, WalletStatus};
+use meridian_model::{Amendment, WalletState, WalletStatus, scatter};
 use meridian_time::{Span, Timestamp};
 use rustc_hash::FxHashMap;
 
-use super::{Account, Slot, Tally, TallyKey};
+use super::{Account, Slot, Tally, TallyKey, tally_digest};
 
 /// So many reservations are looked over for each one that is added, and dropped if they have expired.
 const SWEPT_PER_WRITE: usize = 4;
+/// So no table is large enough for its growth, or a check of it, to hold up a lane.
+const PART_WALLETS: usize = 32_768;
 
 /// The newest amendment of each kind that a wallet has had, with its timestamp.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -34,6 +37,14 @@ impl Amendments {
         }
     }
 
+    fn digest(self, slot: Slot) -> u64 {
+        let limit = self.limit.map(|(at, limit)| (at, Amendment::OverdraftLimit(limit)));
+        let status = self.status.map(|(at, status)| (at, Amendment::Status(status)));
+        let digest =
+            |(at, amendment)| tally_digest(Tally::Amended { slot, at, amendment }.key(), 1);
+        limit.into_iter().chain(status).map(digest).fold(0, u64::wrapping_add)
+    }
+
     pub fn newest(self) -> Option<Timestamp> {
         self.limit.map(|it| it.0).max(self.status.map(|it| it.0))
     }
@@ -53,16 +64,31 @@ impl Account {
     }
 }
 
+/// What is held of a wallet at any timestamp of a span in which none of its reservations expires.
+#[derive(Clone, Copy)]
+struct Held {
+    from: Timestamp,
+    until: Timestamp,
+    amount: i64,
+}
+
+/// The wallets of [`PART_WALLETS`] slots.
 #[derive(Default)]
-pub struct TallyIndex {
+struct Part {
     /// By wallet and expiry.
     reserved: BTreeMap<(Slot, Timestamp), i64>,
-    /// For each wallet there: a timestamp, and the sum of its reservations that last until then. Each
-    /// question moves it, so the next one costs only what has expired in between.
-    held: FxHashMap<Slot, Cell<(Timestamp, i64)>>,
+    /// For each wallet there. A question outside the span moves it, at the cost of what expires in between.
+    held: FxHashMap<Slot, Cell<Held>>,
     amended: FxHashMap<Slot, Amendments>,
-    horizon: Timestamp,
     swept: (Slot, Timestamp),
+    /// Of `reserved` and `amended`, kept from the changes that are made to them.
+    digest: u64,
+}
+
+#[derive(Default)]
+pub struct TallyIndex {
+    parts: Vec<Part>,
+    horizon: Timestamp,
 }
 
 impl TallyIndex {
@@ -71,7 +97,7 @@ impl TallyIndex {
 
     /// For a book that has no commit above `newest`.
     pub fn new(newest: Timestamp) -> Self {
-        Self { horizon: newest.max(Timestamp::ZERO) - Self::RETENTION, ..Self::default() }
+        Self { horizon: newest.max(Timestamp::ZERO) - Self::RETENTION, parts: vec![] }
     }
 
     /// It may have forgotten reservations that expired before this.
@@ -79,12 +105,25 @@ impl TallyIndex {
         self.horizon
     }
 
+    #[inline]
+    fn part(&self, slot: Slot) -> Option<&Part> {
+        self.parts.get(slot as usize / PART_WALLETS)
+    }
+
+    fn part_mut(&mut self, slot: Slot) -> &mut Part {
+        let number = slot as usize / PART_WALLETS;
+        self.parts.resize_with(self.parts.len().max(number + 1), Part::default);
+        &mut self.parts[number]
+    }
+
     /// Takes in a tally of a checkpoint. They may come in any order.
     pub fn restore(&mut self, key: TallyKey, amount: i64) {
         match Tally::of(key) {
-            Some(Tally::Expiring { expiry, slot }) => self.reserve(slot, expiry, amount),
+            Some(Tally::Expiring { expiry, slot }) => {
+                self.part_mut(slot).reserve(slot, expiry, amount)
+            }
             Some(Tally::Amended { slot, at, amendment }) => {
-                self.amended.entry(slot).or_default().add(at, amendment);
+                self.part_mut(slot).amend(slot, at, amendment)
             }
             _ => {}
         }
@@ -92,63 +131,127 @@ impl TallyIndex {
 
     /// Takes in what a commit at `timestamp` has added.
     pub fn add(&mut self, key: TallyKey, amount: i64, timestamp: Timestamp) {
-        let before = self.reserved.len();
         self.restore(key, amount);
-        if self.reserved.len() > before {
-            self.horizon = self.horizon.max(timestamp - Self::RETENTION);
-            self.sweep();
-        }
-    }
-
-    fn sweep(&mut self) {
-        let next = self.reserved.range((Excluded(self.swept), Unbounded)).chain(&self.reserved);
-        let next =
-            next.take(SWEPT_PER_WRITE.min(self.reserved.len())).inspect(|it| self.swept = *it.0);
-        let expired = next.filter(|((_, expiry), _)| *expiry < self.horizon);
-        for ((slot, expiry), amount) in Vec::from_iter(expired.map(|(&key, &amount)| (key, amount)))
-        {
-            self.reserve(slot, expiry, amount.wrapping_neg());
-        }
-    }
-
-    fn reserve(&mut self, slot: Slot, expiry: Timestamp, amount: i64) {
-        let (until, held) = self.held.entry(slot).or_default().get_mut();
-        *held = held.wrapping_add(if expiry >= *until { amount } else { 0 });
-        let reserved = self.reserved.entry((slot, expiry)).or_default();
-        *reserved = reserved.wrapping_add(amount);
-        if *reserved == 0 {
-            self.reserved.remove(&(slot, expiry));
-            if self
-                .reserved
-                .range((slot, Timestamp::ZERO)..=(slot, Timestamp::MAX))
-                .next()
-                .is_none()
-            {
-                self.held.remove(&slot);
-            }
+        if let (Some(Tally::Expiring { slot, .. }), 1..) = (Tally::of(key), amount) {
+            let horizon = self.horizon.max(timestamp - Self::RETENTION);
+            self.part_mut(slot).sweep(horizon);
+            self.horizon = horizon;
         }
     }
 
     /// See [`Book::held`](super::Book::held).
     #[inline]
     pub fn held(&self, slot: Slot, at: Timestamp) -> i64 {
-        self.held.get(&slot).map_or(0, |known| self.move_to(at, slot, known))
-    }
-
-    fn move_to(&self, at: Timestamp, slot: Slot, known: &Cell<(Timestamp, i64)>) -> i64 {
-        let (until, held) = known.get();
-        let between = self.reserved.range((slot, until.min(at))..(slot, until.max(at)));
-        let between = between.fold(0i64, |sum, (_, &amount)| sum.wrapping_add(amount));
-        known.set((
-            at,
-            if at < until { held.wrapping_add(between) } else { held.wrapping_sub(between) },
-        ));
-        known.get().1
+        let Some(part) = self.part(slot) else { return 0 };
+        let Some(held) = part.held.get(&slot) else { return 0 };
+        if !(held.get().from..=held.get().until).contains(&at) {
+            held.set(part.moved_to(at, slot, held.get()));
+        }
+        held.get().amount
     }
 
     #[inline]
     pub fn amendments(&self, slot: Slot) -> Amendments {
-        self.amended.get(&slot).copied().unwrap_or_default()
+        self.part(slot).and_then(|part| part.amended.get(&slot)).copied().unwrap_or_default()
+    }
+
+    /// Whether these wallets are in memory as they were put there.
+    pub fn is_intact(&self, slots: Range<Slot>) -> bool {
+        let parts = self.parts.iter().take((slots.end as usize).div_ceil(PART_WALLETS));
+        parts.skip(slots.start as usize / PART_WALLETS).all(Part::is_intact)
+    }
+}
+
+fn reservation_digest(slot: Slot, expiry: Timestamp, amount: i64) -> u64 {
+    (scatter(scatter(slot.into()) ^ expiry.as_nanos() as u64) | 1).wrapping_mul(amount as u64)
+}
+
+impl Part {
+    fn reservations(&self, slot: Slot, from: Timestamp) -> impl Iterator<Item = (Timestamp, i64)> {
+        let later = self.reserved.range((slot, from)..).take_while(move |(key, _)| key.0 == slot);
+        later.map(|(key, &amount)| (key.1, amount))
+    }
+
+    fn amend(&mut self, slot: Slot, at: Timestamp, amendment: Amendment) {
+        let amendments = self.amended.entry(slot).or_default();
+        let before = amendments.digest(slot);
+        amendments.add(at, amendment);
+        self.digest = self.digest.wrapping_sub(before).wrapping_add(amendments.digest(slot));
+    }
+
+    fn reserve(&mut self, slot: Slot, expiry: Timestamp, amount: i64) {
+        self.digest = self.digest.wrapping_add(reservation_digest(slot, expiry, amount));
+        let nothing = Held { from: Timestamp::ZERO, until: Timestamp::MAX, amount: 0 };
+        let held = self.held.entry(slot).or_insert(Cell::new(nothing)).get_mut();
+        if expiry >= held.from {
+            (held.until, held.amount) = (held.until.min(expiry), held.amount.wrapping_add(amount));
+        }
+        let reserved = self.reserved.entry((slot, expiry)).or_default();
+        *reserved = reserved.wrapping_add(amount);
+        if *reserved == 0 {
+            self.reserved.remove(&(slot, expiry));
+            if self.reservations(slot, Timestamp::ZERO).next().is_none() {
+                self.held.remove(&slot);
+            }
+        }
+    }
+
+    fn sweep(&mut self, horizon: Timestamp) {
+        let next = self.reserved.range((Excluded(self.swept), Unbounded)).chain(&self.reserved);
+        let next =
+            next.take(SWEPT_PER_WRITE.min(self.reserved.len())).inspect(|it| self.swept = *it.0);
+        let expired = next.filter(|((_, expiry), _)| *expiry < horizon);
+        for ((slot, expiry), amount) in Vec::from_iter(expired.map(|(&key, &amount)| (key, amount)))
+        {
+            self.reserve(slot, expiry, amount.wrapping_neg());
+        }
+    }
+
+    #[inline(never)]
+    fn moved_to(&self, at: Timestamp, slot: Slot, Held { from, amount, .. }: Held) -> Held {
+        let between = self.reservations(slot, from.min(at)).take_while(|it| it.0 < from.max(at));
+        let change = if at < from { i64::wrapping_add } else { i64::wrapping_sub };
+        let until = self.reservations(slot, at).next().map_or(Timestamp::MAX, |it| it.0);
+        Held { from: at, until, amount: between.map(|it| it.1).fold(amount, change) }
+    }
+
+    fn is_intact(&self) -> bool {
+        let amended = self.amended.iter().map(|(&slot, it)| it.digest(slot));
+        let mut digest = amended.fold(0, u64::wrapping_add);
+        let mut unexplained =
+            self.held.values().map(|it| it.get().amount).fold(0, i64::wrapping_add);
+        for (&(slot, expiry), &amount) in &self.reserved {
+            digest = digest.wrapping_add(reservation_digest(slot, expiry, amount));
+            match self.held.get(&slot).map(Cell::get) {
+                Some(held) if expiry < held.from => {}
+                Some(held) if expiry >= held.until => {
+                    unexplained = unexplained.wrapping_sub(amount)
+                }
+                _ => return false,
+            }
+        }
+        (digest, unexplained) == (self.digest, 0)
+    }
+}
+
+#[test]
+fn any_change_to_a_reservation_or_to_terms_in_memory_is_noticed() {
+    const AT: Timestamp = Timestamp::from_nanos(9);
+    let faults: [fn(&mut Part); 5] = [
+        |part| *part.reserved.get_mut(&(1, AT)).unwrap() += 1,
+        |part| part.held.get_mut(&1).unwrap().get_mut().amount += 1,
+        |part| part.held.get_mut(&1).unwrap().get_mut().until = Timestamp::MAX,
+        |part| part.held.clear(),
+        |part| part.amended.get_mut(&2).unwrap().status = Some((AT, WalletStatus::Open)),
+    ];
+    for fault in faults {
+        let (mut index, amendment) =
+            (TallyIndex::default(), Amendment::Status(WalletStatus::Frozen));
+        index.restore(Tally::Expiring { expiry: AT, slot: 1 }.key(), 5);
+        index.restore(Tally::Amended { slot: 2, at: AT, amendment }.key(), 1);
+        assert!(index.is_intact(0..3));
+        fault(&mut index.parts[0]);
+        assert!(!index.is_intact(0..3));
     }
 }
 
@@ -173,5 +276,5 @@ fn the_index_agrees_with_a_plain_sum_and_forgets_what_has_expired() {
         let live = all.iter().filter(|it| it.0 == slot && it.1 >= at);
         assert_eq!(index.held(slot, at), live.map(|it| it.2).sum::<i64>());
     }
-    assert!(index.reserved.len() < 200, "{}", index.reserved.len());
+    assert!(index.parts[0].reserved.len() < 200 && index.is_intact(0..5));
 }

@@ -4,6 +4,7 @@
 //! on twice, so they need no more. Those between replicas are fenced by the header (see `Links`).
 
 mod agreement;
+mod batch;
 mod header;
 mod packed;
 mod replication;
@@ -11,8 +12,8 @@ mod validation;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_model::{
-    Currency, Few, Found, GroupId, Identity, Invalid, Leg, NodeId, Outcome, Page, Plan, Reason,
-    Scan, Terms, Transfer, WalletId,
+    Currency, Few, Found, GroupId, GroupPlan, Identity, Invalid, Leg, NodeId, Outcome, Page,
+    Reason, Scan, Terms, Transfer, WalletId,
 };
 use meridian_time::{Interval, Monotonic, Span, Timestamp};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -20,6 +21,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::ports::{Incarnations, Nonce, SavedTimeTrust, Serial};
 use crate::timing;
 pub use agreement::*;
+pub use batch::{Batch, Prepare, PrepareHead, Row, Stamped, StampedHead};
 pub use packed::{put, take};
 pub use replication::*;
 
@@ -246,6 +248,17 @@ pub struct ClockQuestion {
     pub asker: Interval,
     /// The answer goes the same way.
     pub is_urgent: bool,
+    /// The silent machine that the asker excludes.
+    pub excludes: Option<u32>,
+}
+
+/// What a lane says of its node's [`Exclusion`](crate::ports::Exclusion).
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ExclusionReport {
+    /// The machine that its disk shows as excluded, from when and until when.
+    pub saved: Option<(u32, Timestamp, Timestamp)>,
+    /// That machine, or one that the disk may be about to show.
+    pub in_force: Option<u32>,
 }
 
 /// How far along a line the nodes have come without which no other line can begin.
@@ -285,8 +298,8 @@ pub struct ClockAnswer {
     pub has_kept_line: bool,
     pub memory: SavedTimeTrust,
     pub is_sponsor: bool,
-    /// It has kept its line, and has heard its masters without a break since that had support.
-    pub has_seen_no_step: bool,
+    /// It knows that time has not stepped back since it last served.
+    pub rules_out_a_step: bool,
     /// Of the last cluster file with which it had joined.
     pub joined_with: u32,
     /// By an operator's command to its sender. The asker may have started since.
@@ -305,6 +318,7 @@ pub struct ClockAnswer {
     pub unmet: Option<Vec<NodeId>>,
     /// The proof that is on its node's disk.
     pub saved: Timestamp,
+    pub exclusion: ExclusionReport,
 }
 
 impl ClockAnswer {
@@ -328,24 +342,31 @@ pub enum LedgerMessage {
         deadline: Timestamp,
         query: Query,
     },
-    Prepare(Prepare),
+    // A batch is always packed by hand.
+    Prepares(#[borsh(skip)] Batch<Prepare>),
+    /// Each row is a [`Vote::Prepared`].
+    Votes(#[borsh(skip)] Batch<Stamped>),
+    /// Each row is a fact.
+    Commits(#[borsh(skip)] Batch<Stamped>),
     /// From an owner's successor: "did you prepare this? If not, make sure that you never do."
     Fence {
         attempt: AttemptId,
         /// What to look for if the attempt has been forgotten.
         trace: Trace,
     },
+    /// Any vote but a plain yes.
     Vote {
         serial: Serial,
         participant: GroupId,
         vote: Vote,
     },
-    /// A fact: committed at this timestamp, or aborted.
-    Resolve {
+    /// A fact too.
+    Abort {
         attempt: AttemptId,
-        committed: Option<Timestamp>,
+        /// Set if the owner's group may have lost commits from before this.
+        lost_until: Option<Timestamp>,
     },
-    /// From a participant that has waited long for a Resolve.
+    /// From a participant that has waited long for a result.
     Inquire {
         serial: Serial,
         participant: GroupId,
@@ -358,16 +379,32 @@ pub enum LedgerMessage {
     },
     /// From an owner that is about to decline a transfer.
     WalletCheck(WalletCheck),
+    Plan(Box<PlanRequest>),
+    Planned(Box<PlanAnswer>),
     WalletsChecked {
         id: u64,
         participant: GroupId,
         finding: WalletCheckResult,
     },
-    /// [`Self::Resolve`] for an abort, from a group that may have lost commits from before `until`.
-    AbortedAfterLoss {
-        attempt: AttemptId,
-        until: Timestamp,
-    },
+}
+
+/// From the owner of a capture, void or refund to the group that keeps its original.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct PlanRequest {
+    pub transfer: Transfer,
+    pub stamp: Timestamp,
+    /// Of the owner's wallet.
+    pub currency: Currency,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct PlanAnswer {
+    /// With its plan, unless it is invalid.
+    pub transfer: Transfer,
+    pub stamp: Timestamp,
+    pub decline: Result<Option<(WalletId, Reason)>, Invalid>,
+    /// No draw on which a decline rests is above this.
+    pub drawn_by: Timestamp,
 }
 
 /// Asks whether the wallets of these legs are open at `stamp`, and hold `currency`.
@@ -379,7 +416,7 @@ pub struct WalletCheck {
     pub currency: Currency,
     pub legs: Few<Leg>,
     /// For an operation: a step for each of those legs, whose currency counts instead.
-    pub plan: Option<Box<Plan>>,
+    pub plan: Option<Box<GroupPlan>>,
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -473,39 +510,6 @@ pub struct MovedUp {
     pub balances: Few<i64>,
 }
 
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Prepare {
-    pub attempt: AttemptId,
-    /// The owner's committed log has resolved all its attempts below this one.
-    pub watermark: Serial,
-    pub identity: Identity,
-    /// The request's witnessed stamp, and that of the transfer's first request, which is its age.
-    pub stamp: Timestamp,
-    pub since: Timestamp,
-    pub currency: Currency,
-    /// Whether the transfer's debits in all other groups have been claimed.
-    pub is_funded: bool,
-    /// One more than that of the deepest credit that those debits ride on, or 0 if they do not.
-    pub depth: u32,
-    /// Whether `stamp` lacks its second clock, which this participant must add.
-    pub needs_clock: bool,
-    /// Its credits are not sent until [`Vote::Claimed`] comes.
-    pub is_careful: bool,
-    pub may_ride: bool,
-    /// If it is careful, the newest term that the participant's group is known to have begun.
-    pub term: u64,
-    /// Whether nobody is likely to be waiting for what it has claimed elsewhere.
-    pub is_harmless: bool,
-    /// Whether the transfer's debits in all other groups have passed a trial.
-    pub is_backed: bool,
-    /// It must not be prepared. [`Vote::Claimed`] then says only that it could have been.
-    pub is_trial: bool,
-    /// The participant's legs only.
-    pub legs: Few<Leg>,
-    /// For an operation: a step for each of those legs, whose currency counts instead.
-    pub plan: Option<Box<Plan>>,
-}
-
 /// What an attempt has left in a participant's history, if it committed.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Trace {
@@ -543,7 +547,7 @@ pub enum Vote {
         since: Timestamp,
         /// As in [`Prepare::depth`].
         depth: u32,
-        /// The voter's, for [`Prepare::term`].
+        /// The voter's, for [`PrepareHead::participant_term`].
         term: u64,
     },
     /// An older transfer needs the wallet first. Unlike overload, that is over in a round or two.
@@ -565,6 +569,17 @@ pub enum Vote {
 }
 
 impl Message {
+    /// How many attempts it is about, or else one.
+    #[inline]
+    pub fn rows(&self) -> usize {
+        use LedgerMessage::{Commits, Prepares, Votes};
+        match self {
+            Self::Ledger { message: Prepares(batch), .. } => batch.rows.len(),
+            Self::Ledger { message: Votes(batch) | Commits(batch), .. } => batch.rows.len(),
+            _ => 1,
+        }
+    }
+
     /// Replicas and witnesses are few and every request waits on them, so they get the direct link.
     /// The rest may go to any node.
     #[inline]

@@ -1,29 +1,27 @@
 //! How a frame spells its messages.
 //!
-//! A transfer and its read take about ten, nearly always of the same seven shapes. Those are packed
+//! Nearly all are of the same eight shapes. Those are packed
 //! by hand and unpacked in the place where they will be used. The derived encoding, which the rest
 //! keep, checks for room at every field and moves a message once for each enum that it is inside.
 //!
-//! Numbers have fixed widths. A message is read once, so shorter ones would cost more than they save.
+//! Outside a [`Batch`], numbers have fixed widths. A message is read once, so shorter ones would cost more than they save.
 
 use borsh::BorshDeserialize;
 use meridian_model::packing::{Unpacker, put_content, put_sized};
-use meridian_model::{Currency, Few, GroupId, Identity, Leg, Outcome};
+use meridian_model::{Few, GroupId, Identity, Outcome};
 use meridian_time::Timestamp;
 
-use super::{
-    Answer, AttemptId, CallId, LedgerMessage, Message, Prepare, Query, ReadMode, Vote, encode,
-};
-use crate::ports::Serial;
+use super::{Answer, Batch, CallId, LedgerMessage, Message, Query, ReadMode, encode};
 
 const OTHER: u8 = 0;
 const TRANSFER: u8 = 1;
-const PREPARE: u8 = 2;
-const PREPARED: u8 = 3;
-const COMMITTED: u8 = 4;
+const PREPARES: u8 = 2;
+const VOTES: u8 = 3;
+const COMMITS: u8 = 4;
 const CONFIRMED: u8 = 5;
 const READ: u8 = 6;
 const BALANCES: u8 = 7;
+const HASTY_TRANSFER: u8 = 8;
 
 /// Always inlined, because the caller nearly always knows the shape.
 #[inline(always)]
@@ -68,13 +66,19 @@ macro_rules! take {
     };
 }
 
-/// Each shape starts with its tag, a group and a time.
+/// Each shape starts with its tag and a group. A question or an answer goes on with a time.
 #[inline(always)]
 fn put_for_ledger(out: &mut Vec<u8>, group: GroupId, message: &LedgerMessage) -> bool {
     match *message {
-        LedgerMessage::Ask { call, stamp, deadline, query: Query::Transfer(ref transfer) } => {
+        LedgerMessage::Ask {
+            call,
+            stamp,
+            deadline,
+            query: ref query @ (Query::Transfer(ref transfer) | Query::HastyTransfer(ref transfer)),
+        } => {
+            let shape = if matches!(query, Query::Transfer(_)) { TRANSFER } else { HASTY_TRANSFER };
             let Identity { owner, id } = transfer.identity;
-            put!(out, TRANSFER, group, stamp.as_nanos(), call, deadline.as_nanos(), owner, id);
+            put!(out, shape, group, stamp.as_nanos(), call, deadline.as_nanos(), owner, id);
             put_sized(out, |out| put_content(out, transfer));
         }
         LedgerMessage::Ask {
@@ -87,64 +91,21 @@ fn put_for_ledger(out: &mut Vec<u8>, group: GroupId, message: &LedgerMessage) ->
             put!(out, how as u8, count(wallets));
             wallets.iter().for_each(|wallet| put!(out, wallet));
         }
-        LedgerMessage::Prepare(ref prepare) if prepare.plan.is_none() => {
-            put_prepare(out, group, prepare)
+        LedgerMessage::Prepares(ref batch) => {
+            put!(out, PREPARES, group);
+            batch.put(out);
         }
-        LedgerMessage::Vote { serial, participant, vote: Vote::Prepared(stamp) } => {
-            put!(out, PREPARED, group, stamp.as_nanos(), participant, serial.term, serial.sequence);
+        LedgerMessage::Votes(ref batch) => {
+            put!(out, VOTES, group);
+            batch.put(out);
         }
-        LedgerMessage::Resolve { attempt: AttemptId { owner, serial }, committed: Some(at) } => {
-            put!(out, COMMITTED, group, at.as_nanos(), owner, serial.term, serial.sequence);
+        LedgerMessage::Commits(ref batch) => {
+            put!(out, COMMITS, group);
+            batch.put(out);
         }
         _ => return false,
     }
     true
-}
-
-#[inline(always)]
-fn put_prepare(out: &mut Vec<u8>, group: GroupId, prepare: &Prepare) {
-    let Prepare {
-        attempt,
-        watermark,
-        identity,
-        stamp,
-        since,
-        currency,
-        is_funded,
-        needs_clock,
-        is_careful,
-        may_ride,
-        term,
-        is_harmless,
-        depth,
-        is_backed,
-        is_trial,
-        legs,
-        plan: _,
-    } = prepare;
-    let (AttemptId { owner, serial }, Currency([a, b, c])) = (attempt, currency);
-    put!(out, PREPARE, group, stamp.as_nanos(), owner, serial.term, serial.sequence);
-    put!(out, watermark.term, watermark.sequence, since.as_nanos(), identity.owner, identity.id);
-    let flags = [
-        is_funded,
-        needs_clock,
-        is_careful,
-        may_ride,
-        is_harmless,
-        &(*depth > 0),
-        is_backed,
-        is_trial,
-    ];
-    let flags = flags.iter().rfold(0, |flags, &&flag| flags << 1 | u8::from(flag));
-    put!(out, a, b, c, flags);
-    if *depth > 0 {
-        put!(out, depth);
-    }
-    if *is_careful {
-        put!(out, term);
-    }
-    put!(out, count(legs));
-    legs.iter().for_each(|leg| put!(out, leg.wallet, leg.change));
 }
 
 #[inline(always)]
@@ -183,8 +144,17 @@ pub fn take(input: &mut Unpacker, place: &mut Message) -> Option<()> {
         input.0 = rest;
         return Some(());
     }
-    let (group, time) = (take!(input, u32), Timestamp::from_nanos(take!(input, i64)));
+    let group = take!(input, u32);
     let tell = |message| Message::Ledger { group, message };
+    if let PREPARES | VOTES | COMMITS = shape {
+        *place = tell(match shape {
+            PREPARES => LedgerMessage::Prepares(Batch::take(input)?),
+            VOTES => LedgerMessage::Votes(Batch::take(input)?),
+            _ => LedgerMessage::Commits(Batch::take(input)?),
+        });
+        return Some(());
+    }
+    let time = Timestamp::from_nanos(take!(input, i64));
     let ask = |(call, deadline), query| {
         tell(LedgerMessage::Ask {
             call,
@@ -195,24 +165,23 @@ pub fn take(input: &mut Unpacker, place: &mut Message) -> Option<()> {
     };
     let answer = |call, answer| Message::Answer { group, call, after: time, answer };
     match shape {
-        TRANSFER => {
+        TRANSFER | HASTY_TRANSFER => {
             let (call, identity) = ((take!(input, u64), take!(input, i64)), take_identity(input)?);
-            *place = ask(call, Query::Transfer(Unpacker(input.sized()?).transfer(identity)?));
+            let transfer = Unpacker(input.sized()?).transfer(identity)?;
+            *place = ask(
+                call,
+                if shape == TRANSFER {
+                    Query::Transfer(transfer)
+                } else {
+                    Query::HastyTransfer(transfer)
+                },
+            );
         }
         READ => {
             let (call, how) = ((take!(input, u64), take!(input, i64)), take!(input, u8));
             let how = *READ_MODES.get(usize::from(how))?;
             let wallets = take_list(input, |input| Some(take!(input, u64)))?;
             *place = ask(call, Query::Balances { wallets, how });
-        }
-        PREPARE => *place = tell(LedgerMessage::Prepare(take_prepare(input, time)?)),
-        PREPARED => {
-            let (participant, serial) = (take!(input, u32), take_serial(input)?);
-            *place = tell(LedgerMessage::Vote { serial, participant, vote: Vote::Prepared(time) });
-        }
-        COMMITTED => {
-            let attempt = AttemptId { owner: take!(input, u32), serial: take_serial(input)? };
-            *place = tell(LedgerMessage::Resolve { attempt, committed: Some(time) });
         }
         CONFIRMED => *place = answer(take!(input, u64), Answer::Outcome(Outcome::confirmed(time))),
         BALANCES => {
@@ -223,42 +192,6 @@ pub fn take(input: &mut Unpacker, place: &mut Message) -> Option<()> {
         _ => return None,
     }
     Some(())
-}
-
-#[inline(always)]
-fn take_prepare(input: &mut Unpacker, stamp: Timestamp) -> Option<Prepare> {
-    let attempt = AttemptId { owner: take!(input, u32), serial: take_serial(input)? };
-    let (watermark, since) = (take_serial(input)?, Timestamp::from_nanos(take!(input, i64)));
-    let (identity, currency) = (take_identity(input)?, Currency(input.array()?));
-    let flags = take!(input, u8);
-    let depth = if flags & 32 == 0 { 0 } else { take!(input, u32) };
-    let [is_funded, needs_clock, is_careful, may_ride, is_harmless, is_backed, is_trial] =
-        [1, 2, 4, 8, 16, 64, 128].map(|bit| flags & bit != 0);
-    let term = if is_careful { take!(input, u64) } else { 0 };
-    Some(Prepare {
-        attempt,
-        watermark,
-        identity,
-        stamp,
-        since,
-        currency,
-        is_funded,
-        needs_clock,
-        is_careful,
-        may_ride,
-        term,
-        is_harmless,
-        depth,
-        is_backed,
-        is_trial,
-        legs: take_list(input, |it| Some(Leg { wallet: take!(it, u64), change: take!(it, i64) }))?,
-        plan: None,
-    })
-}
-
-#[inline(always)]
-fn take_serial(input: &mut Unpacker) -> Option<Serial> {
-    Some(Serial { term: take!(input, u64), sequence: take!(input, u64) })
 }
 
 #[inline(always)]
@@ -277,9 +210,11 @@ fn take_list<T>(input: &mut Unpacker, item: impl Fn(&mut Unpacker) -> Option<T>)
 
 #[cfg(test)]
 mod tests {
-    use meridian_model::Transfer;
+    use meridian_model::{Currency, Leg, Transfer};
 
     use super::*;
+    use crate::ports::Serial;
+    use crate::wire::{AttemptId, Stamped, StampedHead, Vote};
 
     /// One of each packed shape, and then some that come close to one.
     fn messages(n: u64) -> Vec<Message> {
@@ -289,37 +224,21 @@ mod tests {
         let attempt = AttemptId { owner: group ^ 1, serial };
         let legs = [Leg { wallet: n, change: -i64::MAX }, Leg { wallet: !n, change: i64::MAX }];
         let (legs, currency) = (Few::from_iter(legs), Currency(*b"EUR"));
-        let transfer = Transfer::new(!0, None, legs.clone(), Some(currency), "é".repeat(70).into());
+        let transfer = Transfer::new(!0, None, legs, Some(currency), "é".repeat(70).into());
         let transfer = transfer.unwrap();
-        let prepare = Prepare {
-            attempt,
-            watermark: Serial { term: !n, sequence: 7 },
-            identity: transfer.identity,
-            stamp: time,
-            since: other,
-            currency,
-            is_funded: n & 1 == 1,
-            needs_clock: n & 4 == 4,
-            is_careful: n >= 300,
-            is_harmless: n.is_multiple_of(3),
-            depth: n as u32 % 3,
-            may_ride: n > 300,
-            is_backed: n == 1,
-            is_trial: n == 300,
-            term: if n >= 300 { n } else { 0 },
-            legs,
-            plan: None,
-        };
+        let rows = vec![Stamped { sequence: n, position: !n, at: other }];
+        let stamps = Batch { head: StampedHead { from: group ^ 2, term: n }, rows };
         let tell = |message| Message::Ledger { group, message };
         let ask =
             |query| tell(LedgerMessage::Ask { call, stamp: time, deadline: Timestamp::MAX, query });
         let vote = |vote| tell(LedgerMessage::Vote { serial, participant: group ^ 2, vote });
         let answer = |answer| Message::Answer { group, call, after: time, answer };
         vec![
-            ask(Query::Transfer(transfer)),
-            tell(LedgerMessage::Prepare(prepare)),
-            vote(Vote::Prepared(other)),
-            tell(LedgerMessage::Resolve { attempt, committed: Some(time) }),
+            ask(Query::Transfer(transfer.clone())),
+            ask(Query::HastyTransfer(transfer)),
+            tell(LedgerMessage::Prepares(Batch::default())),
+            tell(LedgerMessage::Votes(stamps.clone())),
+            tell(LedgerMessage::Commits(stamps)),
             answer(Answer::Outcome(Outcome::confirmed(time))),
             ask(Query::Balances {
                 wallets: (0..5).map(|at| n >> at).collect(),
@@ -327,7 +246,7 @@ mod tests {
             }),
             answer(Answer::Balances([i64::MIN, n as i64].into_iter().collect())),
             answer(Answer::Outcome(Outcome::confirmed(other))),
-            tell(LedgerMessage::Resolve { attempt, committed: None }),
+            tell(LedgerMessage::Abort { attempt, lost_until: None }),
             vote(Vote::Fenced),
         ]
     }

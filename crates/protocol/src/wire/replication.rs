@@ -36,7 +36,7 @@ pub struct Members {
     pub voters: Vec<ReplicaId>,
     pub learners: Vec<ReplicaId>,
     /// The replicas that were ever written off, and how the group went on without each.
-    pub written_off: Vec<(ReplicaId, Takeover)>,
+    pub written_off: Vec<(ReplicaId, Cutoff)>,
     pub stand_ins: Vec<StandIn>,
     /// The nodes that the group has ever left. They may still have a copy.
     pub left: Vec<NodeId>,
@@ -48,18 +48,19 @@ pub struct Members {
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct StandIn {
     pub replica: ReplicaId,
+    /// Only its node means anything.
     pub relieves: ReplicaId,
 }
 
-/// Where a survivor's log took over from those that were written off.
+/// Where a write-off cut the group's history.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
-pub struct Takeover {
+pub struct Cutoff {
     pub kept: LogEnd,
     /// Above every term of the lost, and below every term since.
     pub term: u64,
 }
 
-impl Takeover {
+impl Cutoff {
     /// Whether a log that ends there has entries which the group has given up.
     pub fn gave_up(&self, log: LogEnd) -> bool {
         log > self.kept && log.term < self.term
@@ -71,7 +72,7 @@ impl Members {
         self.voters.iter().chain(&self.learners).copied()
     }
 
-    /// A takeover may give up entries, so a later change can have a lower index. Its term is higher.
+    /// A write-off may give up entries, so a later change can have a lower index. Its term is higher.
     pub fn or_newer<'a>(&'a self, other: &'a Self) -> &'a Self {
         if other.is_newer_than(self) { other } else { self }
     }
@@ -80,8 +81,17 @@ impl Members {
         (self.changed_in, self.changed_at) > (other.changed_in, other.changed_at)
     }
 
-    pub fn has_written_off(&self, replica: ReplicaId) -> bool {
-        self.written_off.iter().any(|it| it.0 == replica)
+    pub fn remove(&mut self, replica: ReplicaId) {
+        self.voters.retain(|&it| it != replica);
+        self.learners.retain(|&it| it != replica);
+        self.stand_ins.retain(|it| it.replica != replica);
+        self.left.retain(|&node| node != replica.node());
+        self.left.push(replica.node());
+    }
+
+    /// Whether it was added as one. The cluster file may have come to want its node since.
+    pub fn was_stand_in(&self, replica: ReplicaId) -> bool {
+        self.stand_ins.iter().any(|it| it.replica == replica)
     }
 
     pub fn has_removed(&self, replica: ReplicaId) -> bool {
@@ -146,8 +156,8 @@ pub struct Poll {
     /// It asks a leader to vouch for it too.
     pub is_recovering: bool,
     pub round: u64,
-    /// The end of its log, if it may take over by the answers.
-    pub claim: Option<LogEnd>,
+    /// Of its term.
+    pub generation: u32,
 }
 
 /// The answer to a poll.
@@ -157,8 +167,9 @@ pub struct Report {
     pub term: u64,
     pub log: LogEnd,
     pub members: Members,
+    /// The replicas that later changes in its log add, promote or remove. Those may be committed.
+    pub pending: Vec<ReplicaId>,
     pub has_rejoined: bool,
-    pub backing: Backing,
     /// Its sender is out of service. All this is true, but it will never vote or lead again.
     pub is_damaged: bool,
     /// Where its cluster file wants the group.
@@ -171,16 +182,6 @@ pub struct Report {
     pub round: u64,
     /// Changes whenever the node may have lost some of its copy: it starts, erases it or finds it damaged.
     pub life: u64,
-}
-
-/// Whether a reporter backs a peer that has proved its disk. None does while a takeover may be under way.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub enum Backing {
-    Withheld,
-    /// It has answered a write-off, and has had no entry from a later leader.
-    Claimed,
-    /// It has rejoined.
-    Given,
 }
 
 /// The answer from a node with no replica or a blank one. Its fields are as in a [`Report`].
@@ -223,6 +224,9 @@ pub enum ReplicaMessage {
     /// Asks a follower whether it has a checkpoint to give, since none comes from the leader. Only a yes is answered.
     SeekCopy,
     HasCopy,
+    /// The sender's node is about to stop, and asks its leader to drop the silent voters first.
+    Stopping,
+    MayStop,
     /// The sender has another entry there than the receiver, of the same term.
     Differs {
         index: u64,

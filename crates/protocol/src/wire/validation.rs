@@ -4,12 +4,12 @@
 //! differently, or have bad memory. So what does not fit is dropped as it arrives, like a lost frame.
 
 use meridian_model::{
-    Action, GroupId, Identity, LEGS_MAX, Leg, OPEN_WALLETS_MAX, Operation, Plan, READ_WALLETS_MAX,
-    REFERENCE_BYTES_MAX, Scan, Sharding, Transfer, WalletId,
+    Action, GroupId, GroupPlan, Identity, LEGS_MAX, Leg, OPEN_WALLETS_MAX, Operation, Plan,
+    READ_WALLETS_MAX, REFERENCE_BYTES_MAX, Sharding, Transfer, WalletId,
 };
 use meridian_time::Timestamp;
 
-use super::{AttemptId, LedgerMessage, Message, Prepare, Query, Vote};
+use super::{AttemptId, Batch, LedgerMessage, Message, Prepare, Query, Vote};
 
 /// In the year 2225. Each stamp must be above the last, so there has to be room above any that is taken.
 const TIMESTAMP_MAX: Timestamp = Timestamp::from_nanos(i64::MAX / 8 * 7);
@@ -54,28 +54,20 @@ impl Recipient {
             LedgerMessage::Ask { stamp, ref query, .. } => {
                 stamp <= TIMESTAMP_MAX && self.answers(query)
             }
-            LedgerMessage::Prepare(Prepare {
-                attempt,
-                identity,
-                stamp,
-                ref legs,
-                ref plan,
-                ..
-            }) => {
-                self.is_remote_attempt(attempt, identity.owner)
-                    && is_stamp(stamp)
-                    && are_in_form(legs)
-                    && plan.as_ref().is_none_or(|plan| goes_with(plan, legs))
-                    && legs.iter().all(|leg| self.holds(leg.wallet))
+            LedgerMessage::Prepares(Batch { head, ref rows }) => {
+                self.is_other(head.owner)
+                    && rows.iter().all(|row| self.prepares(head.attempt(row), row))
+            }
+            LedgerMessage::Votes(Batch { head, ref rows })
+            | LedgerMessage::Commits(Batch { head, ref rows }) => {
+                self.is_other(head.from) && rows.iter().all(|row| is_stamp(row.at))
             }
             LedgerMessage::Fence { attempt, trace } => {
                 self.is_remote_attempt(attempt, trace.identity.owner)
                     && self.holds(trace.leg.wallet)
             }
-            LedgerMessage::Resolve { attempt, committed } => {
-                self.is_other(attempt.owner) && committed.is_none_or(is_stamp)
-            }
-            LedgerMessage::AbortedAfterLoss { attempt, .. } => self.is_other(attempt.owner),
+
+            LedgerMessage::Abort { attempt, .. } => self.is_other(attempt.owner),
             LedgerMessage::Vote { participant, vote, .. } => {
                 let stamp = match vote {
                     Vote::Prepared(at) | Vote::Upheld(at) | Vote::Declined { at, .. } => Some(at),
@@ -94,6 +86,14 @@ impl Recipient {
                         .is_none_or(|plan| goes_with(plan, &wallet_check.legs))
                     && wallet_check.legs.iter().all(|leg| self.holds(leg.wallet))
             }
+            LedgerMessage::Plan(ref it) => {
+                is_stamp(it.stamp)
+                    && is_whole(&it.transfer)
+                    && it.transfer.original().is_some_and(|it| self.holds(it.owner))
+            }
+            LedgerMessage::Planned(ref it) => {
+                it.drawn_by <= TIMESTAMP_MAX && (it.decline.is_err() || is_planned(&it.transfer))
+            }
             LedgerMessage::WalletsChecked { participant, .. } => self.is_other(participant),
             LedgerMessage::Inquire { participant, identity, .. } => {
                 self.is_other(participant) && self.holds(identity.owner)
@@ -102,6 +102,19 @@ impl Recipient {
                 self.is_other(peer) && message.fits(self.sharding, self.group)
             }
         }
+    }
+
+    #[inline]
+    fn prepares(
+        self,
+        attempt: AttemptId,
+        Prepare { identity, stamp, legs, plan, .. }: &Prepare,
+    ) -> bool {
+        self.is_remote_attempt(attempt, identity.owner)
+            && is_stamp(*stamp)
+            && are_in_form(legs)
+            && plan.as_ref().is_none_or(|plan| goes_with(plan, legs))
+            && legs.iter().all(|leg| self.holds(leg.wallet))
     }
 
     /// Of a wallet that lives elsewhere it would say that it does not exist.
@@ -119,11 +132,8 @@ impl Recipient {
             }
             Query::Lookup(identity) => self.holds(identity.owner),
             Query::Balances { wallets, .. } => holds_all(wallets, READ_WALLETS_MAX),
-            Query::Scan {
-                scan: Scan::Statement { wallet, .. } | Scan::Holds { wallet, .. },
-                ..
-            } => self.holds(*wallet),
-            Query::Scan { .. } | Query::Newest => true,
+            Query::Scan { scan, .. } => scan.wallet().is_none_or(|wallet| self.holds(wallet)),
+            Query::Newest => true,
         }
     }
 
@@ -155,34 +165,49 @@ fn are_in_form(legs: &[Leg]) -> bool {
         && legs.iter().all(|leg| leg.change != i64::MIN)
 }
 
-/// Whether an owner could have planned this for another group's legs.
-fn goes_with(plan: &Plan, legs: &[Leg]) -> bool {
-    let suits = |leg: &Leg, action| match action {
+fn goes_with(GroupPlan { own, draw }: &GroupPlan, legs: &[Leg]) -> bool {
+    let has_own = |draw: &Transfer| {
+        draw.operation.as_ref().is_some_and(|it| {
+            own.steps.iter().all(|step| it.plan.action_on(step.wallet) == step.action)
+        })
+    };
+    suits(own, legs) && draw.as_ref().is_none_or(|draw| is_planned(draw) && has_own(draw))
+}
+
+/// Whether it could have been planned for these legs, of an operation that is no change of terms.
+fn suits(plan: &Plan, legs: &[Leg]) -> bool {
+    let is_possible = |leg: &Leg, action| match action {
         Action::Post | Action::PostPrivileged => true,
+        Action::Release(0) => leg.change == 0,
         Action::Reserve(1..) | Action::Expect => leg.change == 0 && plan.hold.is_some(),
-        Action::Release(amount @ 0..) => (-amount..=0).contains(&leg.change) && plan.hold.is_some(),
+        Action::Release(amount @ 1..) => (-amount..=0).contains(&leg.change) && plan.hold.is_some(),
         Action::Reserve(_) | Action::Release(_) | Action::Amend(_) => false,
     };
+    let mut pairs = plan.steps.iter().zip(legs);
     plan.steps.len() == legs.len()
-        && plan
-            .steps
-            .iter()
-            .zip(legs)
-            .all(|(step, leg)| step.wallet == leg.wallet && suits(leg, step.action))
+        && pairs.all(|(step, leg)| step.wallet == leg.wallet && is_possible(leg, step.action))
+}
+
+fn is_planned(transfer: &Transfer) -> bool {
+    are_in_form(&transfer.legs)
+        && transfer.currency_of(transfer.identity.owner).is_some()
+        && transfer
+            .operation
+            .as_ref()
+            .is_some_and(|it| suits(&it.plan, &transfer.legs) && request_of(transfer, it).is_some())
 }
 
 #[cold]
-fn is_canonical(transfer: &Transfer, operation: &Operation) -> bool {
+fn request_of(transfer: &Transfer, operation: &Operation) -> Option<Transfer> {
     let (Identity { owner, id }, reference) = (transfer.identity, transfer.reference.clone());
-    Transfer::of_kind(id, Some(owner), operation.kind.clone(), operation.deadline, reference)
-        .is_ok_and(|made| made == *transfer)
+    Transfer::of_kind(id, Some(owner), operation.kind.clone(), operation.deadline, reference).ok()
 }
 
 /// Whether [`Transfer::new`] or [`Transfer::of_kind`] could have made it.
 #[inline]
 fn is_whole(transfer @ Transfer { identity, legs, reference, .. }: &Transfer) -> bool {
     if let Some(operation) = &transfer.operation {
-        return is_canonical(transfer, operation);
+        return request_of(transfer, operation).as_ref() == Some(transfer);
     }
     are_in_form(legs)
         && reference.len() <= REFERENCE_BYTES_MAX

@@ -110,7 +110,7 @@ impl Replica {
         use MessageType::*;
         let last = || self.raft.raft.raft_log.unstable.offset.checked_sub(1);
         let index = match message {
-            _ if self.has_withdrawn => return None,
+            _ if self.has_withdrawn() => return None,
             ReplicaMessage::Raft(raft) => match raft.0.msg_type {
                 MsgAppend | MsgSnapshot => raft.0.index,
                 MsgAppendResponse if !raft.0.reject => raft.0.index,
@@ -153,7 +153,7 @@ impl Replica {
         message: &ReplicaMessage,
         theirs: Option<Checksum>,
     ) -> LogMatch {
-        if self.has_withdrawn || !lane.turn.keeps(Safeguard::Chain) {
+        if self.has_withdrawn() || !lane.turn.keeps(Safeguard::Chain) {
             return LogMatch::Alike;
         }
         self.chain_new_entries();

@@ -14,7 +14,6 @@ use raft::eraftpb::Message;
 use raft::{INVALID_ID, Progress, StateRole};
 use rand::Rng;
 
-use super::rejoin::Rejoin;
 use super::{IN_FLIGHT_CATCHING_UP, Replica};
 use crate::{Context, View};
 
@@ -50,10 +49,9 @@ impl Replica {
         // What the last one was about to say must not go out in the name of this one.
         self.recall(|_| true);
         self.raft.raft.become_follower(self.term(), INVALID_ID);
-        self.undo_write_off();
-        self.commands.end_view();
-        self.rejoin = Some(Rejoin::default());
-        self.clean_restart.is_held = false;
+        self.freeze = None;
+        self.view += 1;
+        self.state.begin_incarnation();
         self.answers = Default::default();
         self.round += 1;
         self.early_commit = Default::default();
@@ -102,7 +100,6 @@ impl Replica {
     pub fn peer_restarted(&mut self, node: NodeId) {
         self.recall(|message| ReplicaId(message.to).node() == node);
         self.recovering_members.forget(node);
-        self.end_takeover_beside(node);
         let raft = &mut self.raft.raft;
         let next = raft.raft_log.last_index() + 1;
         for replica in self.members.all().filter(|replica| replica.node() == node) {

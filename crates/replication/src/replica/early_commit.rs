@@ -75,12 +75,14 @@ impl Replica {
     }
 
     fn commit_ahead(&mut self) {
-        let (saved, has_rejoined) = (self.early_commit.leader_saved, self.has_rejoined());
+        // A new voter counts only once it has saved that it is one: see `dropping`.
+        let counts = self.has_saved_its_rejoining() && self.members.voters.contains(&self.id);
+        let saved = self.early_commit.leader_saved;
         let (term, log) = (self.term(), &mut self.raft.raft.raft_log);
         let index = saved.index.min(log.persisted);
         // In a later term we may have voted for someone who lacks it.
         if index > log.committed
-            && has_rejoined
+            && counts
             && saved.term == term
             && log.match_term(index, saved.term)
         {

@@ -8,11 +8,10 @@
 use std::cmp::Reverse;
 
 use meridian_model::{Few, NodeId};
-use meridian_protocol::ports::Safeguard;
 use meridian_protocol::timing;
 use meridian_protocol::wire::{self, Fitness, LogEnd, ReplicaId};
 use meridian_time::Span;
-use raft::eraftpb::{ConfChange, ConfChangeType, Message, MessageType};
+use raft::eraftpb::{Message, MessageType};
 use raft::{INVALID_ID, Progress, ProgressState, SnapshotStatus, StateRole};
 
 use super::{IN_FLIGHT, IN_FLIGHT_CATCHING_UP, Replica};
@@ -34,6 +33,7 @@ impl Replica {
             // Early by half a tick, so that it is every second tick and not sometimes the third.
             self.beat_at =
                 lane.turn.now + timing::HEARTBEAT - Span::from_nanos(timing::TICK.as_nanos() / 2);
+            self.prepare_to_stop(lane);
         }
         if self.leads() {
             self.failed_candidacies = 0;
@@ -249,16 +249,9 @@ impl Replica {
     /// A learner does not, though its log may hold its promotion: whatever was committed with its
     /// help is on a majority of the other voters too.
     fn may_stand(&self, lane: View) -> bool {
-        let is_promotion =
-            |it: &ConfChange| it.node_id == self.id.0 && it.change_type == ConfChangeType::AddNode;
-        if !lane.turn.keeps(Safeguard::CrashVectors)
-            && self.changes_up_to(self.log_end().index).iter().any(is_promotion)
-        {
-            return true;
-        }
         self.electorate().any(|voter| voter == self.id)
-            && (!self.newest_members(lane).has_removed(self.id)
-                || self.forced_recovery.is_under_way())
+            && !self.newest_members(lane).has_removed(self.id)
+            && !self.is_frozen()
     }
 
     fn send_heartbeats(&mut self, lane: &mut Context) {
@@ -466,8 +459,7 @@ impl Replica {
         match kind {
             _ if term != self.term() => {}
             MessageType::MsgAppend | MessageType::MsgHeartbeat => {
-                self.undo_write_off();
-                self.commands.end_view();
+                self.view += u64::from(self.has_long_lacked_leader(lane.view()));
                 (self.leader_heard_at, self.failed_candidacies) = (Some(lane.turn.now), 0);
                 self.await_leader(lane);
             }

@@ -204,6 +204,16 @@ impl Replica {
         true
     }
 
+    /// Whether a handover's target stands after all, though we have called that off and logged more. Its term unseats
+    /// us, and it is unlikely to win. Unless we stand at once, the group then waits out an election timeout.
+    pub(super) fn is_from_outrun_handover_target(&self, message: &Message) -> bool {
+        message.msg_type == MessageType::MsgRequestVote
+            && message.context == raft::CAMPAIGN_TRANSFER
+            && self.leads()
+            && !self.is_handing_over()
+            && LogEnd { term: message.log_term, index: message.index } < self.log_end()
+    }
+
     pub(super) fn is_handing_over(&self) -> bool {
         self.raft.raft.lead_transferee.is_some()
     }

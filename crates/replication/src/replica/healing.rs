@@ -1,19 +1,18 @@
-//! Self-healing. When a voter has long been silent, its leader moves that replica to a *spare*, a node
+//! Self-healing. When a wanted node has been dropped and stays silent, its leader adds a replica on a *spare*, a node
 //! of the same region that the cluster file lists for the group. The new replica is a *stand-in*.
 //!
-//! It is an ordinary move, so a wrong guess about the silence costs only a copy. The file still wants the
-//! silent node, which is added again as a learner at once. When it or its replacement has caught up, the
-//! stand-in is the voter too many.
+//! A wrong guess about the silence costs only a copy. When the wanted node or its replacement is a voter
+//! again, the stand-in is the voter too many.
 //!
-//! Requests look for a group only where the file has wanted it. So the log marks the stand-ins, and they
-//! stay a minority. A replica that starts asks the spares too: see `search`.
+//! Requests and starts look for a group where the file wants it. So the log marks the stand-ins, and they
+//! stay a minority.
 
 use std::borrow::Cow;
 
 use meridian_model::NodeId;
 use meridian_protocol::ports::{BookSize, Safeguard};
 use meridian_protocol::timing;
-use meridian_protocol::wire::{ReplicaId, ReplicaMessage, StandIn};
+use meridian_protocol::wire::{Message, ReplicaId, ReplicaMessage, StandIn};
 use meridian_time::{Monotonic, Span};
 use raft::eraftpb::ConfChangeType;
 
@@ -25,6 +24,8 @@ use crate::{Context, View};
 pub struct Healing {
     ask_at: Monotonic,
     asked: usize,
+    /// Since when we have been calling for a wanted node that is no voter.
+    short_since: Option<Monotonic>,
     offer: Option<(NodeId, Monotonic)>,
     /// The learners that are not started, for want of memory or disk on their nodes.
     without_room: Vec<ReplicaId>,
@@ -61,31 +62,67 @@ impl Replica {
 
     /// Since it last showed that it hears us, for a node that only sends is of no more use than a dead one.
     /// Voters send each other their digests, so a new leader already knows this.
-    fn silence_of(&self, lane: View, peer: ReplicaId) -> Span {
-        let peer = lane.turn.endpoint(peer.node(), self.group);
-        let other = peer.filter(|it| it.node != self.id.node());
+    pub(super) fn silence_of(&self, lane: View, node: NodeId) -> Span {
+        let other = lane.turn.endpoint(node, self.group).filter(|_| node != self.id.node());
         other.map_or(Span::ZERO, |peer| lane.turn.now - lane.peers.links.named_at(peer))
     }
 
-    fn is_absent(&self, lane: View, peer: ReplicaId) -> bool {
-        self.silence_of(lane, peer) > timing::QUORUM
+    pub(super) fn is_absent(&self, lane: View, node: NodeId) -> bool {
+        self.silence_of(lane, node) > timing::QUORUM
     }
 
-    fn is_gone(&self, lane: View, peer: ReplicaId) -> bool {
-        lane.turn.config.limits.heal_after.is_some_and(|after| self.silence_of(lane, peer) > after)
+    /// Whether we have led for long enough to have missed a member's answers.
+    pub(super) fn has_led_steadily(&self, lane: View) -> bool {
+        self.leads() && lane.turn.now - self.led_since > timing::STEADY
     }
 
-    /// The voter that is due for a stand-in, if we have led for long enough to have missed its answers.
-    pub fn lost_voter(&self, lane: View) -> Option<ReplicaId> {
-        let has_asked = self.leads() && lane.turn.now - self.led_since > timing::STEADY;
-        self.members.voters.iter().copied().find(|&it| has_asked && self.is_gone(lane, it))
+    /// A wanted node whose place no voter fills, and that has been silent for so long, or has no room.
+    /// A voter that is being drained fills no dropped node's place, so that the drain can end.
+    fn vacancy(&self, lane: View, silence: Span) -> Option<NodeId> {
+        let (members, wanted) = (&self.members, self.wanted_nodes(lane));
+        let is_draining = members.voters.iter().any(|it| lane.turn.is_retired(it.node()));
+        let is_vacant = |&node: &NodeId| {
+            let lacks_room = self.healing.without_room.iter().any(|it| it.node() == node);
+            let places = wanted.len() + usize::from(is_draining && members.left.contains(&node));
+            members.voters.len() < places
+                && members.voters.iter().all(|it| it.node() != node)
+                && (lacks_room || self.silence_of(lane, node) > silence)
+        };
+        let vacant = wanted.iter().copied().filter(is_vacant);
+        vacant.clone().find(|&node| {
+            let is_near = |&it: &NodeId| lane.turn.region_of(it) == lane.turn.region_of(node);
+            let stand_ins = self.voting_stand_ins(lane).map(ReplicaId::node);
+            stand_ins.filter(is_near).count() < vacant.clone().filter(is_near).count()
+        })
+    }
+
+    fn voting_stand_ins(&self, lane: View) -> impl Iterator<Item = ReplicaId> {
+        self.electorate().filter(move |&it| self.is_stand_in(lane, it))
+    }
+
+    /// The wanted node that is due for a stand-in.
+    pub(super) fn node_to_relieve(&self, lane: View) -> Option<NodeId> {
+        let has_called = lane.turn.now - self.healing.short_since? > timing::STEADY;
+        let after = lane.turn.config.limits.heal_after?;
+        self.vacancy(lane, after).filter(|it| {
+            self.has_led_steadily(lane) && (has_called || self.members.left.last() == Some(it))
+        })
+    }
+
+    /// That node, or a voter that has been silent for as long and could not be dropped.
+    pub fn lost_voter(&self, lane: View) -> Option<NodeId> {
+        let after = lane.turn.config.limits.heal_after.filter(|_| self.has_led_steadily(lane))?;
+        let mut voters = self.electorate().map(ReplicaId::node);
+        self.node_to_relieve(lane).or_else(|| voters.find(|&it| self.silence_of(lane, it) > after))
     }
 
     /// Whether the node has returned, or its replacement has started, and will soon be a voter.
     fn expects_a_wanted_voter(&self, lane: View) -> bool {
         let learners = self.members.learners.iter();
         let mut started = learners.filter(|it| !self.healing.without_room.contains(it));
-        started.any(|&it| self.wanted_nodes(lane).contains(&it.node()) && !self.is_absent(lane, it))
+        started.any(|&it| {
+            self.wanted_nodes(lane).contains(&it.node()) && !self.is_absent(lane, it.node())
+        })
     }
 
     pub fn note_room_for(&mut self, learner: ReplicaId, lacks_room: bool) {
@@ -96,75 +133,73 @@ impl Replica {
 
     /// Whether this learner is a stand-in that is still worth filling.
     pub(super) fn is_needed(&self, lane: View, learner: ReplicaId) -> bool {
-        let has_cause = |voter| self.members.voters.contains(&voter) && self.is_absent(lane, voter);
-        self.stand_ins(lane).any(|it| it.replica == learner && has_cause(it.relieves))
+        self.is_stand_in(lane, learner)
+            && self.vacancy(lane, timing::QUORUM).is_some()
             && self.spares(lane).contains(&learner.node())
-            && !self.is_gone(lane, learner)
             && !self.expects_a_wanted_voter(lane)
-    }
-
-    /// Whether this voter is still away, and its stand-in has been promoted.
-    pub(super) fn is_relieved(&self, lane: View, voter: ReplicaId) -> bool {
-        let votes = |it: StandIn| it.relieves == voter && self.members.voters.contains(&it.replica);
-        self.stand_ins(lane).any(votes) && self.is_absent(lane, voter)
     }
 
     /// With one stand-in too many, the next voter to go must be one, whatever the file says by then.
     pub(super) fn may_go_first(&self, lane: View, voter: ReplicaId) -> bool {
-        let stand_ins = self.members.voters.iter().filter(|&&it| self.is_stand_in(lane, it));
-        2 * stand_ins.count() < self.wanted_nodes(lane).len()
+        2 * self.voting_stand_ins(lane).count() < self.wanted_nodes(lane).len()
             || self.is_stand_in(lane, voter)
             || !lane.turn.keeps(Safeguard::FewStandIns)
     }
 
-    /// The other voters must be well, and enough of them wanted to be a majority by themselves.
-    fn may_relieve(&self, lane: View, lost: ReplicaId) -> bool {
-        let (voters, wanted) = (&self.members.voters, self.wanted_nodes(lane));
-        let mut others = voters.iter().copied().filter(|&it| it != lost);
-        let at_home = others.clone().filter(|it| wanted.contains(&it.node())).count();
-        voters.len() == wanted.len()
-            && (2 * at_home > wanted.len() || !lane.turn.keeps(Safeguard::FewStandIns))
-            && others.all(|it| it == self.id || self.is_caught_up(lane, it))
+    /// The voters must be well, and enough of them no stand-ins to be a majority by themselves.
+    fn may_relieve(&self, lane: View) -> bool {
+        let stand_ins = self.voting_stand_ins(lane).count() + 1;
+        self.members.voters.len() >= self.fewest_voters(lane)
+            && (2 * stand_ins < self.wanted_nodes(lane).len()
+                || !lane.turn.keeps(Safeguard::FewStandIns))
+            && self.electorate().all(|it| it == self.id || self.is_caught_up(lane, it))
             && !self.expects_a_wanted_voter(lane)
     }
 
-    /// A write-off asks the spares that its file lists, so a file that only we have must not choose one.
-    /// And a stand-in votes only once the others have saved that it has come.
-    fn other_voters_list(&self, lane: View, lost: ReplicaId, stand_in: ReplicaId) -> bool {
-        let has_come = self.members.learners.contains(&stand_in);
-        let mut others = self.members.voters.iter().filter(|&&it| it != lost && it != self.id);
-        others.all(|&voter| {
+    /// A search asks the spares that its file lists, so a file that only we have must not choose one.
+    fn other_voters_list(&self, lane: View, spare: NodeId) -> bool {
+        self.electorate().filter(|&it| it != self.id).all(|voter| {
             let report = self.answers.report_of(voter, lane.turn.now);
             report.is_some_and(|it| {
-                it.wanted == self.wanted_nodes(lane)
-                    && it.spares.contains(&stand_in.node())
-                    && (!has_come || it.members.changed_at >= stand_in.added_at())
+                it.wanted == self.wanted_nodes(lane) && it.spares.contains(&spare)
             })
         })
     }
 
-    /// The voter that is to be relieved now, and its stand-in if that has been added.
-    fn relief(&self, lane: View) -> Option<(ReplicaId, Option<ReplicaId>)> {
-        let learner = self.stand_ins(lane).find(|it| self.members.learners.contains(&it.replica));
-        let lost = learner.map(|it| it.relieves).or_else(|| self.lost_voter(lane))?;
-        self.may_relieve(lane, lost).then_some((lost, learner.map(|it| it.replica)))
+    fn learning_stand_in(&self, lane: View) -> Option<ReplicaId> {
+        self.members.learners.iter().copied().find(|&it| self.is_stand_in(lane, it))
     }
 
-    /// Asks for what `Replica::next_relief` goes by. It asks one spare at a time, since one that
-    /// agrees turns other groups away for a while.
+    /// Calls for the wanted nodes that are missing, and asks for what `Replica::next_relief` goes by. It asks one
+    /// spare at a time, since one that agrees turns other groups away for a while.
     pub fn prepare_relief(&mut self, lane: &mut Context, size: impl FnOnce() -> BookSize) {
-        let Some((lost, learner)) =
-            self.relief(lane.view()).filter(|_| lane.turn.now >= self.healing.ask_at)
-        else {
+        let votes = |node: &NodeId| self.electorate().any(|it| it.node() == *node);
+        if self.wanted_nodes(lane.view()).iter().all(votes) {
+            self.healing.short_since = None;
             return;
-        };
+        }
+        let is_new = lane.turn.now - *self.healing.short_since.get_or_insert(lane.turn.now)
+            < timing::LIVENESS_CHECK;
+        let is_due = lane.turn.now >= self.healing.ask_at;
+        if is_new || is_due {
+            for node in Vec::from_iter(self.missing_nodes(lane.view())) {
+                let to = lane.turn.config.topology.endpoint(node, self.group);
+                lane.peers.tell_spare(lane.turn, to, &Message::Ping);
+            }
+        }
+        if !is_due {
+            return;
+        }
         self.healing.ask_at = lane.turn.now + timing::LIVENESS_CHECK;
+        let (lost, learner) =
+            (self.node_to_relieve(lane.view()), self.learning_stand_in(lane.view()));
+        if lost.is_none() && learner.is_none() || !self.may_relieve(lane.view()) {
+            return;
+        }
         self.poll(lane);
+        let Some(lost) = lost.filter(|_| learner.is_none()) else { return };
         let spares = self.fitting_spares(lane.view(), lost);
-        if learner.is_none()
-            && !spares.is_empty()
-            && lane.peers.is_region_well(lane.turn, lost.node())
-        {
+        if !spares.is_empty() && lane.peers.is_region_well(lane.turn, lost) {
             let spare = spares[self.healing.asked / 2 % spares.len()];
             // A first message to a stranger is only a greeting, so each is asked twice.
             self.healing.asked += 1;
@@ -172,15 +207,15 @@ impl Replica {
         }
     }
 
-    /// The next step in replacing a voter that is gone, if one is and it can be taken now.
+    /// The next step in filling the place of a node that is gone, if one is and it can be taken now.
     pub(super) fn next_relief(&self, lane: View) -> Option<(ConfChangeType, ReplicaId)> {
-        let (lost, learner) = self.relief(lane)?;
-        let (change, replica) = match learner {
-            Some(it) if self.is_needed(lane, it) && self.is_caught_up(lane, it) => {
-                (ConfChangeType::AddNode, it)
+        let (change, replica) = match self.learning_stand_in(lane) {
+            Some(it) if self.is_caught_up(lane, it) && self.is_announced(lane, it) => {
+                self.is_needed(lane, it).then_some((ConfChangeType::AddNode, it))?
             }
             Some(_) => return None,
             None => {
+                let lost = self.node_to_relieve(lane)?;
                 let (spare, _) = self.healing.offer.filter(|&(spare, at)| {
                     lane.turn.now - at < timing::LIVENESS_CHECK
                         && self.fitting_spares(lane, lost).contains(&spare)
@@ -188,15 +223,16 @@ impl Replica {
                 (ConfChangeType::AddLearnerNode, ReplicaId::new(self.log_end().index + 1, spare))
             }
         };
-        self.other_voters_list(lane, lost, replica).then_some((change, replica))
+        (self.may_relieve(lane) && self.other_voters_list(lane, replica.node()))
+            .then_some((change, replica))
     }
 
     /// Those in the lost voter's region, on machines that have no replica of the group.
-    fn fitting_spares(&self, lane: View, lost: ReplicaId) -> Vec<NodeId> {
+    fn fitting_spares(&self, lane: View, lost: NodeId) -> Vec<NodeId> {
         let machine =
             |it: NodeId| Some(lane.turn.config.topology.nodes.get(usize::from(it))?.machine);
         let fits = |&spare: &NodeId| {
-            lane.turn.region_of(spare) == lane.turn.region_of(lost.node())
+            lane.turn.region_of(spare) == lane.turn.region_of(lost)
                 && self.members.all().all(|member| machine(member.node()) != machine(spare))
         };
         self.spares(lane).iter().copied().filter(fits).collect()

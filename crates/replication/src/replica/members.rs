@@ -1,10 +1,9 @@
 //! Membership. A leader moves its group, one change at a time, towards the placement in the cluster
-//! file, or away from a node that is gone: see `healing`. No other process has a say, and nothing but a
-//! move or a write-off changes the members: a replica that has lost its disk stays one, and is filled again.
+//! file, or away from a node that is gone: see `dropping` and `healing`. Only a write-off changes the members
+//! otherwise: a replica that has lost its disk stays one, and is filled again.
 //!
 //! A move promotes a learner and then removes a voter, so the voters are the configured number or one
-//! more. That number is odd, and a majority of one more is a majority of the rest without any one of
-//! them. So every commit is on a majority of the configured number, before a removal and after it.
+//! more, or one less after a drop. That number is odd, so every commit is on a majority of it.
 //!
 //! The log also says which epoch of the file the group follows, and no leader goes by an older one. That
 //! tells a replica which nodes it need not ask when it starts: see `search`.
@@ -12,13 +11,14 @@
 use meridian_model::{GroupPlacement, NodeId};
 use meridian_protocol::ports::Safeguard;
 use meridian_protocol::wire::{
-    LogEnd, Members, ReplicaId, ReplicaMessage, Report, StandIn, Takeover,
+    Cutoff, LogEnd, Members, ReplicaId, ReplicaMessage, Report, StandIn,
 };
 use raft::eraftpb::{ConfChange, ConfChangeType, Entry, EntryType};
 use raft::{GetEntriesContext, INVALID_ID, Progress, ProgressState, StateRole};
 
 use super::Replica;
 use super::log::LAG_MAX;
+use super::write_off::{BEGIN_GENERATION, NewGeneration};
 use crate::{Context, View};
 
 /// The change that names no replica logs the epoch of the leader's file.
@@ -48,10 +48,23 @@ fn change_in(entry: &Entry) -> ConfChange {
 }
 
 impl Replica {
+    pub(super) fn electorate(&self) -> impl Iterator<Item = ReplicaId> {
+        self.members.voters.iter().copied()
+    }
+
     /// The changes in our log that are not applied.
     pub(super) fn changes_up_to(&self, index: u64) -> Vec<ConfChange> {
+        self.changes_between(self.applied.index, index)
+    }
+
+    /// Those that we do not know to be committed.
+    pub(super) fn undecided_changes(&self) -> Vec<ConfChange> {
+        self.changes_between(self.raft.raft.raft_log.committed, self.log_end().index)
+    }
+
+    fn changes_between(&self, after: u64, index: u64) -> Vec<ConfChange> {
         let (log, context) = (&self.raft.raft.raft_log, GetEntriesContext::empty(false));
-        let tail = log.slice(self.applied.index + 1, index + 1, None, context);
+        let tail = log.slice(after + 1, index + 1, None, context);
         let tail = tail.expect("unapplied entries are never compacted");
         tail.iter()
             .filter(|it| it.entry_type == EntryType::EntryConfChange)
@@ -62,44 +75,45 @@ impl Replica {
     pub(super) fn apply_change(&mut self, entry: &Entry) {
         let change = change_in(entry);
         let (kind, replica) = (change.change_type, ReplicaId(change.node_id));
-        let Members {
-            changed_at,
-            changed_in,
-            voters,
-            learners,
-            written_off,
-            stand_ins,
-            left,
-            epoch,
-        } = &mut self.members;
-        (*changed_at, *changed_in) = (entry.index, entry.term);
-        voters.retain(|&voter| voter != replica);
-        learners.retain(|&learner| learner != replica);
+        let members = &mut self.members;
+        (members.changed_at, members.changed_in) = (entry.index, entry.term);
+        members.voters.retain(|&voter| voter != replica);
+        members.learners.retain(|&learner| learner != replica);
         match kind {
             _ if (kind, replica) == LOG_THE_EPOCH => {
-                *epoch = borsh::from_slice(&change.context).unwrap_or(*epoch);
+                members.epoch = borsh::from_slice(&change.context).unwrap_or(members.epoch);
             }
-            ConfChangeType::AddNode => voters.push(replica),
+            _ if (kind, replica) == BEGIN_GENERATION => {
+                if let Ok(generation) = borsh::from_slice::<NewGeneration>(&change.context) {
+                    generation.apply_to(members);
+                }
+            }
+            ConfChangeType::AddNode => {
+                members.voters.push(replica);
+                // What it has acknowledged as a learner commits nothing: see `dropping`.
+                let committed = self.raft.raft.raft_log.committed;
+                if let Some(progress) = self.raft.raft.mut_prs().get_mut(replica.0) {
+                    progress.matched = progress.matched.min(committed);
+                }
+            }
             ConfChangeType::AddLearnerNode => {
-                learners.push(replica);
+                members.learners.push(replica);
                 let relieved = borsh::from_slice::<ReplicaId>(&change.context);
-                stand_ins.extend(relieved.map(|relieves| StandIn { replica, relieves }));
+                members.stand_ins.extend(relieved.map(|relieves| StandIn { replica, relieves }));
             }
             ConfChangeType::RemoveNode => {
-                stand_ins.retain(|it| it.replica != replica);
-                left.retain(|&node| node != replica.node());
-                left.push(replica.node());
-                let takeover = borsh::from_slice::<Takeover>(&change.context);
-                written_off.extend(takeover.map(|takeover| (replica, takeover)));
-                self.forced_recovery.written_off.retain(|&lost| lost != replica);
+                members.remove(replica);
+                // A log of format 24 has one such entry for each replica that was written off.
+                let cutoff = borsh::from_slice::<Cutoff>(&change.context);
+                members.written_off.extend(cutoff.map(|cutoff| (replica, cutoff)));
             }
         }
         let (members, me) = (&self.members, self.id);
-        self.forced_recovery.promotes_itself &= !members.voters.contains(&me);
         self.crash_vector
             .incarnations
             .retain(|id| id == me.0 || !members.has_removed(ReplicaId(id)));
         self.tell_raft_the_members();
+        self.raft.raft.mut_prs().uncounted = None;
         // No leader proposes its own removal, but it may inherit one. Raft would let it lead on.
         // And the votes that a candidate has were asked of other voters.
         let state = self.raft.raft.state;
@@ -130,8 +144,13 @@ impl Replica {
     }
 
     /// A member's node has no replica. Whether or not it ever had, the one that it starts is recovering.
+    /// One of two voters cannot lead until then.
     pub fn vacant(&mut self, lane: &mut Context, replica: ReplicaId) {
-        if self.leads() && self.members.all().any(|member| member == replica) {
+        let voters = &self.members.voters;
+        let is_only_peer = *voters == [self.id, replica] || *voters == [replica, self.id];
+        if self.leads() && self.members.all().any(|member| member == replica)
+            || self.has_rejoined() && is_only_peer
+        {
             self.tell(lane, replica.node(), ReplicaMessage::Create(replica));
         }
     }
@@ -151,45 +170,62 @@ impl Replica {
         if self.raft.raft.has_pending_conf() {
             return None;
         }
-        if self.forced_recovery.is_under_way() && !self.members.voters.contains(&self.id) {
-            return Some((ConfChangeType::AddNode, self.id));
-        }
-        if let Some(&lost) = self.forced_recovery.written_off.first() {
-            return Some((ConfChangeType::RemoveNode, lost));
-        }
         if self.members.epoch > lane.turn.config.topology.epoch {
             return None;
         }
+        if let Some(replica) = self.next_drop(lane.view()) {
+            return Some((ConfChangeType::RemoveNode, replica));
+        }
         let GroupPlacement { epoch, wanted, .. } = self.placement(lane.view());
-        if self.members.epoch < *epoch {
-            if self.most_voters(lane.view(), |it| (it.epoch, &it.wanted) == (*epoch, wanted)) {
+        if !self.has_logged_our_file(lane.view(), &self.members) {
+            if self.most_voters(lane.view(), |it| (it.epoch, &it.wanted) == (*epoch, wanted))
+                && (lane.replication.has_spread(lane.turn, self.group, self.members.epoch..*epoch)
+                    || !lane.turn.keeps(Safeguard::AgreedMoves))
+            {
                 return Some(LOG_THE_EPOCH);
             }
+            lane.replication.take_census(lane.turn, lane.peers, self.group);
             self.poll(lane);
+            return None;
         }
         if let Some(replica) = self.surplus(lane.view()) {
             return Some((ConfChangeType::RemoveNode, replica));
         }
-        let (members, wanted) = (&self.members, self.wanted_nodes(lane.view()));
-        let has_room = members.voters.len() <= wanted.len();
-        let ready = |it: &&ReplicaId| {
-            has_room && wanted.contains(&it.node()) && self.is_caught_up(lane.view(), **it)
-        };
-        let change = match members.learners.iter().find(ready) {
-            Some(&learner) => (ConfChangeType::AddNode, learner),
-            None => {
-                let is_missing = |&&node: &&NodeId| members.all().all(|it| it.node() != node);
-                let Some(node) = wanted.iter().find(is_missing) else {
-                    return self.next_relief(lane.view());
-                };
-                (ConfChangeType::AddLearnerNode, ReplicaId::new(self.log_end().index + 1, *node))
-            }
+        let Some(change) = self.next_for_a_wanted_node(lane.view()) else {
+            return self.next_relief(lane.view());
         };
         if !self.most_voters(lane.view(), |report| report.wanted.contains(&change.1.node())) {
             self.poll(lane);
             return None;
         }
         Some(change)
+    }
+
+    /// Until it has, a leader only drops members.
+    pub(super) fn has_logged_our_file(&self, lane: View, members: &Members) -> bool {
+        members.epoch >= self.placement(lane).epoch
+    }
+
+    /// The wanted nodes that have no member.
+    pub(super) fn missing_nodes(&self, lane: View) -> impl Iterator<Item = NodeId> {
+        let wanted = self.wanted_nodes(lane).iter().copied();
+        wanted.filter(|&node| self.members.all().all(|it| it.node() != node))
+    }
+
+    /// A start may wait for any learner, so a node becomes one only when it answers.
+    fn next_for_a_wanted_node(&self, lane: View) -> Option<(ConfChangeType, ReplicaId)> {
+        let (members, wanted) = (&self.members, self.wanted_nodes(lane));
+        let is_ready = |&&it: &&ReplicaId| {
+            members.voters.len() <= wanted.len()
+                && wanted.contains(&it.node())
+                && self.is_caught_up(lane, it)
+                && self.is_announced(lane, it)
+        };
+        if let Some(&learner) = members.learners.iter().find(is_ready) {
+            return Some((ConfChangeType::AddNode, learner));
+        }
+        let node = self.missing_nodes(lane).find(|&it| !self.is_absent(lane, it))?;
+        Some((ConfChangeType::AddLearnerNode, ReplicaId::new(self.log_end().index + 1, node)))
     }
 
     /// A member that the file does not want, and that the group can do without.
@@ -202,7 +238,6 @@ impl Replica {
         // A node that our cluster file lacks was added by a newer one, which we should not undo.
         let unwanted = learners.chain(voters).filter(|&&it| {
             !wanted.contains(&it.node()) && lane.turn.endpoint(it.node(), self.group).is_some()
-                || self.is_relieved(lane, it)
         });
         let long_recovering =
             self.recovering_members.0.iter().filter(|it| !self.may_vouch_for(lane, it.0));
@@ -259,38 +294,44 @@ impl Replica {
             ConfChangeType::AddLearnerNode
                 if !self.wanted_nodes(lane.view()).contains(&replica.node()) =>
             {
-                let lost = self.lost_voter(lane.view()).expect("only a stand-in is not wanted");
-                change.context = borsh::to_vec(&lost).expect("it encodes").into();
+                let lost =
+                    self.node_to_relieve(lane.view()).expect("only a stand-in is not wanted");
+                change.context =
+                    borsh::to_vec(&ReplicaId::new(0, lost)).expect("it encodes").into();
                 lane.turn.counters.stand_ins_added += 1;
                 "adding a stand-in for a voter that has long been silent"
             }
             ConfChangeType::AddLearnerNode => "adding a learner",
             ConfChangeType::AddNode => {
                 lane.turn.counters.promotions += 1;
+                lane.turn.counters.voters_relieved +=
+                    u64::from(self.is_stand_in(lane.view(), replica));
                 "promoting a learner that has caught up"
             }
-            ConfChangeType::RemoveNode if self.forced_recovery.written_off.contains(&replica) => {
-                change.context =
-                    borsh::to_vec(&self.forced_recovery.takeover).expect("it encodes").into();
-                "removing a replica that an operator has written off"
-            }
-            ConfChangeType::RemoveNode => {
-                let left = self.members.voters.iter().filter(|&&it| it != replica).count();
-                assert!(
-                    left >= self.wanted_nodes(lane.view()).len()
-                        || self.members.learners.contains(&replica)
-                        || !lane.turn.keeps(Safeguard::VoterFloor),
-                    "P1: a removal would leave group {} with {left} voters",
-                    self.group
-                );
-                self.recovering_members.forget(replica.node());
-                lane.turn.counters.removals += 1;
-                lane.turn.counters.voters_relieved +=
-                    u64::from(self.is_relieved(lane.view(), replica));
-                "removing a replica that has moved"
-            }
+            ConfChangeType::RemoveNode => self.prepare_removal(lane, replica),
         };
         lane.turn.note(self.group, self.term(), what);
         self.raft.propose_conf_change(vec![], change).expect("a serving leader may propose");
+    }
+
+    /// Returns what to say of it.
+    fn prepare_removal(&mut self, lane: &mut Context, replica: ReplicaId) -> &'static str {
+        let is_voter = self.members.voters.contains(&replica);
+        let left = self.members.voters.len() - 1;
+        assert!(
+            !is_voter
+                || 2 * left > self.wanted_nodes(lane.view()).len()
+                || !lane.turn.keeps(Safeguard::VoterFloor),
+            "P1: a removal would leave group {} with {left} voters",
+            self.group
+        );
+        self.dropping = self.shrinks_to_even(replica).then_some(replica);
+        self.recovering_members.forget(replica.node());
+        lane.turn.counters.removals += 1;
+        if self.next_drop(lane.view()) != Some(replica) {
+            return "removing a replica that has moved";
+        }
+        lane.turn.counters.voters_dropped += u64::from(is_voter);
+        "dropping a member that has long been silent"
     }
 }

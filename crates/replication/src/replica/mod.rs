@@ -7,12 +7,12 @@
 
 mod chain;
 mod clean_restart;
-mod commands;
+mod clean_stop;
 mod crash_vector;
 mod disk_room;
+mod dropping;
 mod early_commit;
 mod elections;
-mod forced_recovery;
 mod handover;
 mod healing;
 mod leaving;
@@ -20,17 +20,21 @@ mod log;
 mod members;
 mod polls;
 mod rejoin;
+mod release;
 mod search;
+mod state;
+mod terms;
 #[cfg(test)]
 mod tests;
 pub mod validation;
 mod withdrawal;
+mod write_off;
 
 use std::collections::VecDeque;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridian_model::{GroupId, NodeId};
-use meridian_protocol::ports::{EntryInfo, LogWrite, ReplicaState, Safeguard};
+use meridian_model::{Freeze, GroupId, NodeId};
+use meridian_protocol::ports::{CommandResult, EntryInfo, LogWrite, ReplicaState, Safeguard};
 use meridian_protocol::timing;
 use meridian_protocol::wire::{
     self, LogEnd, Members, Poll, RaftMessage, ReplicaId, ReplicaMessage,
@@ -42,17 +46,15 @@ use rand::Rng;
 
 use crate::{Context, View};
 pub use chain::LogMatch;
-use clean_restart::CleanRestart;
-use commands::OperatorCommands;
+use clean_stop::CleanStop;
 use crash_vector::CrashVector;
 use early_commit::EarlyCommit;
-use forced_recovery::ForcedRecovery;
 use handover::Handover;
 use healing::Healing;
 pub use log::{EntryReader, Log, cost};
 use members::RecoveringMembers;
 use polls::Answers;
-use rejoin::Rejoin;
+use state::{Disk, State};
 
 /// Appends that may be unacknowledged: enough for a turn every half millisecond across regions.
 const IN_FLIGHT: usize = 512;
@@ -87,10 +89,10 @@ pub struct Replica {
     applied_checksum: u64,
     pub members: Members,
     unpersisted: VecDeque<Unpersisted>,
-    rejoin: Option<Rejoin>,
-    clean_restart: CleanRestart,
-    /// It is damaged, and so never ends its recovery.
-    has_withdrawn: bool,
+    state: State,
+    /// The boot from which each recovering peer last polled us.
+    peer_starts: Vec<(NodeId, u64)>,
+    clean_stop: CleanStop,
     crash_vector: CrashVector,
     answers: Answers,
     /// Numbers our polls, so that a late answer is not taken for one to a later poll.
@@ -98,9 +100,13 @@ pub struct Replica {
     /// The nodes whose polls we have yet to answer, and what they asked.
     pollers: Vec<(NodeId, Poll)>,
     recovering_members: RecoveringMembers,
+    /// While it stands or leads: the last voter that its log drops.
+    dropping: Option<ReplicaId>,
     healing: Healing,
-    commands: OperatorCommands,
-    forced_recovery: ForcedRecovery,
+    /// See `release`. No two replicas may have one in common, so the first is random.
+    pub view: u64,
+    pub ruling: Option<CommandResult>,
+    freeze: Option<Freeze>,
     early_commit: EarlyCommit,
     /// The last term that we led.
     led: u64,
@@ -198,17 +204,19 @@ impl Replica {
             applied_checksum: base.checksum,
             members: base.members,
             unpersisted: VecDeque::new(),
-            has_withdrawn: false,
-            rejoin: None,
-            clean_restart: CleanRestart::default(),
+            state: State::starting(Disk::MayBeOld),
+            peer_starts: vec![],
+            clean_stop: CleanStop::default(),
             crash_vector: CrashVector { incarnations, ..CrashVector::default() },
             answers: Answers::default(),
             round: first,
             pollers: vec![],
             recovering_members: RecoveringMembers::default(),
+            dropping: None,
             healing: Healing::default(),
-            commands: OperatorCommands::new(first),
-            forced_recovery: ForcedRecovery::default(),
+            view: first,
+            ruling: None,
+            freeze: None,
             early_commit: EarlyCommit::default(),
             led,
             started_at: lane.turn.now,
@@ -230,7 +238,7 @@ impl Replica {
             last_backer: None,
             heard: vec![],
         };
-        replica.pass_unsaved_term();
+        replica.follow_fence(lane);
         replica.await_leader(lane);
         if is_proved {
             replica.start_proved(lane);
@@ -249,12 +257,11 @@ impl Replica {
 
     /// Carries on from a copied checkpoint, which [`Replica::lacks`] has approved.
     pub fn jump_to(&mut self, lane: &mut Context, reader: EntryReader, base: Base) {
-        self.raft = restore(self.group, reader, self.state(lane.view()), &base, &[]).0;
+        self.raft = restore(self.group, reader, self.saved_state(lane.view()), &base, &[]).0;
         (self.applied, self.members) = (base.applied, base.members);
         self.applied_checksum = base.checksum;
         self.unpersisted.clear();
-        self.forced_recovery = ForcedRecovery::default();
-        self.commands.end_view();
+        self.view += 1;
         self.early_commit = EarlyCommit::default();
         self.rewrite(lane);
         self.await_leader(lane);
@@ -270,15 +277,15 @@ impl Replica {
 
     fn rewrite(&mut self, lane: &mut Context) {
         lane.turn.write(self.group, LogWrite::Clear);
-        let batch = lane.turn.write(self.group, LogWrite::State(self.state(lane.view())));
+        let batch = lane.turn.write(self.group, LogWrite::State(self.saved_state(lane.view())));
         self.unpersisted.push_back(Unpersisted { batch, ready: 0, messages: vec![] });
     }
 
-    fn state(&self, lane: View) -> ReplicaState {
+    fn saved_state(&self, lane: View) -> ReplicaState {
         let raft = &self.raft.raft;
         // A write-off may leave a sole voter, which leads terms that it has not saved.
-        let has_all_voters = self.electorate().count() >= self.wanted_nodes(lane).len().max(2);
-        let is_whole = (self.has_rejoined() || self.clean_restart.is_held) && has_all_voters;
+        let has_enough_voters = self.electorate().count() >= self.fewest_voters(lane);
+        let is_whole = self.is_intact() && has_enough_voters;
         ReplicaState {
             replica: raft.id,
             term: raft.term,
@@ -338,8 +345,8 @@ impl Replica {
 
     /// Returns the node to copy a checkpoint from, if the message shows that we need one.
     pub fn step(&mut self, lane: &mut Context, mut message: Message) -> Option<NodeId> {
-        if !lane.turn.keeps(Safeguard::Rejoin) {
-            self.rejoin = None;
+        if !lane.turn.keeps(Safeguard::Rejoin) && !self.has_withdrawn() {
+            self.state = State::Rejoined;
         }
         let from = ReplicaId(message.from);
         let mut copy_from = None;
@@ -349,6 +356,7 @@ impl Replica {
                 validation::refuse(lane, self.group);
                 return None;
             }
+            _ if !self.counts(lane.view(), &message) => return None,
             MessageType::MsgRequestVote | MessageType::MsgRequestPreVote
                 if !self.may_consider_vote(lane, &message) =>
             {
@@ -369,6 +377,7 @@ impl Replica {
         }
         let (kind, term) = (message.msg_type, message.term);
         let (own_term, led) = (self.term(), self.leads());
+        let stands_again = self.is_from_outrun_handover_target(&message);
         // It fails only for messages that are to be ignored, such as a removed peer's answer.
         let _ = self.raft.step(message);
         if self.term() > own_term {
@@ -378,6 +387,9 @@ impl Replica {
         if led && !self.leads() {
             self.leader_heard_at = Some(lane.turn.now);
             self.await_leader(lane);
+            if stands_again {
+                (self.election_at, lane.turn.tick_at) = (lane.turn.now, lane.turn.now);
+            }
         } else if !led && self.leads() {
             // At once, because a tick may follow in this turn and find that no majority has answered.
             self.led_since = lane.turn.now;
@@ -399,7 +411,7 @@ impl Replica {
         }
         if ready.ss().is_some_and(|soft| soft.raft_state == StateRole::Leader) {
             self.recovering_members = RecoveringMembers::default();
-            self.commands.end_view();
+            self.view += 1;
             lane.turn.note(self.group, self.term(), "elected");
         }
         self.send(lane, ready.take_messages());
@@ -425,14 +437,16 @@ impl Replica {
         let (number, mut messages) = (ready.number(), ready.take_persisted_messages());
         // A removed replica is erased on our word that we have the change, so no report goes before it is saved.
         let has_news = std::mem::take(&mut self.crash_vector.is_changed) || changes_members;
-        let writes = ready.must_sync() || has_news;
+        // A learner's acknowledgement tells the leader whether it has saved its promotion: see `dropping`.
+        let is_learning = ready.hs().is_some() && self.members.learners.contains(&self.id);
+        let writes = ready.must_sync() || has_news || is_learning;
         let votes = messages.iter().any(|it| match it.msg_type {
             MessageType::MsgRequestVoteResponse => !it.reject,
             kind => kind == MessageType::MsgRequestVote,
         });
         self.raft.advance_append_async(ready);
         if writes {
-            let batch = lane.turn.write(self.group, LogWrite::State(self.state(lane.view())));
+            let batch = lane.turn.write(self.group, LogWrite::State(self.saved_state(lane.view())));
             self.crash_vector.saving = has_news.then_some(batch).or(self.crash_vector.saving);
             self.unsaved_vote = votes.then_some((batch, lane.turn.now)).or(self.unsaved_vote);
             self.unpersisted.push_back(Unpersisted { batch, ready: number, messages });
@@ -499,7 +513,7 @@ impl Replica {
     }
 
     fn send(&self, lane: &mut Context, messages: Vec<Message>) {
-        if self.has_withdrawn || self.log().is_damaged.get() {
+        if self.has_withdrawn() || self.log().is_damaged.get() {
             return;
         }
         for mut message in messages {

@@ -1,7 +1,5 @@
 //! How a replica learns the state of its group without a leader's help: it polls every node that may
-//! hold a replica. Rejoining, moving, leaving and writing off all go by the answers.
-
-use std::ops::RangeInclusive;
+//! hold a replica. Rejoining, moving and leaving all go by the answers.
 
 use meridian_model::NodeId;
 use meridian_protocol::ports::Incarnations;
@@ -24,21 +22,12 @@ pub struct Answers(Vec<Answer>);
 pub struct Answer {
     pub node: NodeId,
     pub report: Option<Report>,
-    /// Where the node's cluster file wants the group.
-    pub wanted: Vec<NodeId>,
-    round: u64,
-    life: u64,
     heard_at: Monotonic,
 }
 
 impl Answers {
     pub fn recent(&self, now: Monotonic) -> impl Iterator<Item = &Answer> + Clone {
         self.0.iter().filter(move |it| now - it.heard_at < timing::QUORUM)
-    }
-
-    /// Those to the polls of these rounds, however long ago they came.
-    pub fn to(&self, rounds: RangeInclusive<u64>) -> impl Iterator<Item = &Answer> + Clone {
-        self.0.iter().filter(move |it| rounds.contains(&it.round))
     }
 
     /// Those that have come lately.
@@ -63,26 +52,12 @@ impl Replica {
         reported.fold(&self.members, Members::or_newer)
     }
 
-    /// The same by these answers, and by all that a start has heard.
-    pub(super) fn members_by<'a>(
-        &'a self,
-        answers: impl Iterator<Item = &'a Answer>,
-    ) -> &'a Members {
-        let reported = answers.filter_map(|it| Some(&it.report.as_ref()?.members));
-        reported.fold(self.known_members(), Members::or_newer)
-    }
-
-    /// Those of `replicas`, other than this one, that have no sound report among the answers.
-    pub(super) fn silent<'a>(
-        &self,
-        replicas: &[ReplicaId],
-        answers: impl Iterator<Item = &'a Answer> + Clone,
-    ) -> impl Iterator<Item = ReplicaId> {
-        let reporters = answers.filter_map(|it| Some(it.report.as_ref()?.from));
-        replicas
-            .iter()
-            .copied()
-            .filter(move |&it| it != self.id && reporters.clone().all(|from| from != it))
+    /// The nodes of the other voters that have lately given no sound report.
+    pub(super) fn silent_voters(&self, lane: View) -> impl Iterator<Item = NodeId> {
+        let voters = &self.known_members().or_newer(self.newest_members(lane)).voters;
+        let silent =
+            voters.iter().filter(|&&it| self.answers.report_of(it, lane.turn.now).is_none());
+        silent.map(|it| it.node()).filter(|&it| it != self.id.node())
     }
 
     pub(super) fn best_voters_log<'a>(&self, answers: impl Iterator<Item = &'a Answer>) -> LogEnd {
@@ -106,12 +81,10 @@ impl Replica {
         nodes.extend(self.members.all().map(ReplicaId::node));
         nodes.extend(self.newest_members(lane.view()).all().map(ReplicaId::node));
         nodes.extend(self.known_members().voters.iter().map(|it| it.node()));
+        nodes.extend(self.announced());
         if self.needs_census(lane.view()) {
             lane.replication.take_census(lane.turn, lane.peers, self.group);
             nodes.extend(lane.replication.strays(lane.turn, self.group));
-        } else if lane.turn.is_retired(self.id.node()) && self.has_long_lacked_leader(lane.view()) {
-            // For `will_be_asked`.
-            lane.replication.take_census(lane.turn, lane.peers, self.group);
         }
         nodes.sort_unstable();
         nodes.dedup();
@@ -119,11 +92,11 @@ impl Replica {
         let has_waited = || lane.turn.now - self.started_at > timing::LEADERLESS;
         let is_recovering =
             self.is_recovering() && (self.may_vouch_for(lane.view(), self.id) || has_waited());
-        let claim = self.commands.pending.is_some().then(|| self.log_end());
-        let poll = Poll { from: self.id, is_recovering, round: self.round, claim };
-        // Only a search and a write-off need the spares, so an ordinary start does not ask them.
+        let poll =
+            Poll { from: self.id, is_recovering, round: self.round, generation: self.generation() };
+        // Only a search and a replica with no leader need the spares, so an ordinary start does not ask them.
         let asks_spares = self.has_long_lacked_leader(lane.view()) && !self.leads()
-            || self.is_searching(lane.view());
+            || self.is_searching(lane.view()) && !self.goes_by_announcements(lane.view());
         let spares = lane.turn.possible_replicas(self.group, asks_spares);
         for to in
             spares.into_iter().filter(|it| !nodes.contains(&it.node) && it.node != self.id.node())
@@ -155,21 +128,13 @@ impl Replica {
     }
 
     pub fn polled(&mut self, lane: &mut Context, poll: Poll) {
-        let Poll { from, is_recovering, claim, .. } = poll;
-        // An answer could let it rejoin beside us. Once the log has removed the lost, our report says so.
-        // We may have missed whole moves, and then the lost include replicas that we have never heard of.
-        let is_stranger = claim.is_none() && self.members.all().all(|it| it != from);
-        if self.forced_recovery.written_off.iter().any(|&it| it == from || is_stranger) {
-            return;
-        }
+        let Poll { from, is_recovering, .. } = poll;
         if is_recovering {
             self.hear_of_start(lane, from.node());
         }
-        if claim.is_none_or(|log| self.admits_claim(from, log)) {
-            self.pollers.retain(|it| it.0 != from.node());
-            self.pollers.push((from.node(), poll));
-            self.answer_polls(lane);
-        }
+        self.pollers.retain(|it| it.0 != from.node());
+        self.pollers.push((from.node(), poll));
+        self.answer_polls(lane);
         if is_recovering {
             self.vouch_for(lane, from);
         }
@@ -181,9 +146,10 @@ impl Replica {
             return;
         }
         let can_report = self.crash_vector.is_saved() && self.knows_its_members();
+        let pending = self.own_pending();
         let is_unreadable = self.log().is_damaged.get();
         // Its life ends when it withdraws, and until then it must not say that it has no copy.
-        let can_answer = if is_unreadable { self.has_withdrawn } else { can_report };
+        let can_answer = if is_unreadable { self.has_withdrawn() } else { can_report };
         if !can_answer {
             return;
         }
@@ -192,21 +158,29 @@ impl Replica {
                 true => ReplicaMessage::NoCopy(
                     lane.replication.no_copy(lane.turn, lane.peers, self.group, round),
                 ),
-                false => ReplicaMessage::Report(Box::new(self.report(lane.view(), round))),
+                false => {
+                    ReplicaMessage::Report(Box::new(self.report(lane.view(), round, &pending)))
+                }
             };
             self.tell(lane, node, answer);
         }
     }
 
-    fn report(&self, lane: View, round: u64) -> Report {
+    /// See [`Report::pending`].
+    pub(super) fn own_pending(&self) -> Vec<ReplicaId> {
+        let named = self.undecided_changes().into_iter().map(|it| it.node_id);
+        named.filter(|&it| it != raft::INVALID_ID).map(ReplicaId).collect()
+    }
+
+    fn report(&self, lane: View, round: u64, pending: &[ReplicaId]) -> Report {
         Report {
             from: self.id,
             term: self.term(),
             log: self.log_end(),
             members: self.members.clone(),
+            pending: pending.to_vec(),
             has_rejoined: self.has_rejoined(),
-            backing: self.backing(),
-            is_damaged: self.has_withdrawn,
+            is_damaged: self.has_withdrawn(),
             wanted: self.wanted_nodes(lane).to_vec(),
             spares: self.spares(lane).to_vec(),
             epoch: self.placement(lane).epoch,
@@ -218,18 +192,11 @@ impl Replica {
     pub fn has_no_copy(&mut self, lane: &mut Context, node: NodeId, answer: NoCopy) {
         let NoCopy { round, life, wanted, epoch } = answer;
         self.count_answer(lane.view(), (node, life), round, (epoch, &wanted));
-        self.hear(Answer { node, report: None, wanted, round, life, heard_at: lane.turn.now });
+        self.hear(Answer { node, report: None, heard_at: lane.turn.now });
         self.act_on_poll_answers(lane);
     }
 
     fn hear(&mut self, answer: Answer) {
-        let is_alike = |it: &Answer| {
-            (it.node, it.life, it.report.is_some())
-                == (answer.node, answer.life, answer.report.is_some())
-        };
-        if !self.answers.0.iter().any(is_alike) {
-            self.commands.end_view();
-        }
         self.answers.0.retain(|earlier| earlier.node != answer.node);
         self.answers.0.push(answer);
     }
@@ -237,21 +204,12 @@ impl Replica {
     fn act_on_poll_answers(&mut self, lane: &mut Context) {
         self.rejoin_if_backed(lane);
         self.rejoin_if_reports_suffice(lane);
-        self.decide_write_off(lane);
     }
 
     pub fn reported(&mut self, lane: &mut Context, report: Report, theirs: &Incarnations) {
         // Nobody keeps the incarnation of a replica that has been removed.
         if !self.is_known_to(lane.view(), theirs) && !report.members.has_removed(self.id) {
             return;
-        }
-        if self.has_diverged_from(&report) {
-            return;
-        }
-        // Its log and its members are of a history that the group has given up.
-        if self.members.has_written_off(report.from) {
-            let Report { from, wanted, epoch, round, life, .. } = report;
-            return self.has_no_copy(lane, from.node(), NoCopy { wanted, epoch, round, life });
         }
         // The leader that committed a change may be gone, and the voters that it needed before too.
         if !self.leads() {
@@ -265,11 +223,9 @@ impl Replica {
         self.hear(Answer {
             node: report.from.node(),
             report: (!report.is_damaged).then(|| report.clone()),
-            wanted: report.wanted.clone(),
-            round: report.round,
-            life: report.life,
             heard_at: lane.turn.now,
         });
+        self.rejoin_after_freeze(lane, &report);
         self.count_report(lane, report);
         self.act_on_poll_answers(lane);
         self.take_new_id(lane);

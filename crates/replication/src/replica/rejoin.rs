@@ -9,20 +9,21 @@
 //!   twice from one life, with a moment in between that is common to all. If those voters may have been
 //!   replaced, it must also hear every node that the group may have moved to: see `search`;
 //! - or a leader that *vouches* for it, having committed an entry without it since it started;
-//! - or an operator, who can excuse it from hearing some voters: see `commands`.
+//! - or an operator, who can excuse it from hearing some voters: see `release` and `write_off`.
 //!
 //! In each case those peers have saved its new incarnation, so `crash_vector` voids what was still under way.
 
 use meridian_model::NodeId;
 use meridian_protocol::ports::{Incarnations, Safeguard};
-use meridian_protocol::wire::{Backing, LogEnd, Members, ReplicaId, ReplicaMessage, Report};
+use meridian_protocol::timing;
+use meridian_protocol::wire::{LogEnd, Members, ReplicaId, ReplicaMessage, Report};
 use raft::INVALID_ID;
 
-use super::Replica;
 use super::search::Search;
+use super::{Replica, State};
 use crate::{Context, View};
 
-/// Present from a start until the replica's log has reached the recovery target.
+/// What a replica has heard since its start.
 #[derive(Default)]
 pub struct Rejoin {
     /// The newest from each peer. All were made after this start.
@@ -31,9 +32,9 @@ pub struct Rejoin {
     steady_since: u64,
     /// The newest that was ever reported. A reporter may come back on an old disk, but it was true.
     newest: Members,
+    /// As in a report of our own.
+    own_pending: Vec<ReplicaId>,
     pub(super) search: Search,
-    /// None while the replica is recovering.
-    recovery_target: Option<LogEnd>,
 }
 
 impl Rejoin {
@@ -50,14 +51,6 @@ impl Rejoin {
 }
 
 impl Replica {
-    pub fn is_recovering(&self) -> bool {
-        self.rejoin.as_ref().is_some_and(|rejoin| rejoin.recovery_target.is_none())
-    }
-
-    pub fn has_rejoined(&self) -> bool {
-        self.rejoin.is_none()
-    }
-
     /// Whether it has rejoined, and a power cut would not undo that.
     pub fn has_saved_its_rejoining(&self) -> bool {
         self.has_rejoined() && self.crash_vector.is_saved()
@@ -65,12 +58,12 @@ impl Replica {
 
     /// The newest that we have applied, or that any peer has reported since our start.
     pub(super) fn known_members(&self) -> &Members {
-        self.rejoin.as_ref().map_or(&self.members, |rejoin| rejoin.members(&self.members))
+        self.state.heard().map_or(&self.members, |rejoin| rejoin.members(&self.members))
     }
 
     /// The nodes whose answers are lacking for a complete round.
     pub(super) fn unheard(&self, lane: View) -> Vec<NodeId> {
-        let Some(rejoin) = &self.rejoin else { return vec![] };
+        let Some(rejoin) = self.state.heard() else { return vec![] };
         let mut nodes = self.unreported(lane, rejoin);
         nodes.extend(self.unconfirmed(lane, rejoin));
         if self.is_searching(lane) {
@@ -111,29 +104,35 @@ impl Replica {
         self.wanted_nodes(lane).len() > 3
     }
 
-    /// Whether most of the voters have reported that they have rejoined.
-    pub(super) fn most_have_rejoined(&self) -> bool {
-        let reports = self.rejoin.iter().flat_map(|rejoin| rejoin.binding(&self.members));
-        2 * reports.filter(|it| it.has_rejoined).count() > self.known_members().voters.len()
+    /// The replicas that our log and the voters' add, promote or remove, beyond the members that we know of.
+    pub(super) fn pending_changes(&self) -> impl Iterator<Item = ReplicaId> {
+        let reports =
+            self.state.heard().into_iter().flat_map(|rejoin| rejoin.binding(&self.members));
+        let own = self.state.heard().into_iter().flat_map(|rejoin| &rejoin.own_pending);
+        reports.flat_map(|it| &it.pending).chain(own).copied()
     }
 
-    /// Whether a node has reported that it has answered a write-off, and has had no leader since.
-    pub(super) fn has_heard_of_a_claim(&self) -> bool {
-        let mut reports = self.rejoin.iter().flat_map(|rejoin| &rejoin.reports);
-        reports.any(|it| matches!(it.backing, Backing::Claimed))
+    /// Whether so many voters have reported that they have rejoined. Half are enough, unless the voters may have changed.
+    pub(super) fn every_quorum_has_one_rejoined(&self) -> bool {
+        let reports =
+            self.state.heard().into_iter().flat_map(|rejoin| rejoin.binding(&self.members));
+        let (rejoined, voters) =
+            (reports.filter(|it| it.has_rejoined).count(), self.known_members().voters.len());
+        2 * rejoined > voters
+            || rejoined > 0 && 2 * rejoined == voters && self.pending_changes().next().is_none()
     }
 
     /// Where the group seems to be in place, the voters' reports decide that, and the spares are left in peace.
     pub(super) fn is_searching(&self, lane: View) -> bool {
-        let Some(rejoin) = &self.rejoin else { return false };
+        let Some(rejoin) = self.state.heard() else { return false };
         self.may_have_moved(lane)
-            && (!self.is_in_place(lane) || self.unreported(lane, rejoin).is_empty())
+            && (!self.seems_in_place(lane) || self.unreported(lane, rejoin).is_empty())
     }
 
     /// Not until the voters have had time to report, so that an ordinary start leaves the cluster in peace.
     pub(super) fn needs_census(&self, lane: View) -> bool {
         let is_due = |it| self.unreported(lane, it).is_empty() || self.has_long_lacked_leader(lane);
-        self.rejoin.as_ref().is_some_and(is_due)
+        self.state.heard().is_some_and(is_due)
             && !self.is_blank()
             && self.may_all_be_old()
             && lane.turn.keeps(Safeguard::AskWanted)
@@ -142,20 +141,20 @@ impl Replica {
     /// A release says that our disk is good, not that no copy of it will ever be started. Such a twin
     /// must hear of our incarnation to go above it, so a majority must have saved that.
     pub(super) fn may_be_released(&self, lane: View) -> bool {
-        let Some(rejoin) = &self.rejoin else { return false };
+        let Some(rejoin) = self.state.heard() else { return false };
         let voters = &rejoin.members(&self.members).voters;
         2 * self.unreported(lane, rejoin).len() < voters.len()
             && !self.has_likely_moved(lane)
-            && !self.may_be_written_off(lane, rejoin)
+            && (self.has_newest_file(lane) || !self.may_be_written_off(lane, rejoin))
             && self.knows_its_members()
             && !self.waiting_for(lane).is_empty()
     }
 
     /// A good disk says nothing of what the group did while we had no process: see `clean_restart`. A silent node
-    /// that has had a copy may have taken over, and only a write-off of that node says that it is gone.
+    /// that has had a copy may have gone on without us, and only a write-off of that node says that it is gone.
     fn may_be_written_off(&self, lane: View, rejoin: &Rejoin) -> bool {
         let members = self.known_members();
-        // A voter that has no copy now may have taken over, and have given the group to any node.
+        // A voter that has no copy now may have survived a write-off, and have given the group to any node.
         let knows_all = self.unreported(lane, rejoin).is_empty()
             && self.changes_up_to(self.log_end().index).is_empty();
         let may_have_a_copy = |node: &NodeId| {
@@ -163,7 +162,7 @@ impl Replica {
         };
         let mut silent =
             [self.unsearched(lane), self.silent_voters_with_longer_logs(lane)].concat();
-        // The census could yet lead us to a node that was dropped long ago: see `will_be_asked`.
+        // The census could yet lead us to a node that was dropped long ago.
         if self.needs_census(lane)
             && lane.replication.uncounted(lane.turn, self.group).next().is_some()
         {
@@ -178,7 +177,8 @@ impl Replica {
 
     /// The voters that reported a log which we have yet to reach, and have since gone quiet.
     fn silent_voters_with_longer_logs(&self, lane: View) -> Vec<NodeId> {
-        let reports = self.rejoin.iter().flat_map(|rejoin| rejoin.binding(&self.members));
+        let reports =
+            self.state.heard().into_iter().flat_map(|rejoin| rejoin.binding(&self.members));
         let ahead = reports.filter(|report| report.log > self.log_end()).map(|report| report.from);
         ahead
             .filter(|&it| self.answers.report_of(it, lane.turn.now).is_none())
@@ -186,38 +186,49 @@ impl Replica {
             .collect()
     }
 
-    /// The peers whose silence keeps us from rejoining, or our group from having a majority. Once
-    /// there has been no leader for a while, also the others that a write-off would have to name.
+    /// The peers whose silence keeps us from rejoining, or our group from having a majority.
     pub fn waiting_for(&self, lane: View) -> Vec<NodeId> {
         let recent = || self.answers.recent(lane.turn.now);
-        let mut nodes = match self.rejoin.as_ref().map(|rejoin| rejoin.recovery_target) {
-            None if self.lacks_a_majority(lane) => return self.missing(lane, recent()),
-            None => vec![],
-            Some(_) if self.has_withdrawn => vec![],
-            Some(None) => self.unheard(lane),
-            Some(Some(recovery_target))
-                if !self.has_long_lacked_leader(lane)
-                    || self.best_voters_log(recent()) >= recovery_target =>
+        let mut nodes = match self.state {
+            State::Rejoined if self.lacks_a_majority(lane) => self.silent_voters(lane).collect(),
+            State::Recovering { .. } => self.unheard(lane),
+            State::CatchingUp { target, .. }
+                if self.has_long_lacked_leader(lane) && self.best_voters_log(recent()) < target =>
             {
-                vec![]
-            }
-            Some(Some(_)) => {
                 [self.unheard(lane), self.silent_voters_with_longer_logs(lane)].concat()
             }
+            _ => vec![],
         };
         if !nodes.is_empty() && self.has_long_lacked_leader(lane) {
-            nodes.extend(self.missing(lane, recent()));
+            nodes.extend(self.silent_voters(lane));
         }
         nodes.sort_unstable();
         nodes.dedup();
         nodes
     }
 
+    /// Whether so many voters are silent that there has long been no leader.
+    fn lacks_a_majority(&self, lane: View) -> bool {
+        let leaderless = lane.turn.now - self.leader_heard_at.unwrap_or(self.started_at);
+        if self.leads() || leaderless <= timing::LEADERLESS {
+            return false;
+        }
+        let voters = &self.newest_members(lane).voters;
+        let Some(dropped) = self.pending_drop().filter(|it| voters.contains(it)) else {
+            return 2 * self.silent_voters(lane).count() >= voters.len();
+        };
+        let may_vote = |&&it: &&ReplicaId| {
+            let report = self.answers.report_of(it, lane.turn.now);
+            it != dropped && (it == self.id || report.is_some_and(|it| it.has_rejoined))
+        };
+        2 * voters.iter().filter(may_vote).count() < voters.len()
+    }
+
     pub(super) fn count_report(&mut self, lane: &mut Context, report: Report) {
         if self.is_recovering() && report.term > self.term() {
             self.raft.raft.become_follower(report.term, INVALID_ID);
         }
-        if let Some(rejoin) = &mut self.rejoin
+        if let Some(rejoin) = self.state.heard_mut()
             && report.members.is_newer_than(&rejoin.newest)
         {
             rejoin.newest = report.members.clone();
@@ -225,7 +236,7 @@ impl Replica {
         let file = (report.epoch, &report.wanted[..]);
         self.count_answer(lane.view(), (report.from.node(), report.life), report.round, file);
         let needs_one_moment = self.allows_two_bad_disks(lane.view());
-        if let Some(rejoin) = &mut self.rejoin {
+        if let Some(rejoin) = self.state.heard_mut() {
             let is_alike = |it: &Report| (it.from, it.life) == (report.from, report.life);
             if needs_one_moment && !rejoin.reports.iter().any(is_alike) {
                 self.round += 1;
@@ -237,27 +248,21 @@ impl Replica {
     }
 
     pub(super) fn rejoin_if_reports_suffice(&mut self, lane: &mut Context) {
-        if let Some(rejoin) = &self.rejoin
+        if self.is_recovering() {
+            let pending = self.own_pending();
+            self.state.heard_mut().into_iter().for_each(|it| it.own_pending = pending.clone());
+        }
+        if let Some(rejoin) = self.state.heard()
             && !rejoin.members(&self.members).voters.is_empty()
-            && !self.has_withdrawn
+            && !self.has_withdrawn()
             && self.knows_its_members()
             && self.unheard(lane.view()).is_empty()
             && lane.turn.now - self.started_at >= self.time_for_a_newer_file()
         {
             let best = rejoin.binding(&self.members).map(|report| report.log).max();
-            // A sole voter needs no vote, so it may have led a term that it never saved.
-            let members = rejoin.members(&self.members);
-            let has_peers =
-                !members.learners.is_empty() || self.wanted_nodes(lane.view()).len() > 1;
-            let is_sole_voter = members.voters == [self.id] && has_peers;
-            if self.is_recovering() && is_sole_voter {
-                // The terms that it skips are counted from the time.
-                if lane.turn.rough_time().is_none() {
-                    return;
-                }
-                self.skip_lost_terms(lane);
+            if self.skip_unsaved_terms(lane) {
+                self.lower_recovery_target(lane, best.unwrap_or_default());
             }
-            self.lower_recovery_target(lane, best.unwrap_or_default());
         }
     }
 
@@ -268,13 +273,11 @@ impl Replica {
         lane: &mut Context,
         recovery_target: LogEnd,
     ) -> bool {
-        let is_higher =
-            |it: &&mut Rejoin| it.recovery_target.is_none_or(|before| before > recovery_target);
-        let Some(rejoin) = self.rejoin.as_mut().filter(is_higher) else {
-            self.check_caught_up(lane);
-            return false;
-        };
-        if rejoin.recovery_target.replace(recovery_target).is_none() {
+        // Nothing that a write-off may have given up is served after a start.
+        let recovery_target = recovery_target.max(self.start_of_generation());
+        let was_recovering = self.is_recovering();
+        let is_lowest = self.state.lower_target(recovery_target);
+        if is_lowest && was_recovering {
             let raft = &mut self.raft.raft;
             if raft.vote == INVALID_ID {
                 raft.vote = raft.id;
@@ -282,7 +285,7 @@ impl Replica {
             self.expect_election(lane);
         }
         self.check_caught_up(lane);
-        true
+        is_lowest
     }
 
     /// For a member that is recovering. It asks until it is answered, so nothing waits here for the commit.
@@ -310,7 +313,7 @@ impl Replica {
     }
 
     pub fn vouched(&mut self, lane: &mut Context, entry: LogEnd) {
-        // A leader from below our own log can commit only by a write-off of us: see `has_diverged_from`.
+        // A leader from below our own log is of another history.
         if entry.term < self.log_end().term {
             return;
         }
@@ -328,19 +331,11 @@ impl Replica {
     }
 
     pub(super) fn check_caught_up(&mut self, lane: &mut Context) {
-        let recovery_target = self.rejoin.as_ref().and_then(|rejoin| rejoin.recovery_target);
-        if recovery_target.is_some_and(|recovery_target| self.log_end() >= recovery_target) {
-            self.rejoin = None;
+        if self.state.target().is_some_and(|target| self.log_end() >= target) {
+            self.state = State::Rejoined;
             // Saved now, or an idle group's next start would not know of it.
             self.crash_vector.is_changed = true;
             lane.turn.counters.rejoined += 1;
         }
-    }
-
-    /// Whether we may vote for a candidate whose log ends there.
-    pub(super) fn may_support(&self, log: LogEnd) -> bool {
-        self.rejoin.as_ref().is_none_or(|rejoin| {
-            rejoin.recovery_target.is_some_and(|recovery_target| log >= recovery_target)
-        })
     }
 }

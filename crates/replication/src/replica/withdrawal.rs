@@ -5,12 +5,12 @@
 //! raise the recovery target of the peer that asks. Without it, a peer that restarted before the repair would
 //! wait for an operator.
 
-use super::Replica;
+use super::{Replica, State};
 use crate::Context;
 
 impl Replica {
     pub fn withdraw(&mut self, lane: &mut Context) {
-        self.has_withdrawn = true;
+        self.state = State::withdrawn();
         lane.replication.end_life_of(self.group);
         self.start_new_incarnation(lane, self.crash_vector.incarnations.of(self.id.0));
         self.handover = None;

@@ -1,6 +1,6 @@
 //! A [`Book`] in memory. It panics when the engine breaks the trait's contract.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -9,8 +9,8 @@ use meridian_engine::{
     TallyIndex, TallyKey, TallyRange, Unreadable, posting_digest, tally_digest,
 };
 use meridian_model::packing::Unpacker;
-use meridian_model::{Identity, Outcome, Position, StatementLine, Terms, Total, WalletId, scatter};
-use meridian_time::Timestamp;
+use meridian_model::{Identity, Position, StatementLine, Terms, Total, WalletId, scatter};
+use meridian_time::{Span, Timestamp};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
 
@@ -22,6 +22,8 @@ pub struct Contents {
     /// Indexed by slot.
     pub postings: Vec<BTreeMap<Position, i64>>,
     pub decisions: BTreeMap<Identity, Arc<Decision>>,
+    /// Every decision's place in the feed.
+    pub filed: BTreeSet<Position>,
     pub tallies: BTreeMap<TallyKey, i64>,
     slots: FxHashMap<WalletId, Slot>,
     /// Of each slot's postings, kept apart from its balance, which a fault may change.
@@ -343,8 +345,8 @@ impl Book for MemoryBook {
         pages.index.add(key, amount, timestamp);
     }
 
-    fn has_tallies(&self) -> bool {
-        !self.contents().tallies.is_empty()
+    fn is_index_intact(&self, slots: Range<Slot>) -> bool {
+        self.0.lock().index.is_intact(slots)
     }
 
     fn tallies(
@@ -379,11 +381,22 @@ impl Book for MemoryBook {
         self.0.lock().index.amendments(slot)
     }
 
+    fn statement_before(
+        &self,
+        slot: Slot,
+        before: Position,
+        until: Timestamp,
+        limit: usize,
+    ) -> Result<Vec<StatementLine>, Unreadable> {
+        let all = self.statement(slot, Position::end_of(Timestamp::ZERO), until, usize::MAX)?;
+        Ok(all.into_iter().rev().filter(|line| line.position < before).take(limit).collect())
+    }
+
     fn decide_packed(&mut self, packed: &PackedDecision) {
-        let PackedDecision { position, verdict, reason, attempt, content } = *packed;
+        let PackedDecision { position, attempt, content, .. } = *packed;
         let transfer = Unpacker(content).transfer(position.identity).expect("it is well formed");
-        let outcome = Outcome { verdict, timestamp: position.timestamp, reason };
-        let decision = Decision { transfer, outcome, attempt };
+        let decision = Decision { transfer, outcome: packed.outcome(), attempt };
+        self.contents().filed.insert(position);
         let decisions = &mut self.0.lock().live.decisions;
         let earlier = decisions.insert(decision.transfer.identity, Arc::new(decision.clone()));
         assert_eq!(earlier, None, "decided again, as {decision:?}");
@@ -402,12 +415,11 @@ impl Book for MemoryBook {
     ) -> Result<JournalPage, Unreadable> {
         self.read_history()?;
         let contents = self.contents();
-        let mut found: Vec<_> = (contents.decisions.values())
-            .filter(|it| it.outcome.timestamp <= until)
-            .filter(|it| position_of(it) > after)
-            .collect();
-        found.sort_by_key(|it| position_of(it));
-        Ok(JournalPage::of(found.into_iter().map(|it| (**it).clone()), limit))
+        let filed = contents.filed.range(after..).skip_while(|it| **it == after);
+        let decision =
+            |&at: &Position| Some((at, (**contents.decisions.get(&at.identity)?).clone()));
+        let found = filed.take_while(|it| it.timestamp <= until).filter_map(decision);
+        Ok(JournalPage::of(found.take(limit).collect(), limit))
     }
 
     fn checkpoint(&mut self, state: Arc<[u8]>) {
@@ -446,12 +458,15 @@ impl Book for MemoryBook {
 
     fn saved_history(&self) -> u64 {
         let Some(saved) = self.0.lock().saved.clone() else { return 0 };
-        let Contents { postings, decisions, tallies, .. } = &saved.contents;
+        let Contents { postings, decisions, filed, tallies, .. } = &saved.contents;
         let postings = (0..).zip(postings).flat_map(|(slot, postings)| {
             postings.iter().map(move |(&at, &change)| posting_digest(slot, at, change))
         });
         let mut content = vec![];
-        let decisions = decisions.values().map(|decision| decision.pack(&mut content).digest());
+        let decisions = filed.iter().filter_map(|at| {
+            let packed = decisions.get(&at.identity)?.pack(&mut content);
+            Some(packed.filed_above(at.timestamp - Span::NANOSECOND).digest())
+        });
         let tallies = tallies.iter().map(|(&key, &amount)| tally_digest(key, amount));
         postings.chain(decisions).chain(tallies).fold(0, u64::wrapping_add)
     }

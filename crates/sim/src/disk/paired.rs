@@ -150,12 +150,22 @@ impl Book for NodeBook {
         self.read("the statement", |it| it.statement(slot, after, until, limit))
     }
 
+    fn statement_before(
+        &self,
+        slot: Slot,
+        before: Position,
+        until: Timestamp,
+        limit: usize,
+    ) -> Result<Vec<StatementLine>, Unreadable> {
+        self.read("a statement, newest first", |it| it.statement_before(slot, before, until, limit))
+    }
+
     fn add_to_tally(&mut self, key: TallyKey, amount: i64, timestamp: Timestamp) {
         self.write(|it| it.add_to_tally(key, amount, timestamp));
     }
 
-    fn has_tallies(&self) -> bool {
-        self.ask("tallies:", |it| it.has_tallies())
+    fn is_index_intact(&self, slots: Range<Slot>) -> bool {
+        self.ask("an intact index:", |it| it.is_index_intact(slots.clone()))
     }
 
     fn tallies(

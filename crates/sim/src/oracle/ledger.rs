@@ -6,6 +6,7 @@ use std::sync::Arc;
 use meridian_engine::{Account, Decision};
 use meridian_history::serial::{SerialLedger, Wallets};
 use meridian_history::{Kind, Operation};
+use meridian_model::feed::Event;
 use meridian_model::{
     Currency, GroupId, Identity, Leg, StatementLine, Terms, Transfer, Verdict, WalletId,
     WalletState,
@@ -42,6 +43,8 @@ pub struct Ledger {
     pub decisions: BTreeMap<Identity, Arc<Decision>>,
     /// The decisions again, by position.
     pub in_order: Vec<Arc<Decision>>,
+    /// Each group's feed.
+    pub events: Vec<Vec<Event>>,
     /// Holds, refunds and terms.
     pub serial: SerialLedger,
 }
@@ -91,6 +94,7 @@ impl Ledger {
         in_order.iter().try_for_each(|decision| ledger.replay(decision))?;
         ledger.in_order = in_order;
         books.iter().try_for_each(|book| ledger.check_postings(book))?;
+        ledger.events = books.iter().map(super::feed::events_of).collect::<Result<_, _>>()?;
         Ok(ledger)
     }
 

@@ -1,19 +1,16 @@
 //! One group's log as no replica sees it: every entry that any of them has written, who led each
 //! term, and what is committed.
 
+use std::collections::BTreeMap;
 use std::collections::hash_map::Entry as Slot;
-use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
 
 use meridian_engine::Entry;
 use meridian_engine::probe::{LogEnd, Members, ReplicaId, ReplicaView};
-use meridian_model::NodeId;
+use meridian_model::{NodeId, generation_of};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use super::{Check, Judgement, Violation, require};
-
-/// More than a group holds while one of its candidates is paused.
-const ELECTIONS_MAX: u64 = 64;
 
 /// A node, and which of its starts.
 pub type Life = (NodeId, u32);
@@ -41,12 +38,10 @@ pub struct GroupLog {
     removed: BTreeMap<ReplicaId, u64>,
     /// Of the last change of members that left the configured number of voters.
     last_whole_at: u64,
-    /// The nodes that an operator has named in a write-off, until the group is whole again.
-    pub written_off: Vec<NodeId>,
-    /// A replica that such a node is given after this index is a new one.
-    written_off_at: u64,
-    /// Each commit that a write-off gave up, with each replica that a node which it named had been given.
-    given_up: BTreeSet<(ReplicaId, LogEnd)>,
+    /// By generation: the nodes that its write-off named, and whether it said that commits could be lost.
+    pub installs: BTreeMap<u32, (Vec<NodeId>, bool)>,
+    /// From a write-off until the group has the configured number of voters.
+    pub is_regrowing: bool,
     /// Entries up to this index were proposed before their leader had applied the last change, so
     /// the voters before it, who were so many, may have committed them.
     pub under_earlier_voters: (u64, usize),
@@ -63,9 +58,8 @@ impl Default for GroupLog {
             members: Members::default(),
             removed: BTreeMap::new(),
             last_whole_at: 0,
-            written_off: Vec::new(),
-            written_off_at: 0,
-            given_up: BTreeSet::new(),
+            installs: BTreeMap::new(),
+            is_regrowing: false,
             under_earlier_voters: (0, 0),
         }
     }
@@ -153,11 +147,6 @@ impl GroupLog {
         term > self.committed_by
     }
 
-    /// Whether ordinary elections have left `term` behind. A takeover may skip to a lower term too, but not to one so near.
-    pub fn has_just_passed(&self, term: u64) -> bool {
-        self.committed_by.checked_sub(term).is_some_and(|gap| (1..ELECTIONS_MAX).contains(&gap))
-    }
-
     /// Returns whether the replica is the first to know of a commit.
     pub fn apply(&mut self, replica: &ReplicaView) -> Result<bool, Violation> {
         let (mut at, known) = (replica.applied, self.committed.len());
@@ -175,7 +164,9 @@ impl GroupLog {
             self.committed[at.index as usize]
         );
         if !terms.is_empty() {
-            self.committed_by = replica.term;
+            // A frozen replica's term says nothing of the log that it applies.
+            let is_frozen = generation_of(replica.term) > generation_of(replica.applied.term);
+            self.committed_by = if is_frozen { replica.log_end.term } else { replica.term };
         }
         self.committed.extend(terms.into_iter().rev());
         Ok(self.committed.len() > known)
@@ -189,12 +180,8 @@ impl GroupLog {
         let removed = self.members.all().filter(|&it| members.has_removed(it));
         self.removed.extend(removed.map(|it| (it, members.changed_at)));
         self.members = members.clone();
-        // A voter that was written off may be filled again, and stay.
         if members.voters.len() >= configured {
-            self.last_whole_at = members.changed_at;
-        }
-        if self.voters_left() >= configured {
-            self.written_off.clear();
+            (self.last_whole_at, self.is_regrowing) = (members.changed_at, false);
         }
         true
     }
@@ -204,56 +191,28 @@ impl GroupLog {
         self.removed.get(&replica).copied().filter(|&index| index <= self.last_whole_at)
     }
 
-    /// After a write-off, the commits above `index` are given up.
-    pub fn go_on_from(&mut self, index: u64, leader: &ReplicaView) {
-        let replicas = self.members.all().chain(self.removed.keys().copied());
-        let lost = Vec::from_iter(replicas.filter(|it| self.written_off.contains(&it.node())));
-        for (index, term) in (index + 1..).zip(self.committed.drain(index as usize + 1..)) {
-            self.given_up.extend(lost.iter().map(|&it| (it, LogEnd { term, index })));
-        }
-        self.members = leader.members.clone();
-        self.written_off_at = index;
+    pub fn generation(&self) -> u32 {
+        generation_of(self.last_commit_term())
     }
 
-    /// A node that was written off may be started again, and replays what it had. But it must not
-    /// take that along to an id that it is given later.
-    pub fn was_given_up_with(&self, replica: ReplicaId, entry: LogEnd) -> bool {
-        self.given_up.contains(&(replica, entry))
+    pub fn last_commit_term(&self) -> u64 {
+        self.committed[self.committed.len() - 1]
     }
 
-    /// It excuses nothing while most voters are left. A voter still counts if only the lost know of
-    /// its removal, which `known` tells: the voters of the survivor that has applied most.
-    ///
-    /// When the survivors are written off in turn, the nodes that are `back` count again. Else nobody would be
-    /// left whose commits a leader must have.
-    pub fn write_off(&mut self, lost: &[NodeId], known: &[NodeId], back: &[NodeId]) {
-        let voters: Vec<_> = self.members.voters.iter().map(|it| it.node()).collect();
-        let missed_a_removal = voters.iter().all(|it| known.contains(it));
-        let are_all_lost = voters.iter().all(|it| lost.contains(it));
-        let voters = if missed_a_removal && !are_all_lost { known } else { &voters };
-        // The survivors of an earlier one commit by themselves, also before they have removed anyone.
-        let mut left = self.members.voters.iter().filter(|it| !self.is_lost(it)).peekable();
-        let is_in_turn = left.peek().is_some() && left.all(|it| lost.contains(&it.node()));
-        if is_in_turn {
-            self.written_off.retain(|it| !back.contains(it));
-        }
-        if is_in_turn || 2 * voters.iter().filter(|it| lost.contains(it)).count() >= voters.len() {
-            self.written_off.extend(lost);
-            self.written_off_at = self.commit_index();
-        }
+    pub fn allow_install(&mut self, generation: u32, lost: &[NodeId], may_lose: bool) {
+        self.installs.insert(generation, (lost.to_vec(), may_lose));
     }
 
-    /// How many voters have not been written off.
-    pub fn voters_left(&self) -> usize {
-        self.voters_left_of(&self.members)
-    }
-
-    pub fn voters_left_of(&self, members: &Members) -> usize {
-        members.voters.iter().filter(|it| !self.is_lost(it)).count()
-    }
-
-    fn is_lost(&self, replica: &ReplicaId) -> bool {
-        self.written_off.contains(&replica.node()) && replica.added_at() <= self.written_off_at
+    /// `source` has begun a new generation. The commits above `index` are given up.
+    pub fn go_on_from(&mut self, index: u64, source: &ReplicaView, configured: usize) -> Judgement {
+        self.committed.truncate(index as usize + 1);
+        self.removed.retain(|_, at| *at <= index);
+        self.last_whole_at = self.last_whole_at.min(index);
+        self.apply(&ReplicaView { applied: source.log_end, ..*source })?;
+        (self.members.changed_at, self.is_regrowing) = (0, true);
+        self.take_members(source.members, configured);
+        self.under_earlier_voters = (0, 0);
+        Ok(())
     }
 
     pub fn last_removal_from(&self, node: NodeId) -> Option<u64> {

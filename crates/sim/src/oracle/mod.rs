@@ -5,6 +5,7 @@
 //! real runs use give a second opinion, from the replies alone. What must be seen as it happens
 //! (readings, P4, a second reply, and replication against each group's `log`) is checked by the world.
 
+mod feed;
 mod ledger;
 mod log;
 mod outside;
@@ -16,6 +17,7 @@ use std::fmt;
 use serde::Serialize;
 
 use crate::World;
+pub(crate) use feed::Consumed;
 pub(crate) use ledger::disagreement;
 pub(crate) use log::GroupLog;
 pub(crate) use outside::second_opinion;
@@ -83,7 +85,14 @@ pub(crate) use require;
 impl World {
     /// Checks the books and every reply so far. The cluster must have settled.
     pub fn judge(&self) -> Judgement {
-        replies::check(self, &ledger::Ledger::rebuild(self)?)
+        self.judge_with(None)
+    }
+
+    /// Also checks what a consumer of the feed was sent.
+    pub(crate) fn judge_with(&self, consumed: Option<&Consumed>) -> Judgement {
+        let ledger = ledger::Ledger::rebuild(self)?;
+        replies::check(self, &ledger)?;
+        consumed.map_or(Ok(()), |consumed| feed::check(self, &ledger, consumed))
     }
 
     /// The checks that need no settled cluster: each reply against true time and against earlier ones.

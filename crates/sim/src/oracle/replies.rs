@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, HashMap};
 
 use meridian_engine::LOGGED_AHEAD_MAX;
+use meridian_model::feed::{self, GroupEvents};
 use meridian_model::{
     AskedLeg, Commit, CommitWait, Currency, Failure, Fingerprint, Found, GroupId, Identity,
-    Invalid, Kind, Leg, Page, ReadAt, Reply, Request, Rows, Scan, Terms, Total, Transfer, Verdict,
-    WalletBalance, WalletId, WalletStatus,
+    Invalid, Kind, Leg, Page, Position, ReadAt, Reply, Request, Rows, Scan, StatementLine, Terms,
+    Total, Transfer, Verdict, WalletBalance, WalletId, WalletPosting, WalletStatus,
 };
 use meridian_time::{ERROR_BOUND_MAX, Span, Timestamp};
 
@@ -154,6 +155,11 @@ pub fn check(world: &World, ledger: &Ledger) -> Judgement {
                 let told: Vec<_> = match &page.rows {
                     Rows::Journal(rows) => rows.iter().map(|it| it.transfer.identity).collect(),
                     Rows::Statement(rows) => rows.iter().map(|it| it.position.identity).collect(),
+                    Rows::Postings(rows) => rows.iter().map(|it| it.position.identity).collect(),
+                    Rows::Feed(rows) => (rows.events.iter())
+                        .filter(|it| matches!(it.kind, feed::Kind::Decided { .. }))
+                        .map(|it| it.position.identity)
+                        .collect(),
                     Rows::Balances(_) | Rows::Totals(_) | Rows::Holds(_) => continue,
                 };
                 told.into_iter().for_each(|identity| lower(&mut judge.known, identity, end));
@@ -360,6 +366,9 @@ impl Judge<'_> {
                 }),
                 (None, None) => false,
             },
+            Invalid::OwnerNotALeg { owner } => held.is_some_and(|hold| {
+                hold.legs().iter().chain(kind.legs()).all(|it| it.wallet != owner)
+            }),
             Invalid::LegsNeeded => {
                 let credits = |hold: &Kind| hold.legs().iter().filter(|leg| leg.change > 0).count();
                 kind.legs().is_empty() && held.is_some_and(|hold| credits(hold) > 1)
@@ -418,6 +427,10 @@ impl Judge<'_> {
             (Rows::Holds(a), Rows::Holds(b), Rows::Holds(all)) => joins(a, b, all, limit),
             (Rows::Statement(a), Rows::Statement(b), Rows::Statement(all)) => {
                 joins(a, b, all, limit)
+            }
+            (Rows::Postings(a), Rows::Postings(b), Rows::Postings(all)) => joins(a, b, all, limit),
+            (Rows::Feed(a), Rows::Feed(b), Rows::Feed(all)) => {
+                joins(&a.events, &b.events, &all.events, limit)
             }
             (Rows::Totals(a), Rows::Totals(b), Rows::Totals(all)) => {
                 by_currency(a.iter().chain(b).copied()) == *all
@@ -482,6 +495,35 @@ impl Judge<'_> {
                 let lines = self.ledger.wallets.get(&wallet).into_iter().flat_map(|it| &it.lines);
                 let lines = lines.filter(|it| it.position > after && it.position.timestamp <= at);
                 Rows::Statement(lines.copied().collect())
+            }
+            Scan::StatementBefore { wallet, before } => {
+                let lines = self.ledger.wallets.get(&wallet).into_iter().flat_map(|it| &it.lines);
+                let lines = lines.filter(|it| it.position < before && it.position.timestamp <= at);
+                Rows::Statement(lines.rev().copied().collect())
+            }
+            Scan::Postings { since, from, after } => {
+                let mut rows = vec![];
+                for (slot, &wallet) in
+                    (0..).zip(&self.ledger.groups[group as usize]).skip(from as usize)
+                {
+                    let after = if slot == from { after } else { Position::end_of(since) };
+                    if let Rows::Statement(lines) =
+                        self.rows(group, at, Scan::Statement { wallet, after })
+                    {
+                        let row = |it: &StatementLine| WalletPosting {
+                            wallet,
+                            position: it.position,
+                            change: it.change,
+                        };
+                        rows.extend(lines.iter().map(row));
+                    }
+                }
+                Rows::Postings(rows)
+            }
+            Scan::Feed { after } => {
+                let events = (self.ledger.events[group as usize].iter())
+                    .filter(|it| it.position > after && it.position.timestamp <= at);
+                Rows::Feed(GroupEvents { events: events.cloned().collect(), losses: vec![] })
             }
         }
     }

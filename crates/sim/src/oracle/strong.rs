@@ -41,9 +41,14 @@ fn shown(call: &Call, ledger: &Ledger) -> Vec<(WalletId, Timestamp)> {
         (Request::Balances { wallets, .. }, Some(Reply::Balances { timestamp, .. })) => {
             (&wallets[..], *timestamp)
         }
-        (Request::Scan { scan: Scan::Statement { wallet, .. }, at, .. }, Some(Reply::Page(_))) => {
-            (std::slice::from_ref(wallet), *at)
-        }
+        (
+            Request::Scan {
+                scan: Scan::Statement { wallet, .. } | Scan::StatementBefore { wallet, .. },
+                at,
+                ..
+            },
+            Some(Reply::Page(_)),
+        ) => (std::slice::from_ref(wallet), *at),
         (Request::Scan { group, at, .. }, Some(Reply::Page(_))) => {
             (&ledger.groups[*group as usize][..], *at)
         }

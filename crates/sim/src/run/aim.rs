@@ -68,7 +68,7 @@ impl Nemesis {
                 };
                 ("aimed: at a change of members", faults)
             }
-            Step::Elected | Step::CommitsChange => {
+            Step::Elected | Step::CommitsChange | Step::BeginsGeneration => {
                 let subject = self.any_node(world);
                 ("aimed: at an election or a commit", self.tell_few(world, node, subject, length))
             }

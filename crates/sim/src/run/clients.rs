@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use meridian_model::{Endpoint, Failure, NodeId, Reply, Request};
 use meridian_time::{Span, Timestamp};
 
+use super::consumer::Consumer;
 use super::dispatchers::Dispatchers;
 use crate::dice::{Dice, millis, secs};
 use crate::world::Queue;
@@ -30,6 +31,7 @@ pub struct Clients {
     due: Queue<(usize, u32)>,
     waiting: BTreeMap<CallId, usize>,
     pub(super) dispatchers: Option<Dispatchers>,
+    pub(super) consumer: Option<Consumer>,
     /// How many more transfers may be looked up at every node.
     pub(super) lookups_left: usize,
 }
@@ -38,7 +40,16 @@ impl Clients {
     pub fn new(dice: Dice) -> Self {
         let (jobs, waiting) = (BTreeMap::new(), BTreeMap::new());
         let (due, lookups_left) = (Queue::default(), usize::MAX);
-        Self { dice, jobs, submitted: 0, due, waiting, dispatchers: None, lookups_left }
+        Self {
+            dice,
+            jobs,
+            submitted: 0,
+            due,
+            waiting,
+            dispatchers: None,
+            consumer: None,
+            lookups_left,
+        }
     }
 
     pub fn submit(&mut self, at: Timestamp, request: Request, node: Option<NodeId>, insist: bool) {
@@ -56,7 +67,9 @@ impl Clients {
     /// The same, or a call that has no reply.
     pub fn unfinished(&self) -> Option<String> {
         let call = self.waiting.keys().next();
-        self.unanswered().or(call.map(|call| format!("call {call} has no reply")))
+        let feed = self.consumer.as_ref().filter(|it| it.is_reading());
+        (self.unanswered().or(call.map(|call| format!("call {call} has no reply"))))
+            .or(feed.map(|_| "the feed has not reached the present".into()))
     }
 
     /// Stops early at a [moment](crate::Moment).
@@ -64,10 +77,15 @@ impl Clients {
         let until = world.now() + length;
         loop {
             let next = self.due.next_time().map_or(until, |due| due.min(until));
+            let next = self.consumer.as_ref().map_or(next, |it| it.due.max(world.now()).min(next));
             if let Some(call) = world.next_reply(next)? {
+                self.consumer.iter_mut().for_each(|it| it.take_reply(world, call));
                 self.take_reply(world, call);
             } else if let Some((_, (job, tries))) = self.due.pop(world.now()) {
                 self.send(world, job, tries);
+                self.consumer.iter_mut().for_each(|it| it.hurry(world.now()));
+            } else if let Some(it) = self.consumer.as_mut().filter(|it| it.due <= world.now()) {
+                it.begin_round(world);
             } else {
                 return Ok(());
             }

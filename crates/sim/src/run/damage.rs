@@ -24,8 +24,10 @@ impl Damaged {
     fn would_count(&self, world: &World, node: NodeId, group: GroupId) -> bool {
         let log = &world.logs[group as usize];
         // One that was written off is replaced only when its group has all its voters again.
-        let is_short = log.voters_left() < world.shape.replicas as usize;
+        let is_short = log.members.voters.len() < world.shape.replicas as usize;
         log.has_member_on(node)
+            // A wanted node that has been dropped may hold the only announcement that a start would hear.
+            || world.topology.placement[group as usize].wanted.contains(&node)
             || is_short && log.last_removal_from(node).is_some()
             || world.has_own_file(node)
             || world.has_twin(node) && may_vote(world, node, group)

@@ -2,7 +2,7 @@
 //! back and forth in time. Some outlast every timeout of the engine, as real outages do.
 
 use meridian_engine::LEADERLESS;
-use meridian_model::{GroupId, NodeId};
+use meridian_model::{GroupId, LEASE_WAIT, NodeId};
 use meridian_time::{Span, Timestamp};
 
 use super::nemesis::{Later, NODES_MAX, Nemesis, Plan, sever};
@@ -274,16 +274,41 @@ impl Nemesis {
             return Vec::new();
         }
         let said_at = world.now() + LEADERLESS;
-        for node in world.node_ids().filter(|it| !lost.contains(it)) {
-            self.later.push(said_at, Later::WriteOffIfDown { node, group, lost: lost.clone() });
-        }
-        let most = self.dice.pick(&[millis(5), millis(500), secs(6)]);
+        self.later.push(said_at, Later::WriteOffIfDown { group, lost: lost.clone() });
+        let most = self.dice.pick(&[millis(5), millis(500), secs(2), secs(6)]);
         let kill = |&node: &NodeId| {
             self.damaged.add(world, node);
             let length = LEADERLESS + millis(1) + self.dice.up_to(most);
             Fault::Kill { node, loss: Loss::Unsynced, length }
         };
         lost.iter().map(kill).collect()
+    }
+
+    pub(super) fn write_off_if_down(
+        &mut self,
+        world: &World,
+        group: GroupId,
+        mut lost: Vec<NodeId>,
+    ) -> Vec<Fault> {
+        if lost.iter().any(|&it| world.is_up(it)) {
+            return Vec::new();
+        }
+        lost.extend(world.node_ids().filter(|&it| world.is_gone(it)));
+        self.disturb(Fault::WriteOff { groups: vec![group], lost })
+    }
+
+    /// The write-off may be interrupted at any step, or have a rival.
+    fn disturb(&mut self, write_off: Fault) -> Vec<Fault> {
+        let most = self.dice.pick(&[millis(50), LEASE_WAIT + millis(100)]);
+        let interrupt = Fault::Later {
+            after: self.dice.up_to(most),
+            fault: Box::new(Fault::InterruptWriteOffs),
+        };
+        match self.dice.below(5) {
+            0 => vec![write_off, interrupt],
+            1 => vec![write_off.clone(), write_off],
+            _ => vec![write_off],
+        }
     }
 
     fn may_lose(&self, world: &World, lost: &[NodeId]) -> bool {
@@ -325,20 +350,33 @@ impl Nemesis {
         self.operate(world)
     }
 
-    /// A command may be held up or repeated, and its recipient may stop or go deaf in the middle of its round.
+    /// A command may be held up or repeated, and its recipient may stop or go deaf in the middle of a write-off.
     pub(super) fn operate(&mut self, world: &World) -> Vec<Fault> {
         let is_damaged = |node, group| self.damaged.contains(node, group);
         let leaderless = (0..world.shape.groups).filter(|&it| world.leader_of(it).is_none());
         let commands =
             leaderless.flat_map(|it| commands_for(world, &is_damaged, it, Patience::None));
-        let mut faults: Vec<_> = commands.collect();
-        let recipients = faults.iter().filter_map(|command| match *command {
-            Fault::Release { node, .. } | Fault::WriteOff { node, .. } => Some(node),
-            _ => None,
-        });
-        let Some(&node) = self.dice.some(&recipients.collect::<Vec<_>>(), 1).first() else {
+        let (mut faults, mut recipients) = (Vec::new(), Vec::new());
+        for command in Vec::from_iter(commands) {
+            match &command {
+                Fault::WriteOff { lost, .. } => {
+                    recipients.extend(world.node_ids().filter(|it| !lost.contains(it)));
+                    faults.extend(self.disturb(command));
+                }
+                &Fault::Release { node, .. } => {
+                    recipients.push(node);
+                    faults.push(command);
+                }
+                _ => faults.push(command),
+            }
+        }
+        let Some(&node) = self.dice.some(&recipients, 1).first() else {
             return faults;
         };
+        // Another operator may look meanwhile. One for each group would multiply without end.
+        if self.dice.percent(30) {
+            self.later.push(world.now() + self.dice.up_to(secs(2)), Later::Operate);
+        }
         let (length, after) = (self.outage_length(), self.dice.up_to(world.shape.lan_delay * 4));
         let soon = |fault| Fault::Later { after, fault: Box::new(fault) };
         match self.dice.below(6) {

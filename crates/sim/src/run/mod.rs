@@ -5,8 +5,10 @@ mod calm;
 mod campaign;
 mod clients;
 mod clock_faults;
+mod consumer;
 mod damage;
 mod dispatchers;
+mod dropping;
 mod forgetting;
 mod large;
 mod lasting;
@@ -31,6 +33,7 @@ use crate::{
 };
 pub use campaign::{Campaign, Failure, Summary};
 use clients::Clients;
+use consumer::Consumer;
 use dispatchers::Dispatchers;
 pub use large::{LargeReport, LargeRun};
 pub use load::LoadRun;
@@ -63,9 +66,13 @@ const TIMEKEEPING_EVERY: u64 = 8;
 const MEMBERSHIP_EVERY: u64 = 3;
 /// Of the others, one in so many runs a second cluster whose nodes go missing, and get stand-ins.
 const HEALING_EVERY: u64 = 6;
+/// And one in so many runs a second cluster with faults beside a voter that is dropped.
+const DROPPING_EVERY: u64 = 3;
 /// In one seed in so many, work takes time, frames take the relays, and the real client is used.
 /// The others do without, since every delay is slack in which a missing wait could hide.
 const HARDWARE_EVERY: u64 = 5;
+/// One seed in so many has a consumer of the feed. The others do without, since it keeps every group awake.
+const FEED_EVERY: u64 = 4;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Verdict {
@@ -92,6 +99,7 @@ pub fn run_seed(seed: u64, options: Options) -> Verdict {
     let second: Option<fn(u64, Options) -> Run> = match seed {
         _ if seed.is_multiple_of(MEMBERSHIP_EVERY) => Some(Run::against_membership),
         _ if seed % HEALING_EVERY == 1 => Some(Run::against_healing),
+        _ if seed % DROPPING_EVERY == 2 => Some(Run::against_dropping),
         _ => None,
     };
     if let Some(second) = second.filter(|_| verdict.violation.is_none()) {
@@ -130,6 +138,10 @@ fn run_ledger(begin: fn(u64, Options) -> Run, seed: u64, options: Options) -> Ve
     Verdict { violation, coverage, digest: run.world.digest() }
 }
 
+fn consumer(seed: u64) -> Option<Consumer> {
+    (seed % FEED_EVERY == 1).then(|| Consumer::new(Dice::new(seed.rotate_left(48))))
+}
+
 pub struct Run {
     dice: Dice,
     pub world: World,
@@ -155,6 +167,7 @@ impl Run {
         whole.iter_mut().for_each(|dice| shape = shape.with_hardware(dice));
         let mut run = Self { slowing, stepping, ..Self::with(shape, dice, Nemesis::new, options) };
         run.lasting = (seed % 8 == 2).then(|| Dice::new(seed.rotate_left(40)));
+        run.clients.consumer = consumer(seed);
         run.clients.dispatchers = whole.map(|dice| Dispatchers::new(dice, &mut run.world));
         run
     }
@@ -162,7 +175,9 @@ impl Run {
     fn against_membership(seed: u64, options: Options) -> Self {
         let mut dice = Dice::new(!seed);
         let shape = Shape::draw(&mut dice).crowd(&mut dice);
-        Self::with(shape, dice, Nemesis::against_membership, options)
+        let mut run = Self::with(shape, dice, Nemesis::against_membership, options);
+        run.clients.consumer = consumer(seed);
+        run
     }
 
     /// Every region has nodes to spare.
@@ -177,6 +192,15 @@ impl Run {
         }
         shape.limits.heal_after = Some(dice.pick(&[secs(1), secs(1), secs(3)]));
         Self::with(shape, dice, Nemesis::against_healing, options)
+    }
+
+    /// Voters are dropped soon, or only when a peer stops cleanly.
+    fn against_dropping(seed: u64, options: Options) -> Self {
+        let mut dice = Dice::new(seed.rotate_left(48));
+        let mut shape = Shape::draw(&mut dice);
+        shape.limits.drop_after = dice.pick(&[secs(1), secs(2), shape.limits.drop_after]);
+        shape.limits.heal_after = dice.pick(&[None, None, Some(secs(4))]);
+        Self::with(shape, dice, Nemesis::against_dropping, options)
     }
 
     fn with(shape: Shape, mut dice: Dice, nemesis: fn(Dice) -> Nemesis, options: Options) -> Self {
@@ -201,6 +225,7 @@ impl Run {
         let quiet_from = self.storm()?;
         self.world.narrate(format_args!("the storm is over"));
         self.world.disarm();
+        self.clients.consumer.iter_mut().for_each(Consumer::pause);
         self.world.judge_timing()?;
         self.calm(quiet_from, true)?;
         if let Some(dice) = self.stepping.take() {
@@ -210,8 +235,9 @@ impl Run {
             self.outlast_a_fault(dice)?;
         }
         self.insist_on(self.workload.closing(self.world.now()));
+        self.clients.consumer.iter_mut().for_each(|it| it.read_until(self.world.now()));
         self.calm(self.world.now(), true)?;
-        self.world.judge()?;
+        self.world.judge_with(self.clients.consumer.as_ref().map(|it| &it.consumed))?;
         oracle::second_opinion(&self.world, self.workload.setup.clone())
     }
 

@@ -14,7 +14,7 @@ use super::aim::{OPENINGS, Opening, Pursuit};
 use super::clock_faults::ClockFaults;
 use super::damage::Damaged;
 use super::forgetting::OldVoters;
-use super::membership;
+use super::{dropping, membership};
 use crate::dice::{Dice, micros, millis, secs};
 use crate::world::Queue;
 use crate::{Cut, Fault, Loss, Weather, World};
@@ -99,7 +99,6 @@ pub enum Later {
         set_forward: Span,
     },
     WriteOffIfDown {
-        node: NodeId,
         group: GroupId,
         lost: Vec<NodeId>,
     },
@@ -110,6 +109,8 @@ pub enum Later {
     /// Strikes a group in which a stand-in has relieved this node, if there is one by then.
     StrikeHealed(NodeId),
     ForgetMove(OldVoters),
+    /// The node, which is about to start, may do so on an old or empty disk.
+    BootFromAnyCopy(NodeId),
 }
 
 /// What was done: to whom, and for how long.
@@ -159,6 +160,14 @@ impl Nemesis {
         nemesis
     }
 
+    /// The same, with as many faults again that bring on drops, or follow them.
+    pub fn against_dropping(dice: Dice) -> Self {
+        let mut nemesis = Self::against_membership(dice);
+        let count = nemesis.kinds.len().max(dropping::KINDS.len());
+        nemesis.kinds.extend(dropping::KINDS.into_iter().cycle().take(count));
+        nemesis
+    }
+
     pub fn strike(&mut self, world: &mut World) -> Strike {
         self.damaged.review(world);
         let anyone = self.any_node(world);
@@ -189,14 +198,12 @@ impl Nemesis {
                 Later::EndAbsence(node) => self.end_absence(world, node),
                 Later::StrikeHealed(node) => self.strike_healed(world, node),
                 Later::ForgetMove(old) => self.forget_move(world, old),
+                Later::BootFromAnyCopy(node) => self.boot_from_any_copy(world, node),
                 Later::Operate => self.operate(world),
                 Later::RestartUnheard(group) => self.restart_unheard_in(world, group),
                 Later::SwapTwins(node) => vec![Fault::SwapTwins { node }],
                 Later::Revert { node, set_forward } => self.revert(world, node, set_forward),
-                Later::WriteOffIfDown { node, group, lost } => {
-                    let is_true = lost.iter().all(|&it| !world.is_up(it));
-                    Vec::from_iter(is_true.then_some(Fault::WriteOff { node, group, lost }))
-                }
+                Later::WriteOffIfDown { group, lost } => self.write_off_if_down(world, group, lost),
                 Later::KillTwin(node) => {
                     self.damaged.add(world, node);
                     vec![Fault::KillTwin { node }]

@@ -44,7 +44,13 @@ impl Operations {
             _ => None,
         };
         let (kind, owner) = match (on_earlier, self.dice.below(10)) {
-            (Some(kind), _) => (kind, None),
+            (Some(kind), chance) => {
+                let held = self.holds.iter().rfind(|it| Some(it.0) == kind.original());
+                let legs = held.filter(|_| kind.legs().is_empty()).map_or(kind.legs(), |it| &it.1);
+                let takes_rest = matches!(&kind, Kind::Capture { legs, .. } if legs.is_empty());
+                let owner = (chance < 4 && !takes_rest).then(|| self.dice.pick(legs).wallet);
+                (kind, owner)
+            }
             (_, 0..3) => {
                 (Kind::Amend { wallet: plain.identity.owner, amendment: self.amendment() }, None)
             }

@@ -4,8 +4,9 @@
 //! which have an empty disk, and which were restored from a backup. Who holds which commit is not
 //! known, so it is for the engine to refuse a command that would lose one.
 
+use meridian_cluster::write_off::Refusal;
 use meridian_engine::{GroupStatus, Role, SavedTimeTrust};
-use meridian_model::{GroupId, NodeId};
+use meridian_model::{GroupId, NodeId, generation_of};
 
 use crate::{Fault, Loss, World};
 
@@ -14,14 +15,17 @@ pub type IsDamaged<'a> = &'a dyn Fn(NodeId, GroupId) -> bool;
 
 /// Helps only the groups that cannot help themselves, since help would hide their failure to.
 pub fn play_the_operator(world: &mut World, is_damaged: IsDamaged) {
+    let was_writing_off = world.is_writing_off();
     for group in 0..world.shape.groups {
-        if world.leader_of(group).is_none() && !has_a_fit_majority(world, is_damaged, group) {
-            for node in to_start_empty(world, group) {
-                world.inject(Fault::Start { node, loss: Loss::Everything });
-            }
+        let is_stuck =
+            world.leader_of(group).is_none() && !has_a_fit_majority(world, is_damaged, group);
+        if (is_stuck || is_left_frozen(world, group)) && !was_writing_off {
             let commands =
                 commands_for(world, is_damaged, group, Patience::UntilOnlyTheLostAreAwaited);
             commands.into_iter().for_each(|command| world.inject(command));
+            for node in to_start_empty(world) {
+                world.inject(Fault::Start { node, loss: Loss::Everything });
+            }
         }
     }
     let commands = world.node_ids().filter_map(|node| command_for_clock(world, is_damaged, node));
@@ -47,18 +51,17 @@ fn command_for_clock(world: &World, is_damaged: IsDamaged, node: NodeId) -> Opti
     }
 }
 
-/// What the refusal of a retired node asks for, if every node of some cluster file is gone.
-fn to_start_empty(world: &World, group: GroupId) -> Vec<NodeId> {
-    let topology = world.topology();
-    let info = |node: NodeId| &topology.nodes[usize::from(node)];
-    let has_refused = |(node, it): &(NodeId, GroupStatus)| {
-        info(*node).retired && it.ruling.is_some_and(|it| !it.has_acted)
-    };
-    let is_extinct =
-        |epoch| world.node_ids().all(|it| !info(it).is_active_in(epoch) || world.is_gone(it));
-    let is_asked =
-        replicas(world, group).iter().any(has_refused) && (0..=topology.epoch).any(is_extinct);
+/// What a refusal asks for, if every node of some cluster file is gone.
+fn to_start_empty(world: &World) -> Vec<NodeId> {
+    let is_asked = matches!(world.last_write_off(), Some(Err(Refusal::NobodyWouldTell(_))));
     world.node_ids().filter(|&it| is_asked && world.is_gone(it)).collect()
+}
+
+/// Whether `status` would ask for an interrupted write-off to be run again.
+fn is_left_frozen(world: &World, group: GroupId) -> bool {
+    let replicas = replicas(world, group);
+    let installed = replicas.iter().map(|it| generation_of(it.1.last_term)).max();
+    replicas.iter().any(|it| Some(generation_of(it.1.term)) > installed)
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -96,11 +99,15 @@ pub fn commands_for(
     let is_recovering = |it: &GroupStatus| matches!(it.role, Role::Recovering | Role::CatchingUp);
     let sound = waiting.iter().filter(|(node, it)| is_recovering(it) && !is_damaged(*node, group));
     let mut commands: Vec<_> = sound.map(|&(node, _)| Fault::Release { node, group }).collect();
+    let has_copy = |node: &NodeId| {
+        let copy = world.replicas_on(*node).into_iter().find(|it| it.group == group);
+        copy.is_some_and(|it| !it.voters.is_empty() && it.role != Role::Damaged)
+    };
     let awaited = |node: &NodeId| waiting.iter().any(|it| it.1.waiting_for.contains(node));
-    let lost: Vec<_> = world.node_ids().filter(is_lost).filter(awaited).collect();
-    if !lost.is_empty() {
-        let write_off = |&(node, _): &_| Fault::WriteOff { node, group, lost: lost.clone() };
-        commands.extend(waiting.iter().map(write_off));
+    let lost = world.node_ids().filter(is_lost).filter(|it| !has_copy(it));
+    let lost = Vec::from_iter(lost);
+    if lost.iter().any(awaited) || is_left_frozen(world, group) {
+        commands.push(Fault::WriteOff { groups: vec![group], lost });
     }
     commands
 }
@@ -117,6 +124,7 @@ fn has_a_fit_majority(world: &World, is_damaged: IsDamaged, group: GroupId) -> b
     let is_fit = |(node, it): &&(NodeId, GroupStatus)| {
         matches!(it.role, Role::Follower | Role::Elected)
             && it.voters == voters
+            && it.waiting_for.is_empty()
             && !is_damaged(*node, group)
     };
     2 * replicas(world, group).iter().filter(is_fit).count() > voters.len()

@@ -223,9 +223,13 @@ impl Workload {
         let after = Position::end_of(at - self.dice.scaled(millis(10), secs(20)));
         let scan = self.dice.pick(&[
             Scan::Balances { from: 0 },
+            Scan::Postings { since: after.timestamp, from: 0, after },
             Scan::Totals { from: 0 },
             Scan::Journal { after },
-            Scan::Statement { wallet, after },
+            match at.as_nanos() % 3 {
+                0 => Scan::StatementBefore { wallet, before: Position::end_of(at) },
+                _ => Scan::Statement { wallet, after },
+            },
         ]);
         let limit = self.dice.pick(&[3, 20, 1_000]);
         Request::Scan { group: self.sharding.group_of(wallet), at, scan, limit }

@@ -10,7 +10,7 @@ use meridian_clock::{
     Client, ClientOptions, DRIFT_PPM_MAX, Drift, Fault, Master, Moment, Oscillator, Role,
     SourceOptions,
 };
-use meridian_time::{Generation, Interval, Monotonic, Span, Timestamp};
+use meridian_time::{Generation, Interval, LineId, Monotonic, Span, Timestamp};
 
 use super::SYSTEM_CLOCK_ERROR_MAX;
 use crate::dice::{Dice, micros, millis, secs};
@@ -208,7 +208,8 @@ impl Hosts {
         }
         if machine < MACHINES {
             let options = self.client(MASTERS, LIARS, POLL);
-            running.node = Some(Client::new(ClientOptions { role: Role::Node, ..options }, now));
+            let options = ClientOptions { role: Role::Node, has_own_masters: true, ..options };
+            running.node = Some(Client::new(options, now));
         }
         self.machines[machine].running = Some(running);
         let (at, life) = (self.now + self.dice.up_to(TICK), self.machines[machine].life);
@@ -310,6 +311,11 @@ impl Hosts {
             let node = self.machines[machine].running.as_ref().and_then(|it| it.node.as_ref());
             node.is_none_or(|node| node.read(self.counter(machine)).is_err())
         })
+    }
+
+    /// What that machine's node takes its line for, if it is up.
+    pub fn line_id(&self, machine: usize) -> Option<LineId> {
+        self.machines[machine].running.as_ref()?.node.as_ref()?.run().line_id
     }
 
     /// What each process would say of the time now, with its kind and machine.
@@ -449,7 +455,8 @@ impl Processes {
             }
             Port::Master => {
                 let (clock, master) = self.master.as_mut()?;
-                let moment = Moment { received: now, now, estimate: clock.estimate() };
+                let (estimate, line_id) = (clock.estimate(), clock.run().line_id);
+                let moment = Moment { received: now, now, estimate, line_id };
                 return master.answer(bytes, from as u64, moment).map(|answer| answer.to_vec());
             }
             Port::MastersClock => &mut self.master.as_mut()?.0,

@@ -118,6 +118,7 @@ impl Run {
             if self.hosts.active().len() != 1
                 || self.hosts.refusing().next().is_some()
                 || !self.all_agree()
+                || self.hosts.line_id(0).is_none()
                 || !self.hosts.disks_keep_up()
             {
                 well_since = self.hosts.now;

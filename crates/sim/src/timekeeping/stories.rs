@@ -325,3 +325,35 @@ fn a_restored_reference_does_not_take_up_its_old_pledge_or_its_old_time() {
         run.run_for(secs(5))
     });
 }
+
+#[test]
+fn the_line_keeps_its_id_through_reboots_a_lost_file_and_power_cuts() {
+    tell(10, |run| {
+        let id = run.hosts.line_id(0);
+        for machine in 0..REFERENCES {
+            run.hosts.reboot(machine);
+            if machine == 1 {
+                run.hosts.machines[machine].disk = Default::default();
+            }
+            run.recover()?;
+            run.cut_power();
+            run.recover()?;
+            assert_eq!(run.hosts.line_id(0), id);
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_line_that_is_founded_without_the_old_files_gets_another_id() {
+    tell(10, |run| {
+        let id = run.hosts.line_id(0);
+        for machine in 0..REFERENCES {
+            run.hosts.machines[machine].disk = Default::default();
+            run.hosts.restart_reference(machine);
+        }
+        run.recover()?;
+        assert_ne!(run.hosts.line_id(0), id);
+        Ok(())
+    });
+}

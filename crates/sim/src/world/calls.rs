@@ -6,7 +6,7 @@
 
 use std::hash::Hash;
 
-use meridian_engine::{Input, Reading, RequestTime};
+use meridian_engine::{Input, Reading, RequestTime, Requests};
 use meridian_model::{Endpoint, Failure, NodeId, Reply, Request};
 use meridian_time::{Span, Timestamp};
 
@@ -74,7 +74,7 @@ impl World {
         self.nodes[usize::from(to.node)].process.as_ref()?;
         let id = self.calls.len();
         self.narrate(format_args!("call {id} asks node {}.{}: {request:?}", to.node, to.lane));
-        self.deliver(to, Input::Request { ticket: id as u64, request: request.clone(), time });
+        self.deliver(to, Input::Requests(Requests::one(id as u64, request.clone(), time)));
         let (start, life) = (self.now, self.nodes[usize::from(to.node)].life);
         self.calls.push(Call {
             request,

@@ -12,7 +12,7 @@ use meridian_clock::{
 };
 use meridian_engine::{Load, PROVED_SAVING, ProvedPast, Reading, SAVING_LATE};
 use meridian_model::NodeId;
-use meridian_time::{ClockRefusal, ERROR_BOUND_MAX, Interval, Monotonic, Span, Timestamp};
+use meridian_time::{ClockRefusal, ERROR_BOUND_MAX, Interval, LineId, Monotonic, Span, Timestamp};
 
 use super::{Event, START, World};
 use crate::dice::{Dice, micros, millis, secs};
@@ -56,14 +56,18 @@ pub struct TimeMaster {
     reach: (Span, Span),
     /// How far its source is off, before and after a moment.
     step: (Span, Timestamp, Span),
+    /// When all masters came to the line that they are on, which serves as its id. References step only
+    /// when they are created anew, and have no two lines at once.
+    on_one_line_from: Option<Timestamp>,
     pub faulty_until: Timestamp,
     pub dead: bool,
     /// What [`raw`] read when its machine was started.
     booted_at: Monotonic,
     /// Its file of shared memory, by place.
     memory: BTreeMap<usize, reminders::Record>,
-    /// The file that it has left on another host.
-    left_behind: BTreeMap<usize, reminders::Record>,
+    epoch_on_disk: reminders::RecordBytes,
+    /// The two that it has left on another host.
+    left_behind: (BTreeMap<usize, reminders::Record>, reminders::RecordBytes),
 }
 
 impl TimeMaster {
@@ -76,11 +80,13 @@ impl TimeMaster {
             logic: Master::new(None),
             reach: (below + dice.up_to(micros(20)), shape.clock_width - below),
             step: Default::default(),
+            on_one_line_from: Some(START),
             faulty_until: Timestamp::ZERO,
             dead: false,
             booted_at: Monotonic::ZERO,
             memory: BTreeMap::new(),
-            left_behind: BTreeMap::new(),
+            epoch_on_disk: Default::default(),
+            left_behind: Default::default(),
         };
         (0..2 * shape.liars + 1).map(master).collect()
     }
@@ -95,16 +101,18 @@ impl TimeMaster {
             self.memory.clear();
         }
         self.logic = Master::new(None);
-        self.logic.recall(&Vec::from_iter(self.memory.values().flat_map(|it| it.1)));
+        let records = self.memory.values().flat_map(|it| it.1).chain(self.epoch_on_disk);
+        self.logic.recall(&Vec::from_iter(records));
     }
 
     pub fn wipe(&mut self, now: Timestamp) {
-        self.memory.clear();
+        (self.memory, self.epoch_on_disk) = Default::default();
         self.restart(now, false);
     }
 
     pub fn change_hosts(&mut self, now: Timestamp) {
-        std::mem::swap(&mut self.memory, &mut self.left_behind);
+        std::mem::swap(&mut self.memory, &mut self.left_behind.0);
+        std::mem::swap(&mut self.epoch_on_disk, &mut self.left_behind.1);
         self.restart(now, false);
     }
 
@@ -120,10 +128,12 @@ impl TimeMaster {
             received: now,
             now,
             estimate: Some(Estimate { at: now, interval, drift: Drift::UNDER_SERVERS }),
+            line_id: self.on_one_line_from.filter(|&it| it <= arrival).map(LineId),
         };
         let answer =
             if self.dead { None } else { self.logic.answer(request, client.into(), moment) };
         self.memory.extend(self.logic.take_record().map(|it| (it.0, it)));
+        self.epoch_on_disk = self.logic.take_epoch_record().unwrap_or(self.epoch_on_disk);
         answer
     }
 }
@@ -160,7 +170,7 @@ impl World {
         assert!(options.window() < WINDOW);
         let pauses = self.options.without != Some(Safeguard::StepPause);
         let role = if pauses { Role::Node } else { Role::Observer };
-        let options = ClientOptions { may_hurry: !self.shape.stock_masters, ..options };
+        let options = ClientOptions { has_own_masters: !self.shape.stock_masters, ..options };
         ClientOptions { role, offset: self.nodes[usize::from(node)].time_offset, ..options }
     }
 
@@ -229,6 +239,12 @@ impl World {
             self.masters[region][place].step = (before, self.now + self.dice.up_to(within), offset);
         }
         self.stepped = Some((first, unseen));
+        let steps = || self.masters.iter().flatten().map(|it| it.step);
+        let last = steps().map(|it| it.1).max().filter(|_| steps().all(|it| it.2 == offset));
+        self.masters
+            .iter_mut()
+            .flatten()
+            .for_each(|it| it.on_one_line_from = last.map(|it| it.max(START)));
         let are_right = self.masters.iter().flatten().all(|it| it.step.2 == Span::ZERO);
         let until = if are_right { self.now + within } else { Timestamp::MAX };
         for node in self.node_ids() {

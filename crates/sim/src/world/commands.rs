@@ -1,38 +1,41 @@
-//! An operator's commands to a replica, `release` and `release --write-off`, and the check that a
+//! An operator's `release`, and the check that a
 //! replica acts only when it is named, and says that it has acted only if it has.
 
-use meridian_engine::{GroupStatus, Input, OperatorCommand, SavedTimeTrust};
+use meridian_engine::{GroupStatus, Input, Release, SavedTimeTrust};
 use meridian_model::{Endpoint, GroupId, NodeId};
 
 use super::{Event, World};
+use crate::disk::NodeBook;
 use crate::oracle::{Judgement, require};
 use crate::{Check, Violation};
 
 impl World {
-    /// As the command does it: the replica's view is read now, and the command then makes its way.
-    pub(super) fn say(&mut self, node: NodeId, group: GroupId, lost: Vec<NodeId>) {
-        self.say_to_clock(node, lost.clone());
+    /// As the command does it: the replica's view is read now, and the release then makes its way.
+    pub(super) fn release(&mut self, node: NodeId, group: GroupId) {
+        self.say_to_clock(node, vec![]);
         let replica = self.replicas_on(node).into_iter().find(|it| it.group == group);
-        let Some(view) = replica.and_then(|it| it.view).filter(|_| self.is_running(node)) else {
-            return;
-        };
-        let (to, state) = (self.topology.endpoint(node, group), &mut self.nodes[usize::from(node)]);
-        let command = OperatorCommand {
-            id: state.commands.len() as u64,
-            view,
-            lost,
-            epoch: self.topology.epoch,
-        };
-        state.commands.push(group);
-        let (until, is_repeated) = state.late_words;
+        let Some(replica) = replica.filter(|_| self.is_running(node)) else { return };
+        let commands = &mut self.nodes[usize::from(node)].commands;
+        let release = Release { id: commands.len() as u64, view: replica.view };
+        commands.push(group);
+        self.send_command(node, group, || Input::Release { group, release });
+    }
+
+    pub(super) fn send_command(
+        &mut self,
+        node: NodeId,
+        group: GroupId,
+        input: impl Fn() -> Input<NodeBook>,
+    ) {
+        let to = self.topology.endpoint(node, group);
+        let (until, is_repeated) = self.nodes[usize::from(node)].late_words;
         if until > self.now {
             self.count("late words");
             // It is bound to no life, as a caller's retry would reach whichever process runs by then.
-            let input = Input::OperatorCommand { group, command: command.clone() };
-            self.schedule(until, node, Event::Input { lane: to.lane, input });
+            self.schedule(until, node, Event::Input { lane: to.lane, input: input() });
         }
         if until <= self.now || is_repeated {
-            self.deliver(to, Input::OperatorCommand { group, command });
+            self.deliver(to, input());
         }
     }
 
@@ -48,19 +51,6 @@ impl World {
                 Input::ClockCommand { mark_id, lost: lost.clone() },
             );
         }
-    }
-
-    pub(super) fn write_off(&mut self, node: NodeId, group: GroupId, lost: Vec<NodeId>) {
-        for &gone in &lost {
-            self.nodes[usize::from(gone)].is_written_off |= self.is_gone(gone);
-        }
-        let survivors = self.node_ids().filter(|it| !lost.contains(it));
-        let has_copy = |&it: &NodeId| self.is_running(it) && self.last_commit_on(it, group) > 0;
-        let back: Vec<_> = survivors.clone().filter(has_copy).collect();
-        let replicas = survivors.flat_map(|it| self.replicas_on(it)).filter(|it| it.group == group);
-        let known = replicas.max_by_key(|it| it.applied_index).map_or(vec![], |it| it.voters);
-        self.logs[group as usize].write_off(&lost, &known, &back);
-        self.say(node, group, lost);
     }
 
     /// A ruling can come in any turn after the command.
@@ -84,13 +74,10 @@ fn judge(commands: &[GroupId], before: &[GroupStatus], now: &GroupStatus) -> Jud
     let (Some(before), Some(ruling)) = (before, now.ruling.filter(|it| it.has_acted)) else {
         return Ok(());
     };
-    let is_named = commands.get(ruling.command as usize) == Some(&group);
+    let is_named = commands.get(ruling.release as usize) == Some(&group);
     require!(is_named, WriteOff, "group {group}: it was released unasked");
-    // A follower that a release has only just freed waits for nobody yet. If it then takes over, that
-    // shows in its term, which leaps to the time in microseconds. No election gets it there.
-    let has_taken_over = now.term > before.term + 1_000_000;
     require!(
-        has_taken_over || (before.role, &before.waiting_for) != (now.role, &now.waiting_for),
+        (before.role, &before.waiting_for) != (now.role, &now.waiting_for),
         WriteOff,
         "group {group}: it says that it was released, and waits for {:?} as before",
         now.waiting_for

@@ -4,9 +4,10 @@
 
 use std::sync::Arc;
 
+use meridian_cluster::write_off::Request;
 use meridian_cluster::{ClusterFile, Pin};
-use meridian_engine::{Damage, GroupStatus, Input};
-use meridian_model::{Endpoint, GroupId, Identity, NodeId, Topology, WalletId};
+use meridian_engine::{Damage, Input};
+use meridian_model::{GroupId, Identity, NodeId, Topology, WalletId};
 use meridian_time::{Span, Timestamp};
 
 use super::clocks::raw;
@@ -235,13 +236,13 @@ pub enum Fault {
         fault: Option<meridian_clock::Fault>,
         length: Span,
     },
-    /// If it `reboots`, it forgets the nodes' counts and its counter begins anew.
+    /// If it `reboots`, it forgets the nodes' counts but for the epoch, and its counter begins anew.
     RestartMaster {
         region: usize,
         master: usize,
         reboots: bool,
     },
-    /// Its process restarts without the counts, as in a new container, and its counter runs on.
+    /// Its process restarts without its files, as in a new container, and its counter runs on.
     WipeMaster {
         region: usize,
         master: usize,
@@ -307,18 +308,13 @@ pub enum Fault {
     Erase {
         node: NodeId,
     },
-    /// The operator's command for a group whose majority is gone.
+    /// The operator starts `release --write-off`, for these groups or with none for all.
     WriteOff {
-        node: NodeId,
-        group: GroupId,
+        groups: Vec<GroupId>,
         lost: Vec<NodeId>,
     },
-    /// The same from a caller of the API, which marks no survivor in the cluster file.
-    BareWriteOff {
-        node: NodeId,
-        group: GroupId,
-        lost: Vec<NodeId>,
-    },
+    /// Every write-off that is under way stops where it is.
+    InterruptWriteOffs,
     /// The operator's commands to the node arrive only after `length`, or at once and then again.
     LateCommands {
         node: NodeId,
@@ -371,7 +367,8 @@ impl World {
             }
             Fault::BackUp { node } => {
                 let (memory, node) = (self.memory(node), &mut self.nodes[usize::from(node)]);
-                node.backups.push((node.disk.snapshot(0), self.topology.clone(), memory));
+                let (disk, past) = (node.disk.snapshot(0), node.saved_past.0);
+                node.backups.push((disk, self.topology.clone(), memory, past));
             }
             Fault::Start { node, loss } if !self.is_up(node) => {
                 self.lose(node, loss, 0);
@@ -471,12 +468,14 @@ impl World {
                 self.publish_file();
             }
             Fault::StaleFile { node, length } => {
+                self.nodes[usize::from(node)].asks_for_file = false;
                 self.nodes[usize::from(node)].own_file.get_or_insert(self.topology.clone());
                 self.schedule(now + length, node, Event::NewestFile);
             }
             Fault::FileFromBackup { node, number, length } => {
                 let state = &mut self.nodes[usize::from(node)];
-                state.own_file = Some(state.backups[number].1.clone());
+                (state.own_file, state.asks_for_file) =
+                    (Some(state.backups[number].1.clone()), false);
                 self.schedule(now + length, node, Event::NewestFile);
             }
             Fault::PartFiles { nodes, retire } => self.part_files(&nodes, |file| {
@@ -492,12 +491,9 @@ impl World {
                 self.crash(node, Loss::Unsynced, Span::MAX);
                 self.nodes[usize::from(node)].disk = self.disk_after(node, Loss::Everything, 0);
             }
-            Fault::WriteOff { node, group, lost } => {
-                self.mark_survivor(node, group);
-                self.write_off(node, group, lost)
-            }
-            Fault::BareWriteOff { node, group, lost } => self.write_off(node, group, lost),
-            Fault::Release { node, group } => self.say(node, group, vec![]),
+            Fault::WriteOff { groups, lost } => self.write_off(&Request { lost, groups }),
+            Fault::InterruptWriteOffs => self.interrupt_write_offs(),
+            Fault::Release { node, group } => self.release(node, group),
             Fault::ClockCommand { node, lost } => self.say_to_clock(node, lost),
             Fault::LateCommands { node, length, is_repeated } => {
                 self.nodes[usize::from(node)].late_words = (now + length, is_repeated);
@@ -562,6 +558,7 @@ impl World {
             Loss::SinceBackupNumber(number) => node.backups.get(number),
             _ => None,
         };
+        node.saved_past.0 = backup.map_or(node.saved_past.0, |it| it.3);
         if let Some(memory) = backup.filter(|_| self.shape.keeps_marks).map(|it| it.2.clone())
             && self.disk_dice.percent(50)
         {
@@ -600,28 +597,8 @@ impl World {
         self.schedule(at, id, Event::Start { after: 0 });
     }
 
-    /// As the command does before it tells a retired node of a write-off. It hands that file to all that answer.
-    fn mark_survivor(&mut self, node: NodeId, group: GroupId) {
-        let waits = |it: &GroupStatus| it.group == group && !it.waiting_for.is_empty();
-        let info = &self.topology.nodes[usize::from(node)];
-        if !info.retired || info.is_survivor || !self.replicas_on(node).iter().any(waits) {
-            return;
-        }
-        self.count("survivors marked");
-        self.file.nodes[usize::from(node)].survivor = Some(self.file.epoch + 1);
-        self.publish_file();
-        for node in self.node_ids() {
-            if self.is_running(node) && self.nodes[usize::from(node)].own_file.is_none() {
-                self.give_newest_file(node);
-                for lane in 0..self.shape.lanes {
-                    self.deliver(Endpoint { node, lane }, Input::Topology(self.topology.clone()));
-                }
-            }
-        }
-    }
-
     /// Each node notices the new cluster file in its own time.
-    fn publish_file(&mut self) {
+    pub(super) fn publish_file(&mut self) {
         self.file.epoch += 1;
         self.topology = Arc::new(self.file.topology());
         let wanted: Vec<_> = self.topology.placement.iter().map(|it| &it.wanted).collect();
@@ -647,7 +624,8 @@ impl World {
     }
 
     pub fn give_newest_file(&mut self, node: NodeId) {
-        self.nodes[usize::from(node)].own_file = None;
+        let state = &mut self.nodes[usize::from(node)];
+        (state.own_file, state.asks_for_file) = (None, false);
         self.tell_of_file(node, self.topology.clone(), self.now);
     }
 

@@ -33,6 +33,8 @@ pub enum Step {
     Removes(NodeId),
     /// It is the first to know that such a change is committed.
     CommitsChange,
+    /// It has installed its log for a write-off.
+    BeginsGeneration,
     Fetches {
         from: NodeId,
     },

@@ -32,7 +32,7 @@ pub struct Node {
     /// Their copy on its disk, and when it next makes one.
     pub copied_tokens: (Nonces, Timestamp),
     /// Oldest first, each with the cluster file and the memory of its time.
-    pub backups: Vec<(Image, Arc<Topology>, Memory)>,
+    pub backups: Vec<(Image, Arc<Topology>, Memory, ProvedPast)>,
     /// The disks that faults have taken from it.
     pub lost_disks: Vec<MemoryDisk>,
     pub twin: Option<Twin>,
@@ -40,6 +40,8 @@ pub struct Node {
     pub generation: Generation,
     /// The cluster file that it has in place of the newest.
     pub own_file: Option<Arc<Topology>>,
+    /// It has that file only because it was down, and takes the newest from the first peer in reach.
+    pub asks_for_file: bool,
     pub starts: u32,
     /// How many random numbers its marks have had.
     pub draws: u32,
@@ -255,7 +257,7 @@ impl World {
         let reading = self.read_clock(me.node, load);
         self.serve_mark(me);
         let commands = self.status_before_commands(me);
-        let saved_past = self.nodes[usize::from(me.node)].saved_past.0.time;
+        let saved_past = self.nodes[usize::from(me.node)].saved_past.0;
         let caught_up = self.process(me.node).lanes.iter().filter_map(|it| it.engine.caught_up());
         let caught_up = caught_up.max_by_key(|it| it.with_all);
         let (lane, mut effects) = (self.lane(me), Vec::new());

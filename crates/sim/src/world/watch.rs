@@ -6,13 +6,14 @@
 //! 3. A commit is on a majority of the configured number of replicas, however many vote just then.
 //! 4. Nothing destroys a sound copy until its group is whole without it.
 //! 5. A write-off excuses 1 and 3 only as far as the nodes that it names, and passes over no better copy.
+//!    It loses nothing if it has said so, and no earlier generation has a leader again.
 //! 6. Every member is on a node that a write-off would ask, and most voters are where a start would look.
 //!
 //! A disk that a fault has taken away still counts for what it held, since no replica can know.
 
 use meridian_engine::probe::{LogEnd, ReplicaId, ReplicaView};
 use meridian_engine::{Disk, Effect, LogWrite, ReplicaState, Stored};
-use meridian_model::{Endpoint, GroupId, NodeId};
+use meridian_model::{Endpoint, GroupId, NodeId, generation_of};
 use rustc_hash::FxHashMap;
 
 use super::World;
@@ -218,10 +219,13 @@ impl Watch<'_> {
     fn is_elected(&mut self, log: &mut GroupLog, replica: &ReplicaView) -> Judgement {
         self.note(replica.group, Step::Elected);
         let has = log.last_commit_in(replica.log_end);
-        let may_take_over = !log.written_off.is_empty() && !log.has_just_passed(replica.term);
-        if has < log.commit_index() && may_take_over {
-            return self.takes_over_after_write_off(log, replica, has);
-        }
+        require!(
+            generation_of(replica.term) == log.generation(),
+            OneLog,
+            "it leads term {}, although the group is in generation {}",
+            replica.term,
+            log.generation()
+        );
         require!(
             has == log.commit_index() || !log.binds(replica.term),
             OneLog,
@@ -231,35 +235,49 @@ impl Watch<'_> {
         Ok(())
     }
 
-    fn takes_over_after_write_off(
-        &self,
-        log: &mut GroupLog,
-        replica: &ReplicaView,
-        has: u64,
-    ) -> Judgement {
-        for other in self.world.node_ids().filter(|it| !log.written_off.contains(it)) {
-            let theirs = last_commit_on(self.world.disk(other), replica.group, log);
+    fn installs(&mut self, log: &mut GroupLog, replica: &ReplicaView) -> Judgement {
+        self.note(replica.group, Step::BeginsGeneration);
+        let has = log.last_commit_in(replica.log_end);
+        let install = log.installs.get(&generation_of(replica.log_end.term));
+        require!(install.is_some(), WriteOff, "it begins a generation unasked");
+        let (lost, may_lose) = install.expect("it was just checked");
+        // An install that no leader has followed has confirmed nothing.
+        let is_led = log.leader_of(log.last_commit_term()).is_some();
+        require!(
+            *may_lose || has == log.commit_index() || !is_led,
+            WriteOff,
+            "it gives up the commits after entry {has}, although nothing was to be lost"
+        );
+        for other in self.world.node_ids().filter(|it| !lost.contains(it)) {
+            let disk = self.world.disk(other);
+            let theirs = last_commit_on(disk, replica.group, log);
             require!(
                 theirs <= has,
                 WriteOff,
-                "it leads with the commits up to entry {has}, although node {other}, which was not \
+                "it goes on with the commits up to entry {has}, although node {other}, which was not \
                  written off, has them up to {theirs}"
             );
         }
-        log.go_on_from(has, replica);
-        Ok(())
+        log.go_on_from(has, replica, self.world.shape.replicas as usize)
     }
 
     fn applies(&mut self, log: &mut GroupLog, replica: &ReplicaView) -> Judgement {
+        let (generation, applied) =
+            (generation_of(replica.log_end.term), generation_of(replica.applied.term));
+        if generation > log.generation() {
+            // It commits its whole log without a quorum, and may take some turns to apply it.
+            return if applied == generation { self.installs(log, replica) } else { Ok(()) };
+        }
         if replica.leads && replica.members.changed_at < log.members.changed_at {
             let (until, mut earlier) = log.under_earlier_voters;
-            // Some may have been written off since the change. A deposed leader commits nothing.
+            // A deposed leader commits nothing.
             if log.binds(replica.term) {
-                earlier = earlier.min(log.voters_left_of(replica.members));
+                earlier = earlier.min(replica.members.voters.len());
             }
             log.under_earlier_voters = (replica.log_end.index.max(until), earlier);
         }
-        let replays = !replica.leads && log.was_given_up_with(replica.id, replica.applied);
+        // A node that was written off may be started again, and replays what it had.
+        let replays = !replica.leads && generation < log.generation();
         if replays || !log.apply(replica)? {
             return Ok(());
         }
@@ -267,11 +285,11 @@ impl Watch<'_> {
         let members = || log.members.all().chain(replica.members.all());
         let mut nodes: Vec<_> = members().map(ReplicaId::node).collect();
         // Among the few that a write-off leaves, one that has been removed since may have counted.
-        nodes.extend(self.world.node_ids().filter(|_| !log.written_off.is_empty()));
+        nodes.extend(self.world.node_ids().filter(|_| log.is_regrowing));
         nodes.sort_unstable();
         nodes.dedup();
         nodes.retain(|&node| self.ever_had(log, group, node, replica.applied.index));
-        let (is_written_off, before) = (!log.written_off.is_empty(), log.voters_left());
+        let (is_written_off, before) = (log.is_regrowing, log.members.voters.len());
         if log.take_members(replica.members, configured) {
             self.note(group, Step::CommitsChange);
             self.can_be_found(log, group)?;
@@ -279,8 +297,13 @@ impl Watch<'_> {
         }
         let (until, earlier) = log.under_earlier_voters;
         let before = if replica.applied.index <= until { before.min(earlier) } else { before };
-        let left = before.min(log.voters_left()).min(configured);
-        let needed = if is_written_off { left } else { configured } / 2 + 1;
+        let left = before.min(log.members.voters.len()).min(configured);
+        let needed = if is_written_off || log.generation() > 0 && replica.applied.index <= until {
+            left
+        } else {
+            configured
+        } / 2
+            + 1;
         require!(
             nodes.len() >= needed,
             Majority,
@@ -331,8 +354,7 @@ impl Watch<'_> {
         require!(
             had <= replica.log_end.index
                 || process.is_some_and(|it| it.has_forked) && is_spare()
-                || disk.is_unsound(replica.group)
-                || !log.written_off.is_empty(),
+                || disk.is_unsound(replica.group),
             Erasure,
             "it forgets the commits up to entry {had}"
         );
@@ -362,8 +384,10 @@ impl Watch<'_> {
             );
         }
         let others = others_with(had);
+        // Of two voters, the damaged one can only be refilled from the other.
+        let is_refilled = is_damaged && log.members.voters.len() == 2 && !others.is_empty();
         require!(
-            others.len() > configured / 2 || is_damaged && !log.written_off.is_empty(),
+            others.len() > configured / 2 || is_refilled || is_damaged && log.generation() > 0,
             Erasure,
             "a copy up to entry {had} is destroyed, which only nodes {others:?} have too"
         );

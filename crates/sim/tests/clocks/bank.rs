@@ -218,12 +218,7 @@ impl Bank {
     /// less than the wait for missing machines.
     pub fn write_off(&mut self, lost: &[NodeId]) -> Result<(), Violation> {
         self.world.run_for(ms(8_000))?;
-        for node in self.world.node_ids() {
-            for replica in self.world.replicas_on(node) {
-                let (group, lost) = (replica.group, lost.to_vec());
-                self.world.inject(Fault::WriteOff { node, group, lost });
-            }
-        }
+        self.world.inject(Fault::WriteOff { groups: vec![], lost: lost.to_vec() });
         Ok(())
     }
 

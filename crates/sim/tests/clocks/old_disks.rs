@@ -183,7 +183,10 @@ fn a_group_that_has_stopped_does_not_stop_the_others_at_the_next_step_or_restart
 #[test]
 fn a_backup_of_an_idle_node_that_is_put_back_without_a_reboot_forgets_no_time()
 -> Result<(), Violation> {
-    let mut bank = Bank::open(Shape { groups: 1, real_store: true, ..Shape::default() }, None)?;
+    // A drop would be an entry that the backup lacks.
+    let limits = meridian_engine::Limits { drop_after: ms(1_000_000), ..Default::default() };
+    let mut bank =
+        Bank::open(Shape { groups: 1, real_store: true, limits, ..Shape::default() }, None)?;
     bank.end_processes([2]);
     bank.world.run_for(ms(5_000))?;
     bank.world.inject(Fault::BackUp { node: 0 });
@@ -216,18 +219,32 @@ fn a_node_without_replicas_completes_no_quorum_from_an_old_disk() -> Result<(), 
 }
 
 /// The same, but the file is left to spread by itself, so the power is cut before every node has it.
-#[test]
-#[should_panic(expected = "all groups stop")]
-fn known_bug_a_power_cut_before_all_have_heard_of_a_retirement_stops_the_clocks() {
+fn tells_the_time_after_a_power_cut_while_files_spread(has_missed_both: bool) -> bool {
     let shape = Shape { nodes: 4, groups: 12, lanes: 2, ..Shape::default() };
     let mut bank = Bank::open(shape, None).unwrap();
     bank.kill([0]);
+    for node in (2..4).filter(|_| has_missed_both) {
+        bank.world.inject(Fault::StaleFile { node, length: ms(1_100) });
+    }
     bank.world.inject(Fault::AddNode { region: 0 });
     bank.part(&[4], &[1, 2, 3], ms(1_001));
     bank.world.inject(Fault::Retire { node: 0 });
     bank.world.run_for(ms(1_000)).unwrap();
     bank.restart(1..4).unwrap();
-    assert!(bank.try_for(ms(30_000), 3, &Request::Now).unwrap().is_some(), "all groups stop");
+    (1..5).filter(|_| has_missed_both).for_each(|node| bank.world.inject(Fault::CopyFile { node }));
+    bank.try_for(ms(30_000), 3, &Request::Now).unwrap().is_some()
+}
+
+#[test]
+fn a_power_cut_before_all_have_heard_of_a_retirement_stops_no_clock() {
+    assert!(tells_the_time_after_a_power_cut_while_files_spread(false));
+}
+
+/// The file that they never had may have named other sources.
+#[test]
+#[should_panic(expected = "all groups stop")]
+fn known_bug_a_power_cut_before_two_have_heard_of_a_replacement_stops_the_clocks() {
+    assert!(tells_the_time_after_a_power_cut_while_files_spread(true), "all groups stop");
 }
 
 /// Nodes 0 and 4 tell the time while the others are paused. They share no group, so node 0's replica recovers
@@ -307,7 +324,8 @@ fn machines_that_are_drained_while_cut_off_tell_no_time_that_is_forgotten() -> R
 #[test]
 fn no_restart_waits_for_drained_machines_that_were_written_off() -> Result<(), Violation> {
     for (before, after) in [(false, false), (true, false), (false, true)] {
-        let mut bank = Bank::with_two_spare_nodes(None)?;
+        let shape = Shape { nodes: 5, groups: 1, stock_masters: true, ..Shape::default() };
+        let mut bank = Bank::open(shape, None)?;
         let write_off_if = |bank: &mut Bank, is_due: bool| {
             if is_due {
                 bank.world.inject(Fault::ClockCommand { node: 3, lost: vec![0, 1] });
@@ -355,8 +373,8 @@ fn only_a_write_off_ends_the_wait_for_two_drained_machines() -> Result<(), Viola
 fn a_release_lets_a_node_without_replicas_count_unless_its_disk_is_empty() -> Result<(), Violation>
 {
     for loss in [Loss::Unsynced, Loss::Everything] {
-        let mut bank =
-            Bank::open(Shape { nodes: 4, groups: 1, lanes: 2, ..Shape::default() }, None)?;
+        let shape = Shape { nodes: 4, groups: 1, lanes: 2, ..Shape::default() };
+        let mut bank = Bank::open(Shape { stock_masters: true, ..shape }, None)?;
         bank.kill([2]);
         bank.world.inject(Fault::Crash { node: 3, loss, length: ms(1) });
         bank.restart_processes(0..2)?;
@@ -368,8 +386,7 @@ fn a_release_lets_a_node_without_replicas_count_unless_its_disk_is_empty() -> Re
         bank.world.inject(Fault::ClockCommand { node: 1, lost: vec![2] });
         // The two voters restarted together, so neither has backed the other.
         bank.world.run_for(ms(6_000))?;
-        bank.world.inject(Fault::WriteOff { node: 0, group: 0, lost: vec![2] });
-        bank.world.inject(Fault::WriteOff { node: 1, group: 0, lost: vec![2] });
+        bank.world.inject(Fault::WriteOff { groups: vec![0], lost: vec![2] });
         bank.insist(3, &bank.payment(1, 2))?;
     }
     Ok(())
@@ -509,11 +526,9 @@ fn the_clocks_need_no_operator_after_restarts_around_the_replacement_of_the_dead
             let patience = ms(if dead.len() > 1 { 65_000 } else { 5_000 });
             let told = bank.try_for(patience, 0, &Request::Now)?;
             assert!(told.is_some(), "{nodes} nodes, {restarts_first}, {gap} ms");
-            for node in live {
+            for _ in live {
                 bank.world.run_for(ms(3_000))?;
-                for group in 0..Shape::default().groups {
-                    bank.world.inject(Fault::WriteOff { node, group, lost: dead.to_vec() });
-                }
+                bank.world.inject(Fault::WriteOff { groups: vec![], lost: dead.to_vec() });
             }
             let paid = bank.try_for(ms(5_000), 0, &bank.payment(1, 2))?;
             assert!(paid > told, "after the write-off");

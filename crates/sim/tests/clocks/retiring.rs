@@ -91,7 +91,10 @@ fn clocks_do_not_wait_for_a_node_that_was_replaced_while_another_was_down() -> R
     for (is_dead, loss) in
         [(false, Loss::Unsynced), (true, Loss::Unsynced), (true, Loss::Everything)]
     {
-        let mut bank = open(1, 5)?;
+        let mut bank = Bank::open(
+            Shape { nodes: 5, lanes: 2, stock_masters: true, ..Shape::default() },
+            None,
+        )?;
         bank.end_processes([1]);
         bank.kill([0].into_iter().filter(|_| is_dead));
         retire(&mut bank, &[0], true)?;
@@ -158,7 +161,8 @@ fn clocks_do_not_wait_for_the_drained_anchors_of_a_large_cluster() -> Result<(),
 #[test]
 fn idle_nodes_that_are_drained_must_run_until_they_have_been_asked() -> Result<(), Violation> {
     for (lag, stays) in [(5, 20), (5, 2_000), (1_500, 2_000)] {
-        let mut bank = Bank::open(Shape { nodes: 6, groups: 1, ..Shape::default() }, None)?;
+        let shape = Shape { nodes: 6, groups: 1, stock_masters: true, ..Shape::default() };
+        let mut bank = Bank::open(shape, None)?;
         (3..6).for_each(|node| bank.world.inject(Fault::StaleFile { node, length: ms(600_000) }));
         (3..6).for_each(|node| bank.world.inject(Fault::Retire { node }));
         for (nodes, wait) in [(0..3, lag), (3..6, stays)] {

@@ -224,7 +224,7 @@ fn a_group_with_no_sound_majority_stops_alone_and_keeps_everything() -> Result<(
         assert_eq!(scene.role(node, 0), Some(Role::Damaged));
         assert!(scene.0.replicas_on(node).iter().all(|it| it.last_index > 100));
     }
-    scene.0.inject(Fault::WriteOff { node: sound, group: 0, lost: vec![first, second] });
+    scene.0.inject(Fault::WriteOff { groups: vec![0], lost: vec![first, second] });
     scene.heals(2)
 }
 

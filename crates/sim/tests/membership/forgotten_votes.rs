@@ -45,7 +45,7 @@ fn a_learner_stands(options: Options) -> Ending {
     vote_twice(story, [learner, leader, leaving, other])
 }
 
-/// The same with a stand-in. A start asks a learner that its file wants, but an ordinary one asks no spare.
+/// The same with a stand-in.
 fn a_stand_in_stands(options: Options) -> Ending {
     let limits = Limits { heal_after: Some(secs(5)), ..Limits::default() };
     let shape = Shape { nodes: 4, groups: 1, limits, ..Shape::default() };
@@ -89,11 +89,6 @@ fn a_vote_for_a_learner_is_not_given_again() -> Ending {
 #[test]
 fn a_vote_for_a_removed_voter_is_not_given_again() -> Ending {
     a_removed_voter_stands(Options::default())
-}
-
-#[test]
-fn without_crash_vectors_a_learner_is_a_second_leader() {
-    assert_eq!(without(Safeguard::CrashVectors, a_stand_in_stands), Some(Check::OneLeader));
 }
 
 #[test]

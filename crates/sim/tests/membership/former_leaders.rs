@@ -5,7 +5,7 @@ use meridian_model::NodeId;
 use meridian_sim::{Fault, Loss, Options, Shape, Violation};
 use meridian_time::Span;
 
-use crate::story::{Ending, Story, secs};
+use crate::story::{Ending, Story, secs, without_drops};
 
 const fn ms(count: i64) -> Span {
     Span::from_millis(count)
@@ -80,7 +80,8 @@ fn a_leader_that_keeps_its_tail_says_whom_it_waits_for() -> Ending {
 /// The way out, if the voter that has the transfer is gone for good, is to say so.
 #[test]
 fn a_disk_from_a_backup_is_not_released_and_a_write_off_ends_its_wait() -> Ending {
-    let mut story = Story::begin_in(one_group(), Options::default())?;
+    let mut story =
+        Story::begin_in(Shape { limits: without_drops(), ..one_group() }, Options::default())?;
     let [leader, restored, third] = story.nodes();
     story.then(Fault::BackUp { node: restored });
     story.wait(secs(3))?;
@@ -90,7 +91,7 @@ fn a_disk_from_a_backup_is_not_released_and_a_write_off_ends_its_wait() -> Endin
     story.then(Fault::Release { node: restored, group: 0 });
     story.wait(secs(5))?;
     assert_eq!(story.replica(restored).unwrap().role, Role::Recovering);
-    assert!(story.write_off(&[restored], &[leader])?);
+    assert!(story.write_off(&[leader])?);
     story.wait(secs(5))?;
     assert!(story.pay(third, 2, secs(5))?);
 
@@ -202,10 +203,10 @@ fn of_five_a_former_leader_keeps_its_tail_while_two_peers_lack_it() -> Ending {
 #[test]
 fn of_five_a_former_leader_keeps_its_tail_when_a_peer_is_written_off() -> Ending {
     let mut story = with_a_tail_in_a_checkpoint_of_five(false)?;
-    let [leader, second, third, _, _] = story.nodes();
+    let [_, second, third, _, _] = story.nodes();
     story.then(Fault::Start { node: third, loss: Loss::Everything });
     story.wait(secs(15))?;
-    assert!(story.write_off(&[leader], &[third])?);
+    assert!(story.write_off(&[third])?);
     story.restart(second, Loss::SinceBackup);
     story.end(&[third])
 }
@@ -214,10 +215,10 @@ fn of_five_a_former_leader_keeps_its_tail_when_a_peer_is_written_off() -> Ending
 #[test]
 fn of_five_a_former_leader_keeps_its_tail_when_a_peer_is_emptied_after_its_report() -> Ending {
     let mut story = with_a_tail_in_a_checkpoint_of_five(true)?;
-    let [leader, second, third, _, _] = story.nodes();
+    let [_, second, third, _, _] = story.nodes();
     story.restart(third, Loss::Everything);
     story.wait(secs(15))?;
-    story.then(Fault::WriteOff { node: leader, group: 0, lost: vec![third] });
+    story.begin_write_off(&[third]);
     story.wait(secs(3))?;
     story.restart(second, Loss::SinceBackup);
     story.end(&[third])
@@ -245,7 +246,7 @@ fn two_former_leaders_do_not_leave_a_write_off_to_each_other() -> Ending {
     story.wait(secs(3))?;
     former.iter().for_each(|&node| story.start(node));
     story.wait(secs(15))?;
-    story.write_off(&former, &rest[..1])?;
+    story.write_off(&rest[..1])?;
     story.wait(secs(5))?;
     assert!(story.pay_from(rest[1], (3, 1), secs(5))?, "the write-off was refused");
     story.start(rest[0]);
@@ -258,7 +259,7 @@ fn with_two_write_offs(is_restarted: bool) -> Ending {
     let [leader, second, third] = story.nodes();
     story.then(Fault::Start { node: third, loss: Loss::Everything });
     story.wait(secs(15))?;
-    assert!(story.write_off(&[leader], &[third])?);
+    assert!(story.write_off(&[third])?);
     story.restart(second, Loss::Everything);
     story.wait(secs(5))?;
     if is_restarted {

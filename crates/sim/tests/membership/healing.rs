@@ -1,5 +1,6 @@
 //! A node is gone, and a spare stands in for it.
 
+use meridian_cluster::write_off::Refusal;
 use meridian_engine::{Limits, Role, Safeguard};
 use meridian_model::NodeId;
 use meridian_sim::{Check, Fault, Loss, Options, Shape, Step, Violation};
@@ -55,12 +56,6 @@ fn a_healed_group_outlives_another_lost_disk_and_a_restart_of_all() -> Ending {
     let stand_in = story.lose(a)?;
     [b, c, stand_in].into_iter().for_each(|node| story.restart(node, Loss::Unsynced));
     story.wait(secs(10))?;
-    // The missing node may have come home since, for all that their disks can show.
-    for node in [b, c, stand_in] {
-        assert_eq!(story.replica(node).unwrap().waiting_for, [a]);
-    }
-    assert!(story.write_off(&[b, c, stand_in], &[a])?);
-    story.wait(secs(2))?;
     story.stop(b);
     story.wait(secs(2))?;
     assert!(story.pay(c, 2, secs(4))?);
@@ -111,8 +106,11 @@ fn the_node_may_return_or_be_replaced_at_any_step_and_on_any_disk() -> Ending {
             story.then(Fault::BackUp { node: c });
             assert!(story.pay(a, 2, secs(1))?);
             story.stop(c);
-            let steps = [Step::Adds(spare), Step::Promotes(spare), Step::Removes(c), Step::Adds(c)];
-            assert!(story.wait_for(a, steps[step], AMPLE)?);
+            let steps =
+                [Step::Removes(c), Step::Adds(spare), Step::Promotes(spare), Step::CommitsChange];
+            for &step in &steps[..=step] {
+                assert!(story.wait_for(a, step, AMPLE)?);
+            }
             match loss {
                 Some(loss) => story.then(Fault::Start { node: c, loss }),
                 None => drop(story.replace(c)),
@@ -174,8 +172,9 @@ fn a_second_dead_node_waits_until_the_first_is_replaced() {
 }
 
 /// The survivor has never heard of the stand-in, which alone has the transfer.
-fn a_write_off_while_the_stand_in_is_away(options: Options) -> Ending {
-    let mut story = Story::begin_in(shape(4), options)?;
+#[test]
+fn a_write_off_does_not_pass_over_a_stand_in() -> Ending {
+    let mut story = Story::begin_in(shape(4), Options::default())?;
     let [a, b, c] = story.nodes();
     let stand_in = story.lose(c)?;
     assert!(story.pay(a, 2, secs(1))?);
@@ -186,18 +185,11 @@ fn a_write_off_while_the_stand_in_is_away(options: Options) -> Ending {
     }
     story.start(c);
     story.wait(secs(7))?;
-    let has_acted = story.write_off(&[c], &[a, b])?;
+    let has_acted = story.write_off(&[a, b])?;
     story.wait(secs(3))?;
-    assert!(!has_acted && story.replica(c).unwrap().waiting_for.contains(&stand_in));
+    assert!(!has_acted && story.refusal() == Some(Refusal::Silent(vec![stand_in])));
     [a, b, stand_in].into_iter().for_each(|node| story.start(node));
     story.end(&[a, b])
-}
-
-#[test]
-fn a_write_off_does_not_pass_over_a_stand_in() {
-    let story = a_write_off_while_the_stand_in_is_away;
-    story(Options::default()).unwrap();
-    assert_eq!(without(Safeguard::AskSpares, story), Some(Check::WriteOff));
 }
 
 #[test]

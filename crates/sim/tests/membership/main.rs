@@ -3,15 +3,18 @@
 //! A story goes on when a step that it waits for does not come, since a sound design may refuse that
 //! step. The world judges every turn of it, and the books and replies at its end.
 
+mod dead_voter;
 mod diverged_cluster_files;
 mod forgotten_votes;
-mod former_ids;
 mod former_leaders;
 mod healing;
+mod interrupted_write_offs;
 mod missed_moves;
+mod new_ids;
 mod new_replicas;
 mod old_copies;
 mod operator;
+mod power_cuts;
 mod process_restarts;
 mod recovering_voters;
 mod removed_voter;

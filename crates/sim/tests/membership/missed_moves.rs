@@ -3,7 +3,7 @@
 
 use meridian_engine::{Limits, Role};
 use meridian_model::NodeId;
-use meridian_sim::{Fault, Loss, Options, Shape, Violation};
+use meridian_sim::{Fault, Loss, Options, Shape, Step, Violation};
 use meridian_time::Span;
 
 use crate::story::*;
@@ -85,7 +85,7 @@ fn a_start_waits_for_the_node_that_a_missed_move_went_to() -> Ending {
 }
 
 #[test]
-fn a_stand_in_that_was_removed_waits_for_the_node_that_came_home() -> Ending {
+fn a_stand_in_on_an_old_disk_waits_for_the_node_that_came_home() -> Ending {
     let mut story = begin_healing(4)?;
     let ([stays, absent, home], stand_in) = (story.nodes(), 3);
     story.stop(home);
@@ -93,7 +93,12 @@ fn a_stand_in_that_was_removed_waits_for_the_node_that_came_home() -> Ending {
     story.back_up(&[stays, stand_in]);
     story.stop(absent);
     story.start(home);
-    story.await_voters(&[stays, absent, home])?;
+    story.wait(secs(10))?;
+    assert_eq!(story.replica(stays).unwrap().learners, [home], "only one wanted node knows of it");
+    story.start(absent);
+    assert!(story.wait_for(stays, Step::Promotes(home), secs(10))?);
+    story.stop(absent);
+    story.await_voters(&[stays, stand_in, home])?;
     assert!(story.pay(stays, 2, secs(1))?);
 
     story.part(&[home], &[stays, absent, stand_in]);
@@ -136,18 +141,19 @@ fn the_file_wants_the_founders_again(then_elsewhere: bool) -> Ending {
 /// The file wants the three that start, and two of them were written off while a stand-in voted.
 #[test]
 fn a_start_waits_for_a_spare_that_may_be_the_only_voter() -> Ending {
-    let mut story = begin_healing(4)?;
-    let (founders @ [a, b, c], stand_in) = (story.nodes(), 3);
+    let mut story = begin_healing(5)?;
+    let (founders @ [a, b, c], stand_in) =
+        (story.nodes(), story.world.topology().placement[0].spares[0]);
     story.back_up(&[a, b]);
     story.stop(c);
     story.await_voters(&[stand_in, a, b])?;
     story.wait(secs(1))?;
     [a, b].into_iter().for_each(|node| story.stop(node));
     story.wait(secs(7))?;
-    assert!(story.write_off(&[stand_in], &founders)?);
+    assert!(story.write_off(&founders)?);
     story.await_voters(&[stand_in])?;
 
-    story.part(&[stand_in], &founders);
+    story.part(&[3, 4], &founders);
     story.restart_all(&[a, b], Loss::SinceBackup);
     story.start(c);
     story.hold(&founders, stand_in)?;
@@ -228,7 +234,6 @@ fn power_cut_during_a_drain(drained: usize, for_a_while: Span) -> Result<bool, V
     story.end(&[retired]).map(|()| is_led)
 }
 
-/// The file does not have that node as a survivor, so it cannot have taken over: see `replaced_replicas`.
 #[test]
 fn a_power_cut_during_a_drain_of_most_voters_does_not_wait_for_a_node_that_was_retired_before() {
     for (drained, for_a_while) in [(2, Span::ZERO), (2, secs(5)), (3, Span::ZERO), (3, secs(5))] {
@@ -287,7 +292,7 @@ fn a_power_cut_does_not_wait_for_a_node_that_the_group_had_left_before_it_was_re
     Ok(())
 }
 
-/// To the voters it may have taken over before it was retired: see `replaced_replicas`.
+/// To the voters it may have survived a write-off before it was retired: see `replaced_replicas`.
 #[test]
 fn a_write_off_ends_the_wait_for_a_node_that_was_retired_after_a_power_cut() -> Ending {
     let (mut story, former) = with_a_former_holder()?;
@@ -297,7 +302,7 @@ fn a_write_off_ends_the_wait_for_a_node_that_was_retired_after_a_power_cut() -> 
     story.restart_all(&voters, Loss::Unsynced);
     story.then(Fault::Retire { node: former });
     story.hold(&voters, former)?;
-    story.write_off(&voters, &[former])?;
+    story.write_off(&[former])?;
     assert!(story.wait_until(secs(5), |it| it.world.leader_of(0).is_some())?);
     story.end(&[former])
 }

@@ -38,7 +38,7 @@ fn a_learner_that_had_more_than_the_survivor_is_added_again_after_a_write_off() 
     [leader, second, learner].into_iter().for_each(|node| story.stop(node));
     story.start(survivor);
     story.wait(secs(9))?;
-    assert!(story.write_off(&[survivor], &[leader, second, learner])?);
+    assert!(story.write_off(&[leader, second, learner])?);
     story.then(Fault::Start { node: leader, loss: Loss::Everything });
     story.start(learner);
     let votes = |it: &Story| it.replica(survivor).unwrap().voters.contains(&learner);
@@ -60,7 +60,7 @@ fn what_was_given_up_is_not_taken_along_to_any_new_id() {
         [leader, second, learner].into_iter().for_each(|node| story.stop(node));
         story.start(survivor);
         story.wait(secs(9)).unwrap();
-        assert!(story.write_off(&[survivor], &[leader, second, learner]).unwrap());
+        assert!(story.write_off(&[leader, second, learner]).unwrap());
         story.then(Fault::Start { node: leader, loss: Loss::Everything });
         story.wait(secs(10)).unwrap();
         open(&mut story, survivor, 20..60).unwrap();
@@ -84,7 +84,7 @@ fn a_half_filled_learner_that_is_damaged_too_is_filled_anew() -> Ending {
     assert!(story.wait_until(secs(20), |it| it.replica(learner).unwrap().role == Role::Damaged)?);
     // Until its last report has aged, the survivor would not write it off.
     story.wait(secs(1))?;
-    assert!(story.write_off(&[survivor], &[leader, second, learner])?);
+    assert!(story.write_off(&[leader, second, learner])?);
     story.then(Fault::Start { node: leader, loss: Loss::Everything });
     let votes = |it: &Story| it.replica(survivor).unwrap().voters.contains(&learner);
     assert!(story.wait_until(secs(30), votes)?, "the damaged learner is never replaced");
@@ -107,7 +107,7 @@ fn keeps_what_was_given_up(is_damaged: bool, is_wanted: bool) -> Result<bool, Vi
     story.stop(learner);
     story.start(survivor);
     story.wait(secs(9))?;
-    assert!(story.write_off(&[survivor], &[leader, second, learner])?);
+    assert!(story.write_off(&[leader, second, learner])?);
     if !is_wanted {
         story.replace(learner);
     }
@@ -164,7 +164,7 @@ fn half_filled_learner(is_restarted: bool) -> Ending {
     story.wait(secs(9))?;
     let last_index = |node| story.replica(node).unwrap().last_index;
     assert!(last_index(learner) < last_index(survivor), "the survivor must have the best log");
-    story.write_off(&[survivor, learner], &[leader, second])?;
+    story.write_off(&[leader, second])?;
     story.then(Fault::Start { node: leader, loss: Loss::Everything });
     if is_restarted {
         story.restart(learner, Loss::Unsynced);

@@ -250,7 +250,7 @@ fn a_replaced_replica_that_repeats_an_old_write_off_ends_no_search() -> Ending {
     for node in founders {
         assert_eq!(story.replica(node).unwrap().waiting_for, newcomers);
     }
-    assert!(story.write_off(&founders, &newcomers)?);
+    assert!(story.write_off(&newcomers)?);
     story.part(&[believer], &[stays, second, newcomers[0], newcomers[1]]);
     story.wait(secs(3))?;
     newcomers.into_iter().for_each(|node| story.start(node));
@@ -310,7 +310,7 @@ fn the_group_moves_to_nodes_that_were_written_off(delay: fn(NodeId) -> Option<Fa
     let delays_end = story.world.now() + secs(20);
     for node in founders {
         delay(node).into_iter().for_each(|fault| story.then(fault));
-        story.then(Fault::WriteOff { node, group: 0, lost: last.to_vec() });
+        story.begin_write_off(&last);
     }
     last.into_iter().for_each(|node| story.start(node));
     assert!(story.wait_until(secs(60), |it| between.iter().all(|&n| it.replica(n).is_none()))?);
@@ -327,7 +327,7 @@ fn the_group_moves_to_nodes_that_were_written_off(delay: fn(NodeId) -> Option<Fa
     story.end(&[])
 }
 
-/// A replaced replica is told of a lost majority too. It hears nothing of the takeover, nor of the refills.
+/// A replaced replica is told of a lost majority too. It hears nothing of the write-off, nor of the refills.
 #[test]
 fn an_old_write_off_of_a_majority_does_not_free_a_later_start() -> Ending {
     let mut story = Story::begin(3, 3, Options::default())?;
@@ -344,9 +344,7 @@ fn an_old_write_off_of_a_majority_does_not_free_a_later_start() -> Ending {
     }
     story.start(believer);
     story.wait(secs(7))?;
-    for node in [believer, survivor] {
-        story.then(Fault::WriteOff { node, group: 0, lost: gone.to_vec() });
-    }
+    story.begin_write_off(&gone);
     story.wait(BRIEFLY)?;
     story.part(&[believer], &[survivor, second, third]);
     story.wait(secs(3))?;
@@ -391,16 +389,14 @@ fn a_late_answer_does_not_let_a_write_off_end_a_search() -> Ending {
     founders.into_iter().for_each(|node| story.restart(node, Loss::SinceBackup));
     story.wait(secs(7))?;
     answer_late(&mut story, &last, &founders, &between)?;
-    for node in founders {
-        story.then(Fault::WriteOff { node, group: 0, lost: between.to_vec() });
-    }
+    story.begin_write_off(&between);
     story.wait(secs(6))?;
     story.read(0);
     story.pay(0, 3, secs(1))?;
     story.end(&between)
 }
 
-/// The same for a founder that never restarted, and so would take over.
+/// The same for a founder that never restarted, and so is the only survivor.
 #[test]
 fn a_late_answer_does_not_let_a_write_off_pass_over_a_better_copy() -> Ending {
     let mut story = Story::begin(3, 3, Options::default())?;
@@ -412,7 +408,7 @@ fn a_late_answer_does_not_let_a_write_off_pass_over_a_better_copy() -> Ending {
     assert_eq!(founders.map(|node| story.replace(node)), last);
     story.wait(secs(7))?;
     answer_late(&mut story, &last, &[cut_off], &[first, second])?;
-    story.then(Fault::WriteOff { node: cut_off, group: 0, lost: vec![first, second] });
+    story.begin_write_off(&[first, second]);
     story.wait(secs(6))?;
     story.read(cut_off);
     story.pay(cut_off, 3, secs(1))?;
@@ -452,7 +448,7 @@ fn a_pause_does_not_let_a_write_off_pass_over_a_better_copy() -> Ending {
         story.then(Fault::Crash { node, loss: Loss::Everything, length: Span::MAX });
     }
     story.wait(secs(1) + BRIEFLY)?;
-    story.then(Fault::WriteOff { node: paused, group: 0, lost: vec![first, second] });
+    story.begin_write_off(&[first, second]);
     story.wait(secs(6))?;
     story.read(paused);
     story.pay(paused, 3, secs(1))?;
@@ -478,7 +474,7 @@ fn a_freeze_does_not_let_a_write_off_pass_over_a_better_copy() -> Ending {
         story.then(Fault::Crash { node, loss: Loss::Everything, length: Span::MAX });
     }
     story.wait(secs(1) + BRIEFLY)?;
-    story.then(Fault::WriteOff { node: paused, group: 0, lost: vec![first, second] });
+    story.begin_write_off(&[first, second]);
     story.wait(secs(6))?;
     story.read(paused);
     story.pay(paused, 3, secs(1))?;

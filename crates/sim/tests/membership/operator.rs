@@ -1,6 +1,7 @@
 //! An operator who tells the truth and follows the runbook must lose nothing that still exists.
 
-use meridian_engine::{Role, Safeguard};
+use meridian_cluster::write_off::Refusal;
+use meridian_engine::Role;
 use meridian_sim::{Check, Fault, Loss, Options, Shape, Step, Violation, World};
 use meridian_time::Span;
 
@@ -36,7 +37,7 @@ fn a_write_off_after_a_missed_move(options: Options, why: Newcomer) -> Ending {
     story.wait(secs(7))?;
     story.then(Fault::Release { node: survivor, group: 0 });
     story.wait(secs(7))?;
-    story.then(Fault::WriteOff { node: survivor, group: 0, lost: vec![lost, scrapped] });
+    story.begin_write_off(&[lost, scrapped]);
     story.wait(secs(3))?;
     story.read(survivor);
 
@@ -66,16 +67,16 @@ fn a_write_off_waits_for_a_better_copy_on_a_node_that_is_being_drained() -> Endi
     story.start(survivor);
     for _ in 0..2 {
         story.wait(secs(7))?;
-        story.then(Fault::WriteOff { node: survivor, group: 0, lost: vec![first, second] });
+        story.begin_write_off(&[first, second]);
     }
     story.wait(secs(3))?;
-    assert!(story.replica(survivor).unwrap().waiting_for.contains(&drained));
+    assert_eq!(story.refusal(), Some(Refusal::Silent(vec![drained])));
 
     [drained, first, second].into_iter().for_each(|node| story.start(node));
     story.end(&[first, second])
 }
 
-/// No takeover is needed, since the two recovering replicas are a majority of the voters that they know of.
+/// The two recovering replicas are a majority of the voters that they know of.
 #[test]
 fn a_write_off_frees_no_recovering_replica_while_a_better_copy_may_exist() -> Ending {
     let mut story = Story::begin(3, 3, Options::default())?;
@@ -91,9 +92,7 @@ fn a_write_off_frees_no_recovering_replica_while_a_better_copy_may_exist() -> En
     story.restart(replaced, Loss::SinceBackup);
     story.start(survivor);
     story.wait(secs(7))?;
-    for node in [survivor, replaced] {
-        story.then(Fault::WriteOff { node, group: 0, lost: vec![lost] });
-    }
+    story.begin_write_off(&[lost]);
     story.wait(secs(3))?;
     for replica in [survivor, replaced].map(|node| story.replica(node).unwrap()) {
         assert_eq!((replica.role, replica.waiting_for), (Role::Recovering, vec![lost, newcomer]));
@@ -105,7 +104,7 @@ fn a_write_off_frees_no_recovering_replica_while_a_better_copy_may_exist() -> En
 }
 
 /// The learner's store is slow to open its copy, which has a transfer that is given up meanwhile.
-fn a_copy_outlives_its_source(hears_of_the_takeover: bool) -> Ending {
+fn a_copy_outlives_its_source(hears_of_the_write_off: bool) -> Ending {
     let mut story = Story::begin(3, 3, Options::default())?;
     let [source, replaced, survivor] = story.nodes();
     story.part(&[survivor], &[source, replaced]);
@@ -118,8 +117,8 @@ fn a_copy_outlives_its_source(hears_of_the_takeover: bool) -> Ending {
         story.then(Fault::Crash { node, loss: Loss::Everything, length: Span::MAX });
     }
     story.wait(secs(7))?;
-    assert!(story.write_off(&[survivor], &[source, replaced])?);
-    if !hears_of_the_takeover {
+    assert!(story.write_off(&[source, replaced])?);
+    if !hears_of_the_write_off {
         assert_ne!(story.replica(survivor).unwrap().leader, Some(survivor));
         story.part(&[survivor], &[learner]);
     }
@@ -139,7 +138,7 @@ fn a_checkpoint_from_a_source_that_was_written_off_is_not_installed() -> Ending 
 
 /// The learner has told the survivor that it has no copy, and the survivor has gone by that.
 #[test]
-fn a_replica_that_missed_the_takeover_installs_no_checkpoint_of_a_written_off_source() -> Ending {
+fn a_replica_that_missed_the_write_off_installs_no_checkpoint_of_a_written_off_source() -> Ending {
     a_copy_outlives_its_source(false)
 }
 
@@ -159,9 +158,7 @@ fn half_of_the_voters_that_the_survivors_know_of_may_be_written_off() -> Ending 
     story.wait(secs(7))?;
     assert_eq!(story.replica(second).unwrap().voters.len(), 6);
     story.then(Fault::SlowDisk { node: newcomer, length: secs(3) });
-    for node in [second, third, newcomer] {
-        story.then(Fault::WriteOff { node, group: 0, lost: gone.to_vec() });
-    }
+    story.begin_write_off(&gone);
     story.replace(leader);
     story.replace(lost);
     story.end(&gone)
@@ -177,7 +174,7 @@ fn a_leader_that_has_not_heard_of_a_promotion_commits_with_the_voters_before_it(
         story.then(Fault::Crash { node, loss: Loss::Everything, length: Span::MAX });
     }
     story.wait(secs(7))?;
-    story.then(Fault::WriteOff { node: first, group: 0, lost: gone.to_vec() });
+    story.begin_write_off(&gone);
     story.wait(secs(3))?;
     story.start(third);
     story.wait(secs(5))?;
@@ -207,7 +204,7 @@ fn a_survivor_that_has_not_heard_of_a_promotion_commits_alone() -> Ending {
     story.wait(secs(7))?;
     assert_eq!(story.replica(survivor).unwrap().voters.len(), 3);
     story.then(Fault::SlowDisk { node: newcomer, length: secs(3) });
-    story.then(Fault::WriteOff { node: survivor, group: 0, lost: gone.to_vec() });
+    story.begin_write_off(&gone);
     story.replace(leader);
     story.end(&gone)
 }
@@ -226,7 +223,7 @@ fn outlive_a_write_off() -> Result<Story, meridian_sim::Violation> {
     for node in held {
         assert_eq!(story.replica(node).unwrap().waiting_for, [refilled]);
     }
-    assert!(story.write_off(&held, &[refilled])?);
+    assert!(story.write_off(&[refilled])?);
     story.part(&[believer], &[first, second, third, refilled]);
     story.wait(secs(30))?;
     assert_eq!(story.replica(refilled).unwrap().role, Role::Follower);
@@ -250,7 +247,7 @@ fn a_start_waits_for_a_voter_that_a_peer_still_takes_for_lost() -> Ending {
 }
 
 #[test]
-fn a_takeover_waits_for_a_voter_that_only_an_earlier_write_off_named() -> Ending {
+fn a_write_off_waits_for_a_voter_that_only_an_earlier_write_off_named() -> Ending {
     let mut story = outlive_a_write_off()?;
     let [first, second, third, believer, refilled] = story.nodes();
     let gone = [first, second, third];
@@ -258,7 +255,7 @@ fn a_takeover_waits_for_a_voter_that_only_an_earlier_write_off_named() -> Ending
         story.then(Fault::Crash { node, loss: Loss::Everything, length: Span::MAX });
     }
     story.wait(secs(7))?;
-    story.then(Fault::WriteOff { node: believer, group: 0, lost: gone.to_vec() });
+    story.begin_write_off(&gone);
     story.wait(secs(3))?;
     assert!(story.replica(believer).unwrap().waiting_for.contains(&refilled));
     gone.into_iter().for_each(|node| story.start(node));
@@ -274,7 +271,7 @@ fn a_backup_from_just_after_a_write_off_does_not_lead_alone() -> Ending {
         story.then(Fault::Crash { node, loss: Loss::Everything, length: Span::MAX });
     }
     story.wait(secs(7))?;
-    story.then(Fault::WriteOff { node: survivor, group: 0, lost: vec![second, third] });
+    story.begin_write_off(&[second, third]);
     let is_alone =
         |story: &Story| story.replica(survivor).is_some_and(|it| it.voters == [survivor]);
     assert!(story.wait_until(secs(5), is_alone)?);
@@ -339,14 +336,6 @@ fn no_group_moves_to_nodes_that_only_its_leaders_file_has() -> Ending {
     erase(Options::default())
 }
 
-#[test]
-fn without_seeking_the_best_copy_a_write_off_passes_over_it() {
-    for why in [Newcomer::MissingFromItsFile, Newcomer::Down] {
-        let story = |options| a_write_off_after_a_missed_move(options, why);
-        assert_eq!(without(Safeguard::BestCopy, story), Some(Check::OneLog));
-    }
-}
-
 /// The release does without two silent voters. The write-off, which names only one, must not undo that.
 #[test]
 fn a_refused_write_off_does_not_take_back_a_release() -> Ending {
@@ -364,7 +353,7 @@ fn a_refused_write_off_does_not_take_back_a_release() -> Ending {
     story.start(behind);
     story.wait(secs(7))?;
     story.then(Fault::Release { node: behind, group: 0 });
-    story.then(Fault::WriteOff { node: behind, group: 0, lost: vec![lost] });
+    story.begin_write_off(&[lost]);
     story.wait(secs(3))?;
     let replica = story.replica(behind).unwrap();
     assert_eq!((replica.role, replica.waiting_for), (Role::CatchingUp, vec![]));
@@ -384,14 +373,14 @@ fn a_repeated_write_off_does_not_outlast_the_refill() -> Ending {
     story.wait(secs(7))?;
     let retried_at = story.world.now() + secs(40);
     story.then(Fault::LateCommands { node: survivor, length: secs(40), is_repeated: true });
-    assert!(story.write_off(&[survivor], &gone)?);
+    assert!(story.write_off(&gone)?);
     gone.into_iter().for_each(|node| story.start(node));
     assert!(story.wait_until(secs(25), |it| it.world.unsettled().is_none())?);
 
     story.part(&[survivor], &gone);
     assert!(story.pay(second, 2, secs(5))?);
     story.wait(retried_at + secs(3) - story.world.now())?;
-    assert!(!story.replica(survivor).unwrap().ruling.unwrap().has_acted);
+    assert_eq!(story.installs(), 1);
     story.end(&[])
 }
 
@@ -407,7 +396,7 @@ fn a_sole_survivor_leads_only_once_its_log_is_saved() -> Ending {
         story.then(Fault::Crash { node, loss: Loss::Everything, length: Span::MAX });
     }
     story.wait(secs(7))?;
-    assert!(story.write_off(&[survivor], &[leader, other])?);
+    assert!(story.write_off(&[leader, other])?);
     story.wait(secs(8))?;
     assert_eq!(story.replica(survivor).unwrap().leader, Some(survivor));
     [leader, other].into_iter().for_each(|node| story.start(node));

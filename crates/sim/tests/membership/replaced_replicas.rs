@@ -28,10 +28,11 @@ fn take_snapshots<const N: usize>(story: &mut Story, nodes: [NodeId; N]) -> Endi
     Ok(())
 }
 
-/// Two machines are put back, one at a time, and then meet the third founder. Node 3 has the only good copy.
+/// Two machines are put back, one at a time, and then meet the third founder. Node 3 has the only good copy,
+/// and only the founders reach each other.
 fn revert_in_turn(mut story: Story, nodes: [NodeId; 2]) -> Ending {
-    let founders = [0, 1, 2];
-    story.part(&[3], &founders);
+    let (founders, rest) = ([0, 1, 2], Vec::from_iter(story.world.node_ids().skip(3)));
+    story.part(&rest, &founders);
     founders.into_iter().for_each(|node| story.mute(&[node], &founders));
     for node in nodes {
         story.then(Fault::FileFromBackup { node, number: 0, length: secs(40) });
@@ -39,18 +40,18 @@ fn revert_in_turn(mut story: Story, nodes: [NodeId; 2]) -> Ending {
         story.wait(secs(5))?;
     }
     story.then(Fault::Mend);
-    story.part(&[3], &founders);
+    story.part(&rest, &founders);
     story.wait(secs(15))?;
     story.read(nodes[0]);
     assert!(!story.pay(nodes[0], 3, secs(2))?, "the money was spent twice");
-    assert!(nodes.iter().all(|&it| story.replica(it).unwrap().waiting_for == [3]));
+    assert!(nodes.iter().all(|&it| story.replica(it).unwrap().waiting_for == rest));
     story.end(&[])
 }
 
 /// A snapshot has the cluster file in it, so no founder knows that the spare is now wanted.
 #[test]
 fn reverted_machines_wait_for_a_spare_that_the_group_has_moved_to() -> Ending {
-    let mut story = Story::begin(4, 3, Options::default())?;
+    let mut story = Story::begin(5, 3, Options::default())?;
     let [replaced, stays, absent] = story.nodes();
     take_snapshots(&mut story, [replaced, stays])?;
     story.part(&[absent], &[replaced, stays, 3]);
@@ -61,8 +62,7 @@ fn reverted_machines_wait_for_a_spare_that_the_group_has_moved_to() -> Ending {
     revert_in_turn(story, [replaced, stays])
 }
 
-/// The voter that was relieved returns just in time to commit its own removal. So the third founder
-/// never learns that the stand-in votes.
+/// The third founder never learns that the stand-in votes.
 #[test]
 fn reverted_machines_wait_for_a_stand_in_that_they_take_for_a_learner() -> Ending {
     let limits = Limits { heal_after: Some(secs(5)), ..Limits::default() };
@@ -73,9 +73,6 @@ fn reverted_machines_wait_for_a_stand_in_that_they_take_for_a_learner() -> Endin
     story.part(&[relieved], &[leader, absent, 3]);
     assert!(story.wait_for(leader, Step::Promotes(3), secs(20))?);
     assert!(story.wait_for(leader, Step::CommitsChange, secs(1))?);
-    story.part(&[absent], &[leader, relieved, 3]);
-    assert!(story.wait_for(leader, Step::Removes(relieved), secs(1))?);
-    story.then(Fault::Mend);
     story.part(&[absent], &[leader, relieved, 3]);
     await_voters(&mut story, &[leader, absent, 3])?;
     assert!(story.pay(leader, 2, secs(1))?);
@@ -154,18 +151,23 @@ fn only_a_retired_node_is_left(story: &mut Story) -> Result<(NodeId, [NodeId; 3]
     Ok((retired, voters))
 }
 
-/// The voters would not wait for it, since most retired nodes are gone for good.
+/// They never ask the retired node. Their census finds the cluster file that fences them.
 #[test]
-fn a_retired_node_does_not_take_over_from_voters_that_are_still_wanted() -> Ending {
+fn wanted_voters_form_no_second_group_beside_a_survivor_on_a_retired_node() -> Ending {
     let mut story = Story::begin(6, 3, Options::default())?;
     let (retired, voters) = only_a_retired_node_is_left(&mut story)?;
-    assert!(!story.write_off(&[retired], &voters)?);
+    assert!(story.write_off(&voters)?);
 
     story.part(&[retired], &voters);
     voters.into_iter().for_each(|node| story.start(node));
-    story.wait(secs(5))?;
-    assert!(story.pay(voters[0], 2, secs(2))?);
+    stay_fenced(&mut story, &voters)?;
     story.end(&[])
+}
+
+fn stay_fenced(story: &mut Story, nodes: &[NodeId]) -> Ending {
+    let serves = |story: &Story| nodes.iter().any(|&it| story.serves_an_old_generation(it));
+    assert!(!story.wait_until(secs(10), serves)?, "they have formed a second group");
+    Ok(())
 }
 
 /// They start with the file that they had, or with the newest.
@@ -181,15 +183,15 @@ fn written_off_voters_that_are_retired_too_wait_for_a_survivor_on_a_retired_node
         let successors = voters.map(|node| story.replace(node));
         let wanted = story.nodes::<3>();
         story.wait(secs(7))?;
-        assert!(story.write_off(&[retired], &voters)?);
+        assert!(story.write_off(&voters)?);
         story.part(&[retired], &[voters, successors, wanted].concat());
         await_voters(&mut story, &[retired])?;
 
         voters.into_iter().for_each(|node| story.start(node));
         story.wait(secs(10))?;
-        hold(&mut story, &voters, retired)?;
+        stay_fenced(&mut story, &voters)?;
         voters.into_iter().for_each(|node| story.then(Fault::Release { node, group: 0 }));
-        hold(&mut story, &voters, retired)?;
+        stay_fenced(&mut story, &voters)?;
         story.then(Fault::Mend);
         await_voters(&mut story, &wanted)?;
         assert!(story.pay(wanted[0], 2, secs(2))?);
@@ -199,33 +201,16 @@ fn written_off_voters_that_are_retired_too_wait_for_a_survivor_on_a_retired_node
     Ok(())
 }
 
-/// Retiring the voters is not enough, since a drain does that too, and they do not look for it then.
-#[test]
-fn a_retired_node_does_not_take_over_unless_the_file_has_it_as_a_survivor() -> Ending {
-    let mut story = Story::begin(6, 3, Options::default())?;
-    let (retired, voters) = only_a_retired_node_is_left(&mut story)?;
-    voters.into_iter().for_each(|node| _ = story.replace(node));
-    story.wait(secs(7))?;
-    story.then(Fault::BareWriteOff { node: retired, group: 0, lost: voters.to_vec() });
-    story.wait(secs(3))?;
-    assert!(!story.replica(retired).unwrap().ruling.unwrap().has_acted);
-
-    story.part(&[retired], &Vec::from_iter(story.world.node_ids().filter(|&it| it != retired)));
-    voters.into_iter().for_each(|node| story.start(node));
-    assert!(story.wait_until(secs(15), |it| it.world.leader_of(0).is_some())?);
-    story.end(&[])
-}
-
 /// They were drained while they ran, so they have the file that retires them, and not the one with the mark.
 #[test]
-fn drained_voters_that_are_written_off_wait_for_a_survivor_that_was_marked_while_they_were_down()
--> Ending {
+fn drained_voters_that_are_written_off_wait_for_a_survivor_on_a_retired_node_out_of_reach() -> Ending
+{
     let mut story = Story::begin(6, 3, Options::default())?;
     let (retired, voters) = only_a_retired_node_is_left(&mut story)?;
     voters.into_iter().for_each(|node| _ = story.replace(node));
     voters.into_iter().for_each(|node| story.then(Fault::StaleFile { node, length: secs(30) }));
     story.wait(secs(7))?;
-    assert!(story.write_off(&[retired], &voters)?);
+    assert!(story.write_off(&voters)?);
     story.part(&[retired], &Vec::from_iter(story.world.node_ids().filter(|&it| it != retired)));
     await_voters(&mut story, &[retired])?;
 
@@ -234,23 +219,23 @@ fn drained_voters_that_are_written_off_wait_for_a_survivor_that_was_marked_while
         voters.into_iter().for_each(|node| story.then(Fault::Release { node, group: 0 }));
         story.wait(secs(1))?;
     }
-    hold(&mut story, &voters, retired)?;
+    stay_fenced(&mut story, &voters)?;
     voters.into_iter().for_each(|node| story.stop(node));
     story.end(&voters)
 }
 
 /// It needed no mark, since it was still active, though no longer listed for the group.
 #[test]
-fn written_off_voters_wait_for_a_survivor_that_was_retired_after_it_took_over() -> Ending {
-    survivor_is_retired_after_its_takeover(true)
+fn written_off_voters_wait_for_a_survivor_that_was_retired_after_the_write_off() -> Ending {
+    survivor_is_retired_after_its_write_off(true)
 }
 
 #[test]
 fn written_off_voters_that_are_still_active_wait_for_a_retired_survivor() -> Ending {
-    survivor_is_retired_after_its_takeover(false)
+    survivor_is_retired_after_its_write_off(false)
 }
 
-fn survivor_is_retired_after_its_takeover(are_replaced: bool) -> Ending {
+fn survivor_is_retired_after_its_write_off(are_replaced: bool) -> Ending {
     let mut story = Story::begin(9, 3, Options::default())?;
     let [survivor, ..] = story.nodes::<3>();
     let listed = |it: &Story| Vec::from_iter(it.world.topology().placement[0].listed());
@@ -271,7 +256,7 @@ fn survivor_is_retired_after_its_takeover(are_replaced: bool) -> Ending {
     voters.into_iter().for_each(|node| story.stop(node));
     story.start(survivor);
     story.wait(secs(7))?;
-    assert!(story.write_off(&[survivor], &voters)?);
+    assert!(story.write_off(&voters)?);
     story.part(&[survivor], &Vec::from_iter((0..9).filter(|&it| it != survivor)));
     await_voters(&mut story, &[survivor])?;
 
@@ -282,7 +267,7 @@ fn survivor_is_retired_after_its_takeover(are_replaced: bool) -> Ending {
     }
     voters.into_iter().for_each(|node| story.start(node));
     story.wait(secs(10))?;
-    hold(&mut story, &voters, survivor)?;
+    stay_fenced(&mut story, &voters)?;
     if !are_replaced {
         return story.end(&[]);
     }
@@ -290,17 +275,15 @@ fn survivor_is_retired_after_its_takeover(are_replaced: bool) -> Ending {
     story.end(&voters)
 }
 
-/// The mark is never taken back, so to the voters that node may have taken over once more.
 #[test]
-#[should_panic(expected = "it waits for a survivor that was erased")]
-fn known_bug_a_power_cut_during_a_drain_waits_for_a_former_survivor() {
+fn a_power_cut_during_a_drain_does_not_wait_for_a_former_survivor() {
     let waits = || {
         let mut story = Story::begin(6, 3, Options::default())?;
         let (survivor, lost) = only_a_retired_node_is_left(&mut story)?;
         lost.into_iter().for_each(|node| _ = story.replace(node));
         story.wait(secs(7))?;
-        assert!(story.write_off(&[survivor], &lost)?);
-        let voters @ [first, second, stays] = story.nodes();
+        assert!(story.write_off(&lost)?);
+        let voters @ [first, second, _] = story.nodes();
         await_voters(&mut story, &voters)?;
         story.wait(secs(5))?;
         story.stop(survivor);
@@ -309,8 +292,7 @@ fn known_bug_a_power_cut_during_a_drain_waits_for_a_former_survivor() {
         [first, second].into_iter().for_each(|node| _ = story.replace(node));
         voters.into_iter().for_each(|node| story.start(node));
         let is_led = story.wait_until(secs(30), |it| it.world.leader_of(0).is_some())?;
-        let waits = !is_led && story.replica(stays).unwrap().waiting_for.contains(&survivor);
-        story.end(&[&lost[..], &[survivor]].concat()).map(|()| waits)
+        story.end(&[&lost[..], &[survivor]].concat()).map(|()| !is_led)
     };
     assert!(!waits().unwrap(), "it waits for a survivor that was erased");
 }
@@ -335,18 +317,18 @@ fn a_survivor_that_had_missed_every_move_does_not_lead_once_it_is_written_off_in
     voters.into_iter().for_each(|node| story.stop(node));
     story.start(survivor);
     story.wait(secs(7))?;
-    assert!(story.write_off(&[survivor], &[&voters[..], &[second, third]].concat())?);
+    assert!(story.write_off(&[&voters[..], &[second, third]].concat())?);
     await_voters(&mut story, &[survivor])?;
 
     story.stop(survivor);
     voters.into_iter().for_each(|node| story.start(node));
     story.wait(secs(10))?;
-    assert!(story.write_off(&voters, &[survivor])?);
+    assert!(story.write_off(&[survivor])?);
     story.wait(secs(3))?;
     assert!(story.pay(voters[0], 2, secs(5))?);
     story.start(survivor);
     story.wait(secs(15))?;
-    assert_eq!(story.replica(survivor).unwrap().role, Role::Recovering, "there is a second group");
+    assert!(!story.serves_an_old_generation(survivor), "there is a second group");
     // Nor do the voters take its members for theirs.
     story.restart(voters[0], Loss::Unsynced);
     story.wait(secs(5))?;
@@ -356,12 +338,12 @@ fn a_survivor_that_had_missed_every_move_does_not_lead_once_it_is_written_off_in
 
 /// The survivor restarts as soon as it has confirmed a transfer, and forgets that it was taking over.
 #[test]
-fn written_off_voters_give_way_to_a_survivor_that_has_only_just_taken_over() -> Ending {
+fn written_off_voters_give_way_to_a_survivor_that_restarts_just_after_the_write_off() -> Ending {
     let mut story = Story::begin(6, 3, Options::default())?;
     let (retired, voters) = only_a_retired_node_is_left(&mut story)?;
     let successors = voters.map(|node| story.replace(node));
     story.wait(secs(7))?;
-    assert!(story.write_off(&[retired], &voters)?);
+    assert!(story.write_off(&voters)?);
     assert!(story.pay(retired, 2, secs(3))?);
     story.restart(retired, Loss::Unsynced);
     voters.into_iter().for_each(|node| story.start(node));
@@ -375,7 +357,7 @@ fn written_off_voters_give_way_to_a_survivor_that_has_only_just_taken_over() -> 
 /// would make them wait, and the retired node waits instead: until they return, with their data or without.
 /// Only masters that have heard of the newer file hold them back, which stock servers cannot.
 #[test]
-fn a_retired_node_does_not_take_over_from_voters_that_no_newer_file_need_reach() -> Ending {
+fn a_retired_node_cannot_survive_voters_that_no_newer_file_need_reach() -> Ending {
     for (loss, stock_masters) in
         [(Loss::Unsynced, true), (Loss::Unsynced, false), (Loss::Everything, false)]
     {
@@ -388,7 +370,7 @@ fn a_retired_node_does_not_take_over_from_voters_that_no_newer_file_need_reach()
         let successors = voters.map(|node| story.replace(node));
         story.part(&voters, &[&successors[..], &[retired]].concat());
         story.wait(secs(7))?;
-        assert!(!story.write_off(&[retired], &voters)?, "the voters could form a second group");
+        assert!(!story.write_off(&voters)?, "the voters could form a second group");
 
         voters.into_iter().for_each(|node| story.then(Fault::Start { node, loss }));
         story.wait(secs(6))?;
@@ -400,7 +382,7 @@ fn a_retired_node_does_not_take_over_from_voters_that_no_newer_file_need_reach()
         assert!(!has_data || stock_masters || voters.iter().all(waits_for_the_file));
         story.then(Fault::Mend);
         story.wait(secs(15))?;
-        assert!(has_data || story.write_off(&[retired], &voters)?);
+        assert!(has_data || story.write_off(&voters)?);
         await_voters(&mut story, &successors)?;
         assert_eq!(story.pay(successors[0], 3, secs(2))?, !has_paid);
         story.end(&[])?;
@@ -412,16 +394,16 @@ fn a_retired_node_does_not_take_over_from_voters_that_no_newer_file_need_reach()
 #[test]
 fn a_group_comes_back_from_a_retired_node_after_every_other_node_is_destroyed() -> Ending {
     let mut story = Story::begin(4, 3, Options::default())?;
-    let (retired, voters) = only_a_retired_node_is_left(&mut story)?;
+    let (_, voters) = only_a_retired_node_is_left(&mut story)?;
     voters.into_iter().for_each(|node| _ = story.replace(node));
     story.wait(secs(7))?;
-    assert!(!story.write_off(&[retired], &voters)?);
+    assert!(!story.write_off(&voters)?);
     story.end(&voters)
 }
 
 /// They are named, so the round is complete without them. But only their answers show that they are not silent.
 #[test]
-fn a_retired_node_takes_over_from_voters_that_are_up_on_empty_disks() -> Ending {
+fn a_retired_node_survives_voters_that_are_up_on_empty_disks() -> Ending {
     let mut story = Story::begin(3, 3, Options::default())?;
     let [survivor, lost @ ..] = story.nodes::<3>();
     assert!(story.pay(survivor, 2, secs(1))?);
@@ -429,13 +411,13 @@ fn a_retired_node_takes_over_from_voters_that_are_up_on_empty_disks() -> Ending 
     story.replace(survivor);
     lost.into_iter().for_each(|node| story.then(Fault::Start { node, loss: Loss::Everything }));
     story.wait(secs(7))?;
-    assert!(story.write_off(&[survivor], &lost)?);
+    assert!(story.write_off(&lost)?);
     story.end(&[])
 }
 
 /// Every node of the voters' file is retired by now. One of them is still up, and their census asks it.
 #[test]
-fn a_retired_node_takes_over_if_another_retired_node_would_tell_the_lost() -> Ending {
+fn a_retired_node_survives_if_another_retired_node_would_tell_the_lost() -> Ending {
     let mut story = Story::begin(3, 3, Options::default())?;
     let [survivor, lost @ ..] = story.nodes::<3>();
     assert!(story.pay(survivor, 2, secs(1))?);
@@ -447,28 +429,28 @@ fn a_retired_node_takes_over_if_another_retired_node_would_tell_the_lost() -> En
     let successors = [lost[0], lost[1], teller].map(|node| story.replace(node));
     story.wait(secs(7))?;
     let named = [lost[0], lost[1], teller];
-    assert!(!story.write_off(&[survivor], &named)?, "nobody would tell the lost");
+    assert!(!story.write_off(&named)?, "nobody would tell the lost");
 
     story.start(teller);
     story.wait(secs(7))?;
-    assert!(story.write_off(&[survivor], &lost)?);
+    assert!(story.write_off(&lost)?);
     await_voters(&mut story, &successors)?;
     story.part(&lost, &[&successors[..], &[survivor]].concat());
     lost.into_iter().for_each(|node| story.start(node));
-    hold(&mut story, &lost, survivor)?;
+    stay_fenced(&mut story, &lost)?;
     lost.into_iter().for_each(|node| story.stop(node));
     story.end(&lost)
 }
 
 /// An earlier write-off has left one voter, which needs no other to lead. The retired node cannot know that.
 #[test]
-fn a_retired_node_does_not_take_over_from_a_single_node_that_is_still_wanted() -> Ending {
+fn a_sole_voter_that_is_written_off_for_a_retired_node_does_not_lead_again() -> Ending {
     let mut story = Story::begin(6, 3, Options::default())?;
     let (retired, [sole, second, third]) = only_a_retired_node_is_left(&mut story)?;
     story.stop(retired);
     story.start(sole);
     story.wait(secs(7))?;
-    assert!(story.write_off(&[sole], &[second, third, retired])?);
+    assert!(story.write_off(&[second, third, retired])?);
     await_voters(&mut story, &[sole])?;
     story.wait(secs(3))?;
     story.stop(sole);
@@ -477,54 +459,52 @@ fn a_retired_node_does_not_take_over_from_a_single_node_that_is_still_wanted() -
     }
     story.start(retired);
     story.wait(secs(7))?;
-    let has_taken_over = story.write_off(&[retired], &[sole, second, third])?;
+    assert!(story.write_off(&[sole, second, third])?);
 
     story.part(&[retired], &Vec::from_iter((0..6).filter(|&it| it != retired)));
     story.start(sole);
-    story.wait(secs(10))?;
-    assert!(story.pay(sole, 2, secs(2))?);
-    assert!(!has_taken_over, "there are two groups");
+    stay_fenced(&mut story, &[sole])?;
     story.end(&[])
 }
 
 /// Only two of the three are retired. The third was not silent, since it was up on an empty disk, and is
 /// then restored. The three see what they would after a power cut during a drain, with the survivor erased.
 #[test]
-fn a_voter_that_is_still_wanted_does_not_show_that_no_retired_node_has_taken_over() -> Ending {
+fn a_voter_that_is_still_wanted_does_not_show_that_no_retired_node_has_gone_on() -> Ending {
     let mut story = Story::begin(6, 3, Options::default())?;
     let (retired, voters @ [first, second, wanted]) = only_a_retired_node_is_left(&mut story)?;
     story.then(Fault::BackUp { node: wanted });
     story.then(Fault::Start { node: wanted, loss: Loss::Everything });
     [first, second].into_iter().for_each(|node| _ = story.replace(node));
     story.wait(secs(7))?;
-    assert!(story.write_off(&[retired], &voters)?);
+    assert!(story.write_off(&voters)?);
     story.part(&[retired], &Vec::from_iter(story.world.node_ids().filter(|&it| it != retired)));
     await_voters(&mut story, &[retired])?;
 
     story.restart(wanted, Loss::SinceBackup);
     [first, second].into_iter().for_each(|node| story.start(node));
-    hold(&mut story, &voters, retired)?;
+    stay_fenced(&mut story, &voters)?;
     [first, second].into_iter().for_each(|node| story.stop(node));
     story.end(&[first, second])
 }
 
 /// They are cut off from every node that could tell them that they were retired.
 #[test]
-fn voters_with_an_old_file_are_not_released_while_a_retired_node_may_have_taken_over() -> Ending {
+fn voters_with_an_old_file_are_not_released_while_a_retired_node_may_have_gone_on() -> Ending {
     let mut story = Story::begin(6, 3, Options::default())?;
-    let (retired, voters) = only_a_retired_node_is_left(&mut story)?;
+    let (_, voters) = only_a_retired_node_is_left(&mut story)?;
     voters.into_iter().for_each(|node| story.then(Fault::StaleFile { node, length: secs(50) }));
     voters.into_iter().for_each(|node| _ = story.replace(node));
     let rest: Vec<_> = story.world.node_ids().filter(|it| !voters.contains(it)).collect();
     story.part(&voters, &rest);
     story.wait(secs(7))?;
-    assert!(story.write_off(&[retired], &voters)?);
+    assert!(story.write_off(&voters)?);
     assert!(story.wait_until(secs(10), |it| it.world.leader_of(0).is_some())?);
 
     voters.into_iter().for_each(|node| story.start(node));
-    hold(&mut story, &voters, retired)?;
+    stay_fenced(&mut story, &voters)?;
     voters.into_iter().for_each(|node| story.then(Fault::Release { node, group: 0 }));
-    hold(&mut story, &voters, retired)?;
+    stay_fenced(&mut story, &voters)?;
     voters.into_iter().for_each(|node| story.stop(node));
     story.end(&voters)
 }
@@ -551,7 +531,7 @@ fn written_off_voters_give_way_to_a_survivor_that_has_never_heard_of_them() -> E
         let successors = story.nodes::<3>();
         story.start(survivor);
         story.wait(secs(7))?;
-        assert!(story.write_off(&[survivor], &lost)?);
+        assert!(story.write_off(&lost)?);
         story.part(&[survivor], &successors);
         match is_at_once {
             true => story.then(Fault::SlowDisk { node: survivor, length: secs(4) }),
@@ -581,10 +561,10 @@ fn leave_all_but_the_first(story: &mut Story, listed: &[NodeId]) -> Result<Vec<N
     Ok(rest)
 }
 
-/// One node of their file was not restored, and could tell them. It is cut off, and is no spare of the group.
+/// Three nodes of their file were not restored, and could tell them. They are cut off, and are no spares of the group.
 #[test]
 fn restored_hosts_wait_for_a_node_that_is_not_listed_for_their_group() -> Ending {
-    let mut story = Story::begin(6, 3, Options::default())?;
+    let mut story = Story::begin(8, 3, Options::default())?;
     let listed: Vec<_> = story.world.topology().placement[0].listed().collect();
     assert_eq!(listed.len(), 5);
     listed.iter().for_each(|&node| story.then(Fault::BackUp { node }));
@@ -606,7 +586,7 @@ fn restored_hosts_wait_for_a_node_that_is_not_listed_for_their_group() -> Ending
 /// Snapshots have the cluster file in them too.
 #[test]
 fn machines_that_are_reverted_in_turn_wait_for_a_node_that_is_not_listed() -> Ending {
-    let mut story = Story::begin(6, 3, Options::default())?;
+    let mut story = Story::begin(8, 3, Options::default())?;
     let listed: Vec<_> = story.world.topology().placement[0].listed().collect();
     let founders = story.nodes::<3>();
     listed.iter().try_for_each(|&node| take_snapshots(&mut story, [node]))?;
@@ -623,7 +603,7 @@ fn machines_that_are_reverted_in_turn_wait_for_a_node_that_is_not_listed() -> En
     story.end(&[])
 }
 
-/// Here the node that is not listed is merely down. No node that has had the group is silent, so a plain release will do.
+/// Here a third of the nodes are merely down. None of them has had the group, so a plain release will do.
 #[test]
 fn a_release_ends_the_wait_for_a_node_that_is_not_listed() -> Ending {
     let mut story = Story::begin(6, 3, Options::default())?;
@@ -631,13 +611,12 @@ fn a_release_ends_the_wait_for_a_node_that_is_not_listed() -> Ending {
     let (voters, absent) = (story.nodes::<3>(), (0..6).find(|it| !listed.contains(it)).unwrap());
     assert!(story.pay(voters[0], 2, secs(1))?);
     (0..6).for_each(|node| story.stop(node));
-    listed.iter().for_each(|&node| story.start(node));
+    listed[..4].iter().for_each(|&node| story.start(node));
     hold(&mut story, &voters, absent)?;
     voters.into_iter().for_each(|node| story.then(Fault::Release { node, group: 0 }));
-    // The same command speaks for the disks of the spares.
-    listed.iter().for_each(|&node| story.then(Fault::ClockCommand { node, lost: vec![] }));
-    assert!(story.wait_until(secs(5), |it| it.world.leader_of(0).is_some())?);
-    story.start(absent);
+    // The clocks still wait for two missing machines.
+    assert!(story.wait_until(secs(5), |it| it.replica(voters[1]).unwrap().leader.is_some())?);
+    [listed[4], absent].into_iter().for_each(|node| story.start(node));
     story.end(&[])
 }
 
@@ -694,13 +673,19 @@ fn a_group_that_followed_a_parted_file_moves_once_the_chosen_file_has_as_high_an
 /// Both are put back at once, and the sources step back by about the undone time. Their census is from the first start.
 #[test]
 fn machines_whose_restore_a_step_has_hidden_wait_for_a_node_that_is_not_listed() -> Ending {
-    let shape = Shape { nodes: 8, groups: 1, stock_masters: true, ..Shape::default() };
+    let shape = Shape {
+        nodes: 12,
+        groups: 1,
+        stock_masters: true,
+        limits: without_drops(),
+        ..Shape::default()
+    };
     let mut story = Story::begin_in(shape, Options::default())?;
     let [replaced, stays, absent] = story.nodes();
     let reverted = [replaced, stays];
     let listed: Vec<_> = story.world.topology().placement[0].listed().collect();
     let unaware = Vec::from_iter(listed.iter().copied().filter(|it| !reverted.contains(it)));
-    let rest = Vec::from_iter((0..8).filter(|it| !listed.contains(it)));
+    let rest = Vec::from_iter((0..12).filter(|it| !listed.contains(it)));
     let handover_target = rest[0];
     take_snapshots(&mut story, reverted)?;
     story.part(&unaware, &[replaced, stays, handover_target]);
@@ -730,8 +715,8 @@ fn machines_whose_restore_a_step_has_hidden_wait_for_a_node_that_is_not_listed()
     story.end(&[])
 }
 
-/// The new nodes are down when the founders are restored, and so many of the five masters have rebooted.
-fn restored_out_of_reach(rebooted: usize) -> Result<(Story, [NodeId; 3]), Violation> {
+/// The new nodes are down when the founders are restored, and all five masters have rebooted, so many on empty disks.
+fn restored_out_of_reach(wiped: usize) -> Result<(Story, [NodeId; 3]), Violation> {
     let mut story = Story::begin(3, 3, Options::default())?;
     (0..3).for_each(|node| story.then(Fault::BackUp { node }));
     let founders @ [stays, second, third] = story.nodes();
@@ -741,9 +726,8 @@ fn restored_out_of_reach(rebooted: usize) -> Result<(Story, [NodeId; 3]), Violat
     }
     assert!(story.pay(stays, 2, secs(1))?);
     (0..5).for_each(|node| story.stop(node));
-    for master in 0..rebooted {
-        story.then(Fault::RestartMaster { region: 0, master, reboots: true });
-    }
+    story.reboot_masters(0..5);
+    (0..wiped).for_each(|master| story.then(Fault::WipeMaster { region: 0, master }));
     for node in founders {
         story.then(Fault::FileFromBackup { node, number: 0, length: secs(40) });
         story.then(Fault::Start { node, loss: Loss::SinceBackup });
@@ -753,8 +737,8 @@ fn restored_out_of_reach(rebooted: usize) -> Result<(Story, [NodeId; 3]), Violat
 
 #[test]
 fn restored_hosts_wait_while_one_master_remembers_a_newer_file() -> Ending {
-    for rebooted in [0, 4] {
-        let (mut story, founders) = restored_out_of_reach(rebooted)?;
+    for wiped in [0, 4] {
+        let (mut story, founders) = restored_out_of_reach(wiped)?;
         founders.into_iter().try_for_each(|node| hold(&mut story, &[node], node))?;
         assert!(!story.pay(founders[0], 3, secs(2))?, "the money was spent twice");
         [3, 4].into_iter().for_each(|node| story.start(node));

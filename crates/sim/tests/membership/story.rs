@@ -1,6 +1,7 @@
 //! What the stories share: one group with three wallets, and short words for what is done to it.
 
-use meridian_engine::{GroupStatus, Role, Safeguard};
+use meridian_cluster::write_off::Refusal;
+use meridian_engine::{GroupStatus, Limits, Role, Safeguard};
 use meridian_model::*;
 use meridian_sim::{
     Check, Cut, Fault, Loss, Moment, Options, Shape, Step, Violation, World, play_the_operator,
@@ -21,6 +22,11 @@ pub const fn secs(count: i64) -> Span {
 pub fn without(safeguard: Safeguard, story: impl Fn(Options) -> Ending) -> Option<Check> {
     let without = Some(meridian_sim::Safeguard::Engine(safeguard));
     story(Options { without, ..Options::default() }).err().map(|violation| violation.check)
+}
+
+/// For a story about a voter that has yet to be dropped, which takes longer to tell than a drop does to come.
+pub fn without_drops() -> Limits {
+    Limits { drop_after: LONG, ..Limits::default() }
 }
 
 pub struct Story {
@@ -107,6 +113,21 @@ impl Story {
         self.then(Fault::Crash { node, loss: Loss::Unsynced, length: Span::MAX });
     }
 
+    /// Only their processes end, so their marks stay.
+    pub fn kill_all(&mut self, nodes: &[NodeId]) {
+        for &node in nodes {
+            self.then(Fault::Kill { node, loss: Loss::Unsynced, length: Span::MAX });
+        }
+    }
+
+    /// Whether the node's replica is in service with a log from before the last write-off.
+    pub fn serves_an_old_generation(&self, node: NodeId) -> bool {
+        self.replica(node).is_some_and(|it| {
+            generation_of(it.last_term) < self.world.topology().placement[0].generation
+                && !matches!(it.role, Role::Recovering | Role::CatchingUp | Role::Damaged)
+        })
+    }
+
     pub fn start(&mut self, node: NodeId) {
         self.then(Fault::Start { node, loss: Loss::Unsynced });
     }
@@ -130,17 +151,27 @@ impl Story {
         self.wait_until(Span::from_millis(300), is_free).map(drop)
     }
 
-    /// Tells all of `nodes` at once, and returns as soon as they have ruled: whether all have acted.
-    pub fn write_off(&mut self, nodes: &[NodeId], lost: &[NodeId]) -> Result<bool, Violation> {
-        let ruling = |story: &Self, node| story.replica(node).and_then(|it| it.ruling);
-        let before: Vec<_> = nodes.iter().map(|&node| (node, ruling(self, node))).collect();
-        for &node in nodes {
-            self.then(Fault::WriteOff { node, group: 0, lost: lost.to_vec() });
+    /// Starts the command, which goes on by itself.
+    pub fn begin_write_off(&mut self, lost: &[NodeId]) {
+        self.then(Fault::WriteOff { groups: vec![0], lost: lost.to_vec() });
+    }
+
+    /// Runs the command until it ends, or a replica has installed its log. Returns whether one has.
+    pub fn write_off(&mut self, lost: &[NodeId]) -> Result<bool, Violation> {
+        let before = self.installs();
+        self.begin_write_off(lost);
+        while self.world.is_writing_off() && self.installs() == before {
+            self.world.run_to(Span::from_millis(20), |it| it.step == Step::BeginsGeneration)?;
         }
-        assert!(
-            self.wait_until(secs(3), |it| before.iter().all(|&(n, old)| ruling(it, n) != old))?
-        );
-        Ok(nodes.iter().all(|&node| ruling(self, node).is_some_and(|it| it.has_acted)))
+        Ok(self.installs() > before)
+    }
+
+    pub fn installs(&self) -> u64 {
+        self.world.coverage().get("write_offs").copied().unwrap_or(0)
+    }
+
+    pub fn refusal(&self) -> Option<Refusal> {
+        self.world.last_write_off()?.as_ref().err().cloned()
     }
 
     /// As `meridian replace` does. Returns the new node.

@@ -1,6 +1,5 @@
 //! A term has one leader and logs match even after a write-off, when no survivor knows what the lost did.
 
-use meridian_engine::Role;
 use meridian_model::{NodeId, WalletId};
 use meridian_sim::{Fault, Loss, Options, Shape, Step, Violation};
 use meridian_time::Span;
@@ -11,7 +10,7 @@ fn lose(story: &mut Story, node: NodeId) {
     story.then(Fault::Crash { node, loss: Loss::Everything, length: Span::MAX });
 }
 
-/// The leader is lost, and its one voter has forgotten it. Nobody takes over: two of three are left.
+/// The leader is lost, and its one voter has forgotten it. Nobody is removed: two of three are left.
 #[test]
 fn a_write_off_that_only_ends_a_hold_uses_no_term_again() -> Ending {
     let mut story = Story::begin(3, 3, Options::default())?;
@@ -25,7 +24,7 @@ fn a_write_off_that_only_ends_a_hold_uses_no_term_again() -> Ending {
     story.restart(forgetful, Loss::SinceBackup);
     story.then(Fault::Mend);
     story.wait(secs(7))?;
-    story.then(Fault::WriteOff { node: forgetful, group: 0, lost: vec![lost] });
+    story.begin_write_off(&[lost]);
     story.wait(secs(3))?;
     assert!(story.pay(unaware, 2, secs(1))?);
     story.replace(lost);
@@ -34,37 +33,37 @@ fn a_write_off_that_only_ends_a_hold_uses_no_term_again() -> Ending {
 
 /// It needs no vote, so it leads before its term is saved. An old disk forgets that term too.
 #[test]
-fn a_survivor_that_has_forgotten_its_takeover_takes_a_higher_term() -> Ending {
+fn a_survivor_that_has_forgotten_its_write_off_takes_a_higher_term() -> Ending {
     for (loss, leads_for) in [(Loss::Unsynced, Span::ZERO), (Loss::SinceBackup, secs(1))] {
         let mut story = Story::begin(3, 3, Options::default())?;
         let [survivor, second, third] = story.nodes();
         [second, third].into_iter().for_each(|node| lose(&mut story, node));
         story.wait(secs(7))?;
         story.then(Fault::BackUp { node: survivor });
-        let take_over = |story: &mut Story| {
-            story.then(Fault::WriteOff { node: survivor, group: 0, lost: vec![second, third] });
+        let install = |story: &mut Story| {
+            story.begin_write_off(&[second, third]);
             assert!(story.wait_for(survivor, Step::Elected, secs(3))?);
             Ok(story.replica(survivor).unwrap().term)
         };
         story.then(Fault::SlowDisk { node: survivor, length: BRIEFLY });
-        let first = take_over(&mut story)?;
+        let first = install(&mut story)?;
         story.wait(leads_for)?;
         story.restart(survivor, loss);
         story.wait(secs(7))?;
-        assert!(take_over(&mut story)? > first);
+        assert!(install(&mut story)? > first);
     }
     Ok(())
 }
 
 /// It had saved the term that it skipped to, and not the next. Then the others return.
 #[test]
-fn an_ordinary_election_does_not_reuse_the_term_of_a_forgotten_takeover() -> Ending {
+fn an_ordinary_election_does_not_reuse_the_term_of_a_forgotten_write_off() -> Ending {
     let mut story = Story::begin(3, 3, Options::default())?;
     let [survivor, second, third] = story.nodes();
     [second, third].into_iter().for_each(|node| story.stop(node));
     story.restart(survivor, Loss::Unsynced);
     story.wait(secs(9))?;
-    story.then(Fault::WriteOff { node: survivor, group: 0, lost: vec![second, third] });
+    story.begin_write_off(&[second, third]);
     assert!(story.wait_for(survivor, Step::Elected, secs(3))?);
     story.restart(survivor, Loss::Unsynced);
     [second, third].into_iter().for_each(|node| story.start(node));
@@ -74,7 +73,7 @@ fn an_ordinary_election_does_not_reuse_the_term_of_a_forgotten_takeover() -> End
 
 /// The learner had no more than the survivor when it was asked. Then the lost leader's last append came.
 #[test]
-fn a_replica_that_has_applied_what_was_given_up_is_refilled() -> Ending {
+fn a_frozen_replica_takes_no_late_append_from_the_lost_leader() -> Ending {
     let mut story = Story::begin(3, 3, Options::default())?;
     let ([source, replaced, survivor], ms) = (story.nodes(), Span::from_millis);
     let learner = story.replace(replaced);
@@ -94,22 +93,15 @@ fn a_replica_that_has_applied_what_was_given_up_is_refilled() -> Ending {
     story.wait(ms(500))?;
     [source, replaced].into_iter().for_each(|node| lose(&mut story, node));
     story.wait(secs(7))?;
-    assert!(story.write_off(&[survivor], &[source, replaced])?);
+    assert!(story.write_off(&[source, replaced])?);
     story.delay(survivor, learner, secs(3));
 
-    // The world objects for as long as the learner has that entry, and then to nothing more.
-    let (end, mut objections) = (story.world.now() + secs(4), 0);
-    while let Err(violation) = story.wait(end - story.world.now()) {
-        assert!(violation.what.contains("is applied from term 2"), "{violation:?}");
-        objections += 1;
-    }
-    assert!(objections > 0, "the append came too late to matter");
-    story.wait(secs(3))?;
+    story.wait(secs(7))?;
     assert_eq!(story.replica(learner).unwrap().voters, [survivor, learner]);
     assert!(story.pay(survivor, 3, secs(1))?, "the money that was given up can be paid again");
     story.replace(source);
     story.wait(secs(30))?;
-    assert_eq!(story.world.coverage()["replicas_repaired"], 1);
+    assert_eq!(story.world.coverage()["replicas_damaged"], 0);
     Ok(())
 }
 
@@ -120,7 +112,7 @@ fn a_sole_voter_that_has_forgotten_its_election_takes_a_higher_term() -> Ending 
     let [survivor, second, third] = story.nodes();
     [second, third].into_iter().for_each(|node| lose(&mut story, node));
     story.wait(secs(7))?;
-    story.then(Fault::WriteOff { node: survivor, group: 0, lost: vec![second, third] });
+    story.begin_write_off(&[second, third]);
     story.wait(secs(2))?;
     story.stop(survivor);
     [second, third].into_iter().for_each(|node| story.start(node));
@@ -158,11 +150,11 @@ fn written_off_in_turn(
     let pairs: Vec<_> = wallets(0).zip(wallets(1)).collect();
     wallets(0).chain(wallets(1)).for_each(|it| story.open_wallet(it));
     story.wait(secs(1))?;
-    let write_off = |story: &mut Story, which, nodes: &[NodeId], lost: &[NodeId]| {
+    let write_off = |story: &mut Story, which, lost: &[NodeId]| {
         let step = |offset| Fault::StepSources { offset, within: Span::ZERO };
         story.then(step(if early == Some(which) { secs(-120) } else { Span::ZERO }));
         story.wait(secs(10))?;
-        assert!(story.write_off(nodes, lost)?);
+        assert!(story.write_off(lost)?);
         story.wait(secs(3))?;
         story.then(step(Span::ZERO));
         Ok(())
@@ -170,13 +162,13 @@ fn written_off_in_turn(
     // This one brings the terms up to the time.
     if count == 3 {
         gone.into_iter().for_each(|node| lose(&mut story, node));
-        write_off(&mut story, count - 2, &[survivor], &gone)?;
+        write_off(&mut story, count - 2, &gone)?;
         gone.into_iter().for_each(|node| story.start(node));
         story.wait(secs(20))?;
     }
 
     gone.into_iter().for_each(|node| story.stop(node));
-    write_off(&mut story, count - 1, &[survivor], &gone)?;
+    write_off(&mut story, count - 1, &gone)?;
     story.part(&gone, &[survivor]);
     gone.into_iter().for_each(|node| story.start(node));
     story.wait(secs(40))?;
@@ -195,7 +187,7 @@ fn written_off_in_turn(
 
     story.then(Fault::BackUp { node: survivor });
     lose(&mut story, survivor);
-    write_off(&mut story, count, &gone, &[survivor])?;
+    write_off(&mut story, count, &[survivor])?;
     story.wait(secs(120))?;
     Ok((story, pairs[2]))
 }
@@ -236,11 +228,8 @@ fn the_first_survivor_does_not_lead_once_its_terms_have_been_passed() -> Ending 
         story.then(Fault::Start { node: survivor, loss: Loss::SinceBackup });
         gone[..restarts].iter().for_each(|&node| story.restart(node, Loss::Unsynced));
         story.wait(secs(15))?;
-        let replica = |node| story.replica(node).filter(|it| it.group == 0).unwrap();
-        assert!(
-            replica(survivor).written_off.contains(&gone[0]) && replica(survivor).leader.is_none()
-        );
-        assert!(gone.iter().all(|&it| replica(it).last_term > replica(survivor).last_term));
+        assert!(!story.serves_an_old_generation(survivor), "there is a second group");
+        assert!(story.world.leader_of(0).is_some());
     }
     Ok(())
 }
@@ -260,7 +249,7 @@ fn the_first_survivor_does_not_lead_once_the_group_has_moved_to_other_nodes() ->
         assert!(!skips || story.pay_from(leader, pair, secs(60))?);
         story.then(Fault::Start { node: survivor, loss: Loss::SinceBackup });
         story.wait(secs(15))?;
-        assert_eq!(replica(&story, survivor).role, Role::Recovering, "there is a second group");
+        assert!(!story.serves_an_old_generation(survivor), "there is a second group");
     }
     Ok(())
 }

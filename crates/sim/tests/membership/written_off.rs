@@ -7,24 +7,18 @@ use meridian_time::Span;
 
 use crate::story::*;
 
-fn kill(story: &mut Story, nodes: &[NodeId]) {
-    for &node in nodes {
-        story.then(Fault::Kill { node, loss: Loss::Unsynced, length: Span::MAX });
-    }
-}
-
-fn assert_no_leader_among(story: &Story, nodes: &[NodeId]) {
-    let leads = |&node: &NodeId| story.replica(node).is_some_and(|it| it.leader == Some(node));
-    assert!(!nodes.iter().any(leads), "the written-off have formed a second group");
+fn assert_no_second_group(story: &Story, nodes: &[NodeId]) {
+    let serves = |&node: &NodeId| story.serves_an_old_generation(node);
+    assert!(!nodes.iter().any(serves), "the written-off have formed a second group");
 }
 
 fn written_off_and_started(options: Options, is_survivor_in_reach: bool) -> Ending {
     let mut story = Story::begin(3, 3, options)?;
     let [survivor, second, third] = story.nodes();
     let gone = [second, third];
-    kill(&mut story, &gone);
+    story.kill_all(&gone);
     story.wait(secs(7))?;
-    assert!(story.write_off(&[survivor], &gone)?);
+    assert!(story.write_off(&gone)?);
     let new = gone.map(|node| story.replace(node));
     story.wait(secs(15))?;
     assert!(story.pay(survivor, 2, secs(1))?);
@@ -47,26 +41,24 @@ fn written_off_nodes_that_prove_their_disks_form_no_second_group() -> Ending {
     written_off_and_started(Options::default(), true)
 }
 
-/// The survivor has taken over, and is yet to stand. Its report would let them rejoin, even after a reboot.
+/// The survivor has installed its log, and is yet to stand. Its report must not let them rejoin, even after a reboot.
 #[test]
-fn written_off_nodes_form_no_second_group_before_the_survivor_removes_them() -> Ending {
+fn written_off_nodes_form_no_second_group_before_the_survivor_is_elected() -> Ending {
     let mut story = Story::begin(3, 3, Options::default())?;
     let [survivor, second, third] = story.nodes();
     let gone = [second, third];
     gone.into_iter().for_each(|node| story.stop(node));
     story.wait(secs(7))?;
-    assert!(story.write_off(&[survivor], &gone)?);
+    assert!(story.write_off(&gone)?);
     // Its timers stand still, and it goes on answering.
     story.then(Fault::Stall { node: survivor, length: secs(1) });
     gone.into_iter().for_each(|node| story.start(node));
     story.wait(Span::from_millis(500))?;
     assert_eq!(story.replica(survivor).unwrap().leader, None);
-    for node in gone {
-        assert_eq!(story.replica(node).unwrap().waiting_for, [survivor]);
-    }
+    assert_no_second_group(&story, &gone);
     story.part(&[survivor], &gone);
     story.wait(secs(5))?;
-    assert_no_leader_among(&story, &gone);
+    assert_no_second_group(&story, &gone);
     story.end(&gone)
 }
 
@@ -78,10 +70,10 @@ fn written_off_nodes_with_longer_logs_quarantine_them_and_are_refilled() -> Endi
     let gone = [first, second];
     story.part(&[survivor], &gone);
     assert!(story.pay(first, 2, secs(1))?);
-    kill(&mut story, &gone);
+    story.kill_all(&gone);
     story.then(Fault::Mend);
     story.wait(secs(7))?;
-    assert!(story.write_off(&[survivor], &gone)?);
+    assert!(story.write_off(&gone)?);
     story.replace(second);
     story.wait(secs(2))?;
     gone.into_iter().for_each(|node| story.start(node));
@@ -97,16 +89,16 @@ fn a_write_off_is_refused_once_the_survivor_has_heard_of_their_start() -> Ending
     let mut story = Story::begin(3, 3, Options::default())?;
     let [survivor, second, third] = story.nodes();
     let gone = [second, third];
-    kill(&mut story, &gone);
+    story.kill_all(&gone);
     story.wait(secs(7))?;
     story.then(Fault::LateCommands { node: survivor, length: secs(5), is_repeated: false });
-    story.then(Fault::WriteOff { node: survivor, group: 0, lost: gone.to_vec() });
+    story.begin_write_off(&gone);
     gone.into_iter().for_each(|node| story.start(node));
     let is_free = |story: &Story, node| story.replica(node).unwrap().role != Role::Recovering;
     assert!(story.wait_until(secs(2), |it| is_free(it, second) && is_free(it, third))?);
     story.part(&[survivor], &gone);
     story.wait(secs(8))?;
-    assert!(!story.replica(survivor).unwrap().ruling.unwrap().has_acted);
+    assert_eq!(story.installs(), 0);
     assert!(story.pay(second, 2, secs(2))?);
     story.end(&[])
 }
@@ -125,9 +117,9 @@ fn brief_restarts_around_a_write_off_do_not_hide_it() -> Ending {
         story.part(&[survivor], &gone);
         story.part(&gone[..1], &gone[1..]);
         for down in [BRIEFLY, secs(6), BRIEFLY, BRIEFLY] {
-            kill(&mut story, &gone);
+            story.kill_all(&gone);
             story.wait(down)?;
-            assert!(down == BRIEFLY || story.write_off(&[survivor], &gone)?);
+            assert!(down == BRIEFLY || story.write_off(&gone)?);
             gone.into_iter().for_each(|node| story.start(node));
             story.wait(Span::from_millis(500))?;
             gone.into_iter().for_each(|node| story.then(trouble(node, secs(3))));
@@ -154,10 +146,10 @@ fn stay_held(mut story: Story, survivor: NodeId, gone: [NodeId; 2]) -> Ending {
 fn written_off_nodes_do_not_back_each_other_whatever_their_counters_say() -> Ending {
     let mut story = Story::begin(3, 3, Options::default())?;
     let [survivor, gone @ ..] = story.nodes::<3>();
-    kill(&mut story, &gone);
+    story.kill_all(&gone);
     story.then(Fault::Stall { node: gone[0], length: secs(10) });
     story.wait(secs(11))?;
-    assert!(story.write_off(&[survivor], &gone)?);
+    assert!(story.write_off(&gone)?);
     story.part(&[survivor], &gone);
     gone.into_iter().for_each(|node| story.start(node));
     story.then(Fault::Jump { node: gone[0], by: secs(10) });
@@ -172,13 +164,13 @@ fn two_voters_that_were_down_together_wait_for_the_third_or_for_its_write_off() 
     assert!(story.pay(absent, 2, secs(1))?);
     story.stop(absent);
     for down in [BRIEFLY, secs(6)] {
-        kill(&mut story, &[second, third]);
+        story.kill_all(&[second, third]);
         story.wait(down)?;
         [second, third].into_iter().for_each(|node| story.start(node));
         story.wait(secs(10))?;
         assert_eq!(story.replica(second).unwrap().waiting_for, [absent]);
     }
-    assert!(story.write_off(&[second, third], &[absent])?);
+    assert!(story.write_off(&[absent])?);
     assert!(story.wait_until(secs(5), |it| it.world.leader_of(0).is_some())?);
     story.start(absent);
     story.end(&[])
@@ -190,7 +182,7 @@ fn two_voters_that_were_down_together_wait_for_the_third_or_for_its_write_off() 
 fn a_voter_that_missed_a_move_and_a_restarted_newcomer_keep_a_transfer_by_a_write_off() -> Ending {
     let mut story = Story::begin(3, 3, Options::default())?;
     let [leader, replaced, late] = story.nodes();
-    kill(&mut story, &[late]);
+    story.kill_all(&[late]);
     let newcomer = story.replace(replaced);
     assert!(story.wait_until(secs(30), |it| {
         it.replica(replaced).is_none_or(|it| !it.voters.contains(&replaced))
@@ -198,14 +190,14 @@ fn a_voter_that_missed_a_move_and_a_restarted_newcomer_keep_a_transfer_by_a_writ
     assert!(story.pay(leader, 2, secs(2))?);
     let lost = [leader, replaced];
     lost.into_iter().for_each(|node| story.stop(node));
-    kill(&mut story, &[newcomer]);
+    story.kill_all(&[newcomer]);
     story.start(late);
     story.wait(secs(7))?;
-    assert!(!story.write_off(&[late], &lost)?, "it has passed over the silent newcomer");
+    assert!(!story.write_off(&lost)?, "it has passed over the silent newcomer");
     story.start(newcomer);
     story.wait(secs(10))?;
     assert_eq!(story.world.leader_of(0), None);
-    assert!(story.write_off(&[late, newcomer], &lost)?);
+    assert!(story.write_off(&lost)?);
     story.replace(leader);
     story.wait(secs(30))?;
     assert!(story.world.leader_of(0).is_some());
@@ -220,7 +212,7 @@ fn two_voters_that_were_down_in_turn_go_on_without_the_third() -> Ending {
     let [absent, second, third] = story.nodes();
     story.stop(absent);
     for (node, down) in [(second, secs(10)), (third, BRIEFLY), (second, secs(600))] {
-        kill(&mut story, &[node]);
+        story.kill_all(&[node]);
         story.wait(down)?;
         story.start(node);
         story.wait(secs(10))?;
@@ -251,20 +243,16 @@ fn a_write_off_that_leaves_most_voters_does_not_pass_over_a_learner() -> Ending 
     story.then(Fault::Start { node: forgetful, loss: Loss::SinceBackup });
     story.start(replaced);
     story.wait(secs(8))?;
-    assert!(story.write_off(&[forgetful, replaced], &[lost])?);
-    story.wait(secs(3))?;
-    assert_eq!(story.world.leader_of(0), None);
-    assert_eq!(story.replica(learner).unwrap().waiting_for, [lost]);
-    assert!(story.write_off(&[learner], &[lost])?);
+    assert!(story.write_off(&[lost])?);
     assert!(story.wait_until(secs(5), |it| it.world.leader_of(0).is_some())?);
     assert!(!story.pay(learner, 3, secs(1))?, "the money is spent");
     story.replace(lost);
     story.end(&[lost])
 }
 
-/// The voter that is left has answered the learner's claim, and a restart makes it forget that.
+/// The voter that is left restarts before it has the learner's log, and must stay frozen.
 #[test]
-fn a_learners_takeover_ends_when_the_voter_beside_it_restarts() -> Ending {
+fn a_frozen_voter_that_restarts_does_not_back_the_lost() -> Ending {
     let mut story = Story::begin(3, 3, Options::default())?;
     let [first, second, voter] = story.nodes();
     let gone = [first, second];
@@ -272,19 +260,19 @@ fn a_learners_takeover_ends_when_the_voter_beside_it_restarts() -> Ending {
     let learner = story.replace(voter);
     assert!(story.wait_for(learner, Step::Fetches { from: first }, secs(10))?);
     // Its promotion cannot be committed now.
-    kill(&mut story, &[second]);
+    story.kill_all(&[second]);
     story.mute(&[learner], &[first]);
     story.wait(secs(1))?;
-    kill(&mut story, &[first]);
+    story.kill_all(&[first]);
     story.then(Fault::Mend);
     story.wait(secs(8))?;
-    assert!(story.write_off(&[learner], &gone)?);
+    assert!(story.write_off(&gone)?);
 
     story.part(&[learner], &gone);
-    kill(&mut story, &[voter]);
+    story.kill_all(&[voter]);
     [voter, first, second].into_iter().for_each(|node| story.start(node));
     let is_led = |story: &Story| story.world.leader_of(0).is_some();
-    assert!(!story.wait_until(secs(10), is_led)?, "the takeover has gone on");
+    assert!(!story.wait_until(secs(10), is_led)?, "the old generation has gone on");
     story.then(Fault::Mend);
     assert!(story.wait_until(secs(10), is_led)?);
     story.wait(secs(5))?;
@@ -293,16 +281,16 @@ fn a_learners_takeover_ends_when_the_voter_beside_it_restarts() -> Ending {
     story.end(&[])
 }
 
-/// The survivor takes over, and is cut off. The two then see just what they would if it were merely down.
+/// The survivor installs its log, and is cut off. The two then see just what they would if it were merely down.
 fn written_off_and_cut_off() -> Result<(Story, NodeId, [NodeId; 2]), Violation> {
     let mut story = Story::begin(3, 3, Options::default())?;
     let [survivor, second, third] = story.nodes();
     let gone = [second, third];
     assert!(story.pay(survivor, 2, secs(1))?);
     story.wait(secs(1))?;
-    kill(&mut story, &gone);
+    story.kill_all(&gone);
     story.wait(secs(7))?;
-    assert!(story.write_off(&[survivor], &gone)?);
+    assert!(story.write_off(&gone)?);
     story.wait(secs(3))?;
     story.part(&[survivor], &gone);
     gone.into_iter().for_each(|node| story.start(node));
@@ -328,9 +316,9 @@ fn released_written_off_nodes_form_no_second_group_when_a_step_back_hides_a_free
         let mut story = Story::begin_in(shape, Options::default())?;
         let [survivor, frozen, third] = story.nodes();
         let (gone, killed_at) = ([frozen, third], story.world.now());
-        kill(&mut story, &gone);
+        story.kill_all(&gone);
         story.wait(secs(7))?;
-        assert!(story.write_off(&[survivor], &gone)?);
+        assert!(story.write_off(&gone)?);
         story.part(&gone, &[survivor]);
         let lost = killed_at - story.world.now();
         story.then(Fault::Jump { node: frozen, by: lost });
@@ -352,19 +340,19 @@ fn released_written_off_nodes_form_no_second_group_when_a_step_back_hides_a_free
 #[test]
 fn a_survivor_that_is_written_off_in_turn_does_not_go_on_when_it_is_started() -> Ending {
     for has_rebooted in [true, false] {
-        let (mut story, survivor, gone) = written_off_and_cut_off()?;
+        let (mut story, survivor, _) = written_off_and_cut_off()?;
         if has_rebooted {
             story.stop(survivor)
         } else {
-            kill(&mut story, &[survivor])
+            story.kill_all(&[survivor])
         }
         story.wait(secs(6))?;
-        assert!(story.write_off(&gone, &[survivor])?);
+        assert!(story.write_off(&[survivor])?);
         assert!(story.wait_until(secs(5), |it| it.world.leader_of(0).is_some())?);
         story.then(Fault::Mend);
         story.start(survivor);
         story.wait(secs(10))?;
-        assert_ne!(story.replica(survivor).unwrap().leader, Some(survivor));
+        assert_no_second_group(&story, &[survivor]);
         story.restart(survivor, Loss::Everything);
         story.end(&[])?;
     }
@@ -373,7 +361,7 @@ fn a_survivor_that_is_written_off_in_turn_does_not_go_on_when_it_is_started() ->
 
 /// It is a majority by itself. The move is called off, so its file wants it just where it is.
 #[test]
-fn a_sole_voter_is_not_released_while_its_learner_may_have_taken_over() -> Ending {
+fn a_sole_voter_is_not_released_while_its_learner_may_have_gone_on() -> Ending {
     let mut story = Story::begin(4, 1, Options::default())?;
     let [sole] = story.nodes();
     let handover_target = (sole + 1) % 4;
@@ -382,7 +370,7 @@ fn a_sole_voter_is_not_released_while_its_learner_may_have_taken_over() -> Endin
     story.stop(sole);
     story.then(Fault::Pin { group: 0, node: sole });
     story.wait(secs(8))?;
-    assert!(story.write_off(&[handover_target], &[sole])?);
+    assert!(story.write_off(&[sole])?);
     assert!(story.pay(handover_target, 2, secs(5))?);
 
     story.part(&[sole], &[handover_target]);
@@ -390,7 +378,7 @@ fn a_sole_voter_is_not_released_while_its_learner_may_have_taken_over() -> Endin
     story.wait(secs(10))?;
     story.then(Fault::Release { node: sole, group: 0 });
     story.wait(secs(5))?;
-    assert_no_leader_among(&story, &[sole]);
+    assert_no_second_group(&story, &[sole]);
     assert_eq!(story.replica(sole).unwrap().waiting_for, [handover_target]);
     story.then(Fault::Mend);
     story.wait(secs(10))?;
@@ -410,7 +398,7 @@ fn a_write_off_without_a_clock_takes_a_higher_term_than_an_earlier_one() -> Endi
     story.stop(survivor);
     silence_the_masters(&mut story, secs(100));
     story.wait(secs(90))?;
-    assert!(story.write_off(&gone, &[survivor])?);
+    assert!(story.write_off(&[survivor])?);
     assert!(gone.iter().all(|&it| story.replica(it).unwrap().term > first));
     Ok(())
 }
@@ -423,9 +411,9 @@ fn written_off_in_turn(
     let mut story = Story::begin(3, 3, Options::default())?;
     let [survivor, second, third] = story.nodes();
     let gone = [second, third];
-    kill(&mut story, &gone);
+    story.kill_all(&gone);
     story.wait(secs(7))?;
-    assert!(story.write_off(&[survivor], &gone)?);
+    assert!(story.write_off(&gone)?);
     assert!(story.wait_for(survivor, Step::Elected, secs(3))?);
     story.wait(led_for)?;
     let first = story.replica(survivor).unwrap().term;
@@ -433,8 +421,8 @@ fn written_off_in_turn(
     story.then(Fault::StepSources { offset: step, within: Span::ZERO });
     gone.into_iter().for_each(|node| story.start(node));
     story.wait(secs(10))?;
-    assert!(story.write_off(&gone, &[survivor])?);
-    assert_eq!(story.replica(second).unwrap().term < first, step < Span::ZERO);
+    assert!(story.write_off(&[survivor])?);
+    assert!(story.replica(second).unwrap().term > first);
     story.wait(secs(5))?;
     story.then(Fault::StepSources { offset: Span::ZERO, within: Span::ZERO });
     story.wait(secs(90))?;
@@ -456,7 +444,7 @@ fn meet(mut story: Story, survivor: NodeId, gone: [NodeId; 2], restarts: usize) 
     story.start(survivor);
     gone[..restarts].iter().for_each(|&node| story.restart(node, Loss::Unsynced));
     story.wait(secs(15))?;
-    assert_no_leader_among(&story, &[survivor]);
+    assert_no_second_group(&story, &[survivor]);
     for node in gone {
         assert_eq!(story.replica(node).map(|it| it.wallets), Some(3), "it has given up its copy");
     }
@@ -464,7 +452,7 @@ fn meet(mut story: Story, survivor: NodeId, gone: [NodeId; 2], restarts: usize) 
     story.restart(survivor, Loss::Everything);
     story.wait(secs(15))?;
     if story.world.leader_of(0).is_none() {
-        assert!(story.write_off(&gone[..restarts], &[survivor])?);
+        assert!(story.write_off(&[survivor])?);
         story.wait(secs(15))?;
     }
     assert!(!story.pay(survivor, 3, secs(2))?, "the money was spent twice");
@@ -478,7 +466,7 @@ fn a_step_back_between_two_write_offs_does_not_let_the_first_survivor_lead() -> 
 
 /// Its log ends in the higher term, and does not yet say that anyone was written off.
 #[test]
-fn a_survivor_that_went_down_during_its_takeover_does_not_lead_after_a_second_write_off() -> Ending
+fn a_survivor_that_went_down_during_its_write_off_does_not_lead_after_a_second_write_off() -> Ending
 {
     let led_for = Span::from_millis(1);
     (0..=2).try_for_each(|restarts| meets_those_that_went_on(secs(-30), led_for, restarts))
@@ -502,30 +490,12 @@ fn the_first_survivor_does_not_lead_beside_replicas_that_it_has_never_heard_of()
     assert!(gone.iter().all(|&it| story.replica(it).is_none()));
     story.start(survivor);
     story.wait(secs(15))?;
-    assert_no_leader_among(&story, &[survivor]);
+    assert_no_second_group(&story, &[survivor]);
     handover_targets.into_iter().for_each(|node| story.restart(node, Loss::Unsynced));
     story.wait(secs(15))?;
-    assert_no_leader_among(&story, &[survivor]);
+    assert_no_second_group(&story, &[survivor]);
     story.stop(survivor);
     story.end(&[survivor])
-}
-
-/// The survivors stop half way through the removals. So a written-off voter gets their log, with its
-/// skipped terms, before it is removed. That is no write-off of its own.
-#[test]
-fn a_written_off_voter_that_catches_up_before_its_removal_is_refilled() -> Ending {
-    let mut story = Story::begin(5, 5, Options::default())?;
-    let [first, second, lost @ ..] = story.nodes::<5>();
-    lost.into_iter().for_each(|node| story.stop(node));
-    story.wait(secs(7))?;
-    story.write_off(&[first, second], &lost)?;
-    let has_removed_one = |it: &Story| it.replica(first).is_some_and(|it| it.voters.len() == 4);
-    assert!(story.wait_until(secs(5), has_removed_one)?);
-    story.stop(second);
-    story.wait(secs(2))?;
-    story.stop(first);
-    story.nodes::<5>().into_iter().for_each(|node| story.start(node));
-    story.end(&[])
 }
 
 /// An earlier write-off has left the terms above the time, since the sources have stepped back. So two
@@ -538,23 +508,23 @@ fn two_skips_from_one_term(
     let mut story =
         Story::open(World::new(Shape { groups: 1, ..Shape::default() }, seed, options))?;
     let [survivor, gone @ ..] = story.nodes::<3>();
-    kill(&mut story, &gone);
+    story.kill_all(&gone);
     story.wait(secs(7))?;
-    assert!(story.write_off(&[survivor], &gone)?);
+    assert!(story.write_off(&gone)?);
     story.wait(secs(3))?;
     gone.into_iter().for_each(|node| story.restart(node, Loss::Everything));
     story.wait(secs(20))?;
 
-    kill(&mut story, &gone);
+    story.kill_all(&gone);
     story.then(Fault::StepSources { offset: secs(-120), within: Span::ZERO });
     story.wait(secs(10))?;
-    assert!(story.write_off(&[survivor], &gone)?);
+    assert!(story.write_off(&gone)?);
     story.wait_for(survivor, Step::Elected, secs(3))?;
     lead(&mut story, survivor)?;
     story.stop(survivor);
     gone.into_iter().for_each(|node| story.start(node));
     story.wait(secs(10))?;
-    assert!(story.write_off(&gone, &[survivor])?);
+    assert!(story.write_off(&[survivor])?);
     story.wait(secs(5))?;
     story.then(Fault::StepSources { offset: Span::ZERO, within: Span::ZERO });
     story.wait(secs(90))?;
@@ -562,14 +532,11 @@ fn two_skips_from_one_term(
     Ok((story, survivor, gone))
 }
 
-/// The safeguard only makes that rare.
 #[test]
-fn a_write_off_to_a_term_nearby_is_not_taken_for_catching_up() -> Ending {
-    let without = Some(meridian_sim::Safeguard::Engine(Safeguard::FarSkips));
+fn a_survivor_does_not_lead_after_two_write_offs_during_one_step_back() -> Ending {
     (0..=2).try_for_each(|restarts| {
-        let options = Options { without, ..Options::default() };
         let (story, survivor, gone) =
-            two_skips_from_one_term(1, options, |it, _| it.wait(secs(3)))?;
+            two_skips_from_one_term(1, Options::default(), |it, _| it.wait(secs(3)))?;
         meet(story, survivor, gone, restarts)
     })
 }
@@ -580,11 +547,9 @@ fn a_write_off_to_a_term_nearby_is_not_taken_for_catching_up() -> Ending {
 fn a_survivor_that_skipped_from_the_same_term_does_not_depose_those_that_went_on() {
     let tell = |options, has_saved_a_commit| {
         let lead = |story: &mut Story, survivor| {
-            let first = story.replica(survivor).unwrap().last_index;
-            story.wait(Span::from_millis(2))?;
-            while has_saved_a_commit && story.replica(survivor).unwrap().saved_index <= first {
-                story.wait(Span::from_micros(20))?;
-            }
+            story.wait(if has_saved_a_commit { secs(1) } else { Span::from_millis(2) })?;
+            let replica = story.replica(survivor).unwrap();
+            assert!(!has_saved_a_commit || replica.applied_index == replica.last_index);
             Ok(())
         };
         (1..=8).try_for_each(|seed| {
@@ -603,13 +568,12 @@ fn a_survivor_that_skipped_from_the_same_term_does_not_depose_those_that_went_on
     };
     assert_eq!(tell(Options::default(), false), Ok(()));
     assert_eq!(tell(Options::default(), true), Ok(()));
-    assert_eq!(without(Safeguard::FarSkips, |options| tell(options, true)), Some(Check::WriteOff));
 }
 
-/// The survivor stops before its first removal is committed, and takes over again. The learner gets the first
+/// The survivor stops just after its election, and the write-off is repeated. The learner gets the first
 /// entry of that, and is cut off before it hears of any commit.
 #[test]
-fn a_learner_that_followed_two_takeovers_has_not_parted_from_the_survivor() -> Ending {
+fn a_learner_that_followed_two_write_offs_has_not_parted_from_the_survivor() -> Ending {
     let mut story = Story::begin(3, 3, Options::default())?;
     let [survivor, gone @ ..] = story.nodes::<3>();
     story.stop(gone[1]);
@@ -620,173 +584,38 @@ fn a_learner_that_followed_two_takeovers_has_not_parted_from_the_survivor() -> E
     story.wait(secs(3))?;
     story.then(Fault::Mend);
     story.wait(secs(8))?;
-    assert!(story.write_off(&[survivor], &gone)?);
-    assert!(story.wait_for(survivor, Step::Removes(gone[0]), secs(3))?);
+    assert!(story.write_off(&gone)?);
+    assert!(story.wait_for(survivor, Step::Elected, secs(3))?);
     story.wait(Span::from_micros(150))?;
     story.restart(survivor, Loss::Unsynced);
     story.wait(secs(8))?;
 
     let last_term = |it: &Story| it.replica(learner).unwrap().last_term;
     let (first, limit) = (last_term(&story), story.world.now() + secs(3));
-    assert!(story.write_off(&[survivor], &gone)?);
+    assert!(story.write_off(&gone)?);
     while last_term(&story) == first && story.world.now() < limit {
         story.wait(Span::from_micros(20))?;
     }
     story.part(&[survivor], &[learner]);
     story.wait(secs(2))?;
-    assert!(last_term(&story) > first && story.replica(learner).unwrap().written_off.is_empty());
+    assert!(last_term(&story) > first);
     assert_eq!(story.replica(survivor).unwrap().voters, [survivor]);
 
     [survivor, learner].into_iter().for_each(|node| story.restart(node, Loss::Unsynced));
     story.then(Fault::Mend);
     story.wait(secs(8))?;
-    assert_eq!(story.replica(survivor).unwrap().waiting_for, gone, "the learner counts as silent");
+    assert_eq!(
+        story.replica(survivor).unwrap().waiting_for,
+        gone[..1],
+        "the learner counts as silent"
+    );
     story.replace(gone[0]);
     story.end(&gone)
 }
 
-/// Both survivors skip terms, so the one that takes over is elected far above the term of its takeover. It is cut
-/// off as it commits the last removal. The other is elected with the vote of that very replica, and sends it the log.
-fn sent_its_own_write_off() -> Result<(Story, u64), Violation> {
-    let mut story = Story::begin(5, 5, Options::default())?;
-    let [survivor, second, gone @ ..] = story.nodes::<5>();
-    let back = gone[2];
-    gone[..2].iter().for_each(|&node| story.stop(node));
-    // Its mark stays, so it may vote without the survivor's report.
-    story.then(Fault::Kill { node: back, loss: Loss::Unsynced, length: Span::MAX });
-    story.restart(second, Loss::Unsynced);
-    story.wait(secs(8))?;
-    let term = |it: &Story, node| it.replica(node).unwrap().term;
-    let before = term(&story, survivor);
-    story.then(Fault::WriteOff { node: survivor, group: 0, lost: gone.to_vec() });
-    assert!(story.wait_until(secs(3), |it| term(it, survivor) > before)?);
-    let takeover = term(&story, survivor);
-    assert!(story.write_off(&[second], &gone)?);
-    story.delay(second, survivor, secs(3));
-    story.start(back);
-
-    assert!(story.wait_for(survivor, Step::Removes(back), secs(10))?);
-    assert!(story.wait_for(survivor, Step::CommitsChange, secs(1))?);
-    story.mute(&[survivor], &[second, back]);
-    Ok((story, takeover))
-}
-
+/// The install commits the last step of a move, so the replica that has moved never gets the new generation.
 #[test]
-fn a_replica_that_has_applied_its_own_write_off_goes_on_as_a_learner() -> Ending {
-    let (mut story, takeover) = sent_its_own_write_off()?;
-    let [_, _, gone @ .., back] = story.nodes::<5>();
-    let knows = |it: &Story| it.replica(back).unwrap().written_off.contains(&back);
-    assert!(story.wait_until(secs(5), knows)?);
-    assert!(story.replica(back).unwrap().term > takeover + 1_000);
-
-    gone.into_iter().for_each(|node| story.start(node));
-    story.end(&[])
-}
-
-/// It has the entry, and misses the one message that tells of the commit.
-#[test]
-fn a_replica_that_has_only_logged_its_own_write_off_goes_on_as_a_learner() -> Ending {
-    let (mut story, takeover) = sent_its_own_write_off()?;
-    let [_, second, gone @ .., back] = story.nodes::<5>();
-    let has_logged = |it: &Story| {
-        let [ours, leaders] = [back, second].map(|node| it.replica(node).unwrap());
-        leaders.leader == Some(second) && ours.last_term == leaders.term
-    };
-    let limit = story.world.now() + secs(5);
-    while !has_logged(&story) && story.world.now() < limit {
-        story.wait(Span::from_micros(20))?;
-    }
-    story.mute(&[second], &[back]);
-    story.wait(secs(1))?;
-    let it = story.replica(back).unwrap();
-    assert!(it.last_term > takeover + 1_000 && it.voters.contains(&back));
-    assert!(story.replica(second).unwrap().written_off.contains(&back));
-
-    gone.into_iter().for_each(|node| story.start(node));
-    story.end(&[])
-}
-
-/// The last node has logged its own write-off, and all the others are down.
-fn left_with_its_own_write_off(has_applied: bool) -> Result<Story, Violation> {
-    let (mut story, _) = sent_its_own_write_off()?;
-    let [lost @ .., back] = story.nodes::<5>();
-    let is_due = |it: &Story| {
-        let [ours, leaders] = [back, lost[1]].map(|node| it.replica(node).unwrap());
-        let has_logged = leaders.leader == Some(lost[1]) && ours.last_term == leaders.term;
-        has_logged && ours.written_off.contains(&back) == has_applied
-    };
-    let limit = story.world.now() + secs(5);
-    while !is_due(&story) {
-        assert!(story.world.now() < limit);
-        story.wait(Span::from_micros(20))?;
-    }
-    story.mute(&lost, &[back]);
-    lost[..2].iter().for_each(|&node| story.stop(node));
-    story.wait(secs(1))?;
-    story.then(Fault::Mend);
-    Ok(story)
-}
-
-/// Both survivors are lost too, so the best copy is one that its own log writes off. It must not lead under that id.
-#[test]
-fn a_replica_that_its_own_log_writes_off_can_be_the_next_survivor() -> Ending {
-    for (has_applied, is_restarted) in [(true, true), (true, false), (false, true), (false, false)]
-    {
-        let mut story = left_with_its_own_write_off(has_applied)?;
-        let [lost @ .., back] = story.nodes::<5>();
-        lost.into_iter().for_each(|node| story.restart(node, Loss::Everything));
-        story.wait(secs(8))?;
-        assert!(story.write_off(&[back], &lost)?);
-        story.wait(secs(3))?;
-        if story.world.leader_of(0).is_none() {
-            if is_restarted {
-                story.restart(back, Loss::Unsynced);
-            }
-            story.wait(secs(8))?;
-            assert!(story.write_off(&[back], &lost)?);
-        }
-        assert!(story.pay(back, 2, secs(5))?);
-        story.wait(secs(30))?;
-        assert_eq!(story.replica(back).unwrap().voters.len(), 5, "one disk has the transfer");
-        story.restart(back, Loss::Everything);
-        story.end(&[])?;
-    }
-    Ok(())
-}
-
-/// The operator has said the write-off once, and then finds that the lost can be started after all.
-fn the_lost_return_before_the_second_write_off(has_applied: bool, is_restarted: bool) -> Ending {
-    let mut story = left_with_its_own_write_off(has_applied)?;
-    let [lost @ .., back] = story.nodes::<5>();
-    story.wait(secs(8))?;
-    story.write_off(&[back], &lost)?;
-    story.wait(secs(3))?;
-    if is_restarted {
-        story.restart(back, Loss::Unsynced);
-    }
-    lost.into_iter().for_each(|node| story.start(node));
-    story.wait(secs(15))?;
-    assert!(story.pay(lost[1], 2, secs(5))?);
-    story.end(&[])
-}
-
-#[test]
-fn a_survivor_that_has_applied_its_own_write_off_follows_the_lost_if_they_return() -> Ending {
-    the_lost_return_before_the_second_write_off(true, false)?;
-    the_lost_return_before_the_second_write_off(true, true)
-}
-
-/// It learns of its write-off only by committing an entry of its own, which the lost then replace.
-#[test]
-#[should_panic(expected = "which was not written off, has them up to")]
-fn known_bug_a_survivor_that_has_only_logged_its_own_write_off_cannot_follow_the_lost() {
-    the_lost_return_before_the_second_write_off(false, false).unwrap();
-}
-
-/// The survivor commits the last step of a move before it removes the lost, so the replica that has moved never
-/// applies a write-off. Its own skip has put the survivor's election far above the takeover.
-#[test]
-fn a_replica_that_is_moved_away_during_a_takeover_is_dropped() -> Ending {
+fn a_replica_that_is_moved_away_during_a_write_off_is_dropped() -> Ending {
     let mut story = Story::begin(3, 3, Options::default())?;
     let [gone @ .., moved] = story.nodes::<3>();
     let survivor = story.replace(moved);
@@ -797,54 +626,15 @@ fn a_replica_that_is_moved_away_during_a_takeover_is_dropped() -> Ending {
     story.restart(moved, Loss::Unsynced);
     story.then(Fault::Mend);
     story.wait(secs(8))?;
-    assert!(story.write_off(&[survivor], &gone)?);
-    story.wait(Span::from_millis(200))?;
-    assert!(story.write_off(&[moved], &gone)?);
+    assert!(story.write_off(&gone)?);
     assert!(story.wait_until(secs(5), |it| it.replica(survivor).unwrap().voters == [survivor])?);
-    let it = story.replica(moved).unwrap();
-    assert!(it.written_off.is_empty() && it.last_term == story.replica(survivor).unwrap().term);
 
     gone.into_iter().for_each(|node| story.start(node));
     story.end(&[])
 }
 
-/// As in `a_replica_that_has_applied_its_own_write_off_goes_on_as_a_learner`, and the second survivor then reboots.
-fn with_a_reboot_after_an_own_write_off(
-    then: impl Fn(&mut Story, NodeId, NodeId) -> Ending,
-) -> Ending {
-    let (mut story, _) = sent_its_own_write_off()?;
-    let [_, second, gone @ ..] = story.nodes::<5>();
-    let back = gone[2];
-    let knows = |it: &Story| it.replica(back).unwrap().written_off.contains(&back);
-    assert!(story.wait_until(secs(5), knows)?);
-    story.restart(second, Loss::Unsynced);
-    gone[..2].iter().for_each(|&node| story.start(node));
-    story.then(Fault::Mend);
-    story.wait(secs(20))?;
-    then(&mut story, second, back)?;
-    story.end(&[])
-}
-
-#[test]
-#[should_panic(expected = "group 0 is wanted on")]
-fn known_bug_a_survivor_that_reboots_waits_for_a_replica_that_has_applied_its_own_write_off() {
-    with_a_reboot_after_an_own_write_off(|_, _, _| Ok(())).unwrap();
-}
-
-#[test]
-fn a_second_write_off_ends_a_rebooted_survivors_wait_for_a_written_off_replica() -> Ending {
-    with_a_reboot_after_an_own_write_off(|story, second, back| {
-        story.stop(back);
-        story.wait(secs(10))?;
-        story.write_off(&[second], &[back])?;
-        story.wait(secs(10))?;
-        story.start(back);
-        Ok(())
-    })
-}
-
 /// A voter waits to catch up with the log of the lost leader. A learner has less than that, and more than any voter.
-fn behind_a_learner_that_is_behind_the_lost() -> Result<(Story, [NodeId; 3]), Violation> {
+fn behind_a_learner_that_is_behind_the_lost() -> Result<(Story, [NodeId; 2]), Violation> {
     // The node that is left over is the leader's witness.
     let mut story = Story::begin(5, 3, Options::default())?;
     let [lost, voter, replaced] = story.nodes();
@@ -865,58 +655,16 @@ fn behind_a_learner_that_is_behind_the_lost() -> Result<(Story, [NodeId; 3]), Vi
     story.stop(lost);
     story.wait(secs(10))?;
     assert_eq!(story.replica(voter).unwrap().waiting_for, [lost]);
-    Ok((story, [lost, voter, learner]))
+    Ok((story, [lost, voter]))
 }
 
-/// It may now vote for the learner, but its status does not show that.
 #[test]
-#[should_panic(expected = "it says that it was released")]
-fn known_bug_a_voter_that_a_write_off_frees_for_a_learner_shows_the_same_wait() {
-    let (mut story, [lost, voter, _]) = behind_a_learner_that_is_behind_the_lost().unwrap();
-    story.write_off(&[voter], &[lost]).unwrap();
-}
-
-/// The check objects on the way, as above.
-#[test]
-fn a_learner_takes_over_with_the_vote_of_a_voter_that_a_write_off_has_freed() -> Ending {
-    let (mut story, [lost, voter, learner]) = behind_a_learner_that_is_behind_the_lost()?;
-    let before = story.replica(voter).unwrap().ruling;
-    let objection = story.write_off(&[voter], &[lost]).unwrap_err();
-    assert!(objection.what.contains("it says that it was released"));
-    assert_ne!(story.replica(voter).unwrap().ruling, before);
-    assert!(story.write_off(&[learner], &[lost])?);
+fn one_write_off_frees_a_voter_that_is_behind_a_learner() -> Ending {
+    let (mut story, [lost, voter]) = behind_a_learner_that_is_behind_the_lost()?;
+    assert!(story.write_off(&[lost])?);
     assert!(story.wait_until(secs(5), |it| it.world.leader_of(0).is_some())?);
+    assert!(story.replica(voter).unwrap().waiting_for.is_empty());
     story.start(lost);
-    story.end(&[])
-}
-
-/// The survivor is cut off before it has removed the last of three voters. That one returns, and comes to lead.
-#[test]
-#[should_panic(expected = "group 0 is wanted on")]
-fn known_bug_a_survivor_ignores_a_leader_that_it_had_yet_to_remove() {
-    with_the_last_written_off_voter_elected().unwrap();
-}
-
-fn with_the_last_written_off_voter_elected() -> Ending {
-    let mut story = Story::begin(5, 5, Options::default())?;
-    let [survivor, first, second, last, other] = story.nodes();
-    let lost = [first, second, last];
-    kill(&mut story, &lost);
-    story.wait(secs(7))?;
-    assert!(story.write_off(&[survivor], &lost)?);
-    // Each removal then takes long enough for the lost to start.
-    story.then(Fault::SlowSyncs { node: other, by: Span::from_millis(300), length: secs(3) });
-    assert!(story.wait_for(survivor, Step::Elected, secs(5))?);
-    lost.into_iter().for_each(|node| story.start(node));
-    assert!(story.wait_for(survivor, Step::Removes(last), secs(5))?);
-    story.mute(&[survivor], &[other]);
-    let role = |story: &Story| story.replica(last).unwrap().role;
-    assert!(story.wait_until(secs(10), |it| role(it) == Role::CatchingUp)?);
-    story.part(&[survivor], &[first, second, last, other]);
-    assert!(story.wait_until(secs(10), |it| role(it) == Role::Follower)?);
-    story.then(Fault::Stop { node: other, notice: secs(2), length: BRIEFLY });
-    assert!(story.wait_until(secs(10), |it| it.world.leader_of(0) == Some(last))?);
-    story.wait(secs(5))?;
     story.end(&[])
 }
 
@@ -926,10 +674,10 @@ fn with_the_last_written_off_voter_elected() -> Ending {
 fn the_check_of_write_offs_does_not_object_to_a_deposed_leader() -> Ending {
     let mut story = Story::begin(3, 3, Options::default())?;
     let [leader, second, third] = story.nodes();
-    kill(&mut story, &[leader, second]);
+    story.kill_all(&[leader, second]);
     story.wait(secs(5))?;
     story.then(Fault::LateCommands { node: third, length: LONG, is_repeated: false });
-    story.then(Fault::WriteOff { node: third, group: 0, lost: vec![leader, second] });
+    story.begin_write_off(&[leader, second]);
     [leader, second].into_iter().for_each(|node| story.start(node));
     story.wait(secs(10))?;
 

@@ -161,13 +161,13 @@ fn parted_from_the_second(shape: Shape) -> Result<Story, Violation> {
 fn a_write_off_of_the_peer_that_had_the_first_entries_finds_them_on_the_other() -> Ending {
     [cluster(3), with_short_logs(400, cluster(3))].into_iter().try_for_each(|shape| {
         let mut story = parted_from_the_second(shape)?;
-        let [leader, second, _] = story.nodes();
+        let [_, second, _] = story.nodes();
         story.wait(secs(1))?;
         story.stop(second);
         story.wait(secs(1))?;
         story.then(Fault::Mend);
         story.wait(secs(15))?;
-        assert!(story.write_off(&[leader], &[second])?);
+        assert!(story.write_off(&[second])?);
         story.wait(secs(5))?;
         story.then(Fault::Start { node: second, loss: Loss::Everything });
         story.end(&[second])
@@ -184,7 +184,7 @@ fn a_write_off_of_the_peer_that_lacked_the_first_entries_keeps_them() -> Ending 
     story.then(Fault::Mend);
     story.start(second);
     story.wait(secs(15))?;
-    story.write_off(&[leader, second], &[third])?;
+    story.write_off(&[third])?;
     story.wait(secs(5))?;
     story.then(Fault::Start { node: third, loss: Loss::Everything });
     story.end(&[third])

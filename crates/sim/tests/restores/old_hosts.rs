@@ -50,12 +50,15 @@ fn a_release_or_a_write_off_on_a_moved_folder_would_let_its_old_host_form_a_seco
 {
     for is_written_off in [false, true] {
         let (mut story, nodes @ [leader, moved, absent]) = moved_beside_a_process_that_is_down()?;
+        story.then(Fault::BackUp { node: moved });
         match is_written_off {
-            true => assert!(story.write_off(&[moved], &[absent])?),
+            true => assert!(story.write_off(&[absent])?),
             false => story.then(Fault::Release { node: moved, group: 0 }),
         }
         story.wait(secs(3))?;
         assert!(story.pay(leader, 2, secs(3))?);
+        // The old host has not heard of the write-off either.
+        story.then(Fault::FileFromBackup { node: moved, number: 0, length: secs(60) });
         let objection = wake_the_old_host(&mut story, nodes).unwrap_err();
         assert!(matches!(objection.check, Check::OneLeader | Check::OneLog), "{objection:?}");
     }

@@ -86,7 +86,7 @@ fn a_transfer_that_only_one_of_three_backups_has_is_kept() -> Ending {
 
 /// The leader is being drained, and reboots with the only copy. Its peers are dead.
 #[test]
-fn a_retired_survivor_takes_over_only_once_the_lost_are_replaced() -> Ending {
+fn a_retired_leader_that_reboots_with_the_only_copy_survives_a_write_off() -> Ending {
     let mut story = begin(cluster(5))?;
     let [leader, peers @ ..] = story.nodes::<3>();
     assert!(story.pay(leader, 2, secs(1))?);
@@ -94,10 +94,9 @@ fn a_retired_survivor_takes_over_only_once_the_lost_are_replaced() -> Ending {
     story.restart(leader, Loss::Unsynced);
     story.replace(leader);
     story.wait(secs(15))?;
-    assert!(!story.write_off(&[leader], &peers)?);
+    assert!(story.write_off(&peers)?);
     peers.into_iter().for_each(|node| _ = story.replace(node));
     story.wait(secs(10))?;
-    assert!(story.write_off(&[leader], &peers)?);
     assert!(story.wait_until(secs(5), |it| it.world.leader_of(0).is_some())?);
     peers.into_iter().for_each(|node| story.start(node));
     story.end(&[])

@@ -11,11 +11,13 @@ use meridian_time::Timestamp;
 use crate::codec;
 use crate::memory::Visitor;
 
-/// The lowest `limit` rows offered in a range of positions. The range shrinks once that many are
-/// held, which lets a source skip most of what it has. A large row counts as several.
+/// The lowest `limit` rows offered in a range of positions, or the highest. The range shrinks once that many
+/// are held, which lets a source skip most of what it has. A large row counts as several.
 pub struct Firsts<T> {
     pub after: Position,
     until: Position,
+    /// Set if it keeps the highest, which are all below this.
+    before: Option<Position>,
     limit: usize,
     /// Each with what it counts as, and the sum of that.
     rows: BTreeMap<Position, (T, usize)>,
@@ -25,7 +27,17 @@ pub struct Firsts<T> {
 impl<T> Firsts<T> {
     pub fn new(after: Position, until: Timestamp, limit: usize) -> Self {
         let until = if limit == 0 { after } else { Position::end_of(until) };
-        Self { after, until, limit, rows: BTreeMap::new(), count: 0 }
+        Self { after, until, before: None, limit, rows: BTreeMap::new(), count: 0 }
+    }
+
+    pub fn newest(before: Position, until: Timestamp, limit: usize) -> Self {
+        let all = Self::new(Position::end_of(Timestamp::from_nanos(i64::MIN)), until, limit);
+        Self { until: all.until.min(before), before: Some(before), ..all }
+    }
+
+    /// If it keeps the highest: where they end, and how many it wants.
+    pub fn newest_wanted(&self) -> Option<(Position, usize)> {
+        self.before.map(|_| (self.until, self.limit))
     }
 
     pub fn overlaps(&self, oldest: Timestamp, newest: Timestamp) -> bool {
@@ -38,7 +50,7 @@ impl<T> Firsts<T> {
     }
 
     pub fn wants(&self, position: Position) -> bool {
-        self.after < position && position <= self.until
+        self.after < position && position <= self.until && Some(position) != self.before
     }
 
     pub fn offer(&mut self, position: Position, row: T, counts_as: usize) {
@@ -47,6 +59,12 @@ impl<T> Firsts<T> {
         }
         self.count += counts_as;
         self.count -= self.rows.insert(position, (row, counts_as)).map_or(0, |same| same.1);
+        if self.before.is_some() {
+            if self.rows.len() > self.limit {
+                self.after = self.rows.pop_first().expect("it has too many").0;
+            }
+            return;
+        }
         while self.count >= self.limit
             && let Some(last) = self.rows.last_entry()
         {
@@ -58,7 +76,7 @@ impl<T> Firsts<T> {
         }
     }
 
-    pub fn into_rows(self) -> impl Iterator<Item = (Position, T)> {
+    pub fn into_rows(self) -> impl DoubleEndedIterator<Item = (Position, T)> {
         self.rows.into_iter().map(|(position, (row, _))| (position, row))
     }
 }
@@ -78,6 +96,10 @@ impl Firsts<Encoded> {
 }
 
 impl Visitor for Firsts<i64> {
+    fn wants_newest(&self) -> bool {
+        self.before.is_some()
+    }
+
     fn opens(&mut self, oldest: Timestamp, newest: Timestamp, _: i64) -> bool {
         self.overlaps(oldest, newest)
     }

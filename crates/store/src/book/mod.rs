@@ -280,15 +280,36 @@ impl meridian_engine::Book for Book {
         Ok(firsts.into_rows().map(line).collect())
     }
 
+    fn statement_before(
+        &self,
+        slot: Slot,
+        before: Position,
+        until: Timestamp,
+        limit: usize,
+    ) -> Result<Vec<StatementLine>, Unreadable> {
+        let mut firsts = Firsts::newest(before, until, limit);
+        self.visit_memtables(slot, firsts.after.timestamp, &mut firsts);
+        let wallet = self.wallets.get(slot).id;
+        let archived = self.past.borrow().edition.archive.statement(slot, wallet, &mut firsts);
+        self.shelf.check(archived)?;
+        let mut rows = firsts.into_rows().rev().peekable();
+        let Some(&(newest, _)) = rows.peek() else { return Ok(vec![]) };
+        let mut balance = self.balance_after(slot, newest)?;
+        let line = |(position, change)| {
+            let balance_after = balance;
+            balance = balance.wrapping_sub(change);
+            StatementLine { position, change, balance_after }
+        };
+        Ok(rows.map(line).collect())
+    }
+
     fn add_to_tally(&mut self, key: TallyKey, amount: i64, timestamp: Timestamp) {
         self.active.tallies.add(key, amount);
         self.index.add(key, amount, timestamp);
     }
 
-    fn has_tallies(&self) -> bool {
-        let past = self.past.borrow();
-        past.edition.archive.has_tallies()
-            || past.memtables(&self.active).any(|it| it.tallies.iter().next().is_some())
+    fn is_index_intact(&self, slots: Range<Slot>) -> bool {
+        self.index.is_intact(slots)
     }
 
     fn tallies(
@@ -367,7 +388,7 @@ impl meridian_engine::Book for Book {
         self.shelf.check(past.edition.archive.journal(&mut firsts))?;
         past.frozen.as_ref().inspect(|(frozen, _)| frozen.decisions.journal(&mut firsts));
         self.active.decisions.journal(&mut firsts);
-        let decoded = firsts.into_rows().map(|(position, it)| codec::decision(position, &it));
+        let decoded = firsts.into_rows().map(|(at, it)| Ok((at, codec::decision(at, &it)?)));
         Ok(JournalPage::of(self.shelf.check(decoded.collect::<io::Result<Vec<_>>>())?, limit))
     }
 

@@ -5,12 +5,15 @@
 //! exception, and have a way of their own (`searches.rs`).
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Acquire, Release};
 
-use meridian_engine::{PagingIn, Read, Slot, TALLIED_TOTALS_MAX, TallyRange};
-use meridian_model::{Identity, LEGS_MAX, PAGE_ROWS_MAX, Position, Scan, WalletId};
+use meridian_engine::{PagingIn, Read, Slot, TallyRange, tallied_wallets};
+use meridian_model::{
+    Identity, LEGS_MAX, PAGE_ROWS_MAX, POSTINGS_WALLETS_MAX, Position, Scan, WalletId,
+};
 use meridian_time::Timestamp;
 
 use super::{Book, Encoded, Firsts, Past};
@@ -24,14 +27,28 @@ const DENSE_SLOTS: usize = 64;
 pub enum Missing {
     Balances(Vec<Slot>, Timestamp),
     Statement(Slot, WalletId, Firsts<i64>),
+    Statements(Vec<Missing>),
     Journal(Firsts<Encoded>),
-    /// The balances, and the tallies that tell what was held and the terms.
     States(Vec<Slot>, Timestamp),
     Tallies(TallyRange, usize),
+    /// A page of an audit in a book with tallies: its wallets, and the balances that it lacks.
+    Totals(Range<Slot>, Timestamp, Option<Box<Missing>>),
     Draw {
         identity: Identity,
         original: Identity,
     },
+}
+
+/// The tallies that tell what was held of a wallet, and its terms.
+fn read_state(
+    runs: &RunArchive,
+    slot: Slot,
+    at: Timestamp,
+    marks: &mut Bookmarks,
+) -> io::Result<()> {
+    let held = [TallyRange::holds_reaching(slot, at), TallyRange::held_after(slot, at)];
+    let mut ranges = held.into_iter().chain(TallyRange::amendments(slot, at));
+    ranges.try_for_each(|range| runs.tally_sum(&range, marks).map(drop))
 }
 
 /// Its decision and what has been drawn from it. If no run has the first, none has the second.
@@ -60,15 +77,23 @@ impl Missing {
                 slots.into_iter().try_for_each(read)
             }
             Self::Statement(slot, wallet, mut firsts) => runs.statement(slot, wallet, &mut firsts),
+            Self::Statements(all) => all.into_iter().try_for_each(|it| it.read(runs)),
             Self::Journal(mut firsts) => runs.journal(&mut firsts),
             Self::States(slots, at) => {
-                for &slot in &slots {
-                    let held =
-                        [TallyRange::holds_reaching(slot, at), TallyRange::held_after(slot, at)];
-                    let mut ranges = held.into_iter().chain(TallyRange::amendments(slot, at));
-                    ranges.try_for_each(|range| runs.tally_sum(&range, marks).map(drop))?;
-                }
+                slots.iter().try_for_each(|&slot| read_state(runs, slot, at, marks))?;
                 Self::Balances(slots, at).read(runs)
+            }
+            Self::Totals(slots, at, balances) => {
+                let (tallied, end) = tallied_wallets(slots, |range| {
+                    let mut keys = vec![];
+                    runs.tallies(range, 1, marks, Wait, |key, _| keys.push(key))?;
+                    io::Result::Ok(keys.into_iter().min())
+                })?;
+                if let Some(Self::Balances(mut changed, _)) = balances.map(|it| *it) {
+                    changed.retain(|&slot| slot < end);
+                    Self::Balances(changed, at).read(runs)?;
+                }
+                tallied.into_iter().try_for_each(|slot| read_state(runs, slot, at, marks))
             }
             Self::Tallies(range, limit) => runs.tallies(&range, limit, marks, Wait, |_, _| ()),
             Self::Draw { identity, original } => {
@@ -111,9 +136,12 @@ impl Book {
                 let range = TallyRange::holds_after(self.wallets.find(wallet)?, after, at);
                 runs.has_tallies().then_some(Missing::Tallies(range, limit as usize))
             }
-            Read::Page(Scan::Totals { from }, at, limit) if runs.has_tallies() => {
-                let slots = (from..self.wallets.len()).take(limit.min(TALLIED_TOTALS_MAX) as usize);
-                Some(Missing::States(slots.collect(), at))
+            Read::Page(scan @ Scan::Totals { from }, at, limit) if runs.has_tallies() => {
+                Some(Missing::Totals(
+                    from..self.wallets.len().min(from.saturating_add(limit)),
+                    at,
+                    self.missing_page(scan, at, limit, newest).map(Box::new),
+                ))
             }
             Read::Balances(_, at) if newest <= at => None,
             Read::Balances(wallets, at) => {
@@ -129,7 +157,7 @@ impl Book {
             Read::Page(scan, at, limit) => {
                 let missing = self.missing_page(scan, at, limit, newest)?;
                 // An audit comes once in a while, and reads nothing twice.
-                if !matches!(missing, Missing::Balances(..)) {
+                if !matches!(missing, Missing::Balances(..) | Missing::Statements(_)) {
                     runs.note_interest();
                 }
                 Some(missing)
@@ -151,11 +179,27 @@ impl Book {
                 let changed: Vec<_> = changed.take(PAGE_ROWS_MAX as usize).collect();
                 (!changed.is_empty()).then_some(Missing::Balances(changed, at))
             }
-            Scan::Journal { after } if after.timestamp <= newest => {
+            Scan::Journal { after } | Scan::Feed { after } if after.timestamp <= newest => {
                 Some(Missing::Journal(Firsts::new(after, at, limit as usize)))
+            }
+            Scan::Postings { since, from, after } if since < newest => {
+                let slots = from..self.wallets.len().min(from.saturating_add(POSTINGS_WALLETS_MAX));
+                let changed = slots.filter(|slot| self.wallets.get(*slot).ceiling() > since);
+                let statement = |slot| {
+                    let after = if slot == from { after } else { Position::end_of(since) };
+                    let firsts = Firsts::new(after, at, limit as usize);
+                    Missing::Statement(slot, self.wallets.get(slot).id, firsts)
+                };
+                // A page that begins within a wallet ends with that one.
+                let count = if after.timestamp > since { 1 } else { limit as usize };
+                Some(Missing::Statements(changed.take(count).map(statement).collect()))
             }
             Scan::Statement { wallet, after } if after.timestamp <= newest => {
                 let firsts = Firsts::new(after, at, limit as usize);
+                Some(Missing::Statement(self.wallets.find(wallet)?, wallet, firsts))
+            }
+            Scan::StatementBefore { wallet, before } => {
+                let firsts = Firsts::newest(before, at, limit as usize);
                 Some(Missing::Statement(self.wallets.find(wallet)?, wallet, firsts))
             }
             _ => None,

@@ -181,7 +181,8 @@ impl Decisions {
 /// Finds the decisions of one memtable by identity.
 #[derive(Default)]
 pub struct DecisionIndex {
-    index: HashIndex,
+    /// Nearly every search is a miss.
+    index: HashIndex<50>,
     /// Seeded at random, because clients choose the ids.
     hasher: foldhash::quality::RandomState,
     rows: u32,

@@ -6,8 +6,6 @@
 
 use super::arena::{CHUNK_WORDS, Chunk, give_back, take_chunk};
 
-/// At four fifths full, a miss reads about two cache lines.
-const CELLS_USED_MAX: u32 = CHUNK_WORDS as u32 * 4 / 5;
 const EMPTY: u64 = 0;
 
 struct Segment {
@@ -41,15 +39,18 @@ fn home(hash: u64) -> usize {
     (hash >> 32) as usize % CHUNK_WORDS
 }
 
+/// A table splits when it is `PERCENT` full. At 80 a miss reads 13 cells, and at 50 under three.
 #[derive(Default)]
-pub struct HashIndex {
+pub struct HashIndex<const PERCENT: u32 = 80> {
     /// Segment numbers, by the leading `depth` bits of the hash.
     directory: Vec<u32>,
     depth: u32,
     segments: Vec<Segment>,
 }
 
-impl HashIndex {
+impl<const PERCENT: u32> HashIndex<PERCENT> {
+    const CELLS_USED_MAX: u32 = CHUNK_WORDS as u32 * PERCENT / 100;
+
     #[inline]
     fn entry(&self, hash: u64) -> usize {
         ((hash >> 32) >> (32 - self.depth)) as usize
@@ -85,7 +86,7 @@ impl HashIndex {
     #[inline]
     pub fn reserve(&mut self, rows: u32) {
         if self.segments.is_empty() {
-            let segments = rows.div_ceil(CELLS_USED_MAX).next_power_of_two();
+            let segments = rows.div_ceil(Self::CELLS_USED_MAX).next_power_of_two();
             self.depth = segments.ilog2();
             self.directory.extend(0..segments);
             self.segments.extend((0..segments).map(|_| Segment::new(self.depth)));
@@ -94,7 +95,7 @@ impl HashIndex {
 
     #[inline]
     pub fn insert(&mut self, hash: u64, row: u32) {
-        while self.segment(hash).is_none_or(|segment| segment.used >= CELLS_USED_MAX) {
+        while self.segment(hash).is_none_or(|segment| segment.used >= Self::CELLS_USED_MAX) {
             self.grow(hash);
         }
         let number = self.directory[self.entry(hash)];
@@ -126,7 +127,7 @@ impl HashIndex {
     }
 }
 
-impl Drop for HashIndex {
+impl<const PERCENT: u32> Drop for HashIndex<PERCENT> {
     fn drop(&mut self) {
         give_back(self.segments.drain(..).map(|segment| segment.cells));
     }
@@ -141,7 +142,7 @@ mod tests {
     #[test]
     fn every_row_is_found_after_many_splits_and_among_equal_hashes() {
         let hash = |row: u32| scatter(u64::from(row / 3));
-        let mut index = HashIndex::default();
+        let mut index = <HashIndex>::default();
         index.reserve(10_000);
         (0..200_000).for_each(|row| index.insert(hash(row), row));
         for row in 0..220_000 {

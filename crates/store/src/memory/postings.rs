@@ -78,13 +78,13 @@ impl Postings {
     /// Gives each wallet's postings in the order of their positions, by rising slot.
     pub fn by_wallet<E>(
         &self,
-        mut take: impl FnMut(Slot, &[(Position, i64, Link)]) -> Result<(), E>,
+        mut take: impl FnMut(Slot, &[(&Posting, Link)]) -> Result<(), E>,
     ) -> Result<(), E> {
         let key = |link| u64::from(self.rows[link].slot) << 32 | u64::from(link);
         let mut order: Vec<u64> = (0..self.rows.len()).map(key).collect();
         radsort::sort_by_key(&mut order, |key| (key >> 32) as Slot);
         let mut ahead = order.iter().skip(PREFETCH_AHEAD);
-        let (mut postings, mut by_time, mut sorted) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut postings, mut by_time) = (Vec::new(), Vec::new());
         for keys in order.chunk_by(|a, b| a >> 32 == b >> 32) {
             postings.clear();
             for key in keys {
@@ -93,17 +93,13 @@ impl Postings {
                     meridian_model::prefetch(&later.timestamp);
                     meridian_model::prefetch(&later.id[1]);
                 }
-                let posting = &self.rows[*key as Link];
-                postings.push((posting.position(), posting.change, *key as Link));
+                postings.push((&self.rows[*key as Link], *key as Link));
             }
-            if !postings.is_sorted_by_key(|(position, ..)| position) {
-                let order = |(at, it): (u32, &(Position, _, _))| (it.0.timestamp, at);
+            if !postings.is_sorted_by(|a, b| a.0.timestamp < b.0.timestamp) {
                 by_time.clear();
-                by_time.extend((0..).zip(&postings).map(order));
-                sort(&mut by_time, |it| it.0.as_nanos(), |it| postings[it.1 as usize].0);
-                sorted.clear();
-                sorted.extend(by_time.iter().map(|it| postings[it.1 as usize]));
-                std::mem::swap(&mut postings, &mut sorted);
+                by_time.extend(postings.drain(..).map(|(posting, link)| (posting.timestamp, link)));
+                sort(&mut by_time, |it| it.0, |it| self.rows[it.1].position());
+                postings.extend(by_time.iter().map(|&(_, link)| (&self.rows[link], link)));
             }
             take((keys[0] >> 32) as Slot, &postings)?;
         }

@@ -109,7 +109,16 @@ pub trait Visitor {
     fn takes_sum(&mut self, _sum_above: impl FnOnce(Timestamp) -> i64) -> bool {
         false
     }
+    /// Whether it opens less if it is shown the newest summaries first.
+    fn wants_newest(&self) -> bool {
+        false
+    }
     fn posting(&mut self, position: Position, change: i64);
+}
+
+#[inline]
+fn in_order(range: std::ops::Range<usize>, is_reversed: bool) -> impl Iterator<Item = usize> {
+    range.clone().map(move |at| if is_reversed { range.start + range.end - 1 - at } else { at })
 }
 
 #[derive(Default)]
@@ -229,12 +238,12 @@ impl Summaries {
                 hot.take_if(|hot| hot.blocks.last().is_some_and(|last| last.0 == link))
             {
                 // From the top down, the summaries that no higher one covers run from old to new.
-                let mut covered = 0;
-                for level in (0..hot.levels.len()).rev() {
-                    for at in covered..hot.levels[level].len() {
+                let wants_newest = visitor.wants_newest();
+                for level in in_order(0..hot.levels.len(), !wants_newest) {
+                    let covered = hot.levels.get(level + 1).map_or(0, |above| above.len() * FAN);
+                    for at in in_order(covered..hot.levels[level].len(), wants_newest) {
                         hot.descend((postings, &self.amounts), level, at, visitor);
                     }
-                    covered = hot.levels[level].len() * FAN;
                 }
                 (below, link) = (hot.first, postings.rows[hot.first].previous);
             } else {
@@ -265,8 +274,9 @@ impl Hot {
         {
             return 1;
         }
+        let order = in_order(at * FAN..(at + 1) * FAN, visitor.wants_newest());
         let below = |at| self.descend((postings, amounts), level - 1, at, visitor);
-        let more = (at * FAN..(at + 1) * FAN).map(below).sum();
+        let more = order.map(below).sum();
         let (summary, blocks) = (&mut self.levels[level][at], FAN.pow(level as u32));
         summary.work = work.saturating_add(more);
         if level <= SORTED_LEVEL_MAX

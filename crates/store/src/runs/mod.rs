@@ -218,7 +218,10 @@ impl RunArchive {
         wallet: WalletId,
         firsts: &mut Firsts<i64>,
     ) -> io::Result<()> {
-        self.reaching(firsts.after).try_for_each(|(_, run)| run.statement(slot, wallet, firsts))
+        if firsts.newest_wanted().is_some() {
+            return self.runs.iter().rev().try_for_each(|run| run.statement(slot, wallet, firsts));
+        }
+        self.runs.iter().try_for_each(|run| run.statement(slot, wallet, firsts))
     }
 
     pub fn journal(&self, firsts: &mut Firsts<Encoded>) -> io::Result<()> {

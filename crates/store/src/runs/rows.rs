@@ -11,7 +11,7 @@ use std::io;
 use meridian_engine::{PackedDecision, Serial, Slot};
 use meridian_model::packing::Unpacker;
 use meridian_model::{Identity, Leg, Position, Reason, Verdict, WalletId};
-use meridian_time::Timestamp;
+use meridian_time::{Span, Timestamp};
 
 use super::block::Columns;
 use crate::codec::{Input, put_signed, put_unsigned};
@@ -102,6 +102,8 @@ const HAS_NAMELESS_POSTING: u64 = 2;
 const IS_DECLINED: u64 = 4;
 const IS_NO_PAYMENT: u64 = 8;
 const HAS_CURRENCY: u64 = 16;
+/// The tail begins with [`PackedDecision::backdated`]. No row of format 24 has it.
+const IS_BACKDATED: u64 = 32;
 /// Above those is a decline's [`Reason::code`] less one, so that a lack of funds sets no bit.
 const REASON_SHIFT: u32 = 6;
 
@@ -129,6 +131,10 @@ impl DecisionRow {
         let (mut form, other, rest) = as_payment(owner, decision.content).unwrap_or(whole);
         form |= u64::from(has_nameless_posting) * HAS_NAMELESS_POSTING;
         tail.clear();
+        if decision.backdated != Span::ZERO {
+            form |= IS_BACKDATED;
+            put_signed(tail, decision.backdated.as_nanos());
+        }
         if let Verdict::Declined { wallet } = decision.verdict {
             form |= IS_DECLINED | u64::from(Reason::code(decision.reason) - 1) << REASON_SHIFT;
             put_unsigned(tail, wallet);
@@ -166,6 +172,7 @@ impl DecisionRow {
     ) -> io::Result<PackedDecision<'a>> {
         let ([_, owner, _, _, term, sequence, form, wallet, change], mut rest) =
             (self.0, Input(tail));
+        let backdated = Span::from_nanos(if form & IS_BACKDATED == 0 { 0 } else { rest.signed()? });
         let (mut verdict, mut reason) = (Verdict::Confirmed, None);
         if form & IS_DECLINED != 0 {
             verdict = Verdict::Declined { wallet: rest.unsigned()? };
@@ -189,7 +196,14 @@ impl DecisionRow {
             content = scratch;
         }
         let attempt = Serial { term, sequence };
-        Ok(PackedDecision { position: self.position(), verdict, reason, attempt, content })
+        Ok(PackedDecision {
+            position: self.position(),
+            verdict,
+            reason,
+            backdated,
+            attempt,
+            content,
+        })
     }
 
     /// What it posted to its owner's wallet.

@@ -207,14 +207,43 @@ impl Run {
             .in_file(&self.file.path)
     }
 
+    /// The last `count` of the wallet's postings below `end` are at or above the timestamp of the result.
+    fn step_back(
+        &self,
+        postings: &mut Cursor<7>,
+        slot: Slot,
+        end: Position,
+        mut count: usize,
+    ) -> io::Result<Position> {
+        let (source, mut from) = (self.source().sparsely(), end);
+        postings.seek_below(source, &PostingRow::new(slot, end, true, i64::MIN).0)?;
+        while let Some(row) = postings.numbers().copied().map(PostingRow)
+            && row.slot() == u64::from(slot)
+            && count > 0
+        {
+            from = row.position();
+            // A nameless posting at the same timestamp may turn out to be above `end`.
+            count -= usize::from(row.is_named() || from.timestamp < end.timestamp);
+            postings.retreat(source)?;
+        }
+        Ok(from)
+    }
+
     pub fn statement(
         &self,
         slot: Slot,
         wallet: WalletId,
         firsts: &mut Firsts<i64>,
     ) -> io::Result<()> {
+        if self.summary.newest < firsts.after.timestamp {
+            return Ok(());
+        }
         let (mut postings, mut decisions) = (self.cursor(POSTINGS), self.cursor(DECISIONS));
-        let key = PostingRow::new(slot, firsts.after, false, i64::MIN).0;
+        let mut from = firsts.after;
+        if let Some((end, count)) = firsts.newest_wanted() {
+            from = from.max(self.step_back(&mut postings, slot, end, count)?);
+        }
+        let key = PostingRow::new(slot, from, false, i64::MIN).0;
         postings.seek(self.source().sparsely(), &key)?;
         while let Some(row) = postings.numbers().copied().map(PostingRow)
             && row.slot() == u64::from(slot)

@@ -132,6 +132,10 @@ impl<const N: usize> Level<N> {
     }
 }
 
+fn last_row<const N: usize>(block: &Block<N>) -> usize {
+    block.rows() - 1
+}
+
 /// A place in a table. It keeps the blocks from the root to its leaf, so a seek near the last one
 /// reads nothing.
 pub struct Cursor<const N: usize> {
@@ -178,23 +182,45 @@ impl<const N: usize> Cursor<N> {
         ensure(height <= HEIGHT_MAX, "a table has an impossible height")?;
         let unread = Level { pointer: None, block: Block::empty(), at: 0 };
         self.levels.resize(usize::from(height) + 1, unread);
-        self.descend(source, height.into(), pointer, Some(key))
+        self.descend(source, height.into(), pointer, |block| block.search(key))
     }
 
-    /// Without a key it goes to the first row.
+    /// Moves to the last row below `key`.
+    pub fn seek_below(&mut self, source: Source, key: &[u64; N]) -> io::Result<()> {
+        self.seek(source, key)?;
+        match self.root.filter(|_| self.numbers.is_none()) {
+            Some(root) => self.descend(source, root.height.into(), root.pointer, last_row),
+            None => self.retreat(source),
+        }
+    }
+
+    pub fn retreat(&mut self, source: Source) -> io::Result<()> {
+        let had_row = self.numbers.take().is_some();
+        let lowest = self.levels.iter_mut().enumerate().find(|(_, level)| level.at > 0);
+        let Some((number, level)) = lowest.filter(|_| had_row) else { return Ok(()) };
+        level.at -= 1;
+        if number == 0 {
+            level.block.read_row(level.at, self.numbers.insert([0; N]));
+            return Ok(());
+        }
+        let child = level.child()?;
+        self.descend(source, number - 1, child, last_row)
+    }
+
+    /// `pick` chooses the row to follow in each block.
     fn descend(
         &mut self,
         source: Source,
         top: usize,
         mut pointer: Pointer,
-        key: Option<&[u64; N]>,
+        pick: impl Fn(&Block<N>) -> usize,
     ) -> io::Result<()> {
         for (number, level) in self.levels[..=top].iter_mut().enumerate().rev() {
             match number {
                 0 => level.load(source, self.stream.as_mut(), pointer)?,
                 _ => level.load(source.sparsely(), None, pointer)?,
             }
-            level.at = key.map_or(0, |key| level.block.search(key));
+            level.at = pick(&level.block);
             if level.at == level.block.rows() {
                 break;
             } else if number == 0 {
@@ -226,7 +252,7 @@ impl<const N: usize> Cursor<N> {
             level.at += 1;
             if level.at < level.block.rows() {
                 let child = level.child()?;
-                return self.descend(source, number - 1, child, None);
+                return self.descend(source, number - 1, child, |_| 0);
             }
         }
         Ok(())
@@ -292,10 +318,18 @@ mod tests {
                     assert_eq!(found(&cursor), expected(row));
                     cursor.advance(reader).unwrap();
                 }
+                cursor.seek_below(reader, &[u64::MAX; 2]).unwrap();
+                for row in (0..rows).rev().chain([rows]) {
+                    assert_eq!(found(&cursor), expected(row));
+                    cursor.retreat(reader).unwrap();
+                }
                 let keys = 2 * rows + 2;
                 for key in (0..keys).chain((0..500).map(|step| step * 7_919 % keys)) {
                     cursor.seek(reader, &[key.into(), 0]).unwrap();
                     assert_eq!(found(&cursor), expected(key.div_ceil(2)));
+                    cursor.seek_below(reader, &[key.into(), 0]).unwrap();
+                    let below = key.div_ceil(2).min(rows).checked_sub(1);
+                    assert_eq!(found(&cursor), below.and_then(expected));
                     cursor.seek(reader, &[key.into(), u64::MAX]).unwrap();
                     assert_eq!(found(&cursor), expected(key / 2 + 1));
                 }

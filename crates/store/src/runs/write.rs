@@ -216,10 +216,12 @@ pub fn from_memtable(
     own_postings.iter().flatten().for_each(|link| is_nameless[*link as usize] = true);
     run.postings(|table, totals, RunWriter { file, summary, digests }| {
         memtable.postings.by_wallet(|slot, postings| {
-            let mut sum = postings.iter().fold(0i64, |sum, posting| sum.wrapping_add(posting.1));
+            let mut sum =
+                postings.iter().fold(0i64, |sum, posting| sum.wrapping_add(posting.0.change));
             totals.push(file, slot.into(), sum)?;
             let mut previous = None;
-            for &(position, change, link) in postings {
+            for &(posting, link) in postings {
+                let (position, change) = (posting.position(), posting.change);
                 let is_first = previous.replace(position.timestamp) != Some(position.timestamp);
                 let is_nameless = &mut is_nameless[link as usize];
                 *is_nameless &= is_first & (postings.len() <= FEW_POSTINGS);

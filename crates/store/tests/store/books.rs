@@ -344,7 +344,7 @@ fn a_read_that_was_paged_in_does_not_touch_the_disk() {
     }
     let (at, end) = (Timestamp::from_nanos(30_000), Timestamp::MAX);
     let (after, wallet) = (Position::end_of(at), book.account(3).wallet);
-    let identity = book.journal(after, end, 9).unwrap().commits[0].transfer.identity;
+    let identity = book.journal(after, end, 9).unwrap().into_commits()[0].transfer.identity;
     let reads: [(Read, &dyn Fn()); _] = [
         (Read::Decision(identity), &|| assert!(book.decision(identity).unwrap().is_some())),
         (Read::Balances(&[wallet], at), &|| _ = book.balance_at(3, at).unwrap()),

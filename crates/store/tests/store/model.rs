@@ -6,7 +6,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 use meridian_engine::{Account, Book as _, Decision, Serial, Slot, Unreadable, posting_digest};
 use meridian_model::*;
 use meridian_store::Book;
-use meridian_time::Timestamp;
+use meridian_time::{Span, Timestamp};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -99,10 +99,15 @@ impl Model {
             meridian_model::Reason::from_code(code).filter(|_| verdict != Verdict::Confirmed);
         let decision =
             Decision { transfer, outcome: Outcome { verdict, timestamp, reason }, attempt };
-        if let Some(book) = book {
-            book.decide(&decision);
+        let mut content = vec![];
+        let mut packed = decision.pack(&mut content);
+        if verdict != Verdict::Confirmed && attempt.sequence.is_multiple_of(3) {
+            packed = packed.filed_above(Timestamp::from_nanos(self.now));
         }
-        self.decisions.insert(position, decision);
+        if let Some(book) = book {
+            book.decide_packed(&packed);
+        }
+        self.decisions.insert(packed.position, decision);
     }
 
     fn lines(&self, slot: usize) -> impl Iterator<Item = StatementLine> {
@@ -124,11 +129,17 @@ impl Model {
         let account = self.accounts[slot].0;
         assert_eq!(book.find(account.wallet), Some(slot as Slot));
         assert_eq!(book.account(slot as Slot), account);
-        let lines = || self.lines(slot).take_while(|line| line.position.timestamp <= at);
+        let all = Vec::from_iter(self.lines(slot).take_while(|line| line.position.timestamp <= at));
+        let lines = || all.iter().copied();
         let balance = lines().last().map_or(account.terms.opening_balance, |l| l.balance_after);
         assert_eq!(book.balance_at(slot as Slot, at)?, balance, "slot {slot} at {at}");
         let page: Vec<_> = lines().filter(|line| line.position > after).take(limit).collect();
         assert_eq!(book.statement(slot as Slot, after, at, limit)?, page);
+        for before in [after, Position::end_of(Timestamp::MAX)] {
+            let older = &all[..all.partition_point(|line| line.position < before)];
+            let page: Vec<_> = older.iter().copied().rev().take(limit).collect();
+            assert_eq!(book.statement_before(slot as Slot, before, at, limit)?, page);
+        }
         Ok(())
     }
 
@@ -165,14 +176,13 @@ impl Model {
         });
         let full_at = last.map(|(&position, _)| position);
         let end = full_at.unwrap_or(Position::end_of(until));
-        let commits: Vec<_> = (self.decisions.range((Excluded(after), Unbounded)))
+        let decisions: Vec<_> = (self.decisions.range((Excluded(after), Unbounded)))
             .take_while(|(position, _)| **position <= end)
             .take(limit)
-            .filter(|(_, decision)| decision.outcome.verdict == Verdict::Confirmed)
-            .map(|(at, it)| Commit { timestamp: at.timestamp, transfer: it.transfer.clone() })
+            .map(|(at, it)| (*at, it.clone()))
             .collect();
         let page = book.journal(after, until, limit)?;
-        assert_eq!((page.commits, page.full_at), (commits, full_at));
+        assert_eq!((page.decisions, page.full_at), (decisions, full_at));
         Ok(())
     }
 
@@ -207,7 +217,9 @@ impl Model {
         let postings = (0..).zip(&self.accounts).flat_map(|(slot, (_, postings))| {
             postings.iter().map(move |(&at, &change)| posting_digest(slot, at, change))
         });
-        let decisions = self.decisions.values().map(|it| it.pack(&mut Vec::new()).digest());
+        let decisions = self.decisions.iter().map(|(at, it)| {
+            it.pack(&mut Vec::new()).filed_above(at.timestamp - Span::NANOSECOND).digest()
+        });
         postings.chain(decisions).fold(0, u64::wrapping_add)
     }
 

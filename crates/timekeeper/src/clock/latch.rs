@@ -6,11 +6,11 @@
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering, fence};
 
 use meridian_clock::{Drift, Estimate, Oscillator};
-use meridian_time::{Interval, Monotonic, Run, Span, Timestamp};
+use meridian_time::{Interval, LineId, Monotonic, Run, Span, Timestamp};
 
 use crate::os::counter::raw_counter;
 
-const WORDS: usize = 14;
+const WORDS: usize = 15;
 
 #[derive(Default)]
 #[repr(align(64))]
@@ -44,10 +44,12 @@ impl Latch {
         sync_state: SyncState,
     ) {
         let ([a, b, c], d) = (oscillator.to_words(), sync_state.may_witness.into());
-        let Run { number, step, fresh_until, checked_at, apart, holdover } = sync_state.run;
+        let Run { number, step, fresh_until, checked_at, apart, holdover, line_id } =
+            sync_state.run;
         let [step, apart, holdover] = [step, apart, holdover].map(Span::as_nanos);
-        let run =
-            [number as i64, fresh_until.as_nanos(), checked_at.as_nanos(), step, apart, holdover];
+        let line_id = line_id.map_or(0, |it| it.0.as_nanos());
+        let [fresh_until, checked_at] = [fresh_until, checked_at].map(Monotonic::as_nanos);
+        let run = [number as i64, fresh_until, checked_at, line_id, step, apart, holdover];
         let words = match estimate {
             Some(Estimate { at, interval: Interval { earliest, latest }, drift }) => {
                 [a, b, c, d, drift.to_word(), at.as_nanos(), earliest.as_nanos(), latest.as_nanos()]
@@ -83,11 +85,12 @@ impl Latch {
             let (at, interval) = (Monotonic::from_nanos(at), Interval { earliest, latest });
             let estimate = Drift::from_word(drift).map(|drift| Estimate { at, interval, drift });
             let oscillator = Oscillator::from_words([a, b, c]);
-            let [checked_at, spans @ ..] = rest;
+            let [checked_at, line_id, spans @ ..] = rest;
+            let line_id = (line_id != 0).then_some(LineId(Timestamp::from_nanos(line_id)));
             let [step, apart, holdover] = spans.map(Span::from_nanos);
             let checked_at = Monotonic::from_nanos(checked_at);
             let (number, fresh_until) = (number as u64, Monotonic::from_nanos(fresh));
-            let run = Run { number, step, fresh_until, checked_at, apart, holdover };
+            let run = Run { number, step, fresh_until, checked_at, apart, holdover, line_id };
             let sync_state = SyncState { may_witness: may_witness != 0, run };
             return View { raw, oscillator, estimate, sync_state };
         }

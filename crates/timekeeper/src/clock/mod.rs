@@ -45,8 +45,8 @@ pub struct ClockOptions {
     pub role: Role,
     /// See [`ClientOptions::offset`].
     pub offset: Span,
-    /// See [`ClientOptions::may_hurry`].
-    pub may_hurry: bool,
+    /// See [`ClientOptions::has_own_masters`].
+    pub has_own_masters: bool,
 }
 
 /// One look at the clock.
@@ -108,7 +108,7 @@ impl ClockOptions {
             drift: Drift::UNDER_SERVERS,
             role: Role::Observer,
             offset: Span::ZERO,
-            may_hurry: false,
+            has_own_masters: false,
         }
     }
 
@@ -127,8 +127,8 @@ impl ClockOptions {
         let sources = sources.map(|TimeSource { name, key, .. }| SourceOptions { name, key });
         let options = ClientOptions::new(sources.collect(), self.liars, self.poll, os::random());
         options.validate().map_err(io::Error::other)?;
-        let &Self { drift, role, offset, may_hurry, .. } = self;
-        Ok(ClientOptions { drift, role, offset, may_hurry, ..options })
+        let &Self { drift, role, offset, has_own_masters, .. } = self;
+        Ok(ClientOptions { drift, role, offset, has_own_masters, ..options })
     }
 
     pub(crate) fn resolve(&self) -> Vec<Option<SocketAddr>> {

@@ -177,7 +177,12 @@ mod tests {
         let asker = Arc::new(Asker(sender));
         clock.carry_reminders_of(Arc::<Asker>::downgrade(&asker));
 
-        let moment = Moment { received: Monotonic::ZERO, now: Monotonic::ZERO, estimate: None };
+        let moment = Moment {
+            received: Monotonic::ZERO,
+            now: Monotonic::ZERO,
+            estimate: None,
+            line_id: None,
+        };
         let (answer, node) = loop {
             let mut bytes = [0; 128];
             let (length, node) = sockets[0].1.recv_from(&mut bytes).unwrap();

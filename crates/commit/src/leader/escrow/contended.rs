@@ -76,7 +76,7 @@ impl ContendedWallet {
         if claim.kind != ActionKind::Post {
             self.operations.count(claim.kind, claim.change, 1);
         }
-        prefetch_beyond(self.claims.push_back_mut(claim), 2 * size_of::<Claim>());
+        prefetch_beyond(self.claims.push_back_mut(claim), 8 * size_of::<Claim>());
         self.live_claims += 1;
         Place(self.passed.wrapping_add(self.claims.len() as u32 - 1))
     }

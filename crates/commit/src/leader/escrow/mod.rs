@@ -16,10 +16,10 @@ mod contended;
 mod lows;
 mod operations;
 mod queue;
+mod table;
 mod waiting;
 
-use std::collections::VecDeque;
-use std::collections::hash_map::Entry;
+use std::collections::{BTreeSet, VecDeque};
 
 use meridian_model::{Identity, Reason, WalletId, WalletStatus};
 use meridian_money::ActionKind;
@@ -28,12 +28,12 @@ use meridian_protocol::wire::AttemptId;
 use meridian_time::{Span, Timestamp};
 use rustc_hash::FxHashMap;
 
-use super::hashing::{SmallKeyMap, small_key_map};
 use super::tables::{Spares, shrink_after_burst};
 use crate::ledger::{Posting, PrepareNumber};
 use crate::money::{Fit, Funds, Undecided};
 pub use age::{Age, RetryAges};
 use contended::{Claim, ContendedWallet};
+use table::SlotTable;
 
 /// How many riders may wait to be decided one after another. A chain grows at the pace of its
 /// quickest links and is decided at that of its slowest, and meanwhile nobody can be declined.
@@ -122,7 +122,9 @@ enum Claims {
 
 pub struct Escrow {
     starving: Span,
-    wallets: SmallKeyMap<Slot, Claims>,
+    wallets: SlotTable<Claims>,
+    /// Those that may keep their low balances.
+    with_lows: BTreeSet<Slot>,
     /// Emptied ones. A popular wallet's contended state comes and goes with every batch.
     spare_contended: Spares<ContendedWallet>,
     /// By the rider's stamp.
@@ -137,10 +139,10 @@ pub struct Escrow {
 
 impl Escrow {
     pub fn new(starving: Span, seed: u64) -> Self {
-        let wallets = small_key_map(seed);
         Self {
             starving,
-            wallets,
+            wallets: SlotTable::new(seed),
+            with_lows: BTreeSet::new(),
             spare_contended: Spares::default(),
             draws: FxHashMap::default(),
             woken: vec![],
@@ -152,7 +154,7 @@ impl Escrow {
     /// `needed` is about the most claims that there have lately been.
     pub fn shrink(&mut self, needed: usize) {
         self.forget_unwanted_lows();
-        shrink_after_burst(&mut self.wallets, needed);
+        self.wallets.shrink(needed);
         shrink_after_burst(&mut self.draws, needed);
         self.spare_contended.retain(|contended| contended.claims.capacity() <= 8 * needed.max(16));
         self.spare_contended.shrink(needed);
@@ -160,16 +162,17 @@ impl Escrow {
 
     #[inline]
     pub fn prefetch(&self, slot: Slot) {
-        self.wallets.get(&slot).inspect(|&claims| meridian_model::prefetch_whole(claims));
+        self.wallets.prefetch(slot);
     }
 
     /// For a claim that is about to be released.
     #[inline]
     pub fn prefetch_claim(&self, slot: Slot, place: Place) {
-        match self.wallets.get(&slot) {
-            Some(Claims::Contended(contended)) => contended.prefetch(place),
-            Some(lone) => meridian_model::prefetch_whole(lone),
-            None => {}
+        // Only a claim that was not its wallet's first has a place.
+        if place.0 == 0 {
+            self.wallets.prefetch(slot);
+        } else if let Some(contended) = self.contended(slot) {
+            contended.prefetch(place);
         }
     }
 
@@ -232,6 +235,8 @@ impl Escrow {
                 }
                 Fit::Fits if change >= 0 || is_next() => EscrowVerdict::Claim,
                 Fit::Undecided { lacking } if is_next() && can_ride(lacking) => EscrowVerdict::Ride,
+                // No lack of funds declines it, now or in the past.
+                _ if kind == ActionKind::PostPrivileged => EscrowVerdict::Wait,
                 _ if claim_request.stamp > horizon().overdue || may_be_freed() => {
                     EscrowVerdict::Wait
                 }
@@ -302,12 +307,10 @@ impl Escrow {
             let spare = if is_funded { change.max(0) } else { 0 };
             let claim = Claim { stamp, age, is_open: true, change, kind, prepare, spare, depth };
             match self.wallets.entry(slot) {
-                Entry::Vacant(entry) if kind == ActionKind::Post => {
-                    entry.insert(Claims::Lone(claim));
-                }
+                entry @ None if kind == ActionKind::Post => *entry = Some(Claims::Lone(claim)),
                 entry => {
-                    let claims =
-                        entry.or_insert_with(|| Claims::Contended(self.spare_contended.reused()));
+                    let claims = entry
+                        .get_or_insert_with(|| Claims::Contended(self.spare_contended.reused()));
                     let contended = claims.as_contended(&mut self.spare_contended);
                     place = contended.add(claim);
                     if spare > 0 || contended.queue.watched > 0 {
@@ -347,10 +350,7 @@ impl Escrow {
             self.end_draws(stamp);
         }
         for &Posting { slot, .. } in postings {
-            let Entry::Occupied(mut entry) = self.wallets.entry(slot) else {
-                panic!("released a claim that was never made");
-            };
-            let is_free = match entry.get_mut() {
+            let freed = self.wallets.update(slot, |claims| match claims {
                 Claims::Lone(claim) => {
                     assert_eq!(claim.stamp, stamp, "released another attempt's claim");
                     true
@@ -360,8 +360,8 @@ impl Escrow {
                     contended.wake(slot, &mut self.woken);
                     contended.is_empty()
                 }
-            };
-            if is_free && let Claims::Contended(mut contended) = entry.remove() {
+            });
+            if let Some(Claims::Contended(mut contended)) = freed {
                 contended.reset();
                 self.spare_contended.give_back(contended);
             }

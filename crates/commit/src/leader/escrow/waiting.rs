@@ -49,13 +49,14 @@ impl Escrow {
         let ClaimRequest { age, stamp, may_ride, is_watched, .. } = claim_request;
         for Posting { slot, change, kind } in debits(claim_request.postings) {
             let empty = || Claims::Contended(self.spare_contended.reused());
-            let claims = self.wallets.entry(slot).or_insert_with(empty);
+            let claims = self.wallets.entry(slot).get_or_insert_with(empty);
             let contended = claims.as_contended(&mut self.spare_contended);
             let queued =
                 Queued { came, stamp, amount: -i128::from(change), kind, may_ride, is_watched };
             contended.queue.insert((age, waiter), queued);
             contended.lows.get_or_insert_with(|| Box::new(LowBalances::new(floor))).is_wanted =
                 true;
+            self.with_lows.insert(slot);
             contended.wake(slot, &mut self.woken);
             if self.alarms.back() != Some(&(stamp, slot)) {
                 self.alarms.push_back((stamp, slot));
@@ -173,12 +174,18 @@ impl Escrow {
 
     /// Lows outlast their queue for a while, since those who lost may be on their way back to it.
     pub(super) fn forget_unwanted_lows(&mut self) {
-        self.wallets.retain(|_, claims| {
-            let Claims::Contended(contended) = claims else { return true };
+        self.with_lows.retain(|slot| {
+            let Some(Claims::Contended(contended)) = self.wallets.get_mut(slot) else {
+                return false;
+            };
             if contended.queue.is_empty() {
                 contended.lows.take_if(|lows| !std::mem::take(&mut lows.is_wanted));
             }
-            !contended.is_empty()
+            let has_lows = contended.lows.is_some();
+            if contended.is_empty() {
+                self.wallets.remove(slot);
+            }
+            has_lows
         });
     }
 

@@ -21,7 +21,7 @@ fn migrated(data: &[&str], saved: usize) -> Scene {
     let state = ReplicaState { replica: ME.0, term: 3, ..ReplicaState::default() };
     let mut scene = Scene::new(&[ME, B, C], &[]);
     scene.replica = Replica::new(&mut scene.lane.for_replica(), 0, reader, state, base, &infos);
-    scene.replica.rejoin = None;
+    scene.replica.state = super::State::Rejoined;
     scene
 }
 

@@ -57,55 +57,17 @@ fn a_removed_replica_is_erased_only_when_its_group_is_whole_without_it() {
 #[test]
 fn a_removed_replica_goes_on_as_its_successor_unless_it_holds_what_was_written_off() {
     let new = ReplicaId::new(BASE.index + 2, ME.node());
-    // In the last case its log is longer because it was filled again after the takeover.
+    // In the last case its log is longer because it was filled again after the write-off.
     for (kept, term, id) in [(BASE, 9, new), (FOUNDING, 9, ME), (FOUNDING, BASE.term, new)] {
         let (mut scene, without_us) = removed(&[0, 1, 2]);
         let members = members_at(after_base(2), &[B, C, LEARNER], &[new]);
-        let members = Members { written_off: vec![(ME, wire::Takeover { kept, term })], ..members };
+        let members = Members { written_off: vec![(ME, wire::Cutoff { kept, term })], ..members };
         for voter in [B, C, LEARNER] {
             scene.hear(Report { members: members.clone(), ..without_us(&scene, voter) });
         }
         assert_eq!((scene.replica.id, scene.replica.log_end()), (id, BASE));
         assert!(!scene.replica.may_be_erased(scene.lane.view()));
     }
-}
-
-/// The group may have moved to node 3, and made commits there, while we were away.
-#[test]
-fn a_write_off_waits_for_every_node_that_may_hold_a_better_copy() {
-    let peers_missing_frames = || {
-        let mut scene = Scene::wanted_on(&[0, 2, 3], &[ME, B, C], &[]);
-        scene.rejoin();
-        scene.wait(timing::LEADERLESS);
-        scene
-    };
-    let mut scene = peers_missing_frames();
-    assert!(!scene.write_off(&[1, 2]), "node 3 is down, and was not called lost");
-    assert_eq!(scene.replica.waiting_for(scene.lane.view()), [1, 2, 3]);
-    scene.hear(scene.report(LEARNER, BASE.term, after_base(9)));
-    assert!(!scene.write_off(&[1, 2]), "node 3 has the better log");
-
-    let mut scene = peers_missing_frames();
-    scene.has_no_copy(3);
-    assert!(!scene.write_off(&[1]), "a silent voter was not named");
-    assert!(scene.write_off(&[1, 2]));
-    assert!(peers_missing_frames().write_off(&[1, 2, 3]));
-}
-
-#[test]
-fn a_learner_takes_over_if_it_has_the_best_copy() {
-    let mut scene = Scene::wanted_on(&[0, 1, 2], &[B, C, LEARNER], &[ME]);
-    scene.rejoin();
-    scene.wait(timing::LEADERLESS);
-    scene.hear(scene.report(B, BASE.term, FOUNDING));
-    assert!(scene.write_off(&[C.node(), LEARNER.node()]));
-    scene.lead();
-    for _ in 0..3 {
-        let (change, replica) = scene.replica.next_change(&mut scene.lane.for_replica()).unwrap();
-        scene.replica.propose_change(&mut scene.lane.for_replica(), change, replica);
-        scene.commit();
-    }
-    assert_eq!(scene.replica.members.voters, [B, ME]);
 }
 
 /// The survivor led term 1, and still has entries from then that were never committed.
@@ -134,31 +96,4 @@ fn a_deposed_leader_does_not_overrule_a_commit_that_a_report_told_of() {
     let its_own = at(LogEnd { term: deposed, ..after_base(1) });
     let append = Message { msg_type: MessageType::MsgAppend, term: deposed, ..its_own };
     assert!(!scene.replica.is_overruled_by(&append));
-}
-
-/// We have gone on by a skip that changed no members, and C has written us off. So only the terms tell
-/// whether we have followed C, or hold commits that it has never had.
-#[test]
-fn a_voter_that_has_skipped_listens_to_its_own_write_off_only_from_a_term_just_above() {
-    let ours = LogEnd { term: 1 << 20, ..after_base(1) };
-    let listens = |their_log_term, our_term| {
-        let mut scene = Scene::new(&[ME, B, C], &[]);
-        scene.rejoin();
-        let entry = Entry { term: ours.term, index: ours.index, ..Entry::default() };
-        let append = Message { entries: vec![entry], commit: ours.index, ..at(BASE) };
-        scene.step(B, MessageType::MsgAppend, our_term, append);
-        scene.sent();
-        assert_eq!(scene.replica.log_end(), ours);
-
-        let theirs = LogEnd { term: their_log_term, ..after_base(3) };
-        let takeover = wire::Takeover { kept: BASE, term: 1 << 18 };
-        let written_off = vec![(ME, takeover), (B, takeover)];
-        let members = Members { written_off, ..members_at(theirs, &[C], &[]) };
-        scene.hear(Report { members, ..scene.report(C, theirs.term, theirs) });
-        scene.replica.answers.report_of(C, scene.lane.turn.now).is_some_and(|it| it.log == theirs)
-    };
-    assert!(listens(ours.term, ours.term) && listens(ours.term + 63, ours.term));
-    assert!(!listens(ours.term + 64, ours.term), "it may have skipped past us");
-    assert!(!listens(ours.term - 1, ours.term), "we may have gone on without it");
-    assert!(!listens(ours.term, ours.term + 1), "we may be about to");
 }

@@ -3,15 +3,15 @@
 
 mod chain;
 mod changes;
-mod commands;
 mod lane;
 mod starts;
 mod validation;
+mod write_off;
 
 use std::sync::Arc;
 
 use meridian_model::{CommitWait, Endpoint, GroupPlacement, NodeInfo, Sharding, Topology};
-use meridian_protocol::ports::{Config, Effect, Incarnation, Limits, OperatorCommand};
+use meridian_protocol::ports::{Config, Effect, Incarnation, Limits, Release};
 use meridian_protocol::timing;
 use meridian_protocol::wire::{self, Header, NoCopy, Poll, Report};
 use meridian_time::Span;
@@ -50,7 +50,6 @@ impl Scene {
             joined: 0,
             retired: false,
             retired_in: None,
-            is_survivor: false,
         };
         let (founders, wanted) = (vec![0, 1, 2], wanted.to_vec());
         let topology = Arc::new(Topology {
@@ -148,12 +147,12 @@ impl Scene {
         let (members, wanted) =
             (self.replica.members.clone(), self.replica.wanted_nodes(self.lane.view()).into());
         Report {
+            pending: vec![],
             from,
             term,
             log,
             members,
             has_rejoined: true,
-            backing: wire::Backing::Given,
             is_damaged: false,
             wanted,
             spares: self.replica.spares(self.lane.view()).into(),
@@ -233,7 +232,8 @@ impl Scene {
     fn commit(&mut self) {
         self.sent();
         let end = self.replica.log_end();
-        self.step(B, MessageType::MsgAppendResponse, end.term, at(end));
+        let commit = self.replica.applied.index;
+        self.step(B, MessageType::MsgAppendResponse, end.term, Message { commit, ..at(end) });
         self.sent();
         assert!(self.replica.is_established());
     }
@@ -254,7 +254,7 @@ impl Scene {
     }
 
     fn vouches_for(&mut self, replica: ReplicaId) -> bool {
-        self.polled(replica, None);
+        self.polled(replica);
         self.said(|message| matches!(message, ReplicaMessage::Vouch { .. }))
     }
 
@@ -262,35 +262,16 @@ impl Scene {
         self.lane.turn.now += span + Span::from_secs(1);
     }
 
-    fn polled(&mut self, from: ReplicaId, claim: Option<LogEnd>) {
+    fn polled(&mut self, from: ReplicaId) {
         self.replica.polled(
             &mut self.lane.for_replica(),
-            Poll { from, is_recovering: true, round: 0, claim },
+            Poll { from, is_recovering: true, round: 0, generation: 0 },
         );
     }
 
-    fn say(&mut self, lost: &[NodeId]) {
-        let command = OperatorCommand {
-            id: 0,
-            view: self.replica.view().unwrap(),
-            lost: lost.into(),
-            epoch: 1,
-        };
-        self.replica.handle_command(&mut self.lane.for_replica(), command);
-    }
-
-    /// The nodes that have been answering say the same in its round. Returns whether we take over.
-    fn write_off(&mut self, lost: &[NodeId]) -> bool {
-        let recent = self.replica.answers.recent(self.lane.turn.now);
-        let answers: Vec<_> = recent.map(|it| (it.node, it.report.clone())).collect();
-        self.say(lost);
-        for (node, report) in answers {
-            match report {
-                Some(report) => self.hear(Report { round: self.replica.round, ..report }),
-                None => self.has_no_copy(node),
-            }
-        }
-        self.lane.turn.counters.write_offs > 0
+    fn release(&mut self) {
+        self.replica
+            .release(&mut self.lane.for_replica(), Release { id: 0, view: self.replica.view });
     }
 }
 

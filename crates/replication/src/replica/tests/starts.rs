@@ -45,7 +45,7 @@ fn a_report_counts_only_if_its_sender_has_saved_the_start() {
 
     scene.sent();
     scene.accepts(B, B, 1);
-    scene.polled(B, None);
+    scene.polled(B);
     scene.replica.advance(&mut scene.lane.for_replica());
     let is_report = |it: &ReplicaMessage| matches!(it, ReplicaMessage::Report(_));
     assert!(!scene.said(is_report));
@@ -111,10 +111,10 @@ fn a_leader_whose_file_is_older_than_the_log_changes_no_members() {
 fn voters_that_may_all_have_been_replaced_are_not_enough_even_for_a_release() {
     let mut scene = Scene::wanted_on(&[0, 3, 4], &[ME, B, C], &[]);
     [B, C].into_iter().for_each(|voter| scene.hear(scene.report(voter, BASE.term, BASE)));
-    scene.say(&[]);
+    scene.release();
     scene.report_again();
     assert_eq!(scene.replica.waiting_for(scene.lane.view()), [3, 4]);
-    assert!(!scene.replica.ruling().unwrap().has_acted);
+    assert!(!scene.replica.ruling.unwrap().has_acted);
     [3, 4, 3, 4].into_iter().for_each(|node| scene.has_no_copy(node));
     scene.report_again();
     assert!(scene.replica.has_rejoined());
@@ -176,36 +176,15 @@ fn of_five_voters_all_report_again_once_one_has_restarted() {
 
 /// If B had missed it all, it could agree with old disks on us and on C that nothing had happened.
 #[test]
-fn a_stand_in_is_promoted_only_once_the_other_voters_have_saved_its_arrival() {
-    let mut scene = Scene::new(&[ME, B, C], &[LEARNER]);
+fn a_learner_is_announced_only_once_most_wanted_nodes_have_synced_its_arrival() {
+    let mut scene = Scene::new(&[ME, B], &[LEARNER]);
+    scene.replica.members.left.push(C.node());
     scene.rejoin();
     scene.wait(timing::QUORUM);
     scene.lead();
-    Arc::make_mut(&mut scene.lane.turn.config.topology).placement[0].spares = vec![LEARNER.node()];
-    scene.replica.members.stand_ins = vec![wire::StandIn { replica: LEARNER, relieves: C }];
-    let end = scene.replica.log_end();
-    scene.step(LEARNER, MessageType::MsgAppendResponse, end.term, at(end));
-    for (saved, is_promoted) in [(FOUNDING, false), (BASE, true)] {
-        let members = members_at(saved, &[ME, B, C], &[]);
-        scene.hear(Report { members, ..scene.report(B, end.term, end) });
-        let promotion = is_promoted.then_some((ConfChangeType::AddNode, LEARNER));
-        assert_eq!(scene.replica.next_change(&mut scene.lane.for_replica()), promotion);
-    }
-}
-
-/// We and C were written off. The learner has taken over, though the file has ceased to list its node.
-#[test]
-fn a_start_asks_the_learners_if_a_voter_has_answered_a_claim() {
-    for (backing, awaited) in [(wire::Backing::Claimed, &[3][..]), (wire::Backing::Given, &[])] {
-        let mut scene = Scene::new(&[ME, B, C], &[LEARNER]);
-        for _ in 0..3 {
-            scene.hear(Report { backing, ..scene.report(B, BASE.term, BASE) });
-            let (report, backing) = (scene.report(C, BASE.term, BASE), wire::Backing::Withheld);
-            scene.hear(Report { has_rejoined: false, backing, ..report });
-            scene.wait(timing::NEWER_FILE);
-        }
-        assert_eq!(scene.replica.unheard(scene.lane.view()), awaited);
-        assert_eq!(scene.replica.has_rejoined(), awaited.is_empty());
+    for (synced, is_announced) in [(LEARNER.added_at() - 1, false), (LEARNER.added_at(), true)] {
+        scene.replica.raft.raft.mut_prs().get_mut(B.0).unwrap().matched = synced;
+        assert_eq!(scene.replica.is_announced(scene.lane.view(), LEARNER), is_announced);
     }
 }
 
@@ -240,41 +219,13 @@ fn a_replica_does_not_take_an_id_that_a_write_off_has_given_up() {
     }
 }
 
-/// The survivor lacks the entries that removed our node's first replica and added us.
-#[test]
-fn a_replica_goes_back_to_the_id_that_a_write_off_has_restored() {
-    let mut scene = Scene::new(&[B, C], &[ME]);
-    let again = ReplicaId(8 << NodeId::BITS);
-    (scene.replica.id, scene.replica.raft.raft.id) = (again, again.0);
-    scene.replica.start_new_incarnation(&mut scene.lane.for_replica(), Incarnation::default());
-    scene.wait(timing::LEADERLESS);
-    let end = LogEnd { term: 1 << 20, index: BASE.index + 2 };
-    let written_off = vec![(C, wire::Takeover { kept: BASE, term: end.term })];
-    let members = Members { written_off, ..members_at(end, &[B], &[ME]) };
-    scene.hear(Report { members, ..scene.report(B, end.term, end) });
-    assert_eq!(scene.replica.id, ME);
-}
-
 /// The survivor had missed our last change, so the one that removed us has a lower index.
 #[test]
-fn the_members_of_a_takeover_are_newer_than_those_that_it_gave_up() {
+fn the_members_after_a_write_off_are_newer_than_those_that_it_gave_up() {
     let mut scene = Scene::new(&[ME, B, C], &[]);
     let end = LogEnd { term: 1 << 20, index: BASE.index - 1 };
     scene.hear(Report { members: members_at(end, &[B], &[]), ..scene.report(B, end.term, end) });
     assert_eq!(scene.replica.known_members().voters, [B]);
-}
-
-/// It may be one of the lost, added in a move that we have missed.
-#[test]
-fn a_survivor_that_is_taking_over_does_not_answer_a_replica_that_it_has_never_heard_of() {
-    for (written_off, is_answered) in [(vec![], true), (vec![B, C], false)] {
-        let mut scene = Scene::new(&[ME, B, C], &[]);
-        scene.sent();
-        scene.replica.forced_recovery.written_off = written_off;
-        let poll = Poll { from: LEARNER, is_recovering: true, round: 1, claim: None };
-        scene.replica.polled(&mut scene.lane.for_replica(), poll);
-        assert_eq!(scene.said(|it| matches!(it, ReplicaMessage::Report(_))), is_answered);
-    }
 }
 
 /// It has answered the census, and may have the only good copy.
@@ -290,9 +241,8 @@ fn a_start_waits_for_a_node_that_has_a_replica_and_is_not_listed() {
         );
         for _ in 0..3 {
             for voter in [B, C] {
-                let (report, backing) =
-                    (scene.report(voter, BASE.term, BASE), wire::Backing::Withheld);
-                scene.hear(Report { has_rejoined: false, backing, ..report });
+                let report = scene.report(voter, BASE.term, BASE);
+                scene.hear(Report { has_rejoined: false, ..report });
             }
             scene.wait(timing::NEWER_FILE);
         }
@@ -309,7 +259,7 @@ fn no_report_tells_of_a_copy_before_its_install_is_durable() {
     scene.rejoin();
     scene.sent();
     scene.accepts(B, B, 1);
-    scene.polled(B, None);
+    scene.polled(B);
     scene.replica.advance(&mut scene.lane.for_replica());
     let earlier = scene.lane.turn.batch.number;
     let is_report = |it: &ReplicaMessage| matches!(it, ReplicaMessage::Report(_));
@@ -327,7 +277,7 @@ fn no_report_tells_of_a_copy_before_its_install_is_durable() {
     };
     assert!(!persist(earlier), "it has reported a log that is not on its disk");
     persist(earlier + 1);
-    scene.polled(B, None);
+    scene.polled(B);
     assert!(scene.said(is_report));
 }
 

@@ -1,7 +1,7 @@
 //! A thread of lanes goes round those that are due. Frames leave after each turn, and the log and
 //! the clients' threads are woken at the end of the round, as in the daemon.
 
-use meridian_engine::{Effect, Input, Period};
+use meridian_engine::{Effect, Input, Period, Requests};
 use meridian_model::{Endpoint, NodeId};
 use meridian_node::policy;
 use meridian_time::Span;
@@ -28,11 +28,11 @@ impl World {
                 self.lay_out_relays(to.node, topology);
                 false
             }
-            Input::Request { request, .. } => {
+            Input::Requests(Requests { requests, .. }) => {
                 let crew = &mut self.daemon(to.node).crew;
-                crew.count_request(request);
+                requests.iter().for_each(|request| crew.count_request(request));
                 let lane = self.lane(to);
-                lane.arrived += request.weight();
+                lane.arrived += requests.iter().map(|request| request.weight()).sum::<usize>();
                 lane.arrived < lane.engine.room_in_batch()
             }
             _ => false,
@@ -102,7 +102,7 @@ impl World {
         (lane.is_due, lane.is_turning, lane.arrived) = (false, true, 0);
         for input in &lane.inbox {
             match input {
-                Input::Request { .. } => took += costs.message,
+                Input::Requests(it) => took += costs.message * it.requests.len() as i64,
                 Input::Frame { .. } => took += costs.frame,
                 _ => {}
             }

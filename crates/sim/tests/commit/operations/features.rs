@@ -55,9 +55,11 @@ fn a_capture_needs_legs_if_the_rest_could_be_shared_out_in_several_ways() {
     let held = bank.confirms(hold(&[(a, -80), (b, 78), (c, 2)], WEEK)).identity;
     bank.confirms(capture(held, &[(a, -30), (other, 30)], true));
     bank.rejects(capture(held, &[], false), Invalid::LegsNeeded);
+    bank.confirms(capture(held, &[(a, -2), (c, 2)], true));
+    bank.rejects(capture(held, &[], false), Invalid::LegsNeeded);
     bank.confirms(Kind::Void { hold: held });
     bank.declines(capture(held, &[], false), Reason::Settled);
-    assert_eq!(bank.posted_and_held(a), (70, 0));
+    assert_eq!(bank.posted_and_held(a), (68, 0));
     bank.end();
 }
 
@@ -168,4 +170,50 @@ fn no_privilege_or_hold_takes_a_sum_out_of_range() {
     bank.rejects(hold(&[(b, -1), (c, 1)], WEEK), Invalid::Overflow { wallet: b });
     assert_eq!(bank.posted_and_held(b), (i64::MAX, i64::MAX));
     bank.end();
+}
+
+#[test]
+fn a_capture_void_or_refund_may_be_owned_by_any_of_its_wallets() {
+    let mut bank = Bank::open();
+    let ([a, b, c], [near, stranger, _]) = (bank.euros, bank.more_euros);
+    let placed = [(a, -20), (c, -10), (b, 25), (near, 5)];
+    let [one, two] = [(); 2].map(|()| bank.confirms(hold(&placed, WEEK)).identity);
+    let captured = Identity { owner: b, id: bank.ids + 1 };
+    for (owner, kind, reason) in [
+        (b, capture(one, &[(c, -4), (b, 4)], true), None),
+        (c, refund(captured, &[(c, 3), (b, -3)]), None),
+        (c, refund(captured, &[(c, 2), (b, -2)]), Some(Reason::Exceeded)),
+        (near, capture(one, &[(a, -20), (c, -6), (b, 21), (near, 5)], false), None),
+        (b, Kind::Void { hold: one }, Some(Reason::Settled)),
+        (c, Kind::Void { hold: two }, None),
+    ] {
+        let call = bank.send_as(owner, kind);
+        assert_eq!(bank.outcome(call).reason, reason);
+    }
+    let rest = Transfer::of_kind(1, Some(b), capture(one, &[], false), None, "".into());
+    assert_eq!(rest, Err(Invalid::WrongOwner { required: one.owner }));
+    let not_a_leg = Invalid::OwnerNotALeg { owner: stranger };
+    for (hold, why) in [(one, not_a_leg), (Identity { id: 99, ..one }, Invalid::UnknownHold)] {
+        let call = bank.send_as(stranger, Kind::Void { hold });
+        assert_eq!(bank.reply(call), Reply::Failed(why.into()));
+    }
+    assert_eq!([a, b, c].map(|it| bank.posted_and_held(it)), [(80, 0), (122, 0), (93, 0)]);
+    assert_eq!(bank.holds_at(c, bank.world.now()), []);
+    bank.end();
+}
+
+#[test]
+fn malformed_operations_are_refused_before_they_are_planned() {
+    let new = |owner, kind| {
+        Transfer::of_kind(1, owner, kind, None, "".into()).map(|it| it.identity.owner)
+    };
+    let held = Identity { owner: 2, id: 7 };
+    assert_eq!(new(None, capture(held, &[(1, -5), (3, 5)], false)), Ok(2));
+    assert_eq!(new(Some(3), capture(held, &[(1, -5), (3, 5)], false)), Ok(3));
+    assert_eq!(
+        new(Some(4), capture(held, &[(1, -5), (3, 5)], false)),
+        Err(Invalid::OwnerNotALeg { owner: 4 })
+    );
+    assert_eq!(new(None, limit(1, -1)), Err(Invalid::Terms));
+    assert_eq!(new(None, hold(&[(1, -5), (2, 5)], Span::ZERO)), Err(Invalid::Expiry));
 }

@@ -1,6 +1,7 @@
 //! Holds, refunds, exchanges, changes of terms and deadlines, among three groups that share no node.
 
 mod features;
+mod full_batches;
 mod races;
 mod restarts;
 
@@ -125,6 +126,13 @@ impl Bank {
     fn send_until(&mut self, kind: Kind, deadline: Option<Timestamp>) -> CallId {
         let transfer = self.request(kind, deadline);
         self.call(Request::Transfer(transfer))
+    }
+
+    fn send_as(&mut self, owner: WalletId, kind: Kind) -> CallId {
+        self.ids += 1;
+        self.call(Request::Transfer(
+            Transfer::of_kind(self.ids, Some(owner), kind, None, "".into()).unwrap(),
+        ))
     }
 
     fn send(&mut self, kind: Kind) -> CallId {

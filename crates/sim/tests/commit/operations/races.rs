@@ -18,6 +18,12 @@ impl Bank {
         self.confirms(limit(self.more_euros[1], 0));
     }
 
+    /// Its leader still prepares.
+    fn hold_up_votes_of(&mut self, group: GroupId, length: Span) {
+        let cut = Cut { from: vec![self.leader(group)], to: (0..6).collect(), delays: true };
+        self.world.inject(Fault::Cut { cut, length });
+    }
+
     fn kill_leader(&mut self, group: GroupId) {
         let node = self.leader(group);
         self.world.inject(Fault::Kill { node, loss: Loss::Unsynced, length: ms(2_000) });
@@ -146,19 +152,25 @@ fn a_chargeback_commits_above_a_rider_that_was_promised_the_money() {
 
 #[test]
 fn a_wallet_beyond_its_limit_spends_no_credit_that_only_pays_off_its_debt() {
-    let mut bank = Bank::open();
-    let ([a, b, c], [d, _, other]) = (bank.euros, bank.more_euros);
-    bank.confirms(chargeback(&[(c, -150), (other, 150)]));
-    bank.delay(0, 1, ms(40));
-    bank.send(pay(&[(a, -30), (b, 0), (c, 30)]));
-    bank.wait(ms(1));
-    bank.send_until(pay(&[(d, -100), (b, 0), (c, 100)]), Some(bank.world.now() + ms(20)));
-    bank.wait(ms(3));
-    let spending = bank.send(pay(&[(c, -30), (other, 30)]));
-    bank.wait(ms(22));
-    bank.raise_floor();
-    assert_eq!(bank.outcome(spending).reason, Some(Reason::Funds));
-    bank.end();
+    for is_undecided in [false, true] {
+        let mut bank = Bank::open();
+        let ([a, b, c], [d, _, other]) = (bank.euros, bank.more_euros);
+        if is_undecided {
+            bank.delay(2, 1, ms(50));
+        }
+        bank.send(chargeback(&[(c, -150), (b, 150)]));
+        bank.wait(ms(5));
+        bank.delay(0, 1, ms(40));
+        bank.send(pay(&[(a, -30), (b, 0), (c, 30)]));
+        bank.wait(ms(1));
+        bank.send_until(pay(&[(d, -100), (b, 0), (c, 100)]), Some(bank.world.now() + ms(20)));
+        bank.wait(ms(3));
+        let spending = bank.send(pay(&[(c, -30), (other, 30)]));
+        bank.wait(ms(22));
+        bank.raise_floor();
+        assert_eq!(bank.outcome(spending).reason, Some(Reason::Funds));
+        bank.end();
+    }
 }
 
 #[test]
@@ -203,7 +215,7 @@ fn racing_refunds_or_captures_never_exceed_their_original_when_its_leader_is_kil
                 true,
             ),
         };
-        let calls = [(); 8].map(|()| bank.send(draw.clone()));
+        let calls = [a, a, a, a, b, b, b, b].map(|owner| bank.send_as(owner, draw.clone()));
         bank.wait(Span::from_micros(300) * step);
         bank.kill_leader(step as u32 / 2 % 2);
         let mut reasons = calls.map(|call| bank.outcome(call).reason);
@@ -231,4 +243,137 @@ fn nothing_found_after_the_deadline_means_never() {
     );
     assert_eq!(bank.outcome(late).reason, Some(Reason::Deadline));
     bank.end();
+}
+
+/// Group 2 is out of reach, so the first capture stays undecided through the failover.
+#[test]
+fn a_successor_lets_no_second_draw_in_beside_one_that_it_has_inherited() {
+    for owners in [[0, 0], [0, 1], [1, 0], [1, 1]] {
+        let mut bank = Bank::open();
+        let [a, b, c] = bank.euros;
+        let held = bank.confirms(hold(&[(a, -70), (b, 70)], ms(99_000))).identity;
+        bank.hold_up_votes_of(2, ms(1_000));
+        let first =
+            bank.send_as(bank.euros[owners[0]], capture(held, &[(a, -50), (b, 49), (c, 1)], true));
+        bank.wait(ms(40));
+        bank.kill_leader(0);
+        let second = bank.send_as(bank.euros[owners[1]], capture(held, &[(a, -50), (b, 50)], true));
+        let reasons = BTreeSet::from([first, second].map(|call| bank.outcome(call).reason));
+        assert_eq!(reasons, [None, Some(Reason::Exceeded)].into());
+        bank.end();
+    }
+}
+
+#[test]
+fn a_successor_spends_no_money_that_an_inherited_hold_has_claimed() {
+    let mut bank = Bank::open();
+    let [a, b, c] = bank.euros;
+    bank.hold_up_votes_of(2, ms(1_000));
+    let held = bank.send(hold(&[(a, -70), (c, 70)], ms(99_000)));
+    bank.wait(ms(10));
+    bank.kill_leader(0);
+    let paid = bank.send(pay(&[(a, -70), (b, 70)]));
+    assert_eq!([held, paid].map(|call| bank.outcome(call).reason), [None, Some(Reason::Funds)]);
+    bank.end();
+}
+
+#[test]
+fn a_debit_is_not_declined_for_money_that_an_undecided_void_will_free() {
+    let mut bank = Bank::open();
+    let [a, b, c] = bank.euros;
+    let held = bank.confirms(hold(&[(a, -100), (b, -1), (c, 101)], ms(99_000))).identity;
+    bank.delay(0, 1, ms(40));
+    bank.send(Kind::Void { hold: held });
+    bank.wait(ms(3));
+    bank.confirms(pay(&[(a, -100), (c, 100)]));
+    bank.end();
+}
+
+/// Under the new limit, the wallet would have been short at a moment when the old one still covered the debit.
+#[test]
+fn a_debit_is_not_declined_in_a_past_that_had_a_higher_limit() {
+    let mut bank = Bank::open();
+    let ([a, b, _], other) = (bank.euros, bank.more_euros[0]);
+    bank.confirms(limit(a, 150));
+    let debit = bank.request(pay(&[(a, -110), (other, 110)]), None);
+    let front = Endpoint { node: bank.leader(2), lane: 0 };
+    bank.delay(2, 0, ms(60));
+    let late = bank.world.ask(front, Request::Transfer(debit)).unwrap();
+    // A debit that has to wait makes the leader keep the wallet's lows.
+    bank.delay(0, 1, ms(10));
+    bank.send(pay(&[(a, -100), (b, 100)]));
+    bank.wait(ms(3));
+    bank.declines(pay(&[(a, -200), (other, 200)]), Reason::Funds);
+    bank.confirms(pay(&[(a, 150), (other, -100), (b, -50)]));
+    bank.confirms(limit(a, 0));
+    bank.delay(0, 1, ms(60));
+    bank.send(pay(&[(a, -100), (b, 100)]));
+    assert_eq!(bank.outcome(late).reason, Some(Reason::Funds));
+    assert_eq!(bank.count("past_declines"), 0);
+    bank.end();
+}
+
+#[test]
+fn a_capture_of_the_rest_is_not_declined_for_a_wallet_that_has_nothing_left_in_the_hold() {
+    for step in 1..12 {
+        let mut bank = Bank::open();
+        let (payer, other_payer, shop) = (bank.euros[0], bank.more_euros[1], bank.euros[1]);
+        let changes = [(payer, -5), (other_payer, -5), (shop, 10)];
+        let call = bank.send_as(payer, hold(&changes, ms(60_000)));
+        bank.outcome(call);
+        let held = Identity { owner: payer, id: bank.ids };
+        // It may not have an owner in another group, where the delay below would outdate its plan.
+        let owned =
+            |by| Transfer::of_kind(99, Some(by), capture(held, &[], false), None, "".into());
+        let rest = bank.call(Request::Transfer(owned(shop).or(owned(payer)).unwrap()));
+        bank.wait(Span::from_micros(100) * step);
+        let cut = Cut { from: vec![8], to: vec![bank.leader(1)], delays: true };
+        bank.world.inject(Fault::Cut { cut, length: ms(60) });
+        let part = capture(held, &[(other_payer, -5), (shop, 5)], true);
+        for kind in [part, set(other_payer, WalletStatus::Frozen)] {
+            let request = Request::Transfer(bank.request(kind, None));
+            let call = bank.world.ask(Endpoint { node: 0, lane: 0 }, request).unwrap();
+            bank.outcome(call);
+        }
+        assert_eq!(bank.outcome(rest).reason, None, "at step {step}");
+    }
+}
+
+/// A debit that has long waited behind others may be declined as of a moment when its wallet was short.
+#[test]
+fn a_chargeback_that_queues_at_a_wallet_that_was_empty_is_not_declined() {
+    let mut bank = Bank::open();
+    let ([wallet, _, remote], neighbour) = (bank.euros, bank.more_euros[0]);
+    let sharding = bank.world.topology().sharding;
+    let mut unused = (1_000..).filter(|&it| sharding.group_of(it) == 0);
+    let [payer, payee] = [(); 2].map(|()| unused.next().unwrap());
+    let terms = Terms { currency: EUR, opening_balance: 100, overdraft_limit: 0 };
+    bank.ask(Request::Open { terms, wallets: vec![payer, payee] });
+    let (leader, front) = (bank.leader(0), bank.leader(1));
+    let send_by = |bank: &mut Bank, node, kind| {
+        let request = Request::Transfer(bank.request(kind, None));
+        let call = bank.world.ask(Endpoint { node, lane: 0 }, request).unwrap();
+        bank.wait(ms(8));
+        call
+    };
+
+    // A credit cannot be decided. The next transfer moves the log's time on, so nothing rides on it.
+    let paused = bank.world.topology().placement[2].wanted.to_vec();
+    for node in paused {
+        bank.world.inject(Fault::Pause { node, length: ms(1_000) });
+    }
+    send_by(&mut bank, leader, pay(&[(payer, -51), (payee, 50), (remote, 1)]));
+    bank.wait(ms(40));
+    send_by(&mut bank, leader, pay(&[(payer, -1), (neighbour, 1)]));
+    // This waits for that credit, and so heads the wallet's queue.
+    send_by(&mut bank, leader, pay(&[(payee, -120), (wallet, -1), (payer, 121)]));
+
+    // The chargeback is stamped, but comes only after the wallet has been emptied and filled.
+    let cut = meridian_sim::Cut { from: vec![front], to: vec![leader], delays: true };
+    bank.world.inject(Fault::Cut { cut, length: ms(160) });
+    let call = send_by(&mut bank, front, chargeback(&[(wallet, -60), (neighbour, 60)]));
+    for change in [-99, 99].into_iter().chain([-1; 16]) {
+        send_by(&mut bank, leader, pay(&[(wallet, change), (neighbour, -change)]));
+    }
+    assert_eq!(bank.outcome(call).reason, None);
 }

@@ -4,6 +4,7 @@ import java.math.BigInteger;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 
 /** What the calls of a {@link Client} give. */
@@ -21,22 +22,47 @@ public final class Answers {
 
   /** What is known of a transfer. */
   public sealed interface Found {
-    /** It does not rule out a copy that is still on its way. */
-    record Nothing() implements Found {}
+    /** A copy that is still on its way can commit only after {@code time}. */
+    record Nothing(Instant time) implements Found {}
 
     record Pending() implements Found {}
 
-    record Confirmed(Instant time, Transfer transfer) implements Found {}
+    record Confirmed(Instant time, Transfer transfer, Optional<Details> details) implements Found {}
 
-    record Declined(Instant time, Transfer transfer, long wallet) implements Found {}
+    record Declined(
+        Instant time, Transfer transfer, long wallet, String reason, Optional<Details> details)
+        implements Found {}
   }
 
   /** A row of the journal. */
-  public record Commit(Instant time, Transfer transfer, String cursor) {}
+  public record Commit(Instant time, Transfer transfer, String cursor, Optional<Details> details) {}
+
+  /**
+   * Of anything but a plain transfer. The transfer beside them has the legs that it posts.
+   *
+   * @param held by how much it changes what wallets have held
+   */
+  public record Details(Operation request, Map<Long, String> currencies, Map<Long, Long> held) {}
+
+  /** It can spend what is posted, less what is held, plus its overdraft limit. */
+  public record Wallet(
+      String currency, long posted, long held, long overdraftLimit, Operation.Status status) {}
+
+  /** In the order in which they were asked for. */
+  public record Wallets(Instant time, List<Wallet> wallets) {}
+
+  /** What one hold still reserves of one wallet. */
+  public record OpenHold(Operation.Identity hold, long amount, Instant expiry) {}
 
   /** A row of a statement. */
   public record Posting(
-      Instant time, long owner, UUID id, long change, long balanceAfter, String cursor) {}
+      Instant time,
+      long owner,
+      UUID id,
+      long change,
+      long balanceAfter,
+      String cursor,
+      String reference) {}
 
   public record WalletBalance(long wallet, String currency, long balance) {}
 

@@ -11,6 +11,8 @@ import meridian.client.Answers.Snapshot;
 import meridian.v1.LedgerGrpc;
 import meridian.v1.LedgerOuterClass;
 import meridian.v1.LedgerOuterClass.Batch;
+import meridian.v1.Operations;
+import meridian.v1.Types.DeclineReason;
 
 /** Gathers tries of transfers and of reads, and sends each node its share in one Exchange call. */
 final class Batches {
@@ -20,9 +22,13 @@ final class Batches {
   /** With this many a batch stays well below gRPC's 4 MiB. */
   private static final int WALLETS_PER_BATCH = 8192;
 
-  /** A try of a transfer, or else of a read. A transfer's snapshot has only its time. */
+  /** A try of a transfer, an operation or a read. A write's snapshot has only its time. */
   record Item(
-      Requests.Request<Snapshot>.Try sent, Transfer transfer, List<Long> wallets, ReadAt at) {}
+      Requests.Request<Snapshot>.Try sent,
+      Transfer transfer,
+      Operations.Operation operation,
+      List<Long> wallets,
+      ReadAt at) {}
 
   /** Reads and transfers go apart, since a token may be denied the one and not the other. */
   private record Destination(Node node, boolean writes) {}
@@ -35,7 +41,7 @@ final class Batches {
   }
 
   void add(Item item) {
-    var to = new Destination(item.sent.node, item.transfer != null);
+    var to = new Destination(item.sent.node, item.wallets == null);
     if (!queues.containsKey(to)) {
       queues.put(to, new ArrayDeque<>());
       links.after(to.node.calls.isEmpty() ? 0 : LINGER, () -> flush(to.node, queues.remove(to)));
@@ -89,6 +95,15 @@ final class Batches {
     int millisLeft =
         (int) Math.min(Math.max(item.sent.leftNanos() / 1_000_000, 1), Integer.MAX_VALUE);
     long seen = links.seen.get();
+    if (item.operation != null) {
+      batch
+          .addOperationsBuilder()
+          .setTag(tag)
+          .setOperation(item.operation.toBuilder().setSeen(seen))
+          .setMillisLeft(millisLeft);
+      // A batch may have only half as many operations as wallets.
+      return 1 + OperationCodec.legsOf(item.operation).size();
+    }
     Transfer transfer = item.transfer;
     if (transfer == null) {
       batch
@@ -126,9 +141,15 @@ final class Batches {
     }
     var declined = answers.getDeclined();
     for (int i = 0; i < declined.getTagsCount(); i++) {
+      var reason =
+          i < declined.getReasonsCount()
+              ? declined.getReasons(i)
+              : DeclineReason.DECLINE_REASON_UNSPECIFIED;
       var error =
           new MeridianException.Declined(
-              declined.getWallets(i), snapshot(declined.getTimestamps(i), List.of()).time());
+              declined.getWallets(i),
+              snapshot(declined.getTimestamps(i), List.of()).time(),
+              OperationCodec.reason(reason));
       take(items, declined.getTags(i)).answerWithError(error);
     }
     answers

@@ -24,12 +24,16 @@ import meridian.client.Answers.Audit;
 import meridian.client.Answers.Commit;
 import meridian.client.Answers.Found;
 import meridian.client.Answers.Interval;
+import meridian.client.Answers.OpenHold;
 import meridian.client.Answers.Opened;
 import meridian.client.Answers.Posting;
 import meridian.client.Answers.Snapshot;
 import meridian.client.Answers.Total;
+import meridian.client.Answers.Wallet;
 import meridian.client.Answers.WalletBalance;
+import meridian.client.Answers.Wallets;
 import meridian.client.LongRead.Part;
+import meridian.v1.Feed.FeedRequest;
 import meridian.v1.LedgerGrpc;
 import meridian.v1.LedgerOuterClass.AuditPart;
 import meridian.v1.LedgerOuterClass.AuditRequest;
@@ -43,6 +47,8 @@ import meridian.v1.LedgerOuterClass.OpenWalletsRequest;
 import meridian.v1.LedgerOuterClass.StatementPart;
 import meridian.v1.LedgerOuterClass.StatementRequest;
 import meridian.v1.LedgerOuterClass.WalletRange;
+import meridian.v1.Operations;
+import meridian.v1.Types;
 
 /**
  * A handle to a cluster. Threads that share it share batches too.
@@ -180,21 +186,47 @@ public final class Client implements AutoCloseable {
 
   /** Succeeds only if the money has moved. After Unknown, send the same transfer again. */
   public CompletableFuture<Instant> transfer(Transfer transfer) {
+    if (transfer.legs().stream().anyMatch(leg -> !leg.currency().isEmpty())) {
+      return apply(Operation.of(transfer));
+    }
+    return write(
+        transfer.owner(),
+        transfer.legs().size(),
+        transfer.reference(),
+        transfer.currency().length(),
+        it -> new Batches.Item(it, transfer, null, null, null));
+  }
+
+  /** The same for a hold, a capture, a void, a refund or a change of terms. */
+  public CompletableFuture<Instant> apply(Operation operation) {
+    var wire = OperationCodec.encode(operation);
+    var legs = OperationCodec.legsOf(wire);
+    int longestCode = legs.stream().mapToInt(it -> it.getCurrency().length()).max().orElse(0);
+    return write(
+        operation.owner(),
+        legs.size(),
+        operation.reference(),
+        longestCode,
+        it -> new Batches.Item(it, null, wire, null, null));
+  }
+
+  private CompletableFuture<Instant> write(
+      long owner,
+      int legs,
+      String reference,
+      int longestCode,
+      Function<Requests.Request<Snapshot>.Try, Batches.Item> item) {
     // A node would refuse these too, but they may not even fit in a message.
-    if (transfer.legs().size() > LEGS_MAX) {
+    if (legs > LEGS_MAX) {
       return invalid("LEG_COUNT", "a transfer has 2 to " + LEGS_MAX + " legs");
-    } else if (transfer.reference().getBytes(UTF_8).length > REFERENCE_BYTES_MAX) {
+    } else if (reference.getBytes(UTF_8).length > REFERENCE_BYTES_MAX) {
       return invalid(
           "REFERENCE_TOO_LONG", "a reference has at most " + REFERENCE_BYTES_MAX + " bytes");
-    } else if (transfer.currency().length() > REFERENCE_BYTES_MAX) {
+    } else if (longestCode > REFERENCE_BYTES_MAX) {
       return invalid("CURRENCY_CODE", "a currency is a short code, such as EUR");
     }
     return requests
-        .<Snapshot>start(
-            transfer.owner(),
-            true,
-            false,
-            it -> batches.add(new Batches.Item(it, transfer, null, null)))
+        .<Snapshot>start(owner, true, false, it -> batches.add(item.apply(it)))
         .thenApply(Snapshot::time);
   }
 
@@ -230,14 +262,26 @@ public final class Client implements AutoCloseable {
   private Found found(LookupReply reply) {
     if (!reply.hasOutcome()) {
       return reply.getState() == LookupReply.State.STATE_NOTHING
-          ? new Found.Nothing()
+          ? new Found.Nothing(instant(reply.getTimestamp()))
           : new Found.Pending();
     }
-    Instant time = observed(reply.getOutcome().getTimestamp());
-    Transfer transfer = Transfer.decode(reply.getTransfer());
-    return reply.getOutcome().hasDeclinedWallet()
-        ? new Found.Declined(time, transfer, reply.getOutcome().getDeclinedWallet())
-        : new Found.Confirmed(time, transfer);
+    links.observe(reply.getOutcome().getTimestamp());
+    return decided(reply.getTransfer(), reply.getOperation(), reply.getOutcome());
+  }
+
+  static Found decided(
+      Types.Transfer wire, Operations.RecordedOperation operation, Types.Outcome outcome) {
+    Instant time = instant(outcome.getTimestamp());
+    Transfer transfer = Transfer.decode(wire);
+    var details = OperationCodec.details(operation);
+    return outcome.hasDeclinedWallet()
+        ? new Found.Declined(
+            time,
+            transfer,
+            outcome.getDeclinedWallet(),
+            OperationCodec.reason(outcome.getReason()),
+            details)
+        : new Found.Confirmed(time, transfer, details);
   }
 
   /** Up to 10,000 wallets in one snapshot. With none, it only picks a time. */
@@ -251,7 +295,56 @@ public final class Client implements AutoCloseable {
         asked.isEmpty() ? 0 : asked.get(0),
         false,
         false,
-        it -> batches.add(new Batches.Item(it, null, asked, at)));
+        it -> batches.add(new Batches.Item(it, null, null, asked, at)));
+  }
+
+  /** The same, with what each has held and its terms. */
+  public CompletableFuture<Wallets> wallets(List<Long> wallets, ReadAt at) {
+    if (wallets.size() > READ_WALLETS_MAX) {
+      return invalid("OVERSIZED", "a read has at most " + READ_WALLETS_MAX + " wallets");
+    }
+    var request =
+        Operations.WalletsRequest.newBuilder()
+            .addAllWallets(wallets)
+            .setAt(at.wire)
+            .setSeen(links.seen.get());
+    Function<Operations.Wallet, Wallet> decode =
+        it ->
+            new Wallet(
+                it.getCurrency(),
+                it.getPosted(),
+                it.getHeld(),
+                it.getOverdraftLimit(),
+                OperationCodec.status(it.getStatus()));
+    return read(
+            wallets.isEmpty() ? 0 : wallets.get(0), LedgerGrpc.getWalletsMethod(), request.build())
+        .thenApply(
+            it ->
+                new Wallets(
+                    observed(it.getTimestamp()),
+                    it.getWalletsList().stream().map(decode).toList()));
+  }
+
+  /** A wallet's open holds in one snapshot, soonest to expire first. */
+  public CompletableFuture<List<OpenHold>> holds(long wallet, ReadAt at) {
+    var first = Operations.HoldsRequest.newBuilder().setWallet(wallet).setAt(at.wire);
+    return holds(first.setSeen(links.seen.get()), new ArrayList<>());
+  }
+
+  private CompletableFuture<List<OpenHold>> holds(
+      Operations.HoldsRequest.Builder request, List<OpenHold> all) {
+    return read(request.getWallet(), LedgerGrpc.getHoldsMethod(), request.build())
+        .thenCompose(
+            page -> {
+              for (var it : page.getHoldsList()) {
+                var hold = OperationCodec.identity(it.getHold());
+                all.add(new OpenHold(hold, it.getAmount(), instant(it.getExpiresAt())));
+              }
+              request
+                  .setAt(ReadAt.time(observed(page.getTimestamp())).wire)
+                  .setAfter(page.getNext());
+              return page.hasNext() ? holds(request, all) : CompletableFuture.completedFuture(all);
+            });
   }
 
   /**
@@ -272,6 +365,33 @@ public final class Client implements AutoCloseable {
     return instant(read.run(period, each).getTimestamp());
   }
 
+  /**
+   * Up to {@code count} postings, newest first and with their references.
+   *
+   * @param before empty for the first page, and then the cursor of the last page's last posting
+   */
+  public List<Posting> newestPostings(long wallet, int count, String before)
+      throws InterruptedException {
+    if (count <= 0) {
+      throw new IllegalArgumentException("the count of postings must be positive");
+    }
+    Function<Period, StatementRequest> request =
+        rest ->
+            StatementRequest.newBuilder()
+                .setWallet(wallet)
+                .setNewestFirst(true)
+                .setLimit(count)
+                .setBeforeCursor(rest.wire.getAfterCursor())
+                .setWithReferences(true)
+                .setSeen(links.seen.get())
+                .build();
+    var found = new ArrayList<Posting>();
+    new LongRead<>(
+            links, LedgerGrpc.getStatementMethod(), request, Client::postings, Posting::cursor)
+        .run(Period.ALL.after(before), found::add);
+    return found.stream().limit(count).toList();
+  }
+
   private static Part<Posting> postings(StatementPart part) {
     var rows = new ArrayList<Posting>();
     for (var line : part.getLinesList()) {
@@ -283,7 +403,8 @@ public final class Client implements AutoCloseable {
               Transfer.decode(at.getId()),
               line.getChange(),
               line.getBalanceAfter(),
-              line.getCursor()));
+              line.getCursor(),
+              line.getReference()));
     }
     return new Part<>(part.getTimestamp(), rows, part.hasEnd() ? part.getEnd() : null);
   }
@@ -305,9 +426,21 @@ public final class Client implements AutoCloseable {
           new Commit(
               instant(commit.getTimestamp()),
               Transfer.decode(commit.getTransfer()),
-              commit.getCursor()));
+              commit.getCursor(),
+              OperationCodec.details(commit.getOperation())));
     }
     return new Part<>(part.getTimestamp(), rows, part.hasEnd() ? part.getEnd() : null);
+  }
+
+  /** Gives each event once and in order, as it happens. It returns only if the query has an end. */
+  public void feed(FeedQuery query, Consumer<Event> each) throws InterruptedException {
+    Function<Period, FeedRequest> request =
+        it -> {
+          var rest = it.wire.hasAfterCursor() ? query.after(it.wire.getAfterCursor()) : query;
+          return rest.wire.toBuilder().setSeen(links.seen.get()).build();
+        };
+    new LongRead<>(links, LedgerGrpc.getFeedMethod(), request, Events::of, Event::cursor)
+        .run(Period.ALL, each);
   }
 
   /** Adds up all wallets in one snapshot. */

@@ -53,10 +53,13 @@ record Failure(
     if (word.hasInvalid()) {
       String kind = word.getInvalid().getKind().name().replace("KIND_", "");
       var error =
-          kind.equals("DEBIT_DENIED")
+          kind.equals("DEBIT_DENIED") || kind.equals("NOT_PERMITTED")
               ? new MeridianException.Denied(word.getMessage())
               : new MeridianException.Invalid(
-                  word.getMessage(), kind, word.getInvalid().getWallet());
+                  word.getMessage(),
+                  kind,
+                  word.getInvalid().getWallet(),
+                  word.getInvalid().getTimestamp());
       return new Failure(message, true, error, 0, 0);
     }
     if (word.hasHalfApplied()) {

@@ -11,13 +11,17 @@ public abstract sealed class MeridianException extends RuntimeException {
 
   /** A transfer's final outcome. To try again, use a new id. */
   public static final class Declined extends MeridianException {
-    /** The one that lacked the funds. */
+    /** The one that the reason is about, or else the owner. */
     public final long wallet;
 
     public final Instant time;
 
-    Declined(long wallet, Instant time) {
-      super("wallet " + Long.toUnsignedString(wallet) + " lacked the funds");
+    /** As in the guide to payments, such as "funds" or "frozen". */
+    public final String reason;
+
+    Declined(long wallet, Instant time, String reason) {
+      super("declined on wallet " + Long.toUnsignedString(wallet) + ", for the reason: " + reason);
+      this.reason = reason;
       this.wallet = wallet;
       this.time = time;
     }
@@ -31,8 +35,16 @@ public abstract sealed class MeridianException extends RuntimeException {
     /** The one at fault, for the kinds that name one. */
     public final long wallet;
 
+    /** Likewise, or else null. After "HISTORY_LOST", read the feed again from there. */
+    public final Instant time;
+
     Invalid(String message, String kind, long wallet) {
+      this(message, kind, wallet, 0);
+    }
+
+    Invalid(String message, String kind, long wallet, long timestamp) {
       super(message);
+      this.time = timestamp == 0 ? null : ReadAt.instant(timestamp);
       this.kind = kind;
       this.wallet = wallet;
     }

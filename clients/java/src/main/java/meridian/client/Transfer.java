@@ -42,6 +42,12 @@ public record Transfer(UUID id, List<Leg> legs, long owner, String currency, Str
     return new Transfer(id, legs, owner, currency, reference);
   }
 
+  List<Leg> legsWithCurrency() {
+    return legs.stream()
+        .map(it -> it.currency().isEmpty() ? new Leg(it.wallet(), it.change(), currency) : it)
+        .toList();
+  }
+
   static Transfer decode(Types.Transfer wire) {
     var legs =
         wire.getLegsList().stream().map(it -> new Leg(it.getWallet(), it.getChange())).toList();

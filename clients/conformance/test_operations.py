@@ -1,0 +1,66 @@
+"""Holds, refunds, exchanges, changes of terms and deadlines, through every client."""
+
+import pytest
+
+from harness import CLIENTS, local_cluster
+
+HOUR = 3_600 * 10**9
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with local_cluster(tmp_path_factory.mktemp("operations"), "--shards", 12) as cluster:
+        yield cluster
+
+
+@pytest.fixture(params=CLIENTS)
+def client(cluster, request):
+    return cluster.driver(request.param)
+
+
+def two_wallets(client, offset):
+    first = 1000 * (1 + CLIENTS.index(client.name)) + offset
+    assert client.ask("open", first, first + 1, 100) == ["2"]
+    return first, first + 1
+
+
+def confirmed(lines):
+    return int(lines[-1].removeprefix("confirmed "))
+
+
+def test_a_hold_is_listed_captured_in_part_and_refunded_up_to_the_capture(client):
+    a, b = two_wallets(client, 0)
+    hold = 2**128 - 1
+    at = confirmed(client.ask("hold", hold, 3600, f"{a}:-60", f"{b}:60"))
+    assert client.ask("wallets", b, a) == ["EUR 100 0 0 false", "EUR 100 60 0 false"]
+    assert client.ask("holds", a) == [f"{a} {hold} 60 {at + HOUR}"]
+    captured = confirmed(client.ask("capture", 2, f"{a}:{hold}", f"{a}:-40", f"{b}:40"))
+    for id, held, time in (hold, 60, at), (2, -60, captured):
+        lines = [f"{a} EUR {held}", f"{b} EUR 0", f"confirmed {time}"]
+        assert sorted(client.ask("details", a, id)) == lines
+    assert client.ask("void", 3, f"{a}:{hold}") == ["declined settled"]
+    assert client.ask("capture", 4, f"{a}:77") == ["invalid"]
+    assert client.ask("refund", 4, f"{a}:2", f"{b}:-41", f"{a}:41") == ["declined exceeded"]
+    confirmed(client.ask("refund", 5, f"{a}:2", f"{b}:-40", f"{a}:40"))
+    assert client.ask("wallets", a) == ["EUR 100 0 0 false"]
+
+
+def test_an_exchange_commits_before_its_deadline_and_not_after(cluster, client):
+    a, b = two_wallets(client, 10)
+    cluster.run("open", f"{a + 2}-{b + 2}", "--currency", "USDC", "--balance", 100)
+    legs = f"{a}:-5", f"{b}:5", f"{a + 2}:-6:USDC", f"{b + 2}:6:USDC"
+    [nothing_through] = map(int, client.ask("details", a, 1))
+    assert client.ask("until", 1, nothing_through, *legs) == ["declined deadline"]
+    at = confirmed(client.ask("until", 2, nothing_through + HOUR, *legs))
+    lines = client.ask("details", a, 2)
+    assert f"{b + 2} USDC 0" in lines and confirmed(lines) == at
+
+
+def test_terms_change_but_not_by_a_payers_token(cluster, client):
+    a, b = two_wallets(client, 20)
+    token = cluster.json("token", "add", client.name, "--role", "payer")["token"]
+    assert cluster.driver(client.name, token).ask("freeze", 1, a) == ["denied"]
+    for id, change in (1, ("freeze", 1, a)), (2, ("limit", 2, a, 7)):
+        assert confirmed(client.ask(*change)) == confirmed(client.ask("details", a, id))
+    assert client.ask("wallets", a) == ["EUR 100 0 7 true"]
+    assert client.ask("hold", 3, 60, f"{a}:-1", f"{b}:1") == ["declined frozen"]

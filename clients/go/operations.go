@@ -1,0 +1,267 @@
+package meridian
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"meridian.example/meridian/clients/go/pb"
+)
+
+// operationBytesMax is more than any valid operation takes.
+const operationBytesMax = 32 << 10
+
+// An Operation is a [Transfer], [Hold], [Capture], [Void] or [Amendment]. They all share their ids.
+type Operation interface{ encode() *pb.Operation }
+
+// An Identity names an operation.
+type Identity struct {
+	Owner uint64
+	ID    ID
+}
+
+// A Hold reserves the debits of its legs. A token that may debit its owner can capture or void it.
+// The fields that it shares with [Transfer] mean the same.
+type Hold struct {
+	ID    ID
+	Legs  []Leg
+	Owner *uint64
+	// Give one of these two. ExpiresAfter counts from the hold's own timestamp.
+	ExpiresAt    Timestamp
+	ExpiresAfter time.Duration
+	Currencies   map[uint64]string
+	ValidUntil   Timestamp
+	Reference    string
+}
+
+// A Capture posts held money. It has its hold's owner.
+type Capture struct {
+	ID   ID
+	Hold Identity
+	// Legs may debit only the held wallets. Without any, it takes all that is left.
+	Legs []Leg
+	// KeepRest leaves the rest held. Otherwise that is freed.
+	KeepRest   bool
+	Currencies map[uint64]string
+	ValidUntil Timestamp
+	Reference  string
+}
+
+// A Void frees all that is left of a hold. It has that hold's owner.
+type Void struct {
+	ID         ID
+	Hold       Identity
+	ValidUntil Timestamp
+	Reference  string
+}
+
+// An Amendment changes a wallet's terms. The wallet is its owner.
+type Amendment struct {
+	ID     ID
+	Wallet uint64
+	// Give one of these two.
+	OverdraftLimit *int64
+	Status         Status
+	ValidUntil     Timestamp
+	Reference      string
+}
+
+// A Status says what a wallet takes part in.
+type Status = pb.WalletStatus
+
+// The statuses of a wallet. Closed is for good, and needs a wallet with nothing posted or held.
+const (
+	Open         = pb.WalletStatus_WALLET_STATUS_OPEN
+	DebitsFrozen = pb.WalletStatus_WALLET_STATUS_DEBITS_FROZEN
+	Frozen       = pb.WalletStatus_WALLET_STATUS_FROZEN
+	Closed       = pb.WalletStatus_WALLET_STATUS_CLOSED
+)
+
+// Details are what a lookup, the journal and the feed add for anything but a plain transfer.
+// The Transfer beside them has the legs that it posts, which may all be zero.
+type Details struct {
+	// Request is as it was sent.
+	Request Operation
+	// Currencies has that of each wallet.
+	Currencies map[uint64]string
+	// Held says by how much it changes what wallets have held.
+	Held map[uint64]int64
+}
+
+// Apply returns no error only if the operation is confirmed. After [ErrUnknown], send the same one again.
+func (c *Client) Apply(ctx context.Context, operation Operation) (Timestamp, error) {
+	wire := operation.encode()
+	// Any of these would spoil the batch that it shares with others.
+	encoded, err := proto.Marshal(wire)
+	switch legs := len(legsOf(wire)); {
+	case decodeID(wire.Id) == ID{}:
+		return 0, invalid("MALFORMED", "the operation has no id")
+	case wire.Kind == nil:
+		return 0, invalid("MALFORMED", "give a hold one expiry, and an amendment one change")
+	case legs > legsMax:
+		return 0, invalid("LEG_COUNT", "a transfer has 2 to %d legs, not %d", legsMax, legs)
+	case len(wire.Reference) > referenceBytesMax:
+		return 0, invalid("REFERENCE_TOO_LONG", "the reference is longer than %d bytes", referenceBytesMax)
+	case err != nil:
+		return 0, invalid("MALFORMED", "the reference or a currency is not UTF-8")
+	case len(encoded) > operationBytesMax:
+		return 0, invalid("CURRENCY_CODE", "a currency is a short code, such as EUR")
+	}
+	wire.Seen = c.seen.Load()
+	outcome, err := c.exchange(ctx, tries{wallet: *wire.Owner, writes: true}, &item{operation: wire})
+	return outcome.Timestamp, err
+}
+
+func legsOf(wire *pb.Operation) []*pb.Operation_Leg {
+	return slices.Concat(wire.GetTransfer().GetLegs(), wire.GetHold().GetLegs(), wire.GetCapture().GetLegs())
+}
+
+// ownerOf is the lowest-numbered debited wallet, unless one is named.
+func ownerOf(named *uint64, legs []Leg) uint64 {
+	if named != nil {
+		return *named
+	} else if len(legs) == 0 {
+		return 0
+	}
+	return slices.MinFunc(legs, func(a, b Leg) int {
+		return cmp.Or(count(b.Change < 0)-count(a.Change < 0), cmp.Compare(a.Wallet, b.Wallet))
+	}).Wallet
+}
+
+func newOperation(id ID, owner uint64, validUntil Timestamp, reference string) *pb.Operation {
+	wire := &pb.Operation{Id: id.encode(), Owner: &owner, Reference: reference}
+	if validUntil != 0 {
+		wire.ValidUntil = new(int64(validUntil))
+	}
+	return wire
+}
+
+func encodeLegs(legs []Leg, currencies map[uint64]string, others string) []*pb.Operation_Leg {
+	wire := make([]*pb.Operation_Leg, len(legs))
+	for i, leg := range legs {
+		wire[i] = &pb.Operation_Leg{Wallet: leg.Wallet, Change: leg.Change, Currency: cmp.Or(currencies[leg.Wallet], others)}
+	}
+	return wire
+}
+
+func (i Identity) encode() *pb.Identity { return &pb.Identity{Owner: i.Owner, Id: i.ID.encode()} }
+
+func decodeIdentity(wire *pb.Identity) Identity {
+	return Identity{wire.GetOwner(), decodeID(wire.GetId())}
+}
+
+func (t Transfer) isPlain() bool {
+	return len(t.Currencies) == 0 && t.Refunds == nil && !t.Privileged && t.ValidUntil == 0
+}
+
+func (t Transfer) encode() *pb.Operation {
+	kind := &pb.Operation_Transfer{Legs: encodeLegs(t.Legs, t.Currencies, t.Currency), Privileged: t.Privileged}
+	if t.Refunds != nil {
+		kind.Refunds, t.Owner = t.Refunds.encode(), cmp.Or(t.Owner, &t.Refunds.Owner)
+	}
+	wire := newOperation(t.ID, ownerOf(t.Owner, t.Legs), t.ValidUntil, t.Reference)
+	wire.Kind = &pb.Operation_Transfer_{Transfer: kind}
+	return wire
+}
+
+func (h Hold) encode() *pb.Operation {
+	wire := newOperation(h.ID, ownerOf(h.Owner, h.Legs), h.ValidUntil, h.Reference)
+	kind := &pb.Operation_Hold{Legs: encodeLegs(h.Legs, h.Currencies, "")}
+	switch {
+	case h.ExpiresAt == 0:
+		kind.Expiry = &pb.Operation_Hold_ExpiresAfterNanos{ExpiresAfterNanos: int64(h.ExpiresAfter)}
+	case h.ExpiresAfter == 0:
+		kind.Expiry = &pb.Operation_Hold_ExpiresAt{ExpiresAt: int64(h.ExpiresAt)}
+	default:
+		return wire
+	}
+	wire.Kind = &pb.Operation_Hold_{Hold: kind}
+	return wire
+}
+
+func (c Capture) encode() *pb.Operation {
+	wire := newOperation(c.ID, c.Hold.Owner, c.ValidUntil, c.Reference)
+	kind := &pb.Operation_Capture{Legs: encodeLegs(c.Legs, c.Currencies, ""), Hold: c.Hold.encode(), KeepRest: c.KeepRest}
+	wire.Kind = &pb.Operation_Capture_{Capture: kind}
+	return wire
+}
+
+func (v Void) encode() *pb.Operation {
+	wire := newOperation(v.ID, v.Hold.Owner, v.ValidUntil, v.Reference)
+	wire.Kind = &pb.Operation_Void_{Void: &pb.Operation_Void{Hold: v.Hold.encode()}}
+	return wire
+}
+
+func (a Amendment) encode() *pb.Operation {
+	wire, kind := newOperation(a.ID, a.Wallet, a.ValidUntil, a.Reference), &pb.Operation_Amendment{Wallet: a.Wallet}
+	switch {
+	case a.OverdraftLimit != nil && a.Status == 0:
+		kind.Change = &pb.Operation_Amendment_OverdraftLimit{OverdraftLimit: *a.OverdraftLimit}
+	case a.OverdraftLimit == nil && a.Status >= Open && a.Status <= Closed:
+		kind.Change = &pb.Operation_Amendment_Status{Status: a.Status}
+	default:
+		return wire
+	}
+	wire.Kind = &pb.Operation_Amendment_{Amendment: kind}
+	return wire
+}
+
+func decodeOperation(wire *pb.Operation) Operation {
+	id, until, reference := decodeID(wire.GetId()), Timestamp(wire.GetValidUntil()), wire.GetReference()
+	var legs []Leg
+	currencies := map[uint64]string{}
+	for _, leg := range legsOf(wire) {
+		if legs = append(legs, Leg{leg.Wallet, leg.Change}); leg.Currency != "" {
+			currencies[leg.Wallet] = leg.Currency
+		}
+	}
+	switch kind := wire.GetKind().(type) {
+	case *pb.Operation_Transfer_:
+		t := Transfer{id, legs, wire.Owner, "", reference, currencies, nil, kind.Transfer.Privileged, until}
+		if kind.Transfer.Refunds != nil {
+			t.Refunds = new(decodeIdentity(kind.Transfer.Refunds))
+		}
+		return t
+	case *pb.Operation_Hold_:
+		at, after := Timestamp(kind.Hold.GetExpiresAt()), time.Duration(kind.Hold.GetExpiresAfterNanos())
+		return Hold{id, legs, wire.Owner, at, after, currencies, until, reference}
+	case *pb.Operation_Capture_:
+		return Capture{id, decodeIdentity(kind.Capture.Hold), legs, kind.Capture.KeepRest, currencies, until, reference}
+	case *pb.Operation_Void_:
+		return Void{id, decodeIdentity(kind.Void.Hold), until, reference}
+	case *pb.Operation_Amendment_:
+		a := Amendment{id, kind.Amendment.Wallet, nil, kind.Amendment.GetStatus(), until, reference}
+		if a.Status == 0 {
+			a.OverdraftLimit = new(kind.Amendment.GetOverdraftLimit())
+		}
+		return a
+	}
+	return nil
+}
+
+func decodeDetails(wire *pb.RecordedOperation) *Details {
+	if wire == nil {
+		return nil
+	}
+	details := &Details{decodeOperation(wire.Request), map[uint64]string{}, map[uint64]int64{}}
+	for _, step := range wire.Steps {
+		details.Currencies[step.Wallet] = step.Currency
+		switch step.Action {
+		case pb.RecordedOperation_Step_ACTION_RESERVE:
+			details.Held[step.Wallet] = step.Amount
+		case pb.RecordedOperation_Step_ACTION_RELEASE:
+			details.Held[step.Wallet] = -step.Amount
+		}
+	}
+	return details
+}
+
+// reasonName spells a reason as the commands do.
+func reasonName(reason pb.DeclineReason) string {
+	name := strings.TrimPrefix(cmp.Or(reason, pb.DeclineReason_DECLINE_REASON_FUNDS).String(), "DECLINE_REASON_")
+	return strings.ReplaceAll(strings.ToLower(name), "_", "-")
+}

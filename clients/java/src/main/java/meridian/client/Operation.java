@@ -1,0 +1,124 @@
+package meridian.client;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+
+/**
+ * A hold, capture, void, refund or change of terms, or a transfer with a deadline. Operations share
+ * their ids with transfers, and likewise have one outcome however often they are sent.
+ *
+ * @param validUntil it never commits after this, which must be the same on every try
+ */
+public record Operation(
+    UUID id, long owner, Kind kind, Optional<Instant> validUntil, String reference) {
+  public Operation {
+    Objects.requireNonNull(id, "id");
+    Objects.requireNonNull(kind, "kind");
+    Objects.requireNonNull(validUntil, "validUntil");
+    Objects.requireNonNull(reference, "reference");
+  }
+
+  /** Names a transfer or an operation. */
+  public record Identity(long owner, UUID id) {}
+
+  /** What a wallet takes part in. Closing is for good, and needs nothing posted or held. */
+  public enum Status {
+    OPEN,
+    DEBITS_FROZEN,
+    FROZEN,
+    CLOSED
+  }
+
+  /** What an operation does. */
+  public sealed interface Kind {
+    /** A privileged one may pass a limit or a freeze, as a chargeback must. */
+    record Post(List<Leg> legs, Optional<Identity> refunds, boolean privileged) implements Kind {}
+
+    record HoldFor(List<Leg> legs, Duration length) implements Kind {}
+
+    record HoldUntil(List<Leg> legs, Instant expiry) implements Kind {}
+
+    record Capture(Identity hold, List<Leg> legs, boolean keepRest) implements Kind {}
+
+    record VoidHold(Identity hold) implements Kind {}
+
+    record SetOverdraftLimit(long limit) implements Kind {}
+
+    record SetStatus(Status status) implements Kind {}
+  }
+
+  private Operation(UUID id, long owner, Kind kind) {
+    this(id, owner, kind, Optional.empty(), "");
+  }
+
+  /** The same transfer, so that it can be given a deadline. */
+  public static Operation of(Transfer transfer) {
+    return post(transfer, Optional.empty(), false);
+  }
+
+  /** A transfer that may pass a limit or a freeze. It takes a token that allows this. */
+  public static Operation privileged(Transfer transfer) {
+    return post(transfer, Optional.empty(), true);
+  }
+
+  /** Reverses part of a transfer or capture. All its refunds together never exceed it. */
+  public static Operation refund(UUID id, Identity original, List<Leg> legs) {
+    return post(Transfer.of(id, legs).withOwner(original.owner()), Optional.of(original), false);
+  }
+
+  /** Reserves the transfer's debits. A token that may debit its owner can capture or void it. */
+  public static Operation hold(Transfer transfer, Duration length) {
+    return like(transfer, new Kind.HoldFor(transfer.legsWithCurrency(), length));
+  }
+
+  public static Operation hold(Transfer transfer, Instant expiry) {
+    return like(transfer, new Kind.HoldUntil(transfer.legsWithCurrency(), expiry));
+  }
+
+  /** Posts all that is left of a hold. */
+  public static Operation capture(UUID id, Identity hold) {
+    return capture(id, hold, List.of(), false);
+  }
+
+  /** The legs may debit only the held wallets. The rest is freed, unless it is kept. */
+  public static Operation capture(UUID id, Identity hold, List<Leg> legs, boolean keepRest) {
+    return new Operation(id, hold.owner(), new Kind.Capture(hold, List.copyOf(legs), keepRest));
+  }
+
+  /** Frees all that is left of a hold. */
+  public static Operation voidHold(UUID id, Identity hold) {
+    return new Operation(id, hold.owner(), new Kind.VoidHold(hold));
+  }
+
+  public static Operation setOverdraftLimit(UUID id, long wallet, long limit) {
+    return new Operation(id, wallet, new Kind.SetOverdraftLimit(limit));
+  }
+
+  public static Operation setStatus(UUID id, long wallet, Status status) {
+    return new Operation(id, wallet, new Kind.SetStatus(status));
+  }
+
+  public Operation withValidUntil(Instant deadline) {
+    return new Operation(id, owner, kind, Optional.of(deadline), reference);
+  }
+
+  public Operation withReference(String reference) {
+    return new Operation(id, owner, kind, validUntil, reference);
+  }
+
+  public Identity identity() {
+    return new Identity(owner, id);
+  }
+
+  private static Operation post(Transfer transfer, Optional<Identity> refunds, boolean privileged) {
+    return like(transfer, new Kind.Post(transfer.legsWithCurrency(), refunds, privileged));
+  }
+
+  private static Operation like(Transfer transfer, Kind kind) {
+    return new Operation(transfer.id(), transfer.owner(), kind).withReference(transfer.reference());
+  }
+}

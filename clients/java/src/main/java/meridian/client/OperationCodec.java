@@ -1,0 +1,156 @@
+package meridian.client;
+
+import static meridian.client.ReadAt.instant;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import meridian.client.Answers.Details;
+import meridian.client.Operation.Identity;
+import meridian.client.Operation.Kind;
+import meridian.client.Operation.Status;
+import meridian.v1.Operations;
+import meridian.v1.Operations.WalletStatus;
+import meridian.v1.Types.DeclineReason;
+
+/** Between operations and the generated messages. */
+final class OperationCodec {
+  private static final String STATUS_PREFIX = "WALLET_STATUS_";
+
+  private OperationCodec() {}
+
+  static Operations.Operation encode(Operation operation) {
+    var wire =
+        Operations.Operation.newBuilder()
+            .setId(Transfer.encode(operation.id()))
+            .setOwner(operation.owner())
+            .setReference(operation.reference());
+    operation.validUntil().ifPresent(it -> wire.setValidUntil(ReadAt.nanos(it)));
+    Kind kind = operation.kind();
+    if (kind instanceof Kind.Post it) {
+      wire.getTransferBuilder().addAllLegs(encode(it.legs())).setPrivileged(it.privileged());
+      it.refunds().ifPresent(original -> wire.getTransferBuilder().setRefunds(encode(original)));
+    } else if (kind instanceof Kind.HoldFor it) {
+      wire.getHoldBuilder()
+          .addAllLegs(encode(it.legs()))
+          .setExpiresAfterNanos(it.length().toNanos());
+    } else if (kind instanceof Kind.HoldUntil it) {
+      wire.getHoldBuilder().addAllLegs(encode(it.legs())).setExpiresAt(ReadAt.nanos(it.expiry()));
+    } else if (kind instanceof Kind.Capture it) {
+      wire.getCaptureBuilder()
+          .addAllLegs(encode(it.legs()))
+          .setHold(encode(it.hold()))
+          .setKeepRest(it.keepRest());
+    } else if (kind instanceof Kind.VoidHold it) {
+      wire.getVoidBuilder().setHold(encode(it.hold()));
+    } else if (kind instanceof Kind.SetOverdraftLimit it) {
+      wire.getAmendmentBuilder().setWallet(operation.owner()).setOverdraftLimit(it.limit());
+    } else if (kind instanceof Kind.SetStatus it) {
+      var status = WalletStatus.valueOf(STATUS_PREFIX + it.status());
+      wire.getAmendmentBuilder().setWallet(operation.owner()).setStatus(status);
+    }
+    return wire.build();
+  }
+
+  private static Operations.Identity encode(Identity identity) {
+    return Operations.Identity.newBuilder()
+        .setOwner(identity.owner())
+        .setId(Transfer.encode(identity.id()))
+        .build();
+  }
+
+  private static List<Operations.Operation.Leg> encode(List<Leg> legs) {
+    var wire = Operations.Operation.Leg.newBuilder();
+    return legs.stream()
+        .map(
+            it ->
+                wire.setWallet(it.wallet())
+                    .setChange(it.change())
+                    .setCurrency(it.currency())
+                    .build())
+        .toList();
+  }
+
+  static List<Operations.Operation.Leg> legsOf(Operations.Operation wire) {
+    return switch (wire.getKindCase()) {
+      case HOLD -> wire.getHold().getLegsList();
+      case CAPTURE -> wire.getCapture().getLegsList();
+      default -> wire.getTransfer().getLegsList();
+    };
+  }
+
+  static Identity identity(Operations.Identity wire) {
+    return new Identity(wire.getOwner(), Transfer.decode(wire.getId()));
+  }
+
+  static Status status(WalletStatus wire) {
+    return Status.valueOf(wire.name().replace(STATUS_PREFIX, ""));
+  }
+
+  /** Spells it as the commands do. */
+  static String reason(DeclineReason wire) {
+    var known =
+        wire == DeclineReason.DECLINE_REASON_UNSPECIFIED
+            ? DeclineReason.DECLINE_REASON_FUNDS
+            : wire;
+    return known.name().replace("DECLINE_REASON_", "").replace('_', '-').toLowerCase(Locale.ROOT);
+  }
+
+  static Optional<Details> details(Operations.RecordedOperation wire) {
+    if (!wire.hasRequest()) {
+      return Optional.empty();
+    }
+    var currencies = new HashMap<Long, String>();
+    var held = new HashMap<Long, Long>();
+    for (var step : wire.getStepsList()) {
+      currencies.put(step.getWallet(), step.getCurrency());
+      switch (step.getAction()) {
+        case ACTION_RESERVE -> held.put(step.getWallet(), step.getAmount());
+        case ACTION_RELEASE -> held.put(step.getWallet(), -step.getAmount());
+        default -> {}
+      }
+    }
+    var sent = wire.getRequest();
+    var deadline = Optional.of(instant(sent.getValidUntil())).filter(it -> sent.hasValidUntil());
+    var request =
+        new Operation(
+            Transfer.decode(sent.getId()),
+            sent.getOwner(),
+            kind(sent),
+            deadline,
+            sent.getReference());
+    return Optional.of(new Details(request, Map.copyOf(currencies), Map.copyOf(held)));
+  }
+
+  private static Kind kind(Operations.Operation wire) {
+    var legs =
+        legsOf(wire).stream()
+            .map(it -> new Leg(it.getWallet(), it.getChange(), it.getCurrency()))
+            .toList();
+    var hold = wire.getHold();
+    var transfer = wire.getTransfer();
+    var amendment = wire.getAmendment();
+    return switch (wire.getKindCase()) {
+      case HOLD ->
+          hold.hasExpiresAt()
+              ? new Kind.HoldUntil(legs, instant(hold.getExpiresAt()))
+              : new Kind.HoldFor(legs, Duration.ofNanos(hold.getExpiresAfterNanos()));
+      case CAPTURE ->
+          new Kind.Capture(
+              identity(wire.getCapture().getHold()), legs, wire.getCapture().getKeepRest());
+      case VOID -> new Kind.VoidHold(identity(wire.getVoid().getHold()));
+      case AMENDMENT ->
+          amendment.hasStatus()
+              ? new Kind.SetStatus(status(amendment.getStatus()))
+              : new Kind.SetOverdraftLimit(amendment.getOverdraftLimit());
+      default -> {
+        var refunds =
+            Optional.of(identity(transfer.getRefunds())).filter(it -> transfer.hasRefunds());
+        yield new Kind.Post(legs, refunds, transfer.getPrivileged());
+      }
+    };
+  }
+}

@@ -1,0 +1,61 @@
+"""The feed's events. Each has its place in the feed as `timestamp`, and a `cursor` for `after`."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import TypeAlias
+
+from meridian import _operations, _wire
+from meridian._values import Details, Outcome, Transfer
+from meridian.v1 import ledger_pb2 as ledger
+
+
+@dataclass(frozen=True, slots=True)
+class Decided:
+    """An operation was confirmed or declined. A decline's outcome may have an earlier timestamp."""
+
+    timestamp: int
+    cursor: str
+    currency: str
+    """That of its owner's wallet."""
+    transfer: Transfer
+    outcome: Outcome
+    details: Details | None
+
+
+@dataclass(frozen=True, slots=True)
+class Opening:
+    """Wallets of one group that were opened together."""
+
+    timestamp: int
+    cursor: str
+    currency: str
+    wallets: list[int]
+    balance: int
+    overdraft_limit: int
+
+
+@dataclass(frozen=True, slots=True)
+class Complete:
+    """A watermark: nothing more comes at or below its timestamp."""
+
+    timestamp: int
+    cursor: str
+
+
+Event: TypeAlias = Decided | Opening | Complete
+
+
+def decode(part: ledger.FeedPart) -> Iterator[Event]:
+    for event in part.events:
+        place = event.timestamp, event.cursor
+        match event.WhichOneof("kind"):
+            case "decided":
+                transfer = _wire.decode_transfer(event.decided.transfer)
+                outcome = _wire.decode_outcome(event.decided.outcome)
+                details = _operations.decode_details(event.decided.operation)
+                yield Decided(*place, event.currency, transfer, outcome, details)
+            case "opened":
+                terms = event.opened.opening_balance, event.opened.overdraft_limit
+                yield Opening(*place, event.currency, list(event.opened.wallets), *terms)
+            case "complete":
+                yield Complete(*place)

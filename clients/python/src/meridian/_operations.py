@@ -1,0 +1,150 @@
+"""Between operations, as this package has them, and the generated messages."""
+
+from collections.abc import Iterable, Mapping
+from datetime import timedelta
+from typing import Any, cast
+
+from meridian import _wire
+from meridian._values import (
+    Amendment,
+    Capture,
+    Commit,
+    Details,
+    Hold,
+    Identity,
+    OpenHold,
+    Operation,
+    Status,
+    Transfer,
+    Void,
+    Wallet,
+)
+from meridian.v1 import ledger_pb2 as ledger
+from meridian.v1 import operations_pb2 as pb
+
+_STATUSES: dict[Status, pb.WalletStatus] = {
+    "open": pb.WALLET_STATUS_OPEN,
+    "debits-frozen": pb.WALLET_STATUS_DEBITS_FROZEN,
+    "frozen": pb.WALLET_STATUS_FROZEN,
+    "closed": pb.WALLET_STATUS_CLOSED,
+}
+_STATUS_NAMES = {number: name for name, number in _STATUSES.items()}
+_MICROSECOND = timedelta(microseconds=1)
+
+
+def default_owner(legs: Mapping[int, int]) -> int:
+    debited = [wallet for wallet, change in legs.items() if change < 0]
+    return int(min(debited or legs, default=0))
+
+
+def is_plain(transfer: Transfer) -> bool:
+    is_special = transfer.currencies or transfer.refunds or transfer.privileged
+    return not is_special and transfer.valid_until is None
+
+
+def _identity(identity: Identity) -> pb.Identity:
+    owner, id = identity
+    return pb.Identity(owner=owner, id=_wire.encode_id(id))
+
+
+def _legs(it: Transfer | Hold | Capture, others: str | None = None) -> Iterable[pb.Operation.Leg]:
+    for wallet, change in it.legs.items():
+        currency = (it.currencies or {}).get(wallet, others)
+        yield pb.Operation.Leg(wallet=wallet, change=change, currency=currency)
+
+
+def encode(it: Operation) -> pb.Operation:
+    """Its owner is always set."""
+    wire = pb.Operation(id=_wire.encode_id(it.id), reference=it.reference)
+    if it.valid_until is not None:
+        wire.valid_until = _wire.encode_time(it.valid_until)
+    match it:
+        case Transfer():
+            wire.transfer.privileged = it.privileged
+            wire.transfer.legs.extend(_legs(it, it.currency))
+            if it.refunds:
+                wire.transfer.refunds.CopyFrom(_identity(it.refunds))
+            default = it.refunds[0] if it.refunds else default_owner(it.legs)
+            wire.owner = default if it.owner is None else it.owner
+        case Hold():
+            wire.hold.legs.extend(_legs(it))
+            if isinstance(it.expires, timedelta):
+                wire.hold.expires_after_nanos = it.expires // _MICROSECOND * 1000
+            else:
+                wire.hold.expires_at = _wire.encode_time(it.expires)
+            wire.owner = default_owner(it.legs) if it.owner is None else it.owner
+        case Capture():
+            wire.owner, wire.capture.keep_rest = it.hold[0], it.keep_rest
+            wire.capture.hold.CopyFrom(_identity(it.hold))
+            wire.capture.legs.extend(_legs(it))
+        case Void():
+            wire.owner = it.hold[0]
+            wire.void.hold.CopyFrom(_identity(it.hold))
+        case Amendment():
+            wire.owner = wire.amendment.wallet = it.wallet
+            if it.status is None and it.overdraft_limit is not None:
+                wire.amendment.overdraft_limit = it.overdraft_limit
+            elif it.status in _STATUSES and it.overdraft_limit is None:
+                wire.amendment.status = _STATUSES[it.status]
+            else:
+                raise ValueError(f"give either an overdraft_limit, or a status of {[*_STATUSES]}")
+    return wire
+
+
+def _decode_identity(wire: pb.Identity) -> Identity:
+    return Identity(wire.owner, _wire.decode_id(wire.id))
+
+
+def _decode_request(wire: pb.Operation) -> Operation:
+    asked = [*wire.transfer.legs, *wire.hold.legs, *wire.capture.legs]
+    common: dict[str, Any] = {
+        "id": _wire.decode_id(wire.id),
+        "reference": wire.reference,
+        "valid_until": wire.valid_until or None,
+    }
+    legs: dict[str, Any] = {
+        "legs": {leg.wallet: leg.change for leg in asked},
+        "currencies": {leg.wallet: leg.currency for leg in asked if leg.currency} or None,
+    }
+    match wire.WhichOneof("kind"):
+        case "hold":
+            expires = wire.hold.expires_at or wire.hold.expires_after_nanos // 1000 * _MICROSECOND
+            return Hold(expires=expires, owner=wire.owner, **legs, **common)
+        case "capture":
+            hold = _decode_identity(wire.capture.hold)
+            return Capture(hold=hold, keep_rest=wire.capture.keep_rest, **legs, **common)
+        case "void":
+            return Void(hold=_decode_identity(wire.void.hold), **common)
+        case "amendment":
+            status = _STATUS_NAMES.get(wire.amendment.status)
+            limit = None if status else wire.amendment.overdraft_limit
+            return Amendment(wallet=wire.owner, overdraft_limit=limit, status=status, **common)
+    transfer = wire.transfer
+    refunds = _decode_identity(transfer.refunds) if transfer.HasField("refunds") else None
+    return Transfer(
+        owner=wire.owner, refunds=refunds, privileged=transfer.privileged, **legs, **common
+    )
+
+
+def decode_details(wire: pb.RecordedOperation) -> Details | None:
+    if not wire.steps:
+        return None
+    step = pb.RecordedOperation.Step
+    signs = {step.ACTION_RESERVE: 1, step.ACTION_RELEASE: -1}
+    held = {it.wallet: signs[it.action] * it.amount for it in wire.steps if it.action in signs}
+    currencies = {it.wallet: it.currency for it in wire.steps}
+    return Details(_decode_request(wire.request), currencies, held)
+
+
+def decode_commit(wire: ledger.Commit) -> Commit:
+    details = decode_details(wire.operation) if wire.HasField("operation") else None
+    return Commit(wire.timestamp, _wire.decode_transfer(wire.transfer), wire.cursor, details)
+
+
+def decode_wallet(wire: pb.Wallet) -> Wallet:
+    status = _STATUS_NAMES.get(wire.status, cast(Status, str(wire.status)))
+    return Wallet(wire.currency, wire.posted, wire.held, wire.overdraft_limit, status)
+
+
+def decode_open_hold(wire: pb.OpenHold) -> OpenHold:
+    return OpenHold(_decode_identity(wire.hold), wire.amount, wire.expires_at)

@@ -1,0 +1,63 @@
+//! A backup is the ledger's feed, cut into immutable *segments* in an object store.
+//!
+//! ```text
+//! <cluster>-<began>/<after>-<until>.segment     the events above `after`, up to `until`
+//! ```
+//!
+//! A folder is a *series*: one history of one cluster, from its first event on. The events up to any
+//! timestamp are the consistent cut at it. When the cluster loses history, a new series begins.
+//!
+//! There is no index and no lock. A segment's events follow from its series and its two timestamps,
+//! so segments may overlap, and any number of writers may be killed at any point. Each segment has
+//! the sums of all events before and after it, and a reader checks that they join up.
+//!
+//! The logic reaches the world only through [`Source`] and [`Objects`], so `tests/faults` runs it from a seed.
+
+mod catalog;
+mod objects;
+mod prune;
+mod reader;
+mod repository;
+mod seal;
+mod segment;
+mod writer;
+
+pub use catalog::{Catalog, Series, SeriesId};
+use meridian_time::Timestamp;
+pub use objects::{Location, Objects};
+pub use prune::Pruned;
+pub use reader::{Piece, Reader};
+pub use repository::Repository;
+pub use seal::Key;
+pub use segment::{Audited, HalfApplied, Record, Sums};
+pub use writer::{Feed, Source, Writer};
+
+pub type Result<T> = std::result::Result<T, Error>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The URL, key or version is not the backup's. Trying again cannot help.
+    #[error("{0}")]
+    Setup(String),
+    #[error("the object store failed: {0}")]
+    Store(String),
+    #[error("cannot read from the cluster: {0}")]
+    Cluster(String),
+    #[error("{0} has been deleted")]
+    Deleted(String),
+    #[error("{name} is damaged: {why}")]
+    Damaged { name: String, why: &'static str },
+    #[error(
+        "the backup lacks the events after {after}{}; only times up to that one can be restored",
+        cause.as_ref().map_or(String::new(), |it| format!(", because {it}"))
+    )]
+    Gap { after: Timestamp, cause: Option<Box<Error>> },
+    #[error("there is no complete backup here")]
+    Empty,
+    #[error("{at} is not covered: the newest time that can be restored is {newest}")]
+    NotCovered { at: Timestamp, newest: Timestamp },
+    #[error("the cluster's history is no longer the one that was backed up")]
+    HistoryLost,
+    #[error("the cluster's balances at {0} are not those that its feed adds up to")]
+    Mismatch(Timestamp),
+}

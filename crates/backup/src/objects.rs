@@ -1,0 +1,145 @@
+//! The object store: a folder, or a bucket of S3.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::BoxFuture;
+use futures_util::{FutureExt, TryStreamExt};
+use object_store::aws::AmazonS3Builder;
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{BackoffConfig, ObjectStore, ObjectStoreExt, RetryConfig};
+use url::Url;
+
+use crate::{Error, Result};
+
+pub trait Objects: Send + Sync {
+    /// Every name, with its size.
+    fn list(&self) -> BoxFuture<'_, Result<Vec<(String, u64)>>>;
+    /// Fails with [`Error::Deleted`] if there is none.
+    fn get(&self, name: String) -> BoxFuture<'_, Result<Vec<u8>>>;
+    /// Atomic, and durable when it returns. After an error it may have taken effect.
+    fn put(&self, name: String, bytes: Vec<u8>) -> BoxFuture<'_, Result<()>>;
+    /// Succeeds if there is none.
+    fn delete(&self, name: String) -> BoxFuture<'_, Result<()>>;
+}
+
+pub struct Location(PrefixStore<Arc<dyn ObjectStore>>);
+
+impl Location {
+    /// Takes a folder, `file:///FOLDER` or `s3://BUCKET/PREFIX`. `variable` looks one up in the
+    /// environment. Nothing is sent or written yet.
+    pub fn parse(text: &str, variable: impl Fn(&str) -> Option<String>) -> Result<Self> {
+        let unknown =
+            || Error::Setup(format!("`{text}` is neither a folder nor s3://BUCKET/PREFIX"));
+        if !text.contains("://") {
+            return Self::folder(text.as_ref());
+        }
+        let url = Url::parse(text).map_err(|_| unknown())?;
+        match (url.scheme(), url.host_str()) {
+            ("file", _) => Self::folder(&url.to_file_path().map_err(|()| unknown())?),
+            ("s3", Some(bucket)) if url.authority() == bucket => {
+                let prefix = Path::from_url_path(url.path()).map_err(setup)?;
+                Ok(Self(PrefixStore::new(s3(bucket, variable)?, prefix)))
+            }
+            _ => Err(unknown()),
+        }
+    }
+
+    /// It need not exist: the first write makes it.
+    fn folder(path: &std::path::Path) -> Result<Self> {
+        let path = std::path::absolute(path).map_err(setup)?;
+        let root = path.ancestors().find(|it| it.exists()).expect("the root exists");
+        if !root.is_dir() {
+            return Err(Error::Setup(format!("{} is not a folder", root.display())));
+        }
+        let rest = path.strip_prefix(root).expect("it is an ancestor").to_string_lossy();
+        let store = LocalFileSystem::new_with_prefix(root).map_err(setup)?.with_fsync(true);
+        Ok(Self(PrefixStore::new(Arc::new(store), Path::parse(rest).map_err(setup)?)))
+    }
+}
+
+/// The server and the credentials have no defaults, so nothing is sent to an address that nobody named.
+fn s3(bucket: &str, variable: impl Fn(&str) -> Option<String>) -> Result<Arc<dyn ObjectStore>> {
+    let variable = |name| variable(name).filter(|it| !it.is_empty());
+    let required = |name| variable(name).ok_or(Error::Setup(format!("an s3:// URL needs {name}")));
+    let endpoint = Url::parse(&required("AWS_ENDPOINT_URL")?).ok();
+    let endpoint = (endpoint.filter(|it| ["http", "https"].contains(&it.scheme())))
+        .ok_or_else(|| setup("AWS_ENDPOINT_URL must begin with https:// or http://"))?;
+    // The library would wait up to 15 s between tries, and the backup falls behind meanwhile.
+    let backoff = BackoffConfig { max_backoff: Duration::from_millis(500), ..Default::default() };
+    let mut builder = AmazonS3Builder::new()
+        .with_retry(RetryConfig {
+            backoff,
+            max_retries: 100,
+            retry_timeout: Duration::from_secs(60),
+        })
+        .with_bucket_name(bucket)
+        .with_allow_http(endpoint.scheme() == "http")
+        .with_endpoint(endpoint)
+        .with_region(variable("AWS_REGION").unwrap_or("us-east-1".into()).trim())
+        .with_access_key_id(required("AWS_ACCESS_KEY_ID")?.trim())
+        .with_secret_access_key(required("AWS_SECRET_ACCESS_KEY")?.trim());
+    if let Some(token) = variable("AWS_SESSION_TOKEN") {
+        builder = builder.with_token(token.trim());
+    }
+    // It fails only if there is one already.
+    #[allow(deprecated, reason = "ring has no post-quantum key exchange")]
+    let _ = rustls::crypto::ring::default_provider().install_default();
+    Ok(Arc::new(builder.build().map_err(setup)?))
+}
+
+fn setup(error: impl ToString) -> Error {
+    Error::Setup(error.to_string())
+}
+
+fn failed(error: object_store::Error) -> Error {
+    Error::Store(error.to_string())
+}
+
+impl Objects for Location {
+    fn list(&self) -> BoxFuture<'_, Result<Vec<(String, u64)>>> {
+        let listing = self.0.list(None).map_ok(|it| (it.location.to_string(), it.size));
+        listing.map_err(failed).try_collect().boxed()
+    }
+
+    fn get(&self, name: String) -> BoxFuture<'_, Result<Vec<u8>>> {
+        Box::pin(async move {
+            match self.0.get(&name.as_str().into()).await {
+                Err(object_store::Error::NotFound { .. }) => Err(Error::Deleted(name)),
+                found => Ok(found.map_err(failed)?.bytes().await.map_err(failed)?.into()),
+            }
+        })
+    }
+
+    fn put(&self, name: String, bytes: Vec<u8>) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async { self.0.put(&name.into(), bytes.into()).await.map(drop).map_err(failed) })
+    }
+
+    fn delete(&self, name: String) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async move {
+            match self.0.delete(&name.into()).await {
+                Err(object_store::Error::NotFound { .. }) => Ok(()),
+                deleted => deleted.map_err(failed),
+            }
+        })
+    }
+}
+
+#[test]
+fn a_bucket_is_refused_unless_its_server_and_credentials_are_named() {
+    let all = [
+        ("AWS_ENDPOINT_URL", "http://127.0.0.1:1"),
+        ("AWS_ACCESS_KEY_ID", "id"),
+        ("AWS_SECRET_ACCESS_KEY", "secret"),
+    ];
+    for (missing, _) in all {
+        let variable = |name: &str| {
+            all.iter().find(|it| it.0 == name && name != missing).map(|it| it.1.to_owned())
+        };
+        let error = Location::parse("s3://bucket/ledger", variable).err().unwrap();
+        assert!(error.to_string().contains(missing), "{error}");
+    }
+    assert!(Location::parse("ftp://bucket", |_| None).is_err());
+}

@@ -1,0 +1,144 @@
+//! What a segment holds: a header, and then records in the feed's order. This is part of the format.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use meridian_model::feed::{Event, History, Kind};
+use meridian_model::packing::Unpacker;
+use meridian_model::{Fingerprint, Leg, OpenHold, Position, Verdict, WalletId};
+use meridian_time::Timestamp;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// A transfer that a loss of history has left with other postings than the journal gives it. It comes
+/// just before the transfer's own event, if that was not lost.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HalfApplied {
+    pub position: Position,
+    /// Legs that are in the journal and were not posted.
+    pub missing: Vec<Leg>,
+    /// Legs that were posted and are not in the journal.
+    pub unrecorded: Vec<Leg>,
+    /// What those added to the holds on their wallets. An amount that they freed is negative.
+    pub held: Vec<(WalletId, OpenHold)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Record {
+    /// Never a watermark.
+    Event(Event),
+    HalfApplied(HalfApplied),
+}
+
+const EVENT: u8 = 0;
+const HALF_APPLIED: u8 = 1;
+
+impl Record {
+    pub fn position(&self) -> Position {
+        match self {
+            Self::Event(Event { position, .. })
+            | Self::HalfApplied(HalfApplied { position, .. }) => *position,
+        }
+    }
+
+    fn put(&self, out: &mut Vec<u8>) {
+        match self {
+            Self::Event(event) => {
+                out.push(EVENT);
+                event.put(out);
+            }
+            Self::HalfApplied(half) => (HALF_APPLIED, half).serialize(out).expect("it encodes"),
+        }
+    }
+
+    #[inline]
+    pub(crate) fn take(input: &mut Unpacker) -> Option<Self> {
+        match input.array()? {
+            [EVENT] => Event::take(input).map(Self::Event),
+            [HALF_APPLIED] => HalfApplied::deserialize(&mut input.0).ok().map(Self::HalfApplied),
+            _ => None,
+        }
+    }
+
+    /// What it adds to the ledger's [`Fingerprint::posted`].
+    fn posted(&self) -> u128 {
+        let sum = |legs: &[Leg]| {
+            let of = |leg: &Leg| Fingerprint::of_posting(leg.wallet, leg.change.into());
+            legs.iter().map(of).sum::<Fingerprint>().posted
+        };
+        match self {
+            Self::HalfApplied(half) => sum(&half.unrecorded).wrapping_sub(sum(&half.missing)),
+            Self::Event(Event { kind: Kind::Opened { terms, wallets }, .. }) => {
+                let balances = wallets.iter().map(|&wallet| (wallet, terms.opening_balance));
+                Fingerprint::of_wallets(*terms, balances).posted
+            }
+            Self::Event(Event { kind: Kind::Decided { transfer, outcome, .. }, .. })
+                if outcome.verdict == Verdict::Confirmed =>
+            {
+                sum(&transfer.legs)
+            }
+            Self::Event(_) => 0,
+        }
+    }
+}
+
+/// Of all the records of a series up to a timestamp. They do not depend on where segments were cut.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Sums {
+    pub until: Timestamp,
+    pub records: u64,
+    /// A chain of hashes of their bytes.
+    digest: u64,
+    /// The ledger's [`Fingerprint::posted`].
+    pub posted: u128,
+}
+
+impl Sums {
+    #[inline]
+    pub(crate) fn add(&mut self, record: &Record, packed: &[u8]) {
+        self.until = record.position().timestamp;
+        self.records += 1;
+        self.digest = xxh3_64_with_seed(packed, self.digest);
+        self.posted = self.posted.wrapping_add(record.posted());
+    }
+}
+
+/// What the cluster's own audit said.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Audited {
+    pub at: Timestamp,
+    pub fingerprint: Fingerprint,
+}
+
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Header {
+    pub start: Sums,
+    pub end: Sums,
+    /// The feed's, at the end.
+    pub history: History,
+    /// One that agreed with the sums. It may be from before the start.
+    pub audited: Option<Audited>,
+}
+
+#[derive(Default)]
+pub struct Segment {
+    pub header: Header,
+    pub records: Vec<u8>,
+}
+
+impl Segment {
+    /// An empty one, which starts where `last` ends.
+    pub fn after(last: Header) -> Self {
+        Self { header: Header { start: last.end, audited: None, ..last }, records: vec![] }
+    }
+
+    pub fn last_event_by(&self, until: Timestamp) -> Option<Position> {
+        let mut input = Unpacker(&self.records);
+        let events = std::iter::from_fn(|| Record::take(&mut input))
+            .filter(|it| matches!(it, Record::Event(_)));
+        events.map(|it| it.position()).take_while(|it| it.timestamp <= until).last()
+    }
+
+    pub fn push(&mut self, record: &Record) {
+        let start = self.records.len();
+        record.put(&mut self.records);
+        self.header.end.add(record, &self.records[start..]);
+    }
+}

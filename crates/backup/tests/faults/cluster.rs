@@ -1,0 +1,190 @@
+//! A ledger that gains a few events every 100 ms, and can lose history with or without knowing it.
+
+use std::cell::{RefCell, RefMut};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use meridian_backup::{Audited, Error, Feed, HalfApplied, Record, Result, Source};
+use meridian_model::feed::{Event, History, Kind, Loss, Query};
+use meridian_model::*;
+use meridian_time::{Span, Timestamp};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use tokio::time::{Instant, sleep};
+
+pub const START: Timestamp = Timestamp::from_nanos(1_800_000_000_000_000_000);
+const STEP: Span = Span::from_millis(100);
+const WALLETS: u64 = 50;
+pub const TERMS: Terms =
+    Terms { currency: Currency(*b"EUR"), opening_balance: 1 << 50, overdraft_limit: 0 };
+
+pub struct Cluster {
+    pub id: &'static str,
+    began: Instant,
+    state: RefCell<State>,
+}
+
+pub struct State {
+    random: SmallRng,
+    pub now: Timestamp,
+    pub records: Vec<Record>,
+    /// Each history that it has given up, and when.
+    pub former: Vec<(Vec<Record>, Timestamp)>,
+    losses: Vec<Loss>,
+    /// Raising it breaks every connection.
+    pub restarts: u32,
+}
+
+pub fn up_to(records: &[Record], at: Timestamp) -> &[Record] {
+    &records[..records.partition_point(|it| it.position().timestamp <= at)]
+}
+
+impl State {
+    fn history(&self, at: Timestamp) -> History {
+        History::of(self.losses.iter().filter(|loss| loss.after < at))
+    }
+
+    fn step(&mut self) {
+        self.now += STEP;
+        for payer in 0..self.random.random_range(0..4) {
+            let (payee, change) =
+                (self.random.random_range(4..WALLETS), self.random.random_range(1..1 << 30));
+            let legs = [Leg { wallet: payer, change: -change }, Leg { wallet: payee, change }];
+            let legs = legs.into_iter().collect();
+            let transfer =
+                Transfer::new(self.random.random(), None, legs, None, "".into()).unwrap();
+            let position = Position { timestamp: self.now, identity: transfer.identity };
+            // The first always commits, so that no step can be lost without changing a balance.
+            let outcome = match payer {
+                2 => Outcome::declined(self.now - STEP, payer, Reason::Funds),
+                _ => Outcome::confirmed(self.now),
+            };
+            let kind = Kind::Decided { transfer, outcome, currency: TERMS.currency };
+            self.records.push(Record::Event(Event {
+                position,
+                history: self.history(self.now),
+                kind,
+            }));
+        }
+    }
+
+    /// Gives up the last `span`, and returns the time after which it did, with what was lost.
+    fn lose(&mut self, span: Span) -> (Timestamp, Vec<Record>) {
+        let after = (self.now - span).max(START);
+        self.former.push((self.records.clone(), self.now));
+        (after, self.records.split_off(up_to(&self.records, after).len()))
+    }
+
+    /// As if every disk were put back to a snapshot. No group knows of it.
+    pub fn put_back(&mut self, span: Span) {
+        self.lose(span);
+    }
+
+    /// The payer 0 loses its recent transfers, whose credits stay.
+    pub fn write_off(&mut self, span: Span) {
+        let (after, lost) = self.lose(span);
+        self.losses.push(Loss { after, group: 0, term: self.former.len() as u64 });
+        for mut record in lost {
+            if let Record::Event(Event { position, history, kind }) = &mut record {
+                *history = self.history(position.timestamp);
+                if let Kind::Decided { transfer, .. } = kind
+                    && position.identity.owner == 0
+                {
+                    let (position, unrecorded) = (*position, vec![transfer.legs[1]]);
+                    record = Record::HalfApplied(HalfApplied {
+                        position,
+                        missing: vec![],
+                        held: vec![],
+                        unrecorded,
+                    });
+                }
+            }
+            self.records.push(record);
+        }
+    }
+}
+
+impl Cluster {
+    pub fn new(seed: u64) -> Self {
+        let records = vec![Record::Event(Event::opened(START, TERMS, (0..WALLETS).collect()))];
+        let random = SmallRng::seed_from_u64(seed);
+        let state =
+            State { random, now: START, records, former: vec![], losses: vec![], restarts: 0 };
+        Self { id: "c1", began: Instant::now(), state: state.into() }
+    }
+
+    pub fn state(&self) -> RefMut<'_, State> {
+        let mut state = self.state.borrow_mut();
+        while state.now + STEP <= START + Span::from(self.began.elapsed()) {
+            state.step();
+        }
+        state
+    }
+}
+
+impl Source for Cluster {
+    fn cluster_id(&self) -> &str {
+        self.id
+    }
+
+    async fn audit(&self, at: Option<Timestamp>) -> Result<Audited> {
+        sleep(STEP.to_duration()).await;
+        let (state, mut balances) = (self.state(), BTreeMap::new());
+        let at = at.unwrap_or(state.now);
+        for record in up_to(&state.records, at) {
+            let legs: &[Leg] =
+                match record {
+                    Record::HalfApplied(half) => &half.unrecorded,
+                    Record::Event(Event {
+                        kind: Kind::Decided { transfer, outcome, .. }, ..
+                    }) if outcome.verdict == Verdict::Confirmed => &transfer.legs,
+                    Record::Event(_) => &[],
+                };
+            legs.iter().for_each(|leg| *balances.entry(leg.wallet).or_insert(0) += leg.change);
+        }
+        let balance = |it| (it, TERMS.opening_balance + balances.get(&it).unwrap_or(&0));
+        Ok(Audited { at, fingerprint: Fingerprint::of_wallets(TERMS, (0..WALLETS).map(balance)) })
+    }
+
+    fn feed(&self, query: Query) -> impl Feed {
+        Connection { cluster: self, query, restarts: self.state().restarts }
+    }
+
+    async fn half_applied(&self, until: Timestamp) -> Result<Vec<HalfApplied>> {
+        let half = |it: &Record| {
+            if let Record::HalfApplied(half) = it { Some(half.clone()) } else { None }
+        };
+        Ok(up_to(&self.state().records, until).iter().filter_map(half).collect())
+    }
+}
+
+struct Connection<'a> {
+    cluster: &'a Cluster,
+    query: Query,
+    restarts: u32,
+}
+
+impl Feed for Connection<'_> {
+    async fn next(&mut self) -> Result<Vec<Event>> {
+        assert!(!self.query.is_finished());
+        sleep(Duration::from_millis(150)).await;
+        let (mut state, Query { after, history, until, .. }) = (self.cluster.state(), self.query);
+        if state.restarts != self.restarts {
+            return Err(Error::Cluster("the connection broke".into()));
+        }
+        if history.is_some_and(|it| it != state.history(after.timestamp)) {
+            return Err(Error::HistoryLost);
+        }
+        let (end, most) =
+            (until.map_or(state.now, |it| it.min(state.now)), state.random.random_range(1..400));
+        let (position, history) = (Position::end_of(end), state.history(end));
+        let events = up_to(&state.records, end).iter().filter_map(|record| match record {
+            Record::Event(event) if event.position > after => Some(event.clone()),
+            _ => None,
+        });
+        let events: Vec<_> =
+            events.chain([Event { position, history, kind: Kind::Complete }]).take(most).collect();
+        self.query = self.query.resumed(events.last().unwrap());
+        Ok(events)
+    }
+}

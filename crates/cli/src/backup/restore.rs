@@ -1,0 +1,273 @@
+//! `meridian restore`: the data folders of a new cluster, from a backup.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Error, Result, ensure};
+use meridian_backup::{HalfApplied, Piece, Reader, Record, Repository, Series};
+use meridian_cluster::{ClusterFile, Restored};
+use meridian_fleet::Lifetime;
+use meridian_model::feed::{Event, Kind};
+use meridian_model::{Fingerprint, NodeId, Sharding, Verdict};
+use meridian_node::{Founders, GroupBuilder, OpenError};
+use meridian_time::Timestamp;
+use rayon::prelude::*;
+use serde_json::json;
+
+use super::{FromArgs, KeyArg, PointArgs, URL_HELP, block_on, check_covered};
+use crate::common::Usage;
+use crate::ledger::progress;
+use crate::ledger::times::{self, Moment, date};
+use crate::operate::local::LayoutArgs;
+
+/// This file is in a folder while a restore fills it.
+const CLAIM: &str = "restoring";
+/// So many records wait for memory side by side.
+const RECORDS_AT_ONCE: usize = 32;
+
+#[derive(clap::Args)]
+#[command(after_help = format!("{URL_HELP}\n\n{}", times::HELP))]
+pub struct Args {
+    #[command(flatten)]
+    from: FromArgs,
+    #[command(flatten)]
+    point: PointArgs,
+    /// Make a whole cluster on this host, in an empty folder. `meridian up --dir` then starts it.
+    #[arg(long, required_unless_present = "name")]
+    dir: Option<PathBuf>,
+    /// On a real host: the cluster file that `meridian init --from` wrote.
+    #[arg(long, env = "MERIDIAN_CLUSTER", value_name = "FILE")]
+    cluster: Option<PathBuf>,
+    /// On a real host: the node whose data folder to make.
+    #[arg(long, requires = "cluster", conflicts_with_all = ["dir", "at", "series", "base_port", "nodes",
+        "regions", "masters", "lanes", "wan_ms", "ShapeArgs"])]
+    name: Option<String>,
+    /// The first of the consecutive ports to use. [default: a free run]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..), help_heading = "With --dir")]
+    base_port: Option<u16>,
+    #[command(flatten, next_help_heading = "With --dir")]
+    layout: LayoutArgs,
+}
+
+/// For `init`.
+#[derive(clap::Args)]
+#[command(next_help_heading = "To restore a backup")]
+pub struct InitArgs {
+    /// Found the cluster on this backup. Each node's folder is then made by `meridian restore --name`.
+    #[arg(long, value_name = "URL")]
+    from: Option<String>,
+    #[command(flatten)]
+    point: PointArgs,
+}
+
+impl InitArgs {
+    pub fn restored(&self) -> Result<Option<Restored>> {
+        let Some(url) = &self.from else { return Ok(None) };
+        let catalog =
+            block_on(async { Ok(KeyArg { key_file: None }.open(url)?.catalog().await?) })?;
+        self.point.find(catalog).map(|(series, at)| Some(restored(&series, at)))
+    }
+}
+
+fn restored(series: &Series, at: Timestamp) -> Restored {
+    Restored { series: series.id.to_string(), ts: at.as_nanos() }
+}
+
+struct Restore {
+    repository: Repository,
+    series: Series,
+    at: Timestamp,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let (mut cluster, mut point) = (None, args.point);
+    if let (Some(path), Some(name)) = (args.cluster, &args.name) {
+        let file = ClusterFile::load(path)?;
+        let why = "a restore makes a new cluster: write its file with `meridian init --from URL`";
+        let Restored { series, ts } = file.restored.as_ref().ok_or(Usage(why.into()))?;
+        let at = Some(Moment::At(Timestamp::from_nanos(*ts)));
+        point = PointArgs { at, series: Some(series.parse()?) };
+        let (id, node) = file.node(name)?;
+        ensure!(node.joined == 0, "{name} joined the cluster after it was founded: just start it");
+        cluster = Some((file, id));
+    }
+    let (repository, catalog) = block_on(args.from.open())?;
+    let (series, at) = point.find(catalog)?;
+    let restore = Restore { repository, series, at };
+    let (fingerprint, next) = if let Some((cluster, node)) = cluster {
+        let folder = cluster.locate(&cluster.nodes[usize::from(node)].data_dir);
+        let fingerprint = fill(&folder, || block_on(restore.build(&cluster, [node])))?;
+        (fingerprint, "Do the same for each node, and start them all.".into())
+    } else {
+        let dir = args.dir.expect("one of the two is required");
+        let fingerprint = fill(&dir, || restore.build_local(&dir, &args.layout, args.base_port))?;
+        (fingerprint, format!("Start it with `meridian up --dir {}`.", dir.display()))
+    };
+    let (fingerprint, time) = (fingerprint.map(|it| it.to_string()), date(at).to_string());
+    let series = restore.series.id.to_string();
+    let done =
+        json!({ "ts": at.as_nanos(), "time": time, "series": series, "fingerprint": fingerprint });
+    args.from.output.print(&done, |_| {
+        let fingerprint =
+            fingerprint.map_or(String::new(), |it| format!(", with fingerprint {it}"));
+        format!("Restored to {time} ({at}){fingerprint}.\n{next}")
+    })
+}
+
+/// The folder must be absent or empty, and is emptied again if the work fails.
+fn fill<T>(folder: &Path, work: impl FnOnce() -> Result<T>) -> Result<T> {
+    let entries = || -> io::Result<Vec<PathBuf>> {
+        let paths: io::Result<Vec<_>> = folder.read_dir()?.map(|it| Ok(it?.path())).collect();
+        Ok(paths?
+            .into_iter()
+            .filter(|it| !it.ends_with("lost+found") && !it.ends_with(CLAIM))
+            .collect())
+    };
+    let found = fs::create_dir_all(folder).and_then(|()| entries());
+    let found = found.with_context(|| format!("cannot use {}", folder.display()))?;
+    ensure!(
+        found.is_empty(),
+        "{} is not empty, and a restore overwrites nothing",
+        folder.display()
+    );
+    File::create_new(folder.join(CLAIM))
+        .with_context(|| format!("another restore is using {}, or was killed", folder.display()))?;
+    let result = work();
+    // A node that was started meanwhile may have taken the folder.
+    let is_taken = |error: &Error| {
+        matches!(error.downcast_ref(), Some(OpenError::InUse(_) | OpenError::AlreadyFormatted(_)))
+    };
+    if result.as_ref().is_err_and(|error| !is_taken(error)) {
+        for path in entries().unwrap_or_default() {
+            let _ = fs::remove_dir_all(&path).or_else(|_| fs::remove_file(&path));
+        }
+    }
+    fs::remove_file(folder.join(CLAIM))?;
+    result
+}
+
+impl Restore {
+    fn build_local(
+        &self,
+        dir: &Path,
+        layout: &LayoutArgs,
+        base_port: Option<u16>,
+    ) -> Result<Option<Fingerprint>> {
+        let mut fingerprint = None;
+        let created = layout.create_with(dir, base_port, Lifetime::Detached, |fleet| {
+            let cluster = fleet.cluster();
+            block_on(self.build(cluster, 0..cluster.nodes.len() as NodeId))
+                .map(|it| fingerprint = it)
+        });
+        created.map(|_| fingerprint)
+    }
+
+    /// Returns the fingerprint, if these nodes have every group.
+    async fn build(
+        &self,
+        cluster: &ClusterFile,
+        nodes: impl IntoIterator<Item = NodeId>,
+    ) -> Result<Option<Fingerprint>> {
+        let Self { repository, series, at } = self;
+        let mut reader = Reader::new(repository, series);
+        // A wrong key is found before anything is written.
+        Reader::new(repository, series).verify(Timestamp::from_nanos(1)).await?;
+        let audited = reader.last_audit(*at).await?;
+        let founders = Founders::format(cluster, nodes)?;
+        let (mut builders, sharding) = (founders.builders(), cluster.sharding());
+        let is_whole = builders.len() == sharding.groups as usize;
+        if let Some(audited) = audited.filter(|_| is_whole) {
+            let found = replay(&mut reader, audited.at, sharding, &mut builders).await?.1;
+            ensure!(
+                found == audited.fingerprint,
+                "the restored books have fingerprint {found} at {}, but the cluster's audit had {}",
+                audited.at,
+                audited.fingerprint
+            );
+        }
+        let (sums, found) = replay(&mut reader, *at, sharding, &mut builders).await?;
+        check_covered(series, sums)?;
+        ensure!(
+            !is_whole || found.posted == sums.posted,
+            "the restored balances are not the backup's"
+        );
+        let foundings: Result<Vec<_>> =
+            builders.into_par_iter().with_max_len(1).map(|it| it.finish(*at)).collect();
+        founders.finish(foundings?.into_iter().flatten().collect(), *at)?;
+        Ok(is_whole.then_some(found))
+    }
+}
+
+/// For each group: the offsets of the records that concern it, and how many rows they add to its book.
+type Routes = Vec<(Vec<usize>, usize)>;
+
+fn route(sharding: Sharding, routes: &mut Routes, record: &Record, offset: usize) {
+    routes.resize_with(sharding.groups as usize, Default::default);
+    let mut add = |wallet| {
+        let (offsets, rows) = &mut routes[sharding.group_of(wallet) as usize];
+        *rows += 1;
+        if offsets.last() != Some(&offset) {
+            offsets.push(offset);
+        }
+    };
+    add(record.position().identity.owner);
+    match record {
+        Record::Event(Event { kind: Kind::Opened { wallets, .. }, .. }) => {
+            wallets.iter().copied().for_each(add)
+        }
+        Record::Event(Event { kind: Kind::Decided { transfer, outcome, .. }, .. })
+            if outcome.verdict == Verdict::Confirmed =>
+        {
+            transfer.legs.iter().for_each(|leg| add(leg.wallet));
+        }
+        Record::Event(_) => {}
+        Record::HalfApplied(half) => {
+            half.missing.iter().chain(&half.unrecorded).for_each(|leg| add(leg.wallet))
+        }
+    }
+}
+
+/// Applies what is left up to `until`. Returns the backup's sums there, and the books' fingerprint.
+async fn replay(
+    reader: &mut Reader,
+    until: Timestamp,
+    sharding: Sharding,
+    builders: &mut [GroupBuilder],
+) -> Result<(meridian_backup::Sums, Fingerprint)> {
+    let bar = progress("{spinner} {human_pos} rows in {elapsed}");
+    let note =
+        move |routes: &mut Routes, record: &Record, offset| route(sharding, routes, record, offset);
+    let each = |piece: Piece<Routes>| {
+        bar.inc(piece.index.iter().map(|it| it.1 as u64).sum());
+        builders.par_iter_mut().with_max_len(1).try_for_each(|builder| apply(&piece, builder))
+    };
+    let sums = reader.read(until, note, each).await;
+    bar.finish_and_clear();
+    let sums = sums?;
+    let parts = builders.par_iter_mut().map(|it| it.group.fingerprint(until).map_err(Error::msg));
+    Ok((sums, parts.collect::<Result<Vec<_>>>()?.into_iter().sum()))
+}
+
+fn apply(piece: &Piece<Routes>, builder: &mut GroupBuilder) -> Result<()> {
+    let Some((offsets, rows)) = piece.index.get(builder.id as usize) else { return Ok(()) };
+    let (group, mut records) = (&mut builder.group, Vec::with_capacity(RECORDS_AT_ONCE));
+    for offsets in offsets.chunks(RECORDS_AT_ONCE) {
+        records.extend(offsets.iter().map(|&offset| piece.record(offset)));
+        for step in 0..2 {
+            for record in &records {
+                if let Record::Event(event) = record {
+                    group.prefetch(event, step);
+                }
+            }
+        }
+        let applied = records.drain(..).try_for_each(|record| match record {
+            Record::Event(event) => group.apply(event),
+            Record::HalfApplied(HalfApplied { position, missing, unrecorded, held }) => {
+                group.apply_half(position, missing, &unrecorded, &held)
+            }
+        });
+        applied.map_err(Error::msg).context("the backup does not make a ledger")?;
+    }
+    builder.count_rows(*rows)
+}

@@ -1,0 +1,466 @@
+//! A backup outlives every node and disk, and gives a new cluster that is the old one at any instant.
+
+use std::fs::{self, File};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::process::Child;
+use std::sync::Arc;
+
+use meridian_backup::{Audited, HalfApplied, Location, Repository, Writer};
+use meridian_client::{Client, Error, Options, Period};
+use meridian_cluster::{ClusterFile, FILE_NAME};
+use meridian_fleet::{Fleet, Goal, Lifetime, PATIENCE, Ports, block_on, disk, spawn};
+use meridian_model::feed::{Event, Kind, Query};
+use meridian_model::{
+    Commit, Currency, Fingerprint, Outcome, Position, ReadAt, StatementLine, Terms, Transfer,
+    Verdict, WalletId,
+};
+use meridian_time::{Span, Timestamp};
+
+use crate::half_applied::{start_with_groups_apart, write_off};
+use crate::harness::{BINARY, Cluster, Ran, assert_sound, eventually, meridian, transfer};
+
+/// All that a cluster says of the time up to one timestamp, in a form that no layout changes.
+#[derive(PartialEq)]
+struct Past {
+    fingerprint: Fingerprint,
+    journal: Vec<Commit>,
+    decisions: Vec<(Position, Transfer, Outcome)>,
+    openings: Vec<(WalletId, Timestamp, Terms)>,
+    statements: Vec<StatementLine>,
+}
+
+fn past(client: &Client, at: Timestamp) -> Past {
+    block_on(async {
+        let period = Period { until: ReadAt::Timestamp(at), ..Period::all() };
+        let fingerprint = client.audit(period.until).await.unwrap().fingerprint();
+        let (mut journal, mut decisions, mut openings, mut statements) =
+            (vec![], vec![], vec![], vec![]);
+        client.journal(period, |it| journal.extend(it)).await.unwrap();
+        let mut feed = client.feed(Query { until: Some(at), ..Query::after_time(Timestamp::ZERO) });
+        while let Some(events) = feed.next().await.unwrap() {
+            for (position, kind) in events.into_iter().map(|it| (it.position, it.kind)) {
+                match kind {
+                    Kind::Decided { transfer, outcome, .. } => {
+                        decisions.push((position, transfer, outcome))
+                    }
+                    Kind::Opened { terms, wallets } => {
+                        openings.extend(wallets.iter().map(|&it| (it, position.timestamp, terms)));
+                    }
+                    Kind::Complete => {}
+                }
+            }
+        }
+        openings.sort_by_key(|it| it.0);
+        for &(wallet, ..) in openings.iter().take(200) {
+            client.statement(wallet, period, |it| statements.extend(it)).await.unwrap();
+        }
+        Past { fingerprint, journal, decisions, openings, statements }
+    })
+}
+
+pub fn ts(ran: Ran) -> Timestamp {
+    Timestamp::from_nanos(ran.json()["ts"].as_i64().unwrap())
+}
+
+fn back_up(cluster: &Cluster, place: &Path) -> Timestamp {
+    ts(cluster.run(&format!("backup --to {} --json", place.display())))
+}
+
+/// Starts the cluster whose folder `make` fills.
+pub fn start_in(make: impl FnOnce(&Path)) -> Cluster {
+    let folder = tempfile::tempdir().unwrap();
+    make(folder.path());
+    let file = ClusterFile::load(folder.path().join(FILE_NAME)).unwrap();
+    let client = Client::new(&file, Options { deadline: PATIENCE, ..Options::default() }).unwrap();
+    let mut cluster =
+        Cluster { client, fleet: Fleet::of(BINARY.as_ref(), file, Lifetime::Tied), folder };
+    cluster.fleet.start_missing().unwrap();
+    cluster
+}
+
+fn run_restore(place: &Path, dir: &Path, flags: &str) -> Ran {
+    meridian(&format!(
+        "restore --from {} --dir {} --lanes 1 {flags}",
+        place.display(),
+        dir.display()
+    ))
+}
+
+fn restore(place: &Path, flags: &str) -> Cluster {
+    let cluster = start_in(|dir| drop(run_restore(place, dir, flags).succeeds()));
+    cluster.fleet.wait_for(Goal::Whole).unwrap();
+    cluster
+}
+
+/// `backup --follow`, which is killed when this is dropped.
+struct Follower(Child, tempfile::NamedTempFile);
+
+impl Follower {
+    fn start(cluster: &Cluster, place: &Path) -> Self {
+        let (mut command, said) =
+            (cluster.fleet.command("backup"), tempfile::NamedTempFile::new().unwrap());
+        command
+            .args(["--follow", "--json", "--to"])
+            .arg(place)
+            .stdout(File::create(&said).unwrap());
+        Self(spawn(command, Lifetime::Tied).unwrap(), said)
+    }
+
+    fn wait_for(&self, at: Timestamp) {
+        let covers = |line: &str| {
+            serde_json::from_str(line)
+                .is_ok_and(|it: serde_json::Value| it["ts"].as_i64() >= Some(at.as_nanos()))
+        };
+        eventually("the backup got there", || {
+            fs::read_to_string(&self.1).unwrap().lines().any(covers)
+        });
+    }
+}
+
+impl Drop for Follower {
+    fn drop(&mut self) {
+        self.0.kill().and_then(|()| self.0.wait()).unwrap();
+    }
+}
+
+fn now(cluster: &Cluster) -> Timestamp {
+    block_on(cluster.client.audit(ReadAt::Strong)).unwrap().timestamp
+}
+
+#[test]
+fn with_every_node_and_disk_destroyed_under_load_any_instant_is_restored_on_any_layout() {
+    let (mut old, place) = (Cluster::start(), tempfile::tempdir().unwrap());
+    let (place, traffic) = (place.path(), old.load_at(1_000, 60));
+    let mut follower = Follower::start(&old, place);
+    let mut pasts = vec![];
+    for name in ["node0", "node1", "node2"] {
+        follower.wait_for(now(&old));
+        // A commit's own timestamp, so that the cut has transfers just on either side of it.
+        let at = past(&old.client, now(&old)).journal.last().unwrap().timestamp;
+        pasts.push((at, past(&old.client, at)));
+        let next = Follower::start(&old, place);
+        old.fleet.kill_process(name).unwrap();
+        old.fleet.start(name).unwrap();
+        next.wait_for(now(&old));
+        follower = next;
+        old.fleet.wait_for(Goal::Whole).unwrap();
+    }
+    let (last, old_id) = (now(&old), old.fleet.cluster().id.clone());
+    follower.wait_for(last);
+    old.fleet.kill_all().unwrap();
+    drop((traffic, follower, old));
+    meridian(&format!("backup prune --older-than 2s --from {}", place.display())).succeeds();
+    assert!(ts(meridian(&format!("backup verify --json --from {}", place.display()))) >= last);
+
+    let layouts = [
+        "--nodes 2 --replicas 1 --shards 1",
+        "--nodes 3 --regions 3 --shards 6",
+        "--nodes 4 --shards 40 --groups 7",
+    ];
+    for (count, layout) in (1..).zip(layouts) {
+        let (at, kept) = &pasts[count - 1];
+        let new = restore(place, &format!("--at {at} {layout}"));
+        assert_ne!(new.fleet.cluster().id, old_id);
+        assert!(pasts[..count].iter().all(|(at, then)| past(&new.client, *at) == *then));
+        let declines = kept.decisions.iter().filter(|it| it.2.verdict != Verdict::Confirmed);
+        for (_, transfer, outcome) in declines.take(20).chain(kept.decisions.iter().rev().take(20))
+        {
+            assert_eq!(block_on(new.client.transfer(transfer.clone())), Ok(*outcome));
+        }
+        assert!(past(&new.client, now(&new)) == *kept, "nothing above the cut is there");
+        let (payer, payee) =
+            (kept.journal[0].transfer.legs[0].wallet, kept.journal[0].transfer.legs[1].wallet);
+        assert!(new.pay(7, &[(payer, -1), (payee, 1)]).timestamp > *at);
+    }
+    assert!(pasts[2].1.decisions.len() > pasts[2].1.journal.len(), "the load had declines");
+}
+
+#[test]
+fn holds_refunds_and_terms_are_restored_and_go_on_binding() {
+    let (old, place) = (Cluster::start(), tempfile::tempdir().unwrap());
+    old.open(20, 100);
+    let mut times = vec![];
+    for line in [
+        "hold --id 1 --expires 1h 1:-60 2:60",
+        "capture --id 2 --hold 1:1 --keep 1:-10 3:10",
+        "transfer --id 3 4:-30 5:30",
+        "transfer --id 4 --refunds 4:3 5:-20 4:20",
+        "wallet set 6 --id 5 --freeze debits",
+        "wallet set 7 --id 6 --overdraft 50",
+        "hold --id 7 --expires 1s 8:-100 9:100",
+    ] {
+        run(&old, line).succeeds();
+        times.push(now(&old));
+    }
+    run(&old, "transfer --id 8 6:-1 7:1").fails(1, "frozen");
+    times.push(back_up(&old, place.path()));
+    let new = restore(place.path(), "--shards 5");
+    let pasts = Vec::from_iter(times.iter().map(|&at| past(&old.client, at)));
+    assert!(pasts[..6].windows(2).all(|it| it[0].fingerprint != it[1].fingerprint));
+    assert!(times.iter().zip(pasts).all(|(&at, then)| past(&new.client, at) == then));
+
+    run(&new, "transfer --id 8 6:-1 7:1").fails(1, "frozen");
+    run(&new, "transfer --id 9 6:-1 7:1").fails(1, "frozen");
+    run(&new, "transfer --id 10 --json 1:-41 2:41").fails(1, "funds");
+    run(&new, "transfer --id 11 --json --refunds 4:3 5:-11 4:11").fails(1, "exceeded");
+    run(&new, "capture --id 12 --hold 1:1").succeeds();
+    run(&new, "transfer --id 13 7:-150 10:150").succeeds();
+    eventually("the short hold expired", || new.run("balance 8 --json").json()["held"][0] == 0);
+    assert_eq!(new.balances(&[1, 3, 4, 7]), [40, 110, 90, -50]);
+}
+
+/// With the cluster file last, so that the command may have two words.
+fn run(cluster: &Cluster, line: &str) -> Ran {
+    meridian(&format!("{line} --cluster {}", cluster.fleet.cluster().path.display()))
+}
+
+#[test]
+fn after_a_write_off_both_the_lost_history_and_the_half_applied_one_are_restored() {
+    let (mut old, [one, two, survivor], bob) = start_with_groups_apart();
+    let place = tempfile::tempdir().unwrap();
+    let follower = Follower::start(&old, place.path());
+    old.fleet.kill(&survivor).unwrap();
+    let timestamp = old.pay(2, &[(1, -9), (bob, 9)]).timestamp;
+    old.pay(3, &[(bob, -4), (1, 4)]);
+    old.run(&format!("hold --id 5 --expires 1h --owner 1 {bob}:-20 1:20")).succeeds();
+    old.run(&format!("capture --id 6 --hold 1:5 --keep {bob}:-2 1:2")).succeeds();
+    old.run(&format!("hold --id 7 --expires 1h --owner {bob} 1:-30 {bob}:30")).succeeds();
+    let before = now(&old);
+    let whole = past(&old.client, before);
+    follower.wait_for(before);
+    write_off(&mut old, [&one, &two], &survivor);
+    let after = old.pay(4, &[(1, -1), (bob, 1)]).timestamp;
+    let torn = past(&old.client, after);
+    follower.wait_for(after);
+    drop((follower, old));
+
+    assert!(
+        past(&restore(place.path(), &format!("--at {before} --shards 3")).client, before) == whole
+    );
+    let new = restore(place.path(), "--shards 3");
+    assert!(past(&new.client, after) == torn);
+    assert_eq!(new.balances(&[1, bob]), [99, 104]);
+    let resent = block_on(new.client.transfer(transfer(2, &[(1, -9), (bob, 9)])));
+    assert_eq!(resent, Err(Error::HalfApplied { timestamp }));
+}
+
+#[test]
+fn a_cluster_that_was_put_back_to_old_disks_is_not_joined_to_what_it_lost() {
+    let (mut old, place) = (Cluster::start(), tempfile::tempdir().unwrap());
+    let (data, copy) = (old.folder().join("data"), old.folder().join("copy"));
+    old.open(3, 100);
+    old.fleet.kill_all().unwrap();
+    disk::copy(&data, &copy).unwrap();
+    old.fleet.up().unwrap();
+    old.pay(1, &[(1, -100), (2, 100)]);
+    back_up(&old, place.path());
+    old.fleet.kill_all().unwrap();
+    fs::remove_dir_all(&data).and_then(|()| fs::rename(copy, data)).unwrap();
+    old.fleet.up().unwrap();
+    old.pay(2, &[(1, -100), (3, 100)]);
+    back_up(&old, place.path());
+    assert_eq!(restore(place.path(), "--shards 3").balances(&[1, 2, 3]), [0, 100, 200]);
+}
+
+#[test]
+fn a_cluster_that_lost_only_a_freeze_and_a_decline_to_old_disks_is_not_joined_to_them() {
+    let (mut old, place) = (Cluster::start(), tempfile::tempdir().unwrap());
+    let (data, copy) = (old.folder().join("data"), old.folder().join("copy"));
+    old.open(3, 100);
+    old.fleet.kill_all().unwrap();
+    disk::copy(&data, &copy).unwrap();
+    old.fleet.up().unwrap();
+    old.run("wallet set 1 --id 1 --freeze all --timeout 2m").succeeds();
+    old.pay(2, &[(2, -500), (3, 500)]);
+    // All but the first add an empty segment.
+    (0..4).for_each(|_| _ = back_up(&old, place.path()));
+    old.fleet.kill_all().unwrap();
+    fs::remove_dir_all(&data).and_then(|()| fs::rename(copy, data)).unwrap();
+    old.fleet.up().unwrap();
+    old.pay(2, &[(2, -5), (3, 5)]);
+    back_up(&old, place.path());
+    assert_eq!(restore(place.path(), "--shards 3").balances(&[1, 2, 3]), [100, 95, 105]);
+}
+
+#[test]
+fn each_host_restores_its_own_node_and_a_lost_disk_is_then_refilled() {
+    let (old, place) = (Cluster::start(), tempfile::tempdir().unwrap());
+    old.run("open 5001-5200 --currency EUR --balance 100").succeeds();
+    (0..20).for_each(|it| _ = old.pay(it.into(), &[(5_001 + it, -7), (5_100 + it, 7)]));
+    let at = back_up(&old, place.path());
+    let (then, ports, from) =
+        (past(&old.client, at), Ports::reserve(120).unwrap(), place.path().display());
+    let mut new = start_in(|dir| {
+        let hosts = (0..3)
+            .map(|it| format!("node 127.0.0.1 machine=n{it}\nmaster 127.0.0.1 machine=m{it}\n"));
+        fs::write(dir.join("hosts"), hosts.collect::<String>()).unwrap();
+        let dir = dir.display();
+        let flags =
+            format!("--shards 6 --restores never --allow-faults --base-port {}", ports.base);
+        meridian(&format!("init --dir {dir} --hosts {dir}/hosts --from {from} {flags}")).succeeds();
+        for (name, id) in ["node0", "node1", "node2"].into_iter().zip(100..) {
+            // The backup grows meanwhile, and every node must still get the same point of it.
+            old.pay(id, &[(5_001, -1), (5_002, 1)]);
+            back_up(&old, place.path());
+            let node = format!("--cluster {dir}/cluster.toml --name {name}");
+            meridian(&format!("node --create {node}")).fails(1, "founded on a backup");
+            meridian(&format!("restore --from {from} {node}")).succeeds();
+            meridian(&format!("restore --from {from} {node}")).fails(1, "not empty");
+        }
+    });
+    new.fleet.wait_for(Goal::Whole).unwrap();
+    for name in ["node0", "node1", "node2"] {
+        new.fleet.kill(name).unwrap();
+        disk::erase(&new.fleet.data_dir(name).unwrap()).unwrap();
+        new.fleet.start(name).unwrap();
+        new.fleet.wait_for(Goal::Whole).unwrap();
+    }
+    assert!(past(&new.client, now(&new)) == then);
+    assert_sound(new.load(1));
+    new.run(&format!("backup --to {from}")).fails(1, "a place of its own");
+    old.run(&format!("restore --from {from} --name node0")).fails(2, "init --from");
+}
+
+#[test]
+fn a_restored_cluster_whose_clock_is_behind_the_cut_serves_nothing_until_it_is_past() {
+    let mut layout = crate::harness::small();
+    layout.shape.settings.time_offset_s = 3_600;
+    let (old, place) = (Cluster::start_with(&layout), tempfile::tempdir().unwrap());
+    old.open(2, 100);
+    old.pay(1, &[(1, -7), (2, 7)]);
+    let at = back_up(&old, place.path());
+    let new = start_in(|dir| drop(run_restore(place.path(), dir, "--shards 3").succeeds()));
+    let status = || String::from_utf8(new.run("status").0.stdout).unwrap();
+    eventually("status names the way out", || status().contains("time_offset_s"));
+    new.run("balance 1 --timeout 1s").fails(1, "Nothing changed");
+
+    let mut file = new.fleet.cluster().clone();
+    file.settings.time_offset_s = 3_700;
+    file.save().unwrap();
+    assert!(new.pay(2, &[(1, -1), (2, 1)]).timestamp > at);
+    assert_eq!(new.balances(&[1, 2]), [92, 108]);
+}
+
+#[test]
+fn a_wrong_key_a_time_not_covered_or_a_bad_object_is_refused_and_leaves_nothing() {
+    let (old, scratch) = (Cluster::start(), tempfile::tempdir().unwrap());
+    let [place, dir, key, wrong] =
+        ["backup", "new", "key", "wrong"].map(|it| scratch.path().join(it));
+    fs::write(&key, "A1".repeat(32) + "\r\n").and(fs::write(&wrong, "b2".repeat(32))).unwrap();
+    let [key, wrong] = [key, wrong].map(|it| format!("--key-file {}", it.display()));
+    let refuses = |flags: &str, saying| {
+        meridian(&format!("backup verify --from {} {flags}", place.display())).fails(1, saying);
+        run_restore(&place, &dir, flags).fails(1, saying);
+        assert!(dir.read_dir().into_iter().flatten().next().is_none());
+    };
+    refuses(&key, "no complete backup");
+    old.open(2, 100);
+    let times = [1, 2, 3].map(|id| {
+        old.run(&format!("transfer --id {id} --reference confidential 1:-1 2:1")).succeeds();
+        ts(old.run(&format!("backup --json {key} --to {}", place.display())))
+    });
+    refuses("", "is encrypted");
+    refuses(&wrong, "another key");
+    refuses(&format!("{key} --at {}", times[2] + Span::NANOSECOND), "not covered");
+    refuses(&format!("{key} --at 2001-01-01T00:00:00"), "not covered");
+
+    let list =
+        |folder: &Path| Vec::from_iter(folder.read_dir().unwrap().map(|it| it.unwrap().path()));
+    let mut segments: Vec<PathBuf> = list(&list(&place)[0]);
+    segments.sort();
+    let [_, second, third] = [0, 1, 2].map(|at| fs::read(&segments[at]).unwrap());
+    assert!(!String::from_utf8_lossy(&second).contains("confidential"));
+    for bytes in [&second[..second.len() - 1], &third] {
+        fs::write(&segments[1], bytes).unwrap();
+        refuses(&key, "is damaged");
+    }
+    fs::remove_file(&segments[1]).unwrap();
+    refuses(&key, &format!("lacks the events after {}", times[0]));
+    meridian(&format!("backup status --from {}", place.display())).fails(1, "lacks the events");
+    old.run(&format!("backup {key} --to {}", place.display())).succeeds();
+    assert_eq!(restore(&place, &format!("{key} --shards 3")).balances(&[1, 2]), [97, 103]);
+}
+
+/// It has every kind of event. If this fails, the format needs a new version, and a reader for this one.
+#[test]
+fn a_recorded_backup_of_format_1_restores_with_its_fingerprint() {
+    let place = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/released/backup-1");
+    let (dir, key) = (tempfile::tempdir().unwrap(), tempfile::NamedTempFile::new().unwrap());
+    fs::write(&key, "1".repeat(64)).unwrap();
+    let flags = format!("--json --key-file {}", key.path().display());
+    assert_eq!(
+        run_restore(&place, dir.path(), &flags).json()["fingerprint"],
+        "3286c4023d5aa44bba40961650048a7b"
+    );
+}
+
+/// A feed that has only these openings, all at one timestamp.
+#[derive(Clone)]
+struct Openings(Timestamp, Vec<(Terms, Vec<WalletId>)>);
+
+impl meridian_backup::Source for Openings {
+    fn cluster_id(&self) -> &str {
+        "old"
+    }
+
+    async fn audit(&self, _: Option<Timestamp>) -> meridian_backup::Result<Audited> {
+        let wallets = self.1.iter().flat_map(|(terms, all)| all.iter().map(move |it| (terms, *it)));
+        let parts = wallets
+            .map(|(terms, it)| Fingerprint::of_wallets(*terms, [(it, terms.opening_balance)]));
+        Ok(Audited { at: self.0, fingerprint: parts.sum() })
+    }
+
+    fn feed(&self, _: Query) -> impl meridian_backup::Feed {
+        self.clone()
+    }
+
+    async fn half_applied(&self, _: Timestamp) -> meridian_backup::Result<Vec<HalfApplied>> {
+        Ok(vec![])
+    }
+}
+
+impl meridian_backup::Feed for Openings {
+    async fn next(&mut self) -> meridian_backup::Result<Vec<Event>> {
+        let opened = self.1.iter().map(|(terms, all)| Event::opened(self.0, *terms, all.clone()));
+        Ok(opened.chain([Event::new(Position::end_of(self.0), Kind::Complete)]).collect())
+    }
+}
+
+#[test]
+fn openings_of_several_groups_at_one_timestamp_keep_their_terms_in_one_restored_group() {
+    let terms = |opening_balance| Terms {
+        currency: Currency(*b"EUR"),
+        opening_balance,
+        overdraft_limit: 0,
+    };
+    let mut groups = vec![(terms(1), vec![1, 3, 5]), (terms(2), vec![2, 4])];
+    groups.extend((10..13).map(|first| (terms(3), (first..12_000).step_by(3).collect())));
+    let (source, place) =
+        (Openings(Timestamp::from_nanos(1 << 60), groups), tempfile::tempdir().unwrap());
+    let location = Location::parse(place.path().to_str().unwrap(), |_| None).unwrap();
+    let repository = Repository::new(Arc::new(location), None);
+    let audited = block_on(Writer::new(&repository, &source).catch_up()).unwrap();
+
+    let wallets =
+        source.1.iter().flat_map(|(terms, all)| all.iter().map(|it| (*it, source.0, *terms)));
+    let mut openings = Vec::from_iter(wallets);
+    openings.sort_by_key(|it| it.0);
+    let restored = past(&restore(place.path(), "--shards 1").client, source.0);
+    assert!(restored.openings == openings && restored.fingerprint == audited.fingerprint);
+}
+
+#[test]
+fn a_backup_that_is_erased_while_it_follows_is_made_again_and_stays_private() {
+    let (old, scratch) = (Cluster::start(), tempfile::tempdir().unwrap());
+    let place = scratch.path().join("backup");
+    old.open(2, 100);
+    let follower = Follower::start(&old, &place);
+    follower.wait_for(old.pay(1, &[(1, -7), (2, 7)]).timestamp);
+    fs::rename(&place, scratch.path().join("gone")).unwrap();
+    follower.wait_for(old.pay(2, &[(1, -7), (2, 7)]).timestamp);
+    let verify = || meridian(&format!("backup verify --json --from {}", place.display()));
+    eventually("it is whole again", || verify().0.status.success());
+    assert_eq!(place.metadata().unwrap().permissions().mode() & 0o777, 0o700);
+    assert_eq!(restore(&place, "--shards 3").balances(&[1, 2]), [86, 114]);
+}

@@ -1,0 +1,213 @@
+//! Which groups a write-off concerns, which replicas survive, and what can be lost. Planning changes nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use meridian_model::{GENERATION_MAX, GroupId, NodeId, generation_of};
+
+use super::{Answers, Fence, Replica};
+use crate::ClusterFile;
+
+/// What the operator has typed.
+#[derive(Clone, Debug, Default)]
+pub struct Request {
+    /// These nodes are switched off, or have no sound copy of the groups.
+    pub lost: Vec<NodeId>,
+    /// Empty means every group that needs it.
+    pub groups: Vec<GroupId>,
+}
+
+/// Which confirmed transfers a group can lose.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Loss {
+    /// Most voters survive, and are known to have all that they acknowledged.
+    Nothing,
+    /// Most voters survive, but some have rebooted, and so may be on an older copy of their disk.
+    IfADiskIsOld,
+    /// Any that had reached only the lost nodes.
+    Unreplicated,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Refusal {
+    /// These are neither named nor answering, and may have a better copy.
+    Silent(Vec<NodeId>),
+    /// A named node is up, with a sound copy.
+    NotLost {
+        node: NodeId,
+        group: GroupId,
+    },
+    /// Its damaged replica may have more than any survivor, so only the operator can give it up.
+    Damaged(NodeId),
+    /// Its cluster file is newer than ours, or it has not taken ours.
+    OtherFile(NodeId),
+    /// Its time masters have heard of a newer cluster file, or do not answer.
+    MastersKnowMore(NodeId),
+    /// Only retired nodes have this group, and no node that the lost know of is left to tell them of the write-off.
+    NobodyWouldTell(GroupId),
+    OutOfGenerations,
+}
+
+#[derive(Clone, Debug)]
+pub struct GroupPlan {
+    pub survivors: Vec<Replica>,
+    pub loss: Loss,
+}
+
+#[derive(Clone, Debug)]
+pub struct Plan {
+    pub lost: Vec<NodeId>,
+    pub generation: u32,
+    pub groups: BTreeMap<GroupId, GroupPlan>,
+}
+
+impl Request {
+    fn groups<'a>(
+        &'a self,
+        answers: &'a Answers,
+    ) -> impl Iterator<Item = (GroupId, &'a [Replica])> {
+        let all = answers.replicas.iter().map(|(&group, replicas)| (group, &replicas[..]));
+        all.filter(|it| self.groups.is_empty() || self.groups.contains(&it.0))
+    }
+
+    /// Whether some group has yet to notice that the lost nodes are gone. A plan made now would leave it out.
+    pub fn is_early(&self, answers: &Answers) -> bool {
+        self.groups(answers).any(|(_, replicas)| match replicas.iter().find(|it| it.leads) {
+            Some(leader) => {
+                let left = leader.voters.iter().filter(|it| !self.lost.contains(it));
+                2 * left.count() <= leader.voters.len()
+            }
+            None => replicas.iter().any(|it| it.has_copy() && !it.is_stalled),
+        })
+    }
+
+    /// A group that has a leader mends itself, unless an interrupted write-off has frozen one of its replicas.
+    fn concerns(&self, replicas: &[Replica]) -> bool {
+        let copies = || replicas.iter().filter(|it| it.has_copy());
+        let Some(installed) = copies().map(|it| generation_of(it.log.0)).max() else {
+            return false;
+        };
+        let misses_the_lost =
+            |it: &Replica| it.voters.iter().chain(&it.waiting_for).any(|it| self.lost.contains(it));
+        replicas.iter().any(|it| generation_of(it.term) > installed)
+            || copies().all(|it| it.is_stalled && !it.leads) && copies().any(misses_the_lost)
+    }
+
+    pub fn plan(&self, file: &ClusterFile, answers: &Answers) -> Result<Plan, Refusal> {
+        let silent = Vec::from_iter(answers.silent().filter(|it| !self.lost.contains(it)));
+        if !silent.is_empty() {
+            return Err(Refusal::Silent(silent));
+        }
+        if let Some(node) = answers.epochs.iter().position(|&it| it > Some(file.epoch)) {
+            return Err(Refusal::OtherFile(node as NodeId));
+        }
+        let (mut groups, mut newest) = (BTreeMap::new(), 0);
+        for (group, replicas) in self.groups(answers).filter(|it| self.concerns(it.1)) {
+            self.check(file, answers, group)?;
+            let survivors = survivors_among(file, replicas);
+            if !would_be_told(file, answers, &survivors) {
+                return Err(Refusal::NobodyWouldTell(group));
+            }
+            let loss = loss_of(file, answers, group, &survivors);
+            // Its leader has a majority that we cannot see, so some named node is alive.
+            if loss > Loss::Nothing && replicas.iter().any(|it| it.leads) {
+                continue;
+            }
+            let mut damaged = replicas.iter().filter(|it| it.is_damaged && loss > Loss::Nothing);
+            if let Some(unnamed) = damaged.find(|it| !self.lost.contains(&it.node)) {
+                return Err(Refusal::Damaged(unnamed.node));
+            }
+            let promised = replicas.iter().map(|it| generation_of(it.term));
+            let recorded = fences_of(file, group).map(|it| it.generation);
+            newest = promised.chain(recorded).fold(newest, u32::max);
+            groups.insert(group, GroupPlan { survivors, loss });
+        }
+        if newest >= GENERATION_MAX {
+            return Err(Refusal::OutOfGenerations);
+        }
+        Ok(Plan { lost: self.lost.clone(), generation: newest + 1, groups })
+    }
+
+    fn check(&self, file: &ClusterFile, answers: &Answers, group: GroupId) -> Result<(), Refusal> {
+        for replica @ &Replica { node, .. } in answers.of(group).iter().filter(|it| !it.is_damaged)
+        {
+            if replica.has_copy() && self.lost.contains(&node) {
+                return Err(Refusal::NotLost { node, group });
+            } else if replica.waiting_for.contains(&node) {
+                return Err(Refusal::MastersKnowMore(node));
+            }
+        }
+        answers.lacking(file, group, &self.lost).map_or(Ok(()), |it| Err(Refusal::OtherFile(it)))
+    }
+}
+
+impl Plan {
+    /// The worst of any group.
+    pub fn loss(&self) -> Loss {
+        self.groups.values().map(|it| it.loss).max().unwrap_or(Loss::Nothing)
+    }
+
+    /// The nodes that have a surviving replica.
+    pub fn survivors(&self) -> BTreeSet<NodeId> {
+        self.groups.values().flat_map(|it| &it.survivors).map(|it| it.node).collect()
+    }
+}
+
+fn fences_of(file: &ClusterFile, group: GroupId) -> impl Iterator<Item = &Fence> {
+    file.write_offs.iter().filter(move |it| it.groups.contains(&group))
+}
+
+/// No node listens to one whose certificate is revoked, so its copy counts only if no other is as good.
+fn survivors_among(file: &ClusterFile, replicas: &[Replica]) -> Vec<Replica> {
+    let copies = || replicas.iter().filter(|it| it.has_copy());
+    let best = copies().filter(|it| !file.is_node_revoked(it.node)).map(|it| it.log).max();
+    copies().filter(|it| !file.is_node_revoked(it.node) || Some(it.log) > best).cloned().collect()
+}
+
+/// A node that starts asks those that are active in its own cluster file for a newer one. If that file has retired
+/// every survivor, another of its nodes must be left to answer.
+fn would_be_told(file: &ClusterFile, answers: &Answers, survivors: &[Replica]) -> bool {
+    let retired = survivors.iter().map(|it| file.nodes[usize::from(it.node)].retired);
+    let since = retired.map(|it| it.unwrap_or(u32::MAX)).max().unwrap_or(u32::MAX);
+    let nodes = || file.nodes.iter().zip(&answers.epochs);
+    let mut epochs = nodes().filter_map(|it| it.0.retired).filter(|&it| it >= since);
+    epochs.all(|epoch| nodes().any(|(node, answer)| answer.is_some() && node.is_active_in(epoch)))
+}
+
+/// A strict majority of the best log's voters shares a replica with every quorum of those voters, and of the
+/// voters just before and after them. Exactly half do so only after a drop, until a learner is added.
+pub(super) fn loss_of(
+    file: &ClusterFile,
+    answers: &Answers,
+    group: GroupId,
+    survivors: &[Replica],
+) -> Loss {
+    let Some(best) = survivors.iter().max_by_key(|it| (it.log, it.applied)) else {
+        return Loss::Unreplicated;
+    };
+    // A generation that was begun without it may have gone on, on nodes that are now lost in turn.
+    let was_written_off = |it: &Replica| {
+        let mut later =
+            fences_of(file, group).filter(|it| it.generation > generation_of(best.log.0));
+        later.any(|fence| fence.nodes.contains(&it.node))
+    };
+    let is_any_copy_missing = answers.silent().next().is_some()
+        || best.voters.iter().any(|&node| survivors.iter().all(|it| it.node != node));
+    let voters = survivors.iter().filter(|it| best.voters.contains(&it.node));
+    let voters = voters.filter(|it| !(is_any_copy_missing && was_written_off(it)));
+    let has_dropped_one = best.voters.len() + 1 == file.replicas as usize
+        && generation_of(best.log.0) == 0
+        && survivors.iter().all(|it| !it.has_learners || it.applied < best.applied);
+    let is_majority = |count: usize| 2 * count + usize::from(has_dropped_one) > best.voters.len();
+    // Or on a survivor that has since come back on an old disk.
+    let are_all_intact = survivors.iter().all(|it| it.is_intact);
+    let intact =
+        voters.clone().filter(|it| it.is_intact && (are_all_intact || !was_written_off(it)));
+    if is_majority(intact.count()) {
+        Loss::Nothing
+    } else if is_majority(voters.count()) {
+        Loss::IfADiskIsOld
+    } else {
+        Loss::Unreplicated
+    }
+}

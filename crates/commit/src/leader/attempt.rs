@@ -1,0 +1,292 @@
+//! What the owner's leader keeps of each open attempt, and what it sends the participants.
+
+use std::collections::BTreeMap;
+
+use meridian_links::Sent;
+use meridian_model::{GroupId, Invalid, Outcome, Sharding, Transfer};
+use meridian_protocol::ports::Serial;
+use meridian_protocol::terms::may_have_lost_entries;
+use meridian_protocol::wire::{AttemptId, LedgerMessage, Prepare, PrepareHead, Trace, digest};
+use meridian_time::{Monotonic, Span, Timestamp};
+use smallvec::SmallVec;
+
+use super::outbox::Outbox;
+use super::pending::{FundsCheck, PendingTransfer, TransferKey};
+use crate::Context;
+use crate::ledger::{Posting, PrepareNumber, Ring};
+
+/// Sorted by group.
+pub type Participants = SmallVec<[Participant; 2]>;
+
+pub struct Attempt {
+    pub prepare: PrepareNumber,
+    pub transfer: TransferKey,
+    /// Our own Prepare's stamp, and the highest so far.
+    pub stamp: Timestamp,
+    pub timestamp: Timestamp,
+    pub opened_at: Monotonic,
+    pub inherited: bool,
+    /// Whether its Begin is committed.
+    pub begun: bool,
+    pub participants: Participants,
+    pub votes_missing: u16,
+    /// The participants that are yet to claim a debit. A careful attempt sends to no others meanwhile.
+    pub payers_missing: u16,
+    /// As in [`Prepare::depth`], of the debits so far.
+    pub depth: u32,
+    pub is_careful: bool,
+    pub is_trial: bool,
+    /// It is careful, has one payer elsewhere, and nobody has lately waited for its wallets here.
+    pub is_harmless: bool,
+    has_resent: bool,
+    /// Set once its Abort is on its way to the log.
+    pub ending: Option<Box<Ending>>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Participant {
+    pub group: GroupId,
+    pub sent: Option<Sent>,
+    pub is_payer_missing: bool,
+    pub prepared: bool,
+    /// Of its Prepare in its own log, once it has said so.
+    pub position: PrepareNumber,
+}
+
+#[derive(Clone, Copy)]
+pub enum Ending {
+    Retry,
+    Lost,
+    /// A trial that every participant would have prepared.
+    Passed,
+    Declined(Outcome),
+    /// A participant declined it before the others had shown that it is valid.
+    Unchecked,
+    Invalid(Invalid),
+}
+
+/// The open attempts. A tenure numbers its own in order, so a vote finds one with no search.
+pub struct Attempts {
+    first: Serial,
+    own: Ring<Attempt>,
+    inherited: BTreeMap<Serial, Attempt>,
+}
+
+/// The Prepares that are about to leave.
+pub struct Prepares {
+    pub outbox: Outbox<Prepare>,
+    /// As of the last sweep.
+    pub watermark: Serial,
+}
+
+impl Attempts {
+    pub fn new(first: Serial) -> Self {
+        Self { first, own: Ring::starting_at(first.sequence), inherited: BTreeMap::new() }
+    }
+
+    pub fn len(&self) -> usize {
+        self.own.len() + self.inherited.len()
+    }
+
+    #[inline]
+    fn is_own(&self, serial: Serial) -> bool {
+        serial.term == self.first.term && serial.sequence >= self.first.sequence
+    }
+
+    #[inline(always)]
+    pub fn insert(&mut self, serial: Serial, attempt: Attempt) -> &mut Attempt {
+        if self.is_own(serial) {
+            self.own.insert(serial.sequence, attempt)
+        } else {
+            self.inherited.entry(serial).or_insert(attempt)
+        }
+    }
+
+    #[inline]
+    pub fn get(&self, serial: Serial) -> Option<&Attempt> {
+        if self.is_own(serial) {
+            self.own.get(serial.sequence)
+        } else {
+            self.inherited.get(&serial)
+        }
+    }
+
+    #[inline]
+    pub fn get_mut(&mut self, serial: Serial) -> Option<&mut Attempt> {
+        if self.is_own(serial) {
+            self.own.get_mut(serial.sequence)
+        } else {
+            self.inherited.get_mut(&serial)
+        }
+    }
+
+    #[inline(always)]
+    pub fn take(&mut self, serial: Serial) -> Option<Attempt> {
+        if self.is_own(serial) {
+            self.own.take(serial.sequence)
+        } else {
+            self.inherited.remove(&serial)
+        }
+    }
+
+    #[inline]
+    pub fn prefetch(&self, serial: Serial) {
+        self.own.prefetch(serial.sequence);
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = (Serial, &mut Attempt)> {
+        let term = self.first.term;
+        let own = self.own.iter_mut().map(move |(sequence, it)| (Serial { term, sequence }, it));
+        self.inherited.iter_mut().map(|(&serial, it)| (serial, it)).chain(own)
+    }
+
+    pub fn tidy(&mut self) {
+        self.own.tidy();
+    }
+}
+
+/// The groups other than `owner` that have a leg of it.
+#[inline(always)]
+pub fn participants(transfer: &Transfer, owner: GroupId, sharding: Sharding) -> Participants {
+    let mut participants = Participants::new();
+    for leg in transfer.legs.iter().filter(|leg| leg.wallet != transfer.identity.owner) {
+        let (group, is_payer_missing) = (sharding.group_of(leg.wallet), leg.change < 0);
+        let new = Participant { group, sent: None, is_payer_missing, prepared: false, position: 0 };
+        match participants.binary_search_by_key(&group, |other| other.group) {
+            _ if group == owner => {}
+            Ok(at) => participants[at].is_payer_missing |= is_payer_missing,
+            Err(at) => participants.insert(at, new),
+        }
+    }
+    participants
+}
+
+impl Attempt {
+    #[inline(always)]
+    pub fn new(
+        prepare: PrepareNumber,
+        transfer: TransferKey,
+        stamp: Timestamp,
+        participants: Participants,
+        now: Monotonic,
+    ) -> Self {
+        Self {
+            prepare,
+            transfer,
+            stamp,
+            timestamp: stamp,
+            opened_at: now,
+            inherited: false,
+            begun: false,
+            votes_missing: participants.len() as u16,
+            payers_missing: participants.iter().filter(|it| it.is_payer_missing).count() as u16,
+            depth: 0,
+            is_careful: false,
+            is_trial: false,
+            is_harmless: false,
+            has_resent: false,
+            participants,
+            ending: None,
+        }
+    }
+
+    #[inline]
+    pub fn claims<'a>(&self, underway: &'a PendingTransfer) -> &'a [Posting] {
+        if self.is_trial { &[] } else { &underway.postings }
+    }
+
+    /// Of the slowest leader whose vote it lacks, or our own.
+    pub fn delay(&self, lane: &Context) -> Span {
+        let own = lane.peers.delay_at(lane.turn, lane.turn.config.me);
+        let missing = self.participants.iter().filter(|it| !it.prepared);
+        let leaders = missing.filter_map(|it| lane.peers.routes.leader(it.group));
+        leaders.map(|it| lane.peers.delay_at(lane.turn, it)).fold(own, Span::max)
+    }
+
+    #[inline]
+    pub fn has_all_votes(&self) -> bool {
+        self.begun && self.votes_missing == 0 && self.ending.is_none()
+    }
+
+    /// Whether it is this participant's turn to vote.
+    #[inline]
+    pub fn awaits(&self, at: usize) -> bool {
+        let Participant { is_payer_missing, prepared, .. } = self.participants[at];
+        !prepared && (!self.is_careful || is_payer_missing || self.payers_missing == 0)
+    }
+
+    /// To each participant whose turn has come.
+    #[inline]
+    pub fn send_prepares(
+        &mut self,
+        lane: &mut Context,
+        prepares: &mut Prepares,
+        underway: &PendingTransfer,
+        id: AttemptId,
+    ) {
+        for at in 0..self.participants.len() {
+            if self.awaits(at) && self.participants[at].sent.is_none() {
+                self.send_prepare(lane, prepares, underway, id, at);
+            }
+        }
+    }
+
+    pub fn send_prepare(
+        &mut self,
+        lane: &mut Context,
+        prepares: &mut Prepares,
+        underway: &PendingTransfer,
+        AttemptId { owner, serial }: AttemptId,
+        at: usize,
+    ) {
+        let (sharding, to) = (lane.turn.config.topology.sharding, &mut self.participants[at]);
+        // A claim can be lost with its leader. Were the debit then claimed again, after its
+        // credits had been drawn on, it could ride on their riders, and all would wait for each other.
+        self.has_resent |= to.sent.take().is_some();
+        let is_in_order = !(self.is_careful && self.has_resent);
+        let Some(leader) = lane.peers.route(lane.turn, to.group) else { return };
+        to.sent = Some(lane.peers.sent_now(lane.turn, to.group));
+        let (watermark, participant_term) = (prepares.watermark, lane.peers.routes.term(to.group));
+        let head = PrepareHead { owner, term: serial.term, watermark, participant_term };
+        let row = prepares.outbox.rows(lane.peers, leader, to.group, head).push_mut(Prepare {
+            sequence: serial.sequence,
+            identity: underway.transfer.identity,
+            stamp: underway.stamp,
+            since: underway.since,
+            currency: underway.currency.expect("the owner's own leg has set it"),
+            is_funded: is_in_order && self.payers_missing == u16::from(to.is_payer_missing),
+            is_careful: self.is_careful && to.is_payer_missing,
+            may_ride: is_in_order && underway.may_ride(),
+            is_harmless: self.is_harmless,
+            is_backed: underway.backing == FundsCheck::Shown,
+            is_trial: self.is_trial,
+            depth: self.depth,
+            needs_clock: underway.second_clock == Some(to.group),
+            legs: SmallVec::new(),
+            plan: underway.transfer.plan_for(to.group, sharding),
+        });
+        for &leg in underway.transfer.legs.iter() {
+            if sharding.group_of(leg.wallet) == to.group {
+                row.legs.push(leg);
+            }
+        }
+    }
+
+    pub fn send_fence(
+        &mut self,
+        lane: &mut Context,
+        transfer: &Transfer,
+        id: AttemptId,
+        term: u64,
+        at: usize,
+    ) {
+        let (sharding, to) = (lane.turn.config.topology.sharding, &mut self.participants[at]);
+        let legs = || transfer.legs.iter().filter(|leg| sharding.group_of(leg.wallet) == to.group);
+        let (identity, leg) = (transfer.identity, *legs().next().expect("it is a participant"));
+        let digest = digest(identity, legs().copied());
+        let may_have_ended = may_have_lost_entries(id.serial.term, term);
+        let trace = Trace { identity, leg, stamp: self.stamp, may_have_ended, digest };
+        to.sent =
+            lane.peers.ask_leader(lane.turn, to.group, LedgerMessage::Fence { attempt: id, trace });
+    }
+}

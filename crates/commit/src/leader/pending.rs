@@ -1,0 +1,234 @@
+//! The transfers that are under way at their owner's leader, by identity.
+
+use std::hash::BuildHasher;
+use std::ops::Index;
+
+use hashbrown::HashTable;
+use meridian_model::{
+    Currency, Endpoint, Few, GroupId, Identity, Invalid, Reason, Transfer, WalletId, prefetch_whole,
+};
+use meridian_protocol::Caller;
+use meridian_protocol::ports::Serial;
+use meridian_time::Timestamp;
+
+use super::escrow::{Age, ClaimRequest, Place};
+use super::hashing::IdentityHash;
+use crate::ledger::{Posting, Record};
+
+/// A rider can lose even if it is the oldest, so after this many losses it waits for sure money.
+pub const RIDING_LOSSES_MAX: u8 = 2;
+
+/// Whether a transfer's payers in other groups have been seen to hold the money.
+#[derive(Clone, Copy, PartialEq)]
+pub enum FundsCheck {
+    Unknown,
+    /// A participant wants to know, so the next attempt is a trial.
+    Wanted,
+    /// They have, or there are none.
+    Shown,
+}
+
+/// A transfer that is parked or being attempted. There is one at a time for an identity.
+pub struct PendingTransfer {
+    /// None if an earlier tenure began it.
+    pub caller: Option<Caller>,
+    pub stamp: Timestamp,
+    /// The stamp of the first request for this identity, which gives it its age.
+    pub since: Timestamp,
+    /// Set if `stamp` is from one clock: the participant that adds the second.
+    pub second_clock: Option<GroupId>,
+    pub backing: FundsCheck,
+    /// Whether all its wallets are known to exist, in one currency. See [`wallet_check`](super::wallet_check).
+    pub are_wallets_checked: bool,
+    pub losses: u8,
+    /// Whether it is yet to be found unaffordable for the first time.
+    pub may_defer_decline: bool,
+    pub transfer: Transfer,
+    /// Of its identity.
+    hash: u64,
+    /// Set if planning has found that it must be declined.
+    pub forbidden: Option<(WalletId, Reason)>,
+    pub currency: Option<Currency>,
+    pub postings: Few<Posting>,
+    pub place: Place,
+    /// Other requests with this identity. Their content conflicts only with a final outcome.
+    pub joiners: Vec<(Caller, Timestamp, Transfer)>,
+    /// How many of those, from the first, were here before it was looked at.
+    pub early_joiners: usize,
+}
+
+impl PendingTransfer {
+    #[inline(always)]
+    pub fn new(
+        key: TransferKey,
+        caller: Option<Caller>,
+        stamp: Timestamp,
+        transfer: Transfer,
+        postings: Few<Posting>,
+    ) -> Self {
+        let debits = transfer.legs.iter().filter(|leg| leg.change < 0).count();
+        let pays_here = debits == postings.iter().filter(|it| it.change < 0).count();
+        Self {
+            caller,
+            stamp,
+            since: stamp,
+            second_clock: None,
+            backing: if pays_here { FundsCheck::Shown } else { FundsCheck::Unknown },
+            are_wallets_checked: postings.len() == transfer.legs.len(),
+            losses: 0,
+            may_defer_decline: true,
+            transfer,
+            hash: key.hash,
+            forbidden: None,
+            currency: None,
+            postings,
+            place: Place::default(),
+            joiners: vec![],
+            early_joiners: 0,
+        }
+    }
+
+    #[inline]
+    pub fn claim_request(&self) -> ClaimRequest<'_> {
+        let (age, may_ride) = (Age::new(self.since, self.transfer.identity), self.may_ride());
+        let (postings, is_backed) = (&self.postings, self.backing == FundsCheck::Shown);
+        ClaimRequest { postings, age, stamp: self.stamp, may_ride, is_backed, is_watched: false }
+    }
+
+    #[inline]
+    pub fn may_ride(&self) -> bool {
+        self.losses < RIDING_LOSSES_MAX
+    }
+
+    pub fn has_lost(&self) -> bool {
+        self.losses > 0
+    }
+
+    pub fn is_inherited(&self) -> bool {
+        self.caller.is_none()
+    }
+
+    /// Whether a rejection holds for the joiner at this place too. One that came later, or has a later
+    /// stamp, may have been sent after the missing wallet was opened.
+    pub fn speaks_for(&self, place: usize) -> bool {
+        let (_, stamp, transfer) = &self.joiners[place];
+        place < self.early_joiners
+            && *stamp <= self.stamp
+            && transfer.is_same_request(&self.transfer)
+    }
+
+    /// One for each request that will be told so, since a late copy of any must not take effect.
+    pub fn rejections(&self, serial: Serial, why: Invalid) -> Vec<Record> {
+        let caller = self.caller.expect("only the tenure that began a transfer finds it invalid");
+        let joiners = self.joiners.iter().enumerate().filter(|it| self.speaks_for(it.0));
+        let requests = joiners.map(|(_, it)| (it.0, it.1)).chain([(caller, self.stamp)]);
+        requests.map(|(it, stamp)| Record::Reject { serial, stamp, call: it.call, why }).collect()
+    }
+
+    pub fn fronts(&self) -> impl Iterator<Item = Endpoint> {
+        let callers = self.caller.iter().chain(self.joiners.iter().map(|joiner| &joiner.0));
+        callers.map(|caller| caller.front)
+    }
+}
+
+/// An identity with its hash, which is dear and so is worked out only once.
+#[derive(Clone, Copy)]
+pub struct TransferKey {
+    identity: Identity,
+    hash: u64,
+}
+
+/// Its entries are only pointers, so that it stays in the cache.
+pub struct Transfers {
+    hasher: IdentityHash,
+    table: HashTable<Box<PendingTransfer>>,
+}
+
+/// What finds a transfer.
+pub trait ToKey {
+    fn to_key(self, transfers: &Transfers) -> TransferKey;
+}
+
+impl ToKey for TransferKey {
+    #[inline]
+    fn to_key(self, _: &Transfers) -> TransferKey {
+        self
+    }
+}
+
+impl ToKey for &Identity {
+    #[inline]
+    fn to_key(self, transfers: &Transfers) -> TransferKey {
+        TransferKey { identity: *self, hash: transfers.hasher.hash_one(self) }
+    }
+}
+
+impl PendingTransfer {
+    #[inline]
+    pub fn key(&self) -> TransferKey {
+        TransferKey { identity: self.transfer.identity, hash: self.hash }
+    }
+}
+
+impl Transfers {
+    pub fn new(seed: u64) -> Self {
+        Self { hasher: IdentityHash(seed), table: HashTable::new() }
+    }
+
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.table.len()
+    }
+
+    #[inline]
+    pub fn get(&self, key: impl ToKey) -> Option<&PendingTransfer> {
+        let TransferKey { identity, hash } = key.to_key(self);
+        self.table.find(hash, |it| it.transfer.identity == identity).map(|it| &**it)
+    }
+
+    #[inline]
+    pub fn get_mut(&mut self, key: impl ToKey) -> Option<&mut PendingTransfer> {
+        let TransferKey { identity, hash } = key.to_key(self);
+        self.table.find_mut(hash, |it| it.transfer.identity == identity).map(|it| &mut **it)
+    }
+
+    pub fn contains_key(&self, identity: &Identity) -> bool {
+        self.get(identity).is_some()
+    }
+
+    #[inline]
+    pub fn prefetch(&self, key: TransferKey) {
+        self.table.find(key.hash, |_| true).inspect(|it| prefetch_whole::<PendingTransfer>(it));
+    }
+
+    /// Its identity must not be here yet.
+    #[inline]
+    pub fn insert(&mut self, underway: Box<PendingTransfer>) {
+        debug_assert!(self.get(underway.key()).is_none(), "an identity is under way once");
+        self.table.insert_unique(underway.hash, underway, |it| it.hash);
+    }
+
+    #[inline]
+    pub fn remove(&mut self, key: impl ToKey) -> Option<Box<PendingTransfer>> {
+        let TransferKey { identity, hash } = key.to_key(self);
+        Some(self.table.find_entry(hash, |it| it.transfer.identity == identity).ok()?.remove().0)
+    }
+
+    pub fn fronts(&self) -> impl Iterator<Item = Endpoint> {
+        self.table.iter().flat_map(|it| it.fronts())
+    }
+
+    /// See [`shrink_after_burst`](super::tables::shrink_after_burst).
+    pub fn shrink(&mut self, needed: usize) {
+        self.table.shrink_to(4 * self.len().max(needed).max(16), |it| it.hash);
+    }
+}
+
+impl<K: ToKey> Index<K> for Transfers {
+    type Output = PendingTransfer;
+
+    #[inline]
+    fn index(&self, key: K) -> &PendingTransfer {
+        self.get(key).expect("the transfer is under way")
+    }
+}

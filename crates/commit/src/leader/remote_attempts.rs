@@ -1,0 +1,201 @@
+//! What a participant's leader keeps of other groups' attempts, until it knows their results.
+//!
+//! Those that it has prepared lie in the order of its log. Its vote names that position, and the commit
+//! names it again. Only the rarer messages name just the attempt, so an index is built when one comes.
+
+use meridian_links::Sent;
+use meridian_model::{Endpoint, Few, GroupId};
+use meridian_protocol::ports::Serial;
+use meridian_protocol::timing;
+use meridian_protocol::wire::{AttemptId, Prepare, PrepareHead};
+use meridian_time::{Monotonic, Timestamp};
+use rustc_hash::FxHashMap;
+
+use super::escrow::Place;
+use super::tables::shrink_after_burst;
+use crate::ledger::{Posting, PrepareNumber, Ring};
+
+/// One whose Prepare has been proposed.
+pub struct RemoteAttempt {
+    pub attempt: AttemptId,
+    /// Who waits for our vote.
+    pub coordinator: Option<Endpoint>,
+    /// The [digest](meridian_protocol::wire::Trace::digest) of a successor that has asked.
+    pub asked_about: Option<u64>,
+    pub place: Place,
+    /// Whether its Prepare is committed.
+    pub is_prepared: bool,
+    /// A result that must wait for that, or for the credits that it rides on. A commit can come so
+    /// early on the vote of a follower, or of an earlier leader.
+    pub result: Option<Option<Timestamp>>,
+    /// When we voted, or last asked for the result, and how often we have asked.
+    pub asked: Option<Sent>,
+    pub inquiries: u8,
+}
+
+/// One that has no Prepare here, and who waits for our vote.
+pub enum Unprepared {
+    Parked(Endpoint, Box<ParkedPrepare>),
+    Fencing(Endpoint),
+}
+
+pub struct ParkedPrepare {
+    pub head: PrepareHead,
+    pub row: Prepare,
+    pub postings: Few<Posting>,
+}
+
+pub struct RemoteAttempts {
+    proposed: Ring<RemoteAttempt>,
+    /// Of those below `indexed_below`.
+    index: FxHashMap<AttemptId, PrepareNumber>,
+    indexed_below: PrepareNumber,
+    pub unprepared: FxHashMap<AttemptId, Unprepared>,
+    /// For each owner, a serial that none of its attempts here is above, unless the ledger has it too.
+    newest: FxHashMap<GroupId, Serial>,
+    /// Those below this have been in the ledger for [`timing::YOUNG`], or up to twice that.
+    old_below: PrepareNumber,
+    /// The number of the ledger's next Prepare, a while ago.
+    mark: (Monotonic, PrepareNumber),
+}
+
+impl RemoteAttempt {
+    #[inline]
+    pub fn new(attempt: AttemptId, coordinator: Option<Endpoint>, place: Place) -> Self {
+        let (asked_about, result, asked) = (None, None, None);
+        Self {
+            attempt,
+            coordinator,
+            asked_about,
+            place,
+            is_prepared: false,
+            result,
+            asked,
+            inquiries: 0,
+        }
+    }
+
+    pub fn inherited(attempt: AttemptId) -> Self {
+        Self { is_prepared: true, ..Self::new(attempt, None, Place::default()) }
+    }
+}
+
+impl RemoteAttempts {
+    /// All that a tenure inherits is old.
+    pub fn new(now: Monotonic, next: PrepareNumber) -> Self {
+        Self {
+            proposed: Ring::default(),
+            index: FxHashMap::default(),
+            indexed_below: 0,
+            unprepared: FxHashMap::default(),
+            newest: FxHashMap::default(),
+            old_below: next,
+            mark: (now, next),
+        }
+    }
+
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.proposed.len() + self.unprepared.len()
+    }
+
+    /// In the order of their numbers.
+    #[inline(always)]
+    pub fn insert(&mut self, prepare: PrepareNumber, remote: RemoteAttempt) {
+        self.proposed.insert(prepare, remote);
+    }
+
+    #[inline]
+    pub fn get(&self, prepare: PrepareNumber) -> Option<&RemoteAttempt> {
+        self.proposed.get(prepare)
+    }
+
+    #[inline]
+    pub fn at(&mut self, prepare: PrepareNumber) -> &mut RemoteAttempt {
+        self.proposed.get_mut(prepare).expect("it stays until it is resolved")
+    }
+
+    #[inline]
+    pub fn prefetch(&self, prepare: PrepareNumber) {
+        self.proposed.prefetch(prepare);
+    }
+
+    #[inline]
+    pub fn remove(&mut self, prepare: PrepareNumber) {
+        if prepare < self.indexed_below {
+            let attempt = self.at(prepare).attempt;
+            self.index.remove(&attempt);
+        }
+        self.proposed.remove(prepare);
+    }
+
+    /// The number of the attempt's Prepare, which is probably `position`.
+    #[inline]
+    pub fn find_at(&mut self, attempt: AttemptId, position: u64) -> Option<PrepareNumber> {
+        let is_there = self.proposed.get(position).is_some_and(|it| it.attempt == attempt);
+        if is_there { Some(position) } else { self.find(attempt) }
+    }
+
+    #[inline(never)]
+    pub fn find(&mut self, attempt: AttemptId) -> Option<PrepareNumber> {
+        let first = std::mem::replace(&mut self.indexed_below, self.proposed.next_number());
+        self.index.extend(self.proposed.iter_from(first).map(|(number, it)| (it.attempt, number)));
+        self.index.get(&attempt).copied()
+    }
+
+    /// For attempts up to `highest`, which may be kept here. Returns the same bound for the earlier ones.
+    #[inline]
+    pub fn raise_newest(&mut self, highest: AttemptId) -> Serial {
+        let newest = self.newest.entry(highest.owner).or_default();
+        std::mem::replace(newest, highest.serial.max(*newest))
+    }
+
+    pub fn coordinators(&self) -> impl Iterator<Item = Endpoint> {
+        let unprepared = self.unprepared.values();
+        let unprepared =
+            unprepared.map(|(Unprepared::Parked(to, _) | Unprepared::Fencing(to))| *to);
+        self.proposed.iter().filter_map(|(_, it)| it.coordinator).chain(unprepared)
+    }
+
+    /// A hot group has tens of thousands, and nearly all are too young to ask after.
+    pub fn old(
+        &mut self,
+        now: Monotonic,
+        next_in_ledger: PrepareNumber,
+    ) -> impl Iterator<Item = (PrepareNumber, &mut RemoteAttempt)> {
+        if now - self.mark.0 >= timing::YOUNG {
+            self.old_below = std::mem::replace(&mut self.mark, (now, next_in_ledger)).1;
+        }
+        self.proposed.iter_mut().take_while(|it| it.0 < self.old_below)
+    }
+
+    pub fn tidy(&mut self) {
+        self.proposed.tidy();
+    }
+
+    pub fn shrink(&mut self, needed: usize) {
+        if self.len() == 0 {
+            self.newest.clear();
+        }
+
+        shrink_after_burst(&mut self.newest, needed);
+        shrink_after_burst(&mut self.index, needed);
+        shrink_after_burst(&mut self.unprepared, needed);
+    }
+}
+
+#[test]
+fn an_attempt_is_found_whatever_position_is_named_and_only_until_it_is_removed() {
+    let attempt = |sequence| AttemptId { owner: 1, serial: Serial { term: 2, sequence } };
+    let mut all = RemoteAttempts::new(Monotonic::ZERO, 0);
+    (0..3).for_each(|it| all.insert(10 + 2 * it, RemoteAttempt::inherited(attempt(it))));
+    for position in [12, 10, 11, 0, u64::MAX] {
+        assert_eq!(all.find_at(attempt(1), position), Some(12));
+    }
+    all.insert(15, RemoteAttempt::inherited(attempt(3)));
+    all.remove(12);
+    assert_eq!(
+        [1, 2, 3, 4].map(|it| all.find_at(attempt(it), 12)),
+        [None, Some(14), Some(15), None]
+    );
+}

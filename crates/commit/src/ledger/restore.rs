@@ -1,0 +1,126 @@
+//! Writes another cluster's history straight into the book, in the feed's order, before any log exists.
+//! No rule of money is checked: each outcome is a fact already.
+
+use meridian_model::feed::Loss;
+use meridian_model::packing::{put_content, put_plan};
+use meridian_model::{
+    Action, Expiry, Leg, OpenHold, Plan, Position, Step, Terms, Verdict, WalletId,
+};
+use meridian_protocol::ports::{Book, Decision, Tally};
+use meridian_time::{Span, Timestamp};
+
+use super::checks::require;
+use super::{Flaw, Ledger, Posting, Record, tallies_of};
+
+impl<B: Book> Ledger<B> {
+    /// Takes all of this group's wallets that were opened at `stamp`, which several groups may have done.
+    pub fn restore_openings(
+        &mut self,
+        stamp: Timestamp,
+        mut wallets: Vec<(WalletId, Terms)>,
+    ) -> Result<(), Flaw> {
+        wallets.sort_unstable_by_key(|it| it.0);
+        for alike in wallets.chunk_by(|a, b| a.1 == b.1) {
+            let (terms, wallets) = (alike[0].1, alike.iter().map(|it| it.0).collect());
+            self.apply_record(Record::Open { stamp, terms, wallets })?;
+        }
+        Ok(())
+    }
+
+    /// Posts those of the legs that are this group's.
+    fn restore_legs<'a>(
+        &mut self,
+        position: Position,
+        legs: impl IntoIterator<Item = &'a Leg>,
+    ) -> Result<(), Flaw> {
+        for &Leg { wallet, change } in legs {
+            if self.sharding.group_of(wallet) == self.group {
+                let slot =
+                    self.book.find(wallet).ok_or("it posts to a wallet that it never opened")?;
+                let balance = self.book.account(slot).balance;
+                self.state.digests.post(wallet, balance, position, Posting::plain(slot, change));
+                self.book.post(slot, position, change);
+            }
+        }
+        Ok(())
+    }
+
+    /// This group's part of a decision, less the `missing` legs, which were never posted.
+    /// `content` is scratch space.
+    pub fn restore_decision(
+        &mut self,
+        position: Position,
+        decision: &Decision,
+        missing: &[Leg],
+        content: &mut Vec<u8>,
+    ) -> Result<(), Flaw> {
+        let Decision { transfer, outcome, .. } = decision;
+        if outcome.verdict == Verdict::Confirmed {
+            require(outcome.timestamp == position.timestamp, "a commit has two timestamps")?;
+            self.restore_legs(position, transfer.legs.iter().filter(|it| !missing.contains(it)))?;
+            if transfer.operation.is_some() {
+                content.clear();
+                put_content(content, transfer);
+                self.restore_tallies(position, content, missing);
+            }
+        }
+        if self.sharding.group_of(position.identity.owner) == self.group {
+            let decision =
+                decision.pack(content).filed_above(position.timestamp - Span::NANOSECOND);
+            self.state.digests.decide(&decision);
+            self.book.decide_packed(&decision);
+            self.state.agreement.half_applied.remove(&position.identity);
+        }
+        Ok(())
+    }
+
+    /// This group's part of a transfer that a loss of history left half applied: the legs that are in no
+    /// journal, and what they added to holds.
+    pub fn restore_unrecorded(
+        &mut self,
+        position: Position,
+        legs: &[Leg],
+        held: &[(WalletId, OpenHold)],
+    ) -> Result<(), Flaw> {
+        let Position { timestamp, identity } = position;
+        self.restore_legs(position, legs)?;
+        for &(wallet, OpenHold { hold, amount, expiry }) in held {
+            let Some(slot) = self.book.find(wallet) else { continue };
+            let action =
+                if amount > 0 { Action::Reserve(amount) } else { Action::Release(-amount) };
+            let steps =
+                vec![Step { wallet, currency: self.book.account(slot).terms.currency, action }];
+            let mut content = vec![];
+            put_plan(&mut content, &Plan { hold: Some((hold.id, Expiry::At(expiry))), steps });
+            self.restore_tallies(Position { timestamp, identity: hold }, &content, &[]);
+        }
+        if self.sharding.group_of(identity.owner) == self.group {
+            let agreement = &mut self.state.agreement;
+            if self.book.decision(identity).or(Err("its book cannot be read"))?.is_none() {
+                agreement.half_applied.entry(identity).or_insert(timestamp);
+            }
+            // So a backup of the new cluster looks for such transfers too.
+            if agreement.losses.is_empty() {
+                let after = timestamp - Span::NANOSECOND;
+                agreement.losses.push(Loss { after, group: self.group, term: 0 });
+            }
+        }
+        Ok(())
+    }
+
+    fn restore_tallies(&mut self, position: Position, content: &[u8], missing: &[Leg]) {
+        for (key, amount) in tallies_of(&self.book, position, content) {
+            let is_lost = |leg: &Leg| {
+                matches!(
+                    Tally::of(key),
+                    Some(Tally::Held { slot, .. } | Tally::Hold { slot, .. } | Tally::Expiring { slot, .. })
+                        if self.book.find(leg.wallet) == Some(slot)
+                )
+            };
+            if !missing.iter().any(is_lost) {
+                self.state.digests.tally(key, amount);
+                self.book.add_to_tally(key, amount, position.timestamp);
+            }
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! One consumer's feed: its groups' events in one order, with watermarks.
+//!
+//! A group serves a page only at or below its safe time, where nothing more can be placed. So the
+//! lowest position to which all groups have been read is a watermark. Groups keep nothing for a
+//! consumer, and a driver asks for pages only as fast as its consumer reads.
+//!
+//! A write-off can change a group's past. So each event carries a digest of the losses below it, and
+//! the feed stops if the digest for the last event that was sent has changed. See `models/feed.pml`.
+
+mod merge;
+#[cfg(test)]
+mod tests;
+
+pub use merge::{Merge, Row, in_pages};
+use meridian_model::feed::{Event, GroupEvents, History, Kind, Loss, Query};
+use meridian_model::{GroupId, Invalid, Page, Position, Rows, Scan};
+use meridian_time::{Span, Timestamp};
+
+/// Each round is [`Feed::begin_round`], [`Feed::add`] for each of its pages, and [`Feed::take`].
+/// A page that fails may be left out, and is then among those of the next round.
+pub struct Feed {
+    /// What is yet to be sent.
+    rest: Query,
+    merge: Merge<Event>,
+    at: Timestamp,
+    /// Sorted.
+    losses: Vec<Loss>,
+}
+
+impl Feed {
+    /// `groups` is the number in the cluster. It holds up to one and a half pages of each that it reads.
+    pub fn new(query: Query, groups: u32, page_rows: u32) -> Self {
+        let merge = Merge::new(query.partition.groups(groups), query.after, page_rows as usize / 2);
+        Self { rest: query, merge, at: Timestamp::ZERO, losses: vec![] }
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.rest.is_finished()
+    }
+
+    /// Whether all is sent up to the time that the last round was given.
+    pub fn has_caught_up(&self) -> bool {
+        self.rest.after >= Position::end_of(self.at)
+    }
+
+    pub fn buffered_rows(&self) -> usize {
+        self.merge.rows()
+    }
+
+    /// The timestamp at which this round's pages are to be read.
+    pub fn at(&self) -> Timestamp {
+        self.at
+    }
+
+    /// It reads up to `now`, a time that has passed. Returns the pages to ask for.
+    pub fn begin_round(&mut self, now: Timestamp) -> Vec<(GroupId, Scan)> {
+        self.at = now.min(self.rest.until.unwrap_or(Timestamp::MAX));
+        let end = Position::end_of(self.at);
+        let behind = self.merge.running_low().into_iter().filter(|it| it.1 < end);
+        behind.map(|(group, after)| (group, Scan::Feed { after })).collect()
+    }
+
+    pub fn add(&mut self, group: GroupId, page: Page) {
+        let (GroupEvents { events, mut losses }, read_to) = match (page.rows, page.next) {
+            (Rows::Feed(rows), Some(Scan::Feed { after })) => (rows, after),
+            (Rows::Feed(rows), None) => (rows, Position::end_of(self.at)),
+            _ => panic!("a feed's page belongs to another scan"),
+        };
+        losses.sort_unstable();
+        if !self.losses.iter().filter(|it| it.group == group).eq(&losses) {
+            self.losses.retain(|it| it.group != group);
+            self.losses.extend(losses);
+            self.losses.sort_unstable();
+            // What was read before may be of the history that is lost.
+            return self.merge.rewind(group, self.rest.after);
+        }
+        self.merge.add(group, events, Some(read_to));
+    }
+
+    /// The next events, in order. After an error the feed is over.
+    pub fn take(&mut self) -> Result<Vec<Event>, Invalid> {
+        let horizon = self.merge.horizon().unwrap_or(Position::end_of(self.at));
+        // Some group may be yet to tell its losses.
+        if horizon <= self.rest.after {
+            return Ok(vec![]);
+        }
+        self.check_history()?;
+        let mut events = self.merge.take_ready();
+        let mut watermark = Position::end_of(horizon.timestamp);
+        if watermark > horizon {
+            watermark.timestamp = horizon.timestamp - Span::NANOSECOND;
+        }
+        if watermark > self.rest.after {
+            let place = events.partition_point(|it| it.position <= watermark);
+            events.insert(place, Event::new(watermark, Kind::Complete));
+        }
+        if !self.losses.is_empty() {
+            events.iter_mut().for_each(|it| it.history = History::of(self.below(it.position)));
+        }
+        self.rest = events.last().map_or(self.rest, |last| self.rest.resumed(last));
+        Ok(events)
+    }
+
+    fn below(&self, position: Position) -> &[Loss] {
+        &self.losses[..self.losses.partition_point(|it| it.after < position.timestamp)]
+    }
+
+    fn check_history(&self) -> Result<(), Invalid> {
+        let losses = self.below(self.rest.after);
+        let Some(history) = self.rest.history.filter(|&it| it != History::of(losses)) else {
+            return Ok(());
+        };
+        // The first loss that the consumer surely has not heard of.
+        let known = (0..losses.len()).find(|&known| History::of(&losses[..known]) == history);
+        let after = losses.get(known.unwrap_or(0)).map_or(Timestamp::ZERO, |it| it.after);
+        Err(Invalid::HistoryLost { after })
+    }
+}

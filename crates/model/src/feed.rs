@@ -1,0 +1,254 @@
+//! The feed: everything that happens in the ledger, in one order.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use meridian_time::{Span, Timestamp};
+
+use crate::limits::journal_rows;
+use crate::packing::{Unpacker, put_content, put_signed, put_sized, put_unsigned};
+use crate::{
+    Currency, GroupId, Identity, Outcome, Position, Reason, Terms, Transfer, Verdict, WalletId,
+    scatter,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Event {
+    /// Its place in the feed. A decline's can be above the timestamp of its outcome.
+    pub position: Position,
+    pub history: History,
+    pub kind: Kind,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// An operation was confirmed or declined. `currency` is that of its owner's wallet.
+    Decided { transfer: Transfer, outcome: Outcome, currency: Currency },
+    /// The wallets are of one group, in rising order.
+    Opened { terms: Terms, wallets: Vec<WalletId> },
+    /// A watermark: nothing more comes at or below this timestamp.
+    Complete,
+}
+
+/// The groups whose number leaves `index` when divided by `count`. A shard is never split.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Partition {
+    index: u16,
+    count: u16,
+}
+
+impl Partition {
+    pub const WHOLE: Self = Self { index: 0, count: 1 };
+
+    pub fn new(index: u32, count: u32) -> Option<Self> {
+        let (index, count) = (index.try_into().ok()?, count.try_into().ok()?);
+        (index < count).then_some(Self { index, count })
+    }
+
+    pub fn index(self) -> u32 {
+        self.index.into()
+    }
+
+    pub fn count(self) -> u32 {
+        self.count.into()
+    }
+
+    pub fn groups(self, of: u32) -> impl Iterator<Item = GroupId> + Clone {
+        (self.index()..of).step_by(self.count.into())
+    }
+
+    pub fn contains(self, other: Self) -> bool {
+        other.count.is_multiple_of(self.count) && other.index % self.count == self.index
+    }
+}
+
+/// What a consumer asks for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Query {
+    pub partition: Partition,
+    pub after: Position,
+    /// That of the event at `after`. The feed is refused if the cluster's is another by now.
+    pub history: Option<History>,
+    /// The feed ends with this watermark.
+    pub until: Option<Timestamp>,
+}
+
+impl Query {
+    /// Every event above this timestamp, for ever.
+    pub fn after_time(timestamp: Timestamp) -> Self {
+        let after = Position::end_of(timestamp);
+        Self { partition: Partition::WHOLE, after, history: None, until: None }
+    }
+
+    /// What is left once `event` has been handled.
+    pub fn resumed(self, event: &Event) -> Self {
+        Self { after: event.position, history: Some(event.history), ..self }
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.until.is_some_and(|until| self.after >= Position::end_of(until))
+    }
+}
+
+/// A group gave up what it had logged above `after`, or may have, as in a write-off.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Loss {
+    pub after: Timestamp,
+    pub group: GroupId,
+    /// Tells apart two losses that kept the same log.
+    pub term: u64,
+}
+
+/// A digest of the [`Loss`]es of a partition's groups below some timestamp. Zero if they had none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct History(pub u32);
+
+impl History {
+    pub fn of<'a>(losses: impl IntoIterator<Item = &'a Loss>) -> Self {
+        let digest = |sum: u32, &Loss { after, group, term }| {
+            let words = [after.as_nanos() as u64, group.into(), term];
+            (words.iter().fold(u64::from(sum), |sum, word| scatter(sum ^ word)) >> 32) as u32 | 1
+        };
+        Self(losses.into_iter().fold(0, digest))
+    }
+}
+
+const DECIDED: u8 = 0;
+const OPENED: u8 = 1;
+const COMPLETE: u8 = 2;
+
+impl Event {
+    /// Until the feed has merged it with other groups' events, it has no history.
+    pub fn new(position: Position, kind: Kind) -> Self {
+        Self { position, history: History::default(), kind }
+    }
+
+    pub fn opened(timestamp: Timestamp, terms: Terms, wallets: Vec<WalletId>) -> Self {
+        let identity = Identity { owner: wallets[0], id: 0 };
+        Self::new(Position { timestamp, identity }, Kind::Opened { terms, wallets })
+    }
+
+    /// How many rows of a page it counts as.
+    pub fn rows(&self) -> usize {
+        match &self.kind {
+            Kind::Decided { transfer, .. } => journal_rows(transfer.legs.len()),
+            Kind::Opened { wallets, .. } => journal_rows(wallets.len() / 2),
+            Kind::Complete => 1,
+        }
+    }
+
+    /// The packed form, for peers, the Rust client and backups. [`Event::take`] reads it.
+    pub fn put(&self, out: &mut Vec<u8>) {
+        fn plain(out: &mut Vec<u8>, value: impl BorshSerialize) {
+            value.serialize(out).expect("a vector takes any write");
+        }
+        plain(out, self.position);
+        put_unsigned(out, self.history.0.into());
+        match &self.kind {
+            Kind::Decided { transfer, outcome, currency } => {
+                plain(out, (DECIDED, currency, Reason::code(outcome.reason)));
+                if let Verdict::Declined { wallet } = outcome.verdict {
+                    put_unsigned(out, wallet);
+                    put_signed(out, (self.position.timestamp - outcome.timestamp).as_nanos());
+                }
+                put_sized(out, |out| put_content(out, transfer));
+            }
+            Kind::Opened { terms, wallets } => {
+                plain(out, (OPENED, terms));
+                let previous = [&0].into_iter().chain(wallets);
+                let steps = wallets.iter().zip(previous).map(|(it, last)| it.wrapping_sub(*last));
+                put_sized(out, |out| steps.for_each(|step| put_unsigned(out, step)));
+            }
+            Kind::Complete => out.push(COMPLETE),
+        }
+    }
+
+    pub fn take(input: &mut Unpacker) -> Option<Self> {
+        fn plain<T: BorshDeserialize>(input: &mut Unpacker) -> Option<T> {
+            T::deserialize(&mut input.0).ok()
+        }
+        let (position, history): (Position, _) = (plain(input)?, History(input.small()?));
+        let kind = match plain(input)? {
+            DECIDED => {
+                let (currency, code) = plain(input)?;
+                let outcome = match code {
+                    0 => Outcome::confirmed(position.timestamp),
+                    code => {
+                        let (wallet, backdated) = (input.unsigned()?, input.signed()?);
+                        let timestamp = position.timestamp - Span::from_nanos(backdated);
+                        Outcome::declined(timestamp, wallet, Reason::from_code(code)?)
+                    }
+                };
+                let transfer = Unpacker(input.sized()?).transfer(position.identity)?;
+                Kind::Decided { transfer, outcome, currency }
+            }
+            OPENED => {
+                let (terms, mut steps) = (plain(input)?, Unpacker(input.sized()?));
+                let mut wallets: Vec<WalletId> = vec![];
+                while !steps.0.is_empty() {
+                    wallets.push(wallets.last().unwrap_or(&0).wrapping_add(steps.unsigned()?));
+                }
+                Kind::Opened { terms, wallets }
+            }
+            COMPLETE => Kind::Complete,
+            _ => return None,
+        };
+        Some(Self { position, history, kind })
+    }
+}
+
+pub fn pack(events: &[Event]) -> Vec<u8> {
+    let mut packed = Vec::with_capacity(64 * events.len());
+    events.iter().for_each(|event| event.put(&mut packed));
+    packed
+}
+
+pub fn unpack(packed: &[u8]) -> Option<Vec<Event>> {
+    let (mut input, mut events) = (Unpacker(packed), Vec::with_capacity(packed.len() / 48));
+    while !input.0.is_empty() {
+        events.push(Event::take(&mut input)?);
+    }
+    Some(events)
+}
+
+/// A page of one group's events.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct GroupEvents {
+    pub events: Vec<Event>,
+    /// All that the group has had, whatever their time.
+    pub losses: Vec<Loss>,
+}
+
+impl BorshSerialize for GroupEvents {
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        (pack(&self.events), &self.losses).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for GroupEvents {
+    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+        let (packed, losses): (Vec<u8>, _) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { events: unpack(&packed).ok_or(std::io::ErrorKind::InvalidData)?, losses })
+    }
+}
+
+#[test]
+fn packed_events_come_back_and_none_that_is_cut_short_does() {
+    use crate::Leg;
+    let (currency, at) = (Currency(*b"EUR"), Timestamp::from_nanos);
+    let legs = [Leg { wallet: 1, change: -5 }, Leg { wallet: u64::MAX, change: 5 }];
+    let transfer = Transfer::new(7, None, legs.into_iter().collect(), None, "café".into()).unwrap();
+    let position = Position { timestamp: at(90), identity: transfer.identity };
+    let outcome = Outcome::declined(at(80), 1, Reason::Frozen);
+    let terms = Terms { currency, opening_balance: -3, overdraft_limit: 9 };
+    let events = [
+        Event::opened(at(70), terms, vec![0, 5, u64::MAX]),
+        Event::new(position, Kind::Decided { transfer, outcome, currency }),
+        Event {
+            history: History(u32::MAX),
+            ..Event::new(Position::end_of(at(99)), Kind::Complete)
+        },
+    ];
+    assert_eq!(unpack(&pack(&events)).unwrap(), events);
+    for packed in events.chunks(1).map(pack) {
+        assert!((1..packed.len()).all(|end| unpack(&packed[..end]).is_none()));
+    }
+}

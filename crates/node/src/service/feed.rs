@@ -1,0 +1,105 @@
+//! Drives one consumer's [`Feed`]. It waits whenever the consumer does, with at most one round in memory.
+
+use std::time::Duration;
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use meridian_api::{failure_of, pb, status_of};
+use meridian_engine::feed::{Feed, in_pages};
+use meridian_model::feed::{Event, Kind, Query};
+use meridian_model::limits::{JOURNAL_ROW_BYTES, PAGE_ROWS, merged_page_rows};
+use meridian_model::{Failure, Invalid, ReadAt, Refusal, Reply, Request};
+use meridian_time::Span;
+use tokio::time::Instant;
+use tonic::Status;
+
+use super::long::{LongRead, LongReads, Out, Parts, SIGN_OF_LIFE};
+use super::meters::Caller;
+
+/// A busy group's followers are about this far behind, so they serve its pages without asking the leader.
+const LAG: Span = Span::from_millis(15);
+/// From the start of one round to the next.
+const PERIOD: Duration = Duration::from_millis(20);
+/// Each round costs an idle group a log entry, so rounds that find nothing grow this far apart.
+const IDLE_PERIOD: Duration = Duration::from_millis(160);
+
+pub async fn begin(
+    reads: &LongReads,
+    caller: Caller,
+    request: pb::FeedRequest,
+) -> Result<Parts<pb::FeedPart>, Status> {
+    let (is_packed, cursors) = (request.packed, reads.cursors);
+    let query = request.checked(cursors)?;
+    // Unlike a strong timestamp, this one needs no group outside the partition.
+    let read = reads.begin(Some(caller.clone()), None, ReadAt::Unblocked).await?;
+    let reply = move |events: &[Event]| match is_packed {
+        true => pb::FeedPart::packed(events),
+        false => pb::FeedPart::listing(events, query, cursors),
+    };
+    Ok(read.stream(
+        |_| Default::default(),
+        async move |read, out| {
+            tokio::select! {
+                ended = serve(read, &caller, query, reply, out) => ended,
+                refusal = until_cut_off(&caller) => Err(status_of(refusal)),
+            }
+        },
+    ))
+}
+
+/// Pages are retried for seconds. If the fault is this node's, its consumer should move on sooner.
+async fn until_cut_off(caller: &Caller) -> Refusal {
+    loop {
+        tokio::time::sleep(SIGN_OF_LIFE).await;
+        if let Reply::Failed(Failure::Refused(refusal @ (Refusal::NoWitness | Refusal::Clock(_)))) =
+            caller.ask(Request::Now).await
+        {
+            return refusal;
+        }
+    }
+}
+
+async fn serve(
+    mut read: LongRead,
+    caller: &Caller,
+    query: Query,
+    reply: impl Fn(&[Event]) -> pb::FeedPart,
+    out: Out<pb::FeedPart>,
+) -> Result<(), Status> {
+    let groups = read.sharding.groups;
+    let limit = merged_page_rows(query.partition.groups(groups).count() as u32);
+    let (mut feed, mut period) = (Feed::new(query, groups, limit), PERIOD);
+    let (mut charge, mut rows) = (caller.place.charge(0), 0);
+    while !feed.is_finished() {
+        let began = Instant::now();
+        let pages = feed.begin_round(caller.earliest().map_err(status_of)? - LAG);
+        read.at = feed.at();
+        let read = &read;
+        let pages = stream::iter(pages).map(|(group, scan)| async move {
+            read.page(group, scan, limit).await.map(|page| (group, page))
+        });
+        let mut pages = pages.buffer_unordered(read.pages_at_once);
+        while let Some((group, page)) = pages.try_next().await.map_err(blame_own_clock)? {
+            feed.add(group, page);
+        }
+        charge.set(feed.buffered_rows() * JOURNAL_ROW_BYTES);
+        let events = feed.take().map_err(status_of)?;
+        rows += events.len() as u64;
+        for events in in_pages(&events, PAGE_ROWS as usize) {
+            out.send(reply(events)).await?;
+        }
+        let is_idle = events.iter().all(|event| event.kind == Kind::Complete);
+        period = if is_idle { IDLE_PERIOD.min(period + period / 8) } else { PERIOD };
+        if feed.has_caught_up() && !feed.is_finished() {
+            tokio::time::sleep_until(began + period).await;
+        }
+    }
+    out.send(pb::FeedPart { end: Some(pb::End { rows }), ..Default::default() }).await
+}
+
+/// A page's timestamp is this node's choice, so one that other clocks call far ahead is no fault of the request.
+fn blame_own_clock(status: Status) -> Status {
+    match failure_of(&status) {
+        Some(Failure::Invalid(Invalid::FutureTimestamp { .. })) => status_of(Refusal::NoWitness),
+        _ => status,
+    }
+}

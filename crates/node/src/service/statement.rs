@@ -1,0 +1,61 @@
+//! One wallet's postings, oldest or newest first.
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use meridian_api::{Cursors, Lines, pb, statement_part};
+use meridian_model::limits::PAGE_ROWS;
+use meridian_model::{Failure, Found, Identity, Position, Reply, Request, Rows, Scan, WalletId};
+use tonic::Status;
+
+use super::ledger::failure;
+use super::long::{LongRead, Out};
+
+/// A screenful takes one round trip.
+const LOOKUPS_AT_ONCE: usize = 64;
+
+impl LongRead {
+    pub async fn statement(
+        self,
+        wallet: WalletId,
+        after: Position,
+        wanted: Lines,
+        cursors: Option<Cursors>,
+        out: Out<pb::StatementPart>,
+    ) -> Result<(), Status> {
+        let before = wanted.before.unwrap_or(Position::end_of(meridian_time::Timestamp::MAX));
+        let (most, mut rows) = (wanted.limit.map_or(u64::MAX, u64::from), 0);
+        let mut next = Some(match wanted.newest_first {
+            true => Scan::StatementBefore { wallet, before },
+            false => Scan::Statement { wallet, after },
+        });
+        while let Some(scan) = next.filter(|_| rows < most) {
+            let limit = (most - rows).min(PAGE_ROWS.into()) as u32;
+            let page = self.page(self.sharding.group_of(wallet), scan, limit).await?;
+            let Rows::Statement(mut lines) = page.rows else {
+                panic!("a statement's page has other rows")
+            };
+            let read = lines.len();
+            lines.retain(|line| after < line.position && line.position < before);
+            next = page.next.filter(|_| lines.len() == read);
+            rows += lines.len() as u64;
+            let mut part = statement_part(self.at, &lines, cursors);
+            if wanted.with_references {
+                let lookups =
+                    stream::iter(lines).map(|line| self.reference(line.position.identity));
+                let references: Vec<_> = lookups.buffered(LOOKUPS_AT_ONCE).try_collect().await?;
+                part.lines.iter_mut().zip(references).for_each(|(line, it)| line.reference = it);
+            }
+            out.send(part).await?;
+        }
+        let (timestamp, end) = (self.at.as_nanos(), Some(pb::End { rows }));
+        out.send(pb::StatementPart { timestamp, lines: Vec::new(), end }).await
+    }
+
+    /// It is empty if the owner's group has lost the transfer in a write-off.
+    async fn reference(&self, identity: Identity) -> Result<String, Status> {
+        match self.ask(Request::Lookup(identity)).await {
+            Reply::Lookup(Found::Final(found)) => Ok(found.0.reference.into()),
+            Reply::Lookup(_) | Reply::Failed(Failure::HalfApplied { .. }) => Ok(String::new()),
+            other => Err(failure(other)),
+        }
+    }
+}

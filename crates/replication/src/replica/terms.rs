@@ -1,0 +1,42 @@
+//! Skipping terms. Other groups know an attempt by its term, so a group that may have forgotten a term must not
+//! use it again. A write-off skips to a new generation, and every other skip stays within one.
+
+use meridian_model::{first_term_of, generation_of};
+use meridian_protocol::terms::{SKIP_FROM_MAX, TERMS_SKIPPED};
+use raft::INVALID_ID;
+use rand::Rng;
+
+use super::Replica;
+use crate::Context;
+
+impl Replica {
+    /// For a leader whose group is known to others by this higher term. It loses no entry, and stands again.
+    pub fn pass_given_up_term(&mut self, lane: &mut Context, term: u64) {
+        lane.turn.note(self.group, self.term(), "skipping past the terms that its group has lost");
+        self.skip_past(lane, term);
+        self.await_leader(lane);
+    }
+
+    /// Before a recovery ends. A sole voter needs no vote, so it may have led a term that it never saved.
+    /// Returns false if it must first learn the time.
+    pub(super) fn skip_unsaved_terms(&mut self, lane: &mut Context) -> bool {
+        let members = self.known_members();
+        let has_peers = !members.learners.is_empty() || self.wanted_nodes(lane.view()).len() > 1;
+        if self.is_recovering() && members.voters == [self.id] && has_peers {
+            if lane.turn.rough_time().is_none() {
+                return false;
+            }
+            self.skip_past(lane, self.term());
+        }
+        true
+    }
+
+    /// An earlier skip may have begun at the same term, and left no trace here. The time puts us above it.
+    pub(super) fn skip_past(&mut self, lane: &mut Context, seen: u64) {
+        let first = first_term_of(generation_of(self.term()));
+        let micros = lane.turn.rough_time().map_or(0, |now| now.as_nanos().max(0) as u64 / 1_000);
+        let from = seen.max(first + micros.min(SKIP_FROM_MAX));
+        let term = from + TERMS_SKIPPED + lane.turn.rng.random_range(0..TERMS_SKIPPED);
+        self.raft.raft.become_follower(term, INVALID_ID);
+    }
+}

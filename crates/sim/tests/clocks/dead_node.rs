@@ -1,0 +1,317 @@
+//! A node is dead, and others reboot. Their clocks must serve unaided, but never from below a time that only
+//! the dead node and an old disk knew. The stories ask for `Now`, which needs no group.
+
+use meridian_model::*;
+use meridian_sim::{Fault, Loss, Shape, Violation};
+use meridian_time::{Span, Timestamp};
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use crate::bank::{Bank, ms};
+
+type Ending = Result<(), Violation>;
+
+const A: NodeId = 0;
+const B: NodeId = 1;
+const C: NodeId = 2;
+
+fn three(stock_masters: bool) -> Result<Bank, Violation> {
+    Bank::open(Shape { stock_masters, lanes: 2, ..Shape::default() }, None)
+}
+
+fn twelve(stock_masters: bool) -> Result<Bank, Violation> {
+    let shape = Shape { regions: 3, nodes: 12, groups: 12, wan_delay: ms(30), ..Shape::default() };
+    Bank::open(Shape { stock_masters, lanes: 2, ..shape }, None)
+}
+
+fn reboot(bank: &mut Bank, node: NodeId, loss: Loss, down: Span) -> Ending {
+    bank.world.inject(Fault::Crash { node, loss, length: down });
+    bank.world.run_for(down + ms(1))
+}
+
+fn time_within(bank: &mut Bank, millis: i64, node: NodeId) -> Option<Timestamp> {
+    bank.try_for(ms(millis), node, &Request::Now).unwrap()
+}
+
+/// B and C go on for 8 s without the rest. Returns the last time that they tell, after which C dies.
+fn tell_apart(bank: &mut Bank) -> Option<Timestamp> {
+    let rest: Vec<_> = bank.world.node_ids().filter(|it| ![B, C].contains(it)).collect();
+    bank.part(&[B, C], &rest, ms(20_000));
+    let mut said = None;
+    for _ in 0..8 {
+        bank.world.run_for(ms(1_000)).unwrap();
+        let Some(time) = time_within(bank, 1, B) else { break };
+        said = Some(time);
+    }
+    bank.kill([C]);
+    said
+}
+
+/// B returns on its backup. The sources may have stepped meanwhile.
+fn restore_b(bank: &mut Bank, step: Option<Span>) -> Ending {
+    bank.world.inject(Fault::Crash { node: B, loss: Loss::SinceBackup, length: ms(10) });
+    bank.world.inject(Fault::Mend);
+    step.into_iter().for_each(|offset| bank.step(offset));
+    bank.world.run_for(ms(11))
+}
+
+#[test]
+fn a_node_that_loses_power_a_minute_after_another_died_serves_within_three_seconds() -> Ending {
+    for (stock_masters, down) in [(false, 2_000), (false, 60_000), (true, 2_000), (true, 60_000)] {
+        let mut bank = three(stock_masters)?;
+        bank.kill([C]);
+        bank.world.run_for(ms(60_000))?;
+        for node in [B, A, B] {
+            reboot(&mut bank, node, Loss::Unsynced, ms(down))?;
+            assert!(time_within(&mut bank, 3_000, node).is_some(), "{stock_masters} {down} {node}");
+            bank.world.run_for(ms(1_000))?;
+        }
+        bank.world.judge_timing()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_node_that_is_shut_down_soon_after_another_died_serves_within_three_seconds() -> Ending {
+    for (stock_masters, phase) in [(false, 0), (true, 0), (true, 70), (true, 140), (true, 210)] {
+        let mut bank = three(stock_masters)?;
+        bank.kill([C]);
+        bank.world.run_for(ms(3_000 + phase))?;
+        bank.world.inject(Fault::Stop { node: B, notice: ms(600), length: ms(60_000) });
+        bank.world.run_for(ms(599))?;
+        reboot(&mut bank, B, Loss::Unsynced, ms(2_000))?;
+        assert!(time_within(&mut bank, 3_000, B).is_some(), "{stock_masters} {phase}");
+    }
+    Ok(())
+}
+
+#[test]
+fn after_a_power_cut_eleven_of_twelve_serve_within_ten_seconds() -> Ending {
+    for (stock_masters, dead_for) in [(false, 0), (false, 60_000), (true, 60_000)] {
+        let mut bank = twelve(stock_masters)?;
+        bank.kill([11]);
+        bank.world.run_for(ms(dead_for))?;
+        bank.restart(0..11)?;
+        let back = bank.world.now();
+        for node in 0..11 {
+            assert!(time_within(&mut bank, 10_000, node).is_some(), "{stock_masters} {node}");
+        }
+        assert!(bank.world.now() - back < ms(10_000));
+        bank.world.judge_timing()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_old_disk_beside_a_dead_node_serves_only_if_the_line_has_kept_its_id() -> Ending {
+    for (open, is_power_cut) in [(three as fn(_) -> _, false), (three, true), (twelve, true)] {
+        for (stock_masters, step) in [(false, None), (false, Some(-6_000)), (true, Some(-6_000))] {
+            let mut bank: Bank = open(stock_masters)?;
+            bank.world.inject(Fault::BackUp { node: B });
+            let said = tell_apart(&mut bank).expect("two machines serve");
+            let rest = bank.world.node_ids().filter(|it| is_power_cut && ![B, C].contains(it));
+            bank.restart(rest)?;
+            restore_b(&mut bank, step.map(ms))?;
+            let told = time_within(&mut bank, 10_000, B);
+            assert_eq!(told.map(|it| it > said), step.is_none().then_some(true), "{step:?}");
+        }
+    }
+    Ok(())
+}
+
+/// B's backup shows C as excluded, but A's disk no longer does.
+#[test]
+fn an_old_disk_from_an_earlier_exclusion_lets_no_line_begin() -> Ending {
+    let mut bank = three(true)?;
+    bank.end_processes([C]);
+    bank.world.run_for(ms(30_000))?;
+    bank.world.inject(Fault::BackUp { node: B });
+    bank.world.inject(Fault::Start { node: C, loss: Loss::Unsynced });
+    bank.world.run_for(ms(3_000))?;
+    assert!(tell_apart(&mut bank).is_some(), "the exclusion has ended");
+    restore_b(&mut bank, Some(ms(-6_000)))?;
+    assert_eq!(time_within(&mut bank, 30_000, B), None);
+    Ok(())
+}
+
+/// A still shows C as excluded, so B must not rely on C's disk.
+#[test]
+fn an_excluded_node_that_returns_to_one_peer_only_lets_no_time_go_back() -> Ending {
+    let mut bank = three(true)?;
+    bank.end_processes([C]);
+    bank.world.run_for(ms(30_000))?;
+    bank.world.inject(Fault::BackUp { node: B });
+    bank.part(&[A], &[B, C], ms(20_000));
+    bank.world.inject(Fault::Start { node: C, loss: Loss::Unsynced });
+    bank.world.run_for(ms(3_000))?;
+    let said = tell_apart(&mut bank);
+    restore_b(&mut bank, Some(ms(-6_000)))?;
+    assert!(time_within(&mut bank, 10_000, B) > said);
+    bank.world.judge_timing()
+}
+
+#[test]
+fn an_old_disk_from_during_an_exclusion_serves_above_all_that_was_told() -> Ending {
+    let mut bank = three(true)?;
+    bank.kill([C]);
+    bank.world.run_for(ms(30_000))?;
+    bank.world.inject(Fault::BackUp { node: B });
+    bank.world.run_for(ms(30_000))?;
+    let said = bank.insist(B, &Request::Now)?;
+    bank.restart([A])?;
+    restore_b(&mut bank, Some(ms(-6_000)))?;
+    assert!(time_within(&mut bank, 10_000, B) > Some(said));
+    Ok(())
+}
+
+#[test]
+fn an_exclusion_and_its_end_refuse_no_request() -> Ending {
+    for open in [three, twelve] {
+        let mut bank = open(true)?;
+        bank.world.run_for(ms(10_000))?;
+        bank.world.inject(Fault::Crash { node: C, loss: Loss::Unsynced, length: ms(30_000) });
+        let end = bank.world.now() + ms(35_000);
+        while bank.world.now() < end {
+            assert!(bank.tells_the_time(A)? && bank.tells_the_time(B)?);
+            bank.world.run_for(ms(50))?;
+        }
+        bank.kill([A]);
+        bank.world.run_for(ms(5_000))?;
+        assert!(bank.tells_the_time(B)? && bank.tells_the_time(C)?);
+    }
+    Ok(())
+}
+
+/// B may rely on C's disk again only with A's agreement, or once A is written off.
+#[test]
+fn an_excluded_node_takes_the_place_of_a_dead_one_once_that_is_written_off() -> Ending {
+    let mut bank = three(true)?;
+    bank.end_processes([C]);
+    bank.world.run_for(ms(30_000))?;
+    bank.kill([A]);
+    bank.world.inject(Fault::Start { node: C, loss: Loss::Unsynced });
+    bank.world.run_for(ms(5_000))?;
+    assert_eq!(time_within(&mut bank, 5_000, B), None);
+    assert!(bank.world.lanes_of(B).all(|it| it.clock_waits_for == Some(vec![A])));
+    bank.world.inject(Fault::ClockCommand { node: B, lost: vec![A] });
+    assert!(time_within(&mut bank, 3_000, B).is_some());
+    Ok(())
+}
+
+/// The seeds' outages are too short for an exclusion, so this draws long ones. Only B's disk is ever put back.
+#[test]
+fn no_mixture_of_long_outages_old_disks_and_steps_lets_time_go_back() {
+    let stories = std::env::var("STORIES").map_or(12, |it| it.parse().unwrap());
+    for story in 0..stories {
+        assert_eq!(mixture(&mut SmallRng::seed_from_u64(story)), Ok(()), "story {story}");
+    }
+}
+
+fn mixture(rng: &mut SmallRng) -> Ending {
+    let (nodes, stock_masters) = (3 + u16::from(rng.random_bool(0.2)), rng.random_bool(0.8));
+    let shape = Shape { nodes, stock_masters, lanes: 2, groups: 2, ..Shape::default() };
+    let (mut bank, mut backups, mut offset) = (Bank::open(shape, None)?, 0, Span::ZERO);
+    let start = |node| Fault::Start { node, loss: Loss::Unsynced };
+    for _ in 0..4 {
+        let (gone, stays) = if rng.random_bool(0.8) { (C, A) } else { (A, C) };
+        bank.end_processes([gone]);
+        ask_all_for(&mut bank, *[3_000, 24_000, 24_000].choose(rng).unwrap())?;
+        if rng.random_bool(0.3) {
+            let node = *[B, stays].choose(rng).unwrap();
+            bank.world.inject(Fault::Stop { node, notice: ms(600), length: ms(100) });
+            ask_all_for(&mut bank, 3_000)?;
+        }
+        bank.world.inject(Fault::BackUp { node: B });
+        backups += 1;
+        let mut old_disk = || Loss::SinceBackupNumber(rng.random_range(0..backups));
+        let [first, second] = [old_disk(), old_disk()];
+        bank.world.inject(start(gone));
+        if rng.random_bool(0.3) {
+            reboot(&mut bank, B, first, ms(1))?;
+        }
+        ask_all_for(&mut bank, rng.random_range(0..1_200))?;
+        bank.part(&[stays], &[B, gone], ms(60_000));
+        bank.restart_processes([B].into_iter().filter(|_| rng.random_bool(0.3)))?;
+        ask_all_for(&mut bank, rng.random_range(3_000..9_000))?;
+        bank.end_processes([gone]);
+        bank.restart([stays].into_iter().filter(|_| rng.random_bool(0.7)))?;
+        offset += ms(*[0, -5_000, -9_000].choose(rng).unwrap());
+        bank.world.inject(Fault::Crash { node: B, loss: second, length: ms(10) });
+        bank.world.inject(Fault::Mend);
+        if offset != Span::ZERO {
+            bank.step(offset);
+        }
+        ask_all_for(&mut bank, 8_000)?;
+        bank.world.inject(start(gone));
+        ask_all_for(&mut bank, 8_000)?;
+        assert!(time_within(&mut bank, 10_000, B).is_some(), "all are back");
+    }
+    bank.world.judge_timing()
+}
+
+fn ask_all_for(bank: &mut Bank, millis: i64) -> Ending {
+    for turn in 0..millis / 100 {
+        let node = (turn as usize % bank.world.node_ids().len()) as NodeId;
+        bank.world.ask(Endpoint { node, lane: (turn / 4 % 2) as u16 }, Request::Now);
+        bank.world.run_for(ms(100))?;
+    }
+    Ok(())
+}
+
+/// As above, in larger clusters that change meanwhile. Any node may have any part, but only one is ever put back.
+#[test]
+fn no_mixture_of_outages_and_replacements_in_a_larger_cluster_lets_time_go_back() {
+    let stories = std::env::var("STORIES").map_or(4, |it| it.parse().unwrap());
+    for story in 0..stories {
+        assert_eq!(larger_mixture(&mut SmallRng::seed_from_u64(story)), Ok(()), "story {story}");
+    }
+}
+
+fn larger_mixture(rng: &mut SmallRng) -> Ending {
+    let (nodes, stock_masters) = (rng.random_range(4..=6), rng.random_bool(0.7));
+    let (on_one_machine, lanes) = (rng.random_range(1..=2), 2);
+    let shape = Shape {
+        nodes,
+        stock_masters,
+        on_one_machine,
+        lanes,
+        groups: 2,
+        real_store: false,
+        ..Shape::default()
+    };
+    let mut bank = Bank::open(shape, None)?;
+    let restored = rng.random_range(0..nodes);
+    let mut others = Vec::from_iter((0..nodes).filter(|&it| it != restored));
+    let gone = others.swap_remove(rng.random_range(0..others.len()));
+    bank.end_processes([gone]);
+    ask_all_for(&mut bank, 24_000)?;
+    bank.world.inject(Fault::BackUp { node: restored });
+
+    // Some never hear that it has returned, and one of the rest may be replaced.
+    let (unaware, aware): (Vec<_>, Vec<_>) = others.iter().partition(|_| rng.random_bool(0.6));
+    bank.part(&unaware, &[gone], ms(60_000));
+    bank.world.inject(Fault::Start { node: gone, loss: Loss::Unsynced });
+    ask_all_for(&mut bank, rng.random_range(0..4_000))?;
+    if let Some(&node) = aware.first().filter(|_| rng.random_bool(0.5)) {
+        if rng.random_bool(0.5) || others.len() < 4 {
+            bank.world.inject(Fault::AddNode { region: 0 });
+        }
+        bank.world.inject(Fault::Retire { node });
+        ask_all_for(&mut bank, rng.random_range(2_000..8_000))?;
+        bank.kill([node]);
+    }
+    let rest = Vec::from_iter(bank.world.node_ids().filter(|it| ![restored, gone].contains(it)));
+    bank.part(&rest, &[restored, gone], ms(60_000));
+    ask_all_for(&mut bank, rng.random_range(3_000..9_000))?;
+
+    bank.kill([gone]);
+    bank.restart(unaware.into_iter().filter(|_| rng.random_bool(0.5)))?;
+    bank.world.inject(Fault::Crash { node: restored, loss: Loss::SinceBackup, length: ms(10) });
+    bank.world.inject(Fault::Mend);
+    bank.step(ms(-9_000));
+    ask_all_for(&mut bank, 10_000)?;
+    bank.world.inject(Fault::Start { node: gone, loss: Loss::Unsynced });
+    ask_all_for(&mut bank, 10_000)?;
+    bank.world.judge_timing()
+}

@@ -1,0 +1,31 @@
+//! The newest epoch of the cluster file that a master has heard of. It is on disk, so that after a power cut
+//! the master can still tell a node that its file is an old one.
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::mpsc::{Sender, channel};
+
+use meridian_clock::reminders::{RECORD_BYTES, RecordBytes};
+
+/// Adds what the file holds to `memory`. Another thread writes each record that is sent, so a slow disk delays no answer.
+pub fn open(path: &Path, memory: &mut Vec<u8>) -> io::Result<Sender<RecordBytes>> {
+    let mut file =
+        File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+    file.set_len(RECORD_BYTES as u64)?;
+    file.read_to_end(memory)?;
+    let folder = File::open(path.with_file_name("."))?;
+    let (sender, records) = channel::<RecordBytes>();
+    let write = move |record: RecordBytes| {
+        file.write_all_at(&record, 0)?;
+        file.sync_all()?;
+        folder.sync_all()
+    };
+    std::thread::Builder::new().name("epoch".into()).spawn(move || {
+        for error in records.into_iter().filter_map(|record| write(record).err()) {
+            tracing::warn!(%error, "cannot save the newest epoch, so a reboot forgets it");
+        }
+    })?;
+    Ok(sender)
+}
