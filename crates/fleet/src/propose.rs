@@ -143,7 +143,8 @@ impl Proposer<'_> {
         let surveyor = Surveyor::new(self.base)?;
         let survey = surveyor.survey();
         let leaders = (0..self.base.groups).filter_map(|group| Some(survey.elected(group)?.1));
-        let short = leaders.filter(|it| it.voters.len() < self.base.replicas as usize);
+        // One voter too few is a drop, and that node may have come back since its write-off, and be only cut off.
+        let short = leaders.filter(|it| it.voters.len() + 1 < self.base.replicas as usize);
         let gone =
             short.flat_map(|it| it.written_off.iter().filter(|node| !it.voters.contains(node)));
         Ok(gone.map(|&node| node as NodeId).collect())

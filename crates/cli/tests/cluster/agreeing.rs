@@ -129,6 +129,35 @@ fn nodes_that_never_started_or_were_written_off_do_not_block_a_change() {
     assert_eq!(hosts.balances(OPERATOR), [90, 110]);
 }
 
+#[test]
+fn a_node_that_has_returned_from_a_write_off_keeps_its_vote_when_it_is_dropped() {
+    let mut layout = layout(4);
+    (layout.nodes, layout.shape.settings.heal_after_s) = (4, 0);
+    let mut hosts = Hosts::start(&layout);
+    ["node1", "node2"].into_iter().for_each(|node| hosts.power_off(node));
+    let write_off = "release --write-off node1,node2 --accept-data-loss";
+    eventually("the write-off is taken", || {
+        hosts.run(OPERATOR, write_off);
+        !hosts.file(OPERATOR).write_offs.is_empty()
+    });
+    ["node1", "node2"].into_iter().for_each(|node| hosts.boot(node));
+    hosts.wait_for(Goal::Whole);
+
+    hosts.power_off("node1");
+    let surveyor = hosts.surveyor();
+    eventually("every group has dropped it", || {
+        let survey = surveyor.survey();
+        (0..4).all(|group| survey.elected(group).is_some_and(|it| !it.1.voters.contains(&1)))
+    });
+    // Some group that has dropped it keeps its leader without this one.
+    let survey = surveyor.survey();
+    let mut leaders = (0..4).map(|group| survey.elected(group).unwrap().1);
+    let group = leaders.find(|it| it.written_off.contains(&1)).unwrap();
+    let other = [0, 2, 3].into_iter().find(|it| !group.voters.contains(it)).unwrap();
+    hosts.power_off(&format!("node{other}"));
+    hosts.run(OPERATOR, "add-node --no-wait").fails(1, "needs a majority");
+}
+
 /// A vote that an old disk has forgotten, or an epoch that was made by hand, can still part the files.
 #[test]
 fn two_nodes_with_one_number_are_never_taken_for_each_other() {

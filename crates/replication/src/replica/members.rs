@@ -176,7 +176,7 @@ impl Replica {
         if let Some(replica) = self.next_drop(lane.view()) {
             return Some((ConfChangeType::RemoveNode, replica));
         }
-        let GroupPlacement { epoch, wanted, .. } = self.placement(lane.view());
+        let GroupPlacement { epoch, wanted, wanted_before, .. } = self.placement(lane.view());
         if !self.has_logged_our_file(lane.view(), &self.members) {
             if self.most_voters(lane.view(), |it| (it.epoch, &it.wanted) == (*epoch, wanted))
                 && (lane.replication.has_spread(lane.turn, self.group, self.members.epoch..*epoch)
@@ -184,9 +184,13 @@ impl Replica {
             {
                 return Some(LOG_THE_EPOCH);
             }
+            // The wait may be long. To undo a drop needs no new file if the logged one wants the same nodes.
+            let may_refill = self.members.voters.len() < wanted.len()
+                && wanted_before.iter().all(|it| it.1 <= self.members.epoch)
+                && self.most_voters(lane.view(), |it| it.wanted == *wanted);
             lane.replication.take_census(lane.turn, lane.peers, self.group);
             self.poll(lane);
-            return None;
+            return self.next_for_a_wanted_node(lane.view()).filter(|_| may_refill);
         }
         if let Some(replica) = self.surplus(lane.view()) {
             return Some((ConfChangeType::RemoveNode, replica));
@@ -201,7 +205,7 @@ impl Replica {
         Some(change)
     }
 
-    /// Until it has, a leader only drops members.
+    /// Until it has, a leader only drops members and takes them back.
     pub(super) fn has_logged_our_file(&self, lane: View, members: &Members) -> bool {
         members.epoch >= self.placement(lane).epoch
     }

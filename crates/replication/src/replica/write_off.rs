@@ -37,14 +37,14 @@ impl NewGeneration {
     /// If most voters survive, the members stay, and one that returns needs no new copy.
     pub(super) fn apply_to(self, members: &mut Members) {
         let Self { source, survivors, cutoff } = self;
+        let lost = Vec::from_iter(members.all().filter(|it| !survivors.contains(it)));
+        // One that stays may be dropped before it returns, and must then be able to tell that its log was kept.
+        members.written_off.extend(lost.iter().map(|&it| (it, cutoff)));
         let left = members.voters.iter().filter(|it| survivors.contains(it)).count();
         if members.voters.contains(&source) && 2 * left > members.voters.len() {
             return;
         }
-        for lost in Vec::from_iter(members.all().filter(|it| !survivors.contains(it))) {
-            members.remove(lost);
-            members.written_off.push((lost, cutoff));
-        }
+        lost.into_iter().for_each(|it| members.remove(it));
         members.learners.retain(|&it| it != source);
         if !members.voters.contains(&source) {
             members.voters.push(source);

@@ -227,3 +227,19 @@ fn after_a_power_cut_a_write_off_of_the_missing_node_loses_a_transfer_only_if_a_
     }
     Ok(())
 }
+
+#[test]
+fn a_node_that_was_written_off_after_a_power_cut_and_then_dropped_keeps_its_files() -> Ending {
+    let mut story = Story::begin(3, 3, Options::default())?;
+    let [a, b, missing] = story.nodes();
+    story.stop(missing);
+    [a, b].into_iter().for_each(|node| story.restart(node, Loss::Unsynced));
+    story.wait(secs(8))?;
+    assert!(story.write_off(&[missing])?);
+    assert!(story.wait_until(secs(30), |it| it.replica(a).unwrap().voters.len() == 2)?);
+    assert!(story.pay(a, 2, secs(1))?);
+    story.start(missing);
+    assert!(story.wait_until(secs(20), |it| it.replica(a).unwrap().voters.len() == 3)?);
+    assert_eq!(story.count("replicas_damaged"), 0);
+    story.end(&[])
+}

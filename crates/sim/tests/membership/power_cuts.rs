@@ -102,3 +102,21 @@ fn no_group_moves_by_a_cluster_file_that_a_third_of_the_machines_lack() -> Endin
     away.iter().for_each(|&node| story.start(node));
     story.end(&[])
 }
+
+#[test]
+fn a_dropped_voter_is_taken_back_although_a_file_with_other_spares_has_not_spread() -> Ending {
+    let mut story = Story::begin(7, 3, Options::default())?;
+    let voters @ [a, _, c] = story.nodes();
+    let spare = story.world.topology().placement[0].spares[0];
+    let others = story.world.node_ids().filter(|it| !voters.contains(it) && *it != spare);
+    let away = Vec::from_iter(others.take(2));
+    away.iter().for_each(|&node| story.stop(node));
+    story.replace(spare);
+    story.stop(c);
+    assert!(story.wait_until(secs(30), |it| !it.replica(a).unwrap().voters.contains(&c))?);
+    story.start(c);
+    assert!(story.wait_until(secs(10), |it| it.replica(a).unwrap().voters.contains(&c))?);
+    assert_eq!(story.replica(a).unwrap().logged_epoch, 0);
+    away.iter().for_each(|&node| story.start(node));
+    story.end(&[])
+}
