@@ -328,6 +328,8 @@ const (
 	Refused_REASON_BEHIND_CALLER Refused_Reason = 8
 	// Too few replicas of one of its shards have room on their disks. Reads and outcomes are still served.
 	Refused_REASON_DISK_FULL Refused_Reason = 20
+	// The request needs a newer format than the cluster has. An operator must finalize the upgrade.
+	Refused_REASON_NOT_FINALIZED Refused_Reason = 21
 )
 
 // Enum value maps for Refused_Reason.
@@ -343,6 +345,7 @@ var (
 		7:  "REASON_CLOCK_NOT_JOINED",
 		8:  "REASON_BEHIND_CALLER",
 		20: "REASON_DISK_FULL",
+		21: "REASON_NOT_FINALIZED",
 	}
 	Refused_Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":          0,
@@ -355,6 +358,7 @@ var (
 		"REASON_CLOCK_NOT_JOINED":     7,
 		"REASON_BEHIND_CALLER":        8,
 		"REASON_DISK_FULL":            20,
+		"REASON_NOT_FINALIZED":        21,
 	}
 )
 
@@ -1298,14 +1302,14 @@ const file_meridian_v1_types_proto_rawDesc = "" +
 	"\x11KIND_UNKNOWN_HOLD\x10+\x12\x19\n" +
 	"\x15KIND_UNKNOWN_TRANSFER\x10,\x12\x18\n" +
 	"\x14KIND_LEG_NOT_ALLOWED\x10-\x12\x14\n" +
-	"\x10KIND_LEGS_NEEDED\x10.\"\xf0\x03\n" +
+	"\x10KIND_LEGS_NEEDED\x10.\"\x8a\x04\n" +
 	"\aRefused\x123\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1b.meridian.v1.Refused.ReasonR\x06reason\x12*\n" +
 	"\x11retry_after_nanos\x18\x02 \x01(\x03R\x0fretryAfterNanos\x12*\n" +
 	"\x11error_bound_nanos\x18\x03 \x01(\x03R\x0ferrorBoundNanos\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\tR\x05limit\x12!\n" +
 	"\fbehind_nanos\x18\x05 \x01(\x03R\vbehindNanos\x12\x14\n" +
-	"\x05cause\x18\x06 \x01(\tR\x05cause\"\x88\x02\n" +
+	"\x05cause\x18\x06 \x01(\tR\x05cause\"\xa2\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x1f\n" +
 	"\x1bREASON_CLOCK_UNSYNCHRONISED\x10\x01\x12\x1e\n" +
@@ -1316,7 +1320,8 @@ const file_meridian_v1_types_proto_rawDesc = "" +
 	"\x0eREASON_EXPIRED\x10\x06\x12\x1b\n" +
 	"\x17REASON_CLOCK_NOT_JOINED\x10\a\x12\x18\n" +
 	"\x14REASON_BEHIND_CALLER\x10\b\x12\x14\n" +
-	"\x10REASON_DISK_FULL\x10\x14\"\t\n" +
+	"\x10REASON_DISK_FULL\x10\x14\x12\x18\n" +
+	"\x14REASON_NOT_FINALIZED\x10\x15\"\t\n" +
 	"\aUnknown*\x8f\x02\n" +
 	"\rDeclineReason\x12\x1e\n" +
 	"\x1aDECLINE_REASON_UNSPECIFIED\x10\x00\x12\x18\n" +

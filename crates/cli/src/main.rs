@@ -55,6 +55,8 @@ enum Command {
     Resume(resume::Args),
     /// Bring the data of an earlier release up to date: a stopped local cluster, or one node's folder.
     Migrate(migrate::Args),
+    /// Follow a rolling upgrade, and make it final.
+    Upgrade(operate::upgrade::Args),
     /// Back up the ledger to a folder or to S3, once or continuously.
     Backup(backup::Args),
     /// Make a new cluster from a backup, as the ledger was at any instant.
@@ -108,6 +110,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Release(args) => release::run(args),
         Command::Resume(args) => resume::run(args),
         Command::Migrate(args) => migrate::run(args),
+        Command::Upgrade(args) => operate::upgrade::run(args),
         Command::Backup(args) => backup::run(args),
         Command::Restore(args) => backup::restore::run(args),
         Command::Token(args) => operate::token::run(args),

@@ -8,7 +8,7 @@ use meridian_model::{GroupId, NodeId, Topology};
 use serde::{Deserialize, Serialize};
 
 use crate::write_off::Fence;
-use crate::{ClusterFile, Error, Grant, Node, Pin, Result, Revocation, pieces};
+use crate::{ClusterFile, Error, Grant, Node, Pin, Result, Revocation, Upgrade, pieces};
 
 /// A file and a change travel in one message of 4 MiB. Other hosts' copies of the file may be a little longer.
 const TEXT_BYTES_MAX: usize = (4 << 20) - (64 << 10);
@@ -29,6 +29,8 @@ pub struct Change {
     pub revoke: Vec<Revocation>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub write_offs: Vec<Fence>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub formats: Vec<Upgrade>,
 }
 
 /// A group, and the node that is to lead it. It becomes a [`Pin`].
@@ -85,7 +87,8 @@ impl Change {
             .write_offs
             .iter()
             .map(|it| format!("begins generation {} of {} groups", it.generation, it.groups.len()));
-        all.chain(fences).collect::<Vec<_>>().join(", ")
+        let upgrades = self.formats.iter().map(|it| format!("finalizes {}", it.release));
+        all.chain(fences).chain(upgrades).collect::<Vec<_>>().join(", ")
     }
 
     pub fn to_text(&self) -> std::result::Result<String, String> {
@@ -104,6 +107,7 @@ impl Change {
         self.tokens.extend(more.tokens);
         self.revoke.extend(more.revoke);
         self.write_offs.extend(more.write_offs);
+        self.formats.extend(more.formats);
     }
 }
 
@@ -132,6 +136,7 @@ impl ClusterFile {
         }
         next.add_credentials(change);
         next.write_offs.extend(change.write_offs.iter().map(|it| Fence { epoch, ..it.clone() }));
+        next.formats.extend(change.formats.iter().map(|it| Upgrade { epoch, ..it.clone() }));
         let mut names_bytes = 0;
         for &Lead { group, node, extra_load } in &change.pin {
             let unknown = || Error::NoSuch { kind: "node", name: node.to_string() };
@@ -142,6 +147,7 @@ impl ClusterFile {
             next.pins.push(Pin { epoch, group, node, extra_load });
         }
         crate::validate::check(&next).map_err(|problem| Error::BadChange { problem })?;
+        next.check_release()?;
         Ok(next)
     }
 

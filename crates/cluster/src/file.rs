@@ -27,7 +27,7 @@ pub struct ClusterFile {
     pub path: PathBuf,
     /// Random. Data folders and peers carry it, so that clusters cannot be mixed up.
     pub id: String,
-    /// Starts at 0 and rises with each change to the nodes, the pins or the credentials, and with each write-off.
+    /// Starts at 0 and rises with each change to the nodes, the pins or the credentials, and with each write-off or upgrade.
     pub epoch: u32,
     pub regions: u32,
     pub shards: u32,
@@ -38,6 +38,9 @@ pub struct ClusterFile {
     pub restored: Option<Restored>,
     #[serde(default)]
     pub settings: Settings,
+    /// See [`ClusterFile::format`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub formats: Vec<crate::Upgrade>,
     /// Three, or none when every master is an external NTP server.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub references: Vec<Reference>,
@@ -69,6 +72,7 @@ pub struct Restored {
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 struct Lists {
+    formats: Vec<crate::Upgrade>,
     references: Vec<Reference>,
     masters: Vec<Master>,
     nodes: Vec<Node>,
@@ -234,6 +238,7 @@ impl ClusterFile {
 
     pub fn parse(text: &str, path: &Path) -> Result<Self> {
         let extend = |cluster: &mut Self, more: Lists| {
+            cluster.formats.extend(more.formats);
             cluster.references.extend(more.references);
             cluster.masters.extend(more.masters);
             cluster.nodes.extend(more.nodes);

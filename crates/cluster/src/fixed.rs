@@ -17,6 +17,8 @@ const REMEMBERED: &str = "cluster-seen";
 #[derive(Clone, Debug, Default)]
 pub struct Roster {
     epoch: u32,
+    /// The epoch since which the cluster has had its format.
+    pub format_epoch: u32,
     digests: Vec<Digest>,
 }
 
@@ -78,7 +80,8 @@ impl ClusterFile {
             hash.update(format!("{}\n", node.identity()).as_bytes());
             *hash.clone().finish().as_ref().first_chunk().expect("a hash is longer")
         });
-        Roster { epoch: self.epoch, digests: digests.collect() }
+        let format_epoch = self.formats.last().map_or(0, |it| it.epoch);
+        Roster { epoch: self.epoch, format_epoch, digests: digests.collect() }
     }
 
     /// Fails if this copy has changed anything fixed since `earlier`, which `whose` has. A node with

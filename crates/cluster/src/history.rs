@@ -1,6 +1,6 @@
 //! Passing new epochs from one copy of the file to another.
 //!
-//! The *history* is the nodes, pins, credentials and write-offs, by epoch. A copy takes from
+//! The *history* is the nodes, pins, credentials, write-offs and formats, by epoch. A copy takes from
 //! another only what continues its own history. So a host's addresses, paths and settings are never
 //! changed from afar, and of two different epochs with one number a copy holds the first that it got.
 
@@ -8,7 +8,7 @@ use std::fmt::Write;
 use std::fs::File;
 
 use crate::write_off::Fence;
-use crate::{ClusterFile, Error, Pin, Restores, Result, validate};
+use crate::{ClusterFile, Error, Pin, Restores, Result, Upgrade, validate};
 
 impl ClusterFile {
     /// Equal for two copies only if they have the same history.
@@ -26,6 +26,9 @@ impl ClusterFile {
         for Fence { epoch, generation, nodes, groups } in &self.write_offs {
             let _ = writeln!(text, "write-off {epoch} {generation} {nodes:?} {groups:?}");
         }
+        for Upgrade { epoch, format, release } in &self.formats {
+            let _ = writeln!(text, "format {epoch} {format} {release}");
+        }
         text += &self.credentials_until(self.epoch);
         hex::encode(&ring::digest::digest(&ring::digest::SHA256, text.as_bytes()).as_ref()[..8])
     }
@@ -39,7 +42,7 @@ impl ClusterFile {
         }
         let mut next = Self { epoch: other.epoch, pins: other.pins.clone(), ..self.clone() };
         (next.tokens, next.revocations) = (other.tokens.clone(), other.revocations.clone());
-        next.write_offs = other.write_offs.clone();
+        (next.write_offs, next.formats) = (other.write_offs.clone(), other.formats.clone());
         for (ours, theirs) in next.nodes.iter_mut().zip(&other.nodes) {
             (ours.retired, ours.survivor) = (theirs.retired, theirs.survivor);
         }

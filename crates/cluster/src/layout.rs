@@ -79,6 +79,7 @@ impl ClusterFile {
             secrets: secure.then(|| PathBuf::from("secrets")),
             restored: None,
             settings,
+            formats: vec![crate::Upgrade::to_this_release()],
             references,
             masters,
             nodes,

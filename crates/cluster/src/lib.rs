@@ -14,6 +14,7 @@ mod lookup;
 mod pieces;
 mod placement;
 mod secrets;
+mod upgrade;
 mod validate;
 pub mod write_off;
 
@@ -25,6 +26,7 @@ pub use fixed::{FileVersion, Roster};
 pub use layout::*;
 pub use lookup::Lookup;
 pub use secrets::*;
+pub use upgrade::Upgrade;
 
 use std::path::PathBuf;
 
@@ -39,6 +41,11 @@ pub enum Error {
     BadChange { problem: String },
     #[error("two copies of the cluster file disagree: {problem}")]
     Parted { problem: String },
+    #[error(
+        "the cluster has format {format}, in which release {} cannot serve. {advice}",
+        meridian_model::RELEASE
+    )]
+    OtherRelease { format: meridian_model::Format, advice: String },
     #[error("the cluster has no {kind} named `{name}`")]
     NoSuch { kind: &'static str, name: String },
     #[error("cannot resolve {address}: {cause}")]

@@ -38,6 +38,7 @@ pub(crate) fn check(cluster: &ClusterFile) -> Verdict {
     check_nodes(cluster)?;
     cluster.check_credentials()?;
     cluster.check_write_offs()?;
+    cluster.check_formats()?;
     check_pins(cluster)
 }
 
@@ -46,7 +47,10 @@ fn check_sizes(cluster: &ClusterFile) -> Verdict {
     require!(is_plain_name(&cluster.id), "`id` must be letters, digits, `-`, `_` or `.`");
     // Every change adds one of these, so a file that is at its limit can still be changed.
     let ends = cluster.nodes.iter().flat_map(|node| node.retired.into_iter().chain(node.survivor));
-    let records = cluster.tokens.len() + cluster.revocations.len() + cluster.write_offs.len();
+    let records = cluster.tokens.len()
+        + cluster.revocations.len()
+        + cluster.write_offs.len()
+        + cluster.formats.len();
     let most = EPOCH_MAX + cluster.nodes.len() + ends.count() + cluster.pins.len() + records;
     require!(epoch as usize <= most, "`epoch` is {epoch}, but must be at most {most}");
     require!((1..=64).contains(&regions), "`regions` is {regions}, but must be from 1 to 64");
@@ -260,6 +264,11 @@ pub(crate) fn check_successor(old: &ClusterFile, new: &ClusterFile) -> Verdict {
     require!(
         old.credentials_until(old.epoch) == new.credentials_until(old.epoch),
         "it rewrites the tokens or revocations of epoch {} or earlier",
+        old.epoch
+    );
+    require!(
+        old.formats_until(old.epoch).eq(new.formats_until(old.epoch)),
+        "it rewrites the formats of epoch {} or earlier",
         old.epoch
     );
     require!(

@@ -273,6 +273,8 @@ pub enum Refusal {
         "the disks of a shard are nearly full, so it takes no new transfers or wallets; see `meridian status`"
     )]
     DiskFull,
+    #[error("the cluster takes this only after `meridian upgrade finalize`")]
+    NotFinalized,
     /// This caller has taken its share of the node, which may well have room for others.
     #[error("{0}")]
     OverLimit(Limit),

@@ -56,7 +56,7 @@ pub mod policy {
 pub use folder::migrate;
 pub use log_output::LogOutput;
 pub use meridian_engine::relay::DIRECT_PEERS_MAX;
-pub use meridian_store::{EXIT_DISK_FAILED, FORMAT, OpenError};
+pub use meridian_store::{EXIT_DISK_FAILED, OpenError};
 pub use observe::resident_bytes;
 pub use restore::{Founders, GroupBuilder};
 pub use start::{create, run};

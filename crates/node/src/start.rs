@@ -35,6 +35,7 @@ const UNSAVED_BYTES: u64 = 512 << 20;
 /// has lost its disk starts without, and is taken in again by its peers.
 pub fn create(cluster: &ClusterFile, name: &str) -> anyhow::Result<()> {
     let (id, node) = cluster.node(name)?;
+    cluster.check_release()?;
     anyhow::ensure!(
         node.joined == 0,
         "{name} joined the cluster after it was founded: start it without --create"
@@ -53,6 +54,7 @@ pub fn create(cluster: &ClusterFile, name: &str) -> anyhow::Result<()> {
 pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result<Infallible> {
     let descriptors = raise_file_limit();
     let (id, entry) = cluster.node(name)?;
+    cluster.check_release()?;
     let entry = entry.clone();
     let resolve = |address: &Address| cluster.listen_address(address, entry.bind, options.insecure);
     let addresses = [resolve(&entry.api)?, resolve(&entry.peer)?, resolve(&entry.http)?];

@@ -21,6 +21,7 @@ counters! {
     refused_lasting refused_waited shed_for_delay refused_full refused_expired expired_at_leader
     waited_for_caller refused_behind_caller
     refused_clock refused_no_witness refused_unavailable refused_disk_full appends_withheld
+    refused_not_finalized frames_of_other_formats
     batches transfer_nanos stamp_wait_nanos commit_wait_nanos
     turns messages frames_sent frame_bytes_sent frames_malformed frames_fenced entries_proposed
     stamped_alone hasty hasty_returned hasty_refused witness_rounds witness_hedges contradictions clock_behind reads_moved_up resyncs gate_pings leader_searches resends
@@ -56,6 +57,7 @@ impl Counters {
             Refusal::BehindCaller { .. } => &mut self.refused_behind_caller,
             Refusal::Unavailable => &mut self.refused_unavailable,
             Refusal::DiskFull => &mut self.refused_disk_full,
+            Refusal::NotFinalized => &mut self.refused_not_finalized,
             Refusal::OverLimit(_) => unreachable!("the node applies those before the engine"),
         }
     }

@@ -25,11 +25,16 @@ pub enum OpenError {
     )]
     NeedsMigration { folder: PathBuf, format: u32 },
     #[error(
-        "the data folder {folder} has format {format}, which this release cannot read: it writes \
+        "the data folder {folder} has format {format}, which this release cannot read: its newest is \
          format {}. Nothing was changed. Install the release that wrote the folder, or a later one.",
-        crate::FORMAT
+        meridian_model::FORMAT
     )]
     UnknownFormat { folder: PathBuf, format: u32 },
+    #[error(
+        "the data folder {folder} has format {format}, but the cluster file is from before that upgrade \
+         was finalized. Nothing was changed. Copy the newest cluster file from another node."
+    )]
+    StaleClusterFile { folder: PathBuf, format: u32 },
     #[error(
         "the data folder {0} holds data but no readable label, so it may be another node's. \
          Nothing was changed. Keep it: it may hold the last good copy of some group. See the runbook."

@@ -47,7 +47,7 @@ mod testing;
 pub use book::Book;
 pub use cache::Patience;
 pub use failure::{EXIT_DISK_FAILED, OpenError};
-pub use folder::{FORMAT, Label};
+pub use folder::Label;
 pub use host::{Access, File, Host, Kind};
 pub use log::LogPosition;
 pub use mark::{Mark, Unproved};

@@ -73,7 +73,7 @@ struct Open {
     copies: Arc<Throttle>,
     restored: RestoreRecord,
     /// Last, so that the lock outlasts all the rest.
-    _folder: Arc<Folder>,
+    folder: Arc<Folder>,
 }
 
 impl Open {
@@ -156,6 +156,11 @@ impl Store {
         Self::recover(&folder, options).map_err(|error| folder.failed(error))
     }
 
+    /// Takes on the label's format. Once this returns, a release that lacks it refuses the folder.
+    pub fn relabel(&self, label: &Label) -> Result<(), OpenError> {
+        self.0.folder.check_label(label)
+    }
+
     fn recover(folder: &Arc<Folder>, options: Options) -> io::Result<(Store, Vec<Stored<Book>>)> {
         let host = &folder.host;
         let (counters, closing) = (Arc::<Counters>::default(), Arc::new(Closing::on(&**host)));
@@ -207,10 +212,18 @@ impl Store {
             scrub: Mutex::default(),
             scrub_period: options.scrub_period,
         });
-        let (copies, _folder) =
-            (Throttle::new(host, options.copy_bytes_per_second).into(), folder.clone());
+        let copies = Throttle::new(host, options.copy_bytes_per_second).into();
         let restored = RestoreRecord::open(host.clone(), &folder.path)?;
-        let open = Open { log, services, shelves, stagings, chores, copies, restored, _folder };
+        let open = Open {
+            log,
+            services,
+            shelves,
+            stagings,
+            chores,
+            copies,
+            restored,
+            folder: folder.clone(),
+        };
         let store = Store(Arc::new(open));
         let stored = load_books(&store.0.services, replicas)?;
         for Stored { group, book, .. } in &stored {

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, bail, ensure};
 use meridian_cluster::{ClusterFile, FILE_NAME, LocalLayout};
 use meridian_fleet::running;
-use meridian_node::FORMAT;
+use meridian_model::{FORMAT, Format};
 use serde::Serialize;
 
 use crate::common::{Output, Usage};
@@ -42,25 +42,33 @@ struct Folder {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let nodes = match (&args.dir, &args.cluster, &args.name) {
-        (Some(folder), ..) => migrate_local_cluster(folder)?,
-        (None, Some(file), Some(name)) => vec![migrate_node(&ClusterFile::load(file)?, name)?],
+    let (format, nodes) = match (&args.dir, &args.cluster, &args.name) {
+        (Some(folder), ..) => {
+            let cluster = ClusterFile::load(folder.join(FILE_NAME))?;
+            (cluster.format(), migrate_local_cluster(&cluster, folder)?)
+        }
+        (None, Some(file), Some(name)) => {
+            let cluster = ClusterFile::load(file)?;
+            (cluster.format(), vec![migrate_node(&cluster, name)?])
+        }
         _ => bail!(Usage("give --dir, or else --cluster and --name".to_owned())),
     };
-    args.output.print(&Report { format: FORMAT, nodes }, |report| {
-        report.nodes.iter().map(Folder::describe).collect::<Vec<_>>().join("\n")
+    args.output.print(&Report { format, nodes }, |report| {
+        let folders = report.nodes.iter().map(|it| it.describe(format));
+        let next =
+            "Once the cluster serves, `meridian upgrade finalize` turns on the newest features.";
+        folders.chain((format < FORMAT).then(|| next.into())).collect::<Vec<_>>().join("\n")
     })
 }
 
-fn migrate_local_cluster(folder: &Path) -> Result<Vec<Folder>> {
-    let cluster = ClusterFile::load(folder.join(FILE_NAME))?;
+fn migrate_local_cluster(cluster: &ClusterFile, folder: &Path) -> Result<Vec<Folder>> {
     let folder = folder.display();
     let advice = "run `meridian migrate --cluster FILE --name NODE` on each node's host";
     ensure!(cluster.is_local(), Usage(format!("{folder} is for other hosts; {advice}")));
     if let Some(name) = running(&cluster.path).keys().next() {
         bail!("{name} is running. Nothing was changed: run `meridian down --dir {folder}` first");
     }
-    cluster.nodes.iter().map(|node| migrate_node(&cluster, &node.name)).collect()
+    cluster.nodes.iter().map(|node| migrate_node(cluster, &node.name)).collect()
 }
 
 fn migrate_node(cluster: &ClusterFile, name: &str) -> Result<Folder> {
@@ -73,12 +81,12 @@ fn migrate_node(cluster: &ClusterFile, name: &str) -> Result<Folder> {
 }
 
 impl Folder {
-    fn describe(&self) -> String {
+    fn describe(&self, format: Format) -> String {
         let (name, folder) = (&self.name, self.data_dir.display());
         match self.was {
             None => format!("{name}: {folder} holds no data"),
-            Some(FORMAT) => format!("{name}: {folder} is up to date"),
-            Some(was) => format!("{name}: {folder} had format {was}, and now has {FORMAT}"),
+            Some(was) if was == format => format!("{name}: {folder} is up to date"),
+            Some(was) => format!("{name}: {folder} had format {was}, and now has {format}"),
         }
     }
 }

@@ -15,4 +15,5 @@ pub mod resume;
 mod shape;
 pub mod status;
 pub mod token;
+pub mod upgrade;
 mod write_off;

@@ -114,10 +114,14 @@ impl Common {
         Output { json: self.json }
     }
 
-    pub fn load(&self) -> Result<(ClusterFile, Secrets)> {
+    pub fn load_file(&self) -> Result<ClusterFile> {
         let unnamed =
             || Usage("name the cluster file with --cluster, or in MERIDIAN_CLUSTER".into());
-        let cluster = ClusterFile::load(self.cluster.as_ref().ok_or_else(unnamed)?)?;
+        Ok(ClusterFile::load(self.cluster.as_ref().ok_or_else(unnamed)?)?)
+    }
+
+    pub fn load(&self) -> Result<(ClusterFile, Secrets)> {
+        let cluster = self.load_file()?;
         let keyless = || Usage("this cluster has no keys: its file names no `secrets`".into());
         cluster.secrets().ok_or_else(keyless).map(|secrets| (cluster, secrets)).map_err(Into::into)
     }

@@ -101,6 +101,9 @@ impl Front {
         if let Err(invalid) = check(&request, lane.turn.config.topology.sharding) {
             return reply(lane, ticket, Reply::Failed(invalid.into()));
         }
+        if request.format() > lane.turn.config.topology.format {
+            return refuse(lane, ticket, Refusal::NotFinalized);
+        }
         match lane.order.clock {
             Ok(own) if own.latest <= time.seen => {
                 if self.seen.hold(lane.turn.now, own, Ahead { ticket, request, time }) {

@@ -11,7 +11,7 @@ use tokio::sync::Semaphore;
 
 use super::Transport;
 use super::handshake;
-use super::wire::Purpose;
+use super::wire::{Hello, Purpose};
 use crate::port::Connection;
 
 /// More at once would take the disk from the log, and transfers would feel it.
@@ -64,14 +64,20 @@ impl Transport {
         let peer = peers.get(usize::from(from)).ok_or(io::ErrorKind::NotFound)?;
         let socket = handshake::connect(peer).await?;
         let connection = self.greet(socket, peer, Purpose::Copy(group)).await?;
-        Ok(Blocking { transport: self.clone(), peer: from, connection })
+        Ok(Blocking { transport: self.clone(), peer: from, caller_epoch: None, connection })
     }
 
-    pub(super) fn serve_copy(self: &Arc<Self>, to: NodeId, group: GroupId, connection: Connection) {
+    pub(super) fn serve_copy(
+        self: &Arc<Self>,
+        hello: Hello,
+        group: GroupId,
+        connection: Connection,
+    ) {
+        let (to, caller_epoch) = (hello.from, Some(hello.file_version.epoch));
         // Hanging up makes the caller's fetch fail, and it asks again later.
         let Ok(turn) = self.copies.exports.clone().try_acquire_owned() else { return };
         let this = self.clone();
-        let stream = Blocking { transport: this.clone(), peer: to, connection };
+        let stream = Blocking { transport: this.clone(), peer: to, caller_epoch, connection };
         self.runtime.spawn_blocking(move || {
             if let Err(error) = this.export(group, stream) {
                 tracing::warn!(group, to, %error, "could not send a checkpoint");
@@ -91,6 +97,8 @@ impl Transport {
 pub struct Blocking {
     transport: Arc<Transport>,
     peer: NodeId,
+    /// At the source: the epoch of the cluster file with which the copy was asked for.
+    caller_epoch: Option<u32>,
     connection: Connection,
 }
 
@@ -99,6 +107,8 @@ impl Blocking {
         if self.transport.is_cut(self.peer) {
             return Err(io::Error::new(io::ErrorKind::HostUnreachable, "the link is cut"));
         }
+        // We may have followed an upgrade since the copy began.
+        self.caller_epoch.map_or(Ok(()), |it| self.transport.file_versions.check_format(it))?;
         let io = io(&mut self.connection);
         self.transport.runtime.block_on(async { tokio::time::timeout(STALL_TIMEOUT, io).await? })
     }

@@ -149,6 +149,12 @@ impl FileVersions {
         Ok(())
     }
 
+    /// Fails if a peer with that epoch follows an older format than ours.
+    pub fn check_format(&self, epoch: u32) -> io::Result<()> {
+        let behind = || refusal("it has yet to follow the finalized upgrade".into());
+        (epoch >= self.known.lock().ours.format_epoch).then_some(()).ok_or_else(behind)
+    }
+
     pub fn forget(&self, peer: NodeId) {
         self.known.lock().theirs.remove(&peer);
     }

@@ -395,7 +395,7 @@ impl Transport {
         let _context = self.runtime.enter();
         match hello.purpose {
             Purpose::Frames => self.link(hello.from).offer(self.credentials.me, connection),
-            Purpose::Copy(group) => self.serve_copy(hello.from, group, connection),
+            Purpose::Copy(group) => self.serve_copy(hello, group, connection),
         }
         Ok(())
     }

@@ -340,4 +340,6 @@ pub enum Safeguard {
     Tokens,
     /// Without it entries are compared by their terms and indexes alone.
     Chain,
+    /// Without it a node takes frames of a newer format than its own.
+    Formats,
 }

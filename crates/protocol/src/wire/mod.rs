@@ -22,6 +22,7 @@ use crate::ports::{Incarnations, Nonce, SavedTimeTrust, Serial};
 use crate::timing;
 pub use agreement::*;
 pub use batch::{Batch, Prepare, PrepareHead, Row, Stamped, StampedHead};
+pub use header::FormatTag;
 pub use packed::{put, take};
 pub use replication::*;
 
@@ -34,6 +35,7 @@ pub type Sequence = u64;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Header {
+    pub format: FormatTag,
     pub from_boot: BootId,
     pub sequence: Sequence,
     /// The receiver's newest frame that the sender had when it read its clock. Or zero.

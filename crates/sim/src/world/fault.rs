@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use meridian_cluster::write_off::Request;
-use meridian_cluster::{ClusterFile, Pin};
+use meridian_cluster::{ClusterFile, Pin, Upgrade};
 use meridian_engine::{Damage, Input};
 use meridian_model::{GroupId, Identity, NodeId, Topology, WalletId};
 use meridian_time::{Span, Timestamp};
@@ -270,6 +270,8 @@ pub enum Fault {
     Retire {
         node: NodeId,
     },
+    /// As `meridian upgrade finalize` does.
+    Finalize,
     Pin {
         group: GroupId,
         node: NodeId,
@@ -460,6 +462,11 @@ impl World {
             Fault::AddNode { region } => self.add_node(region),
             Fault::Retire { node } => {
                 self.file.nodes[usize::from(node)].retired = Some(self.file.epoch + 1);
+                self.publish_file();
+            }
+            Fault::Finalize => {
+                let upgrade = Upgrade { epoch: self.file.epoch + 1, ..Upgrade::to_this_release() };
+                self.file.formats.push(upgrade);
                 self.publish_file();
             }
             Fault::Pin { group, node } => {

@@ -48,7 +48,7 @@ pub fn founded() -> tempfile::TempDir {
 }
 
 fn label() -> Label {
-    Label { cluster: "test".into(), node: 1, shape: String::new() }
+    Label { format: meridian_model::FORMAT, cluster: "test".into(), node: 1, shape: String::new() }
 }
 
 /// A declined transfer, which needs no wallets.
