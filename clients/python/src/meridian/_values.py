@@ -84,7 +84,7 @@ class Void:
     valid_until: int | datetime | None = None
 
 
-Status: TypeAlias = Literal["open", "debits-frozen", "frozen", "closed"]
+Status: TypeAlias = Literal["open", "debits-frozen", "credits-frozen", "frozen", "closed"]
 
 
 @dataclass(frozen=True, slots=True)
