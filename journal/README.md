@@ -14,6 +14,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [escrow](escrow.md): claims on a balance in place of locks.
 - [operations](operations.md): holds, refunds, terms and deadlines as one kind of step.
 - [backup](backup.md): why a backup copies events and not files, and the bugs that its seeds found.
+- [upgrades](upgrades.md): one format for folders and frames, and how it is frozen.
 - [contention](contention.md): busy wallets near zero, and why they are drained in one go.
 - [riding](riding.md): spending a credit before it is decided, and declining in the recent past.
 - [collapse](collapse.md): why thin wallets confirmed less as the load rose, and the five causes.

@@ -55,5 +55,6 @@ mod spreading;
 mod strangers;
 mod tokens;
 mod unary;
+mod upgrade;
 mod write_off;
 mod written_off;
