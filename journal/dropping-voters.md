@@ -22,6 +22,8 @@ Pausing proposals during a change would not do, since a new leader appends an en
 
 At first a voter could not be elected while its log held its own drop. Seed 4300 stopped for good with all nodes up: only that voter had the entry, and the rebooted leader supported no shorter log.
 It may now lead, and a field in the Raft library keeps its own log out of the count.
+At first its own vote counted while enough nodes were heard. Seeds 3067 and 73000187 stopped: one of those was recovering, so it led and committed nothing, and a write-off passed the group over.
+We meant to have reports say who recovers. It was simpler to leave its vote, and its answer to its own heartbeats, out of the count too.
 
 The model gained one shortcut. If half of the voters have rejoined and no log has an undecided change, a start needs no search and no census. Without it a reboot beside a dropped voter would take 2 s more. `HALF_IS_ALWAYS_ENOUGH` shows that the second condition is needed.
 
@@ -66,8 +68,7 @@ Of 1,500 fresh seeds one stopped, and is named below. The next 1,500 had no viol
 
 ## What an attack found
 No lost transfer or wrong answer. 400 random stories on three to seven nodes held, with about 2,000 drops, one old disk, clean stops, and 48 write-offs that promised to lose nothing.
-So did a write-off whose only survivor had its own drop in its log, and an interrupted one whose lost nodes went on by a census. It found three lesser faults. **They are still open:** `bd7a4816` mends each with a test, and passes the scripted simulations,
-but was set aside before the rest of CI had run on it. `git revert 24fe4820` brings it back.
+So did a write-off whose only survivor had its own drop in its log, and an interrupted one whose lost nodes went on by a census. It found three lesser faults. `bd7a4816` mends each with a test.
 
 - **A drop with no way back.** While a file had not spread, a leader dropped voters but took none back. With the mend it does, if the logged file wants the same nodes. If it wants others, the group still stays one short.
 - **A needless quarantine.** A node that was written off after a power cut, and then dropped, could not tell that its log had been kept. Its files were set aside for good.
@@ -77,6 +78,4 @@ but was set aside before the rest of CI had run on it. `git revert 24fe4820` bri
 - **Three nodes that lose power with one dead still wait,** since their census misses none. Masters in one region could stand for the third, if a write-off waited until most of them had saved its epoch.
 - **A write-off that leaves under a third of the machines** is not sure to be heard. If the lost are started again out of the survivors' reach, only the masters can tell them. The command could refuse until enough of those names run on empty disks.
 - Five replicas could recover from rejoined voters that meet every quorum, without hearing all. That would end the wait of seed 71001167.
-- **Seed 73000187 stops** at 9486b65f's change. Of five voters one is gone and one recovers, and by the trace the leader holds its own drop. `heeds` counts the recovering one as there, so it leads and commits nothing.
-  A report should say whether its sender is recovering, and such a leader should count only those that are not. The group would then have no leader, and a write-off would act. It has no scripted test yet.
 - `init --trust-disks` is not built.

@@ -95,6 +95,8 @@ impl Replica {
     /// Raft goes by the old voters until a change is applied, and by the new ones at once after. A start goes by the
     /// changes that its peers know to be committed. So that both agree on who may hold the only other copy of a commit,
     /// a voter stops counting when its drop is proposed, and starts only when it has saved that it was promoted.
+    ///
+    /// One that alone holds its own drop may have the only log that can win. It is elected, and leads, by the others alone.
     pub(super) fn counts(&mut self, lane: View, message: &Message) -> bool {
         let from = ReplicaId(message.from);
         let counts = match message.msg_type {
@@ -103,28 +105,17 @@ impl Replica {
                     self.dropping = self.pending_drop();
                     self.raft.raft.mut_prs().uncounted = self.dropping.map(|it| it.0);
                 }
-                message.reject || self.heeds(lane, from)
+                message.reject || self.dropping != Some(from)
             }
-            MessageType::MsgHeartbeatResponse => !self.leads() || self.heeds(lane, from),
+            MessageType::MsgHeartbeatResponse => !self.leads() || self.dropping != Some(from),
             MessageType::MsgAppendResponse if self.leads() && message.term == self.term() => {
                 let is_unaware = message.commit < self.members.changed_at
                     && self.members.voters.last() == Some(&from)
                     && message.index > self.raft.raft.raft_log.committed;
-                self.heeds(lane, from) && (message.reject || !is_unaware)
+                self.dropping != Some(from) && (message.reject || !is_unaware)
             }
             _ => true,
         };
         counts || !lane.turn.keeps(Safeguard::Announcements)
-    }
-
-    /// A voter that alone holds its own drop may have the only log that can win. It leads until the others have
-    /// committed that, and so only while enough of them are there.
-    fn heeds(&self, lane: View, from: ReplicaId) -> bool {
-        if self.dropping != Some(self.id) {
-            return self.dropping != Some(from);
-        }
-        let others = self.electorate().filter(|&it| it != self.id);
-        2 * others.filter(|it| !self.is_absent(lane, it.node())).count()
-            >= self.members.voters.len()
     }
 }

@@ -256,7 +256,8 @@ impl Replica {
 
     fn send_heartbeats(&mut self, lane: &mut Context) {
         let patience = timing::QUORUM + self.lag(lane.view()) * 2;
-        let heard = self.electorate().filter(|&it| self.heard_within(lane.view(), it, patience));
+        let counted = self.electorate().filter(|it| self.raft.raft.prs().uncounted != Some(it.0));
+        let heard = counted.filter(|&it| self.heard_within(lane.view(), it, patience));
         if heard.count() <= self.electorate().count() / 2
             && lane.turn.now - self.led_since > patience
         {

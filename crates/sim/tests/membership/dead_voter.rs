@@ -230,6 +230,28 @@ fn a_voter_that_alone_has_logged_its_own_drop_does_not_stop_its_group() -> Endin
     story.end(&[])
 }
 
+/// It could commit nothing, and a write-off would pass its group over.
+#[test]
+fn a_voter_that_has_logged_its_own_drop_does_not_lead_by_its_own_vote() -> Ending {
+    let mut story = Story::begin(5, 5, Options::default())?;
+    let [a, b, c, d, e] = story.nodes();
+    story.mute(&[c], &[a, b, d, e]);
+    assert!(story.wait_for(a, Step::Removes(c), DROPPED_WITHIN)?);
+    story.mute(&[a], &[b, d, e]);
+    story.wait(BRIEFLY)?;
+    story.stop(a);
+    story.restart(b, Loss::Unsynced);
+    story.then(Fault::Mend);
+    let [on_c, on_d] = [c, d].map(|it| story.replica(it).unwrap().last_index);
+    assert!(on_c > on_d);
+    let is_elected = |it: &Story| it.replica(c).unwrap().role == Role::Elected;
+    assert!(!story.wait_until(secs(10), is_elected)?);
+    assert!(story.write_off(&[a])?, "{:?}", story.refusal());
+    assert!(story.pays_within(d, (1, 2), secs(10))?, "{:?}", story.world.unsettled());
+    story.start(a);
+    story.end(&[])
+}
+
 #[test]
 fn an_empty_disk_beside_a_dropped_voter_is_refilled_unaided() -> Ending {
     for places in PLACES {
