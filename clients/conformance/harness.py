@@ -1,18 +1,27 @@
 """A local cluster, and the clients' drivers. `check` puts those in the folder named by DRIVERS."""
 
 import contextlib
+import http.client
 import json
 import os
 import signal
 import socket
 import subprocess
+import time
 import tomllib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import IO, Any, cast
 
 CLIENTS = sorted(os.listdir(os.environ["DRIVERS"]))
 PATIENT_MS = 120_000
+
+
+def wait_until(what: str, holds: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + PATIENT_MS / 1000
+    while not holds():
+        assert time.monotonic() < deadline, f"it never happened that {what}"
+        time.sleep(0.01)
 
 
 class Driver:
@@ -67,6 +76,14 @@ class Cluster:
 
     def pids(self) -> list[int]:
         return [node["pid"] for node in self.json("status")["nodes"]]
+
+    def metric(self, node: int, name: str) -> float:
+        address = tomllib.loads((self._folder / "cluster.toml").read_text())["nodes"][node]["http"]
+        token = (self._folder / "secrets/auditor.token").read_text().strip()
+        with contextlib.closing(http.client.HTTPConnection(address)) as connection:
+            connection.request("GET", "/metrics", headers={"Authorization": f"Bearer {token}"})
+            page = connection.getresponse().read().decode()
+        return float(page.split(f"\nmeridian_{name} ")[1].split()[0])
 
     def driver(self, name: str, token: str = "", timeout_ms: int = PATIENT_MS) -> Driver:
         """It is given one address that is dead, and one of a node."""

@@ -3,11 +3,13 @@
 import contextlib
 import os
 import signal
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import CLIENTS, local_cluster
+from harness import CLIENTS, local_cluster, wait_until
 
 BALANCE = 1_000_000
 
@@ -55,15 +57,36 @@ def committed(cluster, driver):
     return {id: line for id, line in by_id.items() if id > 100}
 
 
-def send_many_on_slow_disks(cluster, drivers, count):
-    """Returns once some transfers of each client are confirmed. Many more are under way then."""
+@contextlib.contextmanager
+def paying_on_slow_disks(cluster, drivers, count):
+    """Each client sends `count` transfers over and over, so no cluster can finish before a fault.
+
+    The block begins once some of each client's are paid, and when it ends they start no more.
+    It is given a future for each client, of what that one was told, by id.
+    """
+    is_over, pool = threading.Event(), ThreadPoolExecutor(len(drivers))
+
+    def pay(driver):
+        told = []
+        while not is_over.is_set():
+            more = driver.ask("many", 1000 + len(told), count, base_of(driver))
+            assert len(more) == count, driver.name
+            told += more
+        return dict(enumerate(told, 1000))
+
+    def have_all_paid():
+        payers = map(base_of, drivers)
+        return BALANCE - 1 not in cluster.json("balance", *payers, "--timeout", "2m")["balances"]
+
     for node in range(3):
         cluster.run("fault", f"node{node}", "slow-disk", "100ms")
-    for driver in drivers:
-        driver.send("many", 1000, count, base_of(driver))
-    for driver in drivers:
-        while cluster.json("balance", base_of(driver))["balances"] == [BALANCE - 1]:
-            pass
+    try:
+        results = [pool.submit(pay, driver) for driver in drivers]
+        wait_until("every client has paid", have_all_paid)
+        yield results
+    finally:
+        is_over.set()
+        pool.shutdown(wait=False)
 
 
 @pytest.mark.parametrize("name", CLIENTS)
@@ -130,27 +153,41 @@ def test_a_reader_resumes_between_commits_of_one_timestamp(healthy, name):
 
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
 def test_every_retry_has_the_same_id_when_a_node_is_lost(cluster, fault):
-    drivers, [pid, *_], count = connected_to_every_node(cluster), cluster.pids(), 20_000
-    send_many_on_slow_disks(cluster, drivers, count)
-    os.kill(pid, fault)
+    drivers, [pid, *_] = connected_to_every_node(cluster), cluster.pids()
+    with paying_on_slow_disks(cluster, drivers, 20_000) as results:
+        os.kill(pid, fault)
     try:
         for node in (1, 2):
             cluster.run("fault", f"node{node}", "heal")
-        for driver in drivers:
-            told = dict(enumerate(driver.receive(), 1000))
-            assert len(told) == count and told == committed(cluster, driver), driver.name
+        for driver, told in zip(drivers, results, strict=True):
+            assert told.result() == committed(cluster, driver), driver.name
     finally:
         if fault == signal.SIGSTOP:
             os.kill(pid, signal.SIGCONT)
 
 
-def kill_all_nodes_and_judge(cluster):
-    """Returns whether the kill met any transfer under way."""
+def stall_transfers(cluster):
+    """Returns once transfers wait for syncs that outlast their deadlines."""
+    for node in range(3):
+        cluster.run("fault", f"node{node}", "slow-disk", "10s")
+
+    def is_stalled():
+        waits = [cluster.metric(node, "disk_wait_seconds") for node in range(3)]
+        under_way = sum(cluster.metric(node, "requests_under_way") for node in range(3))
+        return sorted(waits)[1] > 0.3 and under_way > 0
+
+    wait_until("transfers wait for most disks", is_stalled)
+
+
+def kill_all_nodes_and_judge(cluster, is_stalled):
+    """Returns what each client was told."""
     drivers, pids = connected_to_every_node(cluster, timeout_ms=2_000), cluster.pids()
-    send_many_on_slow_disks(cluster, drivers, 16_000)
-    for pid in pids:
-        os.kill(pid, signal.SIGKILL)
-    results = [dict(enumerate(driver.receive(), 1000)) for driver in drivers]
+    with paying_on_slow_disks(cluster, drivers, 16_000) as results:
+        if is_stalled:
+            stall_transfers(cluster)
+        for pid in pids:
+            os.kill(pid, signal.SIGKILL)
+    results = [told.result() for told in results]
     cluster.up()
     for driver, told in zip(drivers, results, strict=True):
         truth = committed(cluster, driver)
@@ -159,16 +196,17 @@ def kill_all_nodes_and_judge(cluster):
             id: it for id, it in told.items() if it not in ("unknown", truth.get(id, "refused"))
         }
         assert not wrong, driver.name
-    return any("unknown" in told.values() for told in results)
+    return results
 
 
-def test_nothing_that_was_called_refused_is_paid_when_all_nodes_are_killed(tmp_path):
-    # On a busy host the kill can come after the last answer. Every round is judged all the same.
-    for attempt in range(5):
-        with funded_cluster(tmp_path / str(attempt)) as cluster:
-            if kill_all_nodes_and_judge(cluster):
-                return
-    pytest.fail("no kill met a transfer under way")
+def test_nothing_that_was_called_refused_is_paid_when_all_nodes_are_killed(cluster):
+    results = kill_all_nodes_and_judge(cluster, is_stalled=True)
+    assert any("unknown" in told.values() for told in results)
+
+
+def test_no_refused_transfer_is_paid_when_all_nodes_are_killed_while_answers_flow(cluster):
+    """A stall alone can put a try in doubt. Here only the broken connections do."""
+    kill_all_nodes_and_judge(cluster, is_stalled=False)
 
 
 def test_a_transfer_that_left_stays_unknown_although_no_later_try_can_connect(cluster):
