@@ -119,16 +119,17 @@ def test_an_async_client_needs_only_an_address_a_ca_and_a_token(client, cluster)
     secrets, nodes = cluster.parent / "secrets", tomllib.loads(cluster.read_text())["nodes"]
     options = {"ca": secrets / "ca.pem", "token": (secrets / "payer.token").read_text()}
 
-    with socket.create_server(("127.0.0.1", 0)) as dead:
-        addresses = [f"127.0.0.1:{dead.getsockname()[1]}", nodes[1]["api"]]
-
     async def pay():
         async with meridian.AsyncClient(addresses=addresses, timeout=PATIENT, **options) as client:
             transfers = [Transfer(id, {60: -1, 61: 1}) for id in range(100)]
             assert all(await asyncio.gather(*map(client.transfer, transfers)))
             return [posting.balance_after async for posting in client.statement(61)]
 
-    assert asyncio.run(pay()) == list(range(1_001, 1_101))
+    # It never listens, and nobody else can while it has the port.
+    with socket.socket() as dead:
+        dead.bind(("127.0.0.1", 0))
+        addresses = [f"127.0.0.1:{dead.getsockname()[1]}", nodes[1]["api"]]
+        assert asyncio.run(pay()) == list(range(1_001, 1_101))
 
 
 def test_a_client_goes_on_with_a_token_that_has_replaced_its_own(client, cluster, tmp_path):
@@ -208,23 +209,30 @@ def test_the_auditor_reconciles(client, cluster):
 @pytest.mark.parametrize("fault", [signal.SIGSTOP, signal.SIGKILL])
 def test_transfers_apply_once_through_the_loss_of_a_node(client, cluster, fault):
     pid = json.loads(command("status", "--cluster", cluster, "--json"))["nodes"][0]["pid"]
-    payers, each, under_way = range(100, 116), 20, threading.Event()
+    payers, under_way, is_lost = range(100, 116), threading.Event(), threading.Event()
     before = client.balances(payers).balances
 
     def pay(payer):
-        for number in range(each):
-            assert client.transfer(
-                Transfer(fault * 100 + number, {payer: -1, payer + 50: 1})
-            ).confirmed
+        """It goes on until 20 transfers after the loss, and returns how many it made."""
+        paid = since_the_loss = 0
+        while since_the_loss < 20:
+            if paid == 400:  # Its funds must last for both faults.
+                is_lost.wait(PATIENT)
+            since_the_loss += is_lost.is_set()
+            transfer = Transfer(fault * 1_000 + paid, {payer: -1, payer + 50: 1})
+            assert client.transfer(transfer).confirmed
+            paid += 1
             under_way.set()
+        return paid
 
     try:
         with ThreadPoolExecutor(len(payers)) as pool:
             paying = pool.map(pay, payers)
             under_way.wait(PATIENT)
             os.kill(pid, fault)
-            list(paying)
-        assert client.balances(payers).balances == {payer: before[payer] - each for payer in payers}
+            is_lost.set()
+            due = {payer: before[payer] - paid for payer, paid in zip(payers, paying, strict=True)}
+        assert client.balances(payers).balances == due
         assert client.audit().adds_up
     finally:
         if fault == signal.SIGSTOP:

@@ -150,28 +150,31 @@ async fn exchange(cluster: &Cluster, role: Role, batches: Vec<pb::Batch>) -> Vec
     replies.into_iter().map(|it| it.1).collect()
 }
 
-/// Some must have been refused for `limit`, and none for anything else. Returns the others.
-fn served(replies: Vec<Reply>, limit: Limit) -> Vec<Vec<i64>> {
+/// None may have been refused but for `limit`, nor all. Returns the others, and whether any was.
+fn served(replies: Vec<Reply>, limit: Limit) -> (Vec<Vec<i64>>, bool) {
     let (count, refused) = (replies.len(), Reply::Failed(Refusal::OverLimit(limit).into()));
     let balances = |reply| match reply {
         Reply::Balances { balances, .. } => balances.to_vec(),
         other => panic!("{other:?}"),
     };
     let served: Vec<_> = replies.into_iter().filter(|it| *it != refused).map(balances).collect();
-    assert!((1..count).contains(&served.len()), "{} of {count} were served", served.len());
-    served
+    assert!(count == 0 || !served.is_empty(), "none of {count} was served");
+    let is_met = served.len() < count;
+    (served, is_met)
 }
 
 #[test]
 fn reads_of_the_future_never_fill_a_lane() {
     let cluster = Cluster::start();
-    let at = block_on(cluster.client.now()).unwrap().earliest + Span::from_millis(1_950);
-    let mut batch = pb::Batch::default();
-    (0..100_000).for_each(|tag| batch.push_read(tag, &[], ReadAt::Timestamp(at)));
-    let replies = block_on(exchange(&cluster, Role::Auditor, vec![batch]));
-    // A slow machine may bring some so late that they are of the past.
-    let late = Reply::Failed(Refusal::OverLimit(Limit::PastReads).into());
-    served(replies.into_iter().filter(|it| *it != late).collect(), Limit::FutureReads);
+    eventually("the reads meet the limit", || {
+        let at = block_on(cluster.client.now()).unwrap().earliest + Span::from_millis(1_950);
+        let mut batch = pb::Batch::default();
+        (0..100_000).for_each(|tag| batch.push_read(tag, &[], ReadAt::Timestamp(at)));
+        let replies = block_on(exchange(&cluster, Role::Auditor, vec![batch]));
+        // A slow machine may bring some so late that they are of the past.
+        let late = Reply::Failed(Refusal::OverLimit(Limit::PastReads).into());
+        served(replies.into_iter().filter(|it| *it != late).collect(), Limit::FutureReads).1
+    });
     assert!(counted(&cluster, Limit::FutureReads) > 0);
     assert_eq!(cluster.surveyor().survey().total("requests_shed"), 0);
 }
@@ -197,15 +200,22 @@ fn wide_reads_and_wide_journals_come_in_small_steps_and_are_right() {
         (first..first + 50).for_each(|tag| batch.push_read(tag, &wallets, ReadAt::Timestamp(half)));
         batch
     };
-    let replies =
-        block_on(exchange(&cluster, Role::Auditor, (0..12).map(|n| batch(50 * n)).collect()));
     let due = |wallet: &u64| match wallet {
         1 => 30 * 999,
         2..=1_000 => 60 * 999 + 30,
         _ => 60 * 999,
     };
     let due: Vec<i64> = wallets.iter().map(due).collect();
-    assert!(served(replies, Limit::WideReads).iter().all(|balances| *balances == due));
+    // A node may answer as fast as one connection asks, so each try has one more.
+    let mut connections = 0;
+    eventually("the reads meet the limit", || {
+        connections += 1;
+        let ask = |_| exchange(&cluster, Role::Auditor, (0..12).map(|n| batch(50 * n)).collect());
+        let replies = block_on(join_all((0..connections.min(4)).map(ask))).concat();
+        let (served, is_met) = served(replies, Limit::WideReads);
+        assert!(served.iter().all(|balances| *balances == due));
+        is_met
+    });
     // A survey leaves out the nodes that are slow to answer it.
     eventually("bulk reads are counted", || cluster.surveyor().survey().total("bulk_reads") > 0);
 
@@ -236,6 +246,10 @@ fn a_flood_of_wide_transfers_takes_no_room_from_ordinary_ones_and_what_is_refuse
     // On a busy machine the client may be too slow to reach the limit at its first try.
     eventually("the flood meets the limit", || {
         rounds += 1;
+        // Or the nodes may commit as fast as it sends.
+        for node in (0..3).filter(|_| rounds == 5) {
+            cluster.run(&format!("fault node{node} slow-disk 50ms")).succeeds();
+        }
         let batches = (0..80).map(|n| batch(rounds, 50 * n)).collect();
         let replies = (0..).zip(block_on(exchange(&cluster, Role::Payer, batches)));
         let (ordinary, wide): (Vec<_>, Vec<_>) = replies.partition(|it| is_ordinary(it.0));
