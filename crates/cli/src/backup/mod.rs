@@ -1,5 +1,6 @@
 //! `meridian backup`, and the commands that look after one. `restore` has a module of its own.
 
+mod lost_holds;
 pub mod restore;
 mod source;
 

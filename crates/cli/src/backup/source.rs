@@ -1,13 +1,12 @@
 //! A running cluster, as the source of a backup.
 
-use std::collections::BTreeMap;
-
 use meridian_backup::{Audited, Error, Feed, HalfApplied, Result, Source};
 use meridian_client::{Client, Events, Period};
 use meridian_model::feed::{Event, Query};
-use meridian_model::{Invalid, Leg, OpenHold, Position, ReadAt, WalletId};
-use meridian_time::{Span, Timestamp};
+use meridian_model::{Invalid, ReadAt};
+use meridian_time::Timestamp;
 
+use super::lost_holds;
 use crate::ledger::half_applied;
 
 pub struct Cluster {
@@ -51,32 +50,10 @@ impl Source for Cluster {
             .map_err(failed)?
             .1
             .into_records();
-        for HalfApplied { position, unrecorded, held, .. } in &mut all {
-            for &mut Leg { wallet, .. } in unrecorded {
-                held.extend(self.held_by(*position, wallet).await?.map(|it| (wallet, it)));
-            }
+        for tied in all.chunk_by_mut(|a, b| a.position.timestamp == b.position.timestamp) {
+            lost_holds::find(&self.client, tied).await.map_err(failed)?;
         }
         Ok(all)
-    }
-}
-
-impl Cluster {
-    /// The operation is lost, so what it did to a hold shows only in the wallet's holds around it.
-    async fn held_by(&self, position: Position, wallet: WalletId) -> Result<Option<OpenHold>> {
-        let (Position { timestamp, identity }, mut changes) = (position, BTreeMap::new());
-        for (at, sign) in [(timestamp - Span::NANOSECOND, -1), (timestamp, 1)] {
-            let each = |holds: Vec<OpenHold>| {
-                for OpenHold { hold, amount, expiry } in holds {
-                    *changes.entry((hold, expiry)).or_insert(0) += sign * amount;
-                }
-            };
-            self.client.holds(wallet, ReadAt::Timestamp(at), each).await.map_err(failed)?;
-        }
-        // It placed a hold under its own identity, or drew on one, which mostly has the same owner.
-        let is_its = |it: &OpenHold| it.hold == identity || it.amount < 0 && it.expiry >= timestamp;
-        let changed =
-            changes.into_iter().map(|((hold, expiry), amount)| OpenHold { hold, amount, expiry });
-        Ok(changed.filter(is_its).min_by_key(|it| it.hold.owner != identity.owner))
     }
 }
 

@@ -246,6 +246,36 @@ fn after_a_write_off_both_the_lost_history_and_the_half_applied_one_are_restored
 }
 
 #[test]
+fn a_lost_capture_of_another_owners_hold_is_restored_with_its_draw() {
+    let (mut old, [one, two, survivor], bob) = start_with_groups_apart();
+    let place = tempfile::tempdir().unwrap();
+    old.fleet.kill(&survivor).unwrap();
+    old.run(&format!("hold --id 1 --expires 1h --owner {bob} {bob}:-20 1:20 --timeout 2m"))
+        .succeeds();
+    old.run(&format!("capture --id 2 --hold {bob}:1 --owner 1 --keep {bob}:-2 1:2 --timeout 2m"))
+        .succeeds();
+    old.run("audit --transfers").succeeds();
+    write_off(&mut old, [&one, &two], &survivor);
+    let at = back_up(&old, place.path());
+    let new = restore(place.path(), "--shards 3");
+    assert!(past(&new.client, at) == past(&old.client, at));
+    let state = |cluster: &Cluster| {
+        let wallet = block_on(cluster.client.wallets(&[bob], ReadAt::Strong)).unwrap().wallets[0];
+        (wallet.posted, wallet.held)
+    };
+    for cluster in [&old, &new] {
+        assert_eq!(state(cluster), (98, 18));
+        cluster.run("lookup --owner 1 --id 2 --timeout 2m").fails(1, "half applied");
+        cluster
+            .run(&format!("capture --id 4 --hold {bob}:1 {bob}:-19 1:19 --timeout 2m"))
+            .fails(1, "declined");
+        assert_eq!(state(cluster), (98, 18));
+        cluster.run(&format!("void --id 3 --hold {bob}:1 --timeout 2m")).succeeds();
+        assert_eq!(state(cluster), (98, 0));
+    }
+}
+
+#[test]
 fn a_cluster_that_was_put_back_to_old_disks_is_not_joined_to_what_it_lost() {
     let (mut old, place) = (Cluster::start(), tempfile::tempdir().unwrap());
     let (data, copy) = (old.folder().join("data"), old.folder().join("copy"));

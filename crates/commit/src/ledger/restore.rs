@@ -94,6 +94,15 @@ impl<B: Book> Ledger<B> {
             put_plan(&mut content, &Plan { hold: Some((hold.id, Expiry::At(expiry))), steps });
             self.restore_tallies(Position { timestamp, identity: hold }, &content, &[]);
         }
+        // A hold's own group posts a leg of each draw, and counts the draw with it.
+        for &(wallet, OpenHold { hold, amount, .. }) in held {
+            let is_posted = legs.iter().any(|leg| leg.wallet == hold.owner);
+            if amount < 0 && is_posted && self.sharding.group_of(hold.owner) == self.group {
+                let key = Tally::Drawn { original: hold, wallet }.key();
+                self.state.digests.tally(key, -amount);
+                self.book.add_to_tally(key, -amount, timestamp);
+            }
+        }
         if self.sharding.group_of(identity.owner) == self.group {
             let agreement = &mut self.state.agreement;
             if self.book.decision(identity).or(Err("its book cannot be read"))?.is_none() {
