@@ -160,6 +160,18 @@ fn an_unknown_debit_may_have_come_before_a_chargeback_but_cannot_overdraw_by_its
 }
 
 #[test]
+fn a_chargeback_excuses_an_overdraft_of_no_more_than_its_amount() {
+    let chargeback = format!("{},'privileged':true", PAID.0);
+    let violations = |spent: i64| {
+        let spend = format!("'op':'transfer','id':4,'legs':[[1,-{spent}],[3,{spent}]]");
+        let read = format!("'op':'read','wallets':[1],'balances':[{}]", 40 - spent);
+        let lines = [(&*spend, "unknown"), (&chargeback, "confirmed"), (&read, "ok")];
+        check(&[history(&lines)]).unwrap().violations
+    };
+    assert_eq!([100, 101].map(violations), [0, 1]);
+}
+
+#[test]
 fn every_kind_of_line_comes_back_from_both_forms_of_file() {
     let wallets = shown(100, 60, "frozen");
     let original = history(&[

@@ -44,7 +44,7 @@ fn replay<'a>(
         serial: SerialLedger::default(),
         originals: &transfers.originals,
         unclear: Unclear::of(transfers),
-        charged_back: FxHashSet::default(),
+        charged_back: FxHashMap::default(),
         doubts,
         total: setup.total.unwrap_or(i128::from(setup.wallets) * i128::from(setup.balance)),
         wrong_reads: 0,
@@ -73,8 +73,8 @@ struct Replay<'a, 'd> {
     serial: SerialLedger,
     originals: &'a FxHashSet<Identity>,
     unclear: Unclear,
-    /// The wallets that a privileged transfer has debited.
-    charged_back: FxHashSet<WalletId>,
+    /// How much privileged transfers have debited from each wallet.
+    charged_back: FxHashMap<WalletId, i128>,
     doubts: Doubts<'d>,
     total: i128,
     wrong_reads: u64,
@@ -206,8 +206,9 @@ impl Replay<'_, '_> {
         }
         if reason.is_none() {
             if let Kind::Transfer { is_privileged: true, .. } = operation.kind {
-                let debits = operation.legs.iter().filter(|leg| leg.change < 0);
-                self.charged_back.extend(debits.map(|leg| leg.wallet));
+                for leg in operation.legs.iter().filter(|leg| leg.change < 0) {
+                    *self.charged_back.entry(leg.wallet).or_default() -= i128::from(leg.change);
+                }
             }
             let may_be_refunded = self.originals.contains(&operation.identity);
             self.balances.apply(self.serial.commit(&operation, may_be_refunded));
@@ -272,13 +273,11 @@ impl Replay<'_, '_> {
         }
     }
 
-    /// An undecided debit may have committed under any limit that the wallet has had, and before a
-    /// privileged debit that passed them all.
-    fn highest_limit(&self, wallet: WalletId) -> i64 {
-        if self.charged_back.contains(&wallet) {
-            return i64::MAX;
-        }
-        self.serial.limits_of(wallet).max().unwrap_or(0)
+    /// An undecided debit may have committed under any limit that the wallet has had, and before the
+    /// privileged debits, which pass it by no more than their sum.
+    fn highest_limit(&self, wallet: WalletId) -> i128 {
+        let limit = self.serial.limits_of(wallet).max().unwrap_or(0);
+        i128::from(limit) + self.charged_back.get(&wallet).unwrap_or(&0)
     }
 
     fn read_state(&mut self, wallet: WalletId, seen: &WalletState, ts: Timestamp, record: &Record) {
@@ -312,7 +311,7 @@ impl Replay<'_, '_> {
                 let Some(proven) = self.doubts.explain(wallet, excess) else {
                     return self.wrong_read(wallet, seen, domain, record);
                 };
-                if excess != 0 && i128::from(seen) < -i128::from(self.highest_limit(wallet)) {
+                if excess != 0 && i128::from(seen) < -self.highest_limit(wallet) {
                     let what = format_args!("wallet {wallet} is overdrawn, to {seen}");
                     return self.report.add(Promise::Once, what, &[record]);
                 }
