@@ -1,22 +1,37 @@
 # Example Prometheus alerts. They assume one job, `meridian`, that scrapes every node of one
 # cluster; docs/observability.md has its configuration.
+# One incident pages once: an alert about the ledger hides those about stopped payments, and either
+# kind hides those about single nodes.
 groups:
   - name: meridian
     rules:
-      - alert: MeridianShardsWithoutLeader
-        expr: max(meridian_cluster_shards) - sum(meridian_shards_led) > 0
+      - alert: MeridianClusterDown
+        expr: max(up{job="meridian"}) == 0
         for: 30s
-        labels: { severity: page }
+        labels: { severity: page, kind: stop }
+        annotations:
+          summary: "No node answers."
+          action: "Start the nodes with their data, and run `meridian status`."
+
+      - alert: MeridianShardsWithoutLeader
+        expr: >
+          max(meridian_cluster_shards) - sum(meridian_shards_led) > 0
+          unless on () ALERTS{kind="ledger"}
+        for: 30s
+        labels: { severity: page, kind: stop }
         annotations:
           summary: "{{ $value }} shards have no leader that can commit, so their wallets cannot pay or be paid."
           action: "`meridian status` names the groups and what they wait for."
 
       - alert: MeridianGroupsStopped
-        expr: meridian_groups_stopped > 0
+        expr: >
+          count(meridian_groups_stopped > 0)
+          unless on () ALERTS{kind="ledger"}
+          unless on () ALERTS{alertname="MeridianShardsWithoutLeader", alertstate="firing"}
         for: 30s
-        labels: { severity: page }
+        labels: { severity: page, kind: stop }
         annotations:
-          summary: "As {{ $labels.instance }} sees it, {{ $value }} of its groups take no transfers."
+          summary: "{{ $value }} nodes have groups that, as they see it, take no transfers."
           action: "`meridian status` names the groups and what they wait for. If it finds none, this node is cut off."
 
       - alert: MeridianDiskHung
@@ -28,15 +43,17 @@ groups:
           action: "See 'A disk is slow or hangs' in the runbook."
 
       - alert: MeridianDisksRefuseTransfers
-        expr: meridian_groups_disk_full > 0
+        expr: sum(meridian_groups_disk_full) > 0
         for: 30s
-        labels: { severity: page }
+        labels: { severity: page, kind: stop }
         annotations:
-          summary: "{{ $value }} groups led by {{ $labels.instance }} refuse new transfers, because their disks are nearly full."
+          summary: "{{ $value }} groups refuse new transfers, because their disks are nearly full."
           action: "Free space or add nodes. See 'A disk is filling' in the runbook."
 
       - alert: MeridianDiskOutOfRoom
-        expr: meridian_disk_free_bytes <= meridian_disk_reserve_bytes
+        expr: >
+          meridian_disk_free_bytes <= meridian_disk_reserve_bytes
+          unless on () ALERTS{kind=~"ledger|stop", alertstate="firing"}
         for: 1m
         labels: { severity: page }
         annotations:
@@ -63,7 +80,9 @@ groups:
           action: "`meridian status` says why. See 'A node is sick' in the runbook."
 
       - alert: MeridianNodeDown
-        expr: up{job="meridian"} == 0
+        expr: >
+          up{job="meridian"} == 0
+          unless on () ALERTS{kind=~"ledger|stop", alertstate="firing"}
         for: 1m
         labels: { severity: page }
         annotations:
@@ -80,7 +99,9 @@ groups:
 
       - alert: MeridianCannotHeal
         # Not by instance, since the lead may move meanwhile.
-        expr: sum(meridian_groups_unhealed) > 0
+        expr: >
+          sum(meridian_groups_unhealed) > 0
+          unless on () ALERTS{kind=~"ledger|stop", alertstate="firing"}
         for: 15m
         labels: { severity: page }
         annotations:
@@ -88,7 +109,9 @@ groups:
           action: "`meridian replace` the nodes that are gone. See 'A node is gone for good' in the runbook."
 
       - alert: MeridianNodeNotServing
-        expr: meridian_serving == 0
+        expr: >
+          meridian_serving == 0
+          unless on () ALERTS{kind=~"ledger|stop", alertstate="firing"}
         for: 1m
         labels: { severity: page }
         annotations:
@@ -96,7 +119,10 @@ groups:
           action: "`meridian status` says why: its clock, or no other machine to vouch for it."
 
       - alert: MeridianReplicasHeld
-        expr: meridian_replicas{role="held"} > 0
+        expr: >
+          meridian_replicas{role="held"} > 0
+          unless on () ALERTS{kind=~"ledger|stop", alertstate="firing"}
+          unless on (instance) meridian_serving == 0
         for: 2m
         labels: { severity: page }
         annotations:
@@ -134,24 +160,24 @@ groups:
           action: "Suspect its memory, and run `meridian audit --journal`. See 'Replicas disagree' in the runbook."
 
       - alert: MeridianReplicasDisagree
-        expr: meridian_replicas_disputed > 0
-        labels: { severity: page }
+        expr: sum(meridian_replicas_disputed) > 0
+        labels: { severity: page, kind: ledger }
         annotations:
-          summary: "{{ $value }} replicas on {{ $labels.instance }} differ from a peer, and no majority says which is right."
+          summary: "{{ $value }} replicas differ from a peer, and no majority says which is right."
           action: "Bring the group's other replicas back, and erase nothing. See 'Replicas disagree' in the runbook."
 
       - alert: MeridianLedgerRuleBroken
-        expr: meridian_replicas_in_breach > 0
-        labels: { severity: page }
+        expr: sum(meridian_replicas_in_breach) > 0
+        labels: { severity: page, kind: ledger }
         annotations:
-          summary: "A committed transfer overdrew a wallet or does not balance, so {{ $value }} groups on {{ $labels.instance }} take no more."
+          summary: "A committed transfer overdrew a wallet or does not balance, so {{ $value }} replicas take no more."
           action: "`meridian resume` names it. See 'A transfer broke a rule' in the runbook."
 
       - alert: MeridianGroupsDisagree
-        expr: meridian_replicas_in_disagreement > 0
-        labels: { severity: page }
+        expr: sum(meridian_replicas_in_disagreement) > 0
+        labels: { severity: page, kind: ledger }
         annotations:
-          summary: "{{ $value }} groups on {{ $labels.instance }} disagree with others about the transfers that they share, and take no more."
+          summary: "{{ $value }} replicas disagree with other groups about the transfers that they share, and take no more."
           action: "Were data folders put back from copies? `meridian resume` names the groups. See 'Groups disagree' in the runbook."
 
       - alert: MeridianCopiesWrong
@@ -170,11 +196,13 @@ groups:
           action: "History grows too fast for the copy. See \"A copy takes long\" in the runbook."
 
       - alert: MeridianMastersAtTheirLimit
-        expr: sum without (master) (meridian_master_doubted) >= (meridian_clock_liars_tolerated > 0)
+        expr: >
+          count(sum without (master) (meridian_master_doubted) >= (meridian_clock_liars_tolerated > 0))
+          unless on () ALERTS{kind=~"ledger|stop", alertstate="firing"}
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: "{{ $labels.instance }} doubts as many masters as may safely lie."
+          summary: "{{ $value }} nodes doubt as many masters as may safely lie."
           action: "Mend or stop them now: one more liar could move the clock."
 
       - alert: MeridianMasterDoubted
@@ -208,7 +236,9 @@ groups:
           action: "On all nodes at once, the time sources have stepped back, and the nodes wait until they catch up. On one, suspect that machine."
 
       - alert: MeridianTimeFarBehind
-        expr: count(meridian_clock_wait_seconds > 60) > 1
+        expr: >
+          count(meridian_clock_wait_seconds > 60) > 1
+          unless on () ALERTS{kind=~"ledger|stop", alertstate="firing"}
         for: 1m
         labels: { severity: page }
         annotations:
@@ -262,11 +292,11 @@ groups:
           action: "Add memory or nodes before new wallets are refused. See 'A caller is over a limit' in the runbook."
 
       - alert: MeridianClusterFilesDiffer
-        expr: increase(meridian_cluster_files_refused_total[10m]) > 0
+        expr: count(increase(meridian_cluster_files_refused_total[10m]) > 0)
         labels: { severity: page }
         annotations:
-          summary: "{{ $labels.instance }} cannot take a peer's cluster file."
-          action: "Its log says why. See 'The cluster files have parted' in the runbook."
+          summary: "{{ $value }} nodes cannot take a peer's cluster file."
+          action: "Their logs say why. See 'The cluster files have parted' in the runbook."
 
       - alert: MeridianLinkCut
         expr: meridian_links_cut > 0

@@ -85,6 +85,14 @@ pub fn exit_code(error: &anyhow::Error) -> ExitCode {
 /// heard only if `MERIDIAN_LOG` names them.
 const QUIET_LIBRARIES: &str = "h2=off,hyper=off,rustls=off,tonic=off,axum=off";
 
+/// Operators send a daemon SIGHUP to have it read its files again, and do not expect it to end.
+pub fn ignore_hangups() -> anyhow::Result<()> {
+    // SAFETY: ignoring a signal installs no handler.
+    let previous = unsafe { libc::signal(libc::SIGHUP, libc::SIG_IGN) };
+    anyhow::ensure!(previous != libc::SIG_ERR, std::io::Error::last_os_error());
+    Ok(())
+}
+
 /// Logs go to stderr. `MERIDIAN_LOG` filters them, and `MERIDIAN_LOG_FORMAT=json` makes each line
 /// a JSON object.
 pub fn start_logging() {

@@ -117,9 +117,9 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Cert(args) => operate::cert::run(args),
         Command::Placement(args) => placement::run(args),
         // Its processes.
-        Command::Reference(args) => clock::reference(args),
-        Command::Master(args) => clock::master(args),
-        Command::Node(args) => node::run(args),
+        Command::Reference(args) => common::ignore_hangups().and_then(|()| clock::reference(args)),
+        Command::Master(args) => common::ignore_hangups().and_then(|()| clock::master(args)),
+        Command::Node(args) => common::ignore_hangups().and_then(|()| node::run(args)),
         Command::Fault(args) => clock::fault(args),
         Command::Clock(args) => clock::show(args),
         // The client API.

@@ -97,6 +97,21 @@ impl Surveyor {
         &self,
         goal: Goal,
         patience: Duration,
+        watch: impl FnMut(&Survey) -> Result<()>,
+    ) -> Result<()> {
+        self.wait(goal, &[], patience, watch)
+    }
+
+    /// Surveys until the groups have dropped the nodes that are `gone`, and are otherwise whole.
+    pub fn wait_for_whole_without(&self, gone: &[NodeId], patience: Duration) -> Result<()> {
+        self.wait(Goal::Whole, gone, patience, |_| Ok(()))
+    }
+
+    fn wait(
+        &self,
+        goal: Goal,
+        gone: &[NodeId],
+        patience: Duration,
         mut watch: impl FnMut(&Survey) -> Result<()>,
     ) -> Result<()> {
         let mut successor = None;
@@ -112,8 +127,14 @@ impl Surveyor {
                 (successor, log_ends) = (Some(next), None);
                 continue;
             }
-            let shortfall = survey.shortfall(goal).inspect(|_| log_ends = None);
-            let laggard = || survey.laggard(log_ends.get_or_insert_with(|| survey.log_ends()));
+            let shortfall = if gone.is_empty() {
+                survey.shortfall(goal)
+            } else {
+                survey.shortfall_without(gone)
+            };
+            let shortfall = shortfall.inspect(|_| log_ends = None);
+            let laggard =
+                || survey.laggard(log_ends.get_or_insert_with(|| survey.log_ends()), gone);
             let shortfall = shortfall.or_else(|| (goal >= Goal::Whole).then(laggard)?);
             let Some(shortfall) = shortfall else { return Ok(()) };
             watch(&survey)?;
@@ -270,13 +291,18 @@ impl Survey<'_> {
         (0..self.cluster.groups).filter(|&group| !self.group_reached(group, goal)).collect()
     }
 
-    /// The first thing that stands between the cluster and `goal`, in words.
-    pub fn shortfall(&self, goal: Goal) -> Option<String> {
+    pub(crate) fn active_statuses(&self) -> impl Iterator<Item = (NodeId, &NodeStatus)> {
+        let nodes = self.cluster.active_nodes();
+        nodes.filter_map(|(id, _)| Some((id, self.nodes[usize::from(id)].as_ref().ok()?)))
+    }
+
+    pub(crate) fn node_trouble(&self, goal: Goal, gone: &[NodeId]) -> Option<String> {
         let digest = self.cluster.history_digest();
         // Hung disks come first, since they can keep a healthy node from serving.
-        let mut nodes: Vec<_> = self.cluster.active_nodes().collect();
+        let mut nodes: Vec<_> =
+            self.cluster.active_nodes().filter(|it| !gone.contains(&it.0)).collect();
         nodes.sort_by_key(|it| !self.has_hung_disk(it.0.into()));
-        let node_trouble = nodes.into_iter().find_map(|(id, node)| {
+        nodes.into_iter().find_map(|(id, node)| {
             let why = match &self.nodes[usize::from(id)] {
                 Err(why) => format!("does not answer: {why}"),
                 Ok(it) if goal >= Goal::Whole && it.disk_hung => it.disk_trouble.clone(),
@@ -297,8 +323,12 @@ impl Survey<'_> {
                 Ok(_) => return None,
             };
             Some(format!("{} {why}", node.name))
-        });
-        node_trouble.filter(|_| goal >= Goal::Serving).or_else(|| {
+        })
+    }
+
+    /// The first thing that stands between the cluster and `goal`, in words.
+    pub fn shortfall(&self, goal: Goal) -> Option<String> {
+        self.node_trouble(goal, &[]).filter(|_| goal >= Goal::Serving).or_else(|| {
             let short = self.groups_short_of(goal);
             let lack = match goal {
                 Goal::Led | Goal::Serving => "have no leader that can commit",
@@ -342,9 +372,10 @@ impl Survey<'_> {
 
     /// A group with a replica whose disk is short of `log_ends`, in words. A power cut would take
     /// back a move or a catching up that it has only in memory.
-    fn laggard(&self, log_ends: &[u64]) -> Option<String> {
+    fn laggard(&self, log_ends: &[u64], gone: &[NodeId]) -> Option<String> {
         let (group, _) = (0..).zip(log_ends).find(|&(group, &end)| {
-            let mut wanted = self.topology.placement[group as usize].wanted.iter();
+            let wanted = self.topology.placement[group as usize].wanted.iter();
+            let mut wanted = wanted.filter(|node| !gone.contains(node));
             wanted.any(|&node| self.replica(node, group).is_none_or(|it| it.saved_index < end))
         })?;
         Some(format!("a replica is behind in {}", self.describe(group)))

@@ -103,11 +103,11 @@ impl Survey<'_> {
             groups += usize::from(!nodes.is_empty());
             awaited.extend(nodes);
         }
-        let awaited = self.names(awaited);
+        let (remedy, awaited) = (self.remedy(&awaited), self.names(awaited));
         (groups > 0).then(|| {
             format!(
-                "{groups} groups cannot go on without {awaited}. Start those with their data, or mend \
-                 the network: that is always safe. If they are gone for good, or have lost their data, \
+                "{groups} groups cannot go on without {awaited}. {remedy}: \
+                 that is always safe. If they are gone for good, or have lost their data, \
                  `meridian release --write-off` of them ends the wait."
             )
         })
@@ -122,17 +122,31 @@ impl Survey<'_> {
             holders.extend(held.iter().map(|it| u32::from(it.0)));
             awaited.extend(held.iter().flat_map(|it| &it.1.waiting_for));
         }
+        let remedy = self.remedy(&awaited);
         let (holders, awaited) = (self.names(holders), self.names(awaited));
         (groups > 0).then(|| {
             format!(
                 "{groups} groups are held on {holders}, and wait for {awaited}, which may know of later \
-                 transfers. Start those with their data and the newest cluster file: that is always \
+                 transfers. {remedy}: that is always \
                  safe. If you cannot, and no held disk was emptied or restored from an older copy, \
                  `meridian release` ends the wait. If one was, or if that is refused, it takes \
                  `meridian release --write-off` of the nodes that are switched off or have lost their \
                  data."
             )
         })
+    }
+
+    /// It is no use telling an operator to start a node that answers.
+    fn remedy(&self, awaited: &BTreeSet<u32>) -> String {
+        let is_silent = |&it: &u32| self.nodes.get(it as usize).is_none_or(Result::is_err);
+        match self.names(awaited.iter().copied().filter(is_silent).collect()) {
+            silent if silent.is_empty() => {
+                "Those run, so see that the nodes reach each other".into()
+            }
+            silent => format!(
+                "Start {silent} with their data and the newest cluster file, or mend the network"
+            ),
+        }
     }
 
     /// The end of a replica's description.
@@ -148,7 +162,7 @@ impl Survey<'_> {
         }
     }
 
-    fn names(&self, nodes: BTreeSet<u32>) -> String {
+    pub(crate) fn names(&self, nodes: BTreeSet<u32>) -> String {
         let shown: Vec<_> =
             nodes.iter().take(NAMES_SHOWN).map(|&it| self.name(it as NodeId)).collect();
         match nodes.len() - shown.len() {

@@ -12,7 +12,7 @@ use serde::Serialize;
 
 use super::disks::DiskReport;
 use super::protection;
-use crate::common::{ClusterArg, Output, table};
+use crate::common::{ClusterArg, Output, Usage, table};
 
 /// A group that is only changing its leader has not stopped.
 const ELECTION: Duration = Duration::from_millis(1_500);
@@ -27,6 +27,9 @@ pub struct Args {
     /// How long to wait.
     #[arg(long, default_value_t = 120, requires = "wait")]
     timeout_s: u32,
+    /// With `--wait whole`: nodes that are down, and that the groups must have dropped.
+    #[arg(long, value_name = "NODES", value_delimiter = ',', requires = "wait")]
+    without: Vec<String>,
     /// Also show every replica of every group.
     #[arg(long)]
     groups: bool,
@@ -63,6 +66,8 @@ struct Report {
     shards_disk_full: u32,
     /// What has become of the groups of nodes that are gone.
     healing: Option<String>,
+    /// A node that runs but whose peers refuse it, and what ends that.
+    shut_out: Option<String>,
     /// Whom the held replicas of leaderless groups wait for, and what ends that.
     waits: Option<String>,
     /// Two leaders that cannot talk because their cluster files have parted, and what ends that.
@@ -137,16 +142,24 @@ struct ReferenceReport {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let surveyor = Surveyor::new(&args.cluster.load()?)?;
+    let cluster = args.cluster.load()?;
+    let gone = args.without.iter().map(|name| Ok(cluster.node(name)?.0));
+    let gone = gone.collect::<Result<Vec<_>>>()?;
+    ensure!(
+        gone.is_empty() || matches!(args.wait, Some(State::Whole)),
+        Usage("--without goes only with `--wait whole`".into())
+    );
+    let (surveyor, patience) =
+        (Surveyor::new(&cluster)?, Duration::from_secs(args.timeout_s.into()));
     let waited = args.wait.map_or(Ok(()), |state| {
         let goal = match state {
             State::Led => Goal::Led,
             State::Healed => Goal::Healed,
             State::Serving => Goal::Serving,
-            State::Whole => Goal::Whole,
+            State::Whole => return surveyor.wait_for_whole_without(&gone, patience),
             State::Settled => Goal::Settled,
         };
-        surveyor.wait_for(goal, Duration::from_secs(args.timeout_s.into()), |_| Ok(()))
+        surveyor.wait_for(goal, patience, |_| Ok(()))
     });
     let (began, mut survey) = (Instant::now(), surveyor.survey());
     while args.wait.is_none() && !survey.stopped_groups().is_empty() && began.elapsed() < ELECTION {
@@ -159,6 +172,7 @@ pub fn run(args: Args) -> Result<()> {
     args.output.print(&report, render)?;
     let stopped = report.shards_stopped;
     ensure!(args.wait.is_some() || stopped == 0, "{stopped} shards cannot commit");
+    ensure!(args.wait.is_some() || report.shut_out.is_none(), "a node is shut out by its peers");
     let full = report.shards_disk_full;
     ensure!(args.wait.is_some() || full == 0, "{full} shards lack disk space for new transfers");
     ensure!(
@@ -246,6 +260,7 @@ fn report(survey: &Survey, groups: bool) -> Result<Report> {
         .collect();
     let timeless = !references.is_empty() && !references.iter().any(|it| it.active);
     let timeless = timeless.then(|| "No reference is active, so every clock is widening.".into());
+    let shut_out = survey.shut_out();
     let stopped = survey.stopped_groups();
     let replicas = survey.nodes.iter().flatten().flat_map(|node| &node.groups);
     let full: BTreeSet<_> = replicas.filter(|it| it.lacks_disk_room).map(|it| it.group).collect();
@@ -259,7 +274,9 @@ fn report(survey: &Survey, groups: bool) -> Result<Report> {
         stopped_example: stopped.first().map(|&group| survey.describe(group)),
         shards_disk_full: full.iter().map(|&group| cluster.sharding().shards_in(group)).sum(),
         healing: survey.healing(),
-        waits: survey.waits(),
+        // Their advice is for nodes that are down or cut off.
+        waits: survey.waits().filter(|_| shut_out.is_none()),
+        shut_out,
         parted_leaders: survey.parted_leaders()?,
         trouble: [survey.shortfall(Goal::Settled), timeless]
             .into_iter()
@@ -360,5 +377,5 @@ fn render(report: &Report) -> String {
     let disks = report.nodes.iter().filter_map(|it| Some((&it.name, it.disk_trouble.as_ref()?)));
     let settled =
         disks.fold(settled, |text, (name, trouble)| format!("{text} But {name} {trouble}."));
-    text + report.trouble.as_ref().unwrap_or(&settled)
+    text + report.shut_out.as_ref().or(report.trouble.as_ref()).unwrap_or(&settled)
 }

@@ -137,7 +137,7 @@ pub fn meridian(line: &str) -> Ran {
 pub struct Ran(pub Output);
 
 impl Ran {
-    fn said(&self) -> String {
+    pub fn said(&self) -> String {
         String::from_utf8_lossy(&[&self.0.stdout[..], &self.0.stderr].concat()).into_owned()
     }
 

@@ -108,3 +108,59 @@ fn a_leader_with_no_witness_fails_its_health_check() {
     fault("heal");
     eventually("it passes again", || checks() == [ServingStatus::Serving; 2]);
 }
+
+#[test]
+fn status_names_a_certificate_of_another_authority() {
+    let (mut cluster, other) = (Cluster::start(), Cluster::create(&small()));
+    cluster.fleet.stop("node2").unwrap();
+    let mut file = cluster.fleet.cluster().clone();
+    file.path.set_file_name("misconfigured.toml");
+    file.secrets = Some(other.folder().join("secrets"));
+    file.save().unwrap();
+    let mut host = meridian_fleet::Fleet::of(BINARY.as_ref(), file, meridian_fleet::Lifetime::Tied);
+    host.start("node2").unwrap();
+    eventually("status names the cause, and fails", || {
+        let status = cluster.run("status");
+        let cause =
+            "cannot talk to node2: that node's certificate is signed by an unknown authority";
+        status.said().contains(cause) && status.0.status.code() == Some(1)
+    });
+
+    host.stop("node2").unwrap();
+    cluster.fleet.start("node2").unwrap();
+    eventually("status passes", || cluster.run("status").0.status.success());
+}
+
+#[test]
+fn a_rolling_restart_passes_a_dead_node_that_is_named() {
+    let mut cluster = Cluster::start();
+    cluster.open(2, 10);
+    cluster.fleet.wait_for(Goal::Whole).unwrap();
+    cluster.fleet.kill("node2").unwrap();
+    cluster
+        .run("status --wait whole --without node1 --timeout-s 1")
+        .fails(1, "node2 does not answer");
+    for (id, name) in [(1, "node0"), (2, "node1")] {
+        cluster.run("status --wait whole --without node2").succeeds();
+        cluster.fleet.stop(name).unwrap();
+        cluster.run("status --wait whole --without node2 --timeout-s 0").fails(1, "after 0 s");
+        cluster.fleet.start(name).unwrap();
+        cluster.pay(id, &[(1, -1), (2, 1)]);
+    }
+    assert_eq!(cluster.balances(&[1, 2]), [8, 12]);
+}
+
+#[test]
+fn no_process_ends_at_a_hangup() {
+    let cluster = Cluster::start();
+    for name in cluster.fleet.names() {
+        let pid = rustix::process::Pid::from_raw(cluster.fleet.process(&name).unwrap().pid as i32);
+        let status = format!("/proc/{}/status", pid.unwrap().as_raw_nonzero());
+        eventually("it has started", || {
+            !std::fs::read_to_string(&status).unwrap().contains("Threads:\t1\n")
+        });
+        rustix::process::kill_process(pid.unwrap(), rustix::process::Signal::HUP).unwrap();
+    }
+    cluster.open(2, 10);
+    assert_eq!(cluster.fleet.missing(), [""; 0]);
+}

@@ -81,6 +81,8 @@ fn metrics_pass_promtool_and_they_and_health_follow_the_clock() {
     promtool_accepts(&cluster, &metrics);
 
     output_of(Command::new("promtool").args(["check", "rules", ALERTS]));
+    let stories = ALERTS.replace("alerts.yml", "alerts-test.yml");
+    output_of(Command::new("promtool").args(["test", "rules", &stories]));
     let alerts = std::fs::read_to_string(ALERTS).unwrap();
     let words = alerts.split(|letter: char| !letter.is_ascii_lowercase() && letter != '_');
     for name in words.filter(|word| word.starts_with("meridian_")) {

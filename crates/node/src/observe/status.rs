@@ -300,6 +300,7 @@ impl Node {
             epoch: cluster.epoch,
             history_digest: cluster.history_digest(),
             detours: self.transport.detours().into_iter().collect(),
+            certificates_refused: self.transport.credentials.refused().into_iter().collect(),
             shards_led: led().map(|group| cluster.sharding().shards_in(group.group)).sum(),
             groups_led: led().count() as u32,
             disk_trouble: disk.trouble().unwrap_or_default(),

@@ -3,14 +3,16 @@
 //! With keys, the cluster's authority must have signed a certificate for the very node that the
 //! greeting names. Without, the greeting is believed, which still catches two clusters that are mixed up.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwapOption;
 use bytes::Buf;
 use meridian_cluster::{FileVersion, PeerTls};
 use meridian_model::NodeId;
+use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
@@ -22,6 +24,8 @@ use crate::port::{Connection, Socket, buffered};
 /// Shorter than TCP's second retry, so that a healed partition is noticed within about a second.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1_200);
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A link that is wanted is tried several times in so long. After that the peer is down, or has called us.
+const REFUSAL_SHOWN: Duration = Duration::from_secs(3);
 
 #[derive(Clone)]
 pub struct Credentials {
@@ -29,6 +33,8 @@ pub struct Credentials {
     cluster: u32,
     pub me: NodeId,
     tls: Arc<ArcSwapOption<PeerTls>>,
+    /// See [`Credentials::refused`].
+    refused: Arc<Mutex<BTreeMap<String, (Instant, String)>>>,
 }
 
 impl Peer {
@@ -59,12 +65,34 @@ impl Credentials {
             cluster: digest.as_ref().get_u32_le(),
             me,
             tls: ArcSwapOption::from_pointee(tls).into(),
+            refused: Arc::default(),
         }
     }
 
     /// For the connections that are made from now on.
     pub fn set_tls(&self, tls: PeerTls) {
         self.tls.store(Some(tls.into()));
+    }
+
+    /// By name, the peers to which a recent call failed on a certificate, and how.
+    pub fn refused(&self) -> Vec<(String, String)> {
+        let mut refused = self.refused.lock();
+        refused.retain(|_, (at, _)| at.elapsed() < REFUSAL_SHOWN);
+        refused.iter().map(|(peer, (_, why))| (peer.clone(), why.clone())).collect()
+    }
+
+    fn note_refusal(&self, peer: &Peer, error: &io::Error) {
+        use rustls::CertificateError::{BadSignature, UnknownIssuer};
+        use rustls::Error::{AlertReceived, InvalidCertificate};
+        let why = match error.get_ref().and_then(|it| it.downcast_ref()) {
+            Some(InvalidCertificate(BadSignature | UnknownIssuer)) => {
+                "that node's certificate is signed by an unknown authority".into()
+            }
+            Some(InvalidCertificate(why)) => format!("that node's certificate is invalid ({why})"),
+            Some(AlertReceived(alert)) => format!("that node refuses its certificate ({alert:?})"),
+            _ => return,
+        };
+        self.refused.lock().insert(peer.name.clone(), (Instant::now(), why));
     }
 
     /// The caller's side. It ends once the peer has welcomed us.
@@ -81,14 +109,15 @@ impl Credentials {
                 Some(tls) => {
                     let socket = buffered(socket);
                     let connector = TlsConnector::from(tls.client.clone());
-                    Box::new(connector.connect(PeerTls::server_name(peer.id), socket).await?)
+                    let stream = connector.connect(PeerTls::server_name(peer.id), socket).await;
+                    Box::new(stream.inspect_err(|error| self.note_refusal(peer, error))?)
                 }
             };
             let hello =
                 Hello { cluster: self.cluster, file_version, from: self.me, to: peer.id, purpose };
             connection.write_all(&hello.encode()).await?;
             connection.flush().await?;
-            match connection.read_u8().await {
+            match connection.read_u8().await.inspect_err(|error| self.note_refusal(peer, error)) {
                 Ok(WELCOME) => Ok(connection),
                 Ok(_) => Err(refusal("what answers there is not a node".into())),
                 Err(error) => Err(refusal(format!("the peer did not welcome us: {error}"))),

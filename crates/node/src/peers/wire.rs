@@ -29,7 +29,7 @@ pub const FILE_VERSIONS: u16 = u16::MAX - 1;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Malformed {
-    #[error("the caller does not speak this version of the peer protocol")]
+    #[error("the caller is no node, or has release 0.1.0 and needs this one")]
     Protocol,
     #[error("a frame of {0} bytes is over the limit")]
     TooLong(usize),

@@ -1,0 +1,38 @@
+//! When a rolling restart may go on beside nodes that are down.
+
+use meridian_api::pb::group_status::Role;
+use meridian_model::{GroupId, NodeId};
+
+use crate::{Goal, Survey};
+
+impl Survey<'_> {
+    /// The first thing that keeps the cluster from being as whole as it can be without `gone`, in words.
+    pub(crate) fn shortfall_without(&self, gone: &[NodeId]) -> Option<String> {
+        let mut groups = 0..self.cluster.groups;
+        self.node_trouble(Goal::Whole, gone).or_else(|| {
+            let group = groups.find(|&group| !self.is_whole_without(group, gone))?;
+            Some(format!("a replica or a leader is lacking in {}", self.describe(group)))
+        })
+    }
+
+    /// Every voter must know that the others were dropped, or its next start would wait for them.
+    fn is_whole_without(&self, group: GroupId, gone: &[NodeId]) -> bool {
+        let wanted = &self.topology.placement[group as usize].wanted;
+        if !wanted.iter().any(|node| gone.contains(node)) {
+            return self.group_reached(group, Goal::Whole);
+        }
+        let Some((_, leader)) = self.leader(group) else { return false };
+        let is_in_step = |&node: &u32| {
+            self.replica(node as NodeId, group).is_some_and(|it| {
+                matches!(it.role(), Role::Follower | Role::Leader)
+                    && (it.term, &it.voters) == (leader.term, &leader.voters)
+                    && it.learners.is_empty()
+                    && it.unheard_voters.is_empty()
+                    && !(it.stalled || it.disputed)
+            })
+        };
+        self.group_reached(group, Goal::Led)
+            && leader.voters.iter().all(is_in_step)
+            && wanted.iter().all(|&it| gone.contains(&it) || leader.voters.contains(&it.into()))
+    }
+}
