@@ -37,6 +37,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 **The clock**
 - [reference-time](reference-time.md): where true time came from at first.
 - [three-references](three-references.md): time that rests on no one machine, and a step of all sources.
+- [real-time](real-time.md): masters that follow NTP or PTP, and ClockBound's format.
 - [changing-sources](changing-sources.md): moving a running cluster to real servers, and the runs with chronyd and on separate machines.
 - [interval-agreement](interval-agreement.md): agreeing on an interval when masters lie.
 - [drift-accounting](drift-accounting.md): how a reading ages.

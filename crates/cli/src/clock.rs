@@ -3,12 +3,12 @@
 use std::net::UdpSocket;
 use std::time::Duration;
 
-use meridian_cluster::Reference;
+use meridian_cluster::{ClusterFile, Reference};
 use meridian_fleet::LinkFault;
 use meridian_fleet::disk::DiskFault;
-use meridian_time::Span;
+use meridian_time::{ERROR_BOUND_MAX, Span};
 use meridian_timekeeper::{
-    Clock, Diagnostics, Fault, allow_creation, cluster, run_until_terminated,
+    Clock, ClockOptions, Diagnostics, Fault, allow_creation, cluster, run_until_terminated,
 };
 
 use crate::common::{ClusterArg, Output, Usage, table};
@@ -159,6 +159,35 @@ pub fn fault(args: FaultArgs) -> anyhow::Result<()> {
 }
 
 #[derive(clap::Args)]
+pub struct ClockboundArgs {
+    #[command(flatten)]
+    cluster: ClusterArg,
+    /// Whose masters to ask.
+    #[arg(long, default_value_t = 0)]
+    region: u16,
+    /// The file that ClockBound's clients map.
+    #[arg(long, default_value = "/var/run/clockbound/shm0")]
+    path: std::path::PathBuf,
+    /// The most by which this host's time daemon changes the system clock's rate. The default is
+    /// all that Linux allows. Less gives narrower bounds.
+    #[arg(long, default_value_t = 112_500, value_parser = clap::value_parser!(u32).range(..=500_000))]
+    slew_ppm: u32,
+}
+
+pub fn clockbound(args: ClockboundArgs) -> anyhow::Result<()> {
+    let options = options_in(&args.cluster.load()?, args.region)?;
+    let Err(error) = meridian_timekeeper::clockbound::publish(options, &args.path, args.slew_ppm);
+    Err(error)
+}
+
+fn options_in(file: &ClusterFile, region: u16) -> anyhow::Result<ClockOptions> {
+    if u32::from(region) >= file.regions {
+        return Err(Usage(format!("the cluster has no region {region}")).into());
+    }
+    cluster::clock_options(file, region)
+}
+
+#[derive(clap::Args)]
 pub struct ClockArgs {
     #[command(flatten)]
     cluster: ClusterArg,
@@ -171,16 +200,47 @@ pub struct ClockArgs {
 
 pub fn show(args: ClockArgs) -> anyhow::Result<()> {
     let file = args.cluster.load()?;
-    if u32::from(args.region) >= file.regions {
-        return Err(Usage(format!("the cluster has no region {}", args.region)).into());
-    }
-    let clock = Clock::start(cluster::clock_options(&file, args.region)?)?;
+    let clock = Clock::start(options_in(&file, args.region)?)?;
     let _ = clock.wait_until_serving(Duration::from_secs(2));
     // The clock serves once a few masters have answered. Give the slower ones their say.
     std::thread::sleep(Duration::from_millis(400));
-    args.output.print(&clock.diagnostics(), describe)?;
+    let first = clock.diagnostics();
+    args.output.print(&first, describe)?;
+    if file.references.is_empty() {
+        std::thread::sleep(GROWTH_WATCH.to_duration());
+        let masters = file.masters_to_ask(args.region);
+        for ((master, then), now) in masters.zip(first.sources).zip(clock.diagnostics().sources) {
+            // Meridian's own renew their bound twice a second, so only its size says anything.
+            let then = if master.external { then.stated_bound } else { now.stated_bound };
+            if let Some(warning) = then.zip(now.stated_bound).and_then(warning) {
+                eprintln!("Warning: the bound of {} {warning}", master.name);
+            }
+        }
+    }
     clock.read().interval?;
     Ok(())
+}
+
+const GROWTH_WATCH: Span = Span::from_secs(1);
+/// By default chronyd and ntpd come to ask their own source only this often.
+const STOCK_POLL_MAX_S: i64 = 1_024;
+/// A bound travels in steps of 15 µs, so less may be rounding.
+const GROWTH_MIN: Span = Span::from_micros(20);
+
+/// From a source's stated bounds, [`GROWTH_WATCH`] apart.
+fn warning((then, now): (Span, Span)) -> Option<String> {
+    let growth = now - then;
+    let left_s =
+        (growth >= GROWTH_MIN).then(|| (ERROR_BOUND_MAX - now).as_nanos() / growth.as_nanos());
+    let fact = match left_s {
+        Some(left_s @ 0..=STOCK_POLL_MAX_S) => format!(
+            "grows by {growth} a second. It will pass {ERROR_BOUND_MAX} in {left_s} s, unless that \
+             server hears its own source first"
+        ),
+        _ if now * 2 > ERROR_BOUND_MAX => format!("is {now}, and the limit is {ERROR_BOUND_MAX}"),
+        _ => return None,
+    };
+    Some(format!("{fact}. For chronyd, `minpoll 2 maxpoll 2` keeps it low."))
 }
 
 fn describe(clock: &Diagnostics) -> String {

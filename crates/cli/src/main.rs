@@ -72,6 +72,8 @@ enum Command {
     Reference(clock::ReferenceArgs),
     /// Run one time master: an NTP server whose answers carry an honest error bound.
     Master(clock::MasterArgs),
+    /// Publish the clock's bound on this host, for programs that use ClockBound's client.
+    Clockbound(clock::ClockboundArgs),
     /// Run one node: its clock, its shards' replicas and the API.
     Node(node::Args),
     /// Break the clock, a link or the disk of a running process, or heal it.
@@ -119,6 +121,9 @@ fn run(command: Command) -> anyhow::Result<()> {
         // Its processes.
         Command::Reference(args) => common::ignore_hangups().and_then(|()| clock::reference(args)),
         Command::Master(args) => common::ignore_hangups().and_then(|()| clock::master(args)),
+        Command::Clockbound(args) => {
+            common::ignore_hangups().and_then(|()| clock::clockbound(args))
+        }
         Command::Node(args) => common::ignore_hangups().and_then(|()| node::run(args)),
         Command::Fault(args) => clock::fault(args),
         Command::Clock(args) => clock::show(args),

@@ -172,6 +172,8 @@ pub struct Master {
     /// An external server that does not hold the cluster's NTP key. Its answers can be forged.
     #[serde(default, skip_serializing_if = "is_default")]
     pub keyless: bool,
+    /// Without one, it follows the references.
+    pub source: Option<crate::Source>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -187,6 +187,7 @@ impl Master {
             bind: bind_for(host),
             external: false,
             keyless: false,
+            source: None,
         }
     }
 }

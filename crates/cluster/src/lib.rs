@@ -14,6 +14,7 @@ mod lookup;
 mod pieces;
 mod placement;
 mod secrets;
+mod source;
 mod upgrade;
 mod validate;
 pub mod write_off;
@@ -26,6 +27,7 @@ pub use fixed::{FileVersion, Roster};
 pub use layout::*;
 pub use lookup::Lookup;
 pub use secrets::*;
+pub use source::{PtpDevice, Source};
 pub use upgrade::Upgrade;
 
 use std::path::PathBuf;

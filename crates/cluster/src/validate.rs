@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_model::NodeId;
 
-use crate::{ClusterFile, Node, Reference};
+use crate::{ClusterFile, Node, PtpDevice, Reference, Source};
 
 type Verdict = Result<(), String>;
 
@@ -128,21 +128,32 @@ fn check_masters(cluster: &ClusterFile) -> Verdict {
         let name = &master.name;
         if master.external {
             require!(
-                master.control.is_none() && master.bind.is_none(),
-                "the master `{name}` is external, so it has no `control` or `bind`"
+                master.control.is_none() && master.bind.is_none() && master.source.is_none(),
+                "the master `{name}` is external, so it has no `control`, `bind` or `source`"
             );
         } else {
             require!(!master.keyless, "the master `{name}` cannot be `keyless` unless `external`");
             require!(
-                !cluster.references.is_empty(),
-                "the master `{name}` needs [[references]], unless it is `external`"
+                !cluster.references.is_empty() || master.source.is_some(),
+                "the master `{name}` needs [[references]], unless it is `external` or has a `source`"
+            );
+            require!(
+                cluster.references.is_empty() || master.source.is_none(),
+                "the master `{name}` has a `source`, with which [[references]] would disagree: give \
+                 every master a source, and remove the references"
+            );
+            require!(
+                !matches!(
+                    master.source,
+                    Some(Source::Ptp(PtpDevice { error_us: None, error_file: None, .. }))
+                ),
+                "the PTP clock of `{name}` needs `error_us` or `error_file`"
             );
         }
     }
-    let external = cluster.masters.iter().filter(|master| master.external).count();
     let liars = u64::from(cluster.settings.liars);
     require!(
-        external > 0 || !cluster.references.is_empty(),
+        !cluster.masters.is_empty() || !cluster.references.is_empty(),
         "there is no source of time: add [[references]] or external masters"
     );
     for region in 0..cluster.regions as u16 {

@@ -13,7 +13,7 @@ use meridian_time::Span;
 
 use crate::{
     Clock, ClockOptions, FaultPort, FaultTarget, MasterFiles, MasterOptions, MasterServer,
-    Reference, ReferenceOptions, TimeSource, generation, inquiry, reference, send_fault,
+    Reference, ReferenceOptions, TimeSource, Upstream, generation, inquiry, reference, send_fault,
 };
 
 /// Starts the clock of the node called `name`, and its fault port if the file allows faults.
@@ -38,12 +38,15 @@ pub fn start_master(
     ensure!(!master.external, "{name} is an external NTP server, which Meridian does not run");
     let listen = cluster.listen_address(&master.address, master.bind, insecure)?;
     generation::watch(cluster, name)?;
-    let options =
-        MasterOptions { listen, key: key(cluster)?, references: reference_sources(cluster)? };
+    let upstream = match master.source.clone() {
+        Some(source) => Upstream::Real(source),
+        None => Upstream::References(reference_sources(cluster)?),
+    };
+    let options = MasterOptions { listen, key: key(cluster)?, upstream };
     let files =
         MasterFiles { counts: &cluster.counts_path(name), epoch: &cluster.epoch_path(name) };
     let server = MasterServer::start_with(options, Some(files))
-        .with_context(|| format!("cannot bind {listen}"))?;
+        .with_context(|| format!("cannot start {name} on {listen}"))?;
     let control = master.control.as_ref();
     let port = fault_port(cluster, name, control, master.bind, insecure, server.clone())?;
     Ok((server, port))

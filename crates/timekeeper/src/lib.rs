@@ -5,12 +5,14 @@
 
 pub mod bench;
 mod clock;
+pub mod clockbound;
 pub mod cluster;
 mod control;
 mod epoch_file;
 pub mod generation;
 mod inquiry;
 mod os;
+mod ptp;
 mod reference;
 mod server;
 pub mod shared_memory;
@@ -26,4 +28,4 @@ pub use os::{precise, random, run_until_terminated};
 pub use reference::{
     Line, Reference, ReferenceOptions, allow_creation, checksum as state_checksum,
 };
-pub use server::{MasterFiles, MasterOptions, MasterServer};
+pub use server::{MasterFiles, MasterOptions, MasterServer, Upstream};

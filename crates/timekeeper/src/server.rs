@@ -1,4 +1,4 @@
-//! A time master: a [`Clock`] that follows the references, and a thread that answers NTP from it.
+//! A time master: a [`Clock`] that follows the references or a real source, and a thread that answers NTP from it.
 //!
 //! The round trip to them is in that clock's bound, so a master is as sound on another host as on
 //! a reference's own, and no two system clocks need agree.
@@ -15,23 +15,33 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use meridian_clock::ntp::{Dropped, Key};
 use meridian_clock::{Fault, Master, Moment, reminders};
+use meridian_cluster::Source;
 use meridian_time::{Monotonic, Span};
 
 use crate::clock::View;
 use crate::os::counter::raw_counter;
 use crate::os::socket::StampedSocket;
 use crate::os::worker::{Bell, Worker};
+use crate::ptp::PtpClock;
 use crate::{Clock, ClockOptions, FaultTarget, TimeSource, epoch_file, generation, shared_memory};
 
 /// Dropped datagrams are logged as totals, at most this often, so a flood cannot fill the disk.
 const LOG_PERIOD: Span = Span::from_secs(10);
+/// Between two requests to a real source, the bound grows by about 0.1 ms.
+const SOURCE_POLL: Span = Span::from_millis(500);
 
 #[derive(Clone, Debug)]
 pub struct MasterOptions {
     pub listen: SocketAddr,
     /// With a key, only requests signed by it are answered.
     pub key: Option<Key>,
-    pub references: Vec<TimeSource>,
+    pub upstream: Upstream,
+}
+
+#[derive(Clone, Debug)]
+pub enum Upstream {
+    References(Vec<TimeSource>),
+    Real(Source),
 }
 
 /// A cheap handle. The master stops when the last clone is dropped.
@@ -39,28 +49,29 @@ pub struct MasterOptions {
 pub struct MasterServer {
     clock: Clock,
     responder: Arc<Responder>,
+    _device: Option<Arc<Responder>>,
 }
 
 impl MasterServer {
-    /// Until two references have answered, it tells clients that it does not know the time.
+    /// Until two references or its source have answered, it tells clients that it does not know the time.
     pub fn start(options: MasterOptions) -> io::Result<Self> {
         Self::start_with(options, None)
     }
 
     /// It takes the nodes' counts over from its last process, and keeps them for the next.
     pub fn start_with(options: MasterOptions, files: Option<MasterFiles>) -> io::Result<Self> {
-        let MasterOptions { listen, key, references } = options;
+        let MasterOptions { listen, key, upstream } = options;
         let socket = StampedSocket::bind(listen)?;
         let mut master = Master::new(key);
         let memory = files.map(|it| Memory::recall(&mut master, it)).unwrap_or_default();
-        let clock = Clock::start(ClockOptions::of_references(references))?;
+        let (clock, _device) = follow(upstream)?;
         let theirs = clock.clone();
         let responder = Responder::start(socket, master, memory, move |arrival| {
             let View { raw, oscillator, estimate, sync_state } = theirs.view();
             let [received, now] = [arrival, raw].map(|it| oscillator.read(it));
             Moment { received, now, estimate, line_id: sync_state.run.line_id }
         })?;
-        Ok(Self { clock, responder: Arc::new(responder) })
+        Ok(Self { clock, responder: Arc::new(responder), _device })
     }
 
     pub fn address(&self) -> SocketAddr {
@@ -75,6 +86,32 @@ impl MasterServer {
     pub fn dropped(&self) -> Dropped {
         lock(&self.responder.master).dropped()
     }
+}
+
+/// A PTP clock gets a private server on loopback, so that it is polled and checked like any other source.
+fn follow(upstream: Upstream) -> io::Result<(Clock, Option<Arc<Responder>>)> {
+    let (source, device) = match upstream {
+        Upstream::References(all) => {
+            return Ok((Clock::start(ClockOptions::of_references(all))?, None));
+        }
+        Upstream::Real(Source::Ntp(address)) => {
+            (TimeSource { name: address.to_string(), address, key: None }, None)
+        }
+        Upstream::Real(Source::Ptp(options)) => {
+            let (name, device) = (options.device.display().to_string(), PtpClock::open(options)?);
+            let secret = u128::from(crate::random()) << 64 | u128::from(crate::random());
+            let key = Some(Key::new(1, secret.to_le_bytes()));
+            let socket = StampedSocket::bind(([127, 0, 0, 1], 0).into())?;
+            let moment = move |received| {
+                let estimate = device.estimate().ok();
+                Moment { received, now: raw_counter(), estimate, line_id: None }
+            };
+            let server =
+                Responder::start(socket, Master::new(key.clone()), Memory::default(), moment)?;
+            (TimeSource::at(&name, server.address, key), Some(Arc::new(server)))
+        }
+    };
+    Ok((Clock::start(ClockOptions::new(vec![source], 0, SOURCE_POLL))?, device))
 }
 
 /// Where a master keeps what the nodes tell it.

@@ -5,7 +5,9 @@ use std::path::PathBuf;
 use std::str::FromStr;
 
 use anyhow::{Context, Result, bail, ensure};
-use meridian_cluster::{Address, ClusterFile, FILE_NAME, Master, Node, Reference, Restores};
+use meridian_cluster::{
+    Address, ClusterFile, FILE_NAME, Master, Node, PtpDevice, Reference, Restores, Source,
+};
 use meridian_timekeeper::allow_creation;
 use serde_json::json;
 
@@ -23,13 +25,15 @@ The list of hosts has a line for each process, `KIND HOST [KEY=VALUE]...`. `#` s
 
   reference time0.example  region=0
   master    time0.example  region=0
+  master    time1.example  follows=ntp.example      it follows a real NTP server or PTP clock
   ntp       gps1.example   region=0 port=123        a real NTP server, in place of a master
   node      db0.example    region=0 lanes=4 weight=4
 
 Keys: region (from 0), name, machine (default: the host), port (the process's first), and for a
 node lanes, weight (default: its lanes) and data. An ntp server that does not hold the cluster's
 ntp.key needs keyless=true. Names default to master0, master1, ... and
-node0, node1, ... in the order of the list. Masters need three references: those that the
+node0, node1, ... in the order of the list. A master that follows a device, such as /dev/ptp0,
+needs error_us or error_file, and may have ahead_s. Other masters need three references: those that the
 list leaves out are put on masters' hosts, on other machines and in other regions where possible.";
 
 #[derive(clap::Args)]
@@ -78,8 +82,30 @@ struct Keys<'a>(BTreeMap<&'a str, &'a str>);
 
 impl Keys<'_> {
     fn take<T: FromStr>(&mut self, key: &str, default: T) -> Result<T> {
-        let Some(value) = self.0.remove(key) else { return Ok(default) };
-        value.parse().ok().with_context(|| format!("`{value}` is not a valid {key}"))
+        Ok(self.take_any(key)?.unwrap_or(default))
+    }
+
+    fn take_any<T: FromStr>(&mut self, key: &str) -> Result<Option<T>> {
+        let parse =
+            |it: &str| it.parse().ok().with_context(|| format!("`{it}` is not a valid {key}"));
+        self.0.remove(key).map(parse).transpose()
+    }
+
+    fn source(&mut self) -> Result<Option<Source>> {
+        Ok(Some(match self.0.remove("follows") {
+            None => return Ok(None),
+            Some(device) if device.starts_with('/') => Source::Ptp(PtpDevice {
+                device: device.into(),
+                error_us: self.take_any("error_us")?,
+                error_file: self.take_any("error_file")?,
+                ahead_s: self.take("ahead_s", 0)?,
+            }),
+            Some(server) => {
+                let address =
+                    server.parse().or_else(|_| Address::new(server, 123).to_string().parse());
+                Source::Ntp(address.map_err(anyhow::Error::msg)?)
+            }
+        }))
     }
 
     /// The first port of a process that needs `count`, after `earlier` of its kind on its host.
@@ -140,7 +166,7 @@ impl Processes {
                 let in_region = self.references.iter().filter(|it| it.region == master.region);
                 (on_machine.count(), in_region.count())
             };
-            let masters = self.masters.iter().filter(|master| !master.external);
+            let masters = self.masters.iter().filter(|it| !it.external && it.source.is_none());
             let Some(master) = masters.min_by_key(crowding) else { break };
             let reference =
                 self.reference(&master.address.host, &mut Keys(BTreeMap::new()), args)?;
@@ -160,7 +186,7 @@ impl Processes {
         }
         let earlier = self.masters.iter().filter(|it| it.address.host == host).count();
         let port = keys.port(args.base_port + MASTERS_OFFSET, Master::PORTS, earlier)?;
-        Ok(Master::on(&name, region, host, port))
+        Ok(Master { source: keys.source()?, ..Master::on(&name, region, host, port) })
     }
 
     fn node(&self, host: &str, keys: &mut Keys, args: &Args) -> Result<Node> {

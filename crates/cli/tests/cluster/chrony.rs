@@ -46,6 +46,7 @@ impl Chronyds {
                 bind: None,
                 external: true,
                 keyless: true,
+                source: None,
             });
         }
         let offset_ms = Arc::new(AtomicI64::new(offset_ms));
@@ -61,6 +62,10 @@ impl Chronyds {
 
     pub fn step_all(&self, by_ms: i64) {
         self.offset_ms.fetch_add(by_ms, Relaxed);
+    }
+
+    pub fn stop_receivers(&mut self) {
+        self.offset_ms = Arc::default();
     }
 
     pub fn kill_region(&mut self, region: u16) {

@@ -9,6 +9,7 @@ mod bad_input;
 mod chrony;
 mod client_commands;
 mod clock;
+mod clockbound;
 mod commands;
 mod cookbook;
 mod cursors;

@@ -15,7 +15,7 @@ fn serving(cluster: &Cluster) -> usize {
     status["nodes"].as_array().unwrap().iter().filter(|node| node["serving"] == true).count()
 }
 
-fn switch_to(cluster: &mut Cluster, servers: &Chronyds) {
+pub fn switch_to(cluster: &mut Cluster, servers: &Chronyds) {
     let mut file = cluster.fleet.cluster().clone();
     (file.references, file.masters) = (Vec::new(), servers.masters.clone());
     file.save().unwrap();
@@ -158,4 +158,69 @@ fn regions_with_real_servers_keep_time_without_each_other() {
 #[ignore = "it takes five minutes"]
 fn regions_with_real_servers_keep_time_without_each_other_for_five_minutes() {
     regions_go_on_without_one(300);
+}
+
+/// Each of its own masters follows one of the servers, which keep this host's system time.
+pub fn following_real_servers() -> Option<(Cluster, Chronyds)> {
+    let mut cluster = Cluster::create(&small());
+    let servers = Chronyds::start(cluster.folder(), 1, 0)?;
+    let mut file = cluster.fleet.cluster().clone();
+    for (master, server) in file.masters.iter_mut().zip(&servers.masters) {
+        master.source = Some(meridian_cluster::Source::Ntp(server.address.clone()));
+    }
+    assert!(file.save().unwrap_err().to_string().contains("remove the references"));
+    file.references.clear();
+    file.save().unwrap();
+    cluster.fleet.reload().unwrap();
+    cluster.fleet.up().unwrap();
+    Some((cluster, servers))
+}
+
+#[test]
+fn masters_follow_real_servers_and_admit_it_when_those_are_gone() {
+    let Some((mut cluster, servers)) = following_real_servers() else { return };
+    let traffic = cluster.load(4);
+    cluster.run("fault master0 lie -5s").succeeds();
+    cluster.fleet.kill("node0").unwrap();
+    cluster.fleet.start("node0").unwrap();
+    assert_sound(traffic);
+
+    drop(servers);
+    eventually("a master says that it has lost its source", || {
+        cluster.run("clock").said().contains("lost its reference")
+    });
+}
+
+#[test]
+fn clock_warns_of_a_server_whose_bound_will_pass_the_limit() {
+    let mut cluster = Cluster::create(&small());
+    let Some(mut servers) = Chronyds::start(cluster.folder(), 1, 0) else { return };
+    switch_to(&mut cluster, &servers);
+    eventually("the servers know the time", || cluster.run("clock").0.status.success());
+    servers.stop_receivers();
+    eventually("it warns", || cluster.run("clock").said().contains("It will pass 10ms in"));
+}
+
+#[test]
+fn init_gives_masters_their_sources_and_no_references() {
+    let folder = tempfile::tempdir().unwrap();
+    let init = |name: &str, device: &str| {
+        let follows = ["ntp.example", "ntp.example:1123", "::1", "10.0.0.1", device];
+        let masters =
+            (0..).zip(follows).map(|(n, it)| format!("master t{n}.example follows={it}\n"));
+        let hosts = masters.chain((0..3).map(|n| format!("node db{n}.example\n")));
+        std::fs::write(folder.path().join("hosts"), hosts.collect::<String>()).unwrap();
+        crate::harness::meridian(&format!(
+            "init --dir {0}/{name} --hosts {0}/hosts",
+            folder.path().display()
+        ))
+    };
+    init("faulty", "/dev/ptp0").fails(2, "needs `error_us` or `error_file`");
+    init("sound", "/dev/ptp0 error_us=50 ahead_s=37").succeeds();
+    let file = std::fs::read_to_string(folder.path().join("sound/cluster.toml")).unwrap();
+    for part in
+        ["ntp.example:123", "ntp.example:1123", "[::1]:123", "error_us = 50", "ahead_s = 37"]
+    {
+        assert!(file.contains(part) && !file.contains("[[references]]"), "{part}: {file}");
+    }
 }

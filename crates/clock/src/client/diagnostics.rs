@@ -39,6 +39,8 @@ pub struct SourceDiagnostics {
     pub offset: Option<Span>,
     /// Half the width of its interval.
     pub error_bound: Option<Span>,
+    /// What it last said of its own error.
+    pub stated_bound: Option<Span>,
     /// Of the last exchange, less the time that the master held the request.
     pub round_trip: Option<Span>,
     pub last_answer_ago: Option<Span>,
@@ -61,6 +63,10 @@ pub enum Doubt {
     LostReference,
     ContradictsItself,
     TooWide,
+    Denied,
+    RateLimited {
+        every: Span,
+    },
 }
 
 impl fmt::Display for Doubt {
@@ -72,6 +78,8 @@ impl fmt::Display for Doubt {
             Self::Disagrees { by } => write!(f, "misses the agreed time by {by}"),
             Self::LostReference => f.write_str("says that it has lost its reference"),
             Self::ContradictsItself => f.write_str("contradicts its own answers"),
+            Self::Denied => f.write_str("has denied access, and is not asked until a restart"),
+            Self::RateLimited { every } => write!(f, "limits our rate, and is asked every {every}"),
             Self::TooWide => write!(f, "is less sure than {ERROR_BOUND_MAX}"),
         }
     }
@@ -123,10 +131,11 @@ fn describe(
         name: source.options.name.clone(),
         offset: both.map(|(agreed, own)| middle(own) - middle(agreed)),
         error_bound,
+        stated_bound: source.stated_bound,
         round_trip: source.round_trip,
         last_answer_ago: source.last_answer.map(|(at, _)| now - at),
         requests: source.requests,
         answers: source.answers,
-        doubt,
+        doubt: source.restraint.doubt().or(doubt),
     }
 }

@@ -28,6 +28,7 @@
 //! it stands still. The ledger's second clock covers that.
 
 mod diagnostics;
+mod kiss;
 mod line_id;
 mod runs;
 mod source;
@@ -309,6 +310,9 @@ impl Client {
         self.drop_missed_sources(now);
         if self.next_source == self.sources.len() && now >= self.next_round {
             self.begin_round(now);
+        }
+        while self.sources.get_mut(self.next_source).is_some_and(|it| !it.restraint.admit(now)) {
+            self.next_source += 1;
         }
         let place = if self.next_source < self.sources.len() {
             self.next_source += 1;

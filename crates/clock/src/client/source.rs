@@ -11,6 +11,7 @@ use std::ops::Range;
 use meridian_time::{Interval, LineId, Monotonic, Span, Timestamp};
 
 use super::SourceOptions;
+use super::kiss::Restraint;
 use crate::estimate::gap;
 use crate::ntp::{self, Datagram, Mode, Packet, Reject};
 use crate::{Drift, Estimate};
@@ -49,6 +50,9 @@ pub(super) struct Source {
     pub contradicted_itself_at: Option<Monotonic>,
     pub wrong_key_at: Option<Monotonic>,
     pub round_trip: Option<Span>,
+    /// In its last answer that told the time.
+    pub stated_bound: Option<Span>,
+    pub restraint: Restraint,
     pub requests: u64,
     pub answers: u64,
 }
@@ -70,6 +74,8 @@ impl Source {
             contradicted_itself_at: None,
             wrong_key_at: None,
             round_trip: None,
+            stated_bound: None,
+            restraint: Restraint::default(),
             requests: 0,
             answers: 0,
         }
@@ -94,6 +100,10 @@ impl Source {
     /// Takes an answer into a window of at most `keep` samples.
     pub fn take(&mut self, bytes: &[u8], received: Monotonic, keep: usize) -> Result<(), Reject> {
         let (packet, sent) = self.authenticate(bytes, received)?;
+        if self.restraint.hear(&packet) {
+            // Answers to these would ask the same again.
+            self.open.clear();
+        }
         let Some(bound) = packet.error_bound() else {
             self.last_answer = Some((received, Claim::Unsynchronised));
             return Ok(());
@@ -125,6 +135,7 @@ impl Source {
             .then(|| LineId(packet.reference.to_timestamp() + self.offset));
         let holdover = packet.reference_id == ntp::REFERENCE_HOLDOVER;
         self.last_answer = Some((received, if holdover { Claim::Holdover } else { Claim::Locked }));
+        self.stated_bound = Some(bound);
         self.round_trip = Some((received - sent) - (left - arrived));
         Ok(())
     }

@@ -126,7 +126,11 @@ impl LocalMasters {
             ensure!(began.elapsed() < SYNC_TIMEOUT, "no reference became active");
             std::thread::sleep(TICK.to_duration());
         };
-        let options = MasterOptions { listen, key: key.clone(), references: sources };
+        let options = MasterOptions {
+            listen,
+            key: key.clone(),
+            upstream: crate::Upstream::References(sources),
+        };
         let start = |_| {
             let master = MasterServer::start(options.clone())?;
             master.clock().wait_until_serving(SYNC_TIMEOUT)?;

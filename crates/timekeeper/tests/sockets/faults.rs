@@ -163,7 +163,11 @@ fn a_master_that_listens_everywhere_answers_from_the_address_that_was_asked() {
     let local = LocalMasters::start(0, Some(key())).unwrap();
     let source = |it: &Reference| TimeSource::at("reference", it.address(), Some(key()));
     let references = local.references.iter().map(source).collect();
-    let options = MasterOptions { listen: ([0, 0, 0, 0], 0).into(), key: Some(key()), references };
+    let options = MasterOptions {
+        listen: ([0, 0, 0, 0], 0).into(),
+        key: Some(key()),
+        upstream: meridian_timekeeper::Upstream::References(references),
+    };
     let master = MasterServer::start(options).unwrap();
     let asked = ([127, 0, 1, 1], master.address().port()).into();
     let sources = vec![TimeSource::at("master", asked, Some(key()))];

@@ -63,8 +63,11 @@ impl Site {
 
     fn master(&self) -> MasterServer {
         let references = (0..3).map(|place| self.source(place)).collect();
-        let options =
-            MasterOptions { listen: self.addresses[MASTER], key: Some(key()), references };
+        let options = MasterOptions {
+            listen: self.addresses[MASTER],
+            key: Some(key()),
+            upstream: meridian_timekeeper::Upstream::References(references),
+        };
         MasterServer::start(options).unwrap()
     }
 }
