@@ -7,7 +7,7 @@
 use std::hash::Hash;
 
 use meridian_engine::{Input, Reading, RequestTime, Requests};
-use meridian_model::{Endpoint, Failure, NodeId, Reply, Request};
+use meridian_model::{Endpoint, Failure, Kind, NodeId, Reason, Reply, Request, Transfer};
 use meridian_time::{Span, Timestamp};
 
 use super::World;
@@ -135,6 +135,11 @@ impl World {
     pub(super) fn end_call(&mut self, id: CallId, reply: Reply) {
         self.narrate(format_args!("call {id} is answered: {reply:?}"));
         (self.now, id).hash(&mut self.digest);
+        if let (Request::Transfer(sent), Reply::Transfer(outcome)) =
+            (&self.calls[id].request, &reply)
+        {
+            self.count(path_of(sent, outcome.reason));
+        }
         match self.calls[id].caller {
             Some(caller) => self.hand_to_api(caller, reply.clone()),
             None => self.ended.push_back(id),
@@ -149,5 +154,31 @@ impl World {
                 self.ended.extend(call.caller.is_none().then_some(id));
             }
         }
+    }
+}
+
+/// The name under which an outcome is counted.
+fn path_of(sent: &Transfer, reason: Option<Reason>) -> &'static str {
+    match (reason, sent.kind()) {
+        (Some(Reason::Funds), _) => "declined: funds",
+        (Some(Reason::Deadline), _) => "declined: deadline",
+        (Some(Reason::Expired), _) => "declined: expired",
+        (Some(Reason::Settled), _) => "declined: settled",
+        (Some(Reason::Exceeded), _) => "declined: exceeded",
+        (Some(Reason::Closed), _) => "declined: closed",
+        (Some(Reason::Frozen), _) => "declined: frozen",
+        (Some(Reason::NotEmpty), _) => "declined: not-empty",
+        (None, Some(Kind::Transfer { is_privileged: true, .. })) => "confirmed: chargeback",
+        (None, Some(Kind::Transfer { refunds: Some(_), .. })) => "confirmed: refund",
+        (None, Some(Kind::Transfer { legs, .. }))
+            if legs.iter().any(|it| it.currency != legs[0].currency) =>
+        {
+            "confirmed: exchange"
+        }
+        (None, None | Some(Kind::Transfer { .. })) => "confirmed: transfer",
+        (None, Some(Kind::Hold { .. })) => "confirmed: hold",
+        (None, Some(Kind::Capture { .. })) => "confirmed: capture",
+        (None, Some(Kind::Void { .. })) => "confirmed: void",
+        (None, Some(Kind::Amend { .. })) => "confirmed: amendment",
     }
 }

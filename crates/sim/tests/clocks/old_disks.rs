@@ -185,6 +185,22 @@ fn a_backup_of_an_idle_node_that_is_put_back_without_a_reboot_forgets_no_time()
 -> Result<(), Violation> {
     // A drop would be an entry that the backup lacks.
     let limits = meridian_engine::Limits { drop_after: ms(1_000_000), ..Default::default() };
+    let (said, told) = put_back_an_idle_node(limits)?;
+    assert!(said.is_some() && told > said, "time goes back: {told:?} after {said:?}");
+    Ok(())
+}
+
+#[test]
+fn a_backup_of_an_idle_node_forgets_no_time_when_voters_are_dropped() -> Result<(), Violation> {
+    let (said, told) = put_back_an_idle_node(Default::default())?;
+    assert!(said.is_some() && (told.is_none() || told > said), "{told:?} after {said:?}");
+    Ok(())
+}
+
+/// Returns the times that were told before and after.
+fn put_back_an_idle_node(
+    limits: meridian_engine::Limits,
+) -> Result<(Option<Timestamp>, Option<Timestamp>), Violation> {
     let mut bank =
         Bank::open(Shape { groups: 1, real_store: true, limits, ..Shape::default() }, None)?;
     bank.end_processes([2]);
@@ -198,8 +214,7 @@ fn a_backup_of_an_idle_node_that_is_put_back_without_a_reboot_forgets_no_time()
     bank.world.inject(Fault::Start { node: 2, loss: Loss::Unsynced });
     bank.world.run_for(ms(10))?;
     let told = bank.try_for(ms(75_000), 2, &Request::Now)?;
-    assert!(said.is_some() && told > said, "time goes back: {told:?} after {said:?}");
-    Ok(())
+    Ok((said, told))
 }
 
 /// Nodes 0, 3 and 4 are most of the cluster. Node 3 is the only one of them in the quorum, and has no

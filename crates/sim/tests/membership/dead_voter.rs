@@ -59,9 +59,22 @@ impl Story {
 #[test]
 fn a_node_that_loses_power_beside_a_dropped_voter_serves_within_three_seconds_on_any_disk() -> Ending
 {
-    let copies = [Loss::SinceBackupNumber(0), Loss::SinceBackupNumber(1)];
+    lose_power_beside_a_dropped_voter(&[
+        Loss::Unsynced,
+        Loss::SinceBackupNumber(0),
+        Loss::SinceBackupNumber(1),
+    ])
+}
+
+#[test]
+#[should_panic(expected = "nothing is paid")]
+fn known_bug_an_empty_disk_beside_a_dropped_voter_stops_the_clocks() {
+    lose_power_beside_a_dropped_voter(&[Loss::Everything]).unwrap();
+}
+
+fn lose_power_beside_a_dropped_voter(disks: &[Loss]) -> Ending {
     for places in PLACES {
-        for loss in [Loss::Unsynced].into_iter().chain(copies) {
+        for &loss in disks {
             let mut story = Story::begin(3, 3, Options::default())?;
             let [dead, second, third] = story.cast(places);
             story.then(Fault::BackUp { node: second });
@@ -72,7 +85,11 @@ fn a_node_that_loses_power_beside_a_dropped_voter_serves_within_three_seconds_on
             assert!(story.pay(third, 2, secs(1))?);
             story.restart(second, loss);
             let has_paid = story.pays_within(third, (2, 3), secs(3))?;
-            assert!(has_paid, "{places:?} {loss:?}: {:?}", story.world.unsettled());
+            assert!(
+                has_paid,
+                "nothing is paid: {places:?} {loss:?}: {:?}",
+                story.world.unsettled()
+            );
             story.start(dead);
             story.end(&[])?;
         }

@@ -106,6 +106,30 @@ fn a_disk_from_a_backup_is_not_released_and_a_write_off_ends_its_wait() -> Endin
     story.end(&[])
 }
 
+/// A drop may end the waits of the story above, so here only the oracle judges.
+#[test]
+fn releases_and_a_write_off_beside_a_disk_from_a_backup_lose_nothing_when_voters_are_dropped()
+-> Ending {
+    let mut story = Story::begin_in(one_group(), Options::default())?;
+    let [leader, restored, third] = story.nodes();
+    story.then(Fault::BackUp { node: restored });
+    story.wait(secs(3))?;
+    story.stop(leader);
+    for (loss, legs) in [(Loss::SinceBackup, (1, 2)), (Loss::Unsynced, (3, 1))] {
+        story.restart(restored, loss);
+        story.wait(secs(10))?;
+        story.then(Fault::Release { node: restored, group: 0 });
+        story.wait(secs(5))?;
+        if matches!(loss, Loss::SinceBackup) {
+            story.write_off(&[leader])?;
+            story.wait(secs(5))?;
+        }
+        assert!(story.pay_from(third, legs, secs(5))?);
+    }
+    story.start(leader);
+    story.end(&[])
+}
+
 fn leads(story: &Story, node: NodeId) -> bool {
     story.replica(node).is_some_and(|it| it.role == Role::Leader)
 }

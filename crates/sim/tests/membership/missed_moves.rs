@@ -9,8 +9,12 @@ use meridian_time::Span;
 use crate::story::*;
 
 fn begin_healing(nodes: u16) -> Result<Story, Violation> {
+    begin_healing_in(one_group_among(nodes, false))
+}
+
+fn begin_healing_in(shape: Shape) -> Result<Story, Violation> {
     let limits = Limits { heal_after: Some(secs(5)), ..Limits::default() };
-    Story::begin_in(Shape { nodes, groups: 1, limits, ..Shape::default() }, Options::default())
+    Story::begin_in(Shape { limits, ..shape }, Options::default())
 }
 
 impl Story {
@@ -41,13 +45,17 @@ impl Story {
 
     /// Far longer than any timeout, the starters serve nothing, and say whom they wait for.
     fn hold(&mut self, starters: &[NodeId], awaited: NodeId) -> Ending {
+        self.hold_by(starters, awaited, HeldBy::Census)
+    }
+
+    fn hold_by(&mut self, starters: &[NodeId], silent: NodeId, by: HeldBy) -> Ending {
         self.wait(secs(30))?;
         self.read(starters[0]);
         assert!(!self.pay(starters[0], 3, secs(1))?);
         for &node in starters {
             let replica = self.replica(node).unwrap();
             assert_eq!(replica.role, Role::Recovering);
-            assert!(replica.waiting_for.contains(&awaited), "{replica:?}");
+            assert!(replica.waiting_for.contains(&by.awaited(node, &[silent])[0]), "{replica:?}");
         }
         Ok(())
     }
@@ -141,7 +149,22 @@ fn the_file_wants_the_founders_again(then_elsewhere: bool) -> Ending {
 /// The file wants the three that start, and two of them were written off while a stand-in voted.
 #[test]
 fn a_start_waits_for_a_spare_that_may_be_the_only_voter() -> Ending {
-    let mut story = begin_healing(5)?;
+    restore_founders_that_were_written_off(one_group_among(5, false), HeldBy::Census)
+}
+
+#[test]
+fn masters_make_a_start_wait_for_the_only_spare() -> Ending {
+    restore_founders_that_were_written_off(one_group_among(4, false), HeldBy::Masters)
+}
+
+#[test]
+#[should_panic(expected = "check: One")]
+fn limit_a_start_passes_over_the_only_spare_under_stock_servers() {
+    restore_founders_that_were_written_off(one_group_among(4, true), HeldBy::Census).unwrap();
+}
+
+fn restore_founders_that_were_written_off(shape: Shape, by: HeldBy) -> Ending {
+    let mut story = begin_healing_in(shape)?;
     let (founders @ [a, b, c], stand_in) =
         (story.nodes(), story.world.topology().placement[0].spares[0]);
     story.back_up(&[a, b]);
@@ -153,10 +176,10 @@ fn a_start_waits_for_a_spare_that_may_be_the_only_voter() -> Ending {
     assert!(story.write_off(&founders)?);
     story.await_voters(&[stand_in])?;
 
-    story.part(&[3, 4], &founders);
+    story.part(&Vec::from_iter(story.world.node_ids().skip(3)), &founders);
     story.restart_all(&[a, b], Loss::SinceBackup);
     story.start(c);
-    story.hold(&founders, stand_in)?;
+    story.hold_by(&founders, stand_in, by)?;
     story.end(&[])
 }
 

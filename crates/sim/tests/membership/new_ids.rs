@@ -107,7 +107,32 @@ fn a_new_learner_follows_lost_voters_that_return_before_the_second_write_off() -
 /// Under their former ids they would be a majority of the old voters, while the first survivor is back and out of reach.
 #[test]
 fn new_ids_form_no_group_by_a_restart_or_a_release() -> Ending {
-    let (mut story, [first, second, third]) = left_under_new_ids(2)?;
+    let (mut story, nodes) = left_under_new_ids(2)?;
+    restart_and_release_apart_from_the_first(&mut story, nodes)?;
+    serve_and_refill(story, nodes[0])
+}
+
+/// It stops before the freeze is saved, before the fence, or before the install.
+#[test]
+fn new_ids_form_no_group_by_a_restart_or_a_release_after_half_a_write_off() -> Ending {
+    for millis in [0, 10, 500] {
+        let (mut story, nodes) = left_under_new_ids(2)?;
+        story.begin_write_off(&nodes[..1]);
+        story.wait(Span::from_millis(millis))?;
+        assert!(story.world.is_writing_off(), "{:?}", story.refusal());
+        story.then(Fault::InterruptWriteOffs);
+        restart_and_release_apart_from_the_first(&mut story, nodes)?;
+        story.wait(secs(8))?;
+        story.write_off(&[])?;
+        serve_and_refill(story, nodes[0])?;
+    }
+    Ok(())
+}
+
+fn restart_and_release_apart_from_the_first(
+    story: &mut Story,
+    [first, second, third]: [NodeId; 3],
+) -> Ending {
     story.part(&[first], &[second, third]);
     story.start(first);
     for _ in 0..2 {
@@ -122,7 +147,7 @@ fn new_ids_form_no_group_by_a_restart_or_a_release() -> Ending {
         }
     }
     story.then(Fault::Mend);
-    serve_and_refill(story, first)
+    Ok(())
 }
 
 #[test]
@@ -253,8 +278,18 @@ fn cut_off_under_new_ids(story: &mut Story, returning: &[NodeId]) -> Ending {
 /// The first confirms a transfer with the third. The second hears neither when it goes back to its id.
 #[test]
 fn a_new_learner_does_not_pass_over_what_the_first_survivor_confirmed() -> Ending {
+    write_off_the_first_survivor_after_a_transfer(false)
+}
+
+#[test]
+fn a_new_learner_passes_over_nothing_when_voters_are_dropped() -> Ending {
+    write_off_the_first_survivor_after_a_transfer(true)
+}
+
+fn write_off_the_first_survivor_after_a_transfer(drops: bool) -> Ending {
+    let limits = with_drops_if(drops);
     for loss in [Loss::Everything, Loss::Unsynced] {
-        let shape = Shape { nodes: 7, groups: 1, limits: without_drops(), ..Shape::default() };
+        let shape = Shape { nodes: 7, groups: 1, limits, ..Shape::default() };
         let mut story = Story::begin_in(shape, Options::default())?;
         let [first, second, third] = story.nodes();
         [second, third].into_iter().for_each(|node| story.stop(node));
@@ -275,7 +310,7 @@ fn a_new_learner_does_not_pass_over_what_the_first_survivor_confirmed() -> Endin
         let before = reused(&story);
         story.then(Fault::Mend);
         story.wait(secs(8))?;
-        assert_eq!(reused(&story), before, "it has kept its new id");
+        assert!(drops || reused(&story) == before, "it has kept its new id");
         story.write_off(&[first])?;
         story.wait(secs(8))?;
         story.then(Fault::Start { node: first, loss });
@@ -287,8 +322,17 @@ fn a_new_learner_does_not_pass_over_what_the_first_survivor_confirmed() -> Endin
 /// Two new learners and a voter that proves its disk would be a majority of five, while the survivors serve.
 #[test]
 fn new_ids_back_nobody_while_the_survivors_are_cut_off() -> Ending {
-    let shape =
-        Shape { nodes: 9, replicas: 5, groups: 1, limits: without_drops(), ..Shape::default() };
+    cut_off_the_survivors_from_new_ids(false)
+}
+
+#[test]
+fn new_ids_back_nobody_when_voters_are_dropped() -> Ending {
+    cut_off_the_survivors_from_new_ids(true)
+}
+
+fn cut_off_the_survivors_from_new_ids(drops: bool) -> Ending {
+    let limits = with_drops_if(drops);
+    let shape = Shape { nodes: 9, replicas: 5, groups: 1, limits, ..Shape::default() };
     let mut story = Story::begin_in(shape, Options::default())?;
     let [first, second, gone @ ..] = story.nodes::<5>();
     gone.into_iter().for_each(|node| story.stop(node));
@@ -317,7 +361,7 @@ fn new_ids_back_nobody_while_the_survivors_are_cut_off() -> Ending {
     }
     story.then(Fault::Mend);
     story.wait(secs(20))?;
-    assert_eq!(reused(&story), 3, "all three have new ids");
+    assert!(drops || reused(&story) == 3, "all three have new ids");
     assert!(story.pay_from(gone[0], (2, 3), secs(5))?);
     assert!(story.pay_from(gone[0], (2, 1), secs(5))?);
     story.end(&[])

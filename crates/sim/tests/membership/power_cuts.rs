@@ -54,6 +54,16 @@ fn groups_with_no_replica_on_the_missing_node_serve_within_ten_seconds_of_a_powe
 }
 
 #[test]
+#[should_panic(expected = "groups that have all their replicas do not serve")]
+fn known_bug_three_missing_nodes_stop_all_groups_after_a_power_cut() {
+    let (mut story, missing) = (begin().unwrap(), [5, 8, 11]);
+    assert!(story.pay(0, 2, secs(2)).unwrap());
+    story.cut_power(&missing, Loss::Unsynced).unwrap();
+    let whole = story.groups_apart_from(&missing);
+    assert_eq!(story.led_groups(), whole, "groups that have all their replicas do not serve");
+}
+
+#[test]
 fn all_groups_serve_within_ten_seconds_of_a_power_cut_if_the_missing_node_had_died_earlier()
 -> Ending {
     for loss in [Loss::Unsynced, Loss::SinceBackup] {

@@ -30,7 +30,7 @@ fn take_snapshots<const N: usize>(story: &mut Story, nodes: [NodeId; N]) -> Endi
 
 /// Two machines are put back, one at a time, and then meet the third founder. Node 3 has the only good copy,
 /// and only the founders reach each other.
-fn revert_in_turn(mut story: Story, nodes: [NodeId; 2]) -> Ending {
+fn revert_in_turn(mut story: Story, nodes: [NodeId; 2], by: HeldBy) -> Ending {
     let (founders, rest) = ([0, 1, 2], Vec::from_iter(story.world.node_ids().skip(3)));
     story.part(&rest, &founders);
     founders.into_iter().for_each(|node| story.mute(&[node], &founders));
@@ -44,14 +44,31 @@ fn revert_in_turn(mut story: Story, nodes: [NodeId; 2]) -> Ending {
     story.wait(secs(15))?;
     story.read(nodes[0]);
     assert!(!story.pay(nodes[0], 3, secs(2))?, "the money was spent twice");
-    assert!(nodes.iter().all(|&it| story.replica(it).unwrap().waiting_for == rest));
+    assert!(
+        nodes.iter().all(|&it| story.replica(it).unwrap().waiting_for == by.awaited(it, &rest))
+    );
     story.end(&[])
 }
 
 /// A snapshot has the cluster file in it, so no founder knows that the spare is now wanted.
 #[test]
 fn reverted_machines_wait_for_a_spare_that_the_group_has_moved_to() -> Ending {
-    let mut story = Story::begin(5, 3, Options::default())?;
+    revert_after_a_move_to_a_spare(one_group_among(5, false), HeldBy::Census)
+}
+
+#[test]
+fn masters_make_reverted_machines_wait_for_the_only_spare() -> Ending {
+    revert_after_a_move_to_a_spare(one_group_among(4, false), HeldBy::Masters)
+}
+
+#[test]
+#[should_panic(expected = "check: One")]
+fn limit_reverted_machines_pass_over_the_only_spare_under_stock_servers() {
+    revert_after_a_move_to_a_spare(one_group_among(4, true), HeldBy::Census).unwrap();
+}
+
+fn revert_after_a_move_to_a_spare(shape: Shape, by: HeldBy) -> Ending {
+    let mut story = Story::begin_in(shape, Options::default())?;
     let [replaced, stays, absent] = story.nodes();
     take_snapshots(&mut story, [replaced, stays])?;
     story.part(&[absent], &[replaced, stays, 3]);
@@ -59,7 +76,7 @@ fn reverted_machines_wait_for_a_spare_that_the_group_has_moved_to() -> Ending {
     story.then(Fault::Pin { group: 0, node: 3 });
     await_voters(&mut story, &[stays, absent, 3])?;
     assert!(story.pay(stays, 2, secs(2))?);
-    revert_in_turn(story, [replaced, stays])
+    revert_in_turn(story, [replaced, stays], by)
 }
 
 /// The third founder never learns that the stand-in votes.
@@ -76,7 +93,7 @@ fn reverted_machines_wait_for_a_stand_in_that_they_take_for_a_learner() -> Endin
     story.part(&[absent], &[leader, relieved, 3]);
     await_voters(&mut story, &[leader, absent, 3])?;
     assert!(story.pay(leader, 2, secs(1))?);
-    revert_in_turn(story, [leader, relieved])
+    revert_in_turn(story, [leader, relieved], HeldBy::Census)
 }
 
 /// Both other founders are replaced, and a transfer is confirmed. Then all three hosts are restored,
@@ -114,8 +131,13 @@ fn a_delayed_answer_does_not_show_that_a_host_has_listened_for_a_newer_file() ->
 
 /// For long, none of `nodes` serves, and each says that it waits for `awaited`.
 fn hold(story: &mut Story, nodes: &[NodeId], awaited: NodeId) -> Ending {
+    hold_by(story, nodes, awaited, HeldBy::Census)
+}
+
+fn hold_by(story: &mut Story, nodes: &[NodeId], silent: NodeId, by: HeldBy) -> Ending {
     story.wait(secs(10))?;
-    for replica in nodes.iter().map(|&it| story.replica(it).unwrap()) {
+    for &node in nodes {
+        let (replica, awaited) = (story.replica(node).unwrap(), by.awaited(node, &[silent])[0]);
         assert_eq!(replica.role, Role::Recovering, "they have formed a second group");
         assert!(replica.waiting_for.contains(&awaited), "{replica:?}");
     }
@@ -564,7 +586,22 @@ fn leave_all_but_the_first(story: &mut Story, listed: &[NodeId]) -> Result<Vec<N
 /// Three nodes of their file were not restored, and could tell them. They are cut off, and are no spares of the group.
 #[test]
 fn restored_hosts_wait_for_a_node_that_is_not_listed_for_their_group() -> Ending {
-    let mut story = Story::begin(8, 3, Options::default())?;
+    restore_the_listed_hosts(one_group_among(8, false), HeldBy::Census)
+}
+
+#[test]
+fn masters_make_restored_hosts_wait_for_the_only_unlisted_node() -> Ending {
+    restore_the_listed_hosts(one_group_among(6, false), HeldBy::Masters)
+}
+
+#[test]
+#[should_panic(expected = "check: One")]
+fn limit_restored_hosts_pass_over_the_only_unlisted_node_under_stock_servers() {
+    restore_the_listed_hosts(one_group_among(6, true), HeldBy::Census).unwrap();
+}
+
+fn restore_the_listed_hosts(shape: Shape, by: HeldBy) -> Ending {
+    let mut story = Story::begin_in(shape, Options::default())?;
     let listed: Vec<_> = story.world.topology().placement[0].listed().collect();
     assert_eq!(listed.len(), 5);
     listed.iter().for_each(|&node| story.then(Fault::BackUp { node }));
@@ -574,7 +611,7 @@ fn restored_hosts_wait_for_a_node_that_is_not_listed_for_their_group() -> Ending
         story.then(Fault::FileFromBackup { node, number: 0, length: secs(20) });
         story.restart(node, Loss::SinceBackup);
     }
-    hold(&mut story, &founders, rest[0])?;
+    hold_by(&mut story, &founders, rest[0], by)?;
     // Its answer is that it has a newer file.
     story.then(Fault::Mend);
     story.part(&listed, &rest[1..]);
@@ -586,7 +623,22 @@ fn restored_hosts_wait_for_a_node_that_is_not_listed_for_their_group() -> Ending
 /// Snapshots have the cluster file in them too.
 #[test]
 fn machines_that_are_reverted_in_turn_wait_for_a_node_that_is_not_listed() -> Ending {
-    let mut story = Story::begin(8, 3, Options::default())?;
+    revert_the_listed_machines(one_group_among(8, false), HeldBy::Census)
+}
+
+#[test]
+fn masters_make_reverted_machines_wait_for_the_only_unlisted_node() -> Ending {
+    revert_the_listed_machines(one_group_among(6, false), HeldBy::Masters)
+}
+
+#[test]
+#[should_panic(expected = "check: One")]
+fn limit_reverted_machines_pass_over_the_only_unlisted_node_under_stock_servers() {
+    revert_the_listed_machines(one_group_among(6, true), HeldBy::Census).unwrap();
+}
+
+fn revert_the_listed_machines(shape: Shape, by: HeldBy) -> Ending {
+    let mut story = Story::begin_in(shape, Options::default())?;
     let listed: Vec<_> = story.world.topology().placement[0].listed().collect();
     let founders = story.nodes::<3>();
     listed.iter().try_for_each(|&node| take_snapshots(&mut story, [node]))?;
@@ -599,7 +651,7 @@ fn machines_that_are_reverted_in_turn_wait_for_a_node_that_is_not_listed() -> En
     }
     story.then(Fault::Mend);
     story.part(&listed, &rest);
-    hold(&mut story, &founders, rest[0])?;
+    hold_by(&mut story, &founders, rest[0], by)?;
     story.end(&[])
 }
 
@@ -616,6 +668,14 @@ fn a_release_ends_the_wait_for_a_node_that_is_not_listed() -> Ending {
     voters.into_iter().for_each(|node| story.then(Fault::Release { node, group: 0 }));
     // The clocks still wait for two missing machines.
     assert!(story.wait_until(secs(5), |it| it.replica(voters[1]).unwrap().leader.is_some())?);
+    for &node in &listed[..4] {
+        // The release speaks for the disk of the spare too. The clocks also need the two written off.
+        story.then(Fault::ClockCommand { node, lost: vec![] });
+        story.then(Fault::ClockCommand { node, lost: vec![listed[4], absent] });
+    }
+    // With two machines missing, a quorum of clocks must first outlast any time that those could tell.
+    assert!(story.wait_until(secs(65), |it| it.world.leader_of(0).is_some())?);
+    assert!(story.pay_from(voters[0], (2, 3), secs(1))?);
     [listed[4], absent].into_iter().for_each(|node| story.start(node));
     story.end(&[])
 }
@@ -673,23 +733,27 @@ fn a_group_that_followed_a_parted_file_moves_once_the_chosen_file_has_as_high_an
 /// Both are put back at once, and the sources step back by about the undone time. Their census is from the first start.
 #[test]
 fn machines_whose_restore_a_step_has_hidden_wait_for_a_node_that_is_not_listed() -> Ending {
-    let shape = Shape {
-        nodes: 12,
-        groups: 1,
-        stock_masters: true,
-        limits: without_drops(),
-        ..Shape::default()
-    };
+    hide_a_restore_by_a_step(false)
+}
+
+#[test]
+fn a_restore_that_a_step_has_hidden_loses_nothing_when_voters_are_dropped() -> Ending {
+    hide_a_restore_by_a_step(true)
+}
+
+fn hide_a_restore_by_a_step(drops: bool) -> Ending {
+    let shape = Shape { limits: with_drops_if(drops), ..one_group_among(12, true) };
     let mut story = Story::begin_in(shape, Options::default())?;
     let [replaced, stays, absent] = story.nodes();
     let reverted = [replaced, stays];
     let listed: Vec<_> = story.world.topology().placement[0].listed().collect();
     let unaware = Vec::from_iter(listed.iter().copied().filter(|it| !reverted.contains(it)));
-    let rest = Vec::from_iter((0..12).filter(|it| !listed.contains(it)));
+    let rest = Vec::from_iter(story.world.node_ids().filter(|it| !listed.contains(it)));
     let handover_target = rest[0];
     take_snapshots(&mut story, reverted)?;
     story.part(&unaware, &[replaced, stays, handover_target]);
-    story.wait(secs(10))?;
+    // The move must end before the absent voter is dropped, or every voter would be put back.
+    story.wait(secs(if drops { 1 } else { 10 }))?;
     unaware.iter().for_each(|&node| story.then(Fault::StaleFile { node, length: secs(60) }));
     story.then(Fault::Pin { group: 0, node: handover_target });
     await_voters(&mut story, &[stays, absent, handover_target])?;

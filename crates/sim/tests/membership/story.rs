@@ -29,6 +29,32 @@ pub fn without_drops() -> Limits {
     Limits { drop_after: LONG, ..Limits::default() }
 }
 
+pub fn with_drops_if(drops: bool) -> Limits {
+    if drops { Limits::default() } else { without_drops() }
+}
+
+/// Meridian's own masters remember the newest cluster file, and stock time servers do not.
+pub fn one_group_among(nodes: u16, stock_masters: bool) -> Shape {
+    Shape { nodes, groups: 1, stock_masters, ..Shape::default() }
+}
+
+/// What keeps a replica with an old cluster file from serving.
+#[derive(Clone, Copy)]
+pub enum HeldBy {
+    Census,
+    Masters,
+}
+
+impl HeldBy {
+    /// Whom the replica on `node` then says that it waits for.
+    pub fn awaited(self, node: NodeId, silent: &[NodeId]) -> Vec<NodeId> {
+        match self {
+            Self::Census => silent.to_vec(),
+            Self::Masters => vec![node],
+        }
+    }
+}
+
 pub struct Story {
     pub world: World,
 }

@@ -1,6 +1,6 @@
 //! A term has one leader and logs match even after a write-off, when no survivor knows what the lost did.
 
-use meridian_model::{NodeId, WalletId};
+use meridian_model::{NodeId, WalletId, generation_of};
 use meridian_sim::{Fault, Loss, Options, Shape, Step, Violation};
 use meridian_time::Span;
 
@@ -102,6 +102,36 @@ fn a_frozen_replica_takes_no_late_append_from_the_lost_leader() -> Ending {
     story.replace(source);
     story.wait(secs(30))?;
     assert_eq!(story.world.coverage()["replicas_damaged"], 0);
+    Ok(())
+}
+
+/// The run without a write-off shows that the append does arrive then, and would be taken.
+#[test]
+fn an_append_that_arrives_between_the_freeze_and_the_new_log_is_not_taken() -> Ending {
+    for is_written_off in [false, true] {
+        let mut story = Story::begin(5, 5, Options::default())?;
+        let [lost @ .., mut source, mut frozen] = story.nodes::<5>();
+        let arrival = story.world.now() + secs(10);
+        [source, frozen].into_iter().for_each(|node| story.delay(lost[0], node, secs(10)));
+        assert!(story.pay(lost[0], 2, secs(1))?);
+        story.wait(Span::from_millis(150))?;
+        lost.into_iter().for_each(|node| lose(&mut story, node));
+        story.wait(secs(7))?;
+        let has_new_log = |it: &Story, node| generation_of(it.replica(node).unwrap().last_term) > 0;
+        if is_written_off {
+            assert!(story.write_off(&lost)?);
+            if has_new_log(&story, frozen) {
+                (source, frozen) = (frozen, source);
+            }
+            story.mute(&[source], &[frozen]);
+        }
+        assert!(story.world.now() < arrival - BRIEFLY);
+        story.wait(arrival - BRIEFLY - story.world.now())?;
+        let before = story.replica(frozen).unwrap().last_index;
+        story.wait(secs(1))?;
+        assert!(!has_new_log(&story, frozen), "the append came too late to matter");
+        assert_eq!(story.replica(frozen).unwrap().last_index == before, is_written_off);
+    }
     Ok(())
 }
 

@@ -545,15 +545,24 @@ fn a_survivor_does_not_lead_after_two_write_offs_during_one_step_back() -> Endin
 /// It drops an entry that it has not seen committed, so the safeguard is needed only once it has saved a commit.
 #[test]
 fn a_survivor_that_skipped_from_the_same_term_does_not_depose_those_that_went_on() {
-    let tell = |options, has_saved_a_commit| {
+    let tell = |has_saved_an_entry, has_saved_a_commit| {
         let lead = |story: &mut Story, survivor| {
+            let first = story.replica(survivor).unwrap().last_index;
+            let limit = story.world.now() + secs(1);
+            while has_saved_an_entry && story.replica(survivor).unwrap().saved_index < first {
+                assert!(story.world.now() < limit, "it saves no entry");
+                story.wait(Span::from_micros(20))?;
+            }
+            if has_saved_an_entry {
+                return Ok(());
+            }
             story.wait(if has_saved_a_commit { secs(1) } else { Span::from_millis(2) })?;
             let replica = story.replica(survivor).unwrap();
             assert!(!has_saved_a_commit || replica.applied_index == replica.last_index);
             Ok(())
         };
         (1..=8).try_for_each(|seed| {
-            let (mut story, survivor, _) = two_skips_from_one_term(seed, options, lead)?;
+            let (mut story, survivor, _) = two_skips_from_one_term(seed, Options::default(), lead)?;
             story.start(survivor);
             story.wait(secs(15))?;
             if story.world.leader_of(0).is_none() {
@@ -566,8 +575,9 @@ fn a_survivor_that_skipped_from_the_same_term_does_not_depose_those_that_went_on
             story.end(&[])
         })
     };
-    assert_eq!(tell(Options::default(), false), Ok(()));
-    assert_eq!(tell(Options::default(), true), Ok(()));
+    assert_eq!(tell(false, false), Ok(()));
+    assert_eq!(tell(true, false), Ok(()));
+    assert_eq!(tell(false, true), Ok(()));
 }
 
 /// The survivor stops just after its election, and the write-off is repeated. The learner gets the first

@@ -48,6 +48,27 @@ fn a_hold_lasts_through_its_expiry_and_no_longer() {
     bank.end();
 }
 
+/// A run is the same each time, so the first tells the others which timestamp the capture will get.
+#[test]
+fn a_hold_can_be_captured_at_the_instant_of_its_expiry_and_no_later() {
+    let capture_with = |expiry: Option<Timestamp>| {
+        let mut bank = Bank::open();
+        let [a, b, _] = bank.euros;
+        let expiry = Expiry::At(expiry.unwrap_or(bank.world.now() + ms(900)));
+        let held = bank.confirms(Kind::Hold { legs: legs(&[(a, -20), (b, 20)]), expiry }).identity;
+        bank.wait(ms(600));
+        let call = bank.send(capture(held, &[], false));
+        let outcome = bank.outcome(call);
+        bank.end();
+        outcome
+    };
+    let in_time = capture_with(None);
+    assert_eq!(in_time.reason, None);
+    assert_eq!(capture_with(Some(in_time.timestamp)), in_time);
+    let late = capture_with(Some(in_time.timestamp - Span::NANOSECOND));
+    assert_eq!(late.reason, Some(Reason::Expired));
+}
+
 #[test]
 fn a_capture_needs_legs_if_the_rest_could_be_shared_out_in_several_ways() {
     let mut bank = Bank::open();
