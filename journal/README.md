@@ -112,7 +112,8 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [store-in-the-simulator](store-in-the-simulator.md): the real store under every seed, a label that was never synced, and why the disk in memory stayed as its model.
 - [aimed-faults](aimed-faults.md): why tens of thousands of seeds missed two leaders and a sole voter, and what finds them.
 - [review](review.md): what an outsider found in the engine, and verdicts on the changed fault tests.
-- [changed-tests](changed-tests.md): which tests became looser with drops, generations and operations, and two promises that narrowed.
+- [changed-tests](changed-tests.md): which tests became looser with drops, generations and operations, two promises that narrowed, and what is restored.
+- [scenes-by-evidence](scenes-by-evidence.md): why a kill missed its transfers on a quiet host, and which other tests raced the product.
 - [digests](digests.md): replicas that check their books and each other, and what a failed check may do.
 - [removed-voter](removed-voter.md): a voter that committed its own removal, and took commits with it.
 - [crash-vectors](crash-vectors.md): eight ways to lose confirmed money in a restart or a move, and the one design that ended them.

@@ -47,6 +47,29 @@ That page also says that a case counts as a known issue where waiting would help
 | `new_ids_form_no_group_by_a_restart_or_a_release` † | Its write-off was taken out, so no restart or release meets one that is half done. | Interrupt a write-off there. |
 | `a_frozen_replica_takes_no_late_append…` and `a_survivor_that_skipped_from_the_same_term…` | The first no longer shows that the append came in time to matter. The second waits 1 s where it stopped at the first saved entry. | Assert the arrival, and aim at that entry. |
 
+## Restored
+
+Unlike the reading above, this was run. `after_a_power_cut_a_voter_that_does_not_return…` and the limit on disks need changes of protocol, and are not part of it.
+The changelog names the two narrower assumptions under "Changed".
+
+| test or rule | now | what it showed |
+|---|---|---|
+| The four stories at their old sizes | `masters_make_…` asserts the wait, and `limit_…_under_stock_servers` the second group. | Just what the reading said. |
+| `destroys`, `applies` and `has_a_fit_majority` | As the table above says. Any undecided removal counts as a drop. | SEEDS |
+| `a_release_ends_the_wait_for_a_node_that_is_not_listed` | It pays before the two start. | To write off the two is not enough. The spare's clock needs its release too, and the clocks then take over 5 s. The test gives them 65. |
+| Three missing nodes, and an empty disk | Two `known_bug_` tests, with a row in `known-issues.md`. | Both still wait. |
+| `held_by` | `backup/lost_holds.rs` takes away what recorded commits explain, and gives each draw to one lost operation. Ties have unit tests only. | **A wrong result.** A hold of 20 had a half-applied capture of 2 with another owner. The restored cluster held 18, but confirmed a capture of 19. The restore rebuilt the wallet's holds and not the hold's count of draws, which no fingerprint covers. It now rebuilds both. |
+| `full_batches.rs` | Each run must repeat a Prepare, and the runs must confirm 300 rows on average. | They confirm 194 to 576, and 482 on average, so the old floor of 200 would fail once. |
+| The races of operations | `RARE_PATHS` has each kind, each reason and drops. A story captures at the instant of expiry, and 1 ns later. | Nothing. |
+| The history checker | A wallet's limit rises by the sum of its privileged debits. | Nothing. |
+| The five stories without drops | Each has a twin under default limits. | Nothing is lost. The hidden restore is told among 12 nodes only, with the move begun 9 s sooner. Among 8, the absent voter is dropped and the move does not end. Both voters that are left are then put back, which is beyond the assumptions, and the oracle objects. |
+| `new_ids_form_no_group…` | A twin interrupts a write-off at each of three stages. | Nothing. |
+| `a_frozen_replica_takes_no_late_append…` | It stays, beside `an_append_that_arrives_between_the_freeze_and_the_new_log…`. That has a run with no write-off, in which the append must be taken. | The old story's leader sends its learner a snapshot and no append. |
+| `a_survivor_that_skipped_from_the_same_term…` | It also stops as soon as the first entry of its term is saved. | Nothing. |
+
+**What is left.** A lost refund leaves postings and nothing that names its original. So a restored cluster does not count it, and the same amount can be refunded again.
+Nor does it count a lost capture against the payee's leg of the hold. To mend both, the original's group would have to tell a backup its draws.
+
 ## The fault no longer exists
 
 | test | why |

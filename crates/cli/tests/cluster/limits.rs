@@ -66,7 +66,14 @@ impl Drop for Confined {
 }
 
 fn counted(cluster: &Cluster, limit: Limit) -> u64 {
-    cluster.surveyor().survey().total(&format!("over_limit_{}", limit.name()))
+    let (surveyor, mut count) = (cluster.surveyor(), 0);
+    // A survey leaves out a node that a flood has made slow to answer.
+    eventually("node0 answers", || {
+        let survey = surveyor.survey();
+        count = survey.total(&format!("over_limit_{}", limit.name()));
+        survey.nodes[0].is_ok()
+    });
+    count
 }
 
 fn is_over(status: &Status, limit: Limit) -> bool {
