@@ -86,6 +86,8 @@ enum Command {
     BenchMerge(bench::MergeArgs),
     /// Check recorded histories against the promises.
     Check(check::Args),
+    /// Write what the other parts of a run need of one part's history, to check theirs where they are.
+    Excerpt(check::ExcerptArgs),
     /// Simulate clusters under faults, a seed each, and check every promise against true time.
     Sim(sim::Args),
     /// Measure the clock: many clients on real masters, every reading checked against true time.
@@ -125,6 +127,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Bench(args) => bench::run(args),
         Command::BenchMerge(args) => bench::merge(args),
         Command::Check(args) => check::run(args),
+        Command::Excerpt(args) => check::write_excerpts(args),
         Command::Sim(args) => sim::run(args),
         Command::ClockBench(args) => clock_bench::run(args),
     }

@@ -54,6 +54,10 @@ impl Routes {
         self.topology.sharding.groups
     }
 
+    pub fn region_count(&self) -> u32 {
+        self.topology.sharding.regions
+    }
+
     pub fn active(&self) -> &[NodeId] {
         &self.active
     }

@@ -5,6 +5,7 @@
 //! A [`Trace`] is the input side: requests with the times at which to send them.
 
 mod check;
+mod excerpt;
 mod format;
 mod history;
 mod operation;

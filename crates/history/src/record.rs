@@ -38,6 +38,12 @@ pub struct Setup {
     /// This is one of several histories that only together hold every transfer.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub part: Option<Part>,
+    /// Vouches that it shares no identity with another part, as a transfer's, a lookup's or an original's.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_own_ids: bool,
+    /// It has only the lines that this other part needs: see [`History::excerpt_for`](crate::History::excerpt_for).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub excerpt_for: Option<Part>,
 }
 
 impl Setup {
@@ -58,6 +64,10 @@ impl Setup {
 pub struct Part {
     pub index: u32,
     pub count: u32,
+}
+
+impl Part {
+    pub const WHOLE: Self = Self { index: 0, count: 1 };
 }
 
 impl FromStr for Part {
@@ -113,6 +123,11 @@ impl Op {
             Self::Apply(ref operation) => Some(operation.identity),
             Self::Read { .. } | Self::Wallets(_) | Self::Audit | Self::Lookup(_) => None,
         }
+    }
+
+    /// The hold or transfer that it draws on.
+    pub(crate) fn original(&self) -> Option<Identity> {
+        if let Self::Apply(operation) = self { operation.kind.original() } else { None }
     }
 
     /// Empty unless it is a write.

@@ -1,7 +1,7 @@
 //! Random histories of a ledger that is right by construction: the checker must accept them all, in
 //! either file form, and notice one wrong balance.
 
-use meridian_history::{Answer, Found, History, Op, Record, Setup, Trace, check};
+use meridian_history::{Answer, Found, History, Op, Part, Record, Report, Setup, Trace, check};
 use meridian_model::Leg;
 use meridian_time::{Monotonic, Timestamp};
 use rand::rngs::SmallRng;
@@ -77,6 +77,65 @@ fn one_wrong_balance_is_always_found() {
         });
         reads.nth(seed as usize % 50).unwrap()[seed as usize % 2] += 1;
         assert_eq!(check(&[history(records)]).unwrap().violations, 1, "seed {seed}");
+    }
+}
+
+/// Deals the records to three parts, and checks each with the excerpts of the others.
+fn check_by_shares(records: Vec<Record>, has_own_ids: bool) -> Vec<Report> {
+    let parts = [0, 1, 2].map(|index| Part { index, count: 3 });
+    let mut histories = parts
+        .map(|part| History::new(Setup { part: Some(part), has_own_ids, ..history(vec![]).setup }));
+    for (line, record) in records.iter().enumerate() {
+        let own = record.op.identity().filter(|_| has_own_ids);
+        histories[own.map_or(line, |identity| identity.id as usize) % 3].push(record);
+    }
+    let check_share = |part: Part| {
+        let shown = |it: &History| {
+            if it.setup.part == Some(part) { it.clone() } else { it.excerpt_for(part) }
+        };
+        let shown = histories.each_ref().map(shown);
+        assert!(!check(&shown[1..]).unwrap().complete);
+        check(&shown).unwrap()
+    };
+    parts.map(check_share).into()
+}
+
+#[test]
+fn a_check_by_shares_raises_no_alarm_and_counts_each_line_once() {
+    for seed in 0..120 {
+        let records = correct_records(seed, 300, [0.0, 0.02, 0.3][seed as usize % 3]);
+        let whole = check(&[history(records.clone())]).unwrap();
+        let shares = check_by_shares(records, seed % 2 == 0);
+        assert!(!Report::of_shares(shares[1..].into()).complete);
+        assert_eq!(
+            Report { undecided: whole.undecided, ..Report::of_shares(shares) },
+            whole,
+            "seed {seed}"
+        );
+    }
+}
+
+#[test]
+fn a_check_by_shares_finds_a_wrong_balance_a_baseless_decline_and_an_overdraft() {
+    for seed in 0..180 {
+        let mut records = correct_records(seed, 600, 0.0);
+        // Without the retries.
+        records.retain(|record| record.start < record.end);
+        let spoilt = |record: &Record| match (seed % 3, record.answer.clone()) {
+            (0, Answer::Balances(ts, mut balances)) => {
+                balances[seed as usize / 6 % 2] += 1;
+                Some(Answer::Balances(ts, balances))
+            }
+            (1, Answer::Confirmed(ts)) => Some(Answer::Declined(ts, meridian_model::Reason::Funds)),
+            (2, Answer::Declined(ts, _)) => Some(Answer::Confirmed(ts)),
+            _ => None,
+        };
+        // It comes last, so that no later read gives it away.
+        records.truncate(records.iter().rposition(|it| spoilt(it).is_some()).unwrap() + 1);
+        let last = records.last_mut().unwrap();
+        last.answer = spoilt(last).unwrap();
+        let report = Report::of_shares(check_by_shares(records, seed % 2 == 0));
+        assert_eq!(report.violations, 1, "seed {seed}: {report}");
     }
 }
 

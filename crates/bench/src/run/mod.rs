@@ -8,6 +8,7 @@ mod resolve;
 mod script;
 mod sender;
 mod unary;
+mod wallet_set;
 
 use std::num::ParseIntError;
 use std::ops::Range;
@@ -26,9 +27,10 @@ use tokio::runtime::Runtime;
 pub use self::crowd::Callers;
 use self::crowd::Crowd;
 pub use self::recorder::Sent;
-use self::recorder::{Origin, Recorder, Touched};
+use self::recorder::{Origin, Recorder};
 pub use self::script::Script;
 use self::unary::Dialer;
+use self::wallet_set::WalletSet;
 use crate::load::{Load, Share};
 use crate::measure::{Measurements, Report, Tally, Usage, measure_usage};
 use crate::now;
@@ -114,7 +116,7 @@ impl Config {
     }
 
     fn part(&self) -> Part {
-        self.part.unwrap_or(Part { index: 0, count: 1 })
+        self.part.unwrap_or(Part::WHOLE)
     }
 
     fn window_us(&self) -> Range<u64> {
@@ -171,6 +173,7 @@ pub fn run(cluster: &ClusterFile, config: &Config) -> anyhow::Result<Run> {
     let bench = Bench::new(cluster, config)?;
     let mut history = History::new(config.load.setup());
     history.setup.part = config.part;
+    history.setup.has_own_ids = config.part.is_some() && !config.load.has_fixed_ids();
     history.setup.clock = config.part.map(|_| counter_name());
     history.setup.drift_ppm = config.drift_ppm;
     if config.part().index == 0 {
@@ -187,7 +190,7 @@ pub fn run(cluster: &ClusterFile, config: &Config) -> anyhow::Result<Run> {
     }
 
     let (recorder, (usage, client_cores)) = bench.send_load()?;
-    let unsettled = resolve::resolve(&bench.client, &recorder, config.patience)?;
+    let unsettled = resolve::resolve(cluster, &bench.client, &recorder, config.patience)?;
     let (recorded, tally) = recorder.take();
     history.absorb(recorded);
 
@@ -244,7 +247,7 @@ impl<'a> Bench<'a> {
             Some(Crowd::connect(count, dialer, client))
         };
         let mut crowds = (0..*senders).filter_map(crowd).collect::<Result<Vec<_>, _>>()?;
-        let touched = Arc::new(Touched::new(config.load.setup().wallets));
+        let touched = Arc::new(WalletSet::new(config.load.setup().wallets));
         let origin = self.choose_origin()?;
         let recorder = |_| {
             let tally = Tally { window_us: window_us.clone(), ..Tally::default() };

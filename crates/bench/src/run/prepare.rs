@@ -7,10 +7,11 @@ use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use meridian_client::{Client, Error};
+use meridian_client::{Audit, Client, Error};
 use meridian_history::{Answer, History, Op, Record, Setup};
-use meridian_model::{Invalid, ReadAt, Terms, WalletBalance, WalletId};
+use meridian_model::{Invalid, ReadAt, Terms, Total, WalletBalance, WalletId};
 
+use super::wallet_set::WalletSet;
 use crate::now;
 
 const WALLETS_PER_LINE: usize = 1_000;
@@ -21,40 +22,61 @@ pub(super) async fn prepare(
     history: &mut History,
     patience: Duration,
 ) -> anyhow::Result<()> {
-    if !open(client, &history.setup, patience).await? {
-        return Ok(());
-    }
-    eprintln!("the ledger was used before; taking a snapshot to check from");
-    let (start, Setup { wallets, balance, .. }) = (now(), history.setup.clone());
-    let snapshot = persist(patience, || async {
-        let mut moved = Vec::new();
-        let differs =
-            |row: &WalletBalance| row.balance != balance && (1..=wallets).contains(&row.wallet);
-        let keep = |rows: Vec<_>| moved.extend(rows.into_iter().filter(differs));
-        let audit = client.audit_balances(ReadAt::Strong, keep).await?;
-        Ok((audit, moved))
-    });
-    let (audit, moved) = snapshot.await.context("cannot take a snapshot of the wallets")?;
+    let audit = match open(client, &history.setup, patience).await? {
+        Ledger::New => return Ok(()),
+        Ledger::AsOpened(audit) => audit,
+        Ledger::Used => {
+            eprintln!("the ledger was used before; taking a snapshot to check from");
+            let taken = persist(patience, || snapshot(client, &history.setup)).await;
+            let (audit, moved) = taken.context("cannot take a snapshot of the wallets")?;
+            history.absorb(moved);
+            audit
+        }
+    };
     history.setup.since = Some(audit.timestamp);
     history.setup.total = Some(audit.totals.iter().map(|total| total.opening_balance).sum());
-    history.extend(moved.chunks(WALLETS_PER_LINE).map(|rows| Record {
-        at_us: 0,
-        op: Op::Read { wallets: rows.iter().map(|row| row.wallet).collect(), ago_us: None },
-        start,
-        end: now(),
-        answer: Answer::Balances(audit.timestamp, rows.iter().map(|row| row.balance).collect()),
-    }));
     Ok(())
 }
 
-/// Returns whether the ledger already held any wallet.
+/// With reads of the wallets that do not hold the load's opening balance.
+async fn snapshot(client: &Client, setup: &Setup) -> Result<(Audit, History), Error> {
+    let (start, mut moved) = (now(), History::new(Setup::default()));
+    let (at, end) = (client.audit(ReadAt::Strong).await?.timestamp, now());
+    let keep = |mut rows: Vec<WalletBalance>| {
+        rows.retain(|row| {
+            row.balance != setup.balance && (1..=setup.wallets).contains(&row.wallet)
+        });
+        moved.extend(rows.chunks(WALLETS_PER_LINE).map(|rows| Record {
+            at_us: 0,
+            op: Op::Read { wallets: rows.iter().map(|row| row.wallet).collect(), ago_us: None },
+            start,
+            end,
+            answer: Answer::Balances(at, rows.iter().map(|row| row.balance).collect()),
+        }));
+    };
+    Ok((client.audit_balances(ReadAt::Timestamp(at), keep).await?, moved))
+}
+
+/// What it was before the load's wallets were opened.
+pub(super) enum Ledger {
+    New,
+    /// It had just those wallets, each with its opening balance.
+    AsOpened(Audit),
+    Used,
+}
+
 pub(super) async fn open(
     client: &Client,
     setup: &Setup,
     patience: Duration,
-) -> anyhow::Result<bool> {
+) -> anyhow::Result<Ledger> {
     let before = persist(patience, || client.audit(ReadAt::Strong)).await;
-    let used = before.context("the cluster does not answer")?.totals.iter().any(|t| t.wallets > 0);
+    let before = before.context("the cluster does not answer")?;
+    let unused = || Total::of(setup.terms(), (1..setup.wallets + 1).map(|it| (it, setup.balance)));
+    if matches!(before.totals[..], [total] if total.wallets == setup.wallets && total == unused()) {
+        eprintln!("{} wallets are open already", setup.wallets);
+        return Ok(Ledger::AsOpened(before));
+    }
     let began = Instant::now();
     let terms = setup.terms();
     let opened = match open_ranges(client, terms, &[1..=setup.wallets], patience).await {
@@ -67,7 +89,7 @@ pub(super) async fn open(
     };
     opened.context("cannot open the wallets")?;
     eprintln!("{} wallets are open, after {:.1?}", setup.wallets, began.elapsed());
-    Ok(used)
+    Ok(if before.totals.iter().any(|it| it.wallets > 0) { Ledger::Used } else { Ledger::New })
 }
 
 async fn open_ranges(
@@ -92,13 +114,10 @@ async fn missing_wallets(
     client: &Client,
     count: u64,
 ) -> Result<Vec<RangeInclusive<WalletId>>, Error> {
-    let mut present = vec![0, count + 1];
-    let note =
-        |rows: Vec<WalletBalance>| present.extend(rows.iter().map(|row| row.wallet.min(count + 1)));
+    let present = WalletSet::new(count);
+    let note = |rows: Vec<WalletBalance>| rows.iter().for_each(|row| present.add(row.wallet));
     client.audit_balances(ReadAt::Strong, note).await?;
-    present.sort_unstable();
-    let gaps = present.windows(2).filter(|pair| pair[0] + 1 < pair[1]);
-    Ok(gaps.map(|pair| pair[0] + 1..=pair[1] - 1).collect())
+    Ok(present.gaps())
 }
 
 /// Outlasts a cluster that is starting or failing over, which one deadline may not.

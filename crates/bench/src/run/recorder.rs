@@ -2,16 +2,14 @@
 //!
 //! Each sender has a recorder of its own, so its lock is all but uncontended.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use meridian_client::{Completion, Error, Item};
 use meridian_history::{Answer, Deadline, History, Op, Operation, Record, Setup};
-use meridian_model::{ReadAt, Transfer, WalletId};
+use meridian_model::{ReadAt, Transfer};
 use meridian_time::{Monotonic, Span, Timestamp};
-use rand::rngs::SmallRng;
-use rand::{Rng, SeedableRng};
 
+use super::wallet_set::WalletSet;
 use crate::load::Request;
 use crate::measure::Tally;
 use crate::now;
@@ -79,7 +77,8 @@ pub struct Sent(pub(super) Request, pub(super) Monotonic);
 #[derive(Clone)]
 pub(super) struct Recorder {
     pub origin: Origin,
-    pub touched: Arc<Touched>,
+    /// The wallets that any transfer has named.
+    pub touched: Arc<WalletSet>,
     regions: u32,
     state: Arc<Mutex<State>>,
 }
@@ -93,7 +92,7 @@ struct State {
 }
 
 impl Recorder {
-    pub fn new(origin: Origin, regions: u32, tally: Tally, touched: Arc<Touched>) -> Self {
+    pub fn new(origin: Origin, regions: u32, tally: Tally, touched: Arc<WalletSet>) -> Self {
         let state = State {
             history: History::new(Setup::default()),
             tally,
@@ -170,39 +169,4 @@ pub(super) fn answer_of(Completion { tag, result, .. }: Completion<Sent>) -> (Se
         Err(Error::Invalid(_) | Error::Denied(_) | Error::Refused(_)) => Answer::Refused,
     };
     (tag, answer)
-}
-
-/// A bit for each of the load's wallets: whether any transfer named it.
-pub(super) struct Touched {
-    wallets: u64,
-    words: Vec<AtomicU64>,
-}
-
-impl Touched {
-    pub fn new(wallets: u64) -> Self {
-        Self { wallets, words: (0..=wallets / 64).map(|_| AtomicU64::new(0)).collect() }
-    }
-
-    fn has(&self, wallet: WalletId) -> bool {
-        self.words[wallet as usize / 64].load(Relaxed) >> (wallet % 64) & 1 == 1
-    }
-
-    fn add(&self, wallet: WalletId) {
-        // Looking first keeps the hot wallets' words shared between the cores.
-        if (1..=self.wallets).contains(&wallet) && !self.has(wallet) {
-            self.words[wallet as usize / 64].fetch_or(1 << (wallet % 64), Relaxed);
-        }
-    }
-
-    pub fn wallets(&self) -> impl Iterator<Item = WalletId> {
-        (1..=self.wallets).filter(|&wallet| self.has(wallet))
-    }
-
-    /// About `count` of the wallets that no transfer named, drawn anew each time.
-    pub fn sample_of_others(&self, count: u64) -> impl Iterator<Item = WalletId> {
-        let others = self.wallets - self.wallets().count() as u64;
-        let share = (count as f64 / others.max(1) as f64).min(1.0);
-        let mut random = SmallRng::from_os_rng();
-        (1..=self.wallets).filter(move |&wallet| !self.has(wallet) && random.random_bool(share))
-    }
 }

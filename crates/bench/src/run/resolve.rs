@@ -6,21 +6,25 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use meridian_client::{Client, Error};
+use meridian_cluster::ClusterFile;
 use meridian_history::Op;
+use meridian_model::limits::SMALL_READ_WALLETS;
+use meridian_model::{Few, Sharding, WalletId};
 
 use super::Sent;
 use super::recorder::{Recorder, answer_of};
 use crate::load::{Class, Request};
 use crate::now;
 
-const WALLETS_PER_READ: usize = 1_000;
 const UNTOUCHED_SAMPLE: u64 = 100_000;
 /// These are closed loops, which leave a cluster that was just overloaded room to recover.
 const RESENDS_AT_ONCE: usize = 2_048;
-const READS_AT_ONCE: usize = 32;
+/// For each node, and twice as many across regions.
+const READS_AT_ONCE: usize = 512;
 
 /// Returns how many requests were still unanswered when the cluster had been silent for `patience`.
 pub(super) fn resolve(
+    cluster: &ClusterFile,
     client: &Client,
     recorder: &Recorder,
     patience: Duration,
@@ -29,30 +33,51 @@ pub(super) fn resolve(
     if !unknown.is_empty() {
         eprintln!("resending {} transfers whose outcome is unknown", unknown.len());
     }
-    let unsettled = until_answered(client, recorder, unknown, RESENDS_AT_ONCE, patience)?;
+    let unsettled =
+        until_answered(client, recorder, unknown.into_iter(), RESENDS_AT_ONCE, patience)?;
 
     let touched = &recorder.touched;
-    let wallets: Vec<_> =
-        touched.wallets().chain(touched.sample_of_others(UNTOUCHED_SAMPLE)).collect();
-    eprintln!("reading back {} wallets", wallets.len());
-    let read = |some: &[_]| Op::Read { wallets: some.iter().copied().collect(), ago_us: None };
-    let reads = wallets.chunks(WALLETS_PER_READ).map(read).collect();
-    Ok(unsettled + until_answered(client, recorder, reads, READS_AT_ONCE, patience)?)
+    let others: Vec<_> = touched.sample_of_others(UNTOUCHED_SAMPLE).collect();
+    eprintln!("reading back {} wallets", touched.wallets().count() + others.len());
+    let reads = reads_of(touched.wallets().chain(others), cluster.topology().sharding);
+    let at_once = READS_AT_ONCE * cluster.nodes.len() * cluster.regions.min(2) as usize;
+    Ok(unsettled
+        + until_answered(client, recorder, reads, at_once.min(super::BACKLOG_MIN / 2), patience)?)
+}
+
+/// Each asks one group, and is too small to count against the nodes' limit on wide reads.
+fn reads_of(
+    mut wallets: impl Iterator<Item = WalletId>,
+    sharding: Sharding,
+) -> impl Iterator<Item = Op> {
+    let mut by_group = vec![Few::default(); sharding.groups as usize];
+    let next = move || {
+        for wallet in wallets.by_ref() {
+            let gathered = &mut by_group[sharding.group_of(wallet) as usize];
+            gathered.push(wallet);
+            if gathered.len() == SMALL_READ_WALLETS {
+                return Some(std::mem::take(gathered));
+            }
+        }
+        by_group.iter_mut().find(|rest| !rest.is_empty()).map(std::mem::take)
+    };
+    std::iter::from_fn(next).fuse().map(|wallets| Op::Read { wallets, ago_us: None })
 }
 
 fn until_answered(
     client: &Client,
     recorder: &Recorder,
-    mut waiting: Vec<Op>,
+    mut unsent: impl Iterator<Item = Op>,
     at_once: usize,
     patience: Duration,
 ) -> anyhow::Result<u64> {
     // Holds at most `at_once` completions.
     let (completed, completions) = mpsc::channel();
     let pipeline = client.pipeline(move |done| drop(completed.send(std::mem::take(done))))?;
-    let (mut under_way, mut last_answer) = (0, Instant::now());
+    let (mut waiting, mut under_way, mut last_answer) = (vec![], 0, Instant::now());
     loop {
         let room = if last_answer.elapsed() < patience { at_once - under_way } else { 0 };
+        waiting.extend(unsent.by_ref().take(room.saturating_sub(waiting.len())));
         let start = now();
         let present = recorder.present(start);
         let next = waiting.drain(waiting.len().saturating_sub(room)..).map(|op| {
@@ -67,7 +92,7 @@ fn until_answered(
         pipeline.submit(&mut batch);
         assert!(batch.is_empty(), "the backlog holds more than is ever under way here");
         if under_way == 0 {
-            return Ok(waiting.len() as u64);
+            return Ok((waiting.len() + unsent.count()) as u64);
         }
         let done = completions.recv()?;
         under_way -= done.len();

@@ -11,8 +11,9 @@ use meridian_client::{Completion, Item, Options};
 use meridian_history::{Answer, History, Setup};
 use meridian_time::{Monotonic, Timestamp};
 
-use super::recorder::{Origin, Recorder, Sent, Touched, answer_of, is_call};
+use super::recorder::{Origin, Recorder, Sent, answer_of, is_call};
 use super::sender::TICK;
+use super::wallet_set::WalletSet;
 use super::{Config, Share};
 use crate::load::Requests;
 use crate::measure::{Measurements, Report, Tally, Usage};
@@ -47,7 +48,12 @@ impl<'a> Script<'a> {
         let origin = Origin { counter: start.0, time: start.1, prepared: start.1 };
         let tally = Tally { window_us: window_us.clone(), ..Tally::default() };
         Self {
-            recorder: Recorder::new(origin, regions, tally, Arc::new(Touched::new(setup.wallets))),
+            recorder: Recorder::new(
+                origin,
+                regions,
+                tally,
+                Arc::new(WalletSet::new(setup.wallets)),
+            ),
             requests: requests.into_iter().map(|it| (it.peekable(), start.0)).collect(),
             options: (0..count).map(|index| Options { region: region(index), ..options }).collect(),
             setup,

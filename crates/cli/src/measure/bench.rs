@@ -172,21 +172,39 @@ pub struct MergeArgs {
     /// The history of every part. Balances can be checked only with all of them.
     #[arg(long, num_args = 1.., value_name = "FILE")]
     histories: Vec<PathBuf>,
+    /// In place of the histories: what `check --json` said of each, with the excerpts for it.
+    #[arg(long, num_args = 1.., value_name = "FILE", conflicts_with = "histories")]
+    checks: Vec<PathBuf>,
     #[command(flatten)]
     output: Output,
 }
 
 pub fn merge(args: MergeArgs) -> anyhow::Result<()> {
-    let read = |path: &PathBuf| {
-        let part = || anyhow::Ok(serde_json::from_slice::<PartReport>(&std::fs::read(path)?)?);
-        part().with_context(|| {
-            Usage(format!("{} is not a report of `bench --part --json`", path.display()))
-        })
+    let parts: Vec<PartReport> = read_reports(&args.reports, "bench --part --json")?;
+    let check = match (&args.histories[..], &args.checks[..]) {
+        ([], []) => None,
+        ([], checks) => {
+            Some(meridian_history::Report::of_shares(read_reports(checks, "check --json")?))
+        }
+        (histories, _) => Some(super::check::check_files(histories)?),
     };
-    let parts = args.reports.iter().map(read).collect::<Result<_, _>>()?;
-    let check = (!args.histories.is_empty()).then(|| super::check::check_files(&args.histories));
-    let report = Report::merge(parts, check.transpose()?)?;
+    let report = Report::merge(parts, check)?;
     conclude(&report, args.output)?;
-    ensure!(report.check.complete, "the answers are unchecked; give every part's own history");
+    ensure!(
+        report.check.complete,
+        "the answers are unchecked; give every part's own history or check"
+    );
     Ok(())
+}
+
+fn read_reports<T: serde::de::DeserializeOwned>(
+    paths: &[PathBuf],
+    command: &str,
+) -> anyhow::Result<Vec<T>> {
+    let read = |path: &PathBuf| {
+        let report = || anyhow::Ok(serde_json::from_slice(&std::fs::read(path)?)?);
+        report()
+            .with_context(|| Usage(format!("{} is not a report of `{command}`", path.display())))
+    };
+    paths.iter().map(read).collect()
 }

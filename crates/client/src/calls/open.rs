@@ -13,7 +13,8 @@ use crate::{Cause, Error};
 /// A call makes a log entry in every group, so it should be large, but must end well within the
 /// deadline on a small cluster.
 const WALLETS_PER_CALL: u64 = 1 << 17;
-const CALLS_AT_ONCE: usize = 4;
+/// Between these it is one for each node, or three across regions, where a call mostly waits.
+const CALLS_AT_ONCE: RangeInclusive<usize> = 4..=64;
 
 // A range of one wallet takes 20 bytes.
 const _: () = assert!(WALLETS_PER_CALL as usize <= OPEN_WALLETS_PER_CALL_MAX);
@@ -41,7 +42,12 @@ impl Client {
         let job =
             lengths.fold(0u64, |sum, less_one| sum.saturating_add(less_one).saturating_add(1));
         let calls = stream::iter(chunks(wallets)).map(|chunk| self.open_chunk(terms, chunk, job));
-        let mut calls = calls.buffer_unordered(CALLS_AT_ONCE);
+        let at_once = {
+            let routes = self.routes();
+            routes.active().len() * routes.region_count().min(3) as usize
+        };
+        let mut calls =
+            calls.buffer_unordered(at_once.clamp(*CALLS_AT_ONCE.start(), *CALLS_AT_ONCE.end()));
         let (mut opened, mut done) = (Opened::default(), 0);
         while let Some(result) = calls.next().await {
             let (count, reply) = result.map_err(|error| match error {

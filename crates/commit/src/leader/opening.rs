@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use meridian_model::{Invalid, Terms, WalletId};
+use meridian_model::{Invalid, OPEN_WALLETS_MAX, Terms, WalletId};
 use meridian_protocol::Caller;
 use meridian_protocol::ports::{Book, Config};
 use meridian_protocol::wire::Answer;
@@ -11,8 +11,10 @@ use meridian_time::Timestamp;
 use super::{Leader, RareAfterCommit};
 use crate::ledger::Record;
 
-/// Each is searched for every wallet of the next, so there must be few.
-const OPENINGS_MAX: usize = 16;
+/// All their wallets may be compared with those of the next, so there must be few.
+const OPENINGS_MAX: usize = 128;
+const WALLETS_MAX: usize = 16 * OPEN_WALLETS_MAX;
+const PREFETCH_AHEAD: usize = 16;
 
 /// The openings that are proposed or rejected, but not applied, oldest first, each with its wallets sorted.
 #[derive(Default)]
@@ -27,10 +29,23 @@ impl Openings {
         self.0.pop_front();
     }
 
+    fn wallets(&self) -> usize {
+        self.0.iter().map(|it| it.1.len()).sum()
+    }
+
+    fn are_full(&self) -> bool {
+        self.0.len() >= OPENINGS_MAX || self.wallets() >= WALLETS_MAX
+    }
+
     fn overlap(&self, sorted: &[WalletId]) -> bool {
         self.0.iter().any(|(_, opening)| {
             let apart = opening.last() < sorted.first() || sorted.last() < opening.first();
-            !apart && sorted.iter().any(|wallet| opening.binary_search(wallet).is_ok())
+            let (few, many) = if sorted.len() < opening.len() {
+                (sorted, &opening[..])
+            } else {
+                (&opening[..], sorted)
+            };
+            !apart && few.iter().any(|wallet| many.binary_search(wallet).is_ok())
         })
     }
 }
@@ -48,7 +63,7 @@ impl<B: Book> Leader<'_, B> {
                 least.min(topology.wallets_max(peer.0, peer.1))
             });
         let share = topology.share_of(group, wallets_max);
-        let proposed: usize = self.leadership.openings.0.iter().map(|it| it.1.len()).sum();
+        let proposed = self.leadership.openings.wallets();
         let total = u64::from(self.ledger.book.wallets()) + (proposed + new) as u64;
         // Slots have 32 bits.
         let fits = new == 0 || total <= share.min(u64::from(u32::MAX / 2));
@@ -65,7 +80,7 @@ impl<B: Book> Leader<'_, B> {
         wallets.sort_unstable();
         wallets.dedup();
         let openings = &self.leadership.openings;
-        if openings.0.len() >= OPENINGS_MAX || openings.overlap(&wallets) || self.is_full() {
+        if openings.are_full() || openings.overlap(&wallets) || self.is_full() {
             return self.answer(caller, stamp, Answer::Again);
         }
         if let Some(answer) = self.ledger.state.rejections.recall(stamp, caller.call) {
@@ -73,17 +88,24 @@ impl<B: Book> Leader<'_, B> {
         }
         let (asked_at, stamp) = (stamp, self.leadership.stamp_above_floor(stamp));
         let book = &self.ledger.book;
-        let mut other_terms = None;
-        wallets.retain(|&wallet| {
-            let slot = book.find(wallet);
-            if slot.is_some_and(|slot| book.account(slot).terms != terms) {
-                other_terms = Some(Invalid::OtherTerms { wallet });
+        let mut new = Vec::with_capacity(wallets.len());
+        for (number, &wallet) in wallets.iter().enumerate() {
+            if let Some(&later) = wallets.get(number + PREFETCH_AHEAD) {
+                book.prefetch_wallet(later, 0);
             }
-            slot.is_none()
-        });
-        if let Some(invalid) = other_terms {
-            return self.answer(caller, stamp, Answer::Invalid(invalid));
+            match book.find(wallet) {
+                None => new.push(wallet),
+                Some(slot) if book.account(slot).terms == terms => {}
+                Some(_) => {
+                    return self.answer(
+                        caller,
+                        stamp,
+                        Answer::Invalid(Invalid::OtherTerms { wallet }),
+                    );
+                }
+            }
         }
+        let wallets = new;
         if self.leadership.lacks_disk_room && !wallets.is_empty() {
             // A copy of the request must not open them once there is room. Until the log says
             // so, it overlaps this one.

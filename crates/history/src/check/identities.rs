@@ -52,19 +52,19 @@ pub(super) fn resolve(lines: &Lines, report: &mut Report) -> Transfers {
     };
     let mut keys: Vec<(u64, Place)> = lines.all().filter_map(key).collect();
     keys.par_sort_unstable();
-    report.transfer_lines = keys.len() as u64;
+    report.transfer_lines = keys.iter().filter(|key| lines.counts(key.1)).count() as u64;
     report.reads = lines
         .all()
-        .filter(|(.., record)| {
-            matches!(record.answer, Answer::Balances(..) | Answer::Wallets(..) | Answer::Total(..))
+        .filter(|(place, _, record)| {
+            lines.counts(*place)
+                && matches!(
+                    record.answer,
+                    Answer::Balances(..) | Answer::Wallets(..) | Answer::Total(..)
+                )
         })
         .count() as u64;
 
-    let original = |(.., record): (_, _, Record)| match record.op {
-        Op::Apply(operation) => operation.kind.original(),
-        _ => None,
-    };
-    let originals = lines.all().filter_map(original).collect();
+    let originals = lines.all().filter_map(|(.., record)| record.op.original()).collect();
     let mut transfers = Transfers { originals, ..Transfers::default() };
     for alike in keys.chunk_by(|a, b| a.0 >> 1 == b.0 >> 1) {
         if matches!(alike, [(key, _)] if key & 1 == 1) {

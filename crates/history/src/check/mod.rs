@@ -9,6 +9,7 @@
 //! that the histories hold every transfer that was sent. Known gaps: transfers left `unknown` are
 //! judged a wallet at a time, even if a lookup has told their outcome, the wallets of any other
 //! write that is left `unknown` are not judged at all, and a node's error bound (P4) shows only through its timestamps.
+//! In a check by [shares](crate::excerpt), nor is a decline for funds whose payers are in several shares.
 
 mod identities;
 mod lookups;
@@ -19,13 +20,14 @@ mod undecided;
 
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
+use meridian_model::WalletId;
 use meridian_time::{Monotonic, Timestamp};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
 pub use self::report::{Promise, Report, Violation};
 use crate::format::packed::Chunk;
-use crate::{History, Record, Setup};
+use crate::{History, Part, Record, Setup};
 
 #[derive(Debug, thiserror::Error)]
 #[error("the histories are not of one run: their setup lines differ in {0}")]
@@ -33,7 +35,7 @@ pub struct SetupMismatch(&'static str);
 
 pub fn check(histories: &[History]) -> Result<Report, SetupMismatch> {
     let lines = Lines::new(histories)?;
-    let mut report = Report::new(lines.complete);
+    let mut report = Report { share: lines.share, ..Report::new(lines.complete) };
     let transfers = identities::resolve(&lines, &mut report);
     lookups::check(&lines, &mut report);
     let events = lines.in_timestamp_order();
@@ -74,7 +76,11 @@ struct Lines<'a> {
     setup: Setup,
     /// False if a part is missing, so that transfers are.
     complete: bool,
+    /// If there are excerpts, only the balances of this part's share can be judged.
+    share: Option<Part>,
+    /// Those of excerpts come last, from `own_chunks` on.
     chunks: Vec<(Domain, &'a Chunk)>,
+    own_chunks: usize,
     /// For each domain, the drift that its recorders vouch for.
     drift_ppm: Vec<Option<u32>>,
 }
@@ -92,12 +98,25 @@ impl<'a> Lines<'a> {
         if setups().any(|other| other.balance != setup.balance) {
             return Err(SetupMismatch("`balance`"));
         }
+        let share = setups().find_map(|setup| setup.excerpt_for);
+        let is_for = |share: Part| {
+            share.index < share.count
+                && setups().all(|setup| setup.excerpt_for.or(setup.part) == Some(share))
+        };
+        if !share.is_none_or(is_for) {
+            return Err(SetupMismatch(
+                "`excerpt_for`; give one part's history and the excerpts for it",
+            ));
+        }
         let parts: Vec<_> = setups().filter_map(|setup| setup.part).collect();
         let complete = parts.iter().all(|&part| {
             (0..part.count).all(|index| parts.contains(&crate::Part { index, ..part }))
         });
         let (mut clocks, mut drift_ppm, mut chunks) = (Vec::new(), Vec::new(), Vec::new());
-        for History { setup, chunks: own } in histories {
+        let (whole, excerpts): (Vec<_>, Vec<_>) =
+            histories.iter().partition(|it| it.setup.excerpt_for.is_none());
+        let own_chunks = whole.iter().map(|history| history.chunks.len()).sum();
+        for History { setup, chunks: own } in whole.into_iter().chain(excerpts) {
             let domain =
                 clocks.iter().position(|&clock| clock == &setup.clock).unwrap_or_else(|| {
                     clocks.push(&setup.clock);
@@ -107,7 +126,17 @@ impl<'a> Lines<'a> {
             drift_ppm[domain] = drift_ppm[domain].zip(setup.drift_ppm).map(|(a, b)| a.max(b));
             chunks.extend(own.iter().map(|chunk| (domain, chunk)));
         }
-        Ok(Self { setup, complete, chunks, drift_ppm })
+        Ok(Self { setup, complete, share, chunks, own_chunks, drift_ppm })
+    }
+
+    #[inline]
+    fn judges(&self, wallet: WalletId) -> bool {
+        self.share.is_none_or(|share| share.judges(wallet))
+    }
+
+    /// An excerpt's lines are counted where they were recorded.
+    fn counts(&self, place: Place) -> bool {
+        (place.chunk as usize) < self.own_chunks
     }
 
     #[inline]

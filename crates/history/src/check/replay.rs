@@ -10,10 +10,11 @@ use super::identities::Transfers;
 use super::undecided::Doubts;
 use super::{Domain, Event, Lines, Promise, Report};
 use crate::serial::{SerialLedger, Wallets};
-use crate::{Answer, Kind, Op, Operation, Record, Setup};
+use crate::{Answer, Kind, Op, Operation, Part, Record};
 
-/// Wallets up to this number get a slot in an array, whose untouched pages cost nothing.
-const DENSE_WALLETS_MAX: u64 = 1 << 28;
+/// So many wallets get a slot in an array, whose untouched pages cost nothing. With a long history more do.
+const DENSE_WALLETS: u64 = 1 << 28;
+const DENSE_WALLETS_PER_EVENT: u64 = 16;
 /// Records are decoded about this many at a time, for [`Balances::warm`].
 const BLOCK_EVENTS: usize = 128;
 /// How many wrong reads are traced to their cause, which takes a pass over the history each.
@@ -40,7 +41,7 @@ fn replay<'a>(
         lines,
         events,
         report,
-        balances: Balances::new(setup),
+        balances: Balances::new(lines, events.len()),
         serial: SerialLedger::default(),
         originals: &transfers.originals,
         unclear: Unclear::of(transfers),
@@ -243,7 +244,7 @@ impl Replay<'_, '_> {
         for &(reason, wallet) in objections {
             let (balance, held) = (self.balances.get(wallet), self.serial.held(wallet));
             let what = match reason {
-                _ if self.is_in_doubt(reason, wallet) => continue,
+                _ if self.is_in_doubt(reason, wallet) || !self.lines.judges(wallet) => continue,
                 Reason::Funds => {
                     format!("wallet {wallet} is overdrawn: it had {balance}, with {held} held")
                 }
@@ -263,7 +264,16 @@ impl Replay<'_, '_> {
         objections: &[(Reason, WalletId)],
         record: &Record,
     ) {
-        if objections.iter().all(|it| it.0 != reason)
+        let is_elsewhere = |wallet| !self.lines.judges(wallet);
+        let is_judged_elsewhere = match (reason, operation.kind) {
+            (Reason::Funds, _) => {
+                operation.legs.iter().any(|leg| leg.change < 0 && is_elsewhere(leg.wallet))
+            }
+            (Reason::NotEmpty, Kind::Amend { wallet, .. }) => is_elsewhere(wallet),
+            _ => false,
+        };
+        if !is_judged_elsewhere
+            && objections.iter().all(|it| it.0 != reason)
             && !wallets_of(operation).any(|wallet| self.is_in_doubt(reason, wallet))
         {
             let what =
@@ -305,7 +315,7 @@ impl Replay<'_, '_> {
         // What one wallet proves to have happened must show in the others too, so go round again.
         'again: loop {
             for (&wallet, &seen) in wallets.iter().zip(seen) {
-                if self.unclear.wallets.contains(&wallet) {
+                if self.unclear.wallets.contains(&wallet) || !self.lines.judges(wallet) {
                     continue;
                 }
                 let excess = i128::from(seen) - i128::from(self.balances.get(wallet));
@@ -364,23 +374,34 @@ impl Replay<'_, '_> {
 }
 
 /// Each wallet's distance from the opening balance. Arithmetic wraps, so nothing in a file can
-/// stop the check; a balance that overflowed turns negative.
+/// stop the check; a balance that overflowed turns negative. Wallets outside the share never move.
 struct Balances {
     opening: i64,
+    share: Part,
     dense: Vec<i64>,
     sparse: FxHashMap<WalletId, i64>,
 }
 
 impl Balances {
-    fn new(setup: &Setup) -> Self {
-        let dense = vec![0; setup.wallets.min(DENSE_WALLETS_MAX) as usize + 1];
-        Self { opening: setup.balance, dense, sparse: FxHashMap::default() }
+    fn new(Lines { setup, share, .. }: &Lines, events: usize) -> Self {
+        let share = share.unwrap_or(Part::WHOLE);
+        let most = DENSE_WALLETS.max(DENSE_WALLETS_PER_EVENT * events as u64);
+        let dense = vec![0; (setup.wallets / u64::from(share.count)).min(most) as usize + 1];
+        Self { opening: setup.balance, share, dense, sparse: FxHashMap::default() }
+    }
+
+    /// Among the wallets of the share.
+    #[inline]
+    fn place(&self, wallet: WalletId) -> Option<usize> {
+        self.share.judges(wallet).then(|| (wallet / u64::from(self.share.count)) as usize)
     }
 
     /// Millions of wallets miss every cache. Touched in one tight loop, their misses overlap.
     fn warm<'a>(&self, records: impl Iterator<Item = &'a Record>) {
         let mut all = 0;
-        let mut touch = |wallet: WalletId| all ^= self.dense.get(wallet as usize).unwrap_or(&0);
+        let mut touch = |wallet: WalletId| {
+            all ^= self.place(wallet).and_then(|at| self.dense.get(at)).unwrap_or(&0)
+        };
         for record in records {
             match &record.op {
                 Op::Read { wallets, .. } => wallets.iter().for_each(|&wallet| touch(wallet)),
@@ -392,14 +413,17 @@ impl Balances {
 
     #[inline]
     fn get(&self, wallet: WalletId) -> i64 {
-        let moved = self.dense.get(wallet as usize).or_else(|| self.sparse.get(&wallet));
+        let moved = self
+            .place(wallet)
+            .and_then(|at| self.dense.get(at).or_else(|| self.sparse.get(&wallet)));
         self.opening.wrapping_add(moved.copied().unwrap_or(0))
     }
 
     #[inline]
     fn apply(&mut self, legs: &[Leg]) {
         for leg in legs {
-            let moved = match self.dense.get_mut(leg.wallet as usize) {
+            let Some(place) = self.place(leg.wallet) else { continue };
+            let moved = match self.dense.get_mut(place) {
                 Some(moved) => moved,
                 None => self.sparse.entry(leg.wallet).or_default(),
             };

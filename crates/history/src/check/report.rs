@@ -5,7 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Record, format};
+use crate::{Part, Record, format};
 
 /// One fault can spoil every later read of a wallet. The first few tell the story.
 const EXAMPLES_PER_PROMISE: u64 = 5;
@@ -59,6 +59,9 @@ pub struct Report {
     pub examples: Vec<Violation>,
     /// False if a part was missing, so that only identities and real-time order could be checked.
     pub complete: bool,
+    /// Balances were checked only for this part's share of the wallets.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub share: Option<Part>,
     pub transfer_lines: u64,
     /// Reads and audits that were answered.
     pub reads: u64,
@@ -72,6 +75,16 @@ pub struct Report {
 impl Report {
     pub(super) fn new(complete: bool) -> Self {
         Self { complete, ..Self::default() }
+    }
+
+    /// The verdict on a run that was checked by shares. It is complete only if each is there once.
+    pub fn of_shares(mut reports: Vec<Self>) -> Self {
+        let (share, count) = (|it: &Self| it.share.unwrap_or(Part::WHOLE), reports.len() as u32);
+        reports.sort_by_key(|report| share(report).index);
+        let all = (0..count.max(1)).map(|index| Part { index, count });
+        let mut whole = Self::new(reports.iter().map(share).eq(all));
+        reports.into_iter().for_each(|report| whole.absorb(report));
+        whole
     }
 
     pub fn broke(&self, promise: Promise) -> bool {
@@ -131,6 +144,8 @@ impl fmt::Display for Report {
         }
         if !self.complete {
             write!(f, "; balances were NOT checked, because parts of the history are missing")?;
+        } else if let Some(Part { index, count }) = self.share {
+            write!(f, "; balances were checked for the share {index}/{count} of the wallets")?;
         }
         Ok(())
     }
