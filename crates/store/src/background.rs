@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
 
+use crate::budget::Budget;
 use crate::host::Host;
 use crate::system;
 
@@ -47,7 +48,7 @@ impl Closing {
 
     /// Sleeps, and fails as soon as the store starts to close.
     pub fn pause(&self, duration: Duration) -> io::Result<()> {
-        if !self.never_sleeps {
+        if !self.never_sleeps && !duration.is_zero() {
             self.changed.wait_while_for(&mut self.closing.lock(), |closing| !*closing, duration);
         }
         self.check()
@@ -71,6 +72,7 @@ impl Queue {
 pub struct Workers {
     queue: Arc<Queue>,
     threads: Mutex<Vec<JoinHandle<()>>>,
+    pub budget: Budget,
 }
 
 impl Workers {
@@ -87,7 +89,7 @@ impl Workers {
             })
         };
         let threads = (0..count).map(spawn).collect::<io::Result<_>>()?;
-        Ok(Self { queue, threads: Mutex::new(threads) })
+        Ok(Self { queue, threads: Mutex::new(threads), budget: Budget::default() })
     }
 
     /// After [`Workers::close`] the job is dropped.

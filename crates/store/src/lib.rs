@@ -22,6 +22,7 @@
 
 mod background;
 mod book;
+mod budget;
 mod cache;
 mod codec;
 mod copy;

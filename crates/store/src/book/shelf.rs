@@ -8,6 +8,7 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use meridian_engine::{Damage, Unreadable};
 use meridian_model::GroupId;
@@ -15,6 +16,7 @@ use parking_lot::Mutex;
 
 use super::Searches;
 use crate::background::{Background, Closing};
+use crate::budget::Booking;
 use crate::failure::is_damage;
 use crate::host::Host;
 use crate::log::{LogFiles, Writer};
@@ -29,6 +31,10 @@ use crate::stats::Counters;
 const UNION_DEBT_DIVISOR: u64 = 8;
 const UNION_DEBT_MIN: u64 = 256;
 const UNION_BYTES_PER_DECISION: u64 = 3;
+/// A checkpoint or a merge is spread over this part of the time until the next is due.
+const PERIOD_DIVISOR: u32 = 4;
+/// Well below the time from which the engine takes a checkpoint for a sign of a slow disk.
+const SAVING_MAX: Duration = Duration::from_millis(250);
 
 /// What all the books of a node share.
 pub struct Services {
@@ -98,6 +104,8 @@ pub struct Shelf {
     /// Likewise.
     edition: Mutex<Edition>,
     edition_number: AtomicU64,
+    /// When the last checkpoint began.
+    frozen_at: Mutex<Duration>,
     /// The levels at which a merge is under way.
     merging: Mutex<Vec<u8>>,
     /// For the reads of filters since the last union. None while the next is being made.
@@ -119,6 +127,7 @@ impl Shelf {
             lifecycle: Mutex::new(Lifecycle::Staged),
             edition: Mutex::new(Edition { number: 0, checkpoints: 0, archive }),
             edition_number: AtomicU64::new(0),
+            frozen_at: Mutex::new(services.host.now()),
             merging: Mutex::default(),
             debt: Mutex::new(Some(0)),
             finding: Mutex::default(),
@@ -240,13 +249,21 @@ impl Shelf {
     }
 
     pub fn save(self: &Arc<Self>, memtable: Arc<Memtable>, state: Arc<[u8]>) {
-        let shelf = self.clone();
-        let job = move || shelf.finish(shelf.save_now(&memtable, state));
-        self.services.background.checkpoints.run(job);
+        let (shelf, now) = (self.clone(), self.services.host.now());
+        let period = now.saturating_sub(std::mem::replace(&mut self.frozen_at.lock(), now));
+        let workers = &self.services.background.checkpoints;
+        let booking =
+            workers.budget.book(memtable.packed_bytes(), SAVING_MAX.min(period / PERIOD_DIVISOR));
+        workers.run(move || shelf.finish(shelf.save_now(&memtable, state, booking)));
     }
 
-    fn save_now(self: &Arc<Self>, memtable: &Memtable, state: Arc<[u8]>) -> io::Result<()> {
-        let run = self.edition().archive.write(memtable)?;
+    fn save_now(
+        self: &Arc<Self>,
+        memtable: &Memtable,
+        state: Arc<[u8]>,
+        booking: Booking,
+    ) -> io::Result<()> {
+        let run = self.edition().archive.write(memtable, booking)?;
         self.amend(|edition| {
             edition.checkpoints += 1;
             edition.archive.append(run, state);
@@ -301,8 +318,10 @@ impl Shelf {
             let workers =
                 if merge.is_long() { &background.long_merges } else { &background.short_merges };
             let shelf = self.clone();
+            let booking = workers.budget.book(merge.bytes(), merge.period() / PERIOD_DIVISOR);
             workers.run(move || {
-                let Some(merged) = shelf.services.if_room_for(merge.bytes(), || merge.write())
+                let Some(merged) =
+                    shelf.services.if_room_for(merge.bytes(), || merge.write(booking))
                 else {
                     // The next checkpoint tries again.
                     shelf.services.counters.merges_put_off.add(1);

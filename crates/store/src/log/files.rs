@@ -13,9 +13,11 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
 use super::index::Place;
 use crate::background::Closing;
+use crate::budget::Budget;
 use crate::cache::{Bypass, PAGE_BYTES, Patience, Piece};
 use crate::failure::{Outcome, damaged};
 use crate::folder::LOG;
@@ -26,6 +28,8 @@ pub type FileNumber = u32;
 const ENDING: &str = ".raftlog";
 const SPARE: &str = "spare";
 const DRAFT_SPARE: &str = "spare.draft";
+/// Above what a node logs at its top rate. A log that overtakes the zeros goes on without them.
+const ZEROS_PER_SECOND: u64 = 192 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct FileName {
@@ -152,8 +156,9 @@ impl Files {
         let (draft, mut zeros) =
             (self.host.open(&path, Access::Replace)?, Piece::zeroed(&*self.host));
         let bypass = Bypass::open(&*self.host, &path, true)?;
+        let booking = Budget::default().book(ZEROS_PER_SECOND, Duration::from_secs(1));
         for offset in (0..bytes).step_by(zeros.bytes().len()) {
-            closing.check()?;
+            booking.spend(zeros.bytes().len(), &*self.host, closing)?;
             let count =
                 zeros.bytes().len().min((bytes - offset) as usize).next_multiple_of(PAGE_BYTES);
             bypass.write(&zeros.bytes()[..count], offset)?;

@@ -85,6 +85,10 @@ impl Decisions {
         self.rows.len()
     }
 
+    pub fn content_bytes(&self) -> usize {
+        self.pages.iter().map(Vec::len).sum()
+    }
+
     #[inline]
     pub fn push(&mut self, decision: &PackedDecision, own_posting: Option<Link>) {
         self.own_postings.push(own_posting.unwrap_or(Link::MAX));

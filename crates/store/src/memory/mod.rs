@@ -29,6 +29,19 @@ pub struct Memtable {
 }
 
 impl Memtable {
+    /// About the size of its run.
+    pub fn packed_bytes(&self) -> u64 {
+        let opened: usize = self.openings.iter().map(|it| it.wallets.len()).sum();
+        let rows = [
+            (opened, 2),
+            (self.postings.len() as usize, 22),
+            (self.decisions.len() as usize, 30),
+            (self.decisions.content_bytes(), 1),
+            (self.tallies.len(), 24),
+        ];
+        rows.iter().map(|&(count, bytes)| count as u64 * bytes).sum()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.openings.is_empty() && self.postings.len() == 0 && self.decisions.len() == 0
     }

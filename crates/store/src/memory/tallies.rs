@@ -9,6 +9,10 @@ use meridian_engine::{TallyKey, TallyRange};
 pub struct Tallies(BTreeMap<TallyKey, i64>);
 
 impl Tallies {
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
     /// A sum that comes to zero is dropped.
     pub fn add(&mut self, key: TallyKey, amount: i64) {
         match self.0.entry(key) {

@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use super::sieve::Sieves;
 use super::sums::Sums;
 use crate::background::Closing;
+use crate::budget::Booking;
 use crate::cache::{Bypass, PAGE_BYTES, Patience, Piece};
 use crate::failure::{Outcome, ensure};
 use crate::folder::BOOKS;
@@ -210,6 +211,7 @@ impl RunFolder {
             filled: 0,
             is_cached: self.is_of_interest(),
             bypass: None,
+            booking: None,
             sums,
         }
     }
@@ -232,7 +234,7 @@ impl RunFolder {
 }
 
 pub struct RunFile {
-    host: Arc<dyn Host>,
+    pub host: Arc<dyn Host>,
     pub path: PathBuf,
     pub group: GroupId,
     pub number: u64,
@@ -375,10 +377,15 @@ pub struct FileWriter {
     /// Whether what is written from now on is to stay in the page cache.
     pub is_cached: bool,
     bypass: Option<Bypass>,
+    booking: Option<Booking>,
     sums: Sums,
 }
 
 impl FileWriter {
+    pub fn paced(self, booking: Booking) -> Self {
+        Self { booking: Some(booking), ..self }
+    }
+
     pub fn number(&self) -> u64 {
         self.file.number
     }
@@ -400,6 +407,9 @@ impl FileWriter {
             self.piece.bytes()[self.filled..][..part.len()].copy_from_slice(part);
             (self.filled, bytes) = (self.filled + part.len(), rest);
             if part.len() == room {
+                if let Some(booking) = &self.booking {
+                    booking.spend(piece_bytes, &*self.folder.host, &self.folder.closing)?;
+                }
                 self.write_out()?;
             }
         }

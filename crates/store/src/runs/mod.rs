@@ -29,6 +29,7 @@ use std::io;
 use std::path::Path;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_engine::Slot;
@@ -36,6 +37,7 @@ use meridian_model::{GroupId, Position, WalletId};
 use meridian_time::Timestamp;
 
 use crate::book::{Encoded, Firsts};
+use crate::budget::Booking;
 use crate::cache::Patience;
 use crate::memory::{IdentityHasher, Memtable, Wallets};
 use file::RunFile;
@@ -229,16 +231,12 @@ impl RunArchive {
     }
 
     /// Writes a durable run that is not yet part of any archive.
-    pub fn write(&self, memtable: &Memtable) -> io::Result<Option<Run>> {
+    pub fn write(&self, memtable: &Memtable, booking: Booking) -> io::Result<Option<Run>> {
         if memtable.is_empty() {
             return Ok(None);
         }
-        write::from_memtable(
-            self.folder.create(self.group, self.hasher.seed())?,
-            memtable,
-            self.hasher,
-        )
-        .map(Some)
+        let file = self.folder.create(self.group, self.hasher.seed())?;
+        write::from_memtable(file.paced(booking), memtable, self.hasher).map(Some)
     }
 
     pub fn append(&mut self, run: Option<Run>, state: Arc<[u8]>) {
@@ -299,7 +297,12 @@ impl Merge {
         self.bytes() > SHORT_MERGE_BYTES_MAX
     }
 
-    pub fn write(&self) -> io::Result<Run> {
-        write::from_runs(self.folder.create(self.group, self.seed)?, &self.runs)
+    /// About how long its runs took to gather, and so how long the next merge's will.
+    pub fn period(&self) -> Duration {
+        self.runs[self.runs.len() - 1].since.saturating_sub(self.runs[0].since)
+    }
+
+    pub fn write(&self, booking: Booking) -> io::Result<Run> {
+        write::from_runs(self.folder.create(self.group, self.seed)?.paced(booking), &self.runs)
     }
 }

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_engine::{Decision, Slot};
@@ -90,6 +91,8 @@ pub struct Run {
     pub filter: Filter,
     pub share: Arc<Share>,
     pub file: RunFile,
+    /// When this process made or opened it.
+    pub since: Duration,
 }
 
 fn slot_of(number: u64) -> io::Result<Slot> {
@@ -101,7 +104,7 @@ impl Run {
         let filter =
             Filter::locate(&file, summary.filter_offset, summary.decisions, summary.history)?;
         let share = sieves.insert(filter, file.source(Patience::ReadAhead))?;
-        Ok(Self { summary, filter, share, file })
+        Ok(Self { summary, filter, share, since: file.host.now(), file })
     }
 
     /// For reading many rows in order.
