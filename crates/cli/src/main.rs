@@ -55,6 +55,8 @@ enum Command {
     Resume(resume::Args),
     /// Bring the data of an earlier release up to date: a stopped local cluster, or one node's folder.
     Migrate(migrate::Args),
+    /// Follow a rolling upgrade, and make it final.
+    Upgrade(operate::upgrade::Args),
     /// Back up the ledger to a folder or to S3, once or continuously.
     Backup(backup::Args),
     /// Make a new cluster from a backup, as the ledger was at any instant.
@@ -110,15 +112,16 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Release(args) => release::run(args),
         Command::Resume(args) => resume::run(args),
         Command::Migrate(args) => migrate::run(args),
+        Command::Upgrade(args) => operate::upgrade::run(args),
         Command::Backup(args) => backup::run(args),
         Command::Restore(args) => backup::restore::run(args),
         Command::Token(args) => operate::token::run(args),
         Command::Cert(args) => operate::cert::run(args),
         Command::Placement(args) => placement::run(args),
         // Its processes.
-        Command::Reference(args) => clock::reference(args),
-        Command::Master(args) => clock::master(args),
-        Command::Node(args) => node::run(args),
+        Command::Reference(args) => common::ignore_hangups().and_then(|()| clock::reference(args)),
+        Command::Master(args) => common::ignore_hangups().and_then(|()| clock::master(args)),
+        Command::Node(args) => common::ignore_hangups().and_then(|()| node::run(args)),
         Command::Fault(args) => clock::fault(args),
         Command::Clock(args) => clock::show(args),
         // The client API.
