@@ -26,6 +26,7 @@ const TURN: Span = Span::from_micros(400);
 const TURNS_PER_WAVE: usize = 10;
 const MERCHANT: WalletId = 1;
 const FEES: WalletId = 2;
+const UNAFFORDABLE: i64 = 1 << 44;
 
 /// Roughly those of `meridian bench`. Only `peak` has reads.
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
@@ -121,7 +122,9 @@ impl Cluster {
     fn send(&mut self, wallet: WalletId, request: Request) {
         let group = self.topology.sharding.group_of(wallet);
         let leader = self.topology.endpoint(group as u16 % NODES, group);
-        let inputs = &mut self.inputs[usize::from(leader.node * self.lanes + leader.lane)];
+        // As in a node, another lane takes a hot payer's callers.
+        let lane = (leader.lane + u16::from(wallet == MERCHANT)) % self.lanes;
+        let inputs = &mut self.inputs[usize::from(leader.node * self.lanes + lane)];
         match inputs.last_mut() {
             Some(Input::Requests(it)) if it.requests.len() < REQUESTS_TOGETHER => {
                 it.requests.push(request);
@@ -188,7 +191,7 @@ impl Cluster {
     }
 }
 
-/// `peak` has skewed wallets, one merchant and a fee wallet.
+/// `peak` has skewed wallets, one merchant and a fee wallet, and a twentieth of its payments are declined.
 fn payment(random: &mut SmallRng, args: &Args) -> (WalletId, WalletId, Few<Leg>) {
     let wallets = args.wallets;
     if args.workload != Workload::Peak {
@@ -202,8 +205,9 @@ fn payment(random: &mut SmallRng, args: &Args) -> (WalletId, WalletId, Few<Leg>)
     let ranked = wallets + 1 - ((wallets - 3) as f64).powf(random.random()) as u64;
     let payee = if random.random_ratio(1, 5) || ranked == payer { MERCHANT } else { ranked };
     let fee = random.random_ratio(3, 10).then_some(Leg { wallet: FEES, change: 1 });
-    let paid = Leg { wallet: payee, change: 10 - i64::from(fee.is_some()) };
-    (payer, payee, [Leg { wallet: payer, change: -10 }, paid].into_iter().chain(fee).collect())
+    let amount = if random.random_ratio(1, 20) { UNAFFORDABLE } else { 10 };
+    let paid = Leg { wallet: payee, change: amount - i64::from(fee.is_some()) };
+    (payer, payee, [Leg { wallet: payer, change: -amount }, paid].into_iter().chain(fee).collect())
 }
 
 fn thread_seconds() -> f64 {
@@ -222,10 +226,11 @@ fn main() {
     eprintln!("opened");
     let (mut random, began) = (SmallRng::seed_from_u64(0), thread_seconds());
     for sent in 0..args.transfers {
-        let (payer, payee, legs) = payment(&mut random, &args);
+        let (payer, _, legs) = payment(&mut random, &args);
         let transfer = Transfer::new(random.random(), None, legs, None, "".into()).unwrap();
         cluster.send(payer, Request::Transfer(transfer));
         if args.workload == Workload::Peak {
+            let (payer, payee, _) = payment(&mut random, &args);
             let wallets = [payer, payee].into_iter().collect();
             cluster.send(payer, Request::Balances { wallets, at: ReadAt::Strong });
         }
@@ -237,5 +242,5 @@ fn main() {
     let micros = (thread_seconds() - began) * 1e6 / args.transfers as f64;
     println!("{micros:.2} µs for a transfer and its read, on all three replicas together");
     let (most, all) = (cluster.busy.iter().max().unwrap(), cluster.busy.iter().sum());
-    println!("{:.1}% of the lanes' time is the busiest one's", 100.0 * most.div_duration_f64(all));
+    println!("{:.2} µs of that on the busiest lane", micros * most.div_duration_f64(all));
 }
