@@ -3,15 +3,17 @@
 use std::collections::BTreeMap;
 
 use meridian_links::Sent;
-use meridian_model::{GroupId, Invalid, Outcome, Sharding, Transfer};
+use meridian_model::{Endpoint, GroupId, Invalid, Outcome, Sharding, Transfer};
 use meridian_protocol::ports::Serial;
 use meridian_protocol::terms::may_have_lost_entries;
 use meridian_protocol::wire::{AttemptId, LedgerMessage, Prepare, PrepareHead, Trace, digest};
 use meridian_time::{Monotonic, Span, Timestamp};
 use smallvec::SmallVec;
 
+use super::escrow::Place;
 use super::outbox::Outbox;
-use super::pending::{FundsCheck, PendingTransfer, TransferKey};
+use super::packed::Subject;
+use super::pending::{FundsCheck, PendingTransfer, TransferView};
 use crate::Context;
 use crate::ledger::{Posting, PrepareNumber, Ring};
 
@@ -20,7 +22,8 @@ pub type Participants = SmallVec<[Participant; 2]>;
 
 pub struct Attempt {
     pub prepare: PrepareNumber,
-    pub transfer: TransferKey,
+    pub subject: Subject,
+    pub place: Place,
     /// Our own Prepare's stamp, and the highest so far.
     pub stamp: Timestamp,
     pub timestamp: Timestamp,
@@ -120,13 +123,29 @@ impl Attempts {
         }
     }
 
-    #[inline(always)]
     pub fn take(&mut self, serial: Serial) -> Option<Attempt> {
         if self.is_own(serial) {
             self.own.take(serial.sequence)
         } else {
             self.inherited.remove(&serial)
         }
+    }
+
+    #[inline(always)]
+    pub fn remove(&mut self, serial: Serial) {
+        if self.is_own(serial) {
+            self.own.remove(serial.sequence);
+        } else {
+            self.inherited.remove(&serial);
+        }
+    }
+
+    /// Of the packed transfers.
+    pub fn fronts(&self) -> impl Iterator<Item = Endpoint> {
+        self.own.iter().filter_map(|(_, attempt)| match attempt.subject {
+            Subject::Packed(packed) => Some(packed.caller.front),
+            Subject::Unpacked(_) => None,
+        })
     }
 
     #[inline]
@@ -165,14 +184,15 @@ impl Attempt {
     #[inline(always)]
     pub fn new(
         prepare: PrepareNumber,
-        transfer: TransferKey,
+        subject: Subject,
         stamp: Timestamp,
         participants: Participants,
         now: Monotonic,
     ) -> Self {
         Self {
             prepare,
-            transfer,
+            subject,
+            place: Place::default(),
             stamp,
             timestamp: stamp,
             opened_at: now,
@@ -221,7 +241,7 @@ impl Attempt {
         &mut self,
         lane: &mut Context,
         prepares: &mut Prepares,
-        underway: &PendingTransfer,
+        underway: &TransferView,
         id: AttemptId,
     ) {
         for at in 0..self.participants.len() {
@@ -231,11 +251,12 @@ impl Attempt {
         }
     }
 
+    #[inline]
     pub fn send_prepare(
         &mut self,
         lane: &mut Context,
         prepares: &mut Prepares,
-        underway: &PendingTransfer,
+        underway: &TransferView,
         AttemptId { owner, serial }: AttemptId,
         at: usize,
     ) {
@@ -266,7 +287,7 @@ impl Attempt {
             plan: underway.transfer.plan_for(to.group, sharding),
         });
         for &leg in underway.transfer.legs.iter() {
-            if sharding.group_of(leg.wallet) == to.group {
+            if leg.wallet != row.identity.owner && sharding.group_of(leg.wallet) == to.group {
                 row.legs.push(leg);
             }
         }

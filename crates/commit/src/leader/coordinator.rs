@@ -16,14 +16,19 @@
 use meridian_model::{Endpoint, GroupId, Identity, Outcome, Verdict};
 use meridian_protocol::ports::{Book, Decision, Serial};
 use meridian_protocol::timing;
-use meridian_protocol::wire::{Answer, Batch, LedgerMessage, Stamped, StampedHead, Vote};
+use meridian_protocol::wire::{
+    Answer, AttemptId, Batch, LedgerMessage, Stamped, StampedHead, Vote,
+};
 use meridian_time::Timestamp;
 
 use super::attempt::{Attempt, Ending, Participant, Participants, participants};
 use super::escrow::{Claimant, EscrowVerdict};
-use super::pending::{FundsCheck, PendingTransfer, ToKey};
-use super::{Leader, RareAfterCommit};
-use crate::ledger::{DependencyState, PrepareNumber, Record};
+use super::outbox::Outbox;
+use super::packed::Subject;
+use super::pending::{FundsCheck, PendingTransfer, ToKey, TransferView};
+use super::{Leader, Leadership, RareAfterCommit};
+use crate::Context;
+use crate::ledger::{BodyPosition, DependencyState, PrepareNumber, Record};
 
 impl<B: Book> Leader<'_, B> {
     pub(super) fn next_serial(&mut self) -> Serial {
@@ -35,37 +40,38 @@ impl<B: Book> Leader<'_, B> {
     /// block readers of its other wallets.
     pub(super) fn begin(
         &mut self,
-        underway: &mut PendingTransfer,
+        underway: &TransferView,
         stamp: Timestamp,
         ruling: EscrowVerdict,
+        subject: impl FnOnce(BodyPosition) -> Subject,
     ) -> bool {
-        let participants = participants(&underway.transfer, self.group(), self.ledger.sharding);
+        let participants = participants(underway.transfer, self.group(), self.ledger.sharding);
         if participants
             .iter()
             .any(|other| self.lane.peers.route(self.lane.turn, other.group).is_none())
         {
             return false;
         } else if ruling == EscrowVerdict::Unbacked || underway.backing == FundsCheck::Wanted {
-            self.begin_trial(underway, stamp, participants);
+            self.begin_trial(underway, stamp, participants, subject);
             return true;
         }
         let (serial, now) = (self.next_serial(), self.lane.turn.now);
-        self.leadership.batch.begin(serial, stamp, &underway.postings, &underway.transfer);
+        let body = self.leadership.batch.begin(serial, stamp, underway.postings, underway.transfer);
         let prepare = self.leadership.await_prepare(stamp);
         let is_funded = !participants.iter().any(|it| it.is_payer_missing);
         let mut claimant =
             Claimant { prepare, stamp, age: underway.claim_request().age, is_funded, depth: 0 };
-        underway.place = self.claim(&underway.postings, &mut claimant, ruling);
-        let attempt = Attempt::new(prepare, underway.key(), stamp, participants, now);
+        let place = self.claim(underway.postings, &mut claimant, ruling);
+        let attempt = Attempt::new(prepare, subject(body), stamp, participants, now);
         let attempt = self.leadership.attempts.insert(serial, attempt);
-        attempt.depth = claimant.depth;
+        (attempt.depth, attempt.place) = (claimant.depth, place);
         // A credit whose debit then has to wait can be neither spent nor ruled out, and holds up
         // its wallet's own debits. But care costs two hops, so it is taken only after a loss.
         attempt.is_careful =
-            !is_funded && (underway.has_lost() || now < self.leadership.careful_until);
+            !is_funded && (underway.losses > 0 || now < self.leadership.careful_until);
         attempt.is_harmless = attempt.is_careful
             && attempt.payers_missing == 1
-            && !self.leadership.escrow.has_recent_waiters(&underway.postings);
+            && !self.leadership.escrow.has_recent_waiters(underway.postings);
         self.lane.turn.counters.careful_attempts += u64::from(attempt.is_careful);
         self.lane.turn.counters.harmless_attempts += u64::from(attempt.is_harmless);
         let id = self.ledger.own(serial);
@@ -78,16 +84,17 @@ impl<B: Book> Leader<'_, B> {
     #[cold]
     fn begin_trial(
         &mut self,
-        underway: &PendingTransfer,
+        underway: &TransferView,
         stamp: Timestamp,
         mut asked: Participants,
+        subject: impl FnOnce(BodyPosition) -> Subject,
     ) {
         self.lane.turn.counters.trials += 1;
         asked.iter_mut().for_each(|it| it.is_payer_missing = true);
         let serial = self.next_serial();
-        self.leadership.batch.begin(serial, stamp, &[], &underway.transfer);
+        let body = self.leadership.batch.begin(serial, stamp, &[], underway.transfer);
         let (id, prepare) = (self.ledger.own(serial), self.leadership.await_prepare(stamp));
-        let attempt = Attempt::new(prepare, underway.key(), stamp, asked, self.lane.turn.now);
+        let attempt = Attempt::new(prepare, subject(body), stamp, asked, self.lane.turn.now);
         let attempt = self.leadership.attempts.insert(serial, attempt);
         (attempt.is_trial, attempt.is_careful, attempt.is_harmless) = (true, true, true);
         attempt.send_prepares(&mut self.lane, &mut self.leadership.prepares, underway, id);
@@ -107,7 +114,8 @@ impl<B: Book> Leader<'_, B> {
             "P5: two attempts are open for {identity:?}"
         );
         let participants = participants(&transfer, self.group(), self.ledger.sharding);
-        let mut attempt = Attempt::new(prepare, key, stamp, participants, self.lane.turn.now);
+        let mut attempt =
+            Attempt::new(prepare, Subject::Unpacked(key), stamp, participants, self.lane.turn.now);
         // Any other attempt has the owner's own leg.
         (attempt.inherited, attempt.is_trial) = (true, postings.is_empty());
         self.leadership.attempts.insert(serial, attempt);
@@ -136,8 +144,9 @@ impl<B: Book> Leader<'_, B> {
         match self.ledger.state.rides.dependency_state(attempt.prepare) {
             DependencyState::Covered(earliest) if attempt.has_all_votes() => {
                 attempt.timestamp = attempt.timestamp.max(earliest);
-                let transfer = &self.leadership.transfers[attempt.transfer].transfer;
-                match transfer.outcome_at(attempt.timestamp) {
+                // Only an operation can be too late.
+                let Subject::Unpacked(key) = attempt.subject else { return self.commit(serial) };
+                match self.leadership.transfers[key].transfer.outcome_at(attempt.timestamp) {
                     Outcome { verdict: Verdict::Confirmed, .. } => self.commit(serial),
                     too_late => self.abort(serial, Ending::Declined(too_late)),
                 }
@@ -176,15 +185,18 @@ impl<B: Book> Leader<'_, B> {
             && std::mem::take(&mut attempt.participants[at].is_payer_missing)
         {
             attempt.payers_missing -= 1;
-            let underway = self.leadership.transfers.get_mut(attempt.transfer).expect("it is open");
+            let Subject::Unpacked(key) = attempt.subject else {
+                unreachable!("a packed transfer has no payer elsewhere")
+            };
+            let underway = self.leadership.transfers.get_mut(key).expect("it is open");
             if let Vote::Claimed { since, depth, term } = vote {
                 self.lane.peers.routes.hear_term(participant, term);
                 attempt.depth = attempt.depth.max(depth);
                 underway.since = underway.since.min(since);
             }
             if attempt.is_careful && attempt.payers_missing == 0 {
-                let id = self.ledger.own(serial);
-                attempt.send_prepares(&mut self.lane, &mut self.leadership.prepares, underway, id);
+                let (id, view) = (self.ledger.own(serial), underway.view());
+                attempt.send_prepares(&mut self.lane, &mut self.leadership.prepares, &view, id);
             }
         }
         match vote {
@@ -233,7 +245,8 @@ impl<B: Book> Leader<'_, B> {
                 self.abort(serial, Ending::Lost);
             }
             Vote::Unbacked => {
-                let underway = self.leadership.transfers.get_mut(attempt.transfer);
+                let key = self.unpack(serial);
+                let underway = self.leadership.transfers.get_mut(key);
                 underway.expect("it is open").backing = FundsCheck::Wanted;
                 self.abort(serial, Ending::Lost);
             }
@@ -247,18 +260,35 @@ impl<B: Book> Leader<'_, B> {
     }
 
     fn commit(&mut self, serial: Serial) {
-        let attempt = self.leadership.attempts.take(serial).expect("it has just committed");
-        let timestamp = attempt.timestamp;
+        let attempt = self.leadership.attempts.get(serial).expect("it has just committed");
+        let Attempt { prepare, timestamp, subject, place, .. } = *attempt;
         self.lane.turn.counters.inherited_commits += u64::from(attempt.inherited);
-        self.post(attempt.prepare, timestamp);
-        let underway = self.release(serial, &attempt, Some(timestamp));
-
-        self.reply(underway, timestamp, Answer::Outcome(Outcome::confirmed(timestamp)));
+        for &Participant { group, position, .. } in &attempt.participants {
+            if let Some(leader) = self.lane.route_for_result(group) {
+                let (id, to) = (self.ledger.own(serial), (leader, group, position));
+                self.lane.tell_commit(&mut self.leadership.commits, to, id, timestamp);
+            }
+        }
+        self.leadership.attempts.remove(serial);
+        self.post(prepare, timestamp);
+        self.release(prepare, place, Some(timestamp));
+        let answer = Answer::Outcome(Outcome::confirmed(timestamp));
+        match subject {
+            Subject::Packed(packed) => {
+                self.leadership.transfers.remove_packed(packed.hash, serial.sequence);
+                self.answer_inline(packed.caller, timestamp, answer);
+            }
+            Subject::Unpacked(key) => {
+                let underway = self.leadership.transfers.remove(key).expect("it has an attempt");
+                self.reply(underway, timestamp, answer);
+            }
+        }
     }
 
     fn abort(&mut self, serial: Serial, ending: Ending) {
+        let key = self.unpack(serial);
         let attempt = self.leadership.attempts.get_mut(serial).expect("it is open");
-        let underway = &self.leadership.transfers[attempt.transfer];
+        let underway = &self.leadership.transfers[key];
         // A verdict is as of the request's stamp, and one clock does not vouch for that.
         let ending = match ending {
             Ending::Declined(_) | Ending::Invalid(_) if underway.second_clock.is_some() => {
@@ -290,10 +320,19 @@ impl<B: Book> Leader<'_, B> {
     }
 
     pub(super) fn aborted(&mut self, serial: Serial) {
+        let key = self.unpack(serial);
         let attempt =
             self.leadership.attempts.take(serial).expect("it stays until its Abort commits");
         self.lane.turn.counters.inherited_aborts += u64::from(attempt.inherited);
-        let mut underway = self.release(serial, &attempt, None);
+        let Leadership { transfers, escrow, reads, .. } = &mut *self.leadership;
+        let mut underway = transfers.remove(key).expect("it has an attempt");
+        escrow.release(attempt.claims(&underway), attempt.stamp, attempt.place, None);
+        underway.postings.iter().for_each(|posting| reads.mark_wallet_dirty(posting.slot));
+        for &Participant { group, .. } in &attempt.participants {
+            if let Some(leader) = self.lane.route_for_result(group) {
+                self.tell_abort(leader, group, serial);
+            }
+        }
         let (after, answer) = match attempt.ending.as_deref().copied() {
             Some(Ending::Declined(outcome)) => (outcome.timestamp, Answer::Outcome(outcome)),
             Some(Ending::Invalid(why)) => (attempt.stamp, Answer::Invalid(why)),
@@ -308,56 +347,9 @@ impl<B: Book> Leader<'_, B> {
         self.reply(underway, after, answer);
     }
 
-    /// Frees the attempt's claims, here and at its participants. One that misses this will ask.
-    #[inline(always)]
-    fn release(
-        &mut self,
-        serial: Serial,
-        attempt: &Attempt,
-        committed: Option<Timestamp>,
-    ) -> Box<PendingTransfer> {
-        let underway =
-            self.leadership.transfers.remove(attempt.transfer).expect("it has an attempt");
-        self.leadership.escrow.release(
-            attempt.claims(&underway),
-            attempt.stamp,
-            underway.place,
-            committed,
-        );
-        underway
-            .postings
-            .iter()
-            .for_each(|posting| self.leadership.reads.mark_wallet_dirty(posting.slot));
-        self.leadership.reads_dirty = true;
-        for &Participant { group, position, .. } in &attempt.participants {
-            // A leader that we cannot hear may have the Prepare, and its readers wait for this.
-            if let Some(leader) = self
-                .lane
-                .peers
-                .route(self.lane.turn, group)
-                .or_else(|| self.lane.peers.routes.silent(group))
-            {
-                self.tell_result((leader, group, position), serial, committed);
-            }
-        }
-        underway
-    }
-
-    #[inline(always)]
-    fn tell_result(
-        &mut self,
-        (to, participant, position): (Endpoint, GroupId, PrepareNumber),
-        serial: Serial,
-        committed: Option<Timestamp>,
-    ) {
-        if let Some(at) = committed {
-            let head = StampedHead { from: self.group(), term: serial.term };
-            let rows = self.leadership.commits.rows(self.lane.peers, to, participant, head);
-            rows.push(Stamped { sequence: serial.sequence, position, at });
-        } else {
-            let (attempt, lost_until) = (self.ledger.own(serial), self.lost_until());
-            self.lane.peers.tell(to, participant, LedgerMessage::Abort { attempt, lost_until });
-        }
+    fn tell_abort(&mut self, to: Endpoint, participant: GroupId, serial: Serial) {
+        let (attempt, lost_until) = (self.ledger.own(serial), self.lost_until());
+        self.lane.peers.tell(to, participant, LedgerMessage::Abort { attempt, lost_until });
     }
 
     pub(super) fn inquired(
@@ -386,15 +378,16 @@ impl<B: Book> Leader<'_, B> {
             .map(|decision| decision.outcome.timestamp);
         self.lane.turn.counters.inquiry_commits += u64::from(committed.is_some());
         self.lane.turn.counters.inquiry_aborts += u64::from(committed.is_none());
-        self.tell_result((from, participant, 0), serial, committed);
+        let Some(at) = committed else { return self.tell_abort(from, participant, serial) };
+        let id = self.ledger.own(serial);
+        self.lane.tell_commit(&mut self.leadership.commits, (from, participant, 0), id, at);
     }
 
     pub(super) fn sweep_attempts(&mut self) {
-        let mut timed_out = vec![];
+        let (mut unanswered, mut timed_out) = (vec![], vec![]);
         let open =
             self.leadership.attempts.iter_mut().filter(|(_, attempt)| attempt.ending.is_none());
         for (serial, attempt) in open {
-            let id = self.ledger.own(serial);
             let mut stranded = self.ledger.state.rides.dependency_state(attempt.prepare)
                 == DependencyState::Waiting;
             for at in 0..attempt.participants.len() {
@@ -408,18 +401,8 @@ impl<B: Book> Leader<'_, B> {
                     timing::RESEND,
                 ) {
                     stranded |= self.lane.peers.routes.leader(group).is_none();
-                } else if attempt.inherited {
-                    let transfer = &self.leadership.transfers[attempt.transfer].transfer;
-                    attempt.send_fence(&mut self.lane, transfer, id, self.leadership.term, at);
                 } else {
-                    let underway = &self.leadership.transfers[attempt.transfer];
-                    attempt.send_prepare(
-                        &mut self.lane,
-                        &mut self.leadership.prepares,
-                        underway,
-                        id,
-                        at,
-                    );
+                    unanswered.push((serial, at));
                 }
             }
             let patience = if stranded { timing::ATTEMPT_STRANDED } else { timing::ATTEMPT };
@@ -432,9 +415,42 @@ impl<B: Book> Leader<'_, B> {
                 timed_out.push(serial);
             }
         }
+        unanswered.into_iter().for_each(|(serial, at)| self.ask_again(serial, at));
         for serial in timed_out {
             self.lane.turn.counters.attempts_timed_out += 1;
             self.abort(serial, Ending::Retry);
         }
+    }
+
+    fn ask_again(&mut self, serial: Serial, participant: usize) {
+        let (key, id) = (self.unpack(serial), self.ledger.own(serial));
+        let Leadership { attempts, transfers, prepares, term, .. } = &mut *self.leadership;
+        let (attempt, underway) = (attempts.get_mut(serial).expect("it is open"), &transfers[key]);
+        if attempt.inherited {
+            attempt.send_fence(&mut self.lane, &underway.transfer, id, *term, participant);
+        } else {
+            attempt.send_prepare(&mut self.lane, prepares, &underway.view(), id, participant);
+        }
+    }
+}
+
+impl Context<'_> {
+    /// A leader that we cannot hear may have the Prepare, and its readers wait for the result. One that misses it will ask.
+    #[inline(always)]
+    fn route_for_result(&mut self, group: GroupId) -> Option<Endpoint> {
+        self.peers.route(self.turn, group).or_else(|| self.peers.routes.silent(group))
+    }
+
+    #[inline(always)]
+    fn tell_commit(
+        &mut self,
+        commits: &mut Outbox<Stamped>,
+        (to, participant, position): (Endpoint, GroupId, PrepareNumber),
+        AttemptId { owner, serial }: AttemptId,
+        at: Timestamp,
+    ) {
+        let head = StampedHead { from: owner, term: serial.term };
+        let rows = commits.rows(self.peers, to, participant, head);
+        rows.push(Stamped { sequence: serial.sequence, position, at });
     }
 }

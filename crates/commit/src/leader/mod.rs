@@ -16,6 +16,7 @@ mod listing;
 mod lost_votes;
 mod opening;
 mod outbox;
+mod packed;
 mod participant;
 mod pending;
 mod planning;
@@ -418,6 +419,7 @@ impl<B: Book> Leader<'_, B> {
         self.leadership.batches_applied += 1;
         self.leadership.unapplied_bytes -=
             self.leadership.unapplied.pop_front().map_or(0, |it| it.1);
+        self.leadership.batch.forget_oldest();
         self.leadership.reads_dirty = true;
         let applied = self.leadership.batches_applied;
         self.leadership.overshoots.end_entry(self.ledger.state.closed);
@@ -577,6 +579,7 @@ impl<B: Book> Leader<'_, B> {
         let mut fronts: Vec<Endpoint> = self.leadership.reads.fronts().collect();
         fronts.extend(self.leadership.unconfirmed.fronts());
         fronts.extend(self.leadership.transfers.fronts());
+        fronts.extend(self.leadership.attempts.fronts());
         fronts.extend(self.leadership.remote_attempts.coordinators());
         fronts.extend(self.leadership.then.iter().filter_map(|(_, then)| then.waiter()));
         fronts.sort_unstable();
@@ -601,6 +604,18 @@ impl<B: Book> Leader<'_, B> {
         self.leadership.log_commit(prepare, timestamp);
     }
 
+    /// Frees the claims of a Prepare that the ledger still has.
+    #[inline(always)]
+    fn release(&mut self, prepare: PrepareNumber, place: Place, committed: Option<Timestamp>) {
+        let prepared = self.ledger.prepared(prepare);
+        let Leadership { escrow, reads, reads_dirty, .. } = &mut *self.leadership;
+        prepared.body.for_each_posting(|posting| {
+            escrow.release(&[posting], prepared.stamp, place, committed);
+            reads.mark_wallet_dirty(posting.slot);
+        });
+        *reads_dirty = true;
+    }
+
     fn tell_not_leading(&mut self, to: Endpoint, handover_target: Option<NodeId>) {
         self.lane
             .peers
@@ -608,6 +623,12 @@ impl<B: Book> Leader<'_, B> {
     }
 
     fn answer(&mut self, caller: Caller, after: Timestamp, answer: Answer) {
+        self.answer_inline(caller, after, answer);
+    }
+
+    /// For a caller that knows the kind of answer, which then needs no dispatch and no copy.
+    #[inline(always)]
+    fn answer_inline(&mut self, caller: Caller, after: Timestamp, answer: Answer) {
         self.lane.order.answer(self.lane.peers, caller, self.ledger.group, after, answer);
     }
 

@@ -16,7 +16,7 @@ use meridian_time::{Span, Timestamp};
 
 use super::escrow::{Age, ClaimRequest, Claimant, EscrowVerdict, Waiter};
 use super::remote_attempts::{ParkedPrepare, RemoteAttempt, Unprepared};
-use super::{Leader, Leadership, LookupError, RareAfterCommit};
+use super::{Leader, LookupError, RareAfterCommit};
 use crate::ledger::{DependencyState, Posting, PrepareNumber, Record, VoteState};
 
 /// An owner that says nothing is waiting for a third group, which more asking does not hurry.
@@ -455,13 +455,7 @@ impl<B: Book> Leader<'_, B> {
                     self.ledger.state.rides.first_rider(prepare).is_some();
             }
         }
-        let prepared = self.ledger.prepared(prepare);
-        let Leadership { escrow, reads, .. } = &mut *self.leadership;
-        prepared.body.for_each_posting(|posting| {
-            escrow.release(&[posting], prepared.stamp, place, committed);
-            reads.mark_wallet_dirty(posting.slot);
-        });
-        self.leadership.reads_dirty = true;
+        self.release(prepare, place, committed);
     }
 
     /// When to post a remote attempt that its owner has committed `at`. That is `at`, unless a write-off has

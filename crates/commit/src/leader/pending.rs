@@ -1,17 +1,19 @@
 //! The transfers that are under way at their owner's leader, by identity.
+//!
+//! Most begin an attempt as they arrive, and commit by it. Those stay [packed](super::packed), and have no [`PendingTransfer`].
 
 use std::hash::BuildHasher;
 use std::ops::Index;
 
 use hashbrown::HashTable;
 use meridian_model::{
-    Currency, Endpoint, Few, GroupId, Identity, Invalid, Reason, Transfer, WalletId, prefetch_whole,
+    Currency, Endpoint, Few, GroupId, Identity, Invalid, Reason, Transfer, WalletId, prefetch,
 };
 use meridian_protocol::Caller;
 use meridian_protocol::ports::Serial;
 use meridian_time::Timestamp;
 
-use super::escrow::{Age, ClaimRequest, Place};
+use super::escrow::{Age, ClaimRequest};
 use super::hashing::IdentityHash;
 use crate::ledger::{Posting, Record};
 
@@ -26,6 +28,43 @@ pub enum FundsCheck {
     Wanted,
     /// They have, or there are none.
     Shown,
+}
+
+impl FundsCheck {
+    /// For a transfer that has just come, and has these postings in its owner's group.
+    #[inline(always)]
+    pub fn of(transfer: &Transfer, postings: &[Posting]) -> Self {
+        let debits = transfer.legs.iter().filter(|leg| leg.change < 0).count();
+        let pays_here = debits == postings.iter().filter(|it| it.change < 0).count();
+        if pays_here { Self::Shown } else { Self::Unknown }
+    }
+}
+
+/// What it takes to rule on a transfer and to attempt it. The fields are as in [`PendingTransfer`].
+#[derive(Clone, Copy)]
+pub struct TransferView<'a> {
+    pub transfer: &'a Transfer,
+    pub postings: &'a [Posting],
+    pub stamp: Timestamp,
+    pub since: Timestamp,
+    pub second_clock: Option<GroupId>,
+    pub currency: Option<Currency>,
+    pub backing: FundsCheck,
+    pub losses: u8,
+}
+
+impl<'a> TransferView<'a> {
+    #[inline(always)]
+    pub fn claim_request(&self) -> ClaimRequest<'a> {
+        let (age, may_ride) = (Age::new(self.since, self.transfer.identity), self.may_ride());
+        let (postings, is_backed) = (self.postings, self.backing == FundsCheck::Shown);
+        ClaimRequest { postings, age, stamp: self.stamp, may_ride, is_backed, is_watched: false }
+    }
+
+    #[inline]
+    pub fn may_ride(&self) -> bool {
+        self.losses < RIDING_LOSSES_MAX
+    }
 }
 
 /// A transfer that is parked or being attempted. There is one at a time for an identity.
@@ -50,7 +89,6 @@ pub struct PendingTransfer {
     pub forbidden: Option<(WalletId, Reason)>,
     pub currency: Option<Currency>,
     pub postings: Few<Posting>,
-    pub place: Place,
     /// Other requests with this identity. Their content conflicts only with a final outcome.
     pub joiners: Vec<(Caller, Timestamp, Transfer)>,
     /// How many of those, from the first, were here before it was looked at.
@@ -58,7 +96,6 @@ pub struct PendingTransfer {
 }
 
 impl PendingTransfer {
-    #[inline(always)]
     pub fn new(
         key: TransferKey,
         caller: Option<Caller>,
@@ -66,14 +103,12 @@ impl PendingTransfer {
         transfer: Transfer,
         postings: Few<Posting>,
     ) -> Self {
-        let debits = transfer.legs.iter().filter(|leg| leg.change < 0).count();
-        let pays_here = debits == postings.iter().filter(|it| it.change < 0).count();
         Self {
             caller,
             stamp,
             since: stamp,
             second_clock: None,
-            backing: if pays_here { FundsCheck::Shown } else { FundsCheck::Unknown },
+            backing: FundsCheck::of(&transfer, &postings),
             are_wallets_checked: postings.len() == transfer.legs.len(),
             losses: 0,
             may_defer_decline: true,
@@ -82,26 +117,21 @@ impl PendingTransfer {
             forbidden: None,
             currency: None,
             postings,
-            place: Place::default(),
             joiners: vec![],
             early_joiners: 0,
         }
     }
 
     #[inline]
-    pub fn claim_request(&self) -> ClaimRequest<'_> {
-        let (age, may_ride) = (Age::new(self.since, self.transfer.identity), self.may_ride());
-        let (postings, is_backed) = (&self.postings, self.backing == FundsCheck::Shown);
-        ClaimRequest { postings, age, stamp: self.stamp, may_ride, is_backed, is_watched: false }
+    pub fn view(&self) -> TransferView<'_> {
+        let Self { stamp, since, second_clock, currency, backing, losses, .. } = *self;
+        let Self { transfer, postings, .. } = self;
+        TransferView { transfer, postings, stamp, since, second_clock, currency, backing, losses }
     }
 
     #[inline]
-    pub fn may_ride(&self) -> bool {
-        self.losses < RIDING_LOSSES_MAX
-    }
-
-    pub fn has_lost(&self) -> bool {
-        self.losses > 0
+    pub fn claim_request(&self) -> ClaimRequest<'_> {
+        self.view().claim_request()
     }
 
     pub fn is_inherited(&self) -> bool {
@@ -135,13 +165,15 @@ impl PendingTransfer {
 #[derive(Clone, Copy)]
 pub struct TransferKey {
     identity: Identity,
-    hash: u64,
+    pub hash: u64,
 }
 
 /// Its entries are only pointers, so that it stays in the cache.
 pub struct Transfers {
     hasher: IdentityHash,
     table: HashTable<Box<PendingTransfer>>,
+    /// The hash of each packed one, and the sequence number of its attempt.
+    packed: HashTable<(u64, u64)>,
 }
 
 /// What finds a transfer.
@@ -172,12 +204,12 @@ impl PendingTransfer {
 
 impl Transfers {
     pub fn new(seed: u64) -> Self {
-        Self { hasher: IdentityHash(seed), table: HashTable::new() }
+        Self { hasher: IdentityHash(seed), table: HashTable::new(), packed: HashTable::new() }
     }
 
     #[inline]
     pub fn len(&self) -> usize {
-        self.table.len()
+        self.table.len() + self.packed.len()
     }
 
     #[inline]
@@ -192,13 +224,30 @@ impl Transfers {
         self.table.find_mut(hash, |it| it.transfer.identity == identity).map(|it| &mut **it)
     }
 
+    /// It errs towards yes, if a packed transfer has the same hash.
     pub fn contains_key(&self, identity: &Identity) -> bool {
-        self.get(identity).is_some()
+        let key = identity.to_key(self);
+        self.get(key).is_some() || self.find_packed(key.hash).is_some()
     }
 
     #[inline]
-    pub fn prefetch(&self, key: TransferKey) {
-        self.table.find(key.hash, |_| true).inspect(|it| prefetch_whole::<PendingTransfer>(it));
+    pub fn find_packed(&self, hash: u64) -> Option<u64> {
+        self.packed.find(hash, |it| it.0 == hash).map(|it| it.1)
+    }
+
+    #[inline]
+    pub fn insert_packed(&mut self, hash: u64, sequence: u64) {
+        self.packed.insert_unique(hash, (hash, sequence), |it| it.0);
+    }
+
+    #[inline]
+    pub fn remove_packed(&mut self, hash: u64, sequence: u64) {
+        self.packed.find_entry(hash, |it| it.1 == sequence).expect("it is packed").remove();
+    }
+
+    #[inline]
+    pub fn prefetch_packed(&self, hash: u64) {
+        self.packed.find(hash, |_| true).inspect(|&it| prefetch(it));
     }
 
     /// Its identity must not be here yet.
@@ -221,6 +270,7 @@ impl Transfers {
     /// See [`shrink_after_burst`](super::tables::shrink_after_burst).
     pub fn shrink(&mut self, needed: usize) {
         self.table.shrink_to(4 * self.len().max(needed).max(16), |it| it.hash);
+        self.packed.shrink_to(4 * self.len().max(needed).max(16), |it| it.0);
     }
 }
 

@@ -11,6 +11,7 @@ use meridian_protocol::wire::{Batch, Stamped};
 
 use super::Leadership;
 use super::escrow::Place;
+use super::packed::Subject;
 use crate::ledger::{Ledger, PrepareNumber};
 
 impl Leadership {
@@ -24,10 +25,10 @@ impl Leadership {
                 && attempt.votes_missing == 1
             {
                 if step == 1 {
-                    self.transfers.prefetch(attempt.transfer);
+                    self.prefetch_subject(&attempt.subject);
                     ledger.state.prepared.prefetch(attempt.prepare);
                 } else {
-                    self.prefetch_postings(ledger, attempt.prepare, Place::default());
+                    self.prefetch_postings(ledger, attempt.prepare, attempt.place);
                 }
             }
         }
@@ -66,9 +67,16 @@ impl Leadership {
         let own = open.filter(|it| it.1.owner == ledger.group);
         for attempt in own.filter_map(|it| self.attempts.get(it.1.serial)) {
             if attempt.votes_missing == 0 {
-                self.transfers.prefetch(attempt.transfer);
-                self.prefetch_postings(ledger, attempt.prepare, Place::default());
+                self.prefetch_subject(&attempt.subject);
+                self.prefetch_postings(ledger, attempt.prepare, attempt.place);
             }
+        }
+    }
+
+    #[inline(always)]
+    fn prefetch_subject(&self, subject: &Subject) {
+        if let Subject::Packed(packed) = subject {
+            self.transfers.prefetch_packed(packed.hash);
         }
     }
 

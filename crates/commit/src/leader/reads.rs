@@ -366,6 +366,9 @@ impl<B: Book> Leader<'_, B> {
                 Err(Obstacle::Lease)
             }
             Query::Lookup(identity) => match self.leadership.transfers.get(identity) {
+                None if self.leadership.transfers.contains_key(identity) => {
+                    Ok((at, Answer::Found(Found::Pending)))
+                }
                 None => Ok(self
                     .ledger
                     .final_outcome(*identity)?

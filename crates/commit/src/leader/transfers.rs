@@ -10,7 +10,8 @@ use meridian_protocol::{Caller, timing};
 use meridian_time::{Span, Timestamp};
 
 use super::escrow::{EscrowVerdict, Waiter};
-use super::pending::{PendingTransfer, RIDING_LOSSES_MAX, ToKey};
+use super::packed::{PackedTransfer, Subject};
+use super::pending::{FundsCheck, PendingTransfer, RIDING_LOSSES_MAX, TransferView};
 use super::{Leader, LookupError, RareAfterCommit};
 use crate::ledger::Record;
 
@@ -22,7 +23,7 @@ const LOSSES_MAX: u8 = 16;
 
 impl<B: Book> Leader<'_, B> {
     pub(super) fn transfer(&mut self, caller: Caller, stamp: Timestamp, transfer: &Transfer) {
-        if let Some(underway) = self.take_transfer(caller, stamp, None, transfer) {
+        if let Some(underway) = self.take_transfer(caller, stamp, None, transfer, true) {
             self.schedule_own(underway);
         }
     }
@@ -39,24 +40,26 @@ impl<B: Book> Leader<'_, B> {
         {
             None => self.answer(caller, stamp, Answer::NeedsWitness),
             second_clock => {
-                if let Some(underway) = self.take_transfer(caller, stamp, second_clock, transfer) {
+                if let Some(underway) =
+                    self.take_transfer(caller, stamp, second_clock, transfer, true)
+                {
                     self.schedule_own(underway);
                 }
             }
         }
     }
 
-    /// Returns it if it needs a try of its own.
-    #[inline]
+    /// Returns it if it is yet to be scheduled. One that `is_alone` brings no joiners with it, and may begin at once.
     fn take_transfer(
         &mut self,
         caller: Caller,
         stamp: Timestamp,
         second_clock: Option<GroupId>,
         transfer: &Transfer,
+        is_alone: bool,
     ) -> Option<Box<PendingTransfer>> {
         let (identity, is_hasty) = (transfer.identity, second_clock.is_some());
-        let key = identity.to_key(&self.leadership.transfers);
+        let key = self.unpack_by_identity(&identity);
         if let Some(underway) = self.leadership.transfers.get_mut(key) {
             if underway.caller == Some(caller) || underway.joiners.iter().any(|j| j.0 == caller) {
                 return None;
@@ -102,14 +105,30 @@ impl<B: Book> Leader<'_, B> {
             (transfer, None)
         };
         let (sharding, group) = (self.lane.turn.config.topology.sharding, self.group());
-        let own_legs = transfer.legs.iter().filter(|leg| sharding.group_of(leg.wallet) == group);
+        let is_own = |wallet| wallet == identity.owner || sharding.group_of(wallet) == group;
+        let own_legs = transfer.legs.iter().filter(|leg| is_own(leg.wallet));
         let (plan, mut currency) = (transfer.plan_for(group, sharding), transfer.currency);
         match self.look_up(own_legs, plan.as_deref(), stamp, &mut currency) {
-            Ok(postings) => {
-                let underway =
-                    PendingTransfer::new(key, Some(caller), stamp, transfer.clone(), postings);
+            Ok(ref postings) => {
+                let since = self.leadership.seniority.since(identity, stamp);
+                let (backing, losses) = (FundsCheck::of(transfer, postings), 0);
+                let view = TransferView {
+                    transfer,
+                    postings,
+                    stamp,
+                    since,
+                    second_clock,
+                    currency,
+                    backing,
+                    losses,
+                };
+                if is_alone && self.begin_packed(caller, key.hash, &view) {
+                    return None;
+                }
+                let (transfer, postings) = (transfer.clone(), postings.clone());
+                let underway = PendingTransfer::new(key, Some(caller), stamp, transfer, postings);
                 let mut underway = self.leadership.spare_transfers.boxed(underway);
-                underway.since = self.leadership.seniority.since(identity, stamp);
+                underway.since = since;
                 self.lane.turn.counters.ages_kept += u64::from(underway.since < stamp);
                 (underway.currency, underway.second_clock) = (currency, second_clock);
                 underway.forbidden = forbidden;
@@ -124,6 +143,29 @@ impl<B: Book> Leader<'_, B> {
             }
         }
         None
+    }
+
+    /// Returns false, with nothing done, unless the transfer can be claimed now and can stay [packed](super::packed).
+    #[inline(always)]
+    fn begin_packed(&mut self, caller: Caller, hash: u64, view: &TransferView) -> bool {
+        let (TransferView { stamp, second_clock, .. }, sequence) =
+            (*view, self.leadership.next_sequence);
+        let subject =
+            |body| Subject::Packed(PackedTransfer { caller, stamp, second_clock, hash, body });
+        let has_begun = view.transfer.operation.is_none()
+            && (view.since, view.backing) == (stamp, FundsCheck::Shown)
+            && !self.leadership.lacks_disk_room
+            && self.rule(view.claim_request()) == EscrowVerdict::Claim
+            && self.begin(
+                view,
+                self.leadership.stamp_above_floor(stamp),
+                EscrowVerdict::Claim,
+                subject,
+            );
+        if has_begun {
+            self.leadership.transfers.insert_packed(hash, sequence);
+        }
+        has_begun
     }
 
     pub(super) fn retry_own(&mut self, identity: Identity) {
@@ -188,7 +230,9 @@ impl<B: Book> Leader<'_, B> {
                 return self.reply(underway, stamp, Answer::NeedsWitness);
             }
             ruling @ (EscrowVerdict::Claim | EscrowVerdict::Ride | EscrowVerdict::Unbacked) => {
-                if !self.begin(&mut underway, stamp, ruling) {
+                if !self
+                    .begin(&underway.view(), stamp, ruling, |_| Subject::Unpacked(underway.key()))
+                {
                     return self.reply(underway, stamp, Answer::Again);
                 }
             }
@@ -373,7 +417,7 @@ impl<B: Book> Leader<'_, B> {
         }
         self.leadership.spare_transfers.give_back(underway);
         while let Some((caller, stamp, transfer)) = joiners.next() {
-            if let Some(mut next) = self.take_transfer(caller, stamp, None, &transfer) {
+            if let Some(mut next) = self.take_transfer(caller, stamp, None, &transfer, false) {
                 (next.early_joiners, next.joiners) = (joiners.len(), joiners.collect());
                 return self.schedule_own(next);
             }

@@ -111,7 +111,7 @@ impl Default for Body {
 }
 
 impl Body {
-    fn new(packed: &[u8]) -> Option<Self> {
+    pub(super) fn new(packed: &[u8]) -> Option<Self> {
         let mut body = Self::default();
         body.fill(packed, packed.len()).map(|()| body)
     }

@@ -19,7 +19,7 @@ use meridian_protocol::sizes::{ENTRY_BYTES_FULL, ENTRY_BYTES_MAX};
 use meridian_protocol::wire::{self, AttemptId};
 use meridian_time::Timestamp;
 
-use super::body::{self, Posting};
+use super::body::{self, Body, Posting};
 use super::record::{PrepareNumber, Record};
 
 const BEGIN: u8 = 0;
@@ -86,13 +86,25 @@ fn step(input: &mut Unpacker, latest: &mut u64) -> Option<u64> {
     Some(*latest)
 }
 
-/// Records that are yet to be proposed. However many come at once, they are cut into entries of a
+/// Where a [`Draft`] has the body of a Begin.
+#[derive(Clone, Copy)]
+pub struct BodyPosition {
+    entry: u32,
+    offset: u32,
+}
+
+/// Records that are yet to be applied. However many come at once, they are cut into entries of a
 /// bounded size, and any prefix of those may be all that commits.
 #[derive(Default)]
 pub struct Draft {
-    /// The entries that take no more records, oldest first, and their bytes.
-    full: VecDeque<Vec<u8>>,
+    /// The entries that take no more records, oldest first.
+    closed: VecDeque<Vec<u8>>,
+    /// How many of those have been proposed, and the bytes of the others.
+    proposed: usize,
     full_bytes: usize,
+    /// How many have left `closed`. It wraps.
+    applied: u32,
+    spare: Vec<u8>,
     /// The entry that is being put together.
     bytes: Vec<u8>,
     latest: Latest,
@@ -110,35 +122,58 @@ impl Draft {
 
     /// How many entries come before the one that has the newest record.
     pub fn entries_ahead(&self) -> u64 {
-        self.full.len() as u64
+        (self.closed.len() - self.proposed) as u64
     }
 
-    /// The oldest entry.
+    /// The oldest entry that has not been proposed. The log keeps it, so it gets no more room than it needs.
     pub fn take(&mut self) -> Vec<u8> {
-        let full = self.full.pop_front().inspect(|entry| self.full_bytes -= entry.len());
-        full.unwrap_or_else(|| self.finish())
-    }
-
-    /// The log keeps the entry, so it gets no more room than it needs.
-    fn finish(&mut self) -> Vec<u8> {
-        assert!(self.bytes.len() <= ENTRY_BYTES_MAX, "an entry of {} bytes", self.bytes.len());
-        let entry = self.bytes.clone();
-        self.bytes.clear();
-        self.latest = Latest::default();
+        if self.entries_ahead() == 0 {
+            self.close_entry();
+        }
+        let entry = self.closed[self.proposed].clone();
+        (self.proposed, self.full_bytes) = (self.proposed + 1, self.full_bytes - entry.len());
         entry
     }
 
-    #[inline]
+    /// The oldest entry has been applied, so the ledger has its bodies now.
+    pub fn forget_oldest(&mut self) {
+        if let Some(entry) = self.closed.pop_front_if(|_| self.proposed > 0) {
+            (self.proposed, self.applied) = (self.proposed - 1, self.applied.wrapping_add(1));
+            self.spare = entry;
+        }
+    }
+
+    /// Its entry must not have been applied.
+    pub fn body(&self, BodyPosition { entry, offset }: BodyPosition) -> Body {
+        let entry = self.closed.get(entry.wrapping_sub(self.applied) as usize);
+        let packed = Unpacker(&entry.unwrap_or(&self.bytes)[offset as usize..]).sized();
+        packed.and_then(Body::new).expect("we packed it")
+    }
+
+    #[inline(never)]
+    fn close_entry(&mut self) {
+        assert!(self.bytes.len() <= ENTRY_BYTES_MAX, "an entry of {} bytes", self.bytes.len());
+        self.full_bytes += self.bytes.len();
+        self.spare.clear();
+        self.closed.push_back(std::mem::replace(&mut self.bytes, std::mem::take(&mut self.spare)));
+        self.latest = Latest::default();
+    }
+
+    #[inline(always)]
     fn make_room(&mut self) {
         if self.bytes.len() >= ENTRY_BYTES_FULL {
-            let entry = self.finish();
-            self.full_bytes += entry.len();
-            self.full.push_back(entry);
+            self.close_entry();
         }
     }
 
     #[inline]
-    pub fn begin(&mut self, serial: Serial, stamp: Timestamp, own: &[Posting], all: &Transfer) {
+    pub fn begin(
+        &mut self,
+        serial: Serial,
+        stamp: Timestamp,
+        own: &[Posting],
+        all: &Transfer,
+    ) -> BodyPosition {
         self.make_room();
         let Self { bytes, latest, .. } = self;
         prefetch_end(bytes);
@@ -148,7 +183,9 @@ impl Draft {
         }
         latest.own = serial;
         put_step(bytes, &mut latest.stamp, stamp.as_nanos() as u64);
-        put_sized(&mut self.bytes, |out| body::pack_with_transfer(out, own, all));
+        let offset = bytes.len() as u32;
+        put_sized(bytes, |out| body::pack_with_transfer(out, own, all));
+        BodyPosition { entry: self.applied.wrapping_add(self.closed.len() as u32), offset }
     }
 
     #[inline]
@@ -340,5 +377,26 @@ fn numbers_come_back_on_both_sides_of_a_short_step() {
         assert!(
             matches!(items.next(), Some(Item::Commit { prepare, .. }) if prepare == own.sequence)
         );
+    }
+}
+
+#[test]
+fn a_body_is_found_until_its_entry_is_applied_wherever_that_waits() {
+    let legs = [(1, -5), (2, 5)].map(|(wallet, change)| meridian_model::Leg { wallet, change });
+    let transfer =
+        |id| Transfer::new(id, None, legs.into_iter().collect(), None, "r".repeat(100).into());
+    let (mut draft, mut unapplied) = (Draft { applied: u32::MAX, ..Draft::default() }, vec![]);
+    for id in 0..20_000 {
+        let at = draft.begin(Serial::default(), Timestamp::MAX, &[], &transfer(id).unwrap());
+        unapplied.push((id, at));
+        if id % 5_000 == 4_999 {
+            draft.forget_oldest();
+            draft.take();
+            unapplied.retain(|(_, at)| at.entry != draft.applied.wrapping_sub(1));
+            assert!(draft.entries_ahead() > 0);
+            for &(id, at) in &unapplied {
+                assert_eq!(Ok(draft.body(at).transfer()), transfer(id));
+            }
+        }
     }
 }

@@ -38,9 +38,9 @@ pub use checks::Flaw;
 use checks::require;
 use digest::Digests;
 pub use digest::check_saved_history;
-pub use entry::Draft;
 #[cfg(feature = "sabotage")]
 pub use entry::decode_all;
+pub use entry::{BodyPosition, Draft};
 use entry::{Item, Items};
 pub use pairs::{Baseline, Second, second_at_or_above, second_at_or_below, timestamp_of};
 use participant_votes::ParticipantVotes;
