@@ -21,7 +21,9 @@ pub use few::Few;
 pub use fingerprint::Fingerprint;
 pub use operation::*;
 pub use plan::*;
-pub use prefetch::{prefetch, prefetch_all, prefetch_beyond, prefetch_end, prefetch_whole};
+pub use prefetch::{
+    fill_vacant, prefetch, prefetch_all, prefetch_beyond, prefetch_end, prefetch_whole,
+};
 pub use request::*;
 pub use settings::*;
 pub use topology::*;

@@ -57,3 +57,11 @@ pub fn prefetch_beyond<T>(value: &T, bytes: usize) {
     #[cfg(not(target_arch = "x86_64"))]
     let _ = address;
 }
+
+/// Unlike [`Option::insert`] it does not read the place first, and so lets a large value be built right there.
+#[inline(always)]
+pub fn fill_vacant<T>(place: &mut Option<T>, value: T) -> &mut T {
+    debug_assert!(place.is_none(), "its value would leak");
+    std::mem::forget(place.replace(value));
+    place.as_mut().expect("it was just filled")
+}

@@ -17,8 +17,10 @@ use meridian_protocol::ports::{Book, Disagreement, Reconciling};
 use meridian_time::Timestamp;
 use rustc_hash::FxHashMap;
 
-use super::pairs::{Baseline, Pair, Second, leg_hasher, second_at_or_above, timestamp_of};
-use super::{Ledger, PrepareNumber, Prepared};
+use super::Ledger;
+use super::pairs::{
+    Baseline, Pair, Second, commit_hash, leg_hash, second_at_or_above, timestamp_of,
+};
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub enum AgreementRecord {
@@ -126,27 +128,29 @@ impl Agreement {
     }
 }
 
-impl<B: Book> Ledger<B> {
-    /// For a Commit in the log, and not a posting ahead of it, so that every replica has the same sums.
-    #[inline]
-    pub(super) fn add_to_sums(&mut self, number: PrepareNumber, timestamp: Timestamp) {
-        let Some(Prepared { attempt, body, .. }) = self.state.prepared.get(number) else { return };
-        let (pairs, second) = (&mut self.state.agreement.pairs, second_at_or_above(timestamp));
-        let identity = body.identity();
-        let hash = leg_hasher(Position { timestamp, identity });
-        if attempt.owner != self.group {
-            let pair = pairs.entry(attempt.owner).or_default();
-            return body.for_each_posting(|posting| pair.add(second, hash(posting.change)));
-        }
-        let mut legs = body.legs();
-        for leg in std::iter::from_fn(|| legs.next()).filter(|leg| leg.wallet != identity.owner) {
-            let peer = self.sharding.group_of(leg.wallet);
-            if peer != self.group {
-                pairs.entry(peer).or_default().add(second, hash(leg.change));
-            }
-        }
+/// Adds the legs of one commit to the sums. That is done for a Commit in the log, and not for a posting ahead
+/// of it, so that every replica has the same sums.
+pub(super) struct Summing<'a> {
+    pairs: &'a mut FxHashMap<GroupId, Pair>,
+    second: Second,
+    commit: u64,
+}
+
+impl<'a> Summing<'a> {
+    #[inline(always)]
+    pub fn of(agreement: &'a mut Agreement, position: Position) -> Self {
+        let second = second_at_or_above(position.timestamp);
+        Self { pairs: &mut agreement.pairs, second, commit: commit_hash(position) }
     }
 
+    /// For a leg that one of us posts for the other's transfer.
+    #[inline(always)]
+    pub fn add(&mut self, peer: GroupId, change: i64) {
+        self.pairs.entry(peer).or_default().add(self.second, leg_hash(self.commit, change));
+    }
+}
+
+impl<B: Book> Ledger<B> {
     pub(super) fn apply_agreement(&mut self, record: AgreementRecord) {
         let (group, safe_time) = (self.group, self.safe_time());
         let peers = (0..self.sharding.groups).filter(|&peer| peer != group);

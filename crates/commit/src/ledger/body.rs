@@ -101,6 +101,16 @@ pub fn pack_with_plan(
     }
 }
 
+/// Few Prepares have several, and the loops over all the others are tighter without this.
+#[cold]
+#[inline(never)]
+fn further_posting(mut input: Unpacker) -> (Posting, Unpacker) {
+    (Posting::plain(input.small().expect(INTACT), input.signed().expect(INTACT)), input)
+}
+
+/// From place `SHORT_BYTES - n` on, it keeps the first n bytes.
+const MASK: [[u8; SHORT_BYTES]; 2] = [[u8::MAX; SHORT_BYTES], [0; SHORT_BYTES]];
+
 impl Default for Body {
     #[inline(always)]
     fn default() -> Self {
@@ -133,7 +143,15 @@ impl Body {
             (_, []) => {}
             (Tail::Short { length, bytes }, tail) if tail.len() <= SHORT_BYTES => {
                 *length = tail.len() as u8;
-                bytes[..tail.len()].copy_from_slice(tail);
+                // A copy of a fixed length needs no call and no branch.
+                let mask =
+                    MASK.as_flattened()[SHORT_BYTES - tail.len()..].first_chunk::<SHORT_BYTES>();
+                match input.0.first_chunk::<SHORT_BYTES>().zip(mask) {
+                    Some((padded, mask)) => {
+                        *bytes = std::array::from_fn(|at| padded[at] & mask[at])
+                    }
+                    None => bytes[..tail.len()].copy_from_slice(tail),
+                }
             }
             (_, tail) => self.tail = Tail::Long(tail.into()),
         }
@@ -173,8 +191,7 @@ impl Body {
         for left in (0..self.postings).rev() {
             each(posting);
             if left > 0 {
-                posting =
-                    Posting::plain(input.small().expect(INTACT), input.signed().expect(INTACT));
+                (posting, input) = further_posting(input);
             }
         }
         input.0
@@ -184,9 +201,7 @@ impl Body {
     /// owner's group that is at most a [`GroupPlan`].
     #[inline(always)]
     pub fn unpack(&self, mut each: impl FnMut(Identity, Posting)) -> (Identity, &[u8]) {
-        let (tail, length) = self.padded_tail();
-        let rest = self.pass_postings(|posting| each(self.identity, posting));
-        (self.identity, &tail[tail.len() - rest.len()..length])
+        (self.identity, self.content(|posting| each(self.identity, posting)).0)
     }
 
     #[inline(always)]
@@ -194,10 +209,11 @@ impl Body {
         self.pass_postings(each);
     }
 
-    /// Only the owner's group has them.
+    /// Shows each posting. Returns the content, and a reader of the legs that it has in the owner's group.
     #[inline(always)]
-    pub(super) fn legs(&self) -> Legs<'_> {
-        Legs::of(self.pass_postings(|_| ()))
+    pub(super) fn content(&self, each: impl FnMut(Posting)) -> (&[u8], Legs<'_>) {
+        let ((tail, length), rest) = (self.padded_tail(), self.pass_postings(each));
+        (&tail[tail.len() - rest.len()..length], Legs::of(rest))
     }
 
     pub fn postings(&self) -> Few<Posting> {

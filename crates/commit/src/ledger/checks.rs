@@ -56,15 +56,23 @@ impl<'a> Legs<'a> {
         self.input.leg().inspect(|leg| self.sum += i128::from(leg.change))
     }
 
-    /// Whether this is among the legs that are left.
+    /// Whether this is among the legs that are left. It shows `each` that it passes.
     #[inline(always)]
-    pub fn skip_to(&mut self, wanted: Leg) -> bool {
-        std::iter::from_fn(|| self.next()).any(|leg| leg == wanted)
+    pub fn skip_to(&mut self, wanted: Leg, mut each: impl FnMut(Leg)) -> bool {
+        while let Some(leg) = self.next() {
+            each(leg);
+            if leg == wanted {
+                return true;
+            }
+        }
+        false
     }
 
     #[inline(always)]
-    pub fn sum_to_zero(&mut self) -> bool {
-        while self.next().is_some() {}
+    pub fn sum_to_zero(&mut self, mut each: impl FnMut(Leg)) -> bool {
+        while let Some(leg) = self.next() {
+            each(leg);
+        }
         self.sum == 0
     }
 

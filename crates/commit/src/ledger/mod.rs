@@ -178,6 +178,7 @@ impl<B: Book> Ledger<B> {
 
     /// No other record reads what a Commit writes. So an entry's Commits are left until its end,
     /// and then wait for memory side by side: first for their Prepares, and then for their wallets.
+    #[inline(never)]
     fn commit(&mut self, commits: &[(PrepareNumber, Timestamp)]) -> Result<(), Flaw> {
         commits.iter().for_each(|&(prepare, _)| self.state.prepared.prefetch(prepare));
         for &(prepare, _) in commits {
@@ -186,9 +187,7 @@ impl<B: Book> Ledger<B> {
             }
         }
         for &(prepare, timestamp) in commits {
-            self.try_post(prepare, timestamp)?;
-            self.add_to_sums(prepare, timestamp);
-            self.forget(prepare);
+            self.try_post::<true>(prepare, timestamp)?;
         }
         Ok(())
     }
@@ -286,7 +285,7 @@ impl<B: Book> Ledger<B> {
 
     /// Posts an attempt that is known to be committed, although the log does not say so yet.
     pub fn post(&mut self, number: PrepareNumber, timestamp: Timestamp) {
-        let posted = self.try_post(number, timestamp);
+        let posted = self.try_post::<false>(number, timestamp);
         self.note(posted);
     }
 

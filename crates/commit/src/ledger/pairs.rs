@@ -28,12 +28,15 @@ pub fn timestamp_of(second: Second) -> Timestamp {
     Timestamp::from_nanos((u64::from(second) * NANOS) as i64)
 }
 
-/// Returns the hash of a leg of this commit, given its change.
 #[inline(always)]
-pub fn leg_hasher(Position { timestamp, identity }: Position) -> impl Fn(i64) -> u64 {
+pub fn commit_hash(Position { timestamp, identity }: Position) -> u64 {
     let (high, low) = ((identity.id >> 64) as u64, identity.id as u64);
-    let commit = hash_words([timestamp.as_nanos() as u64, identity.owner, high, low]);
-    move |change| scatter(commit ^ change as u64)
+    hash_words([timestamp.as_nanos() as u64, identity.owner, high, low])
+}
+
+#[inline(always)]
+pub fn leg_hash(commit: u64, change: i64) -> u64 {
+    scatter(commit ^ change as u64)
 }
 
 /// The last comparison that was logged. Until there is one, both sums are taken to begin at zero.

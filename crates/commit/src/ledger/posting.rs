@@ -6,8 +6,9 @@ use meridian_money::ActionKind;
 use meridian_protocol::ports::{Account, Book, Breach, PackedDecision, Rule, Tally, TallyKey};
 use meridian_time::Timestamp;
 
+use super::agreement::Summing;
 use super::checks::{self, require};
-use super::{Flaw, Ledger, NOT_OPEN, Posting, PrepareNumber, digest};
+use super::{Digests, Flaw, Ledger, NOT_OPEN, Posting, PrepareNumber, digest};
 
 /// What a commit at `position` adds to this book's tallies. `content` is its packed transfer, or what a
 /// participant has of it. Nothing else matters, so a book can be rebuilt from decisions in any order.
@@ -49,57 +50,88 @@ fn may_pass_limit(content: &[u8], wallet: WalletId) -> bool {
         .is_some_and(|plan| ActionKind::of(plan.action_on(wallet), 0).may_pass_limit())
 }
 
+#[cold]
+fn add_tallies(book: &mut impl Book, digests: &mut Digests, position: Position, content: &[u8]) {
+    for (key, amount) in tallies_of(book, position, content) {
+        digests.tally(key, amount);
+        book.add_to_tally(key, amount, position.timestamp);
+    }
+}
+
 impl<B: Book> Ledger<B> {
-    pub(super) fn try_post(
+    /// Posts a commit, unless that has been done. If its record `IS_LOGGED`, it is also added to the sums and its
+    /// Prepare is forgotten. All that takes one pass over the legs.
+    #[inline(always)]
+    pub(super) fn try_post<const IS_LOGGED: bool>(
         &mut self,
         number: PrepareNumber,
         timestamp: Timestamp,
     ) -> Result<(), Flaw> {
-        let prepared = self.state.prepared.get_mut(number).ok_or(NOT_OPEN)?;
-        let attempt = prepared.attempt;
-        if let Some(earlier) = prepared.committed.replace(timestamp) {
-            return require(earlier == timestamp, "an attempt commits at two timestamps");
-        }
+        let &mut Self { group, sharding, ref mut book, ref mut state, .. } = self;
+        let (prepared, digests) =
+            (state.prepared.get_mut(number).ok_or(NOT_OPEN)?, &mut state.digests);
+        let earlier = prepared.committed.replace(timestamp);
+        require(earlier.is_none_or(|it| it == timestamp), "an attempt commits at two timestamps")?;
         require(timestamp >= prepared.stamp, "an attempt commits below its Prepare")?;
-        let (book, digests) = (&mut self.book, &mut self.state.digests);
-        let mut are_open = true;
-        let (identity, content) = prepared.body.unpack(|_, it| are_open &= digests.has(it.slot));
-        require(are_open, "its log posts to a wallet that it never opened")?;
-        let (position, mut broken) = (Position { timestamp, identity }, None);
-        let mut legs = (attempt.owner == self.group).then(|| prepared.body.legs());
-        prepared.body.for_each_posting(|posting @ Posting { slot, change, .. }| {
-            let Account { wallet, balance, .. } = book.account(slot);
-            let state = || book.account(slot).state(book.amendments(slot), 0);
-            let is_stray = legs.as_mut().is_some_and(|legs| !legs.skip_to(Leg { wallet, change }));
-            let by_amount = checks::broken_by_posting(balance, change, state)
-                .filter(|&rule| rule != Rule::NoOverdraft || !may_pass_limit(content, wallet));
-            if let Some(rule) = is_stray.then_some(Rule::BalancedLegs).or(by_amount) {
-                broken.get_or_insert((rule, wallet, slot));
+        let (attempt, body, identity) =
+            (prepared.attempt, &prepared.body, prepared.body.identity());
+        let (position, is_own, mut are_open) =
+            (Position { timestamp, identity }, attempt.owner == group, true);
+        let mut summing = IS_LOGGED.then(|| Summing::of(&mut state.agreement, position));
+        let (content, mut legs) = body.content(|posting| {
+            are_open &= digests.has(posting.slot);
+            if !is_own && let Some(summing) = &mut summing {
+                summing.add(attempt.owner, posting.change);
             }
-            digests.post(wallet, balance, position, posting);
-            book.post(slot, position, change);
         });
-        let mut may_have_plan = !content.is_empty();
-        if let Some(mut legs) = legs {
-            if !legs.sum_to_zero() {
-                broken.get_or_insert((Rule::BalancedLegs, identity.owner, 0));
+        require(are_open, "its log posts to a wallet that it never opened")?;
+        let mut sum = |leg: Leg| {
+            if leg.wallet != identity.owner
+                && let Some(summing) = &mut summing
+                && let peer = sharding.group_of(leg.wallet)
+                && peer != group
+            {
+                summing.add(peer, leg.change);
             }
-            may_have_plan = legs.rest().may_have_plan();
-            let decision = PackedDecision::confirmed(position, attempt.serial, content);
-            digests.decide(&decision);
-            book.decide_packed(&decision);
+        };
+        let (bytes, mut broken) = (body.bytes(), None);
+        if earlier.is_none() {
+            body.for_each_posting(|posting @ Posting { slot, change, .. }| {
+                let Account { wallet, balance, .. } = book.account(slot);
+                let state = || book.account(slot).state(book.amendments(slot), 0);
+                let is_stray = is_own && !legs.skip_to(Leg { wallet, change }, &mut sum);
+                let by_amount = checks::broken_by_posting(balance, change, state)
+                    .filter(|&rule| rule != Rule::NoOverdraft || !may_pass_limit(content, wallet));
+                if let Some(rule) = is_stray.then_some(Rule::BalancedLegs).or(by_amount) {
+                    broken.get_or_insert((rule, wallet, slot));
+                }
+                digests.post(wallet, balance, position, posting);
+                book.post(slot, position, change);
+            });
         }
-        if may_have_plan {
-            for (key, amount) in tallies_of(book, position, content) {
-                digests.tally(key, amount);
-                book.add_to_tally(key, amount, timestamp);
+        if is_own && !legs.sum_to_zero(sum) {
+            broken.get_or_insert((Rule::BalancedLegs, identity.owner, 0));
+        }
+        if earlier.is_none() {
+            if is_own {
+                let decision = PackedDecision::confirmed(position, attempt.serial, content);
+                digests.decide(&decision);
+                book.decide_packed(&decision);
             }
+            if !content.is_empty() && (!is_own || legs.rest().may_have_plan()) {
+                add_tallies(book, digests, position, content);
+            }
+            if let Some((rule, wallet, slot)) = broken.filter(|_| state.breach.is_none()) {
+                // A wrong balance in this book would look the same, and is this replica's fault alone.
+                digests.check_segment(book, digest::segment_of(slot))?;
+                state.breach = Some(Breach { rule, wallet, timestamp });
+            }
+            state.decided(group, number, Some(timestamp))?;
         }
-        if let Some((rule, wallet, slot)) = broken.filter(|_| self.state.breach.is_none()) {
-            // A wrong balance in this book would look the same, and is this replica's fault alone.
-            digests.check_segment(book, digest::segment_of(slot))?;
-            self.state.breach = Some(Breach { rule, wallet, timestamp });
+        if IS_LOGGED {
+            self.prepared_bytes -= bytes;
+            self.state.prepared.remove(number);
         }
-        self.state.decided(self.group, number, Some(timestamp))
+        Ok(())
     }
 }

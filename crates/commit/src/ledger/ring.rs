@@ -1,28 +1,29 @@
 //! Items that are numbered as they come and leave in nearly the same order: found by their number
 //! with no hashing, and lying side by side in memory.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
+use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridian_model::{prefetch_beyond, prefetch_whole};
+use meridian_model::{fill_vacant, prefetch_whole};
 
 /// An item may hold this many vacant places open before it is moved aside.
 const SLACK: usize = 256;
 /// In places.
-const WRITE_AHEAD: usize = 8;
+const WRITE_AHEAD: u64 = 8;
 /// In calls of [`Ring::tidy`]. It spans many batches, between which a ring may be empty.
 const PEAK_MEMORY: usize = 256;
 
-#[derive(BorshSerialize, BorshDeserialize)]
 pub struct Ring<T> {
-    /// The number of the first place.
+    /// The numbers that have a place. All other places are vacant.
     first: u64,
-    places: VecDeque<Option<T>>,
-    occupied: u64,
+    span: usize,
+    /// A power of two of them, or none. The low bits of a number are its place.
+    places: Box<[Option<T>]>,
+    occupied: usize,
     /// Items below `first` that stayed long after those around them left.
     stragglers: BTreeMap<u64, T>,
-    /// About the most places that it has lately had.
-    #[borsh(skip)]
+    /// About the widest span that it has lately had.
     peak: usize,
 }
 
@@ -34,108 +35,147 @@ impl<T> Default for Ring<T> {
 
 impl<T> Ring<T> {
     pub fn starting_at(first: u64) -> Self {
-        Self { first, places: VecDeque::new(), occupied: 0, stragglers: BTreeMap::new(), peak: 0 }
+        let (places, stragglers) = Default::default();
+        Self { first, span: 0, places, occupied: 0, stragglers, peak: 0 }
     }
 
     pub fn len(&self) -> usize {
-        self.occupied as usize + self.stragglers.len()
+        self.occupied + self.stragglers.len()
     }
 
     pub fn next_number(&self) -> u64 {
-        self.first + self.places.len() as u64
+        self.first + self.span as u64
+    }
+
+    #[inline(always)]
+    fn has_place(&self, number: u64) -> bool {
+        number.wrapping_sub(self.first) < self.span as u64
+    }
+
+    #[inline(always)]
+    fn index(&self, number: u64) -> usize {
+        number as usize & self.places.len().wrapping_sub(1)
+    }
+
+    #[inline(always)]
+    fn place(&mut self, number: u64) -> &mut Option<T> {
+        &mut self.places[self.index(number)]
     }
 
     /// `number` is at least the next one. Those in between stay vacant.
     #[inline(always)]
     pub fn insert(&mut self, number: u64, item: T) -> &mut T {
-        if number != self.next_number() {
-            self.skip_to(number);
-        }
-        self.push(item)
-    }
-
-    fn skip_to(&mut self, number: u64) {
         let gap = number.checked_sub(self.next_number()).expect("numbers rise") as usize;
-        if gap > 4 * self.places.len() + SLACK {
-            let placed = (self.first..).zip(self.places.drain(..));
-            self.stragglers.extend(placed.filter_map(|(number, item)| Some((number, item?))));
-            (self.first, self.occupied) = (number, 0);
-        } else {
-            self.places.resize_with(self.places.len() + gap, || None);
+        if gap >= self.places.len() - self.span {
+            self.make_room_for(number, gap);
         }
+        (self.span, self.occupied) = ((number - self.first) as usize + 1, self.occupied + 1);
+        self.prefetch(number.wrapping_add(WRITE_AHEAD));
+        fill_vacant(self.place(number), item)
     }
 
     #[inline(always)]
     pub fn push(&mut self, item: T) -> &mut T {
-        self.occupied += 1;
-        self.places.push_back(None);
-        let place = self.places.back_mut().expect("it was just added");
-        for line in 0..size_of::<T>().div_ceil(64) {
-            prefetch_beyond(place, WRITE_AHEAD * size_of::<T>() + 64 * line);
-        }
-        place.insert(item)
+        self.insert(self.next_number(), item)
     }
 
-    #[inline]
+    #[cold]
+    fn make_room_for(&mut self, number: u64, gap: usize) {
+        if self.occupied == 0 || gap > 4 * self.span + SLACK {
+            (0..self.span).for_each(|_| self.give_up_first());
+            self.first = number;
+        }
+        let needed = ((number - self.first) as usize + 1).next_power_of_two();
+        if needed > self.places.len() {
+            self.resize(needed);
+        }
+    }
+
+    #[cold]
+    fn resize(&mut self, count: usize) {
+        let mut places: Box<[_]> = (0..count).map(|_| None).collect();
+        for number in self.first..self.next_number() {
+            places[number as usize % count] = self.place(number).take();
+        }
+        self.places = places;
+    }
+
+    fn give_up_first(&mut self) {
+        if let Some(item) = self.place(self.first).take() {
+            self.stragglers.insert(self.first, item);
+            self.occupied -= 1;
+        }
+        (self.first, self.span) = (self.first + 1, self.span - 1);
+    }
+
+    #[inline(always)]
     pub fn get(&self, number: u64) -> Option<&T> {
-        match number.checked_sub(self.first) {
-            Some(at) => self.places.get(at as usize)?.as_ref(),
-            None => self.stragglers.get(&number),
+        if self.has_place(number) {
+            self.places[self.index(number)].as_ref()
+        } else {
+            self.straggler(number)
         }
     }
 
-    #[inline]
-    pub fn prefetch(&self, number: u64) {
-        self.places.get(number.wrapping_sub(self.first) as usize).inspect(|&it| prefetch_whole(it));
-    }
-
-    #[inline]
+    #[inline(always)]
     pub fn get_mut(&mut self, number: u64) -> Option<&mut T> {
-        match number.checked_sub(self.first) {
-            Some(at) => self.places.get_mut(at as usize)?.as_mut(),
-            None => self.stragglers.get_mut(&number),
+        if self.has_place(number) {
+            self.place(number).as_mut()
+        } else {
+            self.straggler_mut(number)
         }
+    }
+
+    #[cold]
+    fn straggler(&self, number: u64) -> Option<&T> {
+        self.stragglers.get(&number)
+    }
+
+    #[cold]
+    fn straggler_mut(&mut self, number: u64) -> Option<&mut T> {
+        self.stragglers.get_mut(&number)
+    }
+
+    #[inline(always)]
+    pub fn prefetch(&self, number: u64) {
+        self.places.get(self.index(number)).inspect(|&it| prefetch_whole(it));
     }
 
     /// The item must be there.
     #[inline(always)]
     pub fn remove(&mut self, number: u64) {
-        match number.checked_sub(self.first) {
-            Some(at) => {
-                self.places[at as usize] = None;
-                self.occupied -= 1;
-            }
-            None => drop(self.stragglers.remove(&number)),
+        if self.has_place(number) {
+            *self.place(number) = None;
+            self.occupied -= 1;
+        } else {
+            self.take(number);
         }
     }
 
-    #[inline(always)]
+    #[inline(never)]
     pub fn take(&mut self, number: u64) -> Option<T> {
-        let Some(at) = number.checked_sub(self.first) else {
+        if !self.has_place(number) {
             return self.stragglers.remove(&number);
-        };
-        let place = self.places.get_mut(at as usize)?;
-        self.occupied -= u64::from(place.is_some());
-        place.take()
+        }
+        self.place(number).take().inspect(|_| self.occupied -= 1)
     }
 
     /// Gives up the vacant places at the front.
     pub fn tidy(&mut self) {
-        self.peak = (self.peak - self.peak.div_ceil(PEAK_MEMORY)).max(self.places.len());
+        self.peak = (self.peak - self.peak.div_ceil(PEAK_MEMORY)).max(self.span);
         loop {
-            let vacant = self.places.iter().take_while(|place| place.is_none()).count();
-            self.places.drain(..vacant);
-            self.first += vacant as u64;
-            if self.places.len() <= 4 * self.occupied as usize + SLACK {
+            let (start, end) = (self.first, self.next_number());
+            self.first =
+                (start..end).find(|&it| self.places[self.index(it)].is_some()).unwrap_or(end);
+            self.span = (end - self.first) as usize;
+            if self.span <= 4 * self.occupied + SLACK {
                 break;
             }
-            let item = self.places[0].take().expect("the vacant ones are gone");
-            self.stragglers.insert(self.first, item);
-            self.occupied -= 1;
+            self.give_up_first();
         }
         // Going round a buffer that a burst left large would miss the cache at every step.
-        if self.places.capacity() > 4 * self.peak.max(SLACK / 16) {
-            self.places.shrink_to(self.places.capacity() / 2);
+        if self.places.len() > 4 * self.peak.max(SLACK / 16) {
+            self.resize(self.places.len() / 2);
         }
     }
 
@@ -145,16 +185,37 @@ impl<T> Ring<T> {
     }
 
     pub fn iter_from(&self, number: u64) -> impl Iterator<Item = (u64, &T)> {
-        let first = number.clamp(self.first, self.next_number());
-        let placed = (first..).zip(self.places.range((first - self.first) as usize..));
-        let placed = placed.filter_map(|(number, item)| Some((number, item.as_ref()?)));
+        let placed = number.max(self.first)..self.next_number();
+        let placed = placed.filter_map(|it| Some((it, self.places[self.index(it)].as_ref()?)));
         self.stragglers.range(number..).map(|(&number, item)| (number, item)).chain(placed)
     }
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = (u64, &mut T)> {
-        let placed = (self.first..).zip(&mut self.places);
+        let (numbers, start) = (self.first..self.next_number(), self.index(self.first));
+        let (later, earlier) = self.places.split_at_mut_checked(start).unwrap_or_default();
+        let placed = numbers.zip(earlier.iter_mut().chain(later));
         let placed = placed.filter_map(|(number, item)| Some((number, item.as_mut()?)));
         self.stragglers.iter_mut().map(|(&number, item)| (number, item)).chain(placed)
+    }
+}
+
+impl<T: BorshSerialize> BorshSerialize for Ring<T> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let places = Vec::from_iter((self.first..self.next_number()).map(|it| self.get(it)));
+        (self.first, places, self.occupied as u64, &self.stragglers).serialize(writer)
+    }
+}
+
+impl<T: BorshDeserialize> BorshDeserialize for Ring<T> {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (first, places, occupied, stragglers): (u64, Vec<Option<T>>, u64, _) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let end = first.checked_add(places.len() as u64).ok_or(io::ErrorKind::InvalidData)?;
+        let mut ring = Self { occupied: occupied as usize, stragglers, ..Self::starting_at(first) };
+        ring.resize(places.len().next_power_of_two());
+        ring.span = places.len();
+        (first..end).zip(places).for_each(|(number, item)| *ring.place(number) = item);
+        Ok(ring)
     }
 }
 
@@ -197,7 +258,10 @@ mod tests {
                 assert_eq!(ring.get(gone), None);
             }
             ring.tidy();
-            assert!(ring.places.len() <= 4 * twin.len() + SLACK);
+            assert!(ring.span <= 4 * twin.len() + SLACK);
+            if number % 100 == 0 {
+                ring = borsh::from_slice(&borsh::to_vec(&ring).unwrap()).unwrap();
+            }
             assert!(
                 ring.len() == twin.len() && ring.iter().eq(twin.iter().map(|(&n, item)| (n, item)))
             );
