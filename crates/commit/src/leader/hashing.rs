@@ -7,8 +7,11 @@
 use std::collections::HashMap;
 use std::hash::{BuildHasher, Hasher};
 
-use meridian_model::{Identity, scatter};
+use meridian_model::Identity;
 use siphasher::sip::SipHasher13;
+
+/// The golden ratio.
+const MULTIPLIER: u128 = 0x9e37_79b9_7f4a_7c15;
 
 pub type IdentityMap<V> = HashMap<Identity, V, IdentityHash>;
 /// For keys of a few bytes, such as slots. A caller picks among so few that a cheaper hash will do.
@@ -53,7 +56,8 @@ impl Hasher for SmallKeyHash {
         for piece in bytes.chunks(8) {
             let mut word = [0; 8];
             word[..piece.len()].copy_from_slice(piece);
-            self.0 = scatter(self.0 ^ u64::from_le_bytes(word));
+            let product = u128::from(self.0 ^ u64::from_le_bytes(word)) * MULTIPLIER;
+            self.0 = product as u64 ^ (product >> 64) as u64;
         }
     }
 

@@ -67,8 +67,9 @@ pub struct ContendedWallet {
 }
 
 impl ContendedWallet {
+    /// Returns the claim's number, for its [`Place`].
     #[inline]
-    pub fn add(&mut self, mut claim: Claim) -> Place {
+    pub fn add(&mut self, mut claim: Claim) -> u32 {
         claim.depth = claim.depth.max(self.deepest_decided);
         self.deepest = self.deepest.max(claim.depth);
         *self.side(claim.change) += i128::from(claim.change).abs();
@@ -78,19 +79,19 @@ impl ContendedWallet {
         }
         prefetch_beyond(self.claims.push_back_mut(claim), 8 * size_of::<Claim>());
         self.live_claims += 1;
-        Place(self.passed.wrapping_add(self.claims.len() as u32 - 1))
+        self.passed.wrapping_add(self.claims.len() as u32 - 1)
     }
 
     #[inline]
     pub fn prefetch(&self, place: Place) {
         self.claims
-            .get(place.0.wrapping_sub(self.passed) as usize)
+            .get(place.claim.wrapping_sub(self.passed) as usize)
             .inspect(|&it| prefetch_whole(it));
     }
 
     #[inline]
     pub fn remove(&mut self, stamp: Timestamp, place: Place, committed: Option<Timestamp>) {
-        let mut at = place.0.wrapping_sub(self.passed) as usize;
+        let mut at = place.claim.wrapping_sub(self.passed) as usize;
         if self.claims.get(at).is_none_or(|claim| claim.stamp != stamp) {
             at = self.claims.binary_search_by_key(&stamp, |it| it.stamp).expect("it was claimed");
         }

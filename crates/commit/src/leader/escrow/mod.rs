@@ -110,9 +110,12 @@ struct Draw {
     depth: u32,
 }
 
-/// Where a claim is likely to be among its wallet's, which spares a hot wallet the search.
+/// Where a claim is likely to be, which spares the search for its wallet and among that wallet's claims.
 #[derive(Clone, Copy, Default)]
-pub struct Place(u32);
+pub struct Place {
+    wallet: u32,
+    claim: u32,
+}
 
 /// Most wallets have one plain claim and no waiter, which needs no memory beyond the table's.
 enum Claims {
@@ -167,11 +170,11 @@ impl Escrow {
 
     /// For a claim that is about to be released.
     #[inline]
-    pub fn prefetch_claim(&self, slot: Slot, place: Place) {
-        // Only a claim that was not its wallet's first has a place.
-        if place.0 == 0 {
-            self.wallets.prefetch(slot);
-        } else if let Some(contended) = self.contended(slot) {
+    pub fn prefetch_claim(&self, place: Place) {
+        // Only a claim that was not its wallet's first has a number.
+        if place.claim == 0 {
+            self.wallets.prefetch_place(place.wallet);
+        } else if let Some(Claims::Contended(contended)) = self.wallets.at_place(place.wallet) {
             contended.prefetch(place);
         }
     }
@@ -181,7 +184,41 @@ impl Escrow {
     }
 
     /// `at` is the stamp that a claim or a decline would get. Holds that expire before it count for nothing.
+    #[inline(always)]
     pub fn rule(
+        &self,
+        book: &impl Book,
+        claim_request: ClaimRequest,
+        at: Timestamp,
+        horizon: impl Fn() -> Horizon,
+    ) -> EscrowVerdict {
+        if claim_request.postings.iter().all(|&posting| self.is_unhindered(book, posting, at)) {
+            debug_assert_eq!(self.weigh(book, claim_request, at, horizon), EscrowVerdict::Claim);
+            return EscrowVerdict::Claim;
+        }
+        self.weigh(book, claim_request, at, horizon)
+    }
+
+    /// Whether it is a plain posting that fits with ease, on a wallet where nothing else goes on.
+    #[inline(always)]
+    fn is_unhindered(&self, book: &impl Book, posting: Posting, at: Timestamp) -> bool {
+        let Posting { slot, change, kind } = posting;
+        let undecided = match self.wallets.get(&slot) {
+            Some(Claims::Contended(it)) if it.is_restricted() || it.drain.is_some() => {
+                return false;
+            }
+            claims => claims.map_or_else(Undecided::default, Claims::undecided),
+        };
+        let held = if change >= 0 { 0 } else { book.held(slot, at) };
+        let wallet = book.account(slot).state(book.amendments(slot), held);
+        let funds = Funds::of(wallet, undecided);
+        (kind, wallet.status) == (ActionKind::Post, WalletStatus::Open)
+            && matches!(funds.fit(change), Fit::Fits)
+            && !funds.is_large(change)
+    }
+
+    #[inline(never)]
+    fn weigh(
         &self,
         book: &impl Book,
         claim_request: ClaimRequest,
@@ -300,19 +337,22 @@ impl Escrow {
     }
 
     /// Its stamp is above that of every earlier claim.
+    #[inline(always)]
     pub fn claim(&mut self, postings: &[Posting], by: Claimant) -> Place {
         let (mut place, Claimant { prepare, stamp, age, is_funded, depth }) =
             (Place::default(), by);
         for &Posting { slot, change, kind } in postings {
             let spare = if is_funded { change.max(0) } else { 0 };
             let claim = Claim { stamp, age, is_open: true, change, kind, prepare, spare, depth };
-            match self.wallets.entry(slot) {
+            let entry;
+            (entry, place.wallet) = self.wallets.entry(slot);
+            match entry {
                 entry @ None if kind == ActionKind::Post => *entry = Some(Claims::Lone(claim)),
                 entry => {
                     let claims = entry
                         .get_or_insert_with(|| Claims::Contended(self.spare_contended.reused()));
                     let contended = claims.as_contended(&mut self.spare_contended);
-                    place = contended.add(claim);
+                    place.claim = contended.add(claim);
                     if spare > 0 || contended.queue.watched > 0 {
                         contended.wake(slot, &mut self.woken);
                     }
@@ -338,7 +378,7 @@ impl Escrow {
     }
 
     /// A commit must have been posted to the book.
-    #[inline]
+    #[inline(always)]
     pub fn release(
         &mut self,
         postings: &[Posting],
@@ -350,7 +390,7 @@ impl Escrow {
             self.end_draws(stamp);
         }
         for &Posting { slot, .. } in postings {
-            let freed = self.wallets.update(slot, |claims| match claims {
+            let freed = self.wallets.update(slot, place.wallet, |claims| match claims {
                 Claims::Lone(claim) => {
                     assert_eq!(claim.stamp, stamp, "released another attempt's claim");
                     true

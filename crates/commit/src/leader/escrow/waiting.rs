@@ -49,7 +49,7 @@ impl Escrow {
         let ClaimRequest { age, stamp, may_ride, is_watched, .. } = claim_request;
         for Posting { slot, change, kind } in debits(claim_request.postings) {
             let empty = || Claims::Contended(self.spare_contended.reused());
-            let claims = self.wallets.entry(slot).get_or_insert_with(empty);
+            let claims = self.wallets.entry(slot).0.get_or_insert_with(empty);
             let contended = claims.as_contended(&mut self.spare_contended);
             let queued =
                 Queued { came, stamp, amount: -i128::from(change), kind, may_ride, is_watched };
