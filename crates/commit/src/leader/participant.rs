@@ -15,7 +15,7 @@ use meridian_protocol::wire::{
 use meridian_time::{Span, Timestamp};
 
 use super::escrow::{Age, ClaimRequest, Claimant, EscrowVerdict, Waiter};
-use super::remote_attempts::{ParkedPrepare, RemoteAttempt, Unprepared};
+use super::remote_attempts::{ParkedPrepare, Rare, RemoteAttempt, Unprepared};
 use super::{Leader, LookupError, RareAfterCommit};
 use crate::ledger::{DependencyState, Posting, PrepareNumber, Record, VoteState};
 
@@ -337,10 +337,10 @@ impl<B: Book> Leader<'_, B> {
     #[inline]
     pub(super) fn prepared(&mut self, prepare: PrepareNumber, stamp: Timestamp) {
         let remote = self.leadership.remote_attempts.at(prepare);
-        let RemoteAttempt { attempt, asked_about, .. } = *remote;
+        let (attempt, Rare { asked_about, .. }) = (remote.attempt, remote.rare());
         remote.asked = Some(self.lane.peers.sent_now(self.lane.turn, attempt.owner));
         remote.is_prepared = true;
-        if let Some(committed) = remote.result.take() {
+        if let Some(committed) = remote.rare.as_mut().and_then(|it| it.result.take()) {
             self.lane.turn.counters.results_ahead += u64::from(committed.is_some());
             self.resolve(prepare, committed);
         } else if self.ledger.state.rides.dependency_state(prepare)
@@ -354,11 +354,8 @@ impl<B: Book> Leader<'_, B> {
 
     /// For a rider, if its credits are decided.
     pub(super) fn give_vote(&mut self, prepare: PrepareNumber) {
-        let Some(&RemoteAttempt { attempt, asked_about, result, .. }) =
-            self.leadership.remote_attempts.get(prepare)
-        else {
-            return;
-        };
+        let Some(remote) = self.leadership.remote_attempts.get(prepare) else { return };
+        let (attempt, Rare { asked_about, result }) = (remote.attempt, remote.rare());
         if let Some(committed) = result {
             return self.resolve(prepare, committed);
         }
@@ -388,7 +385,8 @@ impl<B: Book> Leader<'_, B> {
         }
         let open = self.leadership.remote_attempts.find(attempt);
         if let Some(prepare) = open {
-            self.leadership.remote_attempts.at(prepare).asked_about = Some(trace.digest);
+            let remote = self.leadership.remote_attempts.at(prepare);
+            remote.rare.get_or_insert_default().asked_about = Some(trace.digest);
         }
         if !self.is_unseen(from, attempt, Some(trace.digest)) {
             return;
@@ -441,7 +439,7 @@ impl<B: Book> Leader<'_, B> {
         let awaits_credits =
             || self.ledger.state.rides.dependency_state(prepare) == DependencyState::Waiting;
         if !remote.is_prepared || committed.is_some() && awaits_credits() {
-            remote.result = Some(committed);
+            remote.rare.get_or_insert_default().result = Some(committed);
             return;
         }
         let place = remote.place;

@@ -16,21 +16,30 @@ use super::tables::shrink_after_burst;
 use crate::ledger::{Posting, PrepareNumber, Ring};
 
 /// One whose Prepare has been proposed.
+#[repr(align(64))]
 pub struct RemoteAttempt {
     pub attempt: AttemptId,
     /// Who waits for our vote.
     pub coordinator: Option<Endpoint>,
-    /// The [digest](meridian_protocol::wire::Trace::digest) of a successor that has asked.
-    pub asked_about: Option<u64>,
     pub place: Place,
     /// Whether its Prepare is committed.
     pub is_prepared: bool,
-    /// A result that must wait for that, or for the credits that it rides on. A commit can come so
-    /// early on the vote of a follower, or of an earlier leader.
-    pub result: Option<Option<Timestamp>>,
     /// When we voted, or last asked for the result, and how often we have asked.
     pub asked: Option<Sent>,
     pub inquiries: u8,
+    pub rare: Option<Box<Rare>>,
+}
+
+const _: () = assert!(size_of::<Option<RemoteAttempt>>() == 64);
+
+/// What few remote attempts have.
+#[derive(Clone, Copy, Default)]
+pub struct Rare {
+    /// The [digest](meridian_protocol::wire::Trace::digest) of a successor that has asked.
+    pub asked_about: Option<u64>,
+    /// A result that must wait for its Prepare, or for the credits that it rides on. A commit can come so
+    /// early on the vote of a follower, or of an earlier leader.
+    pub result: Option<Option<Timestamp>>,
 }
 
 /// One that has no Prepare here, and who waits for our vote.
@@ -62,17 +71,20 @@ pub struct RemoteAttempts {
 impl RemoteAttempt {
     #[inline]
     pub fn new(attempt: AttemptId, coordinator: Option<Endpoint>, place: Place) -> Self {
-        let (asked_about, result, asked) = (None, None, None);
         Self {
             attempt,
             coordinator,
-            asked_about,
             place,
             is_prepared: false,
-            result,
-            asked,
+            asked: None,
             inquiries: 0,
+            rare: None,
         }
+    }
+
+    #[inline]
+    pub fn rare(&self) -> Rare {
+        self.rare.as_deref().copied().unwrap_or_default()
     }
 
     pub fn inherited(attempt: AttemptId) -> Self {

@@ -6,6 +6,7 @@
 //! attempts are only noted in a list, and are filed under their owners when a question needs it.
 
 use std::collections::VecDeque;
+use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_model::{GroupId, prefetch_end, prefetch_whole};
@@ -41,11 +42,31 @@ struct Range {
 /// One owner's attempts, sorted.
 type File = VecDeque<(Serial, VoteState)>;
 
-#[derive(Default, BorshSerialize, BorshDeserialize)]
+/// A prepared attempt. The rest of its serial is that of its owner's newest.
+#[derive(Clone, Copy)]
+struct Note {
+    owner: GroupId,
+    low_bits: u32,
+    stamp: Timestamp,
+}
+
+impl Note {
+    #[inline]
+    fn serial(self, newest: Serial) -> Serial {
+        Serial { sequence: newest.sequence >> 32 << 32 | u64::from(self.low_bits), ..newest }
+    }
+
+    fn in_full(self, ranges: &FxHashMap<GroupId, Range>) -> (AttemptId, VoteState) {
+        let serial = self.serial(ranges[&self.owner].newest);
+        (AttemptId { owner: self.owner, serial }, VoteState::Prepared(self.stamp))
+    }
+}
+
+#[derive(Default)]
 pub struct ParticipantVotes {
     ranges: FxHashMap<GroupId, Range>,
     /// Each is above all that its owner has earlier in this list, or filed.
-    noted: Vec<(AttemptId, VoteState)>,
+    noted: Vec<Note>,
     filed: FxHashMap<GroupId, File>,
     /// How many more may be remembered before the next pruning.
     room: usize,
@@ -90,27 +111,42 @@ impl ParticipantVotes {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn remember(
         &mut self,
-        attempt: AttemptId,
+        AttemptId { owner, serial }: AttemptId,
         memory: VoteState,
         watermark: Serial,
     ) -> Result<(), Flaw> {
-        let range = self.ranges.entry(attempt.owner).or_default();
+        let range = self.ranges.entry(owner).or_default();
         range.watermark = range.watermark.max(watermark);
-        if attempt.serial > range.newest {
-            range.newest = attempt.serial;
+        if let VoteState::Prepared(stamp) = memory
+            && let note = (Note { owner, low_bits: serial.sequence as u32, stamp })
+            && note.serial(range.newest) == serial
+            && serial.sequence > range.newest.sequence
+        {
+            range.newest = serial;
             prefetch_end(&self.noted);
-            self.noted.push((attempt, memory));
+            self.noted.push(note);
         } else {
-            let file = self.file_of(attempt.owner);
-            let Err(at) = position(file, attempt.serial) else {
-                return Err("its log prepares or fences an attempt twice");
-            };
-            file.insert(at, (attempt.serial, memory));
+            self.file(AttemptId { owner, serial }, memory)?;
         }
         self.room = self.room.checked_sub(1).unwrap_or_else(|| self.prune() + PRUNING_SLACK);
+        Ok(())
+    }
+
+    #[cold]
+    fn file(
+        &mut self,
+        AttemptId { owner, serial }: AttemptId,
+        memory: VoteState,
+    ) -> Result<(), Flaw> {
+        let file = self.file_of(owner);
+        let Err(at) = position(file, serial) else {
+            return Err("its log prepares or fences an attempt twice");
+        };
+        file.insert(at, (serial, memory));
+        self.ranges.entry(owner).and_modify(|range| range.newest = range.newest.max(serial));
         Ok(())
     }
 
@@ -120,7 +156,8 @@ impl ParticipantVotes {
     }
 
     fn file_of(&mut self, owner: GroupId) -> &mut File {
-        for (AttemptId { owner, serial }, memory) in self.noted.drain(..) {
+        for note in self.noted.drain(..) {
+            let (AttemptId { owner, serial }, memory) = note.in_full(&self.ranges);
             self.filed.entry(owner).or_default().push_back((serial, memory));
         }
         self.filed.entry(owner).or_default()
@@ -132,9 +169,10 @@ impl ParticipantVotes {
         let Self { ranges, noted, filed, .. } = self;
         // An owner's attempts come in runs.
         let mut last = None;
-        noted.retain(|&(AttemptId { owner, serial }, _)| {
-            last.take_if(|&mut (other, _)| other != owner);
-            serial >= last.get_or_insert_with(|| (owner, ranges[&owner].watermark)).1
+        noted.retain(|note| {
+            last.take_if(|&mut (other, _)| other != note.owner);
+            let (_, range) = last.get_or_insert_with(|| (note.owner, &ranges[&note.owner]));
+            note.serial(range.newest) >= range.watermark
         });
         noted.shrink_to(4 * (noted.len() + PRUNING_SLACK));
         filed.retain(|owner, file| {
@@ -143,6 +181,25 @@ impl ParticipantVotes {
             !file.is_empty()
         });
         noted.len() + filed.values().map(File::len).sum::<usize>()
+    }
+}
+
+impl BorshSerialize for ParticipantVotes {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let noted = Vec::from_iter(self.noted.iter().map(|note| note.in_full(&self.ranges)));
+        (&self.ranges, noted, &self.filed, self.room).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for ParticipantVotes {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (ranges, noted, filed, room): (_, Vec<(AttemptId, VoteState)>, _, _) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let mut votes = Self { ranges, noted: vec![], filed, room };
+        for (AttemptId { owner, serial }, memory) in noted {
+            votes.file_of(owner).push_back((serial, memory));
+        }
+        Ok(votes)
     }
 }
 
@@ -160,7 +217,8 @@ mod tests {
         let mut random = SmallRng::seed_from_u64(1);
         let (mut participant_votes, mut twin, mut watermarks) =
             (ParticipantVotes::default(), BTreeMap::new(), [0; 5]);
-        let serial = |sequence| Serial { term: 2, sequence };
+        // They pass into a new term, and beyond 32 bits.
+        let serial = |it| Serial { term: 2 + it / 41_000, sequence: it + (1 << 32) - 61_000 };
         for step in 300..100_000 {
             // Long stretches ask nothing, so that the list is pruned unfiled too.
             let asks = step % 2_000 < 500;
@@ -181,6 +239,10 @@ mod tests {
             } else if !is_past {
                 participant_votes.revise(attempt, VoteState::Fenced);
                 twin.insert(attempt, VoteState::Fenced);
+            }
+            if step % 7_001 == 0 {
+                participant_votes =
+                    borsh::from_slice(&borsh::to_vec(&participant_votes).unwrap()).unwrap();
             }
             let filed: usize = participant_votes.filed.values().map(File::len).sum();
             assert!(participant_votes.noted.len() + filed < 700);
