@@ -83,6 +83,16 @@ impl Peers {
         }
     }
 
+    /// For the commonest messages. One for this lane is built in the inbox, and one for another is never built at all.
+    #[inline(always)]
+    pub fn send_with(&mut self, to: Endpoint, message: impl FnOnce() -> Message) {
+        if to == self.me {
+            self.inbox.extend(std::iter::once_with(|| (to, message())));
+        } else {
+            self.links.send(to, &message());
+        }
+    }
+
     #[inline(always)]
     pub fn tell(&mut self, to: Endpoint, group: GroupId, message: LedgerMessage) {
         self.send(to, Message::Ledger { group, message });

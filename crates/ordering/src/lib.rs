@@ -180,6 +180,11 @@ impl TimeOrder {
     ) {
         // A strong read from below this is made again.
         let after = after.max(self.past.least_stamp());
-        peers.send(caller.front, Message::Answer { group, call: caller.call, after, answer });
+        peers.send_with(caller.front, || Message::Answer {
+            group,
+            call: caller.call,
+            after,
+            answer,
+        });
     }
 }

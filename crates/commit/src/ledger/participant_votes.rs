@@ -218,7 +218,7 @@ mod tests {
         let (mut participant_votes, mut twin, mut watermarks) =
             (ParticipantVotes::default(), BTreeMap::new(), [0; 5]);
         // They pass into a new term, and beyond 32 bits.
-        let serial = |it| Serial { term: 2 + it / 41_000, sequence: it + (1 << 32) - 61_000 };
+        let serial = |it: u64| Serial { term: 2 + it / 41_000, sequence: it + (1 << 32) - 61_000 };
         for step in 300..100_000 {
             // Long stretches ask nothing, so that the list is pruned unfiled too.
             let asks = step % 2_000 < 500;

@@ -3,7 +3,7 @@
 use meridian_model::Request;
 use meridian_model::limits::PAGE_WEIGHT;
 use meridian_protocol::timing;
-use meridian_protocol::wire::{LedgerMessage, Query};
+use meridian_protocol::wire::{LedgerMessage, Message, Query};
 use meridian_time::Span;
 
 use super::calls::{Call, Stage};
@@ -31,12 +31,9 @@ pub fn send(lane: &mut Lane, sharing: Option<&mut Sharing>, call: &mut Call, at:
             return lane.peers.sent_now(&lane.turn, group);
         }
         let (stamp, deadline) = (call.stamp, call.deadline);
-        lane.peers.ask(
-            &lane.turn,
-            to,
-            group,
-            LedgerMessage::Ask { call: call.id, stamp, deadline, query },
-        )
+        let ask = |call| LedgerMessage::Ask { call, stamp, deadline, query };
+        lane.peers.send_with(to, || Message::Ledger { group, message: ask(call.id) });
+        lane.peers.sent_now(&lane.turn, group)
     });
     let part = &mut asking.parts[at];
     (part.sent, part.nearby) = (sent, nearby.is_some());

@@ -3,7 +3,7 @@
 use meridian_links::Sent;
 use meridian_model::{
     Few, GroupId, ReadAt, Reply, Request, Rows, Scan, Sharding, Transfer, WalletId, WalletState,
-    prefetch_whole,
+    fill_vacant, prefetch_whole,
 };
 use meridian_protocol::ports::Ticket;
 use meridian_protocol::wire::{Answer, CallId, MovedUp, Query, ReadMode, Sequence};
@@ -303,7 +303,7 @@ impl Calls {
         self.peak = self.peak.max(self.len());
         self.count = self.count.wrapping_add(1);
         let id = self.count << SLOT_BITS | u64::from(slot);
-        self.slots[slot as usize].get_or_insert_with(|| call(id));
+        fill_vacant(&mut self.slots[slot as usize], call(id));
         id
     }
 

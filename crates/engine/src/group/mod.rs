@@ -172,7 +172,10 @@ impl<B: Book> Group<B> {
             }
             _ if step > 1 => {}
             LedgerMessage::Prepares(Batch { head, rows }) => {
-                rows.iter().flat_map(|row| &row.legs).for_each(|leg| wallet(leg.wallet));
+                let (legs, mut last) = (rows.iter().flat_map(|row| &row.legs), None);
+                legs.map(|leg| leg.wallet)
+                    .filter(|&it| last.replace(it) != Some(it))
+                    .for_each(wallet);
                 if step == 0 {
                     self.ledger.state.participant_votes.prefetch(head.owner);
                 }
