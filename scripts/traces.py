@@ -423,6 +423,52 @@ def month_end(t):
         t.audit(at)
 
 
+@shape(1_000_000, 100, rate=120_000)
+def long_chains(t: Trace) -> None:
+    """Among small payments, money is passed on through 60 wallets, each within 2 ms of the last."""
+    for at in t.arrivals(t.rate / 2):
+        t.pay(at, t.anyone(), t.anyone(), 1)
+        t.read(at, [t.anyone()])
+    for at in t.arrivals(t.rate / 120):
+        route = t.distinct(61, t.anyone)
+        for hop in range(60):
+            t.pay(at, route[hop], route[hop + 1], 90 + 50 * hop)
+            at += t.random.random() * 0.002
+
+
+def checked_payment(t: Trace, at: float) -> None:
+    payer, payee = t.zipf(0.8), t.zipf()
+    t.pay(at, payer, payee, t.amount())
+    t.read(at, {payer, payee})
+
+
+@shape(1_000_000, AMPLE, rate=120_000)
+def step(t: Trace) -> None:
+    """Half way through, payments and their reads come seven times as fast."""
+    half = t.seconds / 2
+    for at in *t.arrivals(t.rate / 4, end=half), *t.arrivals(7 * t.rate / 4, start=half):
+        checked_payment(t, at)
+
+
+@shape(1_000_000, AMPLE, rate=120_000)
+def floods(t: Trace) -> None:
+    """Silence, then a whole second's payments and their reads within 100 ms, and so on."""
+    for second in range(math.ceil(t.seconds)):
+        for at in t.arrivals(10 * t.rate, second + 0.9, second + 1):
+            checked_payment(t, at)
+
+
+@shape(5_000_000, AMPLE)
+def accountants(t: Trace) -> None:
+    """Strong reads among 20 audits a second, and reads of up to 100 wallets as far back as the start."""
+    for at in t.arrivals():
+        checked_payment(t, at)
+        if t.chance(0.3):
+            t.read(at, t.distinct(t.random.choice([1, 2, 10, 100]), t.zipf), ago=at * t.random.random())
+    for at in t.arrivals(20):
+        t.audit(at)
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__.partition("\n")[0])
     parser.add_argument("name", choices=["list", *SHAPES])
