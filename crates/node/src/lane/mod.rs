@@ -12,7 +12,7 @@ mod payments;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicIsize, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicIsize, AtomicU64, AtomicUsize};
 use std::time::{Duration, Instant};
 
 use meridian_engine::{CaughtUp, Input, ProvedPast, Status};
@@ -70,6 +70,7 @@ pub struct Lanes {
     topology: Arc<Topology>,
     lanes: Vec<Lane>,
     crew: Arc<Crew>,
+    relieved_batches: AtomicUsize,
     /// Requests refused before they reached an engine.
     pub shed: AtomicU64,
     pub period: SharedPeriod,
@@ -86,6 +87,7 @@ impl Lanes {
             topology,
             lanes,
             crew,
+            relieved_batches: AtomicUsize::new(0),
             shed: AtomicU64::new(0),
             period,
             payments: Payments::new(Instant::now()),
@@ -141,10 +143,11 @@ impl Lanes {
 
     /// For a batch: like [`Self::of_request`], but it passes over a lane that has too much to do.
     pub fn dealer(&self) -> impl Fn(&Request) -> usize {
-        let relief = self.crew.relief();
+        let batch = || self.relieved_batches.fetch_add(1, Relaxed);
+        let relief = self.crew.relief().map(|it| (it.lane, it.stand_in(batch())));
         move |request| {
             let own = self.of_request(request);
-            relief.filter(|relief| relief.lane == own).map_or(own, |relief| relief.stand_in)
+            relief.filter(|&(lane, _)| lane == own).map_or(own, |(_, stand_in)| stand_in)
         }
     }
 

@@ -171,7 +171,8 @@ impl World {
         };
         let group = wallet.map_or(0, |wallet| self.topology.sharding.group_of(wallet));
         let own = self.topology.endpoint(node, group).lane;
-        self.daemon(node).crew.stand_in_for(own)
+        let batch = meridian_model::scatter(self.now.as_nanos() as u64) as usize;
+        self.daemon(node).crew.stand_in_for(own, batch)
     }
 
     /// What the node's own replicas know, and what its first lane was told of the other groups.

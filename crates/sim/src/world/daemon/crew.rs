@@ -111,9 +111,9 @@ impl Crew {
     }
 
     /// The lane that takes the clients of `lane`, which is itself unless it has too much to do.
-    pub(super) fn stand_in_for(&self, lane: u16) -> u16 {
+    pub(super) fn stand_in_for(&self, lane: u16, batch: usize) -> u16 {
         let relief = self.relief.filter(|relief| relief.lane == usize::from(lane));
-        relief.map_or(lane, |relief| relief.stand_in as u16)
+        relief.map_or(lane, |relief| relief.stand_in(batch) as u16)
     }
 
     fn weigh(&mut self, now: Timestamp) {
