@@ -5,6 +5,7 @@ mod currency;
 pub mod feed;
 mod few;
 mod fingerprint;
+mod format;
 pub mod limits;
 mod operation;
 pub mod packing;
@@ -19,6 +20,7 @@ mod write_off;
 pub use currency::Currency;
 pub use few::Few;
 pub use fingerprint::Fingerprint;
+pub use format::*;
 pub use operation::*;
 pub use plan::*;
 pub use prefetch::{
