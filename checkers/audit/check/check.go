@@ -27,15 +27,24 @@ const (
 	NotLate       Rule = "P2 no timestamp is after its reply, in true time"
 	Whole         Rule = "P3 balances are the replay's"
 	WholeLong     Rule = "P3 statements and journals are the replay's"
+	WholeTerms    Rule = "P3 held money, open holds and terms are the replay's"
 	RightSnapshot Rule = "P3 the snapshot is the one asked for"
 	Honest        Rule = "P4 a node over 10 ms gives no timestamp"
 	Once          Rule = "P5 an identity has one outcome"
 	Asked         Rule = "P5 what has an outcome was sent, and not only refused"
-	Limit         Rule = "P5 no wallet passes its limit"
+	Limit         Rule = "P5 no wallet passes its limit, or spends held money"
+	Freezes       Rule = "P5 nothing passes a freeze or a close"
+	Bounds        Rule = "P5 nothing commits above its deadline or expiry"
+	Exceeds       Rule = "P5 captures and refunds stay within their original"
+	Posts         Rule = "P5 an operation posts what it was asked to"
 	Justified     Rule = "P5 a decline is justified"
 	Conserved     Rule = "P5 money is conserved"
 	Conflicts     Rule = "a conflict is with an outcome for other content"
 	Lookups       Rule = "a lookup finds what was already told"
+	FinalNo       Rule = "nothing commits at or below a lookup that found nothing"
+	FeedOnce      Rule = "the feed has every outcome and opening once"
+	FeedOrder     Rule = "the feed is in the order of timestamps"
+	Watermarks    Rule = "the feed has nothing at or below an earlier watermark"
 	NowTrue       Rule = "Now holds true time"
 	NowPast       Rule = "Now's earliest is above all confirmed before it"
 	Opening       Rule = "a wallet is opened once, and exists from then on"
@@ -47,9 +56,9 @@ const (
 	Recovers      Rule = "the cluster recovers, and its streams keep their form"
 )
 
-var rules = []Rule{Durable, ReadsInclude, Ordered, NotEarly, NotLate, Whole, WholeLong, RightSnapshot, Honest,
-	Once, Asked, Limit, Justified, Conserved, Conflicts, Lookups, NowTrue, NowPast, Opening, TurnedAway,
-	Serves, Pauses, Truthful, Minority, Recovers}
+var rules = []Rule{Durable, ReadsInclude, Ordered, NotEarly, NotLate, Whole, WholeLong, WholeTerms, RightSnapshot, Honest,
+	Once, Asked, Limit, Freezes, Bounds, Exceeds, Posts, Justified, Conserved, Conflicts, Lookups, FinalNo,
+	FeedOnce, FeedOrder, Watermarks, NowTrue, NowPast, Opening, TurnedAway, Serves, Pauses, Truthful, Minority, Recovers}
 
 type tally struct {
 	checked, broken int
@@ -69,6 +78,7 @@ type checker struct {
 	wallets   map[uint64]*wallet
 	journal   []record.Commit
 	stories   map[record.Identity]*story
+	unexpired []*original // The replay's holds, soonest to expire first.
 	confirmed highWater
 	uncertain []*record.Event
 	serving   []*record.Event
@@ -119,12 +129,16 @@ func Check(events []*record.Event) Report {
 	c.confirmed = newHighWater(requests)
 	c.openings(requests)
 	c.replay(closing)
+	feeds := c.readFeeds(requests)
 	c.transfers(requests)
 	for _, e := range requests {
 		c.request(e)
 	}
 	c.audits(requests)
 	c.existence()
+	for _, f := range feeds {
+		c.feedIsWhole(f)
+	}
 	c.serves(requests)
 	c.waits(requests)
 	c.modes(requests)

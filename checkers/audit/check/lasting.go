@@ -21,6 +21,10 @@ func (c *checker) serves(requests []*record.Event) {
 			if e.Start < period.Start || period.Nanos < e.Start || e.Node != period.Node || shares[e.Op] == nil {
 				continue
 			}
+			// Racing operations wait for each other, so they would judge the host's speed.
+			if e.Op == record.OpTransfer && e.Transfer.Operation != nil {
+				continue
+			}
 			shares[e.Op].sent++
 			if e.Result == record.Refused || e.Result == record.Unknown || period.End < e.End {
 				shares[e.Op].unserved++

@@ -8,9 +8,11 @@ import (
 )
 
 type wallet struct {
-	terms record.Terms
-	lines []record.Line
-	// The record never says when a wallet was opened. But it must not be seen at or below a
+	terms  record.Terms
+	lines  []record.Line
+	states history[record.State]
+	holds  []*original
+	// Only the feed says when a wallet was opened. It must not be seen at or below a
 	// timestamp at which it was missed.
 	seenAt, missedAt int64
 	seenBy, missedBy *record.Event
@@ -87,17 +89,19 @@ func (c *checker) existence() {
 func (c *checker) replay(closing *record.Event) {
 	c.journal = closing.Commits
 	var last record.Position
+	sums := map[string]int64{}
 	for _, commit := range c.journal {
 		// Stands for the commit in a violation's example.
-		e := &record.Event{Op: record.OpJournal, End: commit.TS, TS: commit.TS, Transfer: commit.Transfer, Result: record.Confirmed}
+		e := &record.Event{Op: record.OpJournal, End: commit.TS, TS: commit.TS, Transfer: commit.Transfer, Posted: commit.Posted, Result: record.Confirmed}
 		c.require(WholeLong, last.Compare(commit.Position()) < 0, e, "out of order")
 		last = commit.Position()
 		s := c.story(commit.Identity)
 		c.require(Once, s.commit == nil, e, s.commit)
 		s.commit = e
 
-		var sum int64
-		for _, leg := range commit.Legs {
+		c.admit(commit, e)
+		clear(sums)
+		for _, leg := range commit.Postings() {
 			w := c.wallet(leg.Wallet)
 			after := w.terms.Opening + leg.Change
 			if len(w.lines) > 0 {
@@ -105,11 +109,13 @@ func (c *checker) replay(closing *record.Event) {
 			}
 			w.lines = append(w.lines, record.Line{Position: last, Change: leg.Change, BalanceAfter: after})
 			w.seen(commit.TS, e)
-			c.require(Limit, after >= -w.terms.Limit, e, after)
-			sum += leg.Change
+			sums[w.terms.Currency] += leg.Change
 		}
-		c.require(Conserved, sum == 0, e, sum)
+		for _, sum := range sums {
+			c.require(Conserved, sum == 0, e, sums)
+		}
 	}
+	c.expire(math.MaxInt64)
 }
 
 // A highWater gives the highest timestamp that any client had seen confirmed by some moment.

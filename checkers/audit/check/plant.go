@@ -44,7 +44,8 @@ func plants(events []*record.Event) []plant {
 		}
 	}
 	confirmed, now, read := is(record.OpTransfer, record.Confirmed), is(record.OpNow, record.OK), is(record.OpRead, record.OK)
-	lone := func(e *record.Event) bool { return confirmed(e) && tries[e.Transfer.Identity] == 1 }
+	triedOnce := func(e *record.Event) bool { return confirmed(e) && tries[e.Transfer.Identity] == 1 }
+	lone := func(e *record.Event) bool { return triedOnce(e) && e.Transfer.Operation == nil }
 	strong := func(e *record.Event) bool { return read(e) && e.At == record.Strong && len(e.Wallets) > 0 }
 	closing := func(e *record.Event) bool { return e.Closing && e.Result == record.OK }
 	late := func(e *record.Event) { e.Start, e.End = e.Start+10*second, e.End+10*second }
@@ -64,7 +65,7 @@ func plants(events []*record.Event) []plant {
 	prompt := func(e *record.Event) bool {
 		return is(record.OpLookup, record.Confirmed)(e) && told[e.Transfer.Identity] < e.Start && e.Start < told[e.Transfer.Identity]+promptly
 	}
-	return []plant{
+	return slices.Concat(operationPlants(closing, triedOnce), feedPlants(), []plant{
 		{NotEarly, "on a later line, a stamp is 1 ns early", exact(lone, true), func(e *record.Event) { e.Start = e.TS + 1 - offset(e) }},
 		{NotLate, "on a later line, a reply is 1 ns early", exact(lone, true), func(e *record.Event) { e.End = e.TS - offset(e) }},
 		{NotLate, "in a takeover, a reply is 1 ms early", func(e *record.Event) bool {
@@ -95,8 +96,8 @@ func plants(events []*record.Event) []plant {
 			func(e *record.Event) { e.Terms.Limit /= 2 }},
 		{Justified, "a transfer with funds is declined", lone, func(e *record.Event) {
 			other := *e.Transfer
-			other.Low++
-			e.Transfer, e.Result, e.TS = &other, record.Declined, e.TS-1
+			other.Low--
+			e.Transfer, e.Result, e.Detail = &other, record.Declined, "FUNDS"
 			e.Wallet = other.Legs[slices.IndexFunc(other.Legs, func(leg record.Leg) bool { return leg.Change < 0 })].Wallet
 		}},
 		{Conserved, "an audit finds other money", func(e *record.Event) bool { return len(e.Totals) > 0 }, func(e *record.Event) {
@@ -118,7 +119,7 @@ func plants(events []*record.Event) []plant {
 		{Minority, "a node confirms while cut off", func(e *record.Event) bool { return lone(e) && cutOff.Start < e.Start && e.End < cutOff.End },
 			func(e *record.Event) { e.Node = cutOff.Node }},
 		{Recovers, "the closing journal never ends", closing, func(e *record.Event) { e.Result = record.CutShort }},
-	}
+	})
 }
 
 // Plant shows that every rule can fail, and says whether each falsehood was caught. The record must

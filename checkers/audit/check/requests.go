@@ -28,6 +28,13 @@ func (c *checker) request(e *record.Event) {
 	case record.OpRead:
 		c.snapshot(e)
 		c.balances(e)
+	case record.OpWallets:
+		c.snapshot(e)
+		c.balances(e)
+		c.states(e)
+	case record.OpHolds:
+		c.snapshot(e)
+		c.holds(e)
 	case record.OpStatement:
 		c.snapshot(e)
 		w := c.wallet(e.Wallets[0])
@@ -38,7 +45,9 @@ func (c *checker) request(e *record.Event) {
 		c.snapshot(e)
 		from := c.commitsUpTo(e.After)
 		want := c.journal[from:max(from, c.commitsUpTo(record.EndOf(e.TS)))]
-		rows(c, e, e.Commits, want, func(a, b record.Commit) bool { return a.TS == b.TS && a.Same(b.Transfer) })
+		rows(c, e, e.Commits, want, func(a, b record.Commit) bool {
+			return a.TS == b.TS && a.Same(b.Transfer) && slices.Equal(a.Posted, b.Posted)
+		})
 	case record.OpAudit:
 		c.snapshot(e)
 		c.balances(e)
@@ -59,6 +68,9 @@ func (c *checker) turnedAway(e *record.Event) {
 		case record.Stale:
 			c.wallet(e.Wallet).missed(c.truth.earliest(e.Start)-e.Nanos, e)
 		}
+	case e.LacksOriginal():
+		original := c.original(e.Transfer.Does().Original)
+		c.require(TurnedAway, original == nil || c.confirmed.before(e.Start) < original.TS, e, original)
 	default:
 		c.require(TurnedAway, e.Op == record.OpOpen && e.Detail == "OTHER_TERMS", e, nil)
 	}

@@ -11,8 +11,10 @@ const promptly = 1_000_000 // Nanoseconds.
 
 // A story is all that the record holds on one identity.
 type story struct {
-	tries, lookups []*record.Event
-	commit         *record.Event // From the closing journal.
+	tries, lookups, fed []*record.Event
+	commit              *record.Event // From the closing journal.
+	outcome             *record.Event
+	original            *original // If it is a hold, or has refunds.
 }
 
 func (c *checker) story(identity record.Identity) *story {
@@ -48,8 +50,13 @@ func (c *checker) identity(s *story) {
 			told = e
 		}
 	}
-	outcome := cmp.Or(s.commit, told)
+	answers = append(answers, s.fed...)
+	outcome := cmp.Or(s.commit, told, cmp.Or(s.fed...))
+	s.outcome = outcome
 	for _, e := range s.lookups {
+		if e.Result == record.Nothing {
+			c.require(FinalNo, e.TS != 0 && (s.commit == nil || e.TS < s.commit.TS), e, s.commit)
+		}
 		if told != nil && told.End < e.Start && !e.Result.HadNoEffect() && e.Result != record.Unknown {
 			c.require(Lookups, e.Result.IsOutcome(), e, told)
 			if e.Start-told.End < promptly {
@@ -63,7 +70,7 @@ func (c *checker) identity(s *story) {
 			if e.Result == record.Confirmed {
 				c.require(Durable, s.commit != nil && s.commit.TS == e.TS, e, s.commit)
 			}
-			same := e.Result == outcome.Result && e.TS == outcome.TS && e.Wallet == outcome.Wallet
+			same := e.Result == outcome.Result && e.TS == outcome.TS && e.Wallet == outcome.Wallet && e.Detail == outcome.Detail
 			c.require(Once, same && content(e).Same(content(outcome)), e, outcome)
 		case record.Conflict:
 			if c.require(Conflicts, outcome != nil && !e.Transfer.Same(content(outcome)), e, outcome) {
@@ -95,11 +102,11 @@ func (c *checker) outcome(s *story, outcome *record.Event) {
 		c.require(Honest, !c.whileUncertain(first), first, nil)
 	}
 	c.minority(s, first)
-	if outcome.Result == record.Declined {
-		w := c.wallet(outcome.Wallet)
-		balance := w.balance(record.Position{TS: outcome.TS, Identity: t.Identity})
-		c.require(Justified, slices.ContainsFunc(t.Legs, func(leg record.Leg) bool {
-			return leg.Wallet == outcome.Wallet && balance+leg.Change < -w.terms.Limit
-		}), outcome, balance)
+	c.closeCalls(outcome)
+	if outcome.Result == record.Declined && c.hasOriginal(outcome) {
+		obstacles := c.obstacles(t, outcome.TS)
+		c.require(Justified, slices.ContainsFunc(obstacles, func(o obstacle) bool {
+			return o.Reason == outcome.Detail && (o.Wallet == 0 || o.Wallet == outcome.Wallet)
+		}), outcome, obstacles)
 	}
 }

@@ -28,13 +28,22 @@ const (
 
 // Try sends the request that e describes, with the weakest role that should suffice.
 func (n *Node) Try(e record.Event) *record.Event {
-	switch e.Op {
-	case record.OpOpen:
+	switch {
+	case NeedsOperator(e):
 		return n.TryAs(Operator, e)
-	case record.OpTransfer:
+	case e.Op == record.OpTransfer:
 		return n.TryAs(Payer, e)
 	}
 	return n.TryAs(Auditor, e)
+}
+
+// NeedsOperator is whether a request is beyond the token of a stream.
+func NeedsOperator(e record.Event) bool {
+	if e.Op != record.OpTransfer {
+		return e.Op == record.OpOpen
+	}
+	op := e.Transfer.Does()
+	return op.Privileged || op.Kind == record.SetLimit || op.Kind == record.SetStatus
 }
 
 // TryAs records the request with its answer, and returns the same.
@@ -92,7 +101,11 @@ func (c call) send() {
 			e.TS, e.Count = r.Timestamp, r.Created
 		}
 	case record.OpTransfer:
-		if r := new(pb.TransferReply); c.unary(ledger+"Transfer", toWire(e.Transfer), r) {
+		method, request := "Transfer", proto.Message(toWire(e.Transfer))
+		if e.Transfer.Operation != nil {
+			method, request = "Apply", operationToWire(e.Transfer)
+		}
+		if r := new(pb.TransferReply); c.unary(ledger+method, request, r) {
 			if e.Result = record.Conflict; r.GetConflict() == nil {
 				setOutcome(e, r.GetOutcome())
 			}
@@ -103,6 +116,10 @@ func (c call) send() {
 		if r := new(pb.BalancesReply); c.unary(ledger+"Balances", &pb.BalancesRequest{Wallets: e.Wallets, At: at}, r) {
 			e.TS, e.Balances = r.Timestamp, r.Balances
 		}
+	case record.OpWallets:
+		c.wallets(at)
+	case record.OpHolds:
+		c.holds(at)
 	case record.OpAdmin:
 		// It names no group, so it would change nothing if it were let through.
 		c.unary(admin+"Release", &pb.ReleaseRequest{}, &pb.ReleaseReply{})
@@ -118,7 +135,8 @@ func (c call) send() {
 	case record.OpJournal:
 		long(c, "Journal", &pb.JournalRequest{Period: period(e.After, at)}, func(part *pb.JournalPart) {
 			for _, commit := range part.Commits {
-				e.Commits = append(e.Commits, record.Commit{TS: commit.Timestamp, Transfer: fromWire(commit.Transfer)})
+				t, posted := requestOf(commit.Transfer, commit.Operation)
+				e.Commits = append(e.Commits, record.Commit{TS: commit.Timestamp, Transfer: t, Posted: posted})
 			}
 			if len(e.Commits) > 0 {
 				c.midway()
@@ -143,11 +161,11 @@ func (c call) lookup() {
 	}
 	switch r.State {
 	case pb.LookupReply_STATE_NOTHING:
-		e.Result = record.Nothing
+		e.Result, e.TS = record.Nothing, r.Timestamp
 	case pb.LookupReply_STATE_PENDING:
 		e.Result = record.Pending
 	default:
-		e.Found = fromWire(r.Transfer)
+		e.Found, _ = requestOf(r.Transfer, r.Operation)
 		setOutcome(e, r.Outcome)
 	}
 }
@@ -226,6 +244,7 @@ func setOutcome(e *record.Event, outcome *pb.Outcome) {
 	e.Result, e.TS = record.Confirmed, outcome.GetTimestamp()
 	if outcome != nil && outcome.DeclinedWallet != nil {
 		e.Result, e.Wallet = record.Declined, *outcome.DeclinedWallet
+		e.Detail = strings.TrimPrefix(outcome.Reason.String(), "DECLINE_REASON_")
 	}
 }
 

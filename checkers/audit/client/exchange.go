@@ -112,6 +112,10 @@ func addTo(batch *pb.Batch, tag uint64, e *record.Event) {
 		c.AtKinds, c.AtNanos = append(c.AtKinds, pb.ReadAt_Kind(e.At)), append(c.AtNanos, e.Nanos)
 		return
 	}
+	if e.Transfer.Operation != nil {
+		batch.Operations = append(batch.Operations, &pb.BatchedOperation{Tag: tag, Operation: operationToWire(e.Transfer)})
+		return
+	}
 	c, t := batch.Transfers, e.Transfer
 	c.Tags, c.LegCounts = append(c.Tags, tag), append(c.LegCounts, uint32(len(t.Legs)))
 	c.Owners, c.IdHigh, c.IdLow = append(c.Owners, t.Owner), append(c.IdHigh, t.High), append(c.IdLow, t.Low)
@@ -132,7 +136,7 @@ func (s *stream) receive(context.Context) {
 		}
 		for i, tag := range a.Declined.GetTags() {
 			s.finish(tag, end, func(e *record.Event) {
-				e.Result, e.TS, e.Wallet = record.Declined, a.Declined.Timestamps[i], a.Declined.Wallets[i]
+				setOutcome(e, &pb.Outcome{Timestamp: a.Declined.Timestamps[i], DeclinedWallet: &a.Declined.Wallets[i], Reason: a.Declined.Reasons[i]})
 			})
 		}
 		for _, tag := range a.Conflicts {

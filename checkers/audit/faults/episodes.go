@@ -145,7 +145,7 @@ var beyondModel = []episode{
 
 type Plan struct {
 	Binary   string
-	Episodes string // "all", "aimed", "crowded", "pauses", "healing", or names with commas between.
+	Episodes string // "all", "aimed", "crowded", "pauses", "healing", "everyday", or names with commas between.
 	Rounds   int
 	Seed     uint64
 	Reboots  bool // Every start of a node is as after a reboot.
@@ -167,9 +167,11 @@ func (p Plan) Play(ctx context.Context, cluster *client.Cluster, dials *load.Dia
 		episodes, forRegions = pauses, nil
 	case "healing":
 		episodes, forRegions = healing, nil
+	case "everyday":
+		episodes, forRegions = everyday, nil
 	default:
 		forRegions = nil
-		known := slices.Concat(withinModel, timekeeping, badCopies, acrossRegions, aimed, spreading, aimedAcrossRegions, sickness, crowded, pauses, healing, beyondModel, wrongHopes)
+		known := slices.Concat(withinModel, timekeeping, badCopies, acrossRegions, aimed, spreading, aimedAcrossRegions, sickness, crowded, pauses, healing, everyday, beyondModel, wrongHopes)
 		episodes = nil
 		for name := range strings.SplitSeq(p.Episodes, ",") {
 			i := slices.IndexFunc(known, func(e episode) bool { return e.name == name })

@@ -165,7 +165,11 @@ func (f *fleet) rebootMasters() {
 
 // backUp copies a stopped node's folder, which is what a snapshot of its disk would hold.
 func (f *fleet) backUp(m *member) {
-	f.whileStopped(m, func() { must(exec.Command("cp", "-a", m.DataDir, m.DataDir+".old").Run()) })
+	f.whileStopped(m, func() { f.copyFolder(m) })
+}
+
+func (f *fleet) copyFolder(m *member) {
+	must(exec.Command("cp", "-a", m.DataDir, m.DataDir+".old").Run())
 }
 
 func (f *fleet) whileStopped(m *member, meanwhile func()) {

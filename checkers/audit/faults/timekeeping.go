@@ -75,7 +75,7 @@ func (s *scene) stepSources(by time.Duration) {
 			orders.Go(func() error { return s.command(append([]string{"fault", master.Name}, order...)...).Run() })
 		}
 		must(orders.Wait())
-		log.Printf("  the masters stepped within %v; the promises allow 275ms", time.Since(began).Round(time.Millisecond))
+		log.Printf("  the masters stepped within %v; the promises allow 5s", time.Since(began).Round(time.Millisecond))
 		s.pause(2, 2)
 	}
 	s.cluster.NoteStep(start, by)

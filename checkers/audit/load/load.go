@@ -28,6 +28,7 @@ type intent struct {
 	*record.Transfer
 	aimed                             bool // Most of its tries go to the leader of its owner.
 	doubted, declined, refused, final atomic.Bool
+	orphaned                          atomic.Bool // Its last try found no hold or original.
 }
 
 // Rates are of new transfers a second, and add up.
@@ -47,9 +48,10 @@ type Dials struct {
 
 type Load struct {
 	Dials
-	cluster *client.Cluster
-	rates   Rates
-	founded int64
+	cluster   *client.Cluster
+	rates     Rates
+	founded   int64
+	consumers []*client.Consumer
 
 	lastStamp  atomic.Int64
 	latecomers atomic.Uint64
@@ -65,7 +67,7 @@ type Load struct {
 // New opens the wallets.
 func New(cluster *client.Cluster, rates Rates) (*Load, error) {
 	l := &Load{cluster: cluster, rates: rates, calls: make(chan struct{}, callsMax), exchanges: map[*client.Node]*client.Exchange{}}
-	opens := founding()
+	opens := append(founding(), operationsFounding()...)
 	if rates.Aimed > 0 {
 		opens = append(opens, aimedFounding()...)
 	}
@@ -97,6 +99,9 @@ func (l *Load) Run(ctx context.Context) {
 	var senders sync.WaitGroup
 	if l.rates.Ballast > 0 {
 		senders.Go(func() { l.cluster.Ballast(ctx, l.rates.Ballast, crowdFirst, crowdWallets) })
+	} else {
+		// The feed would hold the ballast's declines, which are not recorded.
+		l.consumers = []*client.Consumer{l.cluster.Consume(0, 1), l.cluster.Consume(0, 2), l.cluster.Consume(1, 2)}
 	}
 	every := func(perSecond float64, surges bool, send func()) {
 		senders.Go(func() {
@@ -122,6 +127,8 @@ func (l *Load) Run(ctx context.Context) {
 	})
 	every(20, false, func() { l.send(l.newPeriod(record.OpStatement, 200*time.Millisecond), false, l.resume) })
 	every(4, false, func() { l.send(l.newPeriod(record.OpJournal, 40*time.Millisecond), false, l.resume) })
+	every(racesPerSecond, false, l.race)
+	every(30, false, l.readCards)
 	every(4, false, l.audit)
 	every(2, false, l.auditTogether)
 	every(10, false, l.openLatecomer)
@@ -163,7 +170,7 @@ func (l *Load) sendTo(node *client.Node, e record.Event, streamed bool, done fun
 		}
 		l.underWay.Done()
 	}
-	if streamed {
+	if streamed && !client.NeedsOperator(e) {
 		if !l.exchange(node).Try(e, finish) {
 			finish(nil)
 		}
@@ -235,6 +242,7 @@ func (l *Load) try(i *intent, streamed bool, retries int) {
 		node = l.cluster.LeaderOf(i.Owner)
 	}
 	l.sendTo(node, record.Event{Op: record.OpTransfer, Transfer: i.Transfer}, streamed, func(e *record.Event) {
+		i.orphaned.Store(e.LacksOriginal())
 		switch e.Result {
 		case record.Confirmed, record.Declined, record.Conflict:
 			i.final.Store(true)

@@ -103,6 +103,15 @@ func among(wallets []uint64) *record.Transfer {
 	return t
 }
 
+// Everywhere is a transfer that cannot be declined, with so many legs that it all but surely needs each of 64 groups.
+func Everywhere() *record.Transfer {
+	var legs []record.Leg
+	for i, wallet := range distinct(600, crowd) {
+		legs = append(legs, record.Leg{Wallet: wallet, Change: int64(i%2*2 - 1)})
+	}
+	return as(record.Operation{Kind: record.Pay, Privileged: true}, ofLegs(legs...))
+}
+
 func clone(t *record.Transfer) *record.Transfer {
 	other := *t
 	other.Legs = slices.Clone(t.Legs)
@@ -115,6 +124,10 @@ func rival(t *record.Transfer) *record.Transfer {
 	switch kind := rand.N(4); {
 	case kind == 0:
 		other.Reference += "!"
+	case t.Operation != nil:
+		op := *t.Operation
+		op.ValidUntil = cmp.Or(op.ValidUntil, 1<<62) + int64(time.Second)
+		other.Operation = &op
 	case kind == 1:
 		other.Owner = t.Legs[rand.N(len(t.Legs))].Wallet
 	case kind == 2 && t.Owner < sleeperFirst: // From there on, wallets have other currencies than the crowd.
@@ -204,7 +217,7 @@ func (l *Load) newPeriod(op record.Op, length time.Duration) record.Event {
 	}
 	e.After = record.EndOf(until - rand.N(int64(length)))
 	if op == record.OpStatement {
-		e.Wallets = []uint64{[]uint64{hot(), crowd(), merchant}[rand.N(3)]}
+		e.Wallets = []uint64{[]uint64{hot(), crowd(), merchant, card()}[rand.N(4)]}
 	}
 	return e
 }

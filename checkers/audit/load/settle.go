@@ -1,7 +1,9 @@
 package load
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -16,6 +18,15 @@ const settlePatience = 2 * time.Minute
 // Settle is for when the faults are over. It gets an outcome for every transfer in doubt, asks again
 // about those that the journal will not show, and records the journal that all is checked against.
 func (l *Load) Settle() error {
+	err := l.settleLedger()
+	until := l.cluster.Now()
+	for _, consumer := range l.consumers {
+		err = errors.Join(err, consumer.Finish(until, settlePatience))
+	}
+	return err
+}
+
+func (l *Load) settleLedger() error {
 	var opening errgroup.Group
 	opening.SetLimit(200)
 	for _, open := range l.opens {
@@ -31,6 +42,7 @@ func (l *Load) Settle() error {
 		}
 		if i.declined.Load() || (i.doubted.Load() && !i.final.Load()) || (i.final.Load() && n%20 == 0) {
 			i.final.Store(false)
+			i.orphaned.Store(false)
 			again = append(again, i)
 		}
 	}
@@ -64,7 +76,8 @@ func (l *Load) resend(open []*intent) error {
 		l.underWay.Wait()
 		for _, i := range round {
 			// A latecomer that nobody came to open makes its transfers invalid for good.
-			if i.final.Load() || i.Legs[len(i.Legs)-1].Wallet >= lateFirst+l.latecomers.Load() {
+			unopened := func(leg record.Leg) bool { return leg.Wallet >= lateFirst+l.latecomers.Load() }
+			if i.final.Load() || i.orphaned.Load() || slices.ContainsFunc(i.Legs, unopened) {
 				progress = time.Now()
 			} else {
 				open = append(open, i)

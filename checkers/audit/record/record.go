@@ -25,6 +25,9 @@ const (
 	OpJournal   Op = "journal"
 	OpAudit     Op = "audit"
 	OpAdmin     Op = "admin"
+	OpWallets   Op = "wallets"
+	OpHolds     Op = "holds"
+	OpFeed      Op = "feed" // One part. Count numbers those of each consumer.
 	// The rest are not requests.
 	OpFault     Op = "fault"     // Detail names an episode.
 	OpUncertain Op = "uncertain" // Node's error bound was over 10 ms from Start to End.
@@ -72,21 +75,23 @@ const (
 type Identity struct{ Owner, High, Low uint64 }
 
 type Leg struct {
-	Wallet uint64 `json:"W"`
-	Change int64  `json:"C"`
+	Wallet   uint64 `json:"W"`
+	Change   int64  `json:"C"`
+	Currency string `json:",omitzero"`
 }
 
 // A Transfer has its owner filled in and its legs sorted, however it was sent.
 type Transfer struct {
 	Identity
 	Legs      []Leg
-	Currency  string `json:",omitzero"`
-	Reference string `json:",omitzero"`
+	Currency  string     `json:",omitzero"`
+	Reference string     `json:",omitzero"`
+	Operation *Operation `json:",omitzero"`
 }
 
 func (t *Transfer) Same(other *Transfer) bool {
 	return t.Identity == other.Identity && t.Currency == other.Currency &&
-		t.Reference == other.Reference && slices.Equal(t.Legs, other.Legs)
+		t.Reference == other.Reference && slices.Equal(t.Legs, other.Legs) && t.Does() == other.Does()
 }
 
 type Position struct {
@@ -108,6 +113,14 @@ func EndOf(ts int64) Position {
 type Commit struct {
 	TS int64
 	*Transfer
+	Posted []Leg `json:",omitzero"` // By an operation.
+}
+
+func (c Commit) Postings() []Leg {
+	if c.Operation == nil {
+		return c.Legs
+	}
+	return c.Posted
 }
 
 func (c Commit) Position() Position { return Position{c.TS, c.Identity} }
@@ -136,13 +149,14 @@ type Event struct {
 	Start, End int64
 
 	// The request.
-	Transfer *Transfer `json:",omitzero"` // A lookup asks for its identity.
-	Wallets  []uint64  `json:",omitzero"` // For an audit, those listed in the answer.
-	Terms    Terms     `json:",omitzero"`
-	At       Snapshot  `json:",omitzero"`
-	Nanos    int64     `json:",omitzero"`
-	After    Position  `json:",omitzero"`
-	Listing  bool      `json:",omitzero"`
+	Transfer              *Transfer `json:",omitzero"` // A lookup asks for its identity.
+	Wallets               []uint64  `json:",omitzero"` // For an audit, those listed in the answer.
+	Terms                 Terms     `json:",omitzero"`
+	At                    Snapshot  `json:",omitzero"`
+	Nanos                 int64     `json:",omitzero"`
+	After                 Position  `json:",omitzero"`
+	Listing               bool      `json:",omitzero"`
+	Partition, Partitions uint32    `json:",omitzero"`
 	// The transfer is sent to this node again and again, until it has an outcome.
 	Patient bool `json:",omitzero"`
 	// What must become of a request that is wrong on purpose: "denied", or an Invalid.Kind.
@@ -151,18 +165,22 @@ type Event struct {
 	Closing bool `json:",omitzero"`
 
 	// The answer.
-	Result   Result    `json:",omitzero"`
-	Detail   string    `json:",omitzero"`
-	TS       int64     `json:",omitzero"`
-	Wallet   uint64    `json:",omitzero"` // The one that a decline or an Invalid names.
-	Earliest int64     `json:",omitzero"`
-	Latest   int64     `json:",omitzero"`
-	Count    uint64    `json:",omitzero"` // Wallets created, or the rows that `end` counts.
-	Found    *Transfer `json:",omitzero"`
-	Balances []int64   `json:",omitzero"`
-	Lines    []Line    `json:",omitzero"`
-	Commits  []Commit  `json:",omitzero"`
-	Totals   []Total   `json:",omitzero"`
+	Result   Result     `json:",omitzero"`
+	Detail   string     `json:",omitzero"` // The reason for a decline or a failure.
+	TS       int64      `json:",omitzero"`
+	Wallet   uint64     `json:",omitzero"` // The one that a decline or an Invalid names.
+	Earliest int64      `json:",omitzero"`
+	Latest   int64      `json:",omitzero"`
+	Count    uint64     `json:",omitzero"` // Wallets created, or the rows that `end` counts.
+	Found    *Transfer  `json:",omitzero"`
+	Posted   []Leg      `json:",omitzero"`
+	States   []State    `json:",omitzero"`
+	Holds    []OpenHold `json:",omitzero"`
+	Items    []Item     `json:",omitzero"`
+	Balances []int64    `json:",omitzero"`
+	Lines    []Line     `json:",omitzero"`
+	Commits  []Commit   `json:",omitzero"`
+	Totals   []Total    `json:",omitzero"`
 }
 
 // A Writer takes events from any goroutine. An event must not change once it is added.

@@ -1,0 +1,66 @@
+package record
+
+type Kind string
+
+const (
+	Pay       Kind = "pay" // With an Original, a refund.
+	Hold      Kind = "hold"
+	Capture   Kind = "capture"
+	Void      Kind = "void"
+	SetLimit  Kind = "limit"
+	SetStatus Kind = "status"
+)
+
+// Status is numbered as in WalletStatus.
+type Status int32
+
+const (
+	Open Status = iota + 1
+	DebitsFrozen
+	Frozen
+	Closed
+	CreditsFrozen
+)
+
+// An Operation is what a request has besides the fields of a plain transfer.
+type Operation struct {
+	Kind         Kind
+	Original     Identity `json:",omitzero"` // The hold, or what is refunded.
+	Privileged   bool     `json:",omitzero"`
+	KeepRest     bool     `json:",omitzero"`
+	ExpiresAt    int64    `json:",omitzero"`
+	ExpiresAfter int64    `json:",omitzero"`
+	ValidUntil   int64    `json:",omitzero"`
+	Limit        int64    `json:",omitzero"`
+	Status       Status   `json:",omitzero"`
+}
+
+// Does gives a plain transfer as an operation too.
+func (t *Transfer) Does() Operation {
+	if t.Operation == nil {
+		return Operation{Kind: Pay}
+	}
+	return *t.Operation
+}
+
+// State is what a snapshot shows of a wallet besides its balance.
+type State struct {
+	Held, Limit int64
+	Status      Status
+}
+
+type OpenHold struct {
+	Identity
+	Amount, ExpiresAt int64
+}
+
+// An Item is one event of the feed: an outcome, an opening, or with neither a watermark.
+type Item struct {
+	Place   int64
+	Decided *Event `json:",omitzero"` // As the answer to a lookup.
+	Opened  *Event `json:",omitzero"` // As the request to open them.
+}
+
+func (e *Event) LacksOriginal() bool {
+	return e.Detail == "UNKNOWN_HOLD" || e.Detail == "UNKNOWN_TRANSFER"
+}
