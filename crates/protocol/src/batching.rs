@@ -22,7 +22,9 @@ const PERIOD_PER_CORE: Span = Span::from_millis(5);
 const LOAD_MAX: Percent = 150;
 const HEAVY: Percent = 210;
 /// A batch of fewer requests saves less, and is waited for that much less.
-const BATCH_WORTHWHILE: i64 = 12;
+const BATCH_WORTHWHILE: i64 = 24;
+/// A lane that has started a batch of this many expects another.
+const BATCH_BUSY: usize = 12;
 /// Even a node that is short of cores saves little by batches larger than this.
 const BATCH_AMPLE: i64 = 256;
 /// A batch of this many gains nothing by growing, and starts at once. That bounds what waits for it.
@@ -123,7 +125,7 @@ impl Batching {
     pub fn starts(&mut self, under_way: usize, waiting: usize) -> bool {
         let is_due = take_due(&mut self.start_at, self.now);
         // A busy lane that finishes a batch early would send the next request round all alone.
-        if is_due && waiting as i64 >= BATCH_WORTHWHILE {
+        if is_due && waiting >= BATCH_BUSY {
             self.busy_until = self.now + self.period.0;
         }
         let is_idle = under_way == 0 && self.now >= self.busy_until;
@@ -214,7 +216,7 @@ mod tests {
         };
         let by_load = [10, 20, 40, 80, 900].map(|node| micros(node, 100_000, 0));
         assert_eq!(by_load, [0, 750, 1_500, 3_000, 6_000]);
-        assert_eq!([100, 1_000, 3_000].map(|requests| micros(80, requests, 20)), [0, 750, 3_000]);
+        assert_eq!([1_000, 2_000, 6_000].map(|requests| micros(80, requests, 20)), [0, 750, 3_000]);
         assert_eq!(
             [35, 60, 100].map(|withheld| micros(100, 10, withheld)),
             [3_000, 12_000, 24_000]
