@@ -17,13 +17,13 @@ struct Limits {
 }
 
 /// The first hands cost half as much again, so they are put off. Each further one costs little.
-const BESIDE_SOCKETS: Limits = Limits { full: 0.85, comfortable: 0.76 };
+const BESIDE_SOCKETS: Limits = Limits { full: 0.9, comfortable: 0.82 };
 const ON_HANDS: Limits = Limits { full: 0.7, comfortable: 0.55 };
 /// One weighing this high means that the load has leapt, by no one knows how much.
 const SATURATED: f64 = 0.95;
 /// What is left of the loads once threads no longer wake each other and pass memory between cores.
 const SOCKETS_WITHOUT_HANDS: f64 = 0.4;
-const LANES_WITHOUT_HANDS: f64 = 0.68;
+const LANES_WITHOUT_HANDS: f64 = 0.6;
 /// How long there must have been room. It doubles after each step that soon had to be taken back.
 const PATIENCE_MIN: Duration = Duration::from_millis(300);
 const PATIENCE_MAX: Duration = Duration::from_secs(5);
