@@ -475,7 +475,7 @@ impl<D: Disk> Engine<D> {
         let is_rerouted = std::mem::take(&mut lane.peers.routes.found);
         let thorough = is_rerouted || ticks;
         if thorough || lane.turn.now >= self.sweep_at {
-            self.sweep_at = lane.turn.now + timing::SWEEP;
+            self.sweep_at = lane.turn.batching.next_sweep();
             self.front.sweep(lane, is_rerouted);
             let mut busy = false;
             self.groups.each(|group| {

@@ -11,6 +11,7 @@
 use meridian_time::{ClockRefusal, Interval, Monotonic, Span};
 
 use crate::ports::{Load, Percent};
+use crate::timing::SWEEP;
 
 /// The shortest period but zero. Below it, the timers would cost more than the batches save.
 const PERIOD_MIN: Span = Span::from_micros(750);
@@ -173,6 +174,14 @@ impl Batching {
         take_due(&mut self.decline_at, self.now)
     }
 
+    /// Sweeps log the Commits that found no entry to ride on. All lanes and nodes sweep together, so
+    /// those entries share their wake-ups, packets and syncs.
+    pub fn next_sweep(&self) -> Monotonic {
+        let at = self.next(SWEEP, Span::ZERO);
+        // A lane that woke a moment early must not sweep twice.
+        if at - self.now < PERIOD_MIN { at + SWEEP } else { at }
+    }
+
     pub fn wait(&self) -> Span {
         let times = [self.start_at, self.propose_at, self.decline_at];
         times.into_iter().flatten().min().map_or(Span::MAX, |at| at - self.now)
@@ -288,6 +297,15 @@ mod tests {
         turn(batching, 40_000, Load::default());
         batching.decline_waits();
         assert!(batching.proposes() && !batching.declines() && batching.wait() == DECLINE_WAIT);
+    }
+
+    #[test]
+    fn lanes_sweep_at_the_same_multiples_of_true_time_and_once_at_each() {
+        let batching = &mut Batching::default();
+        for (swept, next) in [(30_100, 40_000), (36_000, 40_000), (39_990, 50_000)] {
+            turn(batching, swept, Load::default());
+            assert_eq!((batching.next_sweep() - batching.now).as_micros(), next - swept);
+        }
     }
 
     #[test]
