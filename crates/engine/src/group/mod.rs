@@ -121,8 +121,9 @@ impl<B: Book> Group<B> {
         }
         // P4: without a clock we start nothing. Finishing what others decided needs none.
         let starts_work = matches!(message, LedgerMessage::Ask { .. } | LedgerMessage::Prepares(_));
-        self.has_far_coordinator |=
-            matches!(message, LedgerMessage::Prepares(_)) && !lane.turn.is_in_our_region(from.node);
+        self.has_far_coordinator |= matches!(message, LedgerMessage::Prepares(_))
+            && (!lane.turn.is_in_our_region(from.node)
+                || crate::tried!("early").is_some() && from.node != lane.turn.config.me.node);
         if matches!(message, LedgerMessage::WhoLeads) {
             if self.askers.len() < ASKERS_MAX && !self.askers.contains(&from) {
                 self.askers.push(from);
