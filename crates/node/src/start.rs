@@ -103,7 +103,7 @@ pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result
     }
     let ports = Ports::new(places);
     let transport = Transport::start(
-        peers_thread.clone(),
+        peers_thread,
         (peer, ports.peer.clone()),
         Credentials::new(&cluster.id, id, peer_tls),
         (reload::peers(&cluster, id, options.direct_peers), cluster.roster()),
@@ -142,7 +142,7 @@ pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result
 
     let side = spawn_runtime("http".into(), Default::default)?;
     node.expire_tokens();
-    service::start(&node, api, &peers_thread)?;
+    service::start(&node, api)?;
     let _context = side.enter();
     tokio::spawn(observe::http::listen(node.clone(), port::adopt(http)?));
     tokio::spawn(node.clone().keep_expiring_tokens());

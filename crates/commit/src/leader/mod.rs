@@ -561,9 +561,6 @@ impl<B: Book> Leader<'_, B> {
             self.leadership.unconfirmed.shrink();
             self.leadership.spare_transfers.shrink(needed);
         }
-        if meridian_protocol::tried!("ride").is_some() && !thorough {
-            return;
-        }
         // In a busy group the next entry is about to come anyway.
         let leadership = &mut self.leadership;
         let earlier =

@@ -15,7 +15,7 @@ mod set;
 use meridian_commit::leader::{Leader, Leadership, vote_for_leader};
 use meridian_commit::ledger::{Draft, Ledger};
 use meridian_model::limits::BULK_WALLETS;
-use meridian_model::{Endpoint, GroupId, NodeId, WalletId, WriteOffOrder, prefetch_whole};
+use meridian_model::{Endpoint, GroupId, NodeId, WalletId, WriteOffOrder};
 use meridian_protocol::ports::{
     Book, BookSize, Damage, GroupStatus, PagingIn, Read, Role, Safeguard,
 };
@@ -121,9 +121,8 @@ impl<B: Book> Group<B> {
         }
         // P4: without a clock we start nothing. Finishing what others decided needs none.
         let starts_work = matches!(message, LedgerMessage::Ask { .. } | LedgerMessage::Prepares(_));
-        self.has_far_coordinator |= matches!(message, LedgerMessage::Prepares(_))
-            && (!lane.turn.is_in_our_region(from.node)
-                || crate::tried!("early").is_some() && from.node != lane.turn.config.me.node);
+        self.has_far_coordinator |=
+            matches!(message, LedgerMessage::Prepares(_)) && !lane.turn.is_in_our_region(from.node);
         if matches!(message, LedgerMessage::WhoLeads) {
             if self.askers.len() < ASKERS_MAX && !self.askers.contains(&from) {
                 self.askers.push(from);
@@ -157,21 +156,6 @@ impl<B: Book> Group<B> {
     #[inline]
     fn is_readable(&self) -> bool {
         self.damage.is_none() && (!self.is_disk_stalled || self.leadership.is_some())
-    }
-
-    /// Among hundreds of groups, each has left the cache since its last turn. This lets the misses overlap.
-    #[inline(never)]
-    fn prefetch_state(&self) {
-        let Some(level) = crate::tried!("pf") else { return };
-        if level > 1 {
-            prefetch_whole(self);
-        } else {
-            prefetch_whole(&self.replica);
-        }
-        if level > 2 {
-            self.leadership.as_deref().inspect(|&it| prefetch_whole(it));
-        }
-        self.replica.prefetch();
     }
 
     /// See [`Book::prefetch_wallet`].

@@ -119,7 +119,6 @@ impl<D: Disk> Groups<D> {
         let group = self.groups.get_mut(id as usize)?.as_deref_mut()?;
         if !std::mem::replace(&mut group.dirty, true) {
             self.dirty.push(id);
-            group.prefetch_state();
         }
         Some(group)
     }

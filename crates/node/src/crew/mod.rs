@@ -79,16 +79,7 @@ impl Crew {
     /// `sockets` is the runtime of the thread that turns the lanes while the load is light.
     pub fn start(lanes: usize, sockets: &Handle, period: &SharedPeriod) -> io::Result<Arc<Self>> {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        Self::with_hands(
-            lanes,
-            if cores > 1 && meridian_engine::tried!("one").is_none() {
-                lanes.min(cores)
-            } else {
-                0
-            },
-            sockets,
-            period,
-        )
+        Self::with_hands(lanes, if cores > 1 { lanes.min(cores) } else { 0 }, sockets, period)
     }
 
     fn new(lanes: usize) -> Self {
@@ -165,7 +156,7 @@ impl Crew {
         let mut ours: Vec<_> = locked.filter(|(seat, _)| is_ours(seat)).collect();
         let began = Instant::now();
         let mut now = began;
-        for _ in 0..meridian_engine::tried!("passes").unwrap_or(PASSES as i64) {
+        for _ in 0..PASSES {
             for (seat, occupant) in &mut ours {
                 let Some(Occupant { work, due }) = occupant.as_mut() else { continue };
                 if seat.summoned.swap(false, SeqCst) || *due <= now {

@@ -5,7 +5,7 @@ use std::cell::Cell;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use meridian_model::{GroupId, prefetch_whole};
+use meridian_model::GroupId;
 use meridian_protocol::ports::{EntryInfo, ReplicaState, Unreadable};
 use meridian_protocol::wire::{LogEnd, Members};
 use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
@@ -110,13 +110,6 @@ impl Log {
             checkpoint_wanted: Cell::new(false),
             is_damaged: Cell::new(false),
         }
-    }
-
-    /// Hints that the end of the log is about to be read and added to.
-    #[inline]
-    pub fn prefetch(&self) {
-        self.entries.back().inspect(|&it| prefetch_whole(it));
-        self.cache.front().inspect(|&it| prefetch_whole(it));
     }
 
     fn last(&self) -> u64 {

@@ -33,7 +33,7 @@ mod write_off;
 use std::collections::VecDeque;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridian_model::{Freeze, GroupId, NodeId, prefetch_all, prefetch_whole};
+use meridian_model::{Freeze, GroupId, NodeId};
 use meridian_protocol::ports::{CommandResult, EntryInfo, LogWrite, ReplicaState, Safeguard};
 use meridian_protocol::timing;
 use meridian_protocol::wire::{
@@ -295,16 +295,6 @@ impl Replica {
             incarnations: self.crash_vector.incarnations.clone(),
             rejoined_in: if is_whole { lane.turn.config.mark_id } else { 0 },
         }
-    }
-
-    /// Hints that it is about to be stepped or advanced. This is for what it has on the heap.
-    #[inline]
-    pub fn prefetch(&self) {
-        self.log().prefetch();
-        self.unpersisted.front().inspect(|&it| prefetch_whole(it));
-        self.raft.raft.prs().iter().for_each(|(_, progress)| prefetch_whole(progress));
-        prefetch_all(&self.heard);
-        prefetch_all(&self.members.voters);
     }
 
     pub fn term(&self) -> u64 {

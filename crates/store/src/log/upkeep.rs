@@ -91,10 +91,7 @@ impl LogFiles {
             // While there is a spare, one file too many waits to become the next.
             let oldest = self.empty_oldest(writer, closing, blame)?;
             self.files.recycle(oldest, self.file_bytes, closing)?;
-        } else if wants_spare
-            && (meridian_engine::tried!("zero").is_some()
-                || self.counters.log_bytes_written.get() > self.file_bytes / 16)
-        {
+        } else if wants_spare && self.counters.log_bytes_written.get() > self.file_bytes / 16 {
             // A node that writes less never needs a second file.
             self.files.make_spare(self.file_bytes, closing)?;
         } else {

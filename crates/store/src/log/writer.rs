@@ -56,7 +56,6 @@ pub struct Tail {
     offset: u32,
     /// How long the file was when it was taken.
     ready_bytes: u64,
-    direct: Option<(std::fs::File, memmap2::MmapMut)>,
 }
 
 impl Tail {
@@ -73,15 +72,7 @@ impl Tail {
         frame.oldest(index.oldest);
         drop(index);
         let ready_bytes = file.bytes().writing(&file.path)?;
-        let mut direct = None;
-        if meridian_engine::tried!("direct").is_some() && ready_bytes > 0 {
-            use std::os::unix::fs::OpenOptionsExt;
-            let flags = libc::O_DIRECT | libc::O_DSYNC;
-            let opened =
-                std::fs::File::options().write(true).custom_flags(flags).open(&file.path)?;
-            direct = Some((opened, memmap2::MmapMut::map_anon(64 << 20)?));
-        }
-        Ok(Self { log, frame, file, offset: 0, ready_bytes, direct })
+        Ok(Self { log, frame, file, offset: 0, ready_bytes })
     }
 
     pub fn add(&mut self, batch: LogBatch) {
@@ -114,19 +105,7 @@ impl Tail {
         // Writing part of a page that is not in the cache would first read it from the disk.
         let padded_end = end.next_multiple_of(PAGE_BYTES as u64).min(self.ready_bytes).max(end);
         let padded = self.frame.padded((padded_end - offset) as usize);
-        if let Some((direct, buffer)) = &mut self.direct {
-            let kept = offset as usize % PAGE_BYTES;
-            let (used, all) = (kept + bytes, (kept + bytes).next_multiple_of(PAGE_BYTES));
-            buffer[kept..used].copy_from_slice(&padded[..bytes]);
-            buffer[used..all].fill(0);
-            std::os::unix::fs::FileExt::write_all_at(direct, &buffer[..all], offset - kept as u64)?;
-            buffer.copy_within(used - used % PAGE_BYTES..used, 0);
-        } else {
-            file.write(padded, offset).writing(path)?;
-            if meridian_engine::tried!("nosync").is_none() {
-                file.sync_data().writing(path)?;
-            }
-        }
+        file.write(padded, offset).and_then(|()| file.sync_data()).writing(path)?;
         let counters = &self.log.counters;
         counters.log_sync_nanos.add((self.log.host.now() - began).as_nanos() as u64);
         counters.log_bytes_written.add(bytes as u64);
@@ -171,10 +150,7 @@ impl Scribe {
             && !*is_behind
             && tail.log.host.has_threads()
         {
-            thread::sleep(
-                meridian_engine::tried!("hold")
-                    .map_or(patience, |it| Duration::from_micros(it as u64)),
-            );
+            thread::sleep(patience);
         }
         for (place, job) in std::iter::once(first).chain(queue.try_iter()).enumerate() {
             match job {
