@@ -425,6 +425,11 @@ impl Replica {
         if loyal && !is_promised && request.context != raft::CAMPAIGN_TRANSFER {
             return false;
         }
+        // Entries have come since we gave that word. So it cannot win, and nobody else is about to stand.
+        let theirs = LogEnd { term: request.log_term, index: request.index };
+        if loyal && is_promised && request.term > self.term() && theirs < self.log_end() {
+            (self.election_at, lane.turn.tick_at) = (lane.turn.now, lane.turn.now);
+        }
         // The answer would leave with our vote, and unseat the leader that this elects.
         if is_pre_vote && self.unsaved_vote.is_some() {
             return false;
@@ -434,7 +439,7 @@ impl Replica {
         if is_pre_vote {
             self.encouraged = candidacy;
         }
-        let supported = self.may_support(LogEnd { term: request.log_term, index: request.index });
+        let supported = self.may_support(theirs);
         lane.turn.counters.votes_withheld += u64::from(!supported);
         if request.context == raft::CAMPAIGN_TRANSFER {
             self.backed_handover_target = candidacy;

@@ -319,6 +319,22 @@ fn a_leader_outlasts_a_tick_in_the_turn_of_its_election() {
     assert!(scene.replica.leads());
 }
 
+/// The link to leader B heals between C's pre-vote and its vote, and brings an entry that C lacks.
+#[test]
+fn a_voter_stands_at_once_if_it_has_outrun_the_candidate_that_it_encouraged() {
+    for is_outrun in [false, true] {
+        let mut scene = Scene::new(&[ME, B, C], &[]);
+        scene.rejoin();
+        scene.step(C, MessageType::MsgRequestPreVote, BASE.term + 1, at(BASE));
+        let entry = Entry { term: BASE.term, index: BASE.index + 1, ..Entry::default() };
+        let entries = Vec::from_iter(is_outrun.then_some(entry));
+        scene.step(B, MessageType::MsgAppend, BASE.term, Message { entries, ..at(BASE) });
+        assert_eq!(scene.votes_for(C, BASE.term + 1, BASE), !is_outrun);
+        scene.replica.tick(&mut scene.lane.for_replica());
+        assert_eq!(scene.replica.raft.raft.state == StateRole::PreCandidate, is_outrun);
+    }
+}
+
 #[test]
 fn a_follower_commits_ahead_only_with_its_own_copy_saved_in_the_leaders_term() {
     for has_moved_on in [false, true] {
