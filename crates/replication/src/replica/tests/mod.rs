@@ -325,6 +325,8 @@ fn a_voter_stands_at_once_if_it_has_outrun_the_candidate_that_it_encouraged() {
     for is_outrun in [false, true] {
         let mut scene = Scene::new(&[ME, B, C], &[]);
         scene.rejoin();
+        let zero = meridian_time::Timestamp::ZERO;
+        scene.lane.clock = Ok(meridian_time::Interval { earliest: zero, latest: zero });
         scene.step(C, MessageType::MsgRequestPreVote, BASE.term + 1, at(BASE));
         let entry = Entry { term: BASE.term, index: BASE.index + 1, ..Entry::default() };
         let entries = Vec::from_iter(is_outrun.then_some(entry));
