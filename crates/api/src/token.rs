@@ -1,6 +1,5 @@
 //! How a call carries its token. Which role a token gives is the cluster's business.
 
-use tonic::codegen::http::HeaderMap;
 use tonic::metadata::AsciiMetadataValue;
 use tonic::metadata::errors::InvalidMetadataValue;
 use tonic::service::Interceptor;
@@ -9,9 +8,9 @@ use tonic::{Request, Status};
 const KEY: &str = "authorization";
 const SCHEME: &str = "Bearer ";
 
-/// The token that a call presents.
-pub fn token_of(headers: &HeaderMap) -> Option<&str> {
-    headers.get(KEY)?.to_str().ok()?.strip_prefix(SCHEME)
+/// The token in a call's `authorization` header.
+pub fn token_of(authorization: &[u8]) -> Option<&[u8]> {
+    authorization.strip_prefix(SCHEME.as_bytes())
 }
 
 /// Adds a token to every call of a client. The default adds none.

@@ -160,10 +160,6 @@ pub const ADMITTED_BYTES: usize = CONNECTION_BYTES - WINDOW_BYTES;
 /// Beyond this the token's connection that has held the most for the longest is closed.
 pub const TOKEN_BYTES: usize = 512 * MIB;
 pub const CALLS_PER_CONNECTION: u32 = 4_096;
-/// HTTP/2 never forgets a stream that was cancelled while the connection's window was full. Beyond
-/// this the connection is closed, before such streams leave it no memory for any call.
-pub const STREAMS_REMEMBERED: usize = 32_768;
-const _: () = assert!(STREAMS_REMEMBERED > ADMITTED_BYTES / SHORT_CALL_BYTES);
 /// What a call is charged for its task and its two buffers.
 pub const CALL_BYTES: usize = 20 * KIB;
 /// The same for an ordinary transfer or read that needs neither: its stream, request and answer.
@@ -171,7 +167,7 @@ pub const SHORT_CALL_BYTES: usize = 4 * KIB;
 /// Enough for a stream at full rate across an ocean. It is also the most that one connection can
 /// send ahead of what its calls have read.
 pub const WINDOW_BYTES: usize = 16 * MIB;
-/// A connection keeps a buffer as large as the largest frame that it was sent.
+/// A connection keeps a frame until all of it has come.
 pub const FRAME_BYTES: usize = 64 * KIB;
 /// Items of one `Exchange` whose answers have not been sent, and what each is charged.
 pub const UNANSWERED_ITEMS: usize = 1 << 18;

@@ -1,5 +1,6 @@
 //! A run from start to end: prepare the wallets, send the load, resolve what is in doubt, and check.
 
+mod channel;
 mod crowd;
 mod open_holds;
 mod prepare;

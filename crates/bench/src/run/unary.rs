@@ -8,8 +8,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use bytes::{BufMut, Bytes, BytesMut};
-use h2::client::SendRequest;
-use http::{HeaderMap, HeaderValue, Method, Uri};
+use http::{HeaderMap, HeaderName, HeaderValue};
 use meridian_api::{failure_of, pb};
 use meridian_client::Item;
 use meridian_cluster::{API_SERVER_NAME, ClusterFile, Role};
@@ -18,12 +17,13 @@ use meridian_model::{Failure, Outcome, Refusal};
 use meridian_time::Timestamp;
 use prost::Message;
 use rand::seq::IndexedRandom;
-use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
 use tokio_rustls::TlsConnector;
-use tonic::{Code, Status};
+use tonic::Status;
+
+use super::channel::{Channel, Heads, Method};
 
 /// After this a try is given up, and its node with it.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -35,11 +35,7 @@ const PREFIX_BYTES: usize = 5;
 pub(super) struct Dialer {
     addresses: Vec<String>,
     tls: Option<TlsConnector>,
-    headers: HeaderMap,
-    now: Uri,
-    transfer: Uri,
-    apply: Uri,
-    balances: Uri,
+    heads: Arc<Heads>,
     /// For one request, over all its tries.
     deadline: Duration,
 }
@@ -50,43 +46,37 @@ impl Dialer {
         region: Option<u16>,
         deadline: Duration,
     ) -> anyhow::Result<Self> {
-        let mut headers = HeaderMap::new();
-        headers.insert("content-type", HeaderValue::from_static("application/grpc"));
-        headers.insert("te", HeaderValue::from_static("trailers"));
-        headers.insert("user-agent", HeaderValue::from_static("meridian-bench"));
-        headers.insert("grpc-timeout", format!("{}m", PATIENCE.as_millis()).parse()?);
+        let mut headers = vec![
+            ("content-type", "application/grpc".into()),
+            ("te", "trailers".into()),
+            ("user-agent", "meridian-bench".into()),
+            ("grpc-timeout", format!("{}m", PATIENCE.as_millis())),
+        ];
         let mut tls = None;
         if let Some(secrets) = cluster.secrets() {
             let token = secrets.client_token(Role::Payer)?;
-            let mut token: HeaderValue = format!("Bearer {}", token.expose()).parse()?;
-            token.set_sensitive(true);
-            headers.insert("authorization", token);
+            headers.push(("authorization", format!("Bearer {}", token.expose())));
             tls = Some(Arc::new(secrets.api_client_tls()?).into());
         }
         let scheme = if tls.is_some() { "https" } else { "http" };
-        let uri = |name| format!("{scheme}://{API_SERVER_NAME}/meridian.v1.Ledger/{name}").parse();
-        let (now, transfer, apply, balances) =
-            (uri("Now")?, uri("Transfer")?, uri("Apply")?, uri("Balances")?);
+        let pseudo = [(":method", "POST"), (":scheme", scheme), (":authority", API_SERVER_NAME)];
+        let heads = Arc::new(Heads::new(&pseudo.map(|it| (it.0, it.1.into())), &headers));
         let near = cluster.active_nodes().filter(|(_, it)| region.is_none_or(|r| it.region == r));
         let addresses = near.map(|(_, node)| node.api.to_string()).collect();
-        Ok(Self { addresses, tls, headers, now, transfer, apply, balances, deadline })
+        Ok(Self { addresses, tls, heads, deadline })
     }
 
-    async fn connect(&self) -> anyhow::Result<SendRequest<Bytes>> {
-        async fn speak(
-            socket: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
-        ) -> anyhow::Result<SendRequest<Bytes>> {
-            let (calls, connection) = h2::client::handshake(socket).await?;
-            tokio::spawn(connection);
-            Ok(calls)
-        }
+    async fn connect(&self) -> anyhow::Result<Channel> {
         let address = self.addresses.choose(&mut rand::rng()).context("there is no node")?;
         let socket = TcpStream::connect(address).await?;
         socket.set_nodelay(true)?;
-        match &self.tls {
-            Some(tls) => speak(tls.connect(API_SERVER_NAME.try_into()?, socket).await?).await,
-            None => speak(socket).await,
-        }
+        let heads = self.heads.clone();
+        Ok(match &self.tls {
+            Some(tls) => {
+                Channel::new(tls.connect(API_SERVER_NAME.try_into()?, socket).await?, heads)
+            }
+            None => Channel::new(socket, heads),
+        })
     }
 }
 
@@ -99,22 +89,16 @@ enum Miss {
     Lost,
 }
 
-impl From<h2::Error> for Miss {
-    fn from(_: h2::Error) -> Self {
-        Self::Lost
-    }
-}
-
 #[derive(Default)]
 pub(super) struct Caller {
     /// With how many there have been before it, so that a late failure does not end the next.
-    connection: Mutex<(u64, Option<SendRequest<Bytes>>)>,
+    connection: Mutex<(u64, Option<Channel>)>,
 }
 
 impl Caller {
     /// Connects, and shows its token, for which a node waits only a few seconds.
     pub async fn introduce(&self, dialer: &Dialer) -> bool {
-        self.call::<pb::Interval>(dialer, &dialer.now, pb::NowRequest::default()).await.is_ok()
+        self.call::<pb::Interval>(dialer, Method::Now, pb::NowRequest::default()).await.is_ok()
     }
 
     pub async fn ask(&self, dialer: &Dialer, item: Item) -> Answer {
@@ -122,9 +106,9 @@ impl Caller {
             Item::Transfer(transfer) => {
                 use pb::transfer_reply::Result::{Conflict, Outcome as Decided};
                 let reply = match pb::Operation::of(&transfer) {
-                    Some(operation) => Box::pin(self.call(dialer, &dialer.apply, operation)).await,
+                    Some(operation) => Box::pin(self.call(dialer, Method::Apply, operation)).await,
                     None => {
-                        self.call(dialer, &dialer.transfer, pb::Transfer::from(&transfer)).await
+                        self.call(dialer, Method::Transfer, pb::Transfer::from(&transfer)).await
                     }
                 };
                 match reply.map(|reply: pb::TransferReply| reply.result) {
@@ -137,7 +121,7 @@ impl Caller {
             Item::Read { wallets, at } => {
                 let read =
                     pb::BalancesRequest { wallets: wallets.to_vec(), at: Some(at.into()), seen: 0 };
-                match self.call(dialer, &dialer.balances, read).await {
+                match self.call(dialer, Method::Balances, read).await {
                     Ok(pb::BalancesReply { timestamp, balances }) => Answer::Balances(
                         Timestamp::from_nanos(timestamp),
                         balances.into_iter().collect(),
@@ -153,7 +137,7 @@ impl Caller {
     async fn call<R: Message + Default>(
         &self,
         dialer: &Dialer,
-        method: &Uri,
+        method: Method,
         message: impl Message,
     ) -> Result<R, Answer> {
         let mut body = BytesMut::with_capacity(PREFIX_BYTES + message.encoded_len());
@@ -203,7 +187,7 @@ impl Caller {
     async fn try_once<R: Message + Default>(
         &self,
         dialer: &Dialer,
-        method: &Uri,
+        method: Method,
         body: Bytes,
         used: &mut Option<u64>,
     ) -> Result<R, Miss> {
@@ -215,24 +199,16 @@ impl Caller {
         *used = Some(held.0);
         drop(held);
 
-        let mut request = http::Request::new(());
-        *request.method_mut() = Method::POST;
-        *request.uri_mut() = method.clone();
-        *request.headers_mut() = dialer.headers.clone();
-        let (response, mut sending) = calls.ready().await?.send_request(request, false)?;
-        sending.send_data(body, true)?;
-        let (head, mut receiving) = response.await?.into_parts();
-        let mut reply = Vec::new();
-        while let Some(piece) = receiving.data().await.transpose()? {
-            receiving.flow_control().release_capacity(piece.len())?;
-            reply.extend_from_slice(&piece);
+        let response = calls.call(method, body).await.ok_or(Miss::Lost)?;
+        if response.is_ok {
+            let message = response.body.get(PREFIX_BYTES..);
+            return message.and_then(|it| R::decode(it).ok()).ok_or(Miss::Lost);
         }
-        let trailers = receiving.trailers().await?.unwrap_or(head.headers);
-        match Status::from_header_map(&trailers).ok_or(Miss::Lost)? {
-            status if status.code() == Code::Ok => {
-                reply.get(PREFIX_BYTES..).and_then(|it| R::decode(it).ok()).ok_or(Miss::Lost)
-            }
-            status => Err(failure_of(&status).map_or(Miss::Lost, Miss::Node)),
-        }
+        let header = |(name, value): (Vec<u8>, Vec<u8>)| {
+            HeaderName::try_from(name).ok().zip(HeaderValue::try_from(value).ok())
+        };
+        let headers = HeaderMap::from_iter(response.fields.into_iter().filter_map(header));
+        let failure = Status::from_header_map(&headers).as_ref().and_then(failure_of);
+        Err(failure.map_or(Miss::Lost, Miss::Node))
     }
 }

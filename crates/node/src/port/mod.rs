@@ -389,13 +389,12 @@ impl Place {
         let Some(usage) = &mut *guard else { return };
         let before = usage.bytes();
         change(usage);
-        usage.note_slots();
-        let (after, streams) = (usage.bytes(), usage.streams);
+        let after = usage.bytes();
         if after != before {
             let growth = after.wrapping_sub(before);
             let total = self.port.token_bytes[role as usize].fetch_add(growth, Relaxed);
             drop(guard);
-            if after > limits::CONNECTION_BYTES || streams > limits::STREAMS_REMEMBERED {
+            if after > limits::CONNECTION_BYTES {
                 self.close(Limit::ConnectionMemory);
             } else if after > before && total + growth > limits::TOKEN_BYTES {
                 self.port.free_memory_of(role);
@@ -431,8 +430,7 @@ impl Charge {
     /// Makes a piece of an answer, which keeps this until it is dropped. That happens when it has
     /// been sent, which may be long after its call has ended.
     pub fn until_sent(self, bytes: impl AsRef<[u8]> + Send + 'static) -> Bytes {
-        self.place.account(|usage| usage.pieces += 1);
-        Bytes::from_owner(Piece(bytes, self))
+        Bytes::from_owner(Piece { bytes, _charge: self })
     }
 }
 
@@ -442,17 +440,14 @@ impl Drop for Charge {
     }
 }
 
-struct Piece<B>(B, Charge);
+struct Piece<B> {
+    bytes: B,
+    _charge: Charge,
+}
 
 impl<B: AsRef<[u8]>> AsRef<[u8]> for Piece<B> {
     fn as_ref(&self) -> &[u8] {
-        self.0.as_ref()
-    }
-}
-
-impl<B> Drop for Piece<B> {
-    fn drop(&mut self) {
-        self.1.place.account(|usage| usage.pieces -= 1);
+        self.bytes.as_ref()
     }
 }
 

@@ -8,8 +8,8 @@
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use arc_swap::ArcSwap;
 use meridian_api::status_of;
@@ -57,23 +57,34 @@ pub struct Permit {
     is_privileged: bool,
     expires: Option<u32>,
     end: watch::Sender<Option<Denial>>,
+    /// Every call asks this, which spares it the lock on `end` that all threads would share.
+    has_ended: AtomicBool,
 }
 
 impl Permit {
     pub fn unlimited(name: String, role: Role) -> Arc<Self> {
         let (is_privileged, end) = (role == Role::Operator, watch::Sender::new(None));
-        Arc::new(Self { name, role, debits: None, is_privileged, expires: None, end })
+        Arc::new(Self {
+            name,
+            role,
+            debits: None,
+            is_privileged,
+            expires: None,
+            end,
+            has_ended: false.into(),
+        })
     }
 
     fn of(grant: &Grant) -> Arc<Self> {
         let debits = grant.debits.as_ref().map(|it| merged(it.iter().map(|it| it.0.clone())));
         let (name, role, expires) = (grant.name.clone(), grant.role, grant.expires);
         let is_privileged = grant.privileged || role == Role::Operator;
-        Arc::new(Self { name, role, debits, is_privileged, expires, end: watch::Sender::new(None) })
+        let (end, has_ended) = (watch::Sender::new(None), false.into());
+        Arc::new(Self { name, role, debits, is_privileged, expires, end, has_ended })
     }
 
     pub fn check_live(&self) -> Result<(), Denial> {
-        self.end.borrow().map_or(Ok(()), Err)
+        if self.has_ended.load(Relaxed) { self.end.borrow().map_or(Ok(()), Err) } else { Ok(()) }
     }
 
     pub async fn ended(self: Arc<Self>) -> Denial {
@@ -85,7 +96,9 @@ impl Permit {
     /// A clock that was wrong can take an expiry back, but nothing takes back a revocation.
     fn set_end(&self, new: Option<Denial>) {
         self.end.send_if_modified(|end| {
-            *end != Some(Denial::Revoked) && std::mem::replace(end, new) != new
+            let is_news = *end != Some(Denial::Revoked) && std::mem::replace(end, new) != new;
+            self.has_ended.store(end.is_some(), Relaxed);
+            is_news
         });
     }
 

@@ -8,18 +8,18 @@ use std::task::{Context, Poll};
 use std::time::Instant;
 
 use bytes::Bytes;
-use h2::server::SendResponse;
 use hyper::Response;
 use hyper::body::{Body, Frame};
 use hyper::header::{HeaderMap, HeaderValue};
 use meridian_api::{MESSAGE_BYTES_MAX, status_of};
+use meridian_http2::Reset;
 use meridian_model::Refusal;
 use meridian_model::limits::{CALL_BYTES, Limit, MESSAGE_TIME};
 use tokio::time::Sleep;
 use tonic::Status;
 
-use super::incoming::Incoming;
 use super::methods::Rules;
+use super::session::{Incoming, Outgoing};
 use crate::port::{Charge, Place};
 
 /// A flag, and the length of the message that follows.
@@ -174,64 +174,43 @@ impl Outbound {
     pub async fn send(
         mut self,
         response: impl Future<Output = Response<tonic::body::Body>>,
-        mut respond: SendResponse<Bytes>,
+        respond: Outgoing,
         cut_off: impl Future<Output = Status>,
-    ) -> Result<(), h2::Error> {
+    ) -> Result<(), Reset> {
+        let reset = || poll_fn(|context| respond.with(|http, id| http.poll_reset(id, context)));
         let (mut head, body) = tokio::select! {
             biased;
             response = response => response.into_parts(),
-            reason = poll_fn(|context| respond.poll_reset(context)) => return Err(reason?.into()),
+            reset = reset() => return Err(reset),
         };
-        self.bound_error(&mut head.headers);
+        bound_error(&mut head.headers);
         let (is_all, mut body) = (body.is_end_stream(), pin!(body));
-        let mut stream = respond.send_response(Response::from_parts(head, ()), is_all)?;
+        respond.send_headers(Some(head.status), &head.headers, is_all);
         if is_all {
             return Ok(());
         }
         let mut cut_off = pin!(cut_off);
-        loop {
-            let next = poll_fn(|context| match stream.poll_reset(context)? {
-                Poll::Ready(reason) => Poll::Ready(Err(h2::Error::from(reason))),
-                Poll::Pending => match cut_off.as_mut().poll(context) {
-                    Poll::Ready(status) => {
-                        let mut trailers = HeaderMap::new();
-                        let added = status.add_header(&mut trailers);
-                        Poll::Ready(Ok(Some(added.map(|()| Frame::trailers(trailers)))))
-                    }
-                    Poll::Pending => body.as_mut().poll_frame(context).map(Ok),
-                },
-            });
-            let piece = match next.await?.map(|frame| frame.map(Frame::into_data)) {
-                Some(Ok(Ok(piece))) => self.charged(piece),
-                Some(Ok(Err(trailers))) => {
-                    stream.reserve_capacity(0);
-                    let mut trailers = trailers.into_trailers().unwrap_or_default();
-                    self.bound_error(&mut trailers);
-                    return stream.send_trailers(trailers);
-                }
-                Some(Err(_)) => {
-                    stream.send_reset(h2::Reason::INTERNAL_ERROR);
-                    return Ok(());
-                }
-                None => return stream.send_data(Bytes::new(), true),
+        let mut trailers = loop {
+            let frame = tokio::select! {
+                biased;
+                reset = reset() => return Err(reset),
+                status = &mut cut_off => break trailers_of(&status),
+                frame = poll_fn(|context| body.as_mut().poll_frame(context)) => frame,
             };
-            // Room that is reserved is kept from the connection's other calls, so a byte must do.
-            stream.reserve_capacity(1);
-            while stream.capacity() == 0 {
-                let room = poll_fn(|context| stream.poll_capacity(context)).await;
-                room.ok_or(h2::Reason::CANCEL)??;
-            }
-            stream.send_data(piece, false)?;
-        }
-    }
-
-    /// Cuts a long error short, and charges for its text until it has been sent.
-    fn bound_error(&self, headers: &mut HeaderMap) {
-        if let Some(value) = headers.get_mut(Status::GRPC_MESSAGE) {
-            let text = cut_short(value.as_bytes());
-            let text = self.place.charge(text.len()).until_sent(text);
-            *value = HeaderValue::from_maybe_shared(text).expect("it was a header before");
-        }
+            let piece = match frame.map(|frame| frame.map(Frame::into_data)) {
+                Some(Ok(Ok(piece))) => self.charged(piece),
+                Some(Ok(Err(trailers))) => break trailers.into_trailers().unwrap_or_default(),
+                Some(Err(status)) => break trailers_of(&status),
+                None => break HeaderMap::new(),
+            };
+            respond.with(|http, id| http.send_data(id, piece, None));
+            poll_fn(|context| respond.with(|http, id| http.poll_sent(id, context))).await?;
+            // A body that is always ready must not keep the thread.
+            tokio::task::coop::consume_budget().await;
+        };
+        bound_error(&mut trailers);
+        respond.send_headers(None, &trailers, true);
+        Ok(())
     }
 
     fn charged(&mut self, bytes: Bytes) -> Bytes {
@@ -239,6 +218,20 @@ impl Outbound {
         // The last piece of a call keeps the encoder's whole buffer alive.
         let least = if self.is_stream { PIECE_BYTES } else { CALL_BYTES / 2 };
         self.place.charge(least + bytes.len()).until_sent(bytes)
+    }
+}
+
+fn trailers_of(status: &Status) -> HeaderMap {
+    let mut trailers = HeaderMap::new();
+    // Only its text can fail, and that is added after its code.
+    let _ = status.add_header(&mut trailers);
+    trailers
+}
+
+fn bound_error(headers: &mut HeaderMap) {
+    if let Some(value) = headers.get_mut(Status::GRPC_MESSAGE) {
+        *value =
+            HeaderValue::try_from(cut_short(value.as_bytes())).expect("it was a header before");
     }
 }
 

@@ -1,32 +1,33 @@
 //! One client's connection, from its handshake to its end.
 //!
-//! Left to itself, HTTP/2 reads all that has come before it hands any of it over. So it is given a
-//! *portion* at a time. After each, its calls are begun or denied, their data is taken from it, and
-//! what it still keeps is charged. A stranger's portion ends with a call, which may make it known.
+//! One task does all its I/O. Each time that it runs, it reads a *portion* and acts on each frame at
+//! once, writes all that is ready together, and charges the connection for what it now keeps.
 
-use std::io::{self, IoSlice};
-use std::pin::Pin;
+use std::io;
+use std::mem::MaybeUninit;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
-use bytes::Bytes;
+use anyhow::ensure;
 use futures_util::FutureExt;
-use meridian_model::limits::{self, CALLS_PER_CONNECTION, FRAME_BYTES, Limit, WINDOW_BYTES};
-use parking_lot::Mutex;
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
-use tokio::time::{sleep, timeout};
+use meridian_http2::{Deframer, Error, Event, Frame, Server};
+use meridian_model::limits::{self, FRAME_BYTES};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::time::{Instant, Sleep, sleep_until};
 
-use super::frames::{Frames, HEAD_BYTES};
-use super::{Api, Calls, Certified};
-use crate::port::{self, Accepted, Connection, Place, Socket};
+use super::Api;
+use super::calls::Calls;
+use super::head::Head;
+use crate::port::{self, Accepted, Place, Socket};
 
+/// A ping is sent this often, and must be answered before the next.
 const KEEP_ALIVE: Duration = Duration::from_secs(30);
-/// All the headers of one call.
-const HEADERS_BYTES_MAX: u32 = 16 << 10;
-/// A known caller's portion ends with the read that reaches one of these. HTTP/2's table of frames
-/// grows to hold a portion, and never shrinks.
-const PORTION_FRAMES: usize = 64;
+/// One record of TLS.
+const READ_BYTES: usize = 16 << 10;
+/// A portion ends with the read that reaches one of these. Other tasks then get their turn.
+const PORTION_FRAMES: usize = 256;
 const PORTION_BYTES: usize = 256 << 10;
 
 /// Serves it on this thread while it is a stranger, and then hands it to its own.
@@ -48,216 +49,195 @@ pub async fn serve(api: Arc<Api>, socket: Socket, accepted: Accepted) {
 }
 
 async fn speak(api: Arc<Api>, socket: Socket, place: &Arc<Place>) -> anyhow::Result<()> {
-    let mut closed = std::pin::pin!(place.closed());
+    let mut closed = pin!(place.closed());
     let keys = api.node.keys();
-    let (connection, node) = tokio::select! {
+    let (socket, node) = tokio::select! {
         secured = Box::pin(port::secure(socket, keys.as_ref().map(|it| it.api.clone()))) => secured?,
         limit = &mut closed => anyhow::bail!(limit),
     };
-    let intake = Mutex::default();
-    let mut wire = Wire { connection, place, intake: &intake, is_between_frames: false };
-    let limit = tokio::select! {
-        biased;
-        limit = closed => limit,
-        ended = Box::pin(take_calls(&api, &mut wire, node.zip(keys))) => return ended,
+    let mut connection = Connection {
+        wire: Wire { socket, is_flushed: true },
+        deframer: Deframer::for_server(FRAME_BYTES),
+        calls: Calls::new(api, place.clone(), node.zip(keys)),
+        stranger: Stranger::default(),
+        ping_at: Instant::now() + KEEP_ALIVE,
     };
-    // One try only: a caller that does not read must not keep its descriptor.
-    if wire.is_between_frames {
-        let connection = &mut wire.connection;
-        async { connection.write_all(&go_away(limit)).await.and(connection.flush().await) }
-            .now_or_never();
-    }
-    anyhow::bail!(limit)
-}
-
-async fn take_calls(
-    api: &Arc<Api>,
-    wire: &mut Wire<'_>,
-    peer: Option<Certified>,
-) -> anyhow::Result<()> {
-    let (calls, intake) = (Calls::new(wire.place.clone(), peer), wire.intake);
-    let mut http = h2::server::Builder::new()
-        .initial_window_size(WINDOW_BYTES as u32)
-        .initial_connection_window_size(WINDOW_BYTES as u32)
-        .max_frame_size(FRAME_BYTES as u32)
-        .max_header_list_size(HEADERS_BYTES_MAX)
-        .max_concurrent_streams(CALLS_PER_CONNECTION)
-        .handshake(wire)
-        .await?;
-    let mut pings = http.ping_pong().expect("it is new");
-    let calls =
-        std::future::poll_fn(|context| take_portion(api, &calls, &mut http, intake, context));
-    let is_alive = async {
-        loop {
-            sleep(KEEP_ALIVE).await;
-            timeout(KEEP_ALIVE, pings.ping(h2::Ping::opaque())).await??;
+    let mut timer = pin!(sleep_until(connection.ping_at));
+    let ended = std::future::poll_fn(|context| match closed.as_mut().poll(context) {
+        Poll::Ready(limit) => {
+            Poll::Ready(Err(anyhow::Error::from(Error::OverLimit).context(limit)))
         }
-    };
-    tokio::select! {
-        biased;
-        ended = calls => ended,
-        ended = is_alive => ended,
+        Poll::Pending => connection.poll(timer.as_mut(), context),
+    });
+    ended.await.inspect_err(|error| connection.go_away(error))
+}
+
+struct Connection {
+    wire: Wire,
+    deframer: Deframer,
+    calls: Calls,
+    stranger: Stranger,
+    ping_at: Instant,
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        let mut state = self.calls.session.state.lock();
+        state.http.close();
+        state.task = None;
     }
 }
 
-/// It is ready when the connection has ended.
-fn take_portion(
-    api: &Arc<Api>,
-    calls: &Calls,
-    http: &mut h2::server::Connection<&mut Wire, Bytes>,
-    intake: &Mutex<Intake>,
-    context: &mut Context,
-) -> Poll<anyhow::Result<()>> {
-    while let Poll::Ready(call) = http.poll_accept(context)? {
-        let Some((request, respond)) = call else { return Poll::Ready(Ok(())) };
-        api.call(calls, request, respond);
-    }
-    let (intake, place, streams) = (&mut *intake.lock(), &calls.place, http.num_wired_streams());
-    calls.inboxes.fill(&intake.frames.streams);
-    place.account(|usage| {
-        (usage.streams, usage.buffers) = (streams, intake.frames.buffers());
-        usage.received(intake.frames.streams.len());
-    });
-    if place.is_stranger() {
-        intake.judge_stranger(place, streams);
-    }
-    if intake.is_digested {
-        intake.frames.streams.clear();
-        if std::mem::take(&mut intake.portion).is_over {
+/// Why reading has stopped.
+#[derive(PartialEq, Eq)]
+enum Stop {
+    /// The task will be woken when there is more, or to close.
+    Waits,
+    PortionOver,
+    Ended,
+}
+
+impl Connection {
+    /// It is ready when the connection has ended.
+    fn poll(
+        &mut self,
+        mut timer: Pin<&mut Sleep>,
+        context: &mut Context,
+    ) -> Poll<anyhow::Result<()>> {
+        let stop = self.read_portion(context)?;
+        if stop == Stop::Ended {
+            return Poll::Ready(Ok(()));
+        }
+        loop {
+            let overdue = self.calls.next_overdue().map(Instant::from_std);
+            if let Some(sooner) = overdue.filter(|&at| at < timer.deadline()) {
+                timer.as_mut().reset(sooner);
+            }
+            if timer.as_mut().poll(context).is_pending() {
+                break;
+            }
+            self.keep_time(Instant::now())?;
+            timer.as_mut().reset(self.ping_at);
+        }
+        let mut state = self.calls.session.state.lock();
+        // If the socket is full, it wakes the task.
+        let _ = self.wire.poll_write(&mut state.http, context)?;
+        if stop == Stop::PortionOver && !state.http.is_backed_up() {
             context.waker().wake_by_ref();
         }
+        state.task.get_or_insert_with(|| Waker::noop().clone()).clone_from(context.waker());
+        state.unframed_bytes = self.deframer.memory();
+        drop(state);
+        self.calls.session.recharge();
+        Poll::Pending
     }
-    Poll::Pending
-}
 
-/// What HTTP/2 has been given to read.
-#[derive(Default)]
-struct Intake {
-    frames: Frames,
-    portion: Portion,
-    /// It has acted on every whole frame. It stops short of that when it cannot write.
-    is_digested: bool,
-    is_spent: bool,
-}
+    fn read_portion(&mut self, context: &mut Context) -> anyhow::Result<Stop> {
+        let Self { wire, deframer, calls, stranger, .. } = self;
+        let (mut frames, mut bytes, was_stranger) = (0, 0, calls.session.place.is_stranger());
+        let mut room = [MaybeUninit::uninit(); READ_BYTES];
+        // One that has become known goes on at its own thread.
+        while frames < PORTION_FRAMES
+            && bytes < PORTION_BYTES
+            && calls.session.place.is_stranger() == was_stranger
+            && !calls.session.state.lock().http.is_backed_up()
+        {
+            let mut read = ReadBuf::uninit(&mut room);
+            if stranger.is_spent
+                || Pin::new(&mut wire.socket).poll_read(context, &mut read)?.is_pending()
+            {
+                return Ok(Stop::Waits);
+            }
+            if read.filled().is_empty() {
+                return Ok(Stop::Ended);
+            }
+            bytes += read.filled().len();
+            deframer.feed(read.filled(), |frame| {
+                frames += 1;
+                if stranger.is_spent { Ok(()) } else { act_on(frame, calls, stranger) }
+            })?;
+        }
+        Ok(Stop::PortionOver)
+    }
 
-#[derive(Default)]
-struct Portion {
-    frames: usize,
-    bytes: usize,
-    is_over: bool,
-}
-
-impl Intake {
-    fn note(&mut self, bytes: &[u8], is_stranger: bool) -> io::Result<()> {
-        let Self { frames, portion, .. } = self;
-        let (count, blocks) = (frames.count, frames.blocks);
-        frames.advance(bytes).map_err(io::Error::other)?;
-        portion.frames += frames.count - count;
-        portion.bytes += bytes.len();
-        portion.is_over = match is_stranger {
-            true => frames.blocks > blocks || portion.frames >= limits::PLAIN_STRANGER_FRAMES,
-            false => portion.frames >= PORTION_FRAMES || portion.bytes >= PORTION_BYTES,
-        };
+    #[cold]
+    fn keep_time(&mut self, now: Instant) -> anyhow::Result<()> {
+        self.calls.give_up_overdue(now.into_std());
+        if now >= self.ping_at {
+            ensure!(self.calls.session.state.lock().http.ping(), "it did not answer a ping");
+            self.ping_at = now + KEEP_ALIVE;
+        }
         Ok(())
     }
 
-    /// Frames that HTTP/2 itself rejects count as calls, since it remembers a stream for each.
-    fn judge_stranger(&mut self, place: &Arc<Place>, streams: usize) {
-        let Frames { count, blocks, fields, longest, .. } = self.frames;
-        let calls = blocks.max(streams);
-        if calls > 0
-            || count > limits::PLAIN_STRANGER_FRAMES
-            || longest > limits::PLAIN_STRANGER_BYTES
-        {
+    /// One try only: a caller that does not read must not keep its descriptor.
+    fn go_away(&mut self, error: &anyhow::Error) {
+        if let Some(&code) = error.downcast_ref() {
+            let http = &mut self.calls.session.state.lock().http;
+            http.go_away(code, &error.to_string());
+            let _ = self.wire.poll_write(http, &mut Context::from_waker(Waker::noop()));
+        }
+    }
+}
+
+fn act_on(frame: Frame, calls: &mut Calls, stranger: &mut Stranger) -> Result<(), Error> {
+    let (mut head, mut state) = (Head::default(), calls.session.state.lock());
+    let event = state.http.receive(frame, |name, value| head.note(name, value))?;
+    let blocks = state.http.blocks();
+    drop(state);
+    match event {
+        Some(Event::Opened(id)) => calls.begin(id, &head),
+        Some(Event::Changed(id)) => calls.look_at(id),
+        None => {}
+    }
+    if calls.session.place.is_stranger() {
+        stranger.count_frame(&calls.session.place, blocks, head.fields);
+    }
+    Ok(())
+}
+
+/// What a connection has sent before it showed a token.
+#[derive(Default)]
+struct Stranger {
+    frames: usize,
+    fields: usize,
+    is_spent: bool,
+}
+
+impl Stranger {
+    /// Every block of headers so far counts among its `calls`, even if it was malformed.
+    #[cold]
+    fn count_frame(&mut self, place: &Arc<Place>, calls: usize, new_fields: usize) {
+        self.frames += 1;
+        self.fields += new_fields;
+        if calls > 0 || self.frames > limits::PLAIN_STRANGER_FRAMES {
             place.note_costly();
         }
-        if calls >= limits::STRANGER_CALLS as usize || fields >= limits::STRANGER_FIELDS {
+        if calls >= limits::STRANGER_CALLS as usize || self.fields >= limits::STRANGER_FIELDS {
             self.is_spent = true;
             place.note_spent();
         }
     }
 }
 
-/// HTTP/2's GOAWAY frame with the code ENHANCE_YOUR_CALM, and the limit as its text. It names the
-/// highest stream there can be, so that no client takes a call for one that was never acted on.
-fn go_away(limit: Limit) -> Vec<u8> {
-    const GOAWAY: u8 = 0x7;
-    const ENHANCE_YOUR_CALM: u32 = 0xb;
-    let text = limit.to_string();
-    let length = (8 + text.len() as u32).to_be_bytes();
-    let (last_stream, code) = (i32::MAX.to_be_bytes(), ENHANCE_YOUR_CALM.to_be_bytes());
-    [&length[1..], &[GOAWAY, 0, 0, 0, 0, 0], &last_stream, &code, text.as_bytes()].concat()
+struct Wire {
+    socket: port::Connection,
+    is_flushed: bool,
 }
 
-/// Cuts what HTTP/2 reads into portions, and notes whether a frame of our own could follow what it
-/// has written.
-struct Wire<'a> {
-    connection: Connection,
-    place: &'a Arc<Place>,
-    intake: &'a Mutex<Intake>,
-    is_between_frames: bool,
-}
-
-impl AsyncRead for Wire<'_> {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        context: &mut Context,
-        out: &mut ReadBuf,
-    ) -> Poll<io::Result<()>> {
-        let (intake, is_stranger) = (&mut *self.intake.lock(), self.place.is_stranger());
-        intake.is_digested = true;
-        intake.frames.note_room(out.remaining());
-        // The task is woken for the next portion, or to close.
-        if intake.portion.is_over || intake.is_spent && is_stranger {
-            return Poll::Pending;
+impl Wire {
+    fn poll_write(&mut self, http: &mut Server, context: &mut Context) -> Poll<io::Result<()>> {
+        while let bytes @ [_, ..] = http.output() {
+            match ready!(Pin::new(&mut self.socket).poll_write(context, bytes))? {
+                0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                written => http.advance(written),
+            }
+            self.is_flushed = false;
         }
-        let more_frames =
-            if is_stranger { 0 } else { PORTION_FRAMES.saturating_sub(intake.portion.frames) };
-        let most = intake.frames.left_of_part() + HEAD_BYTES * more_frames;
-        let before = out.filled().len();
-        if most < out.remaining() {
-            let mut part = ReadBuf::new(out.initialize_unfilled_to(most));
-            ready!(Pin::new(&mut self.connection).poll_read(context, &mut part))?;
-            let length = part.filled().len();
-            out.advance(length);
-        } else {
-            ready!(Pin::new(&mut self.connection).poll_read(context, out))?;
+        if !self.is_flushed {
+            ready!(Pin::new(&mut self.socket).poll_flush(context))?;
+            self.is_flushed = true;
         }
-        intake.is_digested = false;
-        Poll::Ready(intake.note(&out.filled()[before..], is_stranger))
-    }
-}
-
-impl AsyncWrite for Wire<'_> {
-    fn poll_write(
-        mut self: Pin<&mut Self>,
-        context: &mut Context,
-        bytes: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        self.is_between_frames = false;
-        Pin::new(&mut self.connection).poll_write(context, bytes)
-    }
-
-    fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
-        context: &mut Context,
-        slices: &[IoSlice],
-    ) -> Poll<io::Result<usize>> {
-        self.is_between_frames = false;
-        Pin::new(&mut self.connection).poll_write_vectored(context, slices)
-    }
-
-    fn is_write_vectored(&self) -> bool {
-        self.connection.is_write_vectored()
-    }
-
-    /// HTTP/2 flushes only when it has written whole frames.
-    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        self.is_between_frames = true;
-        Pin::new(&mut self.connection).poll_flush(context)
-    }
-
-    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.connection).poll_shutdown(context)
+        Poll::Ready(Ok(()))
     }
 }

@@ -2,8 +2,6 @@
 
 use std::time::Instant;
 
-use hyper::HeaderMap;
-
 use crate::lane::Submission;
 
 /// It runs from when the node read the call's headers, however late the message comes.
@@ -35,9 +33,9 @@ impl Deadline {
 }
 
 /// gRPC's own deadline, in milliseconds as in a batch: zero if there is none.
-pub fn millis_left(headers: &HeaderMap) -> u32 {
+pub fn millis_left(header: &[u8]) -> u32 {
     let parse = || {
-        let text = headers.get("grpc-timeout")?.to_str().ok()?;
+        let text = str::from_utf8(header).ok()?;
         let (count, unit) = text.split_at_checked(text.len().checked_sub(1)?)?;
         let count = u64::from(count.parse::<u32>().ok()?);
         Some(match unit {
@@ -59,11 +57,7 @@ mod tests {
 
     #[test]
     fn a_calls_deadline_is_read_in_any_unit() {
-        let left = |text: &str| {
-            let mut headers = HeaderMap::new();
-            headers.insert("grpc-timeout", text.parse().unwrap());
-            millis_left(&headers)
-        };
+        let left = |text: &str| millis_left(text.as_bytes());
         assert_eq!(["2S", "1500u", "0n", "99999999H", "", "5x"].map(left), [2_000, 2, 1, !0, 0, 0]);
     }
 }

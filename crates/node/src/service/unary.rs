@@ -2,18 +2,16 @@
 //!
 //! Most callers make no other calls. Such a call gets no task and no buffers: its connection decodes
 //! it and leaves it at its thread's [`Desk`], which deals all that it finds there to the lanes as one
-//! batch, and so gets one wake-up for all the replies of a lane's turn. If its message comes after
-//! its headers, a small task waits for that first.
+//! batch, and so gets one wake-up for all the replies of a lane's turn.
 //!
 //! Anything else, such as a message that is malformed, limited or long, is left to
 //! [`ledger`](super::ledger), which gives the same answers.
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, LazyLock};
 
-use bytes::{BufMut, Bytes};
-use h2::server::SendResponse;
+use bytes::BufMut;
 use hyper::header::{CONTENT_TYPE, HeaderMap, HeaderValue};
 use meridian_api::pb;
 use meridian_model::limits::{Metered, SUBMISSION_WEIGHT};
@@ -30,6 +28,8 @@ use super::access::Permit;
 use super::bodies::PREFIX_BYTES;
 use super::exchange::{Pile, Replies};
 use super::ledger::{balances_reply, transfer_reply};
+use super::session::{Outgoing, block_of};
+use super::tell_if_sick;
 use crate::lane::{Lanes, Submission};
 use crate::port::Charge;
 
@@ -59,9 +59,10 @@ impl Method {
         }
     }
 
-    /// A debit that the caller may not make is left to the long way, which says so.
+    /// A token that has ended, or a debit that it may not make, is left to the long way, which says so.
     #[inline]
     pub fn decode_for(self, permit: &Permit, body: &[u8]) -> Option<Decoded> {
+        permit.check_live().ok()?;
         self.decode(body).filter(|decoded| permit.check_request(&decoded.request).is_ok())
     }
 
@@ -99,7 +100,7 @@ pub struct Decoded {
 /// cancelled it, which is what bounds a desk.
 pub struct Waiting {
     pub method: Method,
-    pub respond: SendResponse<Bytes>,
+    pub respond: Outgoing,
     pub charge: Charge,
 }
 
@@ -152,34 +153,43 @@ async fn serve(
                 under_way.fetch_sub(answered.len(), Relaxed);
                 let is_sick = lanes.are_best_avoided();
                 for (tag, reply) in answered {
-                    // A caller that has gone away needs no reply.
-                    let _ = waiting.remove(tag as usize).answer(reply, is_sick);
+                    waiting.remove(tag as usize).answer(reply, is_sick);
                 }
             }
         }
     }
 }
 
+/// Those of every success, from a node that is well and from one that is sick.
+static HEADERS: LazyLock<[Vec<u8>; 2]> = LazyLock::new(|| {
+    [false, true].map(|is_sick| {
+        let mut head = hyper::Response::new(());
+        head.headers_mut().insert(CONTENT_TYPE, GRPC_CONTENT_TYPE);
+        tell_if_sick(&mut head, is_sick);
+        block_of(Some(head.status()), head.headers())
+    })
+});
+static TRAILERS: LazyLock<Vec<u8>> = LazyLock::new(|| {
+    block_of(None, &HeaderMap::from_iter([(Status::GRPC_STATUS, HeaderValue::from_static("0"))]))
+});
+
 impl Waiting {
-    fn answer(mut self, reply: Reply, is_sick: bool) -> Result<(), h2::Error> {
+    fn answer(self, reply: Reply, is_sick: bool) {
         let body = match self.method {
             Method::Transfer | Method::Apply => transfer_reply(reply).map(framed),
             Method::Balances => balances_reply(reply).map(framed),
         };
-        let (mut head, body) = match body {
-            Ok(body) => {
-                let mut head = hyper::Response::new(());
-                head.headers_mut().insert(CONTENT_TYPE, GRPC_CONTENT_TYPE);
-                (head, Some(body))
+        match body {
+            Ok(body) => self.respond.with(|http, id| {
+                http.send_headers(id, &HEADERS[usize::from(is_sick)], false);
+                http.send_data(id, self.charge.until_sent(body), Some(&TRAILERS));
+            }),
+            Err(status) => {
+                let mut head = status.into_http::<()>();
+                tell_if_sick(&mut head, is_sick);
+                self.respond.send_headers(Some(head.status()), head.headers(), true);
             }
-            Err(status) => (status.into_http(), None),
-        };
-        super::tell_if_sick(&mut head, is_sick);
-        let mut stream = self.respond.send_response(head, body.is_none())?;
-        let Some(body) = body else { return Ok(()) };
-        stream.send_data(self.charge.until_sent(body), false)?;
-        let ok = (Status::GRPC_STATUS, HeaderValue::from_static("0"));
-        stream.send_trailers(HeaderMap::from_iter([ok]))
+        }
     }
 }
 

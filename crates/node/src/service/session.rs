@@ -1,0 +1,118 @@
+//! A connection's HTTP/2, which its calls share with its own task. They never touch the socket:
+//! when they leave something to write, that task is woken.
+
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+
+use bytes::Bytes;
+use hyper::header::HeaderMap;
+use hyper::{Response, StatusCode};
+use meridian_http2::{Limits, Reset, Server, StreamId, hpack};
+use meridian_model::limits::{CALLS_PER_CONNECTION, FRAME_BYTES, WINDOW_BYTES};
+use parking_lot::Mutex;
+use tonic::Status;
+
+use crate::port::Place;
+
+const LIMITS: Limits = Limits {
+    streams: CALLS_PER_CONNECTION,
+    window_bytes: WINDOW_BYTES as u32,
+    frame_bytes: FRAME_BYTES as u32,
+    header_bytes: 16 << 10,
+};
+/// Memory is charged in such steps, so that an ordinary call changes nothing that other threads read.
+const CHARGE_STEP_BYTES: usize = 2 << 10;
+
+pub struct Session {
+    pub place: Arc<Place>,
+    pub state: Mutex<State>,
+}
+
+pub struct State {
+    pub http: Server,
+    /// The connection's task, while it waits.
+    pub task: Option<Waker>,
+    /// What that task keeps of a frame that has not all come.
+    pub unframed_bytes: usize,
+}
+
+impl Session {
+    pub fn new(place: Arc<Place>) -> Arc<Self> {
+        let state = State { http: Server::new(LIMITS), task: None, unframed_bytes: 0 };
+        Arc::new(Self { place, state: state.into() })
+    }
+
+    pub fn with<T>(&self, act: impl FnOnce(&mut Server) -> T) -> T {
+        let State { http, task, .. } = &mut *self.state.lock();
+        let result = act(http);
+        if let Some(task) = task.take_if(|_| http.has_output()) {
+            task.wake();
+        }
+        result
+    }
+
+    pub fn recharge(&self) {
+        let state = self.state.lock();
+        let bytes = (state.http.memory() + state.unframed_bytes).max(1);
+        self.place.account(|usage| usage.buffers = bytes.next_multiple_of(CHARGE_STEP_BYTES));
+    }
+
+    /// Ends a call that has not been handed on.
+    #[cold]
+    pub fn refuse(&self, id: StreamId, status: Status) {
+        let response: Response<()> = status.into_http();
+        let block = block_of(Some(response.status()), response.headers());
+        self.with(|http| {
+            http.send_headers(id, &block, true);
+            http.stop_reading(id);
+        });
+    }
+}
+
+/// Headers, or trailers if there is no status.
+pub fn block_of(status: Option<StatusCode>, headers: &HeaderMap) -> Vec<u8> {
+    let mut block = Vec::new();
+    status.inspect(|status| hpack::put_plain(&mut block, ":status", status.as_str().as_bytes()));
+    for (name, value) in headers {
+        hpack::put_plain(&mut block, name.as_str(), value.as_bytes());
+    }
+    block
+}
+
+/// What a caller sends in one call.
+pub struct Incoming(pub Arc<Session>, pub StreamId);
+
+impl Incoming {
+    pub fn poll_piece(&mut self, context: &Context) -> Poll<Option<Result<Bytes, Reset>>> {
+        self.0.with(|http| http.poll_read(self.1, context)).map(|piece| {
+            self.0.recharge();
+            piece.map(|piece| piece.map(Bytes::from)).transpose()
+        })
+    }
+}
+
+impl Drop for Incoming {
+    fn drop(&mut self) {
+        self.0.with(|http| http.stop_reading(self.1));
+    }
+}
+
+/// The way back for one call. If it is dropped before the response is complete, the call is reset.
+pub struct Outgoing(pub Arc<Session>, pub StreamId);
+
+impl Outgoing {
+    pub fn with<T>(&self, act: impl FnOnce(&mut Server, StreamId) -> T) -> T {
+        self.0.with(|http| act(http, self.1))
+    }
+
+    pub fn send_headers(&self, status: Option<StatusCode>, headers: &HeaderMap, is_end: bool) {
+        let block = block_of(status, headers);
+        self.with(|http, id| http.send_headers(id, &block, is_end));
+    }
+}
+
+impl Drop for Outgoing {
+    fn drop(&mut self) {
+        self.with(Server::stop_sending);
+    }
+}
