@@ -1,20 +1,16 @@
-//! As much of HTTP/2 (RFC 9113) and HPACK (RFC 7541) as gRPC needs: no push and no priorities.
+//! HTTP/2 for gRPC. The protocol is all nghttp2's, and this crate keeps the data of its streams.
 //!
-//! It does no I/O. A [`Deframer`] cuts what was read into frames, a [`Server`] or a [`Client`] acts
-//! on them, and each keeps the bytes that are to be written. An idle connection keeps a few hundred
-//! bytes, and a server can say how many, so that a caller is charged for what it really takes.
+//! It does no I/O: a [`Server`] or a [`Client`] is given what was read, and keeps what is to be
+//! written. A server counts every allocation, so that a caller is charged for what it really takes.
 //!
-//! `journal/lean-http2.md` says why this is not a library's job.
+//! `journal/lean-http2.md` compares this with the `h2` crate.
 
-#![forbid(unsafe_code)]
-
+mod callbacks;
 mod client;
-mod frame;
-mod headers;
-pub mod hpack;
-mod huffman;
+mod heap;
 mod server;
+mod session;
 
 pub use client::{Client, Response};
-pub use frame::{Deframer, Error, Frame, StreamId};
-pub use server::{Event, Limits, Request, Reset, Server};
+pub use server::{Event, Head, Limits, Received, Request, Reset, Server};
+pub use session::{Error, Field, StreamId};

@@ -167,7 +167,7 @@ pub const SHORT_CALL_BYTES: usize = 4 * KIB;
 /// Enough for a stream at full rate across an ocean. It is also the most that one connection can
 /// send ahead of what its calls have read.
 pub const WINDOW_BYTES: usize = 16 * MIB;
-/// A connection keeps a frame until all of it has come.
+/// The largest frame of HTTP/2 that a caller may send.
 pub const FRAME_BYTES: usize = 64 * KIB;
 /// Items of one `Exchange` whose answers have not been sent, and what each is charged.
 pub const UNANSWERED_ITEMS: usize = 1 << 18;

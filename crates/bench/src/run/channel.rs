@@ -6,13 +6,13 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
-use meridian_http2::{Client, Deframer, Response, hpack};
+use meridian_http2::{Client, Field, Response};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::{mpsc, oneshot};
 
 const READ_BYTES: usize = 16 << 10;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy)]
 pub(super) enum Method {
     Now,
     Transfer,
@@ -20,30 +20,19 @@ pub(super) enum Method {
     Balances,
 }
 
-/// For each method, the headers of a connection's first call and of its later ones.
-pub(super) struct Heads([[Vec<u8>; 2]; 4]);
-
-impl Heads {
-    /// They are compressed as tonic's client does it. The path and the token are sent with every
-    /// call, in Huffman's code, and the rest goes into the node's table.
-    pub fn new(pseudo: &[(&str, String)], others: &[(&str, String)]) -> Self {
-        let is_kept = |name| !matches!(name, ":path" | "authorization");
-        Self([Method::Now, Method::Transfer, Method::Apply, Method::Balances].map(|method| {
-            let path = [(":path", format!("/meridian.v1.Ledger/{method:?}"))];
-            let fields = [pseudo, &path, others].concat();
-            let [mut first, mut later] = Default::default();
-            for (at, &(name, ref value)) in fields.iter().enumerate() {
-                let newer = fields[at + 1..].iter().filter(|it| is_kept(it.0)).count();
-                hpack::put_coded(&mut first, name, value.as_bytes(), is_kept(name));
-                match is_kept(name) {
-                    true => hpack::put_kept(&mut later, newer),
-                    false => hpack::put_coded(&mut later, name, value.as_bytes(), false),
-                }
-            }
-            [first, later]
-        }))
+impl Method {
+    fn path(self) -> &'static str {
+        match self {
+            Self::Now => "/meridian.v1.Ledger/Now",
+            Self::Transfer => "/meridian.v1.Ledger/Transfer",
+            Self::Apply => "/meridian.v1.Ledger/Apply",
+            Self::Balances => "/meridian.v1.Ledger/Balances",
+        }
     }
 }
+
+/// Those of every call, which follow its path.
+pub(super) type Headers = Arc<[(&'static str, String)]>;
 
 type Call = (Method, Bytes, oneshot::Sender<Response>);
 
@@ -54,12 +43,10 @@ pub(super) struct Channel(mpsc::UnboundedSender<Call>);
 impl Channel {
     pub fn new(
         socket: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
-        heads: Arc<Heads>,
+        headers: Headers,
     ) -> Self {
         let (sender, calls) = mpsc::unbounded_channel();
-        let (http, deframer) = (Client::default(), Deframer::for_client());
-        let mut task =
-            Task { socket, calls, heads, http, deframer, has_called: false, is_flushed: true };
+        let mut task = Task { socket, calls, headers, http: Client::default(), is_flushed: true };
         tokio::spawn(std::future::poll_fn(move |context| task.poll(context)));
         Self(sender)
     }
@@ -75,10 +62,8 @@ impl Channel {
 struct Task<S> {
     socket: S,
     calls: mpsc::UnboundedReceiver<Call>,
-    heads: Arc<Heads>,
+    headers: Headers,
     http: Client<oneshot::Sender<Response>>,
-    deframer: Deframer,
-    has_called: bool,
     is_flushed: bool,
 }
 
@@ -86,12 +71,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Task<S> {
     fn poll(&mut self, context: &mut Context) -> Poll<anyhow::Result<()>> {
         while let Poll::Ready(call) = self.calls.poll_recv(context) {
             let Some((method, body, respond)) = call else { return Poll::Ready(Ok(())) };
-            let is_later = std::mem::replace(&mut self.has_called, true);
-            self.http.call(
-                respond,
-                self.heads.0[method as usize][usize::from(is_later)].clone(),
-                body,
-            );
+            let path: Field = (":path", method.path().as_bytes());
+            let others = self.headers.iter().map(|(name, value)| (*name, value.as_bytes()));
+            self.http.call(respond, &Vec::from_iter([path].into_iter().chain(others)), body)?;
         }
         let mut room = [MaybeUninit::uninit(); READ_BYTES];
         let mut read = ReadBuf::uninit(&mut room);
@@ -99,13 +81,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Task<S> {
             if read.filled().is_empty() {
                 return Poll::Ready(Ok(()));
             }
-            self.deframer.feed(read.filled(), |frame| {
-                if let Some((respond, response)) = self.http.receive(frame)? {
-                    // The call may have been given up.
-                    let _ = respond.send(response);
-                }
-                Ok(())
-            })?;
+            for (respond, response) in self.http.receive(read.filled())? {
+                // The call may have been given up.
+                let _ = respond.send(response);
+            }
             read.clear();
         }
         let out = self.http.output()?;

@@ -23,7 +23,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use tokio_rustls::TlsConnector;
 use tonic::Status;
 
-use super::channel::{Channel, Heads, Method};
+use super::channel::{Channel, Headers, Method};
 
 /// After this a try is given up, and its node with it.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -35,7 +35,7 @@ const PREFIX_BYTES: usize = 5;
 pub(super) struct Dialer {
     addresses: Vec<String>,
     tls: Option<TlsConnector>,
-    heads: Arc<Heads>,
+    headers: Headers,
     /// For one request, over all its tries.
     deadline: Duration,
 }
@@ -47,6 +47,9 @@ impl Dialer {
         deadline: Duration,
     ) -> anyhow::Result<Self> {
         let mut headers = vec![
+            (":method", "POST".into()),
+            (":scheme", if cluster.secrets().is_some() { "https" } else { "http" }.into()),
+            (":authority", API_SERVER_NAME.into()),
             ("content-type", "application/grpc".into()),
             ("te", "trailers".into()),
             ("user-agent", "meridian-bench".into()),
@@ -58,24 +61,21 @@ impl Dialer {
             headers.push(("authorization", format!("Bearer {}", token.expose())));
             tls = Some(Arc::new(secrets.api_client_tls()?).into());
         }
-        let scheme = if tls.is_some() { "https" } else { "http" };
-        let pseudo = [(":method", "POST"), (":scheme", scheme), (":authority", API_SERVER_NAME)];
-        let heads = Arc::new(Heads::new(&pseudo.map(|it| (it.0, it.1.into())), &headers));
         let near = cluster.active_nodes().filter(|(_, it)| region.is_none_or(|r| it.region == r));
         let addresses = near.map(|(_, node)| node.api.to_string()).collect();
-        Ok(Self { addresses, tls, heads, deadline })
+        Ok(Self { addresses, tls, headers: headers.into(), deadline })
     }
 
     async fn connect(&self) -> anyhow::Result<Channel> {
         let address = self.addresses.choose(&mut rand::rng()).context("there is no node")?;
         let socket = TcpStream::connect(address).await?;
         socket.set_nodelay(true)?;
-        let heads = self.heads.clone();
+        let headers = self.headers.clone();
         Ok(match &self.tls {
             Some(tls) => {
-                Channel::new(tls.connect(API_SERVER_NAME.try_into()?, socket).await?, heads)
+                Channel::new(tls.connect(API_SERVER_NAME.try_into()?, socket).await?, headers)
             }
-            None => Channel::new(socket, heads),
+            None => Channel::new(socket, headers),
         })
     }
 }

@@ -64,8 +64,7 @@ impl Calls {
         match Method::at(path).filter(|_| may_be_short) {
             Some(method) => {
                 call.charge.set(SHORT_CALL_BYTES);
-                self.awaited.insert(id, (method, call));
-                self.look_at(id);
+                self.go_short(id, method, call);
             }
             None => self.go_long(id, slim_request(path, head.encoding()), &rules, call),
         }
@@ -73,16 +72,21 @@ impl Calls {
 
     /// Something has come on that stream.
     pub fn look_at(&mut self, id: StreamId) {
-        let Some((method, call)) = self.awaited.get(&id) else { return };
+        if let Some((method, call)) = self.awaited.remove(&id) {
+            self.go_short(id, method, call);
+        }
+    }
+
+    /// Of calls that begin together, a client sends all the headers first. So it may have to wait.
+    fn go_short(&mut self, id: StreamId, method: Method, call: Admitted) {
         let desk = self.api.desk_of(&self.session.place);
         let mut state = self.session.state.lock();
         let request = match state.http.peek(id, unary::BYTES_MAX) {
             Ok(Body::Whole(message)) => method.decode_for(&call.permit, message),
             Ok(Body::TooLong) => None,
-            Ok(Body::Unfinished) => return,
-            Err(Reset) => return drop(self.awaited.remove(&id)),
+            Ok(Body::Unfinished) => return drop(self.awaited.insert(id, (method, call))),
+            Err(Reset) => return,
         };
-        let (method, call) = self.awaited.remove(&id).expect("it was just found");
         if let (Some(request), Some(millis_left), Some(desk)) =
             (request, call.deadline.left(), desk)
         {

@@ -1,19 +1,18 @@
 //! One client's connection, from its handshake to its end.
 //!
-//! One task does all its I/O. Each time that it runs, it reads a *portion* and acts on each frame at
-//! once, writes all that is ready together, and charges the connection for what it now keeps.
+//! One task does all its I/O. Each time that it runs, it reads a *portion* and begins the calls in
+//! it, writes all that is ready together, and charges the connection for what it now keeps.
 
-use std::io;
 use std::mem::MaybeUninit;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{anyhow, ensure};
 use futures_util::FutureExt;
-use meridian_http2::{Deframer, Error, Event, Frame, Server};
-use meridian_model::limits::{self, FRAME_BYTES};
+use meridian_http2::{Event, Received, Server};
+use meridian_model::limits::{self, Limit};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, Sleep, sleep_until};
 
@@ -27,8 +26,10 @@ const KEEP_ALIVE: Duration = Duration::from_secs(30);
 /// One record of TLS.
 const READ_BYTES: usize = 16 << 10;
 /// A portion ends with the read that reaches one of these. Other tasks then get their turn.
-const PORTION_FRAMES: usize = 256;
+const PORTION_CALLS: usize = 128;
 const PORTION_BYTES: usize = 256 << 10;
+/// A stranger is held to its limits after every so many bytes.
+const STRANGER_STEP_BYTES: usize = 16;
 
 /// Serves it on this thread while it is a stranger, and then hands it to its own.
 pub async fn serve(api: Arc<Api>, socket: Socket, accepted: Accepted) {
@@ -57,26 +58,26 @@ async fn speak(api: Arc<Api>, socket: Socket, place: &Arc<Place>) -> anyhow::Res
     };
     let mut connection = Connection {
         wire: Wire { socket, is_flushed: true },
-        deframer: Deframer::for_server(FRAME_BYTES),
         calls: Calls::new(api, place.clone(), node.zip(keys)),
-        stranger: Stranger::default(),
+        is_spent: false,
         ping_at: Instant::now() + KEEP_ALIVE,
     };
     let mut timer = pin!(sleep_until(connection.ping_at));
-    let ended = std::future::poll_fn(|context| match closed.as_mut().poll(context) {
+    std::future::poll_fn(|context| match closed.as_mut().poll(context) {
         Poll::Ready(limit) => {
-            Poll::Ready(Err(anyhow::Error::from(Error::OverLimit).context(limit)))
+            connection.go_away(limit);
+            Poll::Ready(Err(anyhow!(limit)))
         }
         Poll::Pending => connection.poll(timer.as_mut(), context),
-    });
-    ended.await.inspect_err(|error| connection.go_away(error))
+    })
+    .await
 }
 
 struct Connection {
     wire: Wire,
-    deframer: Deframer,
     calls: Calls,
-    stranger: Stranger,
+    /// It is a stranger that has sent all that it may.
+    is_spent: bool,
     ping_at: Instant,
 }
 
@@ -121,43 +122,78 @@ impl Connection {
         }
         let mut state = self.calls.session.state.lock();
         // If the socket is full, it wakes the task.
-        let _ = self.wire.poll_write(&mut state.http, context)?;
-        if stop == Stop::PortionOver && !state.http.is_backed_up() {
+        if self.wire.poll_write(&mut state.http, context)?.is_ready() && state.http.has_ended() {
+            return Poll::Ready(Ok(()));
+        }
+        if stop == Stop::PortionOver {
             context.waker().wake_by_ref();
         }
         state.task.get_or_insert_with(|| Waker::noop().clone()).clone_from(context.waker());
-        state.unframed_bytes = self.deframer.memory();
         drop(state);
         self.calls.session.recharge();
         Poll::Pending
     }
 
     fn read_portion(&mut self, context: &mut Context) -> anyhow::Result<Stop> {
-        let Self { wire, deframer, calls, stranger, .. } = self;
-        let (mut frames, mut bytes, was_stranger) = (0, 0, calls.session.place.is_stranger());
+        let (mut calls, mut bytes, was_stranger) = (0, 0, self.is_stranger());
         let mut room = [MaybeUninit::uninit(); READ_BYTES];
         // One that has become known goes on at its own thread.
-        while frames < PORTION_FRAMES
-            && bytes < PORTION_BYTES
-            && calls.session.place.is_stranger() == was_stranger
-            && !calls.session.state.lock().http.is_backed_up()
-        {
-            let mut read = ReadBuf::uninit(&mut room);
-            if stranger.is_spent
-                || Pin::new(&mut wire.socket).poll_read(context, &mut read)?.is_pending()
-            {
+        while calls < PORTION_CALLS && bytes < PORTION_BYTES && self.is_stranger() == was_stranger {
+            let (mut read, socket) = (ReadBuf::uninit(&mut room), Pin::new(&mut self.wire.socket));
+            if self.is_spent || socket.poll_read(context, &mut read)?.is_pending() {
                 return Ok(Stop::Waits);
             }
-            if read.filled().is_empty() {
+            let mut rest = read.filled();
+            if rest.is_empty() {
                 return Ok(Stop::Ended);
             }
-            bytes += read.filled().len();
-            deframer.feed(read.filled(), |frame| {
-                frames += 1;
-                if stranger.is_spent { Ok(()) } else { act_on(frame, calls, stranger) }
-            })?;
+            bytes += rest.len();
+            while !rest.is_empty() && !self.is_spent {
+                let most = if self.is_stranger() { STRANGER_STEP_BYTES } else { READ_BYTES };
+                let step;
+                (step, rest) = rest.split_at(most.min(rest.len()));
+                calls += self.act_on(step)?;
+            }
         }
         Ok(Stop::PortionOver)
+    }
+
+    fn is_stranger(&self) -> bool {
+        self.calls.session.place.is_stranger()
+    }
+
+    /// Returns about how many calls these bytes were for.
+    fn act_on(&mut self, bytes: &[u8]) -> anyhow::Result<usize> {
+        let mut state = self.calls.session.state.lock();
+        // It is running, so its calls need not wake it.
+        state.task = None;
+        let (events, received) = (state.http.receive(bytes)?, state.http.received());
+        drop(state);
+        for event in &events {
+            match event {
+                Event::Opened(id, head) => self.calls.begin(*id, head),
+                Event::Changed(id) => self.calls.look_at(*id),
+            }
+        }
+        if self.is_stranger() {
+            self.judge_stranger(received);
+        }
+        Ok(events.len())
+    }
+
+    /// Every block of headers counts as a call, even if it was malformed.
+    #[cold]
+    fn judge_stranger(&mut self, Received { frames, header_blocks, fields }: Received) {
+        let place = &self.calls.session.place;
+        let is_large = self.calls.session.state.lock().http.memory() > limits::PLAIN_STRANGER_BYTES;
+        // A call that is denied makes it costly too. The first may still be on its way.
+        if header_blocks > 1 || frames > limits::PLAIN_STRANGER_FRAMES || is_large {
+            place.note_costly();
+        }
+        if header_blocks > limits::STRANGER_CALLS as usize || fields >= limits::STRANGER_FIELDS {
+            self.is_spent = true;
+            place.note_spent();
+        }
     }
 
     #[cold]
@@ -171,52 +207,10 @@ impl Connection {
     }
 
     /// One try only: a caller that does not read must not keep its descriptor.
-    fn go_away(&mut self, error: &anyhow::Error) {
-        if let Some(&code) = error.downcast_ref() {
-            let http = &mut self.calls.session.state.lock().http;
-            http.go_away(code, &error.to_string());
-            let _ = self.wire.poll_write(http, &mut Context::from_waker(Waker::noop()));
-        }
-    }
-}
-
-fn act_on(frame: Frame, calls: &mut Calls, stranger: &mut Stranger) -> Result<(), Error> {
-    let (mut head, mut state) = (Head::default(), calls.session.state.lock());
-    let event = state.http.receive(frame, |name, value| head.note(name, value))?;
-    let blocks = state.http.blocks();
-    drop(state);
-    match event {
-        Some(Event::Opened(id)) => calls.begin(id, &head),
-        Some(Event::Changed(id)) => calls.look_at(id),
-        None => {}
-    }
-    if calls.session.place.is_stranger() {
-        stranger.count_frame(&calls.session.place, blocks, head.fields);
-    }
-    Ok(())
-}
-
-/// What a connection has sent before it showed a token.
-#[derive(Default)]
-struct Stranger {
-    frames: usize,
-    fields: usize,
-    is_spent: bool,
-}
-
-impl Stranger {
-    /// Every block of headers so far counts among its `calls`, even if it was malformed.
-    #[cold]
-    fn count_frame(&mut self, place: &Arc<Place>, calls: usize, new_fields: usize) {
-        self.frames += 1;
-        self.fields += new_fields;
-        if calls > 0 || self.frames > limits::PLAIN_STRANGER_FRAMES {
-            place.note_costly();
-        }
-        if calls >= limits::STRANGER_CALLS as usize || self.fields >= limits::STRANGER_FIELDS {
-            self.is_spent = true;
-            place.note_spent();
-        }
+    fn go_away(&mut self, limit: Limit) {
+        let http = &mut self.calls.session.state.lock().http;
+        http.go_away(&limit.to_string());
+        let _ = self.wire.poll_write(http, &mut Context::from_waker(Waker::noop()));
     }
 }
 
@@ -226,10 +220,14 @@ struct Wire {
 }
 
 impl Wire {
-    fn poll_write(&mut self, http: &mut Server, context: &mut Context) -> Poll<io::Result<()>> {
-        while let bytes @ [_, ..] = http.output() {
+    fn poll_write(
+        &mut self,
+        http: &mut Server<Head>,
+        context: &mut Context,
+    ) -> Poll<anyhow::Result<()>> {
+        while let bytes @ [_, ..] = http.output()? {
             match ready!(Pin::new(&mut self.socket).poll_write(context, bytes))? {
-                0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                0 => return Poll::Ready(Err(anyhow!("the socket takes no more"))),
                 written => http.advance(written),
             }
             self.is_flushed = false;

@@ -16,12 +16,10 @@ pub struct Head {
     /// `None` inside stands for `identity`.
     encoding: Option<Option<HeaderValue>>,
     millis_left: Option<u32>,
-    pub fields: usize,
 }
 
-impl Head {
-    pub fn note(&mut self, name: &[u8], value: &[u8]) {
-        self.fields += 1;
+impl meridian_http2::Head for Head {
+    fn note(&mut self, name: &[u8], value: &[u8]) {
         match name {
             b":path" if self.target.is_none() => self.target = Some(SmallVec::from_slice(value)),
             b"authorization" if self.authorization.is_none() => {
@@ -37,7 +35,9 @@ impl Head {
             _ => {}
         }
     }
+}
 
+impl Head {
     /// Without a query, as the router will see it. Otherwise a call could pass by another's rules.
     pub fn path(&self) -> &str {
         let target = self.target.as_deref().filter(|it| it.starts_with(b"/")).unwrap_or_default();
@@ -77,7 +77,7 @@ fn rules_and_router_see_the_same_path() {
         [("/a/B", "/a/B"), ("/a/B?/C", "/a/B"), ("/a/B#/C", "/a/B"), ("h://h/a/B", "")]
     {
         let mut head = Head::default();
-        head.note(b":path", target.as_bytes());
+        meridian_http2::Head::note(&mut head, b":path", target.as_bytes());
         assert_eq!(head.path(), path);
         assert_eq!(slim_request(path, None).uri().path().trim_end_matches('/'), path);
     }

@@ -7,11 +7,12 @@ use std::task::{Context, Poll, Waker};
 use bytes::Bytes;
 use hyper::header::HeaderMap;
 use hyper::{Response, StatusCode};
-use meridian_http2::{Limits, Reset, Server, StreamId, hpack};
+use meridian_http2::{Limits, Reset, Server, StreamId};
 use meridian_model::limits::{CALLS_PER_CONNECTION, FRAME_BYTES, WINDOW_BYTES};
 use parking_lot::Mutex;
 use tonic::Status;
 
+use super::head::Head;
 use crate::port::Place;
 
 const LIMITS: Limits = Limits {
@@ -29,23 +30,21 @@ pub struct Session {
 }
 
 pub struct State {
-    pub http: Server,
+    pub http: Server<Head>,
     /// The connection's task, while it waits.
     pub task: Option<Waker>,
-    /// What that task keeps of a frame that has not all come.
-    pub unframed_bytes: usize,
 }
 
 impl Session {
     pub fn new(place: Arc<Place>) -> Arc<Self> {
-        let state = State { http: Server::new(LIMITS), task: None, unframed_bytes: 0 };
+        let state = State { http: Server::new(LIMITS), task: None };
         Arc::new(Self { place, state: state.into() })
     }
 
-    pub fn with<T>(&self, act: impl FnOnce(&mut Server) -> T) -> T {
+    pub fn with<T>(&self, act: impl FnOnce(&mut Server<Head>) -> T) -> T {
         let State { http, task, .. } = &mut *self.state.lock();
         let result = act(http);
-        if let Some(task) = task.take_if(|_| http.has_output()) {
+        if let Some(task) = task.take_if(|_| http.has_frames()) {
             task.wake();
         }
         result
@@ -53,7 +52,7 @@ impl Session {
 
     pub fn recharge(&self) {
         let state = self.state.lock();
-        let bytes = (state.http.memory() + state.unframed_bytes).max(1);
+        let bytes = state.http.memory();
         self.place.account(|usage| usage.buffers = bytes.next_multiple_of(CHARGE_STEP_BYTES));
     }
 
@@ -61,22 +60,22 @@ impl Session {
     #[cold]
     pub fn refuse(&self, id: StreamId, status: Status) {
         let response: Response<()> = status.into_http();
-        let block = block_of(Some(response.status()), response.headers());
-        self.with(|http| {
-            http.send_headers(id, &block, true);
-            http.stop_reading(id);
-        });
+        self.send_headers(id, Some(response.status()), response.headers(), true);
+        self.with(|http| http.stop_reading(id));
     }
-}
 
-/// Headers, or trailers if there is no status.
-pub fn block_of(status: Option<StatusCode>, headers: &HeaderMap) -> Vec<u8> {
-    let mut block = Vec::new();
-    status.inspect(|status| hpack::put_plain(&mut block, ":status", status.as_str().as_bytes()));
-    for (name, value) in headers {
-        hpack::put_plain(&mut block, name.as_str(), value.as_bytes());
+    fn send_headers(
+        &self,
+        id: StreamId,
+        status: Option<StatusCode>,
+        headers: &HeaderMap,
+        is_end: bool,
+    ) {
+        let status = status.iter().map(|it| (":status", it.as_str().as_bytes()));
+        let headers = headers.iter().map(|(name, value)| (name.as_str(), value.as_bytes()));
+        let fields = Vec::from_iter(status.chain(headers));
+        self.with(|http| http.send_headers(id, &fields, is_end));
     }
-    block
 }
 
 /// What a caller sends in one call.
@@ -101,13 +100,13 @@ impl Drop for Incoming {
 pub struct Outgoing(pub Arc<Session>, pub StreamId);
 
 impl Outgoing {
-    pub fn with<T>(&self, act: impl FnOnce(&mut Server, StreamId) -> T) -> T {
+    pub fn with<T>(&self, act: impl FnOnce(&mut Server<Head>, StreamId) -> T) -> T {
         self.0.with(|http| act(http, self.1))
     }
 
+    /// They are trailers if there is no status.
     pub fn send_headers(&self, status: Option<StatusCode>, headers: &HeaderMap, is_end: bool) {
-        let block = block_of(status, headers);
-        self.with(|http, id| http.send_headers(id, &block, is_end));
+        self.0.send_headers(self.1, status, headers, is_end);
     }
 }
 

@@ -7,13 +7,13 @@
 //! Anything else, such as a message that is malformed, limited or long, is left to
 //! [`ledger`](super::ledger), which gives the same answers.
 
+use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, LazyLock};
 
 use bytes::BufMut;
-use hyper::header::{CONTENT_TYPE, HeaderMap, HeaderValue};
-use meridian_api::pb;
+use meridian_api::{SICK_HEADER, pb};
+use meridian_http2::Field;
 use meridian_model::limits::{Metered, SUBMISSION_WEIGHT};
 use meridian_model::{Reply, Request};
 use meridian_time::Timestamp;
@@ -21,14 +21,12 @@ use prost::Message;
 use slab::Slab;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
-use tonic::Status;
-use tonic::metadata::GRPC_CONTENT_TYPE;
 
 use super::access::Permit;
 use super::bodies::PREFIX_BYTES;
 use super::exchange::{Pile, Replies};
 use super::ledger::{balances_reply, transfer_reply};
-use super::session::{Outgoing, block_of};
+use super::session::Outgoing;
 use super::tell_if_sick;
 use crate::lane::{Lanes, Submission};
 use crate::port::Charge;
@@ -160,18 +158,10 @@ async fn serve(
     }
 }
 
-/// Those of every success, from a node that is well and from one that is sick.
-static HEADERS: LazyLock<[Vec<u8>; 2]> = LazyLock::new(|| {
-    [false, true].map(|is_sick| {
-        let mut head = hyper::Response::new(());
-        head.headers_mut().insert(CONTENT_TYPE, GRPC_CONTENT_TYPE);
-        tell_if_sick(&mut head, is_sick);
-        block_of(Some(head.status()), head.headers())
-    })
-});
-static TRAILERS: LazyLock<Vec<u8>> = LazyLock::new(|| {
-    block_of(None, &HeaderMap::from_iter([(Status::GRPC_STATUS, HeaderValue::from_static("0"))]))
-});
+/// Those of every success. Only a sick node sends the last.
+const HEADERS: [Field; 3] =
+    [(":status", b"200"), ("content-type", b"application/grpc"), (SICK_HEADER, b"1")];
+const TRAILERS: &[Field] = &[("grpc-status", b"0")];
 
 impl Waiting {
     fn answer(self, reply: Reply, is_sick: bool) {
@@ -181,8 +171,8 @@ impl Waiting {
         };
         match body {
             Ok(body) => self.respond.with(|http, id| {
-                http.send_headers(id, &HEADERS[usize::from(is_sick)], false);
-                http.send_data(id, self.charge.until_sent(body), Some(&TRAILERS));
+                http.send_headers(id, &HEADERS[..2 + usize::from(is_sick)], false);
+                http.send_data(id, self.charge.until_sent(body), Some(TRAILERS));
             }),
             Err(status) => {
                 let mut head = status.into_http::<()>();
