@@ -70,6 +70,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [rounds](rounds.md): what a round between nodes costs, why lanes keep their own frames, and which waits pay.
 - [performance-of-0.1.0](performance-of-0.1.0.md): the benchmarks of 0.1.0 and the versions before it, with their plots.
 - [read-index](read-index.md): strong reads confirmed from the followers' memory: a third quicker, and not yet shipped.
+- [lean-http2](lean-http2.md): `h2`, an HTTP/2 of our own and nghttp2 on the API port, and what a call costs with each.
 - [unary-calls](unary-calls.md): what one call at a time costs, a short way past tonic, and why a few callers must not wait for company.
 - [main-job](main-job.md): a decline's second round, a period that flapped, and why 600,000 a second does not last.
 - [light-loads](light-loads.md): spending spare latency on CPU.
