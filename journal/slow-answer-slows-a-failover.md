@@ -12,10 +12,8 @@ It lapses when no answer has taken even half as long for 5 s. Under lasting over
 
 **The tests** are `a_slow_rejection_does_not_slow_a_later_failover`, `a_slow_outcome_does_not_slow_a_later_failover` and `a_node_that_stays_slow_keeps_its_work_through_short_silences` in `crates/client/src/pipeline/tests/mod.rs`.
 
-## What is left
-A node that is paused within 5 s of a slow outcome or read is still waited for too long. After one of 0.5 s, about 30 quick answers from that node end that sooner. A busy client has those at once, and a nearly idle one does not.
-No answer is wrong or missed, and a killed node is left at once, since its connection breaks.
+## Just after a slow answer
+A node that was paused within 5 s of a slow outcome or read was still waited for for 340 ms. The silence that is borne now ends at 200 ms and not 320.
+With the 20 ms before the ping and the pipeline's tick, that keeps the promise. `a_failover_just_after_a_slow_outcome_is_within_the_promise` shows it.
 
-A limit of about 220 ms on the silence would keep the promise. It was not tried: a node that is only overloaded would have its work sent again sooner, and that must first be measured under load.
-
-`known_bug_a_slow_outcome_slows_a_failover_just_after_it`, in the same file, shows it.
+The price is that an overloaded node which ignores a ping for 200 to 320 ms now has its work sent elsewhere.

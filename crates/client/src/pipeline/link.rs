@@ -18,8 +18,9 @@ use crate::retry::{PATIENCE, SHUN, SILENCE};
 /// A node gives up on a request by itself after about this much more.
 const SLOW_MAX: Span = Span::from_secs(4);
 
-/// A node whose answers have been slow may be silent for up to this much longer.
-const SLOW_SILENCE_MAX: Span = Span::from_millis(210);
+/// A node whose answers have been slow may be silent for up to this much longer. Any more, and
+/// a paused one would hold its work for over the 250 ms that are promised.
+const SLOW_SILENCE_MAX: Span = Span::from_millis(90);
 
 /// And only for this long after the last slow one. A node that is behind answers or gives up as often.
 const SLOWNESS_LASTS: Span = Span::from_secs(5);

@@ -595,8 +595,7 @@ fn a_slow_outcome_does_not_slow_a_later_failover() {
 }
 
 #[test]
-#[should_panic(expected = "it waits for")]
-fn known_bug_a_slow_outcome_slows_a_failover_just_after_it() {
+fn a_failover_just_after_a_slow_outcome_is_within_the_promise() {
     let mut world = World::new();
     answer_after(&mut world, 500, Mood::Healthy);
     let wait = wait_for_a_paused_node(world);
