@@ -358,6 +358,14 @@ impl AnswersBuilder {
 }
 
 impl pb::Answers {
+    /// Those of all items but the failed ones, in the order of [`Self::for_each_reply`].
+    pub fn tags(&self) -> Vec<u64> {
+        let confirmed = self.confirmed.as_ref().map_or(&[][..], |it| &it.tags);
+        let declined = self.declined.as_ref().map_or(&[][..], |it| &it.tags);
+        let reads = self.balances.as_ref().map_or(&[][..], |it| &it.tags);
+        [confirmed, declined, &self.conflicts, reads].concat()
+    }
+
     /// Gives each answer to `each` with its tag. On an error none was given.
     pub fn for_each_reply(self, mut each: impl FnMut(u64, Reply)) -> Result<(), Malformed> {
         let confirmed = self.confirmed.unwrap_or_default();

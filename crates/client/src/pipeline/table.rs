@@ -75,6 +75,15 @@ impl<V> Table<V> {
         &mut self.values[slot / PAGE][slot % PAGE]
     }
 
+    /// Hints that the item is about to be used.
+    #[inline]
+    pub fn prefetch(&self, key: Key) {
+        if let Some(page) = self.values.get(key.slot() / PAGE) {
+            meridian_model::prefetch(&self.current[key.slot()]);
+            meridian_model::prefetch_whole(&page[key.slot() % PAGE]);
+        }
+    }
+
     /// Whether `key` is the newest try of an item that is still here.
     pub fn is_current(&self, key: Key) -> bool {
         self.current.get(key.slot()) == Some(&key)

@@ -40,6 +40,9 @@ const STALL: Span = Span::from_millis(50);
 const ROUTES_GAP: Span = Span::from_millis(100);
 const ROUTES_GAP_PER_NODE: Span = Span::from_millis(500);
 
+/// An item has left the cache by the time that it is answered, so this many are fetched ahead.
+const PREFETCHED_ITEMS: usize = 8;
+
 /// What an item hears that was not sent, because its node has been refusing the like.
 const NO_ROOM: Cause = Cause::Node(Failure::Refused(Overload::Lasting.refusal()));
 
@@ -358,7 +361,12 @@ impl<T> Dispatcher<T> {
             Event::Answers(answers) => {
                 self.link(node).heard(now);
                 self.link(node).is_sick = answers.sick;
-                let each = |tag, reply| self.answered(node, Key(tag), reply);
+                let mut ahead = answers.tags().into_iter().map(Key);
+                ahead.by_ref().take(PREFETCHED_ITEMS).for_each(|key| self.table.prefetch(key));
+                let each = |tag, reply| {
+                    ahead.next().inspect(|&key| self.table.prefetch(key));
+                    self.answered(node, Key(tag), reply);
+                };
                 if let Err(malformed) = answers.for_each_reply(each) {
                     self.disconnect(node, malformed.into(), wires);
                 }
