@@ -4,6 +4,7 @@ mod cards;
 mod population;
 mod trace;
 mod workload;
+mod zipf;
 
 use std::sync::Arc;
 

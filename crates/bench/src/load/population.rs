@@ -7,7 +7,8 @@
 use meridian_model::WalletId;
 use rand::Rng;
 use rand::rngs::SmallRng;
-use rand_distr::{Distribution, Zipf};
+
+use super::zipf::Zipf;
 
 pub(super) fn fee_wallet(region: u16, regions: u32) -> WalletId {
     if region == 0 { regions.into() } else { region.into() }
@@ -21,7 +22,7 @@ pub(super) struct Customers {
     first: WalletId,
     count: u64,
     /// `None` draws them evenly.
-    skew: Option<Zipf<f64>>,
+    skew: Option<Zipf>,
     /// Shares no factor with `count`, which makes `rank * stride + offset` a permutation.
     stride: u64,
     offset: u64,
@@ -33,7 +34,7 @@ impl Customers {
         let count = wallets + 1 - first;
         let mut strides = std::iter::repeat_with(|| random.random_range(1..=count));
         let stride = strides.find(|&stride| gcd(stride, count) == 1).expect("1 will do");
-        let skew = exponent.map(|s| Zipf::new(count as f64, s).expect("there are customers"));
+        let skew = exponent.map(|s| Zipf::new(count, s));
         Self { first, count, skew, stride, offset: random.random_range(0..count) }
     }
 
@@ -47,7 +48,7 @@ impl Customers {
     pub fn draw(&self, random: &mut SmallRng, fits: impl Fn(WalletId) -> bool) -> WalletId {
         loop {
             let wallet = match &self.skew {
-                Some(zipf) => self.ranked(zipf.sample(random) as u64 - 1),
+                Some(zipf) => self.ranked(zipf.draw(random) - 1),
                 None => self.first + random.random_range(0..self.count),
             };
             if fits(wallet) {

@@ -183,6 +183,10 @@ impl Touched {
         Self { wallets, words: (0..=wallets / 64).map(|_| AtomicU64::new(0)).collect() }
     }
 
+    pub fn prefetch(&self, wallet: WalletId) {
+        self.words.get(wallet as usize / 64).inspect(|&word| meridian_model::prefetch(word));
+    }
+
     fn has(&self, wallet: WalletId) -> bool {
         self.words[wallet as usize / 64].load(Relaxed) >> (wallet % 64) & 1 == 1
     }

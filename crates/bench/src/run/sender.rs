@@ -96,6 +96,8 @@ impl Feed for Sender<'_> {
     }
 
     fn completed(&mut self, completed: &mut Vec<Completion<Sent>>) {
+        let legs = completed.iter().flat_map(|it| it.tag.0.op.legs());
+        legs.for_each(|leg| self.recorder.touched.prefetch(leg.wallet));
         self.recorder.record(completed.drain(..).map(answer_of));
     }
 
