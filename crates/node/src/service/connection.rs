@@ -63,12 +63,17 @@ async fn speak(api: Arc<Api>, socket: Socket, place: &Arc<Place>) -> anyhow::Res
         ping_at: Instant::now() + KEEP_ALIVE,
     };
     let mut timer = pin!(sleep_until(connection.ping_at));
-    std::future::poll_fn(|context| match closed.as_mut().poll(context) {
-        Poll::Ready(limit) => {
-            connection.go_away(limit);
-            Poll::Ready(Err(anyhow!(limit)))
+    let mut watcher = Waker::noop().clone();
+    std::future::poll_fn(|context| {
+        // That is dear to ask for every call, and it wakes whoever asked it last.
+        if place.is_stranger() || !place.is_open() || !watcher.will_wake(context.waker()) {
+            watcher.clone_from(context.waker());
+            if let Poll::Ready(limit) = closed.as_mut().poll(context) {
+                connection.go_away(limit);
+                return Poll::Ready(Err(anyhow!(limit)));
+            }
         }
-        Poll::Pending => connection.poll(timer.as_mut(), context),
+        connection.poll(timer.as_mut(), context)
     })
     .await
 }

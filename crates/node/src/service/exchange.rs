@@ -21,7 +21,7 @@ use meridian_model::limits::{
     ITEM_BYTES, Limit, Metered, PAUSE_MAX, SMALL_READ_WALLETS, SUBMISSION_WEIGHT, UNANSWERED_ITEMS,
 };
 use meridian_model::{Invalid, LEGS_MAX, Reply, Request};
-use meridian_time::{Monotonic, Timestamp};
+use meridian_time::Monotonic;
 use slab::Slab;
 use tokio::sync::mpsc;
 use tokio::time::Sleep;
@@ -29,7 +29,8 @@ use tonic::{Status, Streaming};
 
 use super::access::Denial;
 use super::meters::Caller;
-use crate::lane::{FULL, Outlet, Submission, Tagged};
+use super::pile::Pile;
+use crate::lane::{FULL, Outlet, Tagged};
 use crate::port::Charge;
 
 /// Batches are gathered until they hold this many, which still fit in the processor's cache.
@@ -80,16 +81,6 @@ struct WideReads {
     /// The client's tag and the bytes, by our tag.
     waiting: Slab<(u64, usize)>,
     bytes: usize,
-}
-
-/// Requests for one lane that will be submitted together.
-#[derive(Clone, Default)]
-pub struct Pile {
-    pub tags: Vec<u64>,
-    pub requests: Vec<Request>,
-    pub millis_left: Vec<u32>,
-    pub seen: Vec<Timestamp>,
-    weight: usize,
 }
 
 /// What the requests of a pile have in common, besides their lane.
@@ -199,18 +190,12 @@ impl Exchange {
         // It grows when a limited read comes, which in most batches none does.
         let mut piles = vec![Pile::default(); lanes.count()];
         let refused = Cell::new(Duration::ZERO);
-        let submit = |sort,
-                      lane,
-                      Pile { tags, requests, millis_left, seen, .. },
-                      wide: &Option<Box<WideReads>>| {
+        let submit = |sort, lane, pile: Pile, wide: &Option<Box<WideReads>>| {
             let outlet = match (sort, wide) {
                 (Sort::Wide(_), Some(wide)) => &wide.replies.outlet,
                 _ => &replies.outlet,
             };
-            let submission = Submission::batch(outlet.clone(), tags, requests)
-                .within(millis_left)
-                .above(seen)
-                .after(transit);
+            let submission = pile.into_submission(outlet).after(transit);
             match sort {
                 Sort::Prompt => lanes.submit(lane, submission),
                 Sort::Limited(kind) | Sort::Wide(kind) => {
@@ -241,18 +226,10 @@ impl Exchange {
                 }
                 let lane = lane_for(&request);
                 let pile = &mut piles[sort.number() * lanes.count() + lane];
-                if pile.tags.is_empty() && !matches!(sort, Sort::Wide(_)) {
-                    pile.tags.reserve(share);
-                    pile.requests.reserve(share);
-                    pile.millis_left.reserve(share);
-                    pile.seen.reserve(share);
+                if pile.is_empty() && !matches!(sort, Sort::Wide(_)) {
+                    pile.reserve(share);
                 }
-                meridian_model::prefetch_end(&pile.requests);
-                pile.weight += request.weight();
-                pile.tags.push(tag);
-                pile.requests.push(request);
-                pile.millis_left.push(left);
-                pile.seen.push(seen);
+                pile.push(tag, request, left, seen);
                 // The widest transfers go one by one, so that ordinary ones can pass between them.
                 let is_wide = matches!(sort, Sort::Limited(Metered::WideTransfer));
                 if pile.weight >= if is_wide { LEGS_MAX / 8 } else { SUBMISSION_WEIGHT } {
@@ -279,7 +256,7 @@ impl Exchange {
         drop((lane_for, kind_of));
         let places = Sort::all().flat_map(|sort| (0..lanes.count()).map(move |lane| (sort, lane)));
         for (pile, (sort, lane)) in piles.into_iter().zip(places) {
-            if !pile.tags.is_empty() {
+            if !pile.is_empty() {
                 submit(sort, lane, pile, wide);
             }
         }

@@ -21,6 +21,7 @@ mod long;
 mod meters;
 mod methods;
 mod open;
+mod pile;
 mod readers;
 mod session;
 mod statement;

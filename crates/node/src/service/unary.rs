@@ -24,11 +24,12 @@ use tokio::sync::mpsc;
 
 use super::access::Permit;
 use super::bodies::PREFIX_BYTES;
-use super::exchange::{Pile, Replies};
+use super::exchange::Replies;
 use super::ledger::{balances_reply, transfer_reply};
+use super::pile::Pile;
 use super::session::Outgoing;
 use super::tell_if_sick;
-use crate::lane::{Lanes, Submission};
+use crate::lane::Lanes;
 use crate::port::Charge;
 
 /// The bytes of a call are decoded here only up to this many.
@@ -130,31 +131,27 @@ async fn serve(
     let (mut came, mut piles) = (Vec::new(), vec![Pile::default(); lanes.count()]);
     loop {
         tokio::select! {
-            1.. = calls.recv_many(&mut came, SUBMISSION_WEIGHT) => {
-                let are_many = under_way.fetch_add(came.len(), Relaxed) + came.len() > FEW_CALLS;
-                let lane_for = lanes.dealer();
-                for (Decoded { request, seen }, millis_left, call) in came.drain(..) {
-                    let pile = &mut piles[lane_for(&request)];
-                    pile.tags.push(waiting.insert(call) as u64);
-                    pile.requests.push(request);
-                    pile.millis_left.push(millis_left);
-                    pile.seen.push(seen);
+                    1.. = calls.recv_many(&mut came, SUBMISSION_WEIGHT) => {
+                        let are_many = under_way.fetch_add(came.len(), Relaxed) + came.len() > FEW_CALLS;
+                        let (lane_for, share) = (lanes.dealer(), came.len() / lanes.count() * 3 / 2);
+                        for (Decoded { request, seen }, millis_left, call) in came.drain(..) {
+                            let pile = &mut piles[lane_for(&request)];
+        if pile.is_empty() { pile.reserve(share); }
+        pile.push(waiting.insert(call) as u64, request, millis_left, seen);
+                        }
+                        for (lane, pile) in piles.iter_mut().enumerate().filter(|it| !it.1.is_empty()) {
+        let submission = std::mem::take(pile).into_submission(&replies.outlet);
+                            lanes.submit(lane, submission.expecting_company(are_many));
+                        }
+                    }
+                    Some(answered) = replies.receiver.recv() => {
+                        under_way.fetch_sub(answered.len(), Relaxed);
+                        let is_sick = lanes.are_best_avoided();
+                        for (tag, reply) in answered {
+                            waiting.remove(tag as usize).answer(reply, is_sick);
+                        }
+                    }
                 }
-                for (lane, pile) in piles.iter_mut().enumerate().filter(|it| !it.1.tags.is_empty()) {
-                    let Pile { tags, requests, millis_left, seen, .. } = std::mem::take(pile);
-                    let submission = Submission::batch(replies.outlet.clone(), tags, requests);
-                    let submission = submission.within(millis_left).above(seen);
-                    lanes.submit(lane, submission.expecting_company(are_many));
-                }
-            }
-            Some(answered) = replies.receiver.recv() => {
-                under_way.fetch_sub(answered.len(), Relaxed);
-                let is_sick = lanes.are_best_avoided();
-                for (tag, reply) in answered {
-                    waiting.remove(tag as usize).answer(reply, is_sick);
-                }
-            }
-        }
     }
 }
 
