@@ -186,7 +186,11 @@ impl AsyncWrite for Socket {
         context: &mut Context,
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        let written = self.stream()?.poll_write_vectored(context, slices);
+        let written = match slices {
+            // That is `send`, which unlike `writev` skips the kernel's layer for files.
+            [bytes] => self.stream()?.poll_write(context, bytes),
+            _ => self.stream()?.poll_write_vectored(context, slices),
+        };
         if let (true, Poll::Ready(Ok(bytes))) = (self.place.is_stranger(), &written) {
             self.written_to_stranger += bytes;
             self.place.is_greeted.store(self.written_to_stranger >= GREETING_BYTES, Relaxed);
