@@ -88,6 +88,8 @@ enum Command {
     BenchMerge(bench::MergeArgs),
     /// Check recorded histories against the promises.
     Check(check::Args),
+    /// Write what the other parts of a run need of one part's history, to check theirs where they are.
+    Excerpt(check::ExcerptArgs),
     /// Simulate clusters under faults, a seed each, and check every promise against true time.
     Sim(sim::Args),
     /// Measure the clock: many clients on real masters, every reading checked against true time.
@@ -117,9 +119,9 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Cert(args) => operate::cert::run(args),
         Command::Placement(args) => placement::run(args),
         // Its processes.
-        Command::Reference(args) => clock::reference(args),
-        Command::Master(args) => clock::master(args),
-        Command::Node(args) => node::run(args),
+        Command::Reference(args) => common::ignore_hangups().and_then(|()| clock::reference(args)),
+        Command::Master(args) => common::ignore_hangups().and_then(|()| clock::master(args)),
+        Command::Node(args) => common::ignore_hangups().and_then(|()| node::run(args)),
         Command::Fault(args) => clock::fault(args),
         Command::Clock(args) => clock::show(args),
         // The client API.
@@ -128,6 +130,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Bench(args) => bench::run(args),
         Command::BenchMerge(args) => bench::merge(args),
         Command::Check(args) => check::run(args),
+        Command::Excerpt(args) => check::write_excerpts(args),
         Command::Sim(args) => sim::run(args),
         Command::ClockBench(args) => clock_bench::run(args),
     }
