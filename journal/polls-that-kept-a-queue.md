@@ -9,9 +9,15 @@ Together they were more than a node could move, so the queue only grew, and no a
 
 **The cost.** While most peers are that late, each round of a recovery takes up to 600 ms longer. Otherwise nothing changes.
 
-**What is left.** With 18 groups on two lanes the same nodes need 42 kB/s when idle. They now join at 67 kB/s, where 100 was too little, but not at 50.
-That is still the same bug, since such links carry the running cluster. Each replica without a leader polls at least every 700 ms, because an older answer would not count, and asks for pre-votes.
-Those and their answers fill the links. To poll more rarely would need answers that count for longer, which was not tried.
-`known_bug_starved_nodes_with_many_groups_stay_down_after_a_restart_of_all` shows it.
+**More groups.** With 18 groups on two lanes the same nodes need 42 kB/s when idle, and did not join at 50. The queues were 8 s long, and over half of the polls went to spares.
+
+| change, each on top of the last | 120 s after the restart |
+|---|---|
+| None | No leader |
+| A replica asks no spare while all voters have rejoined, and pre-votes back off too | Leaders after 75 s, but no clock has joined |
+| The wait is three times the excess, and so up to 2.3 s | Clocks join after 56 s, in 6 seeds of 6. A first start on such links takes as long. |
+| Heartbeats back off too | The same, so it was not kept |
+
+The cap of 600 ms was there so that an answer would still count when the next came. No recovery needs that any longer.
 
 **The test** is `starved_nodes_far_apart_join_after_a_restart_of_all` in `sim/tests/clocks/slow_links.rs`. At 50 kB/s it needs the polls to back off, and at 33 the questions too.

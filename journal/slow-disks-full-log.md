@@ -10,7 +10,8 @@ But a slow disk that keeps up always holds the writes of two syncs. If all are l
 
 **What it costs.** A lane whose disk was already slow may hold up to 2 s of writes beyond its limit, and not 500 ms. Nothing changes for a quick disk that hangs.
 
-**What is left.** With syncs of over a second, and more than the limit written in two of them, leaders still step down. The memory must be bounded somewhere.
-`known_bug_syncs_of_seconds_that_hold_more_than_the_limit_stop_payments` shows it with syncs of 2.5 s and a limit of 500 bytes. With 1.5 s payments went on.
+**Syncs of seconds.** With 2.5 s, leaders still stepped down. To lift the cap of 2 s would not do, since a disk that falls ever further behind is always within twice its last sync.
+The evidence is with the peers. If the quickest majority is at least a quarter as slow, commits wait about as long, and the limits on unfinished work bound the writes. So that leader stays (`keeps_pace`).
+The peers' word alone was not enough: stuck books count as slow writes too, and a leader on a hung disk then stayed.
 
 **The test** is `also_if_two_syncs_hold_more_than_a_stalled_disk_may` in `crates/sim/tests/slow_disks.rs`.

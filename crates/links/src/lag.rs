@@ -35,9 +35,6 @@ const LASTING: Span = Span::from_secs(2);
 const EXCUSED_MAX: Span = Span::from_millis(1_500);
 /// Distance alone seldom makes a lag as long as this.
 const BACKOFF_FROM: Span = Span::from_secs(1);
-// An answer to a poll must still count when the next comes.
-const _: () =
-    assert!(timing::RESEND.as_nanos() + timing::HEARTBEAT.as_nanos() < timing::QUORUM.as_nanos());
 
 /// What one peer's frames have told.
 #[derive(Default)]
@@ -156,7 +153,7 @@ impl Lags {
     /// How much longer to wait before a question is repeated to many peers. If all are this slow, the
     /// questions and their answers may be the queue.
     pub fn backoff(&self) -> Span {
-        (self.usual() - BACKOFF_FROM).clamp(Span::ZERO, timing::RESEND)
+        (self.usual() - BACKOFF_FROM).max(Span::ZERO) * 3
     }
 
     #[inline]

@@ -108,6 +108,12 @@ impl Replication {
             && self.unsynced.bytes > turn.config.limits.unsaved_bytes
     }
 
+    /// Whether the disk is as slow as it has been, and not far slower than a group's `quorum`. That group's commits
+    /// then wait about as long, so its leader's limits on unfinished work still bound what it writes.
+    pub fn keeps_pace(&self, turn: &Turn, quorum: Span) -> bool {
+        self.disk_wait(turn) <= (self.unsynced.took * 2).min(quorum * 4)
+    }
+
     /// A lane gives leads only to a peer that has been fit for a while, and is itself unfit well before
     /// it wants to. So among disks that are slow alike nothing moves. To be idle does not make one fit.
     pub fn log_backlog(&self, turn: &Turn) -> StoreBacklog {

@@ -77,7 +77,8 @@ impl Replica {
             self.stood_at = lane.turn.now;
             self.election_at = lane.turn.now
                 + timing::LEADER_STICKINESS
-                + lane.turn.jitter(timing::LEADER_STICKINESS);
+                + lane.turn.jitter(timing::LEADER_STICKINESS)
+                + lane.peers.links.lags.backoff();
             if misses_leader {
                 self.insists_until = lane.turn.now + timing::HEARTBEAT + timing::TICK;
             }
@@ -174,21 +175,43 @@ impl Replica {
         left <= Span::ZERO
     }
 
-    /// Two that both stand would split the vote. The better log goes first, and then the order of preference decides.
-    fn break_candidate_tie(&mut self, lane: &mut Context, request: &Message) {
+    /// Two that both stand would split the vote. The better log goes first, then one that is fit to serve, and then the
+    /// order of preference decides. Returns whether the rival may have our pre-vote.
+    fn break_candidate_tie(&mut self, lane: &mut Context, request: &Message) -> bool {
         let place = |replica: ReplicaId| {
             let preference = &lane.turn.config.topology.placement[self.group as usize].wanted;
             Reverse(preference.iter().take_while(|&&node| node != replica.node()).count())
         };
         let theirs = LogEnd { term: request.log_term, index: request.index };
-        let gives_way = (theirs, place(ReplicaId(request.from))) > (self.log_end(), place(self.id));
-        if theirs < self.log_end() {
+        let rival = ReplicaId(request.from);
+        let peer = lane.turn.endpoint(rival.node(), self.group);
+        let is_fit =
+            peer.is_some_and(|it| lane.peers.links.fitness(it, lane.turn.now).0 > Fitness::Unfit);
+        let ours = (self.log_end(), lane.view().fitness() > Fitness::Unfit, place(self.id));
+        let order = (theirs, is_fit, place(rival)).cmp(&ours);
+        // It gives way to our request. But on a long link it stands again before our answer comes, and would count that.
+        let goes_first = order.is_lt() && self.lacks_only_pre_vote_of(lane.view(), rival);
+        if theirs < self.log_end() || goes_first {
             (self.election_at, lane.turn.tick_at) = (lane.turn.now, lane.turn.now);
         } else if self.raft.raft.state == StateRole::Follower {
             self.defers_until = lane.turn.now + timing::LEADER_STICKINESS;
-        } else if gives_way {
+        } else if order.is_gt() {
             self.raft.raft.become_follower(self.term(), INVALID_ID);
         }
+        !goes_first
+    }
+
+    /// A rival whose cluster file has another order may think that it goes first too.
+    fn lacks_only_pre_vote_of(&self, lane: View, rival: ReplicaId) -> bool {
+        let votes = self.raft.raft.prs().votes();
+        let backers =
+            self.electorate().filter(|it| *it == rival || votes.get(&it.0) == Some(&true));
+        let report = self.answers.report_of(rival, lane.turn.now);
+        self.raft.raft.state == StateRole::PreCandidate
+            && lane.turn.now - self.stood_at < timing::QUORUM
+            && 2 * backers.count() > self.electorate().count()
+            && report.is_none_or(|it| it.wanted == self.wanted_nodes(lane))
+            && self.pending_drop().is_none()
     }
 
     /// Voters that gave their pre-votes are there, and perhaps only slow. To stand again would void
@@ -266,7 +289,10 @@ impl Replica {
             self.raft.raft.become_follower(self.term(), INVALID_ID);
             return self.await_leader(lane);
         }
-        if lane.replication.is_log_full(lane.turn) && !self.is_handing_over() {
+        if lane.replication.is_log_full(lane.turn)
+            && !lane.replication.keeps_pace(lane.turn, self.disk_lag(lane.view()))
+            && !self.is_handing_over()
+        {
             lane.turn.counters.leads_dropped += 1;
             lane.turn.note(self.group, self.term(), "stepping down: too much waits for the disk");
             self.raft.raft.become_follower(self.term(), INVALID_ID);
@@ -444,7 +470,7 @@ impl Replica {
             && request.term > self.term()
             && (is_gone || is_first_word || self.raft.raft.state == StateRole::PreCandidate)
         {
-            self.break_candidate_tie(lane, request);
+            return self.break_candidate_tie(lane, request);
         }
         supported
     }
@@ -470,6 +496,8 @@ impl Replica {
                     && self.last_backer.is_none_or(|it| it.1 != term) =>
             {
                 self.last_backer = Some((from, term));
+                // Pre-votes that came late must not have used up the time for the votes.
+                self.election_at = self.election_at.max(lane.turn.now + timing::LEADER_STICKINESS);
             }
             MessageType::MsgAppendResponse | MessageType::MsgHeartbeatResponse => {
                 self.heard.retain(|(id, _)| id.node() != from.node());

@@ -94,8 +94,16 @@ impl Replica {
             self.is_recovering() && (self.may_vouch_for(lane.view(), self.id) || has_waited());
         let poll =
             Poll { from: self.id, is_recovering, round: self.round, generation: self.generation() };
-        // Only a search and a replica with no leader need the spares, so an ordinary start does not ask them.
-        let asks_spares = self.has_long_lacked_leader(lane.view()) && !self.leads()
+        // Only a search and a replica with no leader need the spares, and not if all voters are there to elect one.
+        let can_elect = || {
+            let has_rejoined = |it| match self.answers.report_of(it, lane.turn.now) {
+                Some(report) => report.has_rejoined,
+                None => it == self.id && self.has_rejoined(),
+            };
+            !self.is_blank()
+                && self.newest_members(lane.view()).voters.iter().copied().all(has_rejoined)
+        };
+        let asks_spares = self.has_long_lacked_leader(lane.view()) && !self.leads() && !can_elect()
             || self.is_searching(lane.view()) && !self.goes_by_announcements(lane.view());
         let spares = lane.turn.possible_replicas(self.group, asks_spares);
         for to in

@@ -71,10 +71,9 @@ fn starved_nodes_far_apart_join_after_a_restart_of_all() -> Result<(), Violation
     Ok(())
 }
 
-/// The links carry the running cluster, but not the polls and pre-votes of groups that have no leader.
+/// The links carry little more than the running cluster, so polls and pre-votes must leave room for the answers.
 #[test]
-#[should_panic(expected = "starved nodes do not recover from a restart")]
-fn known_bug_starved_nodes_with_many_groups_stay_down_after_a_restart_of_all() {
+fn starved_nodes_with_many_groups_recover_from_a_restart_of_all() {
     let play = || -> Result<bool, Violation> {
         let shape = Shape { regions: 3, nodes: 6, groups: 18, lanes: 2, ..Shape::default() };
         let mut bank = Bank::open(Shape { wan_delay: ms(250), ..shape }, None)?;

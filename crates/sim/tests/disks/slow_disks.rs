@@ -77,10 +77,8 @@ fn payments_go_on_when_two_slow_syncs_hold_more_than_a_stalled_disk_may() -> Res
     Ok(())
 }
 
-/// The memory that waits for a disk must be bounded somewhere, so each leader steps down before it commits.
 #[test]
-#[should_panic(expected = " elections")]
-fn known_bug_syncs_of_seconds_that_hold_more_than_the_limit_stop_payments() {
+fn payments_go_on_when_syncs_of_seconds_hold_more_than_the_limit() {
     let limits = Limits { unsaved_bytes: 500, ..Limits::default() };
     payments_go_on_within(limits, 1, &[0, 1, 2].map(|node| slow(node, 2_500))).unwrap();
 }
@@ -419,10 +417,9 @@ fn no_copy_that_shared_a_rejection_takes_effect_later() -> Result<(), Violation>
     Ok(())
 }
 
-/// Each survivor has the other's pre-vote before it hears that the other stands.
+/// Each survivor asks for the other's pre-vote before it hears that the other stands.
 #[test]
-#[should_panic(expected = "no leader 20 s after the restart")]
-fn known_bug_far_apart_voters_on_slow_disks_split_their_vote() {
+fn far_apart_voters_on_slow_disks_do_not_split_their_vote() {
     for seed in 1..=8 {
         let (wan_delay, real_store) = (Span::from_millis(400), false);
         let shape = Shape { regions: 3, groups: 1, wan_delay, real_store, ..Shape::default() };
@@ -434,7 +431,7 @@ fn known_bug_far_apart_voters_on_slow_disks_split_their_vote() {
         world.inject(killed(1, Span::from_millis(500)));
         world.run_for(Span::from_millis(20_500)).unwrap();
         let has_split = world.replicas_on(2)[0].term > term + 1;
-        assert!(world.leader_of(0).is_some() || !has_split, "no leader 20 s after the restart");
+        assert!(world.leader_of(0).is_some() && !has_split, "no leader 20 s after the restart");
     }
 }
 
