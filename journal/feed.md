@@ -70,7 +70,9 @@ Nothing failed. Three consumers were killed and resumed from their cursors about
 They got exactly the 17,857 events of a later reading, 707 backdated declines among them, and none at or below a watermark. Twelve odd partitions, times and cursors harmed no node.
 
 One suspicion comes from reading, and was not run. A loss is dated at the safe time after the survivor has applied its whole log. If that log ends in an opening or a decline of a deposed
-leader, which was never committed, the write-off adds an event at or below the loss's time. A consumer that reads again from that time misses it. The fix is to date the loss at the survivor's commit index.
+leader, which was never committed, the write-off adds an event at or below the loss's time. A consumer that reads again from that time misses it. 
+A story now shows it (`membership/unheard_write_offs.rs`). The entry that begins a generation carries the survivor's safe time at its commit index, and every replica dates a loss there, for the feed and for reconciling.
+That also gave a cluster of one group its losses, which no leader had logged. The price is that a write-off which loses nothing refuses more cursors, since the survivor's commit index may lag.
 
 ## What is left
 

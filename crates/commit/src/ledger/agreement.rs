@@ -151,6 +151,14 @@ impl<'a> Summing<'a> {
 }
 
 impl<B: Book> Ledger<B> {
+    /// The group's history above `after` may have changed. Every replica must note that at the same entry.
+    pub fn note_loss(&mut self, after: Timestamp, term: u64) {
+        let (group, agreement) = (self.group, &mut self.state.agreement);
+        agreement.losses.push(Loss { after, group, term });
+        let peers = (0..self.sharding.groups).filter(|&peer| peer != group);
+        agreement.begin_round(peers.map(|peer| (peer, after)));
+    }
+
     pub(super) fn apply_agreement(&mut self, record: AgreementRecord) {
         let (group, safe_time) = (self.group, self.safe_time());
         let peers = (0..self.sharding.groups).filter(|&peer| peer != group);
@@ -161,8 +169,7 @@ impl<B: Book> Ledger<B> {
                 // After a disagreement the sums stay, so that a peer which has yet to notice it still does.
                 agreement.are_sums_spoiled |= !std::mem::take(&mut agreement.must_skip_terms);
                 agreement.term = term;
-                agreement.losses.push(Loss { after: safe_time, group, term });
-                agreement.begin_round(peers.map(|peer| (peer, safe_time)));
+                self.note_loss(safe_time, term);
             }
             AgreementRecord::SumsSpoiled => agreement.are_sums_spoiled = true,
             AgreementRecord::SumsRestarted { start } => {

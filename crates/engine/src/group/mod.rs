@@ -273,7 +273,7 @@ impl<B: Book> Group<B> {
     }
 
     pub fn take_order(&mut self, lane: &mut Lane, order: WriteOffOrder) {
-        self.replica.take_order(&mut lane.for_replica(), order);
+        self.replica.take_order(&mut lane.for_replica(), order, self.ledger.safe_time());
         self.end_lost_leadership(lane);
     }
 
@@ -376,6 +376,8 @@ impl<B: Book> Group<B> {
                             vote_for_leader(&mut self.ledger, lane.for_leader(), first);
                         }
                     }
+                } else if let Some(after) = replica::history_kept_by(&entry) {
+                    self.ledger.note_loss(after, entry.term);
                 }
             }
             self.replica.evict();

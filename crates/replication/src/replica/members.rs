@@ -43,7 +43,7 @@ impl RecoveringMembers {
     }
 }
 
-fn change_in(entry: &Entry) -> ConfChange {
+pub(super) fn change_in(entry: &Entry) -> ConfChange {
     ConfChange::parse_from_bytes(&entry.data).expect("an entry that passed its checksum decodes")
 }
 

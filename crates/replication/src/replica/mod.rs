@@ -55,6 +55,7 @@ pub use log::{EntryReader, Log, cost};
 use members::RecoveringMembers;
 use polls::Answers;
 use state::{Disk, State};
+pub use write_off::history_kept_by;
 
 /// Appends that may be unacknowledged: enough for a turn every half millisecond across regions.
 const IN_FLIGHT: usize = 512;

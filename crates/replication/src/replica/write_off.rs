@@ -13,10 +13,12 @@ use meridian_model::{
 use meridian_protocol::terms::is_a_skip;
 use meridian_protocol::timing;
 use meridian_protocol::wire::{Cutoff, LogEnd, Members, ReplicaId, ReplicaMessage, Report};
+use meridian_time::Timestamp;
 use raft::INVALID_ID;
 use raft::eraftpb::{ConfChange, ConfChangeType, Entry, EntryType, Message, MessageType};
 
 use super::Replica;
+use super::members::change_in;
 use crate::Context;
 
 const _: () = assert!(timing::LOGGED_AHEAD_MAX.as_nanos() * 3 / 2 < LEASE_WAIT.as_nanos());
@@ -31,12 +33,22 @@ pub(super) struct NewGeneration {
     source: ReplicaId,
     survivors: Vec<ReplicaId>,
     cutoff: Cutoff,
+    /// The source's safe time by what it knew to be committed. The rest of its log may be a deposed leader's.
+    agreed_until: Timestamp,
+}
+
+/// If the entry begins a generation: the time up to which that has the same history as the last.
+pub fn history_kept_by(entry: &Entry) -> Option<Timestamp> {
+    let change = (entry.entry_type == EntryType::EntryConfChange).then(|| change_in(entry))?;
+    let generation = borsh::from_slice::<NewGeneration>(&change.context).ok()?;
+    ((change.change_type, ReplicaId(change.node_id)) == BEGIN_GENERATION)
+        .then_some(generation.agreed_until)
 }
 
 impl NewGeneration {
     /// If most voters survive, the members stay, and one that returns needs no new copy.
     pub(super) fn apply_to(self, members: &mut Members) {
-        let Self { source, survivors, cutoff } = self;
+        let Self { source, survivors, cutoff, .. } = self;
         let lost = Vec::from_iter(members.all().filter(|it| !survivors.contains(it)));
         // One that stays may be dropped before it returns, and must then be able to tell that its log was kept.
         members.written_off.extend(lost.iter().map(|&it| (it, cutoff)));
@@ -108,7 +120,7 @@ impl Replica {
         is_new
     }
 
-    pub fn take_order(&mut self, lane: &mut Context, order: WriteOffOrder) {
+    pub fn take_order(&mut self, lane: &mut Context, order: WriteOffOrder, safe_time: Timestamp) {
         match order {
             _ if self.is_blank() || self.has_withdrawn() => {}
             WriteOffOrder::Freeze { command, generation, view } => {
@@ -122,7 +134,7 @@ impl Replica {
                     return;
                 }
                 if index <= self.applied.index || self.raft.raft.raft_log.match_term(index, term) {
-                    self.install(lane, survivors.into_iter().map(ReplicaId).collect());
+                    self.install(lane, survivors.into_iter().map(ReplicaId).collect(), safe_time);
                 } else {
                     self.freeze = Some(Freeze { command, lacks_a_commit: true });
                 }
@@ -130,11 +142,15 @@ impl Replica {
         }
     }
 
-    fn install(&mut self, lane: &mut Context, survivors: Vec<ReplicaId>) {
+    fn install(&mut self, lane: &mut Context, survivors: Vec<ReplicaId>, agreed_until: Timestamp) {
         self.skip_past(lane, self.term());
         let (kept, term) = (self.log_end(), self.term());
-        let generation =
-            NewGeneration { source: self.id, survivors, cutoff: Cutoff { kept, term } };
+        let generation = NewGeneration {
+            source: self.id,
+            survivors,
+            cutoff: Cutoff { kept, term },
+            agreed_until,
+        };
         let change = ConfChange {
             change_type: BEGIN_GENERATION.0,
             context: borsh::to_vec(&generation).expect("it encodes").into(),

@@ -1,6 +1,7 @@
 //! What a replica does with a write-off's orders.
 
 use meridian_model::{WriteOffOrder, first_term_of, generation_of};
+use meridian_time::Timestamp;
 
 use super::*;
 
@@ -9,6 +10,7 @@ impl Scene {
         self.replica.take_order(
             &mut self.lane.for_replica(),
             WriteOffOrder::Freeze { command, generation, view },
+            Timestamp::ZERO,
         );
         self.sent();
         self.replica.saved_freeze().is_some_and(|it| it.command == command)
@@ -20,6 +22,7 @@ impl Scene {
         self.replica.take_order(
             &mut self.lane.for_replica(),
             WriteOffOrder::Install { command, survivors, applied },
+            Timestamp::ZERO,
         );
         self.sent();
         generation_of(self.replica.applied.term) > 0
