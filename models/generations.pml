@@ -130,9 +130,9 @@ end:
             if
 #ifdef ANY_MAJORITY_BACKS
             :: most(peers, voters[n]) ->
-#elif defined(CENSUS)
-            /* The cluster has more nodes, so a proved start may learn of the newest file without any survivor. */
-            :: (!(asked(n) & ~peers) || !has(rewound, n)) && promised[n] >= fence || is_backed(n) ->
+#elif defined(A_CENSUS_IS_ENOUGH)
+            /* The cluster has more nodes, and those that answer may all have been lost with us. */
+            :: !has(rewound, n) ->
 #elif defined(NO_START_ASKS_FOR_THE_FILE)
             :: !(asked(n) & ~peers) || is_backed(n) ->
 #else

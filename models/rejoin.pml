@@ -96,7 +96,7 @@ typedef Replica {
     byte news;           /* The nodes whose incarnation this leader learned after its last entry. */
     byte reports[NODES]; /* One more than the rank of each peer's log. */
     byte answered;       /* Blank nodes too. */
-#if SPARES
+#if SPARES || MOVES
     byte rejoined;       /* Those whose reports say that they have. */
 #endif
     byte newest, newest_at; /* The newest voters reported. */
@@ -150,7 +150,7 @@ inline hear(who, heard) {
 
 inline forget_reports(who) {
     for (i : 0 .. NODES - 1) { on[who].reports[i] = 0 }
-#if SPARES
+#if SPARES || MOVES
     on[who].rejoined = 0;
 #endif
     on[who].answered = 0; on[who].newest = 0; on[who].newest_at = 0
@@ -308,12 +308,12 @@ inline weigh_reports(r, named) {
         fi
     }
 #ifndef ASKS_ONLY_VOTERS
-    /* The group may be on any node that the file lists. */
+    /* The group may be on any node that the file lists, unless most voters have forgotten nothing. */
     ok = ok && (named || (LISTED & ~on[r].answered & ~flag(r)) == 0 ||
 #if defined(SEARCH_GIVES_UP)
         2 * count(WANTED & on[r].newest) > max(N, count(on[r].newest)))
-#elif SPARES
-        on[r].newest == WANTED && most(on[r].rejoined, WANTED))
+#elif SPARES || MOVES
+        most(on[r].rejoined, on[r].newest))
 #else
         false)
 #endif
@@ -375,8 +375,8 @@ end:
                 :: else
                 fi;
                 on[r].answered = on[r].answered | flag(p) & LISTED;
-#if SPARES
-                on[r].rejoined = on[r].rejoined & ~flag(p) | (is_behind(p) -> 0 : flag(p) & WANTED);
+#if SPARES || MOVES
+                on[r].rejoined = on[r].rejoined & ~flag(p) | (is_behind(p) -> 0 : flag(p));
 #endif
                 if
                 :: !on[p].blank ->

@@ -46,17 +46,14 @@ fn count_machines<'a>(nodes: impl Iterator<Item = &'a NodeInfo>) -> usize {
 impl Replication {
     /// The active nodes whose files are newer than ours, and those that have not answered if they are too many.
     pub fn uncounted(&self, turn: &Turn, group: GroupId) -> impl Iterator<Item = Endpoint> {
-        let (ours, is_short) =
-            (turn.config.topology.epoch, !self.has_heard_enough(turn, group, &[]));
+        let (ours, is_short) = (turn.config.topology.epoch, !self.has_heard_enough(turn, group));
         let active = self.epochs(turn, group).filter(|it| !turn.is_retired(it.0.node));
         active.filter(move |it| it.1.map_or(is_short, |epoch| epoch > ours)).map(|it| it.0)
     }
 
-    /// Whether enough machines have answered, even if the nodes in `without` had not.
-    pub fn has_heard_enough(&self, turn: &Turn, group: GroupId, without: &[NodeId]) -> bool {
+    fn has_heard_enough(&self, turn: &Turn, group: GroupId) -> bool {
         let nodes = &turn.config.topology.nodes;
-        let silent =
-            self.epochs(turn, group).filter(|it| it.1.is_none() || without.contains(&it.0.node));
+        let silent = self.epochs(turn, group).filter(|it| it.1.is_none());
         let silent = silent.map(|it| &nodes[usize::from(it.0.node)]);
         count_machines(silent.filter(|it| !it.retired))
             <= missed_max(count_machines(nodes.iter().filter(|it| !it.retired)))

@@ -109,9 +109,9 @@ fn a_spare_may_be_stopped_for_good_as_soon_as_it_is_drained() {
     assert_eq!(cluster.balances(&[1, 2]), [90, 110]);
 }
 
-/// The spare would know if the voter that stays away had written the others off.
+/// The voter that stays away may have written the others off, and only its own write-off rules that out.
 #[test]
-fn a_release_ends_the_wait_for_a_voter_that_does_not_return_from_a_power_cut() {
+fn after_a_power_cut_a_voter_that_does_not_return_is_written_off_and_nothing_is_lost() {
     let (mut cluster, voters, _) = begin();
     let gone = &voters[0];
     cut_the_power(&mut cluster, &voters[1..], gone);
@@ -119,7 +119,9 @@ fn a_release_ends_the_wait_for_a_voter_that_does_not_return_from_a_power_cut() {
     eventually("both wait for it", || {
         surveyor.survey().describe(0).matches(&format!("waiting for {gone}")).count() == 2
     });
-    cluster.release();
+    let write_off = format!("release --write-off {gone} --accept-data-loss");
+    cluster.run("release --accept-data-loss").fails(1, &write_off);
+    cluster.run(&write_off).succeeds();
     assert_eq!(cluster.balances(&[1, 2]), [90, 110]);
 }
 

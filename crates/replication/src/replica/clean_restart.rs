@@ -3,7 +3,7 @@
 //! It keeps its incarnation, and need not hear every voter. But the proof says nothing of what the group
 //! did while the process was gone: an operator may have written it off, and a majority of such replicas
 //! would form a second group. So it recovers until enough voters *back* it to make a majority with it,
-//! or until a census shows that it has the newest cluster file, which records every write-off.
+//! or until every node that may have survived a write-off has answered, with or without a copy.
 //!
 //! A voter backs another only if it has rejoined, and the nodes that a write-off names have no process. So the
 //! first of them to come back has no backers but the survivors. A survivor that is frozen does not answer it, and
@@ -53,7 +53,7 @@ impl Replica {
     pub(super) fn rejoin_if_backed(&mut self, lane: &mut Context) {
         if self.is_intact()
             && !self.has_rejoined()
-            && (self.is_backed(lane.view()) || self.has_newest_file(lane.view()))
+            && (self.is_backed(lane.view()) || self.has_ruled_out_a_write_off(lane.view()))
             && !self.known_members().has_removed(self.id)
             && self.knows_its_members()
         {

@@ -145,7 +145,7 @@ impl Replica {
         let voters = &rejoin.members(&self.members).voters;
         2 * self.unreported(lane, rejoin).len() < voters.len()
             && !self.has_likely_moved(lane)
-            && (self.has_newest_file(lane) || !self.may_be_written_off(lane, rejoin))
+            && (self.has_ruled_out_a_write_off(lane) || !self.may_be_written_off(lane, rejoin))
             && self.knows_its_members()
             && !self.waiting_for(lane).is_empty()
     }

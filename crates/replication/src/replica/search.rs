@@ -51,11 +51,10 @@ impl Replica {
         members.learners.iter().copied().chain(pending).map(ReplicaId::node)
     }
 
-    /// An ordinary start needs no search. A move takes most of the voters, and one that has rejoined
+    /// An ordinary start needs no search. Each step of a move takes most of the voters, and one that has rejoined
     /// has forgotten none.
     pub(super) fn may_have_moved(&self, lane: View) -> bool {
-        !(self.seems_in_place(lane) && self.every_quorum_has_one_rejoined())
-            && lane.turn.keeps(Safeguard::AskWanted)
+        self.may_all_be_old() && lane.turn.keeps(Safeguard::AskWanted)
     }
 
     /// The nodes that the group may be on, and that have yet to answer in this round.
@@ -99,16 +98,13 @@ impl Replica {
         !self.every_quorum_has_one_rejoined()
     }
 
-    /// Whether the census is complete, and neither it nor the masters know of a newer one. A write-off that is under
-    /// way is in no file yet, but those that it has frozen answer no poll.
-    pub(super) fn has_newest_file(&self, lane: View) -> bool {
-        let is_silent =
-            |&node: &NodeId| self.answers.recent(lane.turn.now).all(|it| it.node != node);
-        let silent = || self.known_members().all().map(ReplicaId::node).filter(is_silent);
+    /// Any one node that the group may be on can be a write-off's only survivor, so each must answer. If it is frozen it
+    /// does not. If it has since lost its copy, only the cluster file tells of the write-off.
+    pub(super) fn has_ruled_out_a_write_off(&self, lane: View) -> bool {
         lane.turn.now - self.started_at >= timing::NEWER_FILE
+            && self.unsearched(lane).is_empty()
             && !lane.replication.may_lack_the_newest_file(lane.turn)
             && lane.replication.uncounted(lane.turn, self.group).next().is_none()
-            && lane.replication.has_heard_enough(lane.turn, self.group, &Vec::from_iter(silent()))
     }
 
     /// Where all may be old, each must have been up for this long, in which a node with a newer file offers it.

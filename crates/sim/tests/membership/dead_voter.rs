@@ -269,6 +269,26 @@ fn a_voter_that_has_logged_its_own_drop_does_not_lead_by_its_own_vote() -> Endin
     story.end(&[])
 }
 
+/// C's drop is undecided, so A needs B. The dead spare is listed in the cluster file that the log follows.
+#[test]
+fn a_reboot_during_a_move_waits_for_no_dead_spare_if_the_other_voters_have_rejoined() -> Ending {
+    let mut story = Story::begin(7, 3, Options::default())?;
+    let [a, b, c] = story.nodes();
+    let spare = story.world.topology().placement[0].spares[0];
+    story.stop(spare);
+    story.part(&[c], &Vec::from_iter(story.world.node_ids().filter(|&it| it != c)));
+    assert!(story.wait_for(a, Step::Removes(c), DROPPED_WITHIN)?);
+    story.stop(b);
+    story.then(Fault::Mend);
+    story.replace(c);
+    story.wait(secs(5))?;
+    story.start(b);
+    story.then(Fault::CopyFile { node: b });
+    assert!(story.pays_within(a, (1, 2), secs(5))?, "{:?}", story.world.unsettled());
+    story.start(spare);
+    story.end(&[])
+}
+
 #[test]
 fn an_empty_disk_beside_a_dropped_voter_is_refilled_unaided() -> Ending {
     for places in PLACES {

@@ -64,7 +64,9 @@ fn a_write_off_that_is_interrupted_at_any_step_can_be_run_again() -> Ending {
                 story.restart(survivors[0], Loss::Unsynced);
             }
             story.wait(secs(7))?;
-            assert_eq!(story.write_off(&lost)?, reboots || after < LEASE_WAIT);
+            // One of two survivors recovers from the other, once both have the new log.
+            let is_needed = after < LEASE_WAIT || reboots && survivors.len() == 1;
+            assert_eq!(story.write_off(&lost)?, is_needed, "{replicas} {reboots} {after:?}");
             lost.iter().for_each(|&node| story.restart(node, Loss::Everything));
             becomes_whole(story)?;
         }

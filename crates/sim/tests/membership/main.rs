@@ -22,4 +22,5 @@ mod replaced_replicas;
 mod story;
 mod successive_old_disks;
 mod terms;
+mod unheard_write_offs;
 mod written_off;

@@ -250,19 +250,6 @@ fn after_two_restarts_that_overlap(shape: Shape, alone: Span) -> Result<Story, V
     story.wait(secs(15)).map(|()| story)
 }
 
-/// The fourth node would know if the third had written them off meanwhile.
-#[test]
-fn two_restarts_that_overlap_beside_a_dead_node_stop_no_group() -> Ending {
-    for alone in [Span::ZERO, secs(2)] {
-        let mut story = after_two_restarts_that_overlap(stock(4), alone)?;
-        let [first, _, dead] = story.nodes();
-        assert!(story.pay(first, 2, secs(1))?, "two restarts have stopped the group");
-        story.start(dead);
-        story.end(&[])?;
-    }
-    Ok(())
-}
-
 #[test]
 fn two_restarts_beside_a_lost_disk_stop_no_group() -> Ending {
     let mut story = begin(cluster(3))?;
@@ -274,10 +261,12 @@ fn two_restarts_beside_a_lost_disk_stop_no_group() -> Ending {
     story.end(&[])
 }
 
-/// Of three nodes, the two see what they would if the third were only cut off, and had written them off meanwhile.
+/// The two see what they would if the third were only cut off, and had written them off meanwhile.
 #[test]
 fn the_dead_voter_or_its_write_off_ends_the_wait_of_two_restarts_that_overlap() -> Ending {
-    for (shape, alone) in [(cluster(3), Span::ZERO), (stock(3), secs(2))] {
+    for (shape, alone) in
+        [(cluster(3), Span::ZERO), (stock(3), secs(2)), (stock(4), Span::ZERO), (stock(4), secs(2))]
+    {
         for is_written_off in [false, true] {
             let mut story = after_two_restarts_that_overlap(shape, alone)?;
             let [first, second, dead] = story.nodes();

@@ -1,0 +1,12 @@
+# A start searched for a group that could not have moved
+
+**How it showed.** Seeds 80000797 and 80004319 stopped with every voter up. In each a leader had proposed a drop and lost its majority, and the silent voter came back.
+That one's vote no longer counted, so the group needed a voter that had rebooted. A move was due, so the rebooted one searched, and waited for a dead node that the cluster file had once listed.
+
+**The cause.** Voters that have rejoined excused a start from the search only if the group was in place. But the argument does not need that.
+Each change of members is committed by a quorum of the voters before it. If most voters have rejoined, one of them has the next change, and the quorum for the one after has one of them too.
+
+**The fix** deletes the condition. `models/dropping.pml` already had the rule without it, and `rejoin.pml` now has it for moves.
+
+**The test** is `a_reboot_during_a_move_waits_for_no_dead_spare…` in `sim/tests/membership/dead_voter.rs`.
+`a_write_off_that_is_interrupted_at_any_step…` had asserted the same wait for one of two survivors that reboots, and now asserts that it needs no second command.
