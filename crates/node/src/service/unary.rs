@@ -2,8 +2,7 @@
 //!
 //! Most callers make no other calls. Such a call gets no task and no buffers: its connection decodes
 //! it and leaves it at its thread's [`Desk`], which deals all that it finds there to the lanes as one
-//! batch, and so gets one wake-up for all the replies of a lane's turn. If its message comes after
-//! its headers, a small task waits for that first.
+//! batch, and so gets one wake-up for all the replies of a lane's turn.
 //!
 //! Anything else, such as a message that is malformed, limited or long, is left to
 //! [`ledger`](super::ledger), which gives the same answers.
@@ -12,10 +11,9 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use bytes::{BufMut, Bytes};
-use h2::server::SendResponse;
-use hyper::header::{CONTENT_TYPE, HeaderMap, HeaderValue};
-use meridian_api::pb;
+use bytes::BufMut;
+use meridian_api::{SICK_HEADER, pb};
+use meridian_http2::Field;
 use meridian_model::limits::{Metered, SUBMISSION_WEIGHT};
 use meridian_model::{Reply, Request};
 use meridian_time::Timestamp;
@@ -23,14 +21,15 @@ use prost::Message;
 use slab::Slab;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
-use tonic::Status;
-use tonic::metadata::GRPC_CONTENT_TYPE;
 
 use super::access::Permit;
 use super::bodies::PREFIX_BYTES;
-use super::exchange::{Pile, Replies};
+use super::exchange::Replies;
 use super::ledger::{balances_reply, transfer_reply};
-use crate::lane::{Lanes, Submission};
+use super::pile::Pile;
+use super::session::Outgoing;
+use super::tell_if_sick;
+use crate::lane::Lanes;
 use crate::port::Charge;
 
 /// The bytes of a call are decoded here only up to this many.
@@ -59,9 +58,10 @@ impl Method {
         }
     }
 
-    /// A debit that the caller may not make is left to the long way, which says so.
+    /// A token that has ended, or a debit that it may not make, is left to the long way, which says so.
     #[inline]
     pub fn decode_for(self, permit: &Permit, body: &[u8]) -> Option<Decoded> {
+        permit.check_live().ok()?;
         self.decode(body).filter(|decoded| permit.check_request(&decoded.request).is_ok())
     }
 
@@ -99,7 +99,7 @@ pub struct Decoded {
 /// cancelled it, which is what bounds a desk.
 pub struct Waiting {
     pub method: Method,
-    pub respond: SendResponse<Bytes>,
+    pub respond: Outgoing,
     pub charge: Charge,
 }
 
@@ -131,55 +131,52 @@ async fn serve(
     let (mut came, mut piles) = (Vec::new(), vec![Pile::default(); lanes.count()]);
     loop {
         tokio::select! {
-            1.. = calls.recv_many(&mut came, SUBMISSION_WEIGHT) => {
-                let are_many = under_way.fetch_add(came.len(), Relaxed) + came.len() > FEW_CALLS;
-                let lane_for = lanes.dealer();
-                for (Decoded { request, seen }, millis_left, call) in came.drain(..) {
-                    let pile = &mut piles[lane_for(&request)];
-                    pile.tags.push(waiting.insert(call) as u64);
-                    pile.requests.push(request);
-                    pile.millis_left.push(millis_left);
-                    pile.seen.push(seen);
+                    1.. = calls.recv_many(&mut came, SUBMISSION_WEIGHT) => {
+                        let are_many = under_way.fetch_add(came.len(), Relaxed) + came.len() > FEW_CALLS;
+                        let (lane_for, share) = (lanes.dealer(), came.len() / lanes.count() * 3 / 2);
+                        for (Decoded { request, seen }, millis_left, call) in came.drain(..) {
+                            let pile = &mut piles[lane_for(&request)];
+        if pile.is_empty() { pile.reserve(share); }
+        pile.push(waiting.insert(call) as u64, request, millis_left, seen);
+                        }
+                        for (lane, pile) in piles.iter_mut().enumerate().filter(|it| !it.1.is_empty()) {
+        let submission = std::mem::take(pile).into_submission(&replies.outlet);
+                            lanes.submit(lane, submission.expecting_company(are_many));
+                        }
+                    }
+                    Some(answered) = replies.receiver.recv() => {
+                        under_way.fetch_sub(answered.len(), Relaxed);
+                        let is_sick = lanes.are_best_avoided();
+                        for (tag, reply) in answered {
+                            waiting.remove(tag as usize).answer(reply, is_sick);
+                        }
+                    }
                 }
-                for (lane, pile) in piles.iter_mut().enumerate().filter(|it| !it.1.tags.is_empty()) {
-                    let Pile { tags, requests, millis_left, seen, .. } = std::mem::take(pile);
-                    let submission = Submission::batch(replies.outlet.clone(), tags, requests);
-                    let submission = submission.within(millis_left).above(seen);
-                    lanes.submit(lane, submission.expecting_company(are_many));
-                }
-            }
-            Some(answered) = replies.receiver.recv() => {
-                under_way.fetch_sub(answered.len(), Relaxed);
-                let is_sick = lanes.are_best_avoided();
-                for (tag, reply) in answered {
-                    // A caller that has gone away needs no reply.
-                    let _ = waiting.remove(tag as usize).answer(reply, is_sick);
-                }
-            }
-        }
     }
 }
 
+/// Those of every success. Only a sick node sends the last.
+const HEADERS: [Field; 3] =
+    [(":status", b"200"), ("content-type", b"application/grpc"), (SICK_HEADER, b"1")];
+const TRAILERS: &[Field] = &[("grpc-status", b"0")];
+
 impl Waiting {
-    fn answer(mut self, reply: Reply, is_sick: bool) -> Result<(), h2::Error> {
+    fn answer(self, reply: Reply, is_sick: bool) {
         let body = match self.method {
             Method::Transfer | Method::Apply => transfer_reply(reply).map(framed),
             Method::Balances => balances_reply(reply).map(framed),
         };
-        let (mut head, body) = match body {
-            Ok(body) => {
-                let mut head = hyper::Response::new(());
-                head.headers_mut().insert(CONTENT_TYPE, GRPC_CONTENT_TYPE);
-                (head, Some(body))
+        match body {
+            Ok(body) => self.respond.with(|http, id| {
+                http.send_headers(id, &HEADERS[..2 + usize::from(is_sick)], false);
+                http.send_data(id, self.charge.until_sent(body), Some(TRAILERS));
+            }),
+            Err(status) => {
+                let mut head = status.into_http::<()>();
+                tell_if_sick(&mut head, is_sick);
+                self.respond.send_headers(Some(head.status()), head.headers(), true);
             }
-            Err(status) => (status.into_http(), None),
-        };
-        super::tell_if_sick(&mut head, is_sick);
-        let mut stream = self.respond.send_response(head, body.is_none())?;
-        let Some(body) = body else { return Ok(()) };
-        stream.send_data(self.charge.until_sent(body), false)?;
-        let ok = (Status::GRPC_STATUS, HeaderValue::from_static("0"));
-        stream.send_trailers(HeaderMap::from_iter([ok]))
+        }
     }
 }
 
