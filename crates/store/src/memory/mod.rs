@@ -57,14 +57,21 @@ pub struct Guide {
 
 /// Sorts by a number, and what ties there by `finely`. Hashes and timestamps are spread about evenly,
 /// so one pass deals the rows into buckets of one or two, which leaves little to compare.
-fn sort<T: Copy, F: Ord>(rows: &mut Vec<T>, roughly: impl Fn(&T) -> i64, finely: impl Fn(&T) -> F) {
+fn sort<T: Copy, F: Ord>(
+    rows: &mut Vec<T>,
+    roughly: impl Fn(&T) -> i64 + Copy,
+    finely: impl Fn(&T) -> F + Copy,
+) {
     const SMALL: usize = 24;
     let order = |a: &T, b: &T| roughly(a).cmp(&roughly(b)).then_with(|| finely(a).cmp(&finely(b)));
     if rows.len() <= SMALL {
         return rows.sort_unstable_by(order);
     }
     let widen = |(low, high): (i64, i64), key: i64| (low.min(key), high.max(key));
-    let (low, high) = rows.iter().map(&roughly).fold((i64::MAX, i64::MIN), widen);
+    let (low, high) = rows.iter().map(roughly).fold((i64::MAX, i64::MIN), widen);
+    if low == high {
+        return rows.sort_unstable_by_key(finely);
+    }
     let shift = (high.abs_diff(low) | 1).ilog2().saturating_sub(rows.len().ilog2());
     let bucket = |key: i64| (key.wrapping_sub(low) as u64 >> shift) as usize;
     let mut places = vec![0u32; bucket(high) + 1];
@@ -83,7 +90,12 @@ fn sort<T: Copy, F: Ord>(rows: &mut Vec<T>, roughly: impl Fn(&T) -> i64, finely:
         sorted[*place as usize] = *row;
         *place += 1;
     }
-    large.into_iter().for_each(|bucket| sorted[bucket].sort_unstable_by(order));
+    // The timestamps of one batch lie close together.
+    for bucket in large {
+        let mut crowd = sorted[bucket.clone()].to_vec();
+        sort(&mut crowd, roughly, finely);
+        sorted[bucket].copy_from_slice(&crowd);
+    }
     for end in 1..sorted.len() {
         let (row, mut at) = (sorted[end], end);
         while at > 0 && order(&row, &sorted[at - 1]).is_lt() {

@@ -33,6 +33,12 @@ pub struct Posting {
 
 impl Posting {
     #[inline]
+    pub fn prefetch(&self) {
+        meridian_model::prefetch(&self.timestamp);
+        meridian_model::prefetch(&self.id[1]);
+    }
+
+    #[inline]
     pub fn position(&self) -> Position {
         Position {
             timestamp: Timestamp::from_nanos(self.timestamp),
@@ -75,9 +81,10 @@ impl Postings {
         (link < below).then(|| &self.rows[link]).filter(|posting| posting.slot == slot)
     }
 
-    /// Gives each wallet's postings in the order of their positions, by rising slot.
+    /// Gives each wallet's postings in the order of their positions, by rising slot. `hint` is told of each a little earlier.
     pub fn by_wallet<E>(
         &self,
+        hint: impl Fn(Link),
         mut take: impl FnMut(Slot, &[(&Posting, Link)]) -> Result<(), E>,
     ) -> Result<(), E> {
         let key = |link| u64::from(self.rows[link].slot) << 32 | u64::from(link);
@@ -89,9 +96,8 @@ impl Postings {
             postings.clear();
             for key in keys {
                 if let Some(later) = ahead.next() {
-                    let later = &self.rows[*later as Link];
-                    meridian_model::prefetch(&later.timestamp);
-                    meridian_model::prefetch(&later.id[1]);
+                    self.rows[*later as Link].prefetch();
+                    hint(*later as Link);
                 }
                 postings.push((&self.rows[*key as Link], *key as Link));
             }

@@ -1,5 +1,6 @@
 //! Making a run, from a memtable or from older runs. A merge is one pass in constant memory.
 
+use std::cell::Cell;
 use std::io;
 use std::sync::Arc;
 
@@ -23,6 +24,7 @@ const TOTALS_ROW_BYTES: usize = 2_048;
 const INPUTS_MAX: usize = (2 * FAN_IN).next_power_of_two();
 /// A wallet with more postings than this in one checkpoint has no nameless ones.
 const FEW_POSTINGS: usize = 4;
+const PREFETCH_AHEAD: usize = 12;
 
 struct RunWriter {
     file: FileWriter,
@@ -212,20 +214,23 @@ pub fn from_memtable(
         openings.try_for_each(|it| table.push(&mut run.file, [it.first.into()], &it.encode()))
     })?;
     let own_postings = memtable.decisions.own_postings(&memtable.postings);
-    let mut is_nameless = vec![false; memtable.postings.len() as usize];
-    own_postings.iter().flatten().for_each(|link| is_nameless[*link as usize] = true);
+    let is_nameless = vec![Cell::new(false); memtable.postings.len() as usize];
+    own_postings.iter().flatten().for_each(|link| is_nameless[*link as usize].set(true));
+    let hint = |link| meridian_model::prefetch(&is_nameless[link as usize]);
     run.postings(|table, totals, RunWriter { file, summary, digests }| {
-        memtable.postings.by_wallet(|slot, postings| {
+        memtable.postings.by_wallet(hint, |slot, postings| {
             let mut sum =
                 postings.iter().fold(0i64, |sum, posting| sum.wrapping_add(posting.0.change));
             totals.push(file, slot.into(), sum)?;
             let mut previous = None;
-            for &(posting, link) in postings {
+            for (number, &(posting, link)) in postings.iter().enumerate() {
+                // A hot wallet's postings have left the cache again by now.
+                postings.get(number + PREFETCH_AHEAD).inspect(|later| later.0.prefetch());
                 let (position, change) = (posting.position(), posting.change);
                 let is_first = previous.replace(position.timestamp) != Some(position.timestamp);
-                let is_nameless = &mut is_nameless[link as usize];
-                *is_nameless &= is_first & (postings.len() <= FEW_POSTINGS);
-                let row = PostingRow::new(slot, position, !*is_nameless, sum);
+                let is_nameless = &is_nameless[link as usize];
+                is_nameless.set(is_nameless.get() & is_first & (postings.len() <= FEW_POSTINGS));
+                let row = PostingRow::new(slot, position, !is_nameless.get(), sum);
                 table.push(file, row.0, &[])?;
                 summary.newest = summary.newest.max(position.timestamp);
                 let written = digests.add_posting(row, change);
@@ -239,7 +244,8 @@ pub fn from_memtable(
     let mut tail = vec![];
     run.table(DECISIONS, |table, RunWriter { file, summary, digests }| {
         memtable.decisions.by_position().try_for_each(|(number, decision)| {
-            let has_nameless = own_postings[number].is_some_and(|link| is_nameless[link as usize]);
+            let has_nameless =
+                own_postings[number].is_some_and(|link| is_nameless[link as usize].get());
             let (row, position) =
                 (DecisionRow::new(&decision, has_nameless, &mut tail), decision.position);
             digests.add_decision(row, &tail, decision.digest());
