@@ -63,6 +63,8 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [own-log](own-log.md): why raft-engine went, and what the page cache cost.
 - [bounded-history](bounded-history.md): telling that a transfer is new, in fixed memory.
 - [fewer-bytes](fewer-bytes.md): every byte of a transfer on disk, an id that was kept twice, and books that all merged at once.
+- [bulk-budget](bulk-budget.md): the bad seconds of a long run, and pacing checkpoints, merges and zeros.
+- [a-billion-wallets](a-billion-wallets.md): opening them, what they cost a node, and checking histories where they are.
 - [aged-ledger](aged-ledger.md): one read for a new id, off the lane, when the filters are far beyond memory.
 - [limits](limits.md): eight ways in which one caller could stop payments, and the fixed limits that end them.
 - [bulk-beside-payers](bulk-beside-payers.md): why sixteen journals slowed payments, why low priority did not help, and the rates that did.

@@ -57,3 +57,7 @@ It needs repeating at full size on a disk of its own.
 ## Wrong guesses
 - *The more reads at once the better.* The first version started those of 256 searches together. After a start no book has a union, so that was thousands, and a union's own reads and writes had to queue behind them,
   on the threads that merges use. The second run took 13 s to recover. Now 48 reads go at once, unions have their own threads, and a search of many runs runs up the debt at once. The first second after a start still has a p99 of 1 to 3 s.
+
+## At 600,000 a second, on paper
+Ten times the history that 16 MiB have room for is 60M ids, or 6.4 bits for each that a node leads. About 10% of new transfers then need a read. Two minutes later it is 2.9 bits and 31%, or 190,000 reads a second, which is more than the disk above made.
+No filter can do better than 1.2% and 13%. A ribbon filter in lines of 512 bits would give about 4% and 19%, and take some 300 ns an id each time that a union is made. We did not build it.

@@ -96,10 +96,9 @@ fn unary_callers_keep_a_schedule_or_a_closed_loop_and_outlive_their_node() {
     assert_eq!((&report["violations"], &report["missed"]), (&0.into(), &0.into()), "{report}");
 }
 
-#[test]
-fn the_parts_of_a_run_add_up_and_are_checked_together() {
-    let cluster = Cluster::start();
-    let load = format!("{BENCH} --workload contended --wallets 10 --rate 100 --seconds 1");
+/// Returns what names a part's file of some kind.
+fn run_in_two_parts(cluster: &Cluster, load: &str) -> impl Fn(u32, &'static str) -> String {
+    let load = format!("{BENCH} {load}");
     cluster.run(&format!("{load} --open-only")).succeeds();
     let start_at = cluster.run("now --json").json()["latest"].as_i64().unwrap() + 8_000_000_000;
     let file = |part, kind| cluster.folder().join(format!("{part}.{kind}")).display().to_string();
@@ -107,10 +106,45 @@ fn the_parts_of_a_run_add_up_and_are_checked_together() {
         for part in 0..2 {
             let history = file(part, "packed");
             let line = format!("{load} --part {part}/2 --start-at {start_at} --history {history}");
-            let (cluster, report) = (&cluster, file(part, "json"));
+            let report = file(part, "json");
             scope.spawn(move || std::fs::write(report, cluster.run(&line).json().to_string()));
         }
     });
+    file
+}
+
+#[test]
+fn the_parts_of_a_run_are_checked_apart_with_excerpts_of_each_other() {
+    let cluster = Cluster::start();
+    let file = run_in_two_parts(
+        &cluster,
+        "--workload contended-cards --wallets 10 --rate 300 --seconds 1",
+    );
+    let folder = cluster.folder().display();
+    for (own, other) in [(0, 1), (1, 0)] {
+        let (history, excerpt) =
+            (file(other, "packed"), format!("{folder}/{other}-for-{own}.packed"));
+        meridian(&format!("excerpt {history} --to {folder}")).succeeds();
+        meridian(&format!("check {history} {excerpt}")).fails(2, "the excerpts for it");
+        let check = meridian(&format!("check --json {} {excerpt}", file(own, "packed"))).json();
+        std::fs::write(file(own, "check"), check.to_string()).unwrap();
+    }
+    let merge = format!(
+        "bench-merge {} {} --checks {}",
+        file(0, "json"),
+        file(1, "json"),
+        file(0, "check")
+    );
+    meridian(&merge).fails(1, "unchecked");
+    let report = meridian(&format!("{merge} {} --json", file(1, "check"))).json();
+    assert_eq!((&report["violations"], &report["check"]["complete"]), (&0.into(), &true.into()));
+}
+
+#[test]
+fn the_parts_of_a_run_add_up_and_are_checked_together() {
+    let cluster = Cluster::start();
+    let file =
+        run_in_two_parts(&cluster, "--workload contended --wallets 10 --rate 100 --seconds 1");
     meridian(&format!("check {}", file(1, "packed"))).fails(1, "NOT checked");
     let both = |kind| format!("{} {}", file(0, kind), file(1, kind));
     let merge = format!("bench-merge --json {} --histories {}", both("json"), both("packed"));

@@ -13,8 +13,8 @@ use crate::{Cause, Error};
 /// A call makes a log entry in every group, so it should be large, but must end well within the
 /// deadline on a small cluster.
 const WALLETS_PER_CALL: u64 = 1 << 17;
-/// Between these it is one for each node, or three across regions, where a call mostly waits.
-const CALLS_AT_ONCE: RangeInclusive<usize> = 4..=64;
+/// Between these it is one for each node, or six across regions, where a call takes half a second.
+const CALLS_AT_ONCE: RangeInclusive<usize> = 4..=128;
 
 // A range of one wallet takes 20 bytes.
 const _: () = assert!(WALLETS_PER_CALL as usize <= OPEN_WALLETS_PER_CALL_MAX);
@@ -44,7 +44,7 @@ impl Client {
         let calls = stream::iter(chunks(wallets)).map(|chunk| self.open_chunk(terms, chunk, job));
         let at_once = {
             let routes = self.routes();
-            routes.active().len() * routes.region_count().min(3) as usize
+            routes.active().len() * if routes.region_count() > 1 { 6 } else { 1 }
         };
         let mut calls =
             calls.buffer_unordered(at_once.clamp(*CALLS_AT_ONCE.start(), *CALLS_AT_ONCE.end()));
