@@ -54,11 +54,11 @@ impl History {
             }
             (Op::Wallets(wallets), _) => wallets.iter().any(|&wallet| reader.judges(wallet)),
             (Op::Read { .. } | Op::Audit, _) => false,
-            // A capture or a void need not name its wallets.
-            (Op::Apply(_), _) => true,
             // All the lines of an identity must meet.
             _ if !self.setup.has_own_ids => true,
             (Op::Lookup(_), _) | (_, Answer::Refused | Answer::Conflict) => false,
+            // A capture or a void need not name its wallets.
+            (Op::Apply(_), _) => true,
             (transfer @ Op::Transfer { .. }, _) => {
                 transfer.legs().iter().any(|leg| reader.judges(leg.wallet))
                     || transfer.identity().is_some_and(|it| originals.contains(&it))

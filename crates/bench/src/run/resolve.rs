@@ -2,6 +2,7 @@
 //! that a transfer named. Without this a lost or doubled transfer would go unseen unless some read
 //! happened to follow it. A sample of the other wallets is read too, for money that went astray.
 
+use std::collections::BTreeSet;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
@@ -45,12 +46,13 @@ pub(super) fn resolve(
         + until_answered(client, recorder, reads, at_once.min(super::BACKLOG_MIN / 2), patience)?)
 }
 
-/// Each asks one group, and is too small to count against the nodes' limit on wide reads.
+/// Each is too small to count against the nodes' limit on wide reads. All but the last few ask one group.
 fn reads_of(
     mut wallets: impl Iterator<Item = WalletId>,
     sharding: Sharding,
 ) -> impl Iterator<Item = Op> {
     let mut by_group = vec![Few::default(); sharding.groups as usize];
+    let mut rest = BTreeSet::new();
     let next = move || {
         for wallet in wallets.by_ref() {
             let gathered = &mut by_group[sharding.group_of(wallet) as usize];
@@ -59,7 +61,9 @@ fn reads_of(
                 return Some(std::mem::take(gathered));
             }
         }
-        by_group.iter_mut().find(|rest| !rest.is_empty()).map(std::mem::take)
+        rest.extend(by_group.drain(..).flatten());
+        (!rest.is_empty())
+            .then(|| (0..SMALL_READ_WALLETS).map_while(|_| rest.pop_first()).collect())
     };
     std::iter::from_fn(next).fuse().map(|wallets| Op::Read { wallets, ago_us: None })
 }
