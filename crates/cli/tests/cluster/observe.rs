@@ -78,6 +78,9 @@ fn metrics_pass_promtool_and_they_and_health_follow_the_clock() {
         || cluster.metrics(),
     );
     eventually("it is healthy", || cluster.health() == ServingStatus::Serving);
+    let probes =
+        |cluster: &Cluster| ["/livez", "/readyz"].map(|it| curl(cluster, "http", it, &[]).0);
+    eventually("it is ready", || probes(&cluster) == [200, 200]);
     promtool_accepts(&cluster, &metrics);
 
     output_of(Command::new("promtool").args(["check", "rules", ALERTS]));
@@ -96,6 +99,7 @@ fn metrics_pass_promtool_and_they_and_health_follow_the_clock() {
     let wanted = ["meridian_serving 0", "meridian_clock_error_bound_seconds +Inf"];
     promtool_accepts(&cluster, &once_it_shows(&wanted, || cluster.metrics()));
     assert_eq!(cluster.health(), ServingStatus::NotServing);
+    assert_eq!(probes(&cluster), [200, 503]);
 }
 
 fn promtool_accepts(cluster: &Cluster, metrics: &str) {

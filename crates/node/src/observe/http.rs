@@ -1,6 +1,6 @@
-//! The HTTP port: `/metrics` and the console. Nothing on it changes anything.
+//! The HTTP port: `/metrics`, the console and two probes. Nothing on it changes anything.
 //!
-//! With keys, every path wants a token, as a bearer token or as the password of basic
+//! With keys, all but the probes want a token, as a bearer token or as the password of basic
 //! authentication, which is what makes a browser ask for it. So that the token never crosses a
 //! network in the clear, only a caller on this host may leave out TLS.
 
@@ -62,9 +62,16 @@ impl Site {
         let exposed = exposes_token(self.node.keys.is_some(), tls.is_some(), place.address);
         let connection = TokioIo::new(port::secure(socket, tls).await?.0);
         let service = hyper::service::service_fn(|request| async move {
-            let response = match exposed {
-                true => respond(StatusCode::FORBIDDEN, TEXT, "use https:// from another host\n"),
-                false => self.answer(request, place).await,
+            let response = match request.uri().path() {
+                "/livez" => respond(StatusCode::OK, TEXT, "alive\n"),
+                "/readyz" if self.node.was_serving_lately().await => {
+                    respond(StatusCode::OK, TEXT, "ready\n")
+                }
+                "/readyz" => respond(StatusCode::SERVICE_UNAVAILABLE, TEXT, "not ready\n"),
+                _ if exposed => {
+                    respond(StatusCode::FORBIDDEN, TEXT, "use https:// from another host\n")
+                }
+                _ => self.answer(request, place).await,
             };
             let charged = |page: Bytes| Full::new(place.charge(page.len()).until_sent(page));
             Ok::<_, Infallible>(response.map(charged))

@@ -224,6 +224,13 @@ impl Node {
         self.last_serving.get(Duration::ZERO, self.ask_for_a_timestamp()).await
     }
 
+    /// For callers without a token, who must cost the lanes next to nothing.
+    pub(super) async fn was_serving_lately(&self) -> bool {
+        const AGE_MAX: Duration = Duration::from_secs(1);
+        self.readiness().is_ok()
+            && self.last_serving.get(AGE_MAX, self.ask_for_a_timestamp()).await.is_ok()
+    }
+
     async fn ask_for_a_timestamp(&self) -> Result<(), String> {
         match tokio::time::timeout(PATIENCE, self.lanes.ask(Request::Now)).await {
             Ok(Reply::Failed(Failure::Refused(Refusal::Overloaded { .. }))) => Ok(()),
