@@ -10,6 +10,9 @@
 //! own if need be, so longer ways come about by themselves. A peer that is dead, paused or merely
 //! slow answers no sooner by another way, so nobody's traffic goes round in search of it.
 //!
+//! A connection costs a handshake, and while a large cluster starts most relays are late. So frames leave
+//! the grid for only so many new links a second, and those are closed again once they are idle.
+//!
 //! When a way changes, frames may be lost or overtaken. Their receivers allow for both.
 
 mod grid;
@@ -42,6 +45,11 @@ const RETRY_TICKS: u32 = 10;
 const RELAY_CHECK_TICKS: u32 = 100;
 /// For this long after an urgent frame between two nodes, theirs is the usual link for all frames.
 const DIRECT_TICKS: u32 = 200;
+/// A node earns one new link outside the grid in this time, and can save up so many.
+const SHORTCUT_TICKS: u32 = 20;
+const SHORTCUTS_MAX: u32 = 64;
+/// Such a link is closed when it has carried nothing for this long.
+const IDLE_TICKS: u32 = 400;
 /// How many neighbours are tried at once.
 const SEEKS: usize = 4;
 /// The longest way through the grid has two relays, and each end may need a detour.
@@ -111,6 +119,9 @@ struct Link {
     owed: Option<u32>,
     direct_until: u32,
     is_relay: bool,
+    /// Frames may leave the grid for it.
+    is_shortcut: bool,
+    used_at: u32,
     sick_until: u32,
     detour: Option<NodeId>,
     /// The most relays that were left to a frame which wanted the link since the last seek. A seek
@@ -138,6 +149,8 @@ pub struct Router {
     ticks: u32,
     /// How many neighbours have been tried, so that each has its turn.
     tried: usize,
+    /// The ticks up to this one have been spent on shortcuts.
+    spent_until: u32,
     /// For the driver to set before each tick.
     pub is_sick: bool,
 }
@@ -163,13 +176,21 @@ impl Router {
         link.wanted = link.wanted.max(way.relays_left);
         let next = link.detour.filter(|_| way.relays_left > 0).unwrap_or(usual);
         way.relays_left = way.relays_left.saturating_sub(1);
-        self.link(next).awaited.get_or_insert(0);
+        self.await_receipt(next);
         next
+    }
+
+    #[inline]
+    fn await_receipt(&mut self, neighbour: NodeId) {
+        let now = self.ticks;
+        let link = self.link(neighbour);
+        link.awaited.get_or_insert(0);
+        link.used_at = now;
     }
 
     /// A node that is short of CPU is slow to take calls, and each one makes it slower. So frames do
     /// not leave the grid, however late it is, for a link that has yet to be made.
-    fn usual(&self, last: NodeId, to: NodeId) -> NodeId {
+    fn usual(&mut self, last: NodeId, to: NodeId) -> NodeId {
         let relays = self.relays.get(usize::from(to)).copied().unwrap_or_default();
         // A relay that gives us its frames cannot pass them on itself.
         let relays = relays.map(|relay| relay.filter(|&relay| relay != last));
@@ -178,14 +199,40 @@ impl Router {
         };
         let own_works = self.known(to).is_some_and(Link::works);
         let well = first(&|link| !link.is_late && link.sick_until <= self.ticks);
-        match well.or_else(|| first(&|link| !link.is_late)) {
+        let best = match well.or_else(|| first(&|link| !link.is_late)) {
             _ if own_works && self.is_direct(to) => to,
             Some(relay) => relay,
             None if own_works || relays.contains(&None) => to,
             None => first(&|link| link.detour.is_some())
                 .or_else(|| first(&|link| link.is_connected))
                 .unwrap_or(to),
+        };
+        match relays.into_iter().flatten().next() {
+            Some(relay) if best == to && relay != to && !own_works && !self.open_shortcut(to) => {
+                relay
+            }
+            _ => best,
         }
+    }
+
+    /// Returns whether frames for `peer` may leave the grid.
+    fn open_shortcut(&mut self, peer: NodeId) -> bool {
+        let saved_since =
+            self.spent_until.max(self.ticks.saturating_sub(SHORTCUTS_MAX * SHORTCUT_TICKS));
+        if !self.link(peer).is_shortcut && saved_since + SHORTCUT_TICKS <= self.ticks {
+            (self.link(peer).is_shortcut, self.spent_until) = (true, saved_since + SHORTCUT_TICKS);
+        }
+        self.link(peer).is_shortcut
+    }
+
+    /// Whether the link to `peer` is outside the grid, and has been idle for so many ticks. One that has ever had
+    /// an urgent frame is not: two followers say little to each other until they must elect a leader at once.
+    fn is_spare(&self, peer: NodeId, idle_ticks: u32) -> bool {
+        let is_idle = |it: &Link| {
+            !it.is_relay && it.direct_until == 0 && self.ticks - it.used_at >= idle_ticks
+        };
+        self.known(peer).is_some_and(is_idle)
+            && self.relays.get(usize::from(peer)).is_some_and(|it| *it != [None; 2])
     }
 
     /// Whether an urgent frame has lately gone between us and `peer`. Such a link does not wait for company.
@@ -194,15 +241,21 @@ impl Router {
     }
 
     pub fn connected(&mut self, peer: NodeId) {
+        let now = self.ticks;
         let link = self.link(peer);
-        link.is_connected = true;
+        (link.is_connected, link.used_at) = (true, now);
         link.awaited = link.awaited.map(|ticks| ticks.min(LATE_TICKS));
     }
 
-    /// A connection, or a call, has failed.
-    pub fn broke(&mut self, peer: NodeId) {
+    /// A connection, or a call, has ended. Returns whether that is a fault: either end may close an idle link.
+    pub fn broke(&mut self, peer: NodeId) -> bool {
+        if self.is_spare(peer, IDLE_TICKS / 2) {
+            *self.link(peer) = Link::default();
+            return false;
+        }
         let link = self.link(peer);
         (link.is_connected, link.is_late, link.awaited, link.owed) = (false, true, None, None);
+        true
     }
 
     /// Before each write: whether it is to carry a receipt.
@@ -255,10 +308,11 @@ impl Router {
         self.ticks += 1;
         for at in 0..self.neighbours.len() {
             let (peer, now) = (self.neighbours[at], self.ticks);
+            let is_spare = self.is_spare(peer, IDLE_TICKS);
             let link = self.link(peer);
             [&mut link.awaited, &mut link.owed].into_iter().flatten().for_each(|it| *it += 1);
             link.is_late |= link.awaited >= Some(LATE_TICKS);
-            if link.is_connected && link.awaited >= Some(HANG_UP_TICKS) {
+            if link.is_connected && (is_spare || link.awaited >= Some(HANG_UP_TICKS)) {
                 errands.push((peer, LinkAction::HangUp));
                 self.broke(peer);
                 continue;
@@ -308,7 +362,7 @@ impl Router {
     }
 
     fn signal(&mut self, neighbour: NodeId, to: NodeId, relays: u8, signal: Signal) -> LinkAction {
-        self.link(neighbour).awaited.get_or_insert(0);
+        self.await_receipt(neighbour);
         LinkAction::Signal {
             to,
             way: RelayHeader { is_urgent: false, relays_left: relays - 1 },

@@ -155,3 +155,22 @@ fn frames_do_not_go_round_in_search_of_a_dead_node_and_the_seeking_ends() {
     net.run(10 * RETRY_TICKS, &[]);
     assert_eq!(net.signals, 0);
 }
+
+#[test]
+fn a_node_whose_relays_are_down_makes_links_slowly_and_closes_them_once_idle() {
+    let mut net = Net::new(100, 1, 63);
+    let grid = net.router(0).connected_peers();
+    let is_relay = |node: &NodeId| *node < 10 || node.is_multiple_of(10);
+    let pairs = Vec::from_iter((1..100).filter(|it| !is_relay(it)).map(|to| (0, to, false)));
+    let links_of = |relay| (0..100).flat_map(move |other| [(relay, other), (other, relay)]);
+    net.cut.extend((1..100).filter(is_relay).flat_map(links_of));
+
+    net.run(10 * SHORTCUT_TICKS, &pairs);
+    assert_eq!(net.router(0).connected_peers(), 10);
+    net.run(pairs.len() as u32 * SHORTCUT_TICKS, &pairs);
+    assert_eq!((net.run(10, &pairs), net.router(0).connected_peers()), (0, pairs.len()));
+
+    net.cut.clear();
+    assert_eq!(net.run(2 * IDLE_TICKS, &pairs), 0);
+    assert_eq!((net.router(0).connected_peers(), net.detours()), (grid, 0));
+}

@@ -140,8 +140,8 @@ impl Link {
                 backoff = Duration::ZERO;
             }
             if let Err(error) = ended {
-                transport.router.lock().broke(self.peer);
-                if backoff.is_zero() {
+                let is_fault = transport.router.lock().broke(self.peer);
+                if is_fault && backoff.is_zero() {
                     let peer = &transport.peers()[usize::from(self.peer)].name;
                     tracing::warn!(peer, %error, "no connection to a peer");
                 }
