@@ -172,6 +172,18 @@ impl Topology {
         u64::from(wallets) <= self.share_of(group, self.wallets_max(node, room))
     }
 
+    /// The group's wanted nodes in the order in which they stand for election. A node's groups mostly share
+    /// their followers, so those take turns to come second, both among all its groups and among each lane's.
+    /// Otherwise one follower would inherit all that a lost node or region led.
+    pub fn succession(&self, group: GroupId) -> impl Iterator<Item = NodeId> {
+        let (preferred, followers) = self.placement[group as usize].wanted.split_at(1);
+        let lanes = usize::from(self.nodes[usize::from(preferred[0])].lanes);
+        let round = (group / self.stripe) as usize;
+        let (last, next) =
+            followers.split_at((round % lanes + round / lanes) % followers.len().max(1));
+        preferred.iter().chain(next).chain(last).copied()
+    }
+
     /// The lane that holds `node`'s replica of `group`, or would if it had one.
     #[inline]
     pub fn endpoint(&self, node: NodeId, group: GroupId) -> Endpoint {

@@ -177,8 +177,8 @@ impl Replica {
     /// Two that both stand would split the vote. The better log goes first, and then the order of preference decides.
     fn break_candidate_tie(&mut self, lane: &mut Context, request: &Message) {
         let place = |replica: ReplicaId| {
-            let preference = &lane.turn.config.topology.placement[self.group as usize].wanted;
-            Reverse(preference.iter().take_while(|&&node| node != replica.node()).count())
+            let preference = lane.turn.config.topology.succession(self.group);
+            Reverse(preference.take_while(|&node| node != replica.node()).count())
         };
         let theirs = LogEnd { term: request.log_term, index: request.index };
         let gives_way = (theirs, place(ReplicaId(request.from))) > (self.log_end(), place(self.id));
@@ -370,10 +370,10 @@ impl Replica {
     }
 
     fn election_rank(&self, lane: View) -> i64 {
-        let wanted = &lane.turn.config.topology.placement[self.group as usize].wanted;
+        let succession = lane.turn.config.topology.succession(self.group);
         let leader = self.awaited().map(ReplicaId::node);
-        let preference = wanted.iter().filter(|&&node| Some(node) != leader);
-        preference.take_while(|&&node| node != self.id.node()).count() as i64
+        let preference = succession.filter(|&node| Some(node) != leader);
+        preference.take_while(|&node| node != self.id.node()).count() as i64
     }
 
     pub(super) fn await_leader(&mut self, lane: &mut Context) {
