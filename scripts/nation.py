@@ -228,6 +228,7 @@ def report(args: argparse.Namespace) -> None:
 def summarize(report: Json, cut_at: int | None) -> None:
     """Prints each second's p99, and last the figures that the target names. A miss shows as `inf`."""
     p99s = [second["p99_ms"] or float("inf") for second in report["timeline"] if second["offered"]]
+    print("p50 ms by second:", *(f"{it.get('p50_ms') or 0:.0f}" for it in report["timeline"]))
     print("p99 ms by second:", *(f"{p99:.0f}" for p99 in p99s))
     if cut_at is None:
         cut_at = p99s.index(max(p99s))

@@ -218,6 +218,8 @@ pub struct Health {
     /// What it tells its peers.
     pub health_report: HealthReport,
     pub sickness: Option<Sickness>,
+    /// Whether it hears a majority of none of its groups.
+    pub is_cut_off: bool,
     /// The usual round trip to the nearest other region, or zero.
     pub nearest_region: Span,
     window_ends: Monotonic,

@@ -25,6 +25,12 @@ impl Peers {
         }
     }
 
+    /// Whether `peer` has been silent for so long that a leader there would have a successor by now.
+    pub fn has_gone_silent(&self, turn: &Turn, peer: Endpoint) -> bool {
+        peer.node != turn.config.me.node
+            && self.links.overdue(peer) > timing::SILENCE + self.links.lag(peer, turn.now) * 2
+    }
+
     /// Whether at most a third of the nodes in the region of `node`, rounded up, are silent. It pings
     /// them, so it may take a second call to tell.
     pub fn is_region_well(&mut self, turn: &Turn, node: NodeId) -> bool {

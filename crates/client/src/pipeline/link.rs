@@ -90,6 +90,8 @@ pub struct Link {
     slow_outcome: Span,
     /// When an outcome last bore that out, by taking at least half as long.
     slow_at: Monotonic,
+    /// When it last decided an item, or was sent one while it had none.
+    pub progress_at: Monotonic,
 }
 
 #[inline]
@@ -114,6 +116,13 @@ impl Link {
 
     pub fn is_silent(&self) -> bool {
         self.suspect && self.state != State::Closed
+    }
+
+    /// It answers pings, but asks to be avoided and decides nothing. It is probably cut off from its peers.
+    pub fn is_stuck(&self, now: Monotonic) -> bool {
+        self.is_sick
+            && !self.flying.is_empty()
+            && now - self.progress_at > SILENCE + self.round_trip
     }
 
     pub fn has_work(&self) -> bool {
@@ -180,7 +189,7 @@ impl Link {
     pub fn sending(&mut self, now: Monotonic) {
         self.sent_at = now;
         if self.flying.is_empty() {
-            self.quiet_since = now;
+            (self.quiet_since, self.progress_at) = (now, now);
         }
     }
 

@@ -137,6 +137,17 @@ impl<D: Disk> Groups<D> {
         self.iter().any(|group| group.replica.leads())
     }
 
+    /// Whether the lane has replicas, and hears a majority of none of their groups.
+    fn are_cut_off(&self, lane: &Lane) -> bool {
+        let lacks_majority = |Group { replica, .. }: &Group<D::Book>| {
+            let voters = &replica.members.voters;
+            let peers = voters.iter().filter_map(|it| lane.turn.endpoint(it.node(), replica.group));
+            let silent = peers.filter(|&it| lane.peers.has_gone_silent(&lane.turn, it)).count();
+            silent > 0 && 2 * silent >= voters.len()
+        };
+        !self.hosted.is_empty() && self.iter().all(lacks_majority)
+    }
+
     pub fn any_dirty(&self) -> bool {
         !self.dirty.is_empty()
     }
@@ -343,6 +354,7 @@ impl<D: Disk> Groups<D> {
     pub fn tick(&mut self, lane: &mut Lane) {
         lane.peers.health.health_report.room = self.disk().room();
         self.examine(lane);
+        lane.peers.health.is_cut_off = self.are_cut_off(lane);
         // A handover disturbs the group's transfers for a moment, so they are spread out.
         let can_wait = lane.order.clock.is_ok() && lane.peers.health.sickness.is_none();
         let mut handovers = if can_wait { 1 + self.hosted.len() / 32 } else { usize::MAX };

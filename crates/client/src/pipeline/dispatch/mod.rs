@@ -400,6 +400,7 @@ impl<T> Dispatcher<T> {
             self.courtesy.first_try_took(took);
             self.refusals.first_try_ended(pending.destination.group, false);
         }
+        self.links[usize::from(node)].progress_at = self.now;
         if key.is_first_try() {
             self.links[usize::from(node)].answer_took(took, self.now);
         }
@@ -407,14 +408,18 @@ impl<T> Dispatcher<T> {
         self.completed.push(Completion { tag, item, result });
     }
 
-    /// Takes overdue tries from `node`, and all of them if it has fallen silent.
+    /// Takes overdue tries from `node`, and all of them if it has fallen silent or is stuck.
     fn watch(&mut self, node: NodeId, wires: &mut impl Wires) {
         let now = self.now;
         if self.link(node).check_silence(now) {
             return self.disconnect(node, Cause::NoAnswer, wires);
         }
         // If every node is silent the fault is likelier here, and moving would only add load.
-        if self.link(node).is_silent() && self.link(node).has_work() && self.any_usable() {
+        let is_better = |it: &Link| it.is_usable(now) && !it.is_best_avoided(now);
+        if self.link(node).is_silent() && self.link(node).has_work() && self.any_usable()
+            || self.link(node).is_stuck(now)
+                && self.routes.active().iter().any(|&it| is_better(&self.links[usize::from(it)]))
+        {
             self.outage.note_sign(now);
             let link = self.link(node);
             for Try { key, .. } in
