@@ -150,7 +150,7 @@ def init(args: argparse.Namespace) -> None:
 
 
 def serve(args: argparse.Namespace) -> None:
-    """Starts this host's processes of a new cluster, and leaves them running."""
+    """Starts this host's processes of a new cluster, prints their ids and leaves them running."""
     file = tomllib.loads((args.dir / "cluster.toml").read_text())
     for kind, address in [("reference", "address"), ("master", "address"), ("node", "api")]:
         for process in file[kind + "s"]:
@@ -160,7 +160,7 @@ def serve(args: argparse.Namespace) -> None:
             if kind == "node":
                 meridian(*words, "--create")
             with open(args.dir / f"{process['name']}.log", "a") as log:
-                subprocess.Popen(command(*words), stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+                print(subprocess.Popen(command(*words), stdout=log, stderr=log).pid)
 
 
 def load(args: argparse.Namespace) -> None:
