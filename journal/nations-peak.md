@@ -1,0 +1,9 @@
+# A nation's peak, through the loss of a region
+
+## The question for several machines
+One host of 32 cores cannot say what gives way on real ones. Its nine nodes share their cores and one disk, and its clients are no distance from any region. So we ask of nine machines of 8 cores in three regions:
+
+1. Why do loaded nodes call themselves sick, and does that move groups?
+2. What makes the median 120 ms at 600,000/s, where the simulator has 64?
+3. Which thread of which node is full first, before and after the cut?
+4. Does the longest wait at the cut fall as it did in the simulator?
