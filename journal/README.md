@@ -127,6 +127,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [renames](renames.md): the usual words in place of private ones, with the old and new names of types, files and tests.
 - [load-generator](load-generator.md): a load that cannot hide a stall.
 - [against-tigerbeetle](against-tigerbeetle.md): where TigerBeetle was ahead of 0.1.0 on one machine, and where behind.
+- [A nation's peak](nations-peak.md): the loss of a region, nodes that call themselves sick, and a cold start of 600.
 - Superseded runs: [on many machines](runs-on-many-machines.md), [of uneven traffic](runs-of-uneven-traffic.md) and [of the clock](runs-of-the-clock.md).
 - [checking-histories](checking-histories.md): checking every run, in memory.
 - [checks-that-could-not-fail](checks-that-could-not-fail.md): four impossible histories that passed, and a merge that checked nothing.
