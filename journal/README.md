@@ -58,12 +58,16 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [resumable-copies](resumable-copies.md): a rebuild that never ended, and how fast a copy must be to outrun the merges.
 - [check-of-0.1.0](check-of-0.1.0.md): a verdict for each of the 49 promises of the first release.
 - [cost-of-evidence](cost-of-evidence.md): `peak` before and after the detection of restores was replaced.
+- [second-group](second-group.md): written-off voters went on by a census, beside a survivor.
+- [needless-search](needless-search.md): a start searched for a group that could not have moved.
 - [dropping-voters](dropping-voters.md): building the drop, the clean stop and the shorter census, and where the code left the design.
 - [everyday-failures](everyday-failures.md): dropping a voter that is gone, a clean stop with no token, a shorter census, and a write-off outside Raft.
 - [write-off-generations](write-off-generations.md): freeze, fence and install in place of takeovers, which the older entries on write-offs describe.
 - [own-log](own-log.md): why raft-engine went, and what the page cache cost.
 - [bounded-history](bounded-history.md): telling that a transfer is new, in fixed memory.
 - [fewer-bytes](fewer-bytes.md): every byte of a transfer on disk, an id that was kept twice, and books that all merged at once.
+- [bulk-budget](bulk-budget.md): the bad seconds of a long run, and pacing checkpoints, merges and zeros.
+- [a-billion-wallets](a-billion-wallets.md): opening them, what they cost a node, and checking histories where they are.
 - [aged-ledger](aged-ledger.md): one read for a new id, off the lane, when the filters are far beyond memory.
 - [limits](limits.md): eight ways in which one caller could stop payments, and the fixed limits that end them.
 - [bulk-beside-payers](bulk-beside-payers.md): why sixteen journals slowed payments, why low priority did not help, and the rates that did.
