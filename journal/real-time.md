@@ -23,4 +23,4 @@ ClockBound's daemon can leave slewing out, because chronyd slews towards the ver
 The default is therefore all that Linux allows, 11%, with an update every 10 ms. That costs milliseconds of width, and `--slew-ppm` gives them back to those who limit their daemon.
 Steering the system clock ourselves would be narrower, but needs privileges and would fight the host's daemon.
 
-Version 3 of the format can carry a time of its own, with no system clock. It was still a release candidate.
+Version 3 of the format can carry a time of its own, with no system clock. It is not built, and would be the better design.

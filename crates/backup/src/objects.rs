@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::future::BoxFuture;
 use futures_util::{FutureExt, TryStreamExt};
-use object_store::aws::AmazonS3Builder;
+use object_store::aws::{AmazonS3Builder, Checksum};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
@@ -75,6 +75,8 @@ fn s3(bucket: &str, variable: impl Fn(&str) -> Option<String>) -> Result<Arc<dyn
             max_retries: 100,
             retry_timeout: Duration::from_secs(60),
         })
+        // A bucket with Object Lock takes no object without one.
+        .with_checksum_algorithm(Checksum::SHA256)
         .with_bucket_name(bucket)
         .with_allow_http(endpoint.scheme() == "http")
         .with_endpoint(endpoint)
