@@ -137,7 +137,11 @@ func Plant(events []*record.Event, out io.Writer) bool {
 			if i := slices.IndexFunc(events, p.fits); i >= 0 && !clean.Broke(p.rule) {
 				events, spoilt := slices.Clone(events), *events[i]
 				p.spoil(&spoilt)
-				if events[i] = &spoilt; Check(events).Broke(p.rule) {
+				if events[i] = &spoilt; spoilt.Op != record.OpFeed {
+					// The feed is a third of the work.
+					events = slices.DeleteFunc(events, func(e *record.Event) bool { return e.Op == record.OpFeed })
+				}
+				if Check(events).Broke(p.rule) {
 					verdicts[n] = "caught"
 				}
 			}

@@ -130,6 +130,7 @@ func (s *scene) dropA() {
 			return status == nil || slices.ContainsFunc(status.Groups, func(g *pb.GroupStatus) bool { return slices.Contains(g.Voters, s.node(s.a).Index) })
 		})
 	})
+	s.paysAgain()
 }
 
 // sparedGroupsLead waits for the groups that have no replica on a.
