@@ -29,4 +29,6 @@ One that once had a burst of calls stays charged about 1 KiB for each.
 **What is left.** The sizes of the library's entries are constants here. The tests compare the charges with resident memory, so they should notice if an upgrade changes them much.
 What the allocator keeps of freed memory is [another matter](peaks-that-added-up.md).
 
+**Since then** [nghttp2 has replaced that library](lean-http2.md), and its memory is counted and not estimated.
+
 **The tests** are in `crates/cli/tests/cluster/memory.rs`. The first is `a_byte_that_waits_does_not_keep_the_buffer_that_it_came_in`.
