@@ -1,8 +1,8 @@
 //! One group's log as no replica sees it: every entry that any of them has written, who led each
 //! term, and what is committed.
 
-use std::collections::BTreeMap;
 use std::collections::hash_map::Entry as Slot;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
 
 use meridian_engine::Entry;
@@ -40,6 +40,10 @@ pub struct GroupLog {
     last_whole_at: u64,
     /// By generation: the nodes that its write-off named, and whether it said that commits could be lost.
     pub installs: BTreeMap<u32, (Vec<NodeId>, bool)>,
+    /// The replicas that the named nodes had ever had when their write-off was installed.
+    pub written_off: BTreeSet<ReplicaId>,
+    /// The highest index at which a leader of this generation has proposed to remove a member.
+    pub removal_proposed_at: u64,
     /// From a write-off until the group has the configured number of voters.
     pub is_regrowing: bool,
     /// Entries up to this index were proposed before their leader had applied the last change, so
@@ -59,6 +63,8 @@ impl Default for GroupLog {
             removed: BTreeMap::new(),
             last_whole_at: 0,
             installs: BTreeMap::new(),
+            written_off: BTreeSet::new(),
+            removal_proposed_at: 0,
             is_regrowing: false,
             under_earlier_voters: (0, 0),
         }
@@ -211,8 +217,16 @@ impl GroupLog {
         self.apply(&ReplicaView { applied: source.log_end, ..*source })?;
         (self.members.changed_at, self.is_regrowing) = (0, true);
         self.take_members(source.members, configured);
-        self.under_earlier_voters = (0, 0);
+        (self.under_earlier_voters, self.removal_proposed_at) = ((0, 0), 0);
         Ok(())
+    }
+
+    pub fn ever_members(&self) -> impl Iterator<Item = ReplicaId> {
+        self.members.all().chain(self.removed.keys().copied())
+    }
+
+    pub fn has_undecided_removal(&self) -> bool {
+        self.removal_proposed_at > self.commit_index()
     }
 
     pub fn last_removal_from(&self, node: NodeId) -> Option<u64> {

@@ -118,13 +118,14 @@ fn replicas(world: &World, group: GroupId) -> Vec<(NodeId, GroupStatus)> {
 }
 
 /// Whether most of the group's voters have good disks, have rejoined, and know who the voters are.
+/// Only an undecided drop is a reason for such voters to wait.
 fn has_a_fit_majority(world: &World, is_damaged: IsDamaged, group: GroupId) -> bool {
-    let voters = world.logs[group as usize].members.voters.iter().map(|it| it.node());
-    let voters: Vec<_> = voters.collect();
+    let log = &world.logs[group as usize];
+    let voters = Vec::from_iter(log.members.voters.iter().map(|it| it.node()));
     let is_fit = |(node, it): &&(NodeId, GroupStatus)| {
         matches!(it.role, Role::Follower | Role::Elected)
             && it.voters == voters
-            && it.waiting_for.is_empty()
+            && (it.waiting_for.is_empty() || !log.has_undecided_removal())
             && !is_damaged(*node, group)
     };
     2 * replicas(world, group).iter().filter(is_fit).count() > voters.len()

@@ -197,8 +197,12 @@ impl Watch<'_> {
         match write {
             LogWrite::Append(entries) => {
                 for entry in entries {
-                    for step in Step::proposing(entry).into_iter().filter(|_| !log.knows(entry)) {
+                    let is_new = !log.knows(entry);
+                    for step in Step::proposing(entry).into_iter().filter(|_| is_new) {
                         self.note(group, step);
+                        if let Step::Removes(_) = step {
+                            log.removal_proposed_at = log.removal_proposed_at.max(entry.index);
+                        }
                     }
                     let writer = (self.node, self.is_second_future());
                     log.write(entry, tail.append(entry.index, entry.term), writer)?;
@@ -258,6 +262,10 @@ impl Watch<'_> {
                  written off, has them up to {theirs}"
             );
         }
+        let disks = lost.iter().flat_map(|&it| self.world.nodes[usize::from(it)].every_disk());
+        let on_disks = disks.filter_map(|it| Some(ReplicaId(it.state(replica.group)?.replica)));
+        let named = log.ever_members().filter(|it| lost.contains(&it.node())).chain(on_disks);
+        log.written_off.extend(Vec::from_iter(named));
         log.go_on_from(has, replica, self.world.shape.replicas as usize)
     }
 
@@ -277,7 +285,9 @@ impl Watch<'_> {
             log.under_earlier_voters = (replica.log_end.index.max(until), earlier);
         }
         // A node that was written off may be started again, and replays what it had.
-        let replays = !replica.leads && generation < log.generation();
+        let replays = !replica.leads
+            && generation < log.generation()
+            && log.written_off.contains(&replica.id);
         if replays || !log.apply(replica)? {
             return Ok(());
         }
@@ -387,7 +397,7 @@ impl Watch<'_> {
         // Of two voters, the damaged one can only be refilled from the other.
         let is_refilled = is_damaged && log.members.voters.len() == 2 && !others.is_empty();
         require!(
-            others.len() > configured / 2 || is_refilled || is_damaged && log.generation() > 0,
+            others.len() > configured / 2 || is_refilled || is_damaged && log.is_regrowing,
             Erasure,
             "a copy up to entry {had} is destroyed, which only nodes {others:?} have too"
         );
