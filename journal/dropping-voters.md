@@ -78,4 +78,3 @@ So did a write-off whose only survivor had its own drop in its log, and an inter
 - **Three nodes that lose power with one dead still wait,** since their census misses none. Masters in one region could stand for the third, if a write-off waited until most of them had saved its epoch.
 - **A write-off that leaves under a third of the machines** is not sure to be heard. If the lost are started again out of the survivors' reach, only the masters can tell them. The command could refuse until enough of those names run on empty disks.
 - Five replicas could recover from rejoined voters that meet every quorum, without hearing all. That would end the wait of seed 71001167.
-- `init --trust-disks` is not built.

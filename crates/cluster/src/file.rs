@@ -97,6 +97,10 @@ pub struct Settings {
     pub heal_after_s: u32,
     /// Without it, no process starts on a virtual machine that lacks VMClock.
     pub restores: Option<Restores>,
+    /// Any majority then serves after a power cut, with no operator. It is off because one old disk could then lose
+    /// transfers. Turn it on only if no disk is ever put back: see `journal/trusted-disks.md`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub trust_disks: bool,
     /// Whether processes open their control ports and obey `meridian fault`.
     pub allow_faults: bool,
     /// Whether processes may listen beyond loopback although there are no secrets.
@@ -129,6 +133,7 @@ impl Default for Settings {
             time_offset_s: 0,
             heal_after_s: 300,
             restores: None,
+            trust_disks: false,
             allow_faults: false,
             insecure: false,
             simulated_wan_round_trip_ms: 0,

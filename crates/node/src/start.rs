@@ -212,6 +212,7 @@ fn start_lanes(
                 wallets: node.wallets_max,
                 heal_after: (settings.heal_after_s > 0)
                     .then(|| meridian_time::Span::from_secs(settings.heal_after_s.into())),
+                trusts_disks: settings.trust_disks && !node.has_moved,
                 ..limits
             },
             seed: meridian_timekeeper::random(),

@@ -24,6 +24,10 @@ pub struct ShapeArgs {
     /// How long a node may be silent before its replicas are remade on others. 0 is never. [default: 300]
     #[arg(long, value_name = "SECONDS")]
     pub heal_after_s: Option<u32>,
+    /// State that no data folder is ever put back from a backup or snapshot. Any majority then serves
+    /// after a power cut. If one is put back all the same, confirmed transfers can be lost.
+    #[arg(long)]
+    trust_disks: bool,
     /// Make no keys: nothing is encrypted, and anyone who reaches a port may move money.
     #[arg(long)]
     insecure: bool,
@@ -47,6 +51,7 @@ impl ShapeArgs {
                 commit_wait: self.commit_wait.unwrap_or(settings.commit_wait),
                 liars: self.liars.unwrap_or(settings.liars.min(masters.saturating_sub(1) / 2)),
                 heal_after_s: self.heal_after_s.unwrap_or(settings.heal_after_s),
+                trust_disks: self.trust_disks,
                 insecure: self.insecure,
                 ..settings
             },
@@ -54,7 +59,7 @@ impl ShapeArgs {
     }
 
     /// Each flag, and whether it was given with a value that `cluster` does not have.
-    pub fn disagreements(&self, cluster: &ClusterFile) -> [(&'static str, bool); 7] {
+    pub fn disagreements(&self, cluster: &ClusterFile) -> [(&'static str, bool); 8] {
         [
             ("--shards", differs(self.shards, cluster.shards)),
             ("--groups", differs(self.groups, cluster.groups)),
@@ -62,6 +67,7 @@ impl ShapeArgs {
             ("--commit-wait", differs(self.commit_wait, cluster.settings.commit_wait)),
             ("--liars", differs(self.liars, cluster.settings.liars)),
             ("--heal-after-s", differs(self.heal_after_s, cluster.settings.heal_after_s)),
+            ("--trust-disks", self.trust_disks && !cluster.settings.trust_disks),
             ("--insecure", self.insecure && cluster.secrets.is_some()),
         ]
     }

@@ -137,3 +137,16 @@ fn a_release_right_after_a_power_cut_frees_the_voters_beside_an_empty_one() {
     cluster.release();
     assert_eq!(cluster.balances(&[1, 2]), [90, 110]);
 }
+
+#[test]
+fn with_trusted_disks_two_of_three_serve_unaided_after_a_power_cut() {
+    let mut layout = LocalLayout { nodes: 3, lanes: 1, ..small() };
+    layout.shape.settings.trust_disks = true;
+    let mut cluster = Cluster::start_with(&layout);
+    cluster.open(2, 100);
+    cluster.pay(1, &[(1, -10), (2, 10)]);
+    cluster.fleet.wait_for(Goal::Whole).unwrap();
+    cut_the_power(&mut cluster, &["node1".into(), "node2".into()], "node0");
+    cluster.run("status --wait led").succeeds();
+    assert_eq!(cluster.balances(&[1, 2]), [90, 110]);
+}

@@ -94,6 +94,9 @@ impl TimeOrder {
 
     /// A replica recovers by the frames of a good disk, and each frame has its sender's proof.
     pub fn watch_memory(&mut self, turn: &Turn, is_formatted: bool, has_recovered: bool) {
+        if turn.config.limits.trusts_disks && self.joining.joined_in != 0 {
+            self.release_memory(turn);
+        }
         if let Some(offered) = self.joining.offered.take() {
             self.catch_up(turn, offered);
         }
@@ -135,12 +138,18 @@ impl TimeOrder {
             && (self.joining.has_joined || self.has_kept_line())
     }
 
+    fn release_memory(&mut self, turn: &Turn) {
+        if turn.rollback_evidence.reason_to_refuse_release().is_none() {
+            self.joining.joined_in = turn.config.mark_id;
+        }
+    }
+
     pub fn handle_clock_command(&mut self, turn: &Turn, mark_id: u32, lost: Vec<NodeId>) {
         if mark_id != turn.config.mark_id {
             return;
         }
-        if lost.is_empty() && turn.rollback_evidence.reason_to_refuse_release().is_none() {
-            self.joining.joined_in = mark_id;
+        if lost.is_empty() {
+            self.release_memory(turn);
         }
         self.joining.given_up.extend(&lost);
         self.joining.written_off.extend(lost);

@@ -147,6 +147,8 @@ pub struct Limits {
     pub drop_after: Span,
     /// A wanted node that is silent for longer gets a stand-in. `None` is never.
     pub heal_after: Option<Span>,
+    /// The operator has said that no disk is ever put back, which stands for a release after every start.
+    pub trusts_disks: bool,
 }
 
 // Whatever reads the three tokens send, a lane has a quarter of its places left for transfers.
@@ -162,6 +164,7 @@ impl Default for Limits {
             wallets: u64::MAX,
             drop_after: Span::from_secs(20),
             heal_after: Some(Span::from_secs(300)),
+            trusts_disks: false,
         }
     }
 }

@@ -189,7 +189,7 @@ impl Replica {
         entries: &[EntryInfo],
     ) -> Self {
         let (id, incarnations) = (ReplicaId(state.replica), state.incarnations.clone());
-        let (is_proved, led) = (state.rejoined_in == lane.turn.config.mark_id, state.led);
+        let (rejoined_in, led) = (state.rejoined_in, state.led);
         let trusted = match lane.turn.config.has_forked {
             true => chain::without_own_tail(entries, &state, &base),
             false => entries,
@@ -241,10 +241,13 @@ impl Replica {
         };
         replica.follow_fence(lane);
         replica.await_leader(lane);
-        if is_proved {
+        if rejoined_in == lane.turn.config.mark_id {
             replica.start_proved(lane);
         } else {
             replica.start_new_incarnation(lane, replica.crash_vector.incarnations.of(id.0));
+            if lane.turn.config.limits.trusts_disks && rejoined_in != 0 {
+                replica.state = State::starting(Disk::Trusted { rejoined_in });
+            }
         }
         if trusted.len() < entries.len() {
             replica.erase_own_tail(lane);
@@ -286,7 +289,6 @@ impl Replica {
         let raft = &self.raft.raft;
         // A write-off may leave a sole voter, which leads terms that it has not saved.
         let has_enough_voters = self.electorate().count() >= self.fewest_voters(lane);
-        let is_whole = self.is_intact() && has_enough_voters;
         ReplicaState {
             replica: raft.id,
             term: raft.term,
@@ -294,7 +296,11 @@ impl Replica {
             commit: raft.raft_log.committed,
             led: self.led,
             incarnations: self.crash_vector.incarnations.clone(),
-            rejoined_in: if is_whole { lane.turn.config.mark_id } else { 0 },
+            rejoined_in: match self.disk() {
+                Disk::Proved if has_enough_voters => lane.turn.config.mark_id,
+                Disk::Trusted { rejoined_in } if has_enough_voters => rejoined_in,
+                _ => 0,
+            },
         }
     }
 

@@ -212,6 +212,7 @@ impl Replica {
     fn act_on_poll_answers(&mut self, lane: &mut Context) {
         self.rejoin_if_backed(lane);
         self.rejoin_if_reports_suffice(lane);
+        self.rejoin_if_disk_is_trusted(lane);
     }
 
     pub fn reported(&mut self, lane: &mut Context, report: Report, theirs: &Incarnations) {

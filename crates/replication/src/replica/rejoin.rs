@@ -140,10 +140,14 @@ impl Replica {
 
     /// A release says that our disk is good, not that no copy of it will ever be started. Such a twin
     /// must hear of our incarnation to go above it, so a majority must have saved that.
+    pub(super) fn has_heard_most_voters(&self, lane: View) -> bool {
+        let voters = self.known_members().voters.len();
+        self.state.heard().is_some_and(|rejoin| 2 * self.unreported(lane, rejoin).len() < voters)
+    }
+
     pub(super) fn may_be_released(&self, lane: View) -> bool {
         let Some(rejoin) = self.state.heard() else { return false };
-        let voters = &rejoin.members(&self.members).voters;
-        2 * self.unreported(lane, rejoin).len() < voters.len()
+        self.has_heard_most_voters(lane)
             && !self.has_likely_moved(lane)
             && (self.has_ruled_out_a_write_off(lane) || !self.may_be_written_off(lane, rejoin))
             && self.knows_its_members()

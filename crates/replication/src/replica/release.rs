@@ -4,10 +4,14 @@
 //! It may arrive any amount later, when it has ceased to be true. So it names the replica's *view*, which the
 //! operator has read from its status, and so does a freeze. A view ends when the replica starts, is elected, hears
 //! a leader after a time without one, installs a copy, or hears of a peer's start.
+//!
+//! `trust_disks` in the cluster file makes the same statement for every start, and that no written-off node returns
+//! unheard. A replica that had not caught up before its start is not covered, since its disk may have been emptied.
 
 use meridian_protocol::ports::{CommandResult, Release};
+use meridian_protocol::timing;
 
-use super::Replica;
+use super::{Disk, Replica};
 use crate::Context;
 
 impl Replica {
@@ -15,6 +19,21 @@ impl Replica {
         let applies = self.view == view && !self.is_blank() && !self.has_withdrawn();
         let has_acted = applies && !self.is_frozen() && self.trust_own_disk(lane);
         self.ruling = Some(CommandResult { release: id, has_acted });
+    }
+
+    pub(super) fn rejoin_if_disk_is_trusted(&mut self, lane: &mut Context) {
+        if lane.turn.config.limits.trusts_disks
+            && self.disk() != Disk::MayBeOld
+            && lane.turn.now - self.started_at >= timing::NEWER_FILE
+            && self.has_heard_most_voters(lane.view())
+            && self.knows_its_members()
+            && !self.known_members().has_removed(self.id)
+            && !lane.replication.may_lack_the_newest_file(lane.turn)
+            && lane.turn.rollback_evidence.reason_to_refuse_release().is_none()
+        {
+            let recovery_target = self.best_voters_log(self.answers.recent(lane.turn.now));
+            self.lower_recovery_target(lane, recovery_target);
+        }
     }
 
     fn trust_own_disk(&mut self, lane: &mut Context) -> bool {

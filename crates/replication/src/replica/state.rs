@@ -34,6 +34,10 @@ pub enum State {
 pub enum Disk {
     /// It has all that the replica ever promised: see `clean_restart`.
     Proved,
+    /// The operator says so, and it had rejoined under this mark: see `release`.
+    Trusted {
+        rejoined_in: u32,
+    },
     MayBeOld,
 }
 
@@ -108,13 +112,17 @@ impl Replica {
         matches!(self.state, State::Withdrawn { .. })
     }
 
+    pub(super) fn disk(&self) -> Disk {
+        match self.state {
+            State::Recovering { disk, .. } | State::CatchingUp { disk, .. } => disk,
+            State::Rejoined => Disk::Proved,
+            State::Withdrawn { .. } => Disk::MayBeOld,
+        }
+    }
+
     /// Whether it is known to have all that it ever acknowledged.
     pub fn is_intact(&self) -> bool {
-        match self.state {
-            State::Recovering { disk, .. } | State::CatchingUp { disk, .. } => disk == Disk::Proved,
-            State::Rejoined => true,
-            State::Withdrawn { .. } => false,
-        }
+        self.disk() == Disk::Proved
     }
 
     /// Whether we may vote for a candidate whose log ends there.

@@ -22,5 +22,6 @@ mod replaced_replicas;
 mod story;
 mod successive_old_disks;
 mod terms;
+mod trusted_disks;
 mod unheard_write_offs;
 mod written_off;

@@ -64,6 +64,16 @@ fn known_bug_three_missing_nodes_stop_all_groups_after_a_power_cut() {
 }
 
 #[test]
+fn groups_that_have_all_their_replicas_serve_unaided_beside_three_missing_nodes() -> Ending {
+    let (mut story, missing) = (begin()?, [5, 8, 11]);
+    story.cut_power(&missing, Loss::Unsynced)?;
+    // The clocks outlast the holdover of those three, which may only be cut off.
+    story.wait(secs(55))?;
+    assert_eq!(story.led_groups(), story.groups_apart_from(&missing));
+    Ok(())
+}
+
+#[test]
 fn all_groups_serve_within_ten_seconds_of_a_power_cut_if_the_missing_node_had_died_earlier()
 -> Ending {
     for loss in [Loss::Unsynced, Loss::SinceBackup] {

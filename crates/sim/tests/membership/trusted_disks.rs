@@ -1,0 +1,64 @@
+//! With `trust_disks`, any majority serves after a power cut, unless something shows that a disk is not as it was.
+
+use meridian_engine::{Limits, Role};
+use meridian_sim::{Fault, Loss, Options, Shape, Violation};
+
+use crate::story::*;
+
+fn begin(stock_masters: bool) -> Result<Story, Violation> {
+    let limits = Limits { trusts_disks: true, ..Limits::default() };
+    let shape = Shape { groups: 1, stock_masters, limits, ..Shape::default() };
+    Story::begin_in(shape, Options::default())
+}
+
+/// The second cut comes before they have rejoined.
+#[test]
+fn two_of_three_serve_after_power_cuts_whenever_the_third_has_died() -> Ending {
+    for (stock_masters, dead_for) in [(false, 0), (true, 0), (false, 30), (true, 30)] {
+        let mut story = begin(stock_masters)?;
+        let [dead, b, c] = story.nodes();
+        assert!(story.pay(dead, 2, secs(1))?);
+        story.stop(dead);
+        story.wait(secs(dead_for))?;
+        for uptime in [secs(1), secs(5)] {
+            [b, c].into_iter().for_each(|node| story.restart(node, Loss::Unsynced));
+            story.wait(uptime)?;
+        }
+        assert!(story.pay_from(b, (2, 3), secs(1))?, "{:?}", story.world.unsettled());
+        story.start(dead);
+        story.end(&[])?;
+    }
+    Ok(())
+}
+
+/// A and B confirm a transfer that C misses. A dies, and B comes back without it. Returns whether B waited.
+fn forget_beside_a_dead_node(stock_masters: bool, loss: Loss) -> Result<bool, Violation> {
+    let mut story = begin(stock_masters)?;
+    let [a, b, c] = story.nodes();
+    story.then(Fault::BackUp { node: b });
+    story.part(&[c], &[a, b]);
+    assert!(story.pay(a, 2, secs(2))?);
+    story.wait(secs(5))?;
+    story.stop(a);
+    story.restart(b, loss);
+    story.then(Fault::Mend);
+    story.wait(secs(10))?;
+    let has_waited = story.replica(b).is_none_or(|it| it.role == Role::Recovering);
+    story.start(a);
+    story.end(&[]).map(|()| has_waited)
+}
+
+#[test]
+fn an_empty_disk_is_not_trusted() {
+    assert!(forget_beside_a_dead_node(true, Loss::Everything).unwrap());
+}
+
+#[test]
+fn a_disk_that_the_masters_know_to_be_old_is_not_trusted() {
+    assert!(forget_beside_a_dead_node(false, Loss::SinceBackup).unwrap());
+}
+
+#[test]
+fn limit_a_trusted_disk_that_is_put_back_loses_a_transfer_under_stock_servers() {
+    assert!(forget_beside_a_dead_node(true, Loss::SinceBackup).is_err());
+}
