@@ -179,8 +179,8 @@ impl Replica {
     /// order of preference decides. Returns whether the rival may have our pre-vote.
     fn break_candidate_tie(&mut self, lane: &mut Context, request: &Message) -> bool {
         let place = |replica: ReplicaId| {
-            let preference = &lane.turn.config.topology.placement[self.group as usize].wanted;
-            Reverse(preference.iter().take_while(|&&node| node != replica.node()).count())
+            let preference = lane.turn.config.topology.succession(self.group);
+            Reverse(preference.take_while(|&node| node != replica.node()).count())
         };
         let theirs = LogEnd { term: request.log_term, index: request.index };
         let rival = ReplicaId(request.from);
@@ -396,10 +396,10 @@ impl Replica {
     }
 
     fn election_rank(&self, lane: View) -> i64 {
-        let wanted = &lane.turn.config.topology.placement[self.group as usize].wanted;
+        let succession = lane.turn.config.topology.succession(self.group);
         let leader = self.awaited().map(ReplicaId::node);
-        let preference = wanted.iter().filter(|&&node| Some(node) != leader);
-        preference.take_while(|&&node| node != self.id.node()).count() as i64
+        let preference = succession.filter(|&node| Some(node) != leader);
+        preference.take_while(|&node| node != self.id.node()).count() as i64
     }
 
     pub(super) fn await_leader(&mut self, lane: &mut Context) {
@@ -451,6 +451,11 @@ impl Replica {
         if loyal && !is_promised && request.context != raft::CAMPAIGN_TRANSFER {
             return false;
         }
+        // Entries have come since we gave that word. So it cannot win, and nobody else is about to stand.
+        let theirs = LogEnd { term: request.log_term, index: request.index };
+        if loyal && is_promised && request.term > self.term() && theirs < self.log_end() {
+            (self.election_at, lane.turn.tick_at) = (lane.turn.now, lane.turn.now);
+        }
         // The answer would leave with our vote, and unseat the leader that this elects.
         if is_pre_vote && self.unsaved_vote.is_some() {
             return false;
@@ -460,7 +465,7 @@ impl Replica {
         if is_pre_vote {
             self.encouraged = candidacy;
         }
-        let supported = self.may_support(LogEnd { term: request.log_term, index: request.index });
+        let supported = self.may_support(theirs);
         lane.turn.counters.votes_withheld += u64::from(!supported);
         if request.context == raft::CAMPAIGN_TRANSFER {
             self.backed_handover_target = candidacy;
