@@ -55,12 +55,12 @@ The changelog names the two narrower assumptions under "Changed".
 | test or rule | now | what it showed |
 |---|---|---|
 | The four stories at their old sizes | `masters_make_…` asserts the wait, and `limit_…_under_stock_servers` the second group. | Just what the reading said. |
-| `destroys`, `applies` and `has_a_fit_majority` | As the table above says. Any undecided removal counts as a drop. | **Set aside in `6163133c`,** since seeds 0 to 4,000 had not finished. `membership`, `commit` and `clocks` pass with it. |
+| `destroys`, `applies` and `has_a_fit_majority` | As the table above says. Any undecided removal counts as a drop. | Seed 1611 [put a sound survivor in quarantine](write-off-generations.md#what-an-attack-found). |
 | `a_release_ends_the_wait_for_a_node_that_is_not_listed` | It pays before the two start. | To write off the two is not enough. The spare's clock needs its release too, and the clocks then take over 5 s. The test gives them 65. |
 | Three missing nodes, and an empty disk | Two `known_bug_` tests, with a row in `known-issues.md`. | Both still wait. |
 | `held_by` | `backup/lost_holds.rs` takes away what recorded commits explain, and gives each draw to one lost operation. Ties have unit tests only. | **A wrong result.** A hold of 20 had a half-applied capture of 2 with another owner. The restored cluster held 18, but confirmed a capture of 19. The restore rebuilt the wallet's holds and not the hold's count of draws, which no fingerprint covers. It now rebuilds both. |
 | `full_batches.rs` | Each run must repeat a Prepare, and the runs must confirm 300 rows on average. | They confirm 194 to 576, and 482 on average, so the old floor of 200 would fail once. |
-| The races of operations | Each kind and each reason is counted. Their rows in `RARE_PATHS`, and that of drops, are set aside in the same commit. A story captures at the instant of expiry, and 1 ns later. | Nothing. |
+| The races of operations | Each kind and each reason is counted. They are in `RARE_PATHS`, and so are drops. A story captures at the instant of expiry, and 1 ns later. | Nothing. |
 | The history checker | A wallet's limit rises by the sum of its privileged debits. | Nothing. |
 | The five stories without drops | Each has a twin under default limits. | Nothing is lost. The hidden restore is told among 12 nodes only, with the move begun 9 s sooner. Among 8, the absent voter is dropped and the move does not end. Both voters that are left are then put back, which is beyond the assumptions, and the oracle objects. |
 | `new_ids_form_no_group…` | A twin interrupts a write-off at each of three stages. | Nothing. |

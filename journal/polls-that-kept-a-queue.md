@@ -15,8 +15,10 @@ Together they were more than a node could move, so the queue only grew, and no a
 |---|---|
 | None | No leader |
 | A replica asks no spare while all voters have rejoined, and pre-votes back off too | Leaders after 75 s, but no clock has joined |
-| The wait is three times the excess, and so up to 2.3 s | Clocks join after 56 s, in 6 seeds of 6. A first start on such links takes as long. |
-| Heartbeats back off too | The same, so it was not kept |
+| The wait is three times the excess, and so up to 2.3 s | Clocks join after 56 s, as long as a first start takes on such links. But `Now` is answered only after 78 to 88 s, and in one seed of five never. |
+| Heartbeats back off too, by at most 200 ms | `Now` is answered from 58 to 62 s on, in 10 seeds of 10. |
+
+We first judged by the clocks, saw no gain from the heartbeats, and left them out. The next change of timing failed the test.
 
 The cap of 600 ms was there so that an answer would still count when the next came. No recovery needs that any longer.
 

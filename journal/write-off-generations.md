@@ -43,6 +43,8 @@ The pass over the wallets, and the totals, still grow with their number.
 - By reading, a write-off that loses nothing still counts as lost history, so `backup` copies the whole ledger again.
 - Every test that the change removed is accounted for below, by name. The bodies of those that changed were not compared.
 
+Seed 1611 later showed a survivor in quarantine. The installed log ended in its removal and no member was lost, so the members had no cutoff by which it could tell that its log was kept. One is now always recorded.
+
 ## What was run
 3,500 fresh seeds had no violation, before voters could be dropped. The independent audit played 11 write-offs after a power cut, on three, five and six nodes, with none.
 Three clusters had a takeover under 0.1.0, were migrated, and had a new write-off. Each kept its balances. That was done by hand, and has no test.

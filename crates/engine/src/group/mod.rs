@@ -501,7 +501,7 @@ impl<B: Book> Group<B> {
             voters: nodes(&replica.members.voters),
             learners: nodes(&replica.members.learners),
             stand_ins: replica.stand_ins(lane.view()).map(|it| it.replica.node()).collect(),
-            written_off: replica.members.written_off.iter().map(|it| it.0.node()).collect(),
+            written_off: replica.written_off_nodes(),
             unheard_voters: replica.unheard_voters(lane.view()),
             lost_voter: replica.lost_voter(lane.view()),
             logged_epoch: replica.members.epoch,

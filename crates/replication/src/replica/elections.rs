@@ -33,6 +33,8 @@ impl Replica {
             // Early by half a tick, so that it is every second tick and not sometimes the third.
             self.beat_at =
                 lane.turn.now + timing::HEARTBEAT - Span::from_nanos(timing::TICK.as_nanos() / 2);
+            // Behind a long queue they leave room for the rest. Followers then wait for seconds longer.
+            self.beat_at += lane.peers.links.lags.backoff().min(timing::HEARTBEAT * 2);
             self.prepare_to_stop(lane);
         }
         if self.leads() {

@@ -8,7 +8,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_model::{
-    Freeze, GENERATION_MAX, LEASE_WAIT, WriteOffOrder, first_term_of, generation_of,
+    Freeze, GENERATION_MAX, LEASE_WAIT, NodeId, WriteOffOrder, first_term_of, generation_of,
 };
 use meridian_protocol::terms::is_a_skip;
 use meridian_protocol::timing;
@@ -52,6 +52,8 @@ impl NewGeneration {
         let lost = Vec::from_iter(members.all().filter(|it| !survivors.contains(it)));
         // One that stays may be dropped before it returns, and must then be able to tell that its log was kept.
         members.written_off.extend(lost.iter().map(|&it| (it, cutoff)));
+        // So must a replica that is no member any longer.
+        members.written_off.extend(lost.is_empty().then_some((ReplicaId(INVALID_ID), cutoff)));
         let left = members.voters.iter().filter(|it| survivors.contains(it)).count();
         if members.voters.contains(&source) && 2 * left > members.voters.len() {
             return;
@@ -72,6 +74,11 @@ impl Replica {
     #[inline]
     pub fn is_frozen(&self) -> bool {
         self.generation() > 0 && self.generation() > generation_of(self.log_end().term)
+    }
+
+    pub fn written_off_nodes(&self) -> Vec<NodeId> {
+        let replicas = self.members.written_off.iter().map(|it| it.0);
+        replicas.filter(|it| it.0 != INVALID_ID).map(ReplicaId::node).collect()
     }
 
     pub(super) fn start_of_generation(&self) -> LogEnd {

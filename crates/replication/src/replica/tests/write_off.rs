@@ -78,6 +78,26 @@ fn an_install_removes_the_lost_unless_most_voters_survive() {
     }
 }
 
+/// Both logs end in the removal of one, and no member is lost.
+#[test]
+fn a_survivor_that_the_installed_log_removes_knows_that_its_log_was_kept() {
+    let [mut source, mut removed] = [(); 2].map(|()| {
+        let mut scene = Scene::new(&[ME, B, C, LEARNER], &[]);
+        scene.rejoin();
+        scene.log_change(ConfChangeType::RemoveNode, ME);
+        assert!(scene.freeze(7, 1, scene.replica.view));
+        scene
+    });
+    source.replica.id = B;
+    assert!(source.install(7, &[ME, B, C, LEARNER], BASE));
+    assert_eq!(source.replica.written_off_nodes(), []);
+    let (members, end) = (source.replica.members.clone(), source.replica.log_end());
+    assert!(members.has_removed(ME));
+    removed.wait(timing::LEADERLESS);
+    removed.hear(Report { members, ..removed.report(B, end.term, end) });
+    assert!(!removed.replica.holds_discarded_entries(removed.lane.view()));
+}
+
 #[test]
 fn a_learner_that_installs_its_log_becomes_a_voter() {
     let mut scene = frozen(&[B, C, LEARNER], &[ME]);
