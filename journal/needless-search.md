@@ -10,3 +10,4 @@ Each change of members is committed by a quorum of the voters before it. If most
 
 **The test** is `a_reboot_during_a_move_waits_for_no_dead_spare…` in `sim/tests/membership/dead_voter.rs`.
 `a_write_off_that_is_interrupted_at_any_step…` had asserted the same wait for one of two survivors that reboots, and now asserts that it needs no second command.
+Three unit tests in `replica/tests/starts.rs` had voters on old disks report that they had rejoined, which none can. They now report that they are recovering, and the same waits are asserted.

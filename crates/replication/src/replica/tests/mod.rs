@@ -183,25 +183,8 @@ impl Scene {
     }
 
     fn rejoin(&mut self) {
-        // A search takes two rounds.
-        for _ in 0..2 {
-            let voters = self.replica.members.voters.clone();
-            for &voter in voters.iter().filter(|&&it| it != ME) {
-                self.hear(self.report(voter, BASE.term, BASE));
-            }
-            // A move is wanted, and has not begun.
-            for node in self.replica.waiting_for(self.lane.view()) {
-                if voters.iter().all(|it| it.node() != node) {
-                    assert!(self.replica.members.all().all(|it| it.node() != node));
-                    self.has_no_copy(node);
-                }
-            }
-            if self.replica.has_rejoined() {
-                break;
-            }
-            let wanted = self.replica.wanted_nodes(self.lane.view());
-            let is_moving = voters.iter().any(|it| !wanted.contains(&it.node()));
-            assert!(is_moving, "one round is enough where the file wants every voter");
+        for voter in self.replica.members.voters.clone().into_iter().filter(|&it| it != ME) {
+            self.hear(self.report(voter, BASE.term, BASE));
         }
         assert!(self.replica.has_rejoined());
     }

@@ -69,9 +69,19 @@ fn a_leader_vouches_only_by_an_entry_committed_since_the_start_and_removes_nobod
 }
 
 impl Scene {
-    /// A search takes two answers from each voter too.
-    fn report_again(&mut self) {
-        [B, C].into_iter().for_each(|voter| self.hear(self.report(voter, BASE.term, BASE)));
+    /// For as many rounds as a search takes, B and C report that they are recovering too, and these nodes
+    /// answer from these lives that they have no copy.
+    fn search(&mut self, answering: &[(NodeId, u64)]) {
+        for _ in 0..4 {
+            self.wait(timing::NEWER_FILE);
+            for voter in [B, C] {
+                self.hear(Report { has_rejoined: false, ..self.report(voter, BASE.term, BASE) });
+            }
+            for &(node, life) in answering {
+                let answer = NoCopy { round: self.replica.round, life, ..NoCopy::default() };
+                self.replica.has_no_copy(&mut self.lane.for_replica(), node, answer);
+            }
+        }
     }
 }
 
@@ -101,7 +111,7 @@ fn a_leader_whose_file_is_older_than_the_log_changes_no_members() {
         scene.lead();
         Arc::make_mut(&mut scene.lane.turn.config.topology).placement[0].wanted = vec![0, 1, 3];
         scene.replica.members.epoch = logged;
-        scene.report_again();
+        [B, C].into_iter().for_each(|voter| scene.hear(scene.report(voter, BASE.term, BASE)));
         assert_eq!(scene.replica.next_change(&mut scene.lane.for_replica()).is_some(), changes);
     }
 }
@@ -110,13 +120,12 @@ fn a_leader_whose_file_is_older_than_the_log_changes_no_members() {
 #[test]
 fn voters_that_may_all_have_been_replaced_are_not_enough_even_for_a_release() {
     let mut scene = Scene::wanted_on(&[0, 3, 4], &[ME, B, C], &[]);
-    [B, C].into_iter().for_each(|voter| scene.hear(scene.report(voter, BASE.term, BASE)));
+    scene.search(&[]);
     scene.release();
-    scene.report_again();
+    scene.search(&[]);
     assert_eq!(scene.replica.waiting_for(scene.lane.view()), [3, 4]);
     assert!(!scene.replica.ruling.unwrap().has_acted);
-    [3, 4, 3, 4].into_iter().for_each(|node| scene.has_no_copy(node));
-    scene.report_again();
+    scene.search(&[(3, 0), (4, 0)]);
     assert!(scene.replica.has_rejoined());
 }
 
@@ -124,13 +133,13 @@ fn voters_that_may_all_have_been_replaced_are_not_enough_even_for_a_release() {
 #[test]
 fn a_search_is_not_evaded_by_disks_that_are_lost_in_turn() {
     let mut scene = Scene::wanted_on(&[0, 3, 4], &[ME, B, C], &[]);
-    [B, C].into_iter().for_each(|voter| scene.hear(scene.report(voter, BASE.term, BASE)));
-    for (node, life) in [(3, 0), (4, 0), (3, 0), (4, 1), (4, 1), (3, 0)] {
-        scene.report_again();
+    [3, 4].into_iter().for_each(|node| scene.has_no_copy(node));
+    for (answering, awaited) in [((3, 0), 4), ((4, 1), 3)] {
+        scene.search(&[answering]);
+        assert_eq!(scene.replica.waiting_for(scene.lane.view()), [awaited]);
         assert!(scene.replica.is_recovering());
-        let answer = NoCopy { wanted: vec![], epoch: 0, round: scene.replica.round, life };
-        scene.replica.has_no_copy(&mut scene.lane.for_replica(), node, answer);
     }
+    scene.search(&[(3, 0)]);
     assert!(scene.replica.has_rejoined());
 }
 
@@ -141,8 +150,7 @@ fn nodes_that_were_wanted_in_between_are_asked_too() {
         let mut scene = Scene::wanted_on(&[0, 3, 4], &[ME, B, C], &[]);
         Arc::make_mut(&mut scene.lane.turn.config.topology).placement[0].dropped = vec![(5, 1)];
         scene.replica.members.epoch = logged;
-        [B, C].into_iter().for_each(|voter| scene.hear(scene.report(voter, BASE.term, BASE)));
-        scene.report_again();
+        scene.search(&[]);
         assert_eq!(scene.replica.waiting_for(scene.lane.view()), awaited);
     }
 }
