@@ -4,8 +4,8 @@
  *
  * Two transfers name the wallet. Their owners are other groups, which commit them at any timestamp at
  * or above the Prepare's stamp, tell their clients, and tell this group later. The leader may be
- * deposed at any moment without hearing of it. Its followers acknowledge its entries until then, and
- * their acknowledgements may be late. One of them may vote before the leader has applied the entry.
+ * deposed at any moment without hearing of it. Its followers confirm its term until then, and their
+ * answers may be late: see `read_index.pml`. One of them may vote before the leader has applied a Prepare.
  *
  * Left out: the election, and the read of the balance, which holds exactly the commits at or below its
  * timestamp (P3). The read's other groups only ever move it further up.
@@ -28,11 +28,11 @@ bool is_deposed;
 byte floor, closed, newest;
 /* The highest stamp in the entries that the leader has told its followers are on its disk. */
 byte saved;
-/* The leader's entries: how many it has proposed, a majority have taken, and it knows that of. */
-byte entries, taken, known;
+/* The leader's rounds: how many it has begun, a majority have answered, and it knows that of. */
+byte rounds, taken, known;
 
 mtype read = idle;
-byte at, owed, voted, entry;
+byte at, owed, voted, round;
 
 #define is_claimed(t) (stage[t] != idle && stage[t] != posted && stage[t] != elsewhere)
 #define blocks(t) (is_claimed(t) && stamp[t] <= voted)
@@ -64,8 +64,8 @@ active proctype world() {
     :: atomic { transfer(0) }
     :: atomic { transfer(1) }
     :: d_step { !is_deposed -> is_deposed = true }
-    :: d_step { entries < 2 -> entries++ }
-    :: d_step { !is_deposed && taken < entries -> taken++ }
+    :: d_step { rounds < 2 -> rounds++ }
+    :: d_step { !is_deposed && taken < rounds -> taken++ }
     :: d_step { known < taken -> known++ }
 
     :: atomic { read == idle -> choose(at, 1); owed = told; read = sent }
@@ -73,11 +73,11 @@ active proctype world() {
         read == sent ->
         floor = max(floor, at);
 #if defined(TRUSTS_THE_LEASE)
-        entry = 0;
-#elif defined(ENTRY_UNDER_WAY_COUNTS)
-        entry = max(entries, known + 1);
+        round = 0;
+#elif defined(ROUND_UNDER_WAY_COUNTS)
+        round = max(rounds, known + 1);
 #else
-        entry = entries + 1;
+        round = rounds + 1;
 #endif
 #if defined(WAITS_ONLY_BELOW_THE_READ)
         voted = at;
@@ -96,7 +96,7 @@ active proctype world() {
         read = looked
     }
     :: d_step {
-        read == looked && known >= entry ->
+        read == looked && known >= round ->
         /* P1 */
         assert(at >= owed)
     }

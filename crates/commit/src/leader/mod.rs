@@ -146,7 +146,7 @@ pub struct Leadership {
     reads: BlockedReads,
     served: Served,
     overshoots: Overshoots,
-    unconfirmed: Unconfirmed,
+    pub unconfirmed: Unconfirmed,
     /// A follower may know so many of the entries that we have yet to apply to be committed.
     pub announced_ahead: usize,
     /// New transfers and openings are rejected.
@@ -427,7 +427,6 @@ impl<B: Book> Leader<'_, B> {
         {
             self.follow_up(then);
         }
-        self.answer_confirmed();
     }
 
     fn follow_up_prepares(&mut self) {
@@ -487,6 +486,7 @@ impl<B: Book> Leader<'_, B> {
         if std::mem::take(&mut self.leadership.reads_dirty) {
             self.retry_reads();
         }
+        self.answer_confirmed();
         self.send_batches();
         self.leadership.attempts.tidy();
         self.leadership.remote_attempts.tidy();

@@ -361,7 +361,11 @@ impl<B: Book> Leader<'_, B> {
             Query::Balances { wallets, how } if leased => {
                 Ok((at, self.balances(wallets, at, *how)?))
             }
-            Query::Balances { .. } => Err(Obstacle::Lease),
+            Query::Balances { .. } => {
+                // It may have moved up to a Commit that was left to ride on a later entry.
+                self.leadership.batch_awaited |= self.leadership.needs_batch_to_reach(at);
+                Err(Obstacle::Lease)
+            }
             Query::Lookup(_) if !leased && !self.lane.turn.keeps(Safeguard::LookupRound) => {
                 Err(Obstacle::Lease)
             }

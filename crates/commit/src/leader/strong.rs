@@ -3,8 +3,8 @@
 //! Its timestamp comes from two clocks, and both may have stood still. So the leader notes two things
 //! when the read arrives, and neither is a time of day:
 //!
-//! - Its next entry. Once that is committed, a majority have followed it since the read began, so no
-//!   later leader had confirmed anything by then. All the reads that wait share the entry.
+//! - The next round in which it asks its followers to confirm its term. Once a majority have, no later
+//!   leader had been elected when the read began. All the reads of a batch share the round.
 //! - Which Prepares anyone can have voted for. Only those can belong to a confirmed transfer. Their
 //!   owners choose the timestamps, so the read waits until those on its wallets are decided.
 //!
@@ -20,9 +20,8 @@ use meridian_protocol::ports::Book;
 use meridian_protocol::wire::Answer;
 use meridian_time::{Span, Timestamp};
 
-use super::Leader;
 use super::reads::Obstacle;
-use crate::ledger::Record;
+use super::{Leader, Leadership};
 
 /// The places that an empty queue keeps of those that a burst gave it.
 const QUEUE_KEPT: usize = 512;
@@ -32,8 +31,8 @@ const STEPS_MAX: usize = 4_096;
 /// What a strong read must still wait for.
 #[derive(Clone, Copy)]
 pub struct Confirmation {
-    /// The first batch that is proposed after it arrived.
-    batch: u64,
+    /// Any round from this one on began after it arrived.
+    round: u64,
     pub has_moved_up: bool,
     /// No Prepare above this had a vote when it arrived. None once those on its wallets are decided.
     pub voted: Option<Timestamp>,
@@ -103,17 +102,37 @@ impl Overshoots {
     }
 }
 
-/// Answers that wait for their batch. One that was long blocked may wait behind a later batch's.
+/// Answers that wait for their round. One that was long blocked may wait behind a later round's.
 #[derive(Default)]
-pub struct Unconfirmed(VecDeque<(u64, Caller, Timestamp, Answer)>);
+pub struct Unconfirmed {
+    answers: VecDeque<(u64, Caller, Timestamp, Answer)>,
+    /// Whether a read has arrived since the last round began.
+    pub needs_round: bool,
+    begun: u64,
+    confirmed: u64,
+}
 
 impl Unconfirmed {
-    pub fn fronts(&self) -> impl Iterator<Item = Endpoint> {
-        self.0.iter().map(|it| it.1.front)
+    /// Takes from the replica the newest round that has begun, and the newest that is confirmed.
+    #[inline]
+    pub fn note_rounds(&mut self, (begun, confirmed): (u64, u64)) {
+        (self.begun, self.confirmed) = (begun, confirmed);
     }
 
-    pub fn shrink(&mut self) {
-        self.0.shrink_to(2 * self.0.len().max(QUEUE_KEPT));
+    pub(super) fn fronts(&self) -> impl Iterator<Item = Endpoint> {
+        self.answers.iter().map(|it| it.1.front)
+    }
+
+    pub(super) fn shrink(&mut self) {
+        self.answers.shrink_to(2 * self.answers.len().max(QUEUE_KEPT));
+    }
+}
+
+impl Leadership {
+    /// Whether a read at `at` waits for records that are yet to be proposed.
+    pub(super) fn needs_batch_to_reach(&self, at: Timestamp) -> bool {
+        let proposed = self.unapplied.back().map_or(Timestamp::ZERO, |it| it.2);
+        at > proposed.max(self.lease_asked) && !self.batch.is_empty()
     }
 }
 
@@ -122,19 +141,12 @@ impl<B: Book> Leader<'_, B> {
     #[inline]
     pub(super) fn ask_majority(&mut self) -> Confirmation {
         let leadership = &mut *self.leadership;
-        if leadership.batch.is_empty() {
-            leadership.log(&Record::Close(Timestamp::ZERO));
-        }
-        // A group that is busy will soon propose anyway, and a sweep does if it does not. Entries
-        // for reads alone would add a third to those of a loaded cluster.
-        let is_busy =
-            self.lane.turn.batching.period.0 > Span::ZERO && !leadership.unapplied.is_empty();
-        leadership.batch_awaited |= !is_busy;
+        leadership.unconfirmed.needs_round = true;
         // Stamps rise along the log. We vote for what we have applied, and followers for what we have announced.
         let announced = leadership.unapplied.iter().take(leadership.announced_ahead).next_back();
         let voted = announced.map_or(self.ledger.state.closed, |it| it.2);
         Confirmation {
-            batch: leadership.batches_proposed + 1,
+            round: leadership.unconfirmed.begun + 1,
             has_moved_up: false,
             voted: Some(voted),
         }
@@ -168,24 +180,25 @@ impl<B: Book> Leader<'_, B> {
     #[inline]
     pub(super) fn answer_once_confirmed(
         &mut self,
-        Confirmation { batch, .. }: Confirmation,
+        Confirmation { round, .. }: Confirmation,
         caller: Caller,
         after: Timestamp,
         answer: Answer,
     ) {
-        if batch <= self.leadership.batches_applied {
+        if round <= self.leadership.unconfirmed.confirmed {
             self.answer(caller, after, answer);
-        } else if self.leadership.unconfirmed.0.len() >= self.lane.turn.config.limits.requests {
+        } else if self.leadership.unconfirmed.answers.len() >= self.lane.turn.config.limits.requests
+        {
             self.answer(caller, after, Answer::Again);
         } else {
-            self.leadership.unconfirmed.0.push_back((batch, caller, after, answer));
+            self.leadership.unconfirmed.answers.push_back((round, caller, after, answer));
         }
     }
 
     pub(super) fn answer_confirmed(&mut self) {
-        let applied = self.leadership.batches_applied;
+        let confirmed = self.leadership.unconfirmed.confirmed;
         while let Some((_, caller, after, answer)) =
-            self.leadership.unconfirmed.0.pop_front_if(|first| first.0 <= applied)
+            self.leadership.unconfirmed.answers.pop_front_if(|first| first.0 <= confirmed)
         {
             self.answer(caller, after, answer);
         }

@@ -80,6 +80,7 @@ impl<B: Book> Group<B> {
     fn leader<'a>(&'a mut self, lane: &'a mut Lane) -> Option<Leader<'a, B>> {
         let leadership = self.leadership.as_mut().filter(|_| self.ledger.flaw.is_none())?;
         leadership.announced_ahead = self.replica.announced_ahead();
+        leadership.unconfirmed.note_rounds(self.replica.read_rounds());
         Some(Leader { leadership, ledger: &mut self.ledger, lane: lane.for_leader() })
     }
 
@@ -406,7 +407,14 @@ impl<B: Book> Group<B> {
         self.leader(lane).is_some_and(|mut leader| leader.flush_deferred_declines())
     }
 
+    /// The question for strong reads shares its frame with the entry, if there is one.
     pub fn propose(&mut self, lane: &mut Lane) {
+        if let Some(leadership) = &mut self.leadership
+            && leadership.unconfirmed.needs_round
+        {
+            leadership.unconfirmed.needs_round =
+                !self.replica.begin_read_round(&mut lane.for_replica());
+        }
         while let Some(entry) = self.leadership.as_mut().and_then(|it| it.take_batch(lane.turn.now))
         {
             self.replica.propose(&mut lane.for_replica(), entry);
@@ -435,6 +443,7 @@ impl<B: Book> Group<B> {
         self.is_disk_stalled = lane.replication.is_disk_stalled(&lane.turn);
         if let Some(leadership) = &mut self.leadership {
             leadership.lacks_disk_room = self.replica.lacks_disk_room(lane.view());
+            self.replica.repeat_read_round(&mut lane.for_replica());
         }
         let mut has_compared = false;
         if self.check_for_damage(lane) {

@@ -151,7 +151,10 @@ impl<D: Disk> Groups<D> {
     pub fn retain_dirty(&mut self) -> bool {
         self.dirty.retain(|&id| {
             self.groups[id as usize].as_mut().is_some_and(|group| {
-                let has_proposal = group.leadership.as_ref().is_some_and(|it| it.has_proposal());
+                let has_proposal = group
+                    .leadership
+                    .as_ref()
+                    .is_some_and(|it| it.has_proposal() || it.unconfirmed.needs_round);
                 if has_proposal && !std::mem::replace(&mut group.lingering, true) {
                     self.lingering.push(id);
                 }
@@ -255,6 +258,12 @@ impl<D: Disk> Groups<D> {
                 );
             }
             ReplicaMessage::Saved { to, end } if to == me => replica.leader_saved(end),
+            ReplicaMessage::ConfirmTerm { to, end, round } if to == me => {
+                replica.confirm_term(&mut lane.for_replica(), from.node, end, round)
+            }
+            ReplicaMessage::TermConfirmed { from, round } => {
+                replica.term_confirmed(&mut lane.for_replica(), from, round)
+            }
             ReplicaMessage::Poll(poll) => replica.polled(&mut lane.for_replica(), poll),
             ReplicaMessage::Report(report) => {
                 replica.reported(&mut lane.for_replica(), *report, theirs);
@@ -290,6 +299,7 @@ impl<D: Disk> Groups<D> {
             ReplicaMessage::Raft(_)
             | ReplicaMessage::SeekRoom(_)
             | ReplicaMessage::Saved { .. }
+            | ReplicaMessage::ConfirmTerm { .. }
             | ReplicaMessage::Vouch { .. }
             | ReplicaMessage::Create(_)
             | ReplicaMessage::Differs { .. }

@@ -233,6 +233,17 @@ pub enum ReplicaMessage {
         /// It leads, and has committed its own.
         is_decided: bool,
     },
+    /// Asks the voter `to` whether it is still in the term of `end`, where the leader's log ends.
+    ConfirmTerm {
+        to: ReplicaId,
+        end: LogEnd,
+        round: u64,
+    },
+    /// Only a yes is answered.
+    TermConfirmed {
+        from: ReplicaId,
+        round: u64,
+    },
 }
 
 /// Encoded by hand, because protobuf walks every message twice and copies its entries. Its numbers are packed, since

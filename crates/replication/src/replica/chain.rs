@@ -119,6 +119,7 @@ impl Replica {
                 _ => return None,
             },
             ReplicaMessage::Poll(_) | ReplicaMessage::Report(_) => last()?,
+            ReplicaMessage::ConfirmTerm { .. } | ReplicaMessage::TermConfirmed { .. } => last()?,
             ReplicaMessage::Saved { end, .. } => end.index,
             &ReplicaMessage::Differs { index, .. } => index,
             _ => return None,

@@ -99,6 +99,7 @@ impl Replica {
     /// Forgets what the node's earlier start gave us, and what we were about to tell it.
     pub fn peer_restarted(&mut self, node: NodeId) {
         self.recall(|message| ReplicaId(message.to).node() == node);
+        self.read_index.forget(node);
         self.recovering_members.forget(node);
         let raft = &mut self.raft.raft;
         let next = raft.raft_log.last_index() + 1;

@@ -306,7 +306,7 @@ impl Replica {
     }
 
     /// It opens by degrees, since all at once it would bring back the queue that it has cleared.
-    fn in_flight(&self, lane: View, peer: ReplicaId) -> usize {
+    pub(super) fn in_flight(&self, lane: View, peer: ReplicaId) -> usize {
         let round_trips = lane
             .turn
             .endpoint(peer.node(), self.group)

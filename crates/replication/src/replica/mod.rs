@@ -19,6 +19,7 @@ mod leaving;
 mod log;
 mod members;
 mod polls;
+mod read_index;
 mod rejoin;
 mod release;
 mod search;
@@ -54,6 +55,7 @@ use healing::Healing;
 pub use log::{EntryReader, Log, cost};
 use members::RecoveringMembers;
 use polls::Answers;
+use read_index::ReadIndex;
 use state::{Disk, State};
 
 /// Appends that may be unacknowledged: enough for a turn every half millisecond across regions.
@@ -108,6 +110,7 @@ pub struct Replica {
     pub ruling: Option<CommandResult>,
     freeze: Option<Freeze>,
     early_commit: EarlyCommit,
+    read_index: ReadIndex,
     /// The last term that we led.
     led: u64,
     started_at: Monotonic,
@@ -218,6 +221,7 @@ impl Replica {
             ruling: None,
             freeze: None,
             early_commit: EarlyCommit::default(),
+            read_index: ReadIndex::new(first),
             led,
             started_at: lane.turn.now,
             beat_at: lane.turn.now,

@@ -479,3 +479,18 @@ fn a_retired_machine_that_still_tells_the_time_is_the_fourth() {
     };
     assert!(is_hasty(true) && !is_hasty(false));
 }
+
+#[test]
+fn a_strong_read_within_its_lease_needs_a_follower_but_no_disk() -> Result<(), Violation> {
+    let mut bank = Bank::with_two_spare_nodes(None)?;
+    let paid = bank.insist(0, &bank.payment(1, 2))?;
+    bank.insist(0, &read(1))?;
+    (0..3).for_each(|node| bank.world.inject(Fault::SlowDisk { node, length: ms(200) }));
+    let began = bank.world.now();
+    assert!(bank.insist(0, &read(1))? >= paid && bank.world.now() - began < ms(20));
+
+    bank.part(&[0], &[1, 2], ms(60_000));
+    let reply = bank.ask(3, read(1))?;
+    assert!(matches!(reply, Reply::Balances { .. }) && bank.world.leader_of(0) != Some(0));
+    Ok(())
+}

@@ -217,6 +217,8 @@ fn a_write_off_of_two_replaced_machines_prevents_or_ends_the_wait_after_a_step()
         assert!(bank.try_for(ms(1_000), 0, &Request::Now)? > Some(paid), "{is_early}");
         bank.insist(0, &bank.payment(2, 3))?;
         (1..=30).try_for_each(|wallet| bank.insist(1, &read(wallet)).map(drop))?;
+        // The followers' books are compared too, and they hear of the last commit by a heartbeat.
+        bank.world.run_for(ms(200))?;
         bank.world.judge()?;
     }
     Ok(())

@@ -4,6 +4,7 @@
 mod chain;
 mod changes;
 mod lane;
+mod read_index;
 mod starts;
 mod validation;
 mod write_off;
