@@ -5,6 +5,7 @@
  *
  * Replica 0 leads term 1. Any other may be elected in term 2. Any replica may be started again on an old disk, and
  * its earlier process may live on as a *twin*, frozen for any time. Questions and answers are late, lost or repeated.
+ * With FRONT the read's front begins the rounds, and the followers answer to the leader all the same.
  * With RESTORE the leader is put back to a snapshot once, and neither its host nor a nonce tells of that.
  *
  * Left out: changes of members, for which an answer counts exactly when an acknowledgement would; the steps of an
@@ -20,6 +21,9 @@
 /* The replicas that may be started again. The followers are all alike. */
 #ifndef RESTARTING
 #define RESTARTING 7
+#endif
+#ifndef FRONT
+#define FRONT 0
 #endif
 #ifndef ROUNDS
 #define ROUNDS 2
@@ -42,14 +46,16 @@ bool is_committed, is_succeeded, is_restored;
 bool leads = true;
 /* Rounds are named by numbers. A restored leader draws other ones. */
 byte round, first_round = 1;
-bool question_has_entry[ROUNDS + 1];
 byte asked;
-/* The answer that is on its way from each process, and the vector that it carries. */
+/* The answer that is on its way from each process, and the vector and the end of a log that it carries. */
 byte answer[2 * N], answer_knows[2 * N];
+bool answer_has_entry[2 * N];
 /* At the leader: the newest round that each replica has answered. */
 byte answered[N];
 
-bool is_reading, is_stale;
+/* What was so when the read began. */
+bool is_reading, was_succeeded, was_committed;
+#define is_stale (was_succeeded || was_committed && !has_entry[0])
 byte needs;
 
 byte p, r, set, all;
@@ -115,12 +121,12 @@ active proctype world() {
         is_committed = true; forget()
     }
     :: d_step {
-        !is_restored && !is_reading && leads && !restarted ->
+        !is_restored && (FRONT || !is_reading) && leads && !restarted ->
         is_restored = true; has_entry[0] = false;
         for (r : 0 .. N - 1) { answered[r] = 0 }
 #ifdef ROUNDS_ARE_COUNTED
         round = 0;
-#else
+#elif !FRONT
         first_round = round + 1;
 #endif
         forget()
@@ -129,14 +135,14 @@ active proctype world() {
 
     :: d_step {
         leads && !is_reading ->
-        is_reading = true; is_stale = is_succeeded || is_committed && !has_entry[0];
+        is_reading = true; was_succeeded = is_succeeded; was_committed = is_committed;
 #ifdef ROUND_UNDER_WAY_COUNTS
         needs = (round > 0 -> round : 1)
 #else
         needs = round + 1
 #endif
     }
-    :: d_step { leads && round < ROUNDS -> round++; asked = asked | only(round); question_has_entry[round] = has_entry[0] }
+    :: d_step { leads && round < ROUNDS -> round++; asked = asked | only(round) }
     /* A follower hears any question that was ever sent. */
     :: atomic {
         pick(p, 2 * N); pick(r, ROUNDS + 1);
@@ -148,13 +154,7 @@ active proctype world() {
 #ifndef RECOVERING_ANSWERS
             && has_rejoined[p]
 #endif
-#ifndef ANSWERS_A_TWIN
-            && !(knows[p] & only(0))
-#endif
-#ifndef IGNORES_THE_LOG
-            && (question_has_entry[r] || !has_entry[p])
-#endif
-            ) -> answer[p] = r; answer_knows[p] = knows[p]
+            ) -> answer[p] = r; answer_knows[p] = knows[p]; answer_has_entry[p] = has_entry[p]
         :: else
         fi;
         forget()
@@ -168,6 +168,12 @@ active proctype world() {
             knows[0] = knows[0] | answer_knows[p];
             if
             :: (answer[p] >= first_round && answer[p] <= round && answer[p] > answered[replica(p)]
+#ifndef TWIN_LEADS_ON
+                && !(knows[0] & only(0))
+#endif
+#ifndef IGNORES_THE_LOG
+                && (has_entry[0] || !answer_has_entry[p])
+#endif
 #ifndef COUNTS_A_TWIN
                 && (p >= N || !(knows[0] & only(p)))
 #endif

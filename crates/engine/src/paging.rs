@@ -44,7 +44,7 @@ fn read_of(message: &LedgerMessage) -> Option<Read<'_>> {
             Query::Balances { wallets, how: ReadMode::States } => Read::States(wallets, *stamp),
             Query::Balances { wallets, .. } => Read::Balances(wallets, *stamp),
             // A page is read later, as a bulk read.
-            Query::Scan { .. } | Query::Open { .. } | Query::Newest => return None,
+            Query::Scan { .. } | Query::Open { .. } | Query::Newest(_) => return None,
         },
         LedgerMessage::Plan(request) => request
             .transfer

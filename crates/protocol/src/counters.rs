@@ -33,7 +33,7 @@ counters! {
     inquiries inquiry_commits inquiry_aborts repeated_prepares late_prepares
     legs_left_out legs_posted_late attempts_recalled trials
     sums_agreed disagreements half_applied_legs half_applied
-    leases read_rounds reads_shared reads_blocked reads_from_followers bulk_reads reads_moved_back congested appends_refused applied_unsynced checkpoints_ahead leads_dropped
+    leases read_rounds front_rounds reads_shared reads_blocked reads_from_followers bulk_reads reads_moved_back congested appends_refused applied_unsynced checkpoints_ahead leads_dropped
     elections tenures handovers handovers_abandoned fell_sick messages_kept quorum_lost peer_restarts
     entries_differed tails_dropped
     starts_proved messages_refused rejoined votes_withheld vouches superseded releases write_offs

@@ -10,6 +10,7 @@ mod agreement;
 mod attempt;
 mod coordinator;
 mod escrow;
+mod front_rounds;
 mod hashing;
 mod legs;
 mod listing;
@@ -354,7 +355,9 @@ impl<B: Book> Leader<'_, B> {
 
     pub fn receive(&mut self, from: Endpoint, message: &LedgerMessage) {
         match *message {
-            LedgerMessage::WhoLeads => unreachable!("the group answers this itself"),
+            LedgerMessage::WhoLeads | LedgerMessage::ConfirmTerm(_) => {
+                unreachable!("the group answers this itself")
+            }
             LedgerMessage::Ask { call, stamp, ref query, .. } => {
                 let caller = Caller { front: from, call };
                 self.leadership.floor =
@@ -483,6 +486,7 @@ impl<B: Book> Leader<'_, B> {
                 break;
             }
         }
+        self.give_up_front_rounds();
         if std::mem::take(&mut self.leadership.reads_dirty) {
             self.retry_reads();
         }

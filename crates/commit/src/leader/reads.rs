@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use meridian_model::{Endpoint, Few, Found, WalletId};
 use meridian_protocol::ports::{Book, Safeguard, Slot, Unreadable};
-use meridian_protocol::wire::{Answer, MovedUp, Query, ReadMode};
+use meridian_protocol::wire::{Answer, FrontRound, MovedUp, Query, ReadMode};
 use meridian_protocol::{Caller, timing};
 use meridian_time::{Monotonic, Timestamp};
 
@@ -24,6 +24,8 @@ use crate::ledger::Record;
 pub enum Obstacle {
     Lease,
     Claim(Slot),
+    /// See [`front_rounds`](super::front_rounds).
+    Round(FrontRound),
     /// Something rare, which is tried again after every event.
     Other,
     /// None at all, but it is a page, which waits with the bulk reads and not here.
@@ -61,7 +63,7 @@ impl Kept {
     fn new(query: &Query) -> Self {
         match query {
             Query::Balances { wallets, how }
-                if wallets.len() == 1 && matches!(how, ReadMode::Waiting | ReadMode::Strong) =>
+                if wallets.len() == 1 && matches!(how, ReadMode::Waiting | ReadMode::Strong(_)) =>
             {
                 Self::Balance(wallets[0])
             }
@@ -170,7 +172,7 @@ impl BlockedReads {
     }
 
     #[inline]
-    fn mark_dirty(&mut self, obstacle: Obstacle) {
+    pub fn mark_dirty(&mut self, obstacle: Obstacle) {
         if self.dirty.last() != Some(&obstacle) && self.queues.contains_key(&obstacle) {
             self.dirty.push(obstacle);
         }
@@ -231,13 +233,16 @@ impl<B: Book> Leader<'_, B> {
         }
         self.leadership.floor = self.leadership.floor.max(at);
         // The scans that follow a strong timestamp would each need an entry for this.
-        if matches!(query, Query::Scan { .. } | Query::Newest) {
+        if matches!(query, Query::Scan { .. } | Query::Newest(_)) {
             self.close(at);
         } else if at + self.lane.turn.profile.lease_renewal > self.leadership.lease_asked {
             self.renew_lease(at);
         }
-        let mut read = Read { at, confirmation: query.is_strong().then(|| self.ask_majority()) };
-        match self.try_read(&mut read, query) {
+        let mut read = Read { at, confirmation: None };
+        read.confirmation = query.is_strong().then(|| self.begin_strong_read(&mut read.at, query));
+        let result = self.try_read(&mut read, query);
+        read.confirmation.inspect(|&it| self.leadership.unconfirmed.ask_majority(it));
+        match result {
             Ok((after, answer)) => self.answer_read(caller, read, after, answer),
             Err(Obstacle::Bulk) => self.read_later(caller, at, query),
             Err(_) if self.leadership.reads.len() >= self.lane.turn.config.limits.requests => {
@@ -314,7 +319,7 @@ impl<B: Book> Leader<'_, B> {
             _ if expired(blocked) => true,
             Obstacle::Lease => at <= readable,
             Obstacle::Claim(slot) => escrow.oldest_claim(slot).is_none_or(|stamp| stamp > at),
-            Obstacle::Other | Obstacle::Bulk => true,
+            Obstacle::Round(_) | Obstacle::Other | Obstacle::Bulk => true,
         });
         for ((_, caller), mut blocked) in due.drain(..) {
             let query = match blocked.query {
@@ -343,15 +348,16 @@ impl<B: Book> Leader<'_, B> {
         read: &mut Read,
         query: &Query,
     ) -> Result<(Timestamp, Answer), Obstacle> {
-        if let Some(confirmation) = &mut read.confirmation
-            && let Some(voted) = confirmation.voted
-        {
-            let Query::Balances { wallets, .. } = query else {
-                return Ok((self.newest_of_all(voted)?, Answer::Newest));
-            };
-            let newest = self.newest_of(wallets, voted)?;
-            (confirmation.voted, confirmation.has_moved_up) = (None, newest > read.at);
-            read.at = read.at.max(newest);
+        if let Some(confirmation) = &mut read.confirmation {
+            self.heed_front_round(confirmation, read.at)?;
+            if let Some(voted) = confirmation.voted {
+                let Query::Balances { wallets, .. } = query else {
+                    return Ok((self.newest_of_all(voted)?, Answer::Newest));
+                };
+                let newest = self.newest_of(wallets, read.at, voted)?;
+                confirmation.has_moved_up |= newest > read.at;
+                (confirmation.voted, read.at) = (None, newest);
+            }
         }
         let at = read.at;
         let leased = at <= self.readable() || !self.lane.turn.keeps(Safeguard::Lease);

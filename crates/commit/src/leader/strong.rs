@@ -6,20 +6,22 @@
 //! - The next round in which it asks its followers to confirm its term. Once a majority have, no later
 //!   leader had been elected when the read began. All the reads of a batch share the round.
 //! - Which Prepares anyone can have voted for. Only those can belong to a confirmed transfer. Their
-//!   owners choose the timestamps, so the read waits until those on its wallets are decided.
+//!   owners choose the timestamps, so the read waits until those on its wallets are decided. An attempt
+//!   that this tenure began is no such case, since nobody hears of its commit before we have posted it.
 //!
 //! If one of its wallets then has a commit above the read's timestamp, it is read there, and the front
 //! brings its other groups up to that.
-//! `models/strong.pml` has the rules.
+//! `models/strong.pml` and `voted.pml` have the rules.
 
 use std::collections::VecDeque;
 
 use meridian_model::{Endpoint, WalletId};
 use meridian_protocol::Caller;
-use meridian_protocol::ports::Book;
-use meridian_protocol::wire::Answer;
+use meridian_protocol::ports::{Book, Slot};
+use meridian_protocol::wire::{Answer, FrontRound, Query};
 use meridian_time::{Span, Timestamp};
 
+use super::front_rounds::FrontRounds;
 use super::reads::Obstacle;
 use super::{Leader, Leadership};
 
@@ -27,12 +29,15 @@ use super::{Leader, Leadership};
 const QUEUE_KEPT: usize = 512;
 /// They gather for as long as one Prepare stays open.
 const STEPS_MAX: usize = 4_096;
+/// A read looks at so many of a wallet's claims, and takes any older one for another group's.
+const CLAIMS_SEARCHED: usize = 16;
 
 /// What a strong read must still wait for.
 #[derive(Clone, Copy)]
 pub struct Confirmation {
-    /// Any round from this one on began after it arrived.
-    round: u64,
+    /// Any round from this one on began after it arrived. Zero once its front's round has confirmed it.
+    pub(super) round: u64,
+    pub front_round: Option<FrontRound>,
     pub has_moved_up: bool,
     /// No Prepare above this had a vote when it arrived. None once those on its wallets are decided.
     pub voted: Option<Timestamp>,
@@ -109,7 +114,8 @@ pub struct Unconfirmed {
     /// Whether a read has arrived since the last round began.
     pub needs_round: bool,
     begun: u64,
-    confirmed: u64,
+    pub(super) confirmed: u64,
+    pub(super) of_fronts: FrontRounds,
 }
 
 impl Unconfirmed {
@@ -117,6 +123,13 @@ impl Unconfirmed {
     #[inline]
     pub fn note_rounds(&mut self, (begun, confirmed): (u64, u64)) {
         (self.begun, self.confirmed) = (begun, confirmed);
+    }
+
+    /// For a read that has just arrived, and has been tried once.
+    #[inline]
+    pub(super) fn ask_majority(&mut self, Confirmation { round, front_round, .. }: Confirmation) {
+        self.needs_round |= round > self.confirmed;
+        front_round.inspect(|&it| self.of_fronts.await_until(round, it));
     }
 
     pub(super) fn fronts(&self) -> impl Iterator<Item = Endpoint> {
@@ -137,38 +150,73 @@ impl Leadership {
 }
 
 impl<B: Book> Leader<'_, B> {
-    /// For a strong read that has just arrived.
+    /// For a strong read that has just arrived. Moves `at` up to what is posted on its wallets.
     #[inline]
-    pub(super) fn ask_majority(&mut self) -> Confirmation {
-        let leadership = &mut *self.leadership;
-        leadership.unconfirmed.needs_round = true;
-        // Stamps rise along the log. We vote for what we have applied, and followers for what we have announced.
-        let announced = leadership.unapplied.iter().take(leadership.announced_ahead).next_back();
-        let voted = announced.map_or(self.ledger.state.closed, |it| it.2);
+    pub(super) fn begin_strong_read(&self, at: &mut Timestamp, query: &Query) -> Confirmation {
+        // We vote for what we have applied, and followers for what we have announced.
+        let voted = self.closed_after(self.leadership.announced_ahead);
+        let (asked, mut awaited) = (*at, Some(voted));
+        if let Query::Balances { wallets, .. } = query {
+            awaited = None;
+            for slot in wallets.iter().filter_map(|&wallet| self.ledger.book.find(wallet)) {
+                *at = self.move_up(*at, slot, voted);
+                awaited = awaited.max(self.last_decided_elsewhere(slot, voted));
+            }
+        }
         Confirmation {
-            round: leadership.unconfirmed.begun + 1,
-            has_moved_up: false,
-            voted: Some(voted),
+            round: self.leadership.unconfirmed.begun + 1,
+            front_round: query.front_round(),
+            has_moved_up: *at > asked,
+            voted: awaited,
         }
     }
 
-    /// At or above the wallets' openings, and their commits that were prepared up to `voted`.
+    /// The highest stamp in what we have applied and in so many entries more. Stamps rise along the log.
+    #[inline]
+    pub(super) fn closed_after(&self, entries: usize) -> Timestamp {
+        let last = self.leadership.unapplied.iter().take(entries).next_back();
+        last.map_or(self.ledger.state.closed, |it| it.2)
+    }
+
+    /// The stamp of the wallet's last open Prepare up to `voted` that may have committed without our knowing.
+    #[inline]
+    fn last_decided_elsewhere(&self, slot: Slot, voted: Timestamp) -> Option<Timestamp> {
+        let Leadership { escrow, remote_attempts, inherited_below, .. } = &*self.leadership;
+        let is_ours =
+            |prepare| prepare >= *inherited_below && remote_attempts.get(prepare).is_none();
+        let mut claims = escrow.claims_up_to(slot, voted).rev().zip(0..);
+        claims
+            .find(|(it, count)| *count == CLAIMS_SEARCHED || !is_ours(it.prepare))
+            .map(|it| it.0.stamp)
+    }
+
+    /// At or above `at`, the wallet's opening, and its commits that were prepared up to `voted`.
+    #[inline]
+    fn move_up(&self, at: Timestamp, slot: Slot, voted: Timestamp) -> Timestamp {
+        let book = &self.ledger.book;
+        let (at, posted) = (at.max(book.account(slot).opened_at), book.ceiling(slot));
+        if posted <= at {
+            at
+        } else {
+            posted.min(self.leadership.overshoots.prepared_by(voted)).max(at)
+        }
+    }
+
+    /// Where a read at `at` must move, once its wallets' Prepares up to `voted` are decided.
     #[inline]
     pub(super) fn newest_of(
         &self,
         wallets: &[WalletId],
+        mut at: Timestamp,
         voted: Timestamp,
     ) -> Result<Timestamp, Obstacle> {
-        let book = &self.ledger.book;
-        let (mut posted, mut opened) = (Timestamp::ZERO, Timestamp::ZERO);
-        for slot in wallets.iter().filter_map(|&wallet| book.find(wallet)) {
+        for slot in wallets.iter().filter_map(|&wallet| self.ledger.book.find(wallet)) {
             if self.leadership.escrow.oldest_claim(slot).is_some_and(|stamp| stamp <= voted) {
                 return Err(Obstacle::Claim(slot));
             }
-            posted = posted.max(book.ceiling(slot));
-            opened = opened.max(book.account(slot).opened_at);
+            at = self.move_up(at, slot, voted);
         }
-        Ok(posted.min(self.leadership.overshoots.prepared_by(voted)).max(opened))
+        Ok(at)
     }
 
     /// The same for all the group's wallets.

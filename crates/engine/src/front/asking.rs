@@ -14,13 +14,15 @@ use crate::lane::Lane;
 const PROMPT_TRIES: u8 = 8;
 
 /// Only a first sending may use `sharing`. A later one may be because the shared question was lost.
-pub fn send(lane: &mut Lane, sharing: Option<&mut Sharing>, call: &mut Call, at: usize) {
+pub fn send(lane: &mut Lane, mut sharing: Option<&mut Sharing>, call: &mut Call, at: usize) {
     let Stage::Asking(asking) = &mut call.stage else { return };
     let group = asking.parts[at].group;
     let nearby =
         if asking.parts[at].nearby { lane.peers.nearby_replica(&lane.turn, group) } else { None };
     let sent = nearby.or_else(|| lane.peers.route(&lane.turn, group)).map(|to| {
-        let query = asking.query(&call.request, call.is_hasty, call.is_unconfirmed, group);
+        let rounds = sharing.as_mut().filter(|_| call.is_unconfirmed).map(|it| &mut it.rounds);
+        let round = rounds.and_then(|it| it.join(lane, (call.id, group), to));
+        let query = asking.query(&call.request, call.is_hasty, (call.is_unconfirmed, round), group);
         if let (Query::Balances { wallets, how }, Some(sharing), None) = (&query, sharing, nearby)
             && let [wallet] = wallets[..]
             && let question =

@@ -6,7 +6,7 @@ use meridian_model::{
     prefetch_whole,
 };
 use meridian_protocol::ports::Ticket;
-use meridian_protocol::wire::{Answer, CallId, MovedUp, Query, ReadMode, Sequence};
+use meridian_protocol::wire::{Answer, CallId, FrontRound, MovedUp, Query, ReadMode, Sequence};
 use meridian_time::{Monotonic, Timestamp};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -205,12 +205,12 @@ impl Asking {
         &self,
         request: &Request,
         is_hasty: bool,
-        is_strong: bool,
+        (is_strong, round): (bool, Option<FrontRound>),
         group: GroupId,
     ) -> Query {
         match request {
             Request::Now => unreachable!("it has no parts"),
-            _ if request.asks_every_group() => Query::Newest,
+            _ if request.asks_every_group() => Query::Newest(round),
             Request::Open { terms, wallets } => {
                 Query::Open { terms: *terms, wallets: wallets.clone() }
             }
@@ -224,7 +224,7 @@ impl Asking {
                 let how = match request {
                     Request::Balances { at: ReadAt::Unblocked, .. } => ReadMode::Unblocked,
                     Request::Wallets { .. } => ReadMode::States,
-                    _ if is_strong => ReadMode::Strong,
+                    _ if is_strong => ReadMode::Strong(round),
                     _ => ReadMode::Waiting,
                 };
                 Query::Balances { wallets, how }

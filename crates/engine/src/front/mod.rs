@@ -9,6 +9,7 @@ mod advance;
 mod asking;
 mod calls;
 mod candidates;
+mod rounds;
 mod seen;
 mod sharing;
 mod stale;

@@ -12,6 +12,8 @@ use meridian_protocol::wire::{CallId, ReadMode};
 use meridian_time::{Monotonic, Timestamp};
 use rustc_hash::FxHashMap;
 
+use super::rounds::Rounds;
+
 /// A wallet that comes up again within about so many others is worth sharing.
 const RECENT: usize = 128;
 
@@ -42,11 +44,16 @@ pub struct Sharing {
     recent: Box<[Option<Asked>; RECENT]>,
     /// By the call that asked for them.
     open: FxHashMap<(CallId, GroupId), Sharers>,
+    pub rounds: Rounds,
 }
 
 impl Sharing {
     pub fn new() -> Self {
-        Self { recent: Box::new([None; RECENT]), open: FxHashMap::default() }
+        Self {
+            recent: Box::new([None; RECENT]),
+            open: FxHashMap::default(),
+            rounds: Rounds::default(),
+        }
     }
 
     /// Returns whether the call can wait for another's answer, and need not ask.
@@ -82,7 +89,7 @@ impl Sharing {
 fn only_the_very_same_question_is_shared_and_only_until_it_is_answered() {
     let (mut sharing, now) = (Sharing::new(), Monotonic::ZERO);
     let question =
-        Question { wallet: 7, at: Timestamp::from_nanos(5), how: ReadMode::Strong, turn: 0 };
+        Question { wallet: 7, at: Timestamp::from_nanos(5), how: ReadMode::Strong(None), turn: 0 };
     let joined = [1, 2, 3, 4].map(|call| sharing.joins(question, (call, 9), now));
     assert_eq!(joined, [false, false, true, true]);
     let taken = [(1, 9), (2, 8), (2, 9), (2, 9)].map(|part| sharing.take(part));

@@ -20,7 +20,7 @@ use meridian_protocol::ports::{
     Book, BookSize, Damage, GroupStatus, PagingIn, Read, Role, Safeguard,
 };
 use meridian_protocol::wire::{
-    Answer, Batch, LedgerMessage, Message, Query, ReplicaId, WalletCheckResult,
+    Answer, Batch, LedgerMessage, Message, Query, ReadRound, ReplicaId, WalletCheckResult,
 };
 use meridian_protocol::{Caller, timing};
 use meridian_replication::StoreBacklog;
@@ -127,6 +127,11 @@ impl<B: Book> Group<B> {
         if matches!(message, LedgerMessage::WhoLeads) {
             if self.askers.len() < ASKERS_MAX && !self.askers.contains(&from) {
                 self.askers.push(from);
+            }
+        } else if let &LedgerMessage::ConfirmTerm(round) = message {
+            if let Some(leader) = self.replica.leader() {
+                let round = ReadRound::Front(round);
+                self.replica.confirm_term(&mut lane.for_replica(), leader.node(), round);
             }
         } else if starts_work && lane.order.clock.is_err() {
             turn_away(lane, from, group, None, message);
@@ -546,6 +551,7 @@ pub fn turn_away(
 ) {
     match *message {
         LedgerMessage::WhoLeads
+        | LedgerMessage::ConfirmTerm(_)
         | LedgerMessage::WalletsChecked { .. }
         | LedgerMessage::Vote { .. }
         | LedgerMessage::Votes(_) => {}

@@ -8,7 +8,7 @@ use meridian_links::GroupsHealth;
 use meridian_model::{Endpoint, GroupId};
 use meridian_protocol::ports::{Damage, Disk, Incarnations, LogWrite, ReplicaState, Stored};
 use meridian_protocol::timing;
-use meridian_protocol::wire::{Checksum, ReplicaId, ReplicaMessage};
+use meridian_protocol::wire::{Checksum, ReadRound, ReplicaId, ReplicaMessage};
 use meridian_replication::StoreBacklog;
 use meridian_replication::replica::{EntryReader, validation};
 use meridian_time::{Monotonic, Span};
@@ -258,11 +258,16 @@ impl<D: Disk> Groups<D> {
                 );
             }
             ReplicaMessage::Saved { to, end } if to == me => replica.leader_saved(end),
-            ReplicaMessage::ConfirmTerm { to, end, round } if to == me => {
-                replica.confirm_term(&mut lane.for_replica(), from.node, end, round)
+            ReplicaMessage::ConfirmTerm { to, round } if to == me => {
+                replica.confirm_term(&mut lane.for_replica(), from.node, ReadRound::Leader(round))
             }
-            ReplicaMessage::TermConfirmed { from, round } => {
-                replica.term_confirmed(&mut lane.for_replica(), from, round)
+            ReplicaMessage::TermConfirmed { from, end, round } => {
+                if let Some(it) =
+                    replica.term_confirmed(&mut lane.for_replica(), (from, end), round)
+                    && let Some(mut leader) = group.leader(lane)
+                {
+                    leader.front_round_confirmed(it.round, it.held_ahead);
+                }
             }
             ReplicaMessage::Poll(poll) => replica.polled(&mut lane.for_replica(), poll),
             ReplicaMessage::Report(report) => {

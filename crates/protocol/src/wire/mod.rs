@@ -386,6 +386,8 @@ pub enum LedgerMessage {
         participant: GroupId,
         finding: WalletCheckResult,
     },
+    /// From a front to a follower, which answers to its leader: see [`ReplicaMessage::TermConfirmed`].
+    ConfirmTerm(FrontRound),
 }
 
 /// From the owner of a capture, void or refund to the group that keeps its original.
@@ -448,14 +450,23 @@ pub enum Query {
         limit: u32,
     },
     /// A strong read of all the group's wallets, which asks only for [`Answer::Newest`].
-    Newest,
+    Newest(Option<FrontRound>),
 }
 
 impl Query {
     /// Whether only a leader may answer it, once a majority has confirmed that it still leads.
     #[inline]
     pub fn is_strong(&self) -> bool {
-        matches!(self, Self::Balances { how: ReadMode::Strong, .. } | Self::Newest)
+        matches!(self, Self::Balances { how: ReadMode::Strong(_), .. } | Self::Newest(_))
+    }
+
+    /// The round that its front began as it sent this.
+    #[inline]
+    pub fn front_round(&self) -> Option<FrontRound> {
+        match *self {
+            Self::Balances { how: ReadMode::Strong(round), .. } | Self::Newest(round) => round,
+            _ => None,
+        }
     }
 }
 
@@ -465,7 +476,7 @@ pub enum ReadMode {
     Unblocked,
     Waiting,
     /// It waits too. If a confirmed transfer may lie above it, it is answered [`Answer::MovedUp`].
-    Strong,
+    Strong(Option<FrontRound>),
     /// It waits, and each wallet is answered by [`meridian_model::WalletState::to_words`].
     States,
 }

@@ -57,9 +57,6 @@ macro_rules! put {
     }};
 }
 
-const READ_MODES: [ReadMode; 4] =
-    [ReadMode::Unblocked, ReadMode::Waiting, ReadMode::Strong, ReadMode::States];
-
 macro_rules! take {
     ($input:expr, $number:ty) => {
         <$number>::from_le_bytes($input.array()?)
@@ -88,7 +85,8 @@ fn put_for_ledger(out: &mut Vec<u8>, group: GroupId, message: &LedgerMessage) ->
             query: Query::Balances { ref wallets, how },
         } => {
             put!(out, READ, group, stamp.as_nanos(), call, deadline.as_nanos());
-            put!(out, how as u8, count(wallets));
+            encode(&how, out);
+            put!(out, count(wallets));
             wallets.iter().for_each(|wallet| put!(out, wallet));
         }
         LedgerMessage::Prepares(ref batch) => {
@@ -178,8 +176,8 @@ pub fn take(input: &mut Unpacker, place: &mut Message) -> Option<()> {
             );
         }
         READ => {
-            let (call, how) = ((take!(input, u64), take!(input, i64)), take!(input, u8));
-            let how = *READ_MODES.get(usize::from(how))?;
+            let call = (take!(input, u64), take!(input, i64));
+            let how = ReadMode::deserialize(&mut input.0).ok()?;
             let wallets = take_list(input, |input| Some(take!(input, u64)))?;
             *place = ask(call, Query::Balances { wallets, how });
         }
@@ -233,6 +231,8 @@ mod tests {
             |query| tell(LedgerMessage::Ask { call, stamp: time, deadline: Timestamp::MAX, query });
         let vote = |vote| tell(LedgerMessage::Vote { serial, participant: group ^ 2, vote });
         let answer = |answer| Message::Answer { group, call, after: time, answer };
+        let strong = ReadMode::Strong(n.try_into().ok());
+        let modes = [strong, ReadMode::Waiting, ReadMode::Unblocked, ReadMode::States];
         vec![
             ask(Query::Transfer(transfer.clone())),
             ask(Query::HastyTransfer(transfer)),
@@ -242,7 +242,7 @@ mod tests {
             answer(Answer::Outcome(Outcome::confirmed(time))),
             ask(Query::Balances {
                 wallets: (0..5).map(|at| n >> at).collect(),
-                how: READ_MODES[n as usize % READ_MODES.len()],
+                how: modes[n as usize % modes.len()],
             }),
             answer(Answer::Balances([i64::MIN, n as i64].into_iter().collect())),
             answer(Answer::Outcome(Outcome::confirmed(other))),

@@ -233,17 +233,27 @@ pub enum ReplicaMessage {
         /// It leads, and has committed its own.
         is_decided: bool,
     },
-    /// Asks the voter `to` whether it is still in the term of `end`, where the leader's log ends.
+    /// Asks the voter `to` which term it is in.
     ConfirmTerm {
         to: ReplicaId,
-        end: LogEnd,
         round: u64,
     },
-    /// Only a yes is answered.
+    /// The voter `from` was in the term of `end` after the round began, and its log ended at that index.
     TermConfirmed {
         from: ReplicaId,
-        round: u64,
+        end: LogEnd,
+        round: ReadRound,
     },
+}
+
+/// Random, and so names one round of one front.
+pub type FrontRound = std::num::NonZeroU64;
+
+/// A round of confirming a leader's term for strong reads, by who began it.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub enum ReadRound {
+    Leader(u64),
+    Front(FrontRound),
 }
 
 /// Encoded by hand, because protobuf walks every message twice and copies its entries. Its numbers are packed, since

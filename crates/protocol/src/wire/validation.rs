@@ -50,7 +50,7 @@ impl Recipient {
     #[inline]
     fn takes(self, message: &LedgerMessage) -> bool {
         match *message {
-            LedgerMessage::WhoLeads => true,
+            LedgerMessage::WhoLeads | LedgerMessage::ConfirmTerm(_) => true,
             LedgerMessage::Ask { stamp, ref query, .. } => {
                 stamp <= TIMESTAMP_MAX && self.answers(query)
             }
@@ -133,7 +133,7 @@ impl Recipient {
             Query::Lookup(identity) => self.holds(identity.owner),
             Query::Balances { wallets, .. } => holds_all(wallets, READ_WALLETS_MAX),
             Query::Scan { scan, .. } => scan.wallet().is_none_or(|wallet| self.holds(wallet)),
-            Query::Newest => true,
+            Query::Newest(_) => true,
         }
     }
 

@@ -1,15 +1,19 @@
 //! Confirms for strong reads that a leader still leads, with no entry and no sync (Raft's ReadIndex).
 //!
-//! The leader asks the other voters in numbered *rounds*. A follower answers at once, from memory, if it would
-//! acknowledge an entry of that term. So a round that a majority has answered began before any successor was elected.
+//! The leader asks the other voters in numbered *rounds*. A follower that would acknowledge an entry tells its term at
+//! once, from memory. So a round that a majority has answered in our term began before any successor was elected.
+//!
+//! A front in another region begins a round itself, as it sends its reads. The followers answer to the leader all the
+//! same, and the answer from the front's own region arrives with the reads. That saves them a round trip.
 //!
 //! The library's own ReadIndex rides on heartbeats, whose answers wait for the follower's disk. Nor can it take back
 //! an answer when its sender turns out to be a twin. `models/read_index.pml` has the argument.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use meridian_model::{Few, NodeId};
-use meridian_protocol::wire::{LogEnd, ReplicaId, ReplicaMessage};
+use meridian_protocol::wire::{FrontRound, LogEnd, ReadRound, ReplicaId, ReplicaMessage};
+use meridian_time::Monotonic;
 
 use super::Replica;
 use crate::Context;
@@ -18,6 +22,8 @@ use crate::Context;
 const OPEN_ROUNDS_MAX: usize = 512;
 /// A follower in our region with this many unanswered is slow or cut off, and more would only pile up for it.
 const IN_FLIGHT_NEAR: usize = 8;
+/// The reads of any more wait for a round of our own.
+const FRONT_ROUNDS_MAX: usize = 1 << 14;
 
 #[derive(Default)]
 pub struct ReadIndex {
@@ -29,6 +35,21 @@ pub struct ReadIndex {
     open: VecDeque<u64>,
     followers: Vec<Follower>,
     begun_at_tick: u64,
+    /// The fronts' rounds that some voter has yet to answer.
+    of_fronts: BTreeMap<FrontRound, FrontAnswers>,
+}
+
+struct FrontAnswers {
+    since: Monotonic,
+    /// Each with the index at which its log ended.
+    followers: Vec<(ReplicaId, u64)>,
+}
+
+/// A front's round that a majority has answered.
+pub struct ConfirmedRound {
+    pub round: FrontRound,
+    /// Once all voters have: how many of the entries that we have yet to apply any of them had.
+    pub held_ahead: Option<usize>,
 }
 
 struct Follower {
@@ -48,6 +69,15 @@ impl ReadIndex {
 
     pub(super) fn forget(&mut self, node: NodeId) {
         self.followers.retain(|it| it.id.node() != node);
+        self.of_fronts.values_mut().for_each(|it| it.followers.retain(|it| it.0.node() != node));
+    }
+
+    fn enter_term(&mut self, term: u64) {
+        if std::mem::replace(&mut self.term, term) != term {
+            self.open.clear();
+            self.followers.clear();
+            self.of_fronts.clear();
+        }
     }
 }
 
@@ -61,10 +91,7 @@ impl Replica {
     /// As a serving leader. Returns false if too many are open.
     pub fn begin_read_round(&mut self, lane: &mut Context) -> bool {
         let (term, rounds) = (self.term(), &mut self.read_index);
-        if std::mem::replace(&mut rounds.term, term) != term {
-            rounds.open.clear();
-            rounds.followers.clear();
-        }
+        rounds.enter_term(term);
         if rounds.open.len() >= OPEN_ROUNDS_MAX {
             return false;
         }
@@ -84,10 +111,11 @@ impl Replica {
         for follower in &mut self.read_index.followers {
             follower.in_flight = follower.in_flight.saturating_sub(1);
         }
+        let forgotten = lane.turn.now - lane.turn.profile.silence;
+        self.read_index.of_fronts.retain(|_, it| it.since > forgotten);
         if is_late && self.leads() && term == self.term() {
-            let end = self.log_end();
             for to in self.electorate().filter(|&voter| voter != self.id) {
-                self.tell(lane, to.node(), ReplicaMessage::ConfirmTerm { to, end, round: begun });
+                self.tell(lane, to.node(), ReplicaMessage::ConfirmTerm { to, round: begun });
             }
             // The voters may have become fewer.
             self.count_confirmations(begun);
@@ -96,7 +124,7 @@ impl Replica {
 
     /// Asks the followers that have not had the newest round, and have room for it.
     fn ask_for_confirmation(&mut self, lane: &mut Context) {
-        let (end, round) = (self.log_end(), self.read_index.begun);
+        let round = self.read_index.begun;
         for to in Few::from_iter(self.electorate().filter(|&voter| voter != self.id)) {
             let limit = match lane.turn.is_in_our_region(to.node()) {
                 true => IN_FLIGHT_NEAR,
@@ -111,27 +139,63 @@ impl Replica {
             };
             if follower.asked < round && follower.in_flight < limit {
                 (follower.asked, follower.in_flight) = (round, follower.in_flight + 1);
-                self.tell(lane, to.node(), ReplicaMessage::ConfirmTerm { to, end, round });
+                self.tell(lane, to.node(), ReplicaMessage::ConfirmTerm { to, round });
             }
         }
     }
 
-    /// As a follower. The leader's log ends at `end`, in its own term. Its messages come in order, so ours is
-    /// longer only if the leader was put back to a snapshot.
-    pub fn confirm_term(&self, lane: &mut Context, leader: NodeId, end: LogEnd, round: u64) {
+    /// As a follower.
+    pub fn confirm_term(&self, lane: &mut Context, leader: NodeId, round: ReadRound) {
         let counts = self.has_saved_its_rejoining() && self.members.voters.contains(&self.id);
-        let is_sound = !self.log().is_damaged.get();
-        if counts && is_sound && self.term() == end.term && self.log_end() <= end {
-            self.tell(lane, leader, ReplicaMessage::TermConfirmed { from: self.id, round });
+        if counts && !self.log().is_damaged.get() && !self.is_frozen() {
+            let end = LogEnd { term: self.term(), ..self.log_end() };
+            self.tell(lane, leader, ReplicaMessage::TermConfirmed { from: self.id, end, round });
         }
     }
 
-    pub fn term_confirmed(&mut self, lane: &mut Context, from: ReplicaId, round: u64) {
-        let is_current = self.leads() && self.read_index.term == self.term();
+    pub fn term_confirmed(
+        &mut self,
+        lane: &mut Context,
+        (from, end): (ReplicaId, LogEnd),
+        round: ReadRound,
+    ) -> Option<ConfirmedRound> {
+        // A longer log may have entries that we lost by being put back to a snapshot.
+        if !self.leads() || end.term != self.term() || end.index > self.log_end().index {
+            return None;
+        }
+        self.read_index.enter_term(end.term);
+        match round {
+            ReadRound::Front(round) => self.hear_for_front(lane.turn.now, (from, end.index), round),
+            ReadRound::Leader(round) => {
+                self.hear_for_own_round(lane, from, round);
+                None
+            }
+        }
+    }
+
+    fn hear_for_front(
+        &mut self,
+        now: Monotonic,
+        answer: (ReplicaId, u64),
+        round: FrontRound,
+    ) -> Option<ConfirmedRound> {
+        let first = || FrontAnswers { since: now, followers: vec![] };
+        let mut answers = self.read_index.of_fronts.remove(&round).unwrap_or_else(first);
+        answers.followers.push(answer);
+        let has_answered = |voter| answers.followers.iter().any(|it| it.0 == voter);
+        let is_confirmed = self.is_majority_with_us(has_answered);
+        let is_complete = self.electorate().all(|voter| voter == self.id || has_answered(voter));
+        let held = answers.followers.iter().map(|it| it.1).max().filter(|_| is_complete);
+        if !is_complete && self.read_index.of_fronts.len() < FRONT_ROUNDS_MAX {
+            self.read_index.of_fronts.insert(round, answers);
+        }
+        let held_ahead = held.map(|index| index.saturating_sub(self.applied.index) as usize);
+        is_confirmed.then_some(ConfirmedRound { round, held_ahead })
+    }
+
+    fn hear_for_own_round(&mut self, lane: &mut Context, from: ReplicaId, round: u64) {
         let ReadIndex { open, followers, .. } = &mut self.read_index;
-        let Some(follower) = followers.iter_mut().find(|it| is_current && it.id == from) else {
-            return;
-        };
+        let Some(follower) = followers.iter_mut().find(|it| it.id == from) else { return };
         follower.in_flight =
             if round >= follower.asked { 0 } else { follower.in_flight.saturating_sub(1) };
         if open.binary_search(&round).is_ok() {
@@ -143,15 +207,18 @@ impl Replica {
         }
     }
 
+    /// As for entries, a voter stops counting when its drop is proposed.
+    fn is_majority_with_us(&self, has_answered: impl Fn(ReplicaId) -> bool) -> bool {
+        let counts =
+            |&it: &ReplicaId| it == self.id || self.dropping != Some(it) && has_answered(it);
+        2 * self.electorate().filter(counts).count() > self.electorate().count()
+    }
+
     fn count_confirmations(&mut self, round: u64) {
         let followers = &self.read_index.followers;
-        let has_answered = |&voter: &ReplicaId| {
-            // As for entries, a voter stops counting when its drop is proposed.
-            let counts = self.dropping != Some(voter);
-            voter == self.id
-                || counts && followers.iter().any(|it| it.id == voter && it.answered >= round)
-        };
-        if 2 * self.electorate().filter(has_answered).count() > self.electorate().count() {
+        let has_answered =
+            |voter| followers.iter().any(|it| it.id == voter && it.answered >= round);
+        if self.is_majority_with_us(has_answered) {
             self.read_index.confirmed = round;
             while self.read_index.open.pop_front_if(|open| *open <= round).is_some() {}
         }

@@ -373,6 +373,23 @@ impl Escrow {
     pub fn oldest_claim(&self, slot: Slot) -> Option<Timestamp> {
         self.wallets.get(&slot)?.oldest()
     }
+
+    /// The wallet's undecided claims with stamps up to `at`, oldest first.
+    #[inline]
+    pub fn claims_up_to(
+        &self,
+        slot: Slot,
+        at: Timestamp,
+    ) -> impl DoubleEndedIterator<Item = &Claim> {
+        let (lone, many) = match self.wallets.get(&slot) {
+            None => (None, None),
+            Some(Claims::Lone(claim)) => (Some(claim).filter(|it| it.stamp <= at), None),
+            Some(Claims::Contended(it)) => {
+                (None, Some(it.claims.range(..it.claims.partition_point(|it| it.stamp <= at))))
+            }
+        };
+        lone.into_iter().chain(many.into_iter().flatten()).filter(|it| it.is_open)
+    }
 }
 
 #[inline(always)]

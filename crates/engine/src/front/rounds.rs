@@ -1,0 +1,47 @@
+//! A front asks the followers of a far leader to confirm its term, at the same time as it sends that leader strong reads.
+//!
+//! The leader counts their answers, and asks them itself if those fail to come. So nothing here waits or is repeated.
+
+use meridian_model::{Endpoint, GroupId};
+use meridian_protocol::wire::{CallId, FrontRound, LedgerMessage};
+use rustc_hash::FxHashMap;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::lane::Lane;
+
+/// Each group's last round, and the turn in which it began.
+#[derive(Default)]
+pub struct Rounds(FxHashMap<GroupId, (u64, FrontRound)>);
+
+impl Rounds {
+    /// The round for a strong read that is being sent to `leader`. It must begin after the read
+    /// did, so only the reads of one turn share it.
+    #[inline]
+    pub fn join(
+        &mut self,
+        lane: &mut Lane,
+        (call, group): (CallId, GroupId),
+        leader: Endpoint,
+    ) -> Option<FrontRound> {
+        // Where queues are longer than the trip, more messages would cost more time than they save.
+        if lane.turn.is_in_our_region(leader.node)
+            || lane.peers.is_laggard(&lane.turn, leader, meridian_time::Span::ZERO)
+        {
+            return None;
+        }
+        let turn = lane.turn.counters.turns;
+        if let Some(&(_, round)) = self.0.get(&group).filter(|it| it.0 == turn) {
+            return Some(round);
+        }
+        // A machine that is put back to a snapshot has the same calls, but not the same nanoseconds.
+        let counter = lane.turn.counter().as_nanos().to_le_bytes();
+        let round = FrontRound::new(xxh3_64_with_seed(&counter, call))?;
+        self.0.insert(group, (turn, round));
+        for follower in lane.turn.possible_replicas(group, false) {
+            if follower != leader && !lane.peers.is_sick(&lane.turn, follower.node) {
+                lane.peers.tell(follower, group, LedgerMessage::ConfirmTerm(round));
+            }
+        }
+        Some(round)
+    }
+}
