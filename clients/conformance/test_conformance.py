@@ -80,6 +80,9 @@ def test_a_payment_is_seen_by_every_kind_of_read(healthy, name):
     assert client.ask("lookup", a + 1, id) == [paid]
     assert client.ask("lookup", a, id) == ["nothing"]
     assert client.ask("balances", 0, a + 1, a)[0].split()[1:] == ["70", "129"]
+    leased_at, *leased = client.ask("balances", "leased", a + 1, a)[0].split()
+    assert int(leased_at) > at and leased == ["70", "129"]
+    assert client.ask("settled", a) == ["129 0 0"]
     assert client.ask("balances", at - 1, a) == [f"{at - 1} 100"]
     cursor = healthy.json("statement", a)["postings"][0]["cursor"]
     assert client.ask("statement", a) == [f"{at} {a + 1} {id} {cursor}"]

@@ -147,6 +147,9 @@ func Stale(age time.Duration) ReadAt { return ReadAt{pb.ReadAt_KIND_STALE, max(i
 // Unblocked is the newest that no undecided transfer holds up.
 func Unblocked() ReadAt { return ReadAt{kind: pb.ReadAt_KIND_UNBLOCKED} }
 
+// Leased is as fresh as Strong if the clocks that order transfers are right. It saves a round trip between regions.
+func Leased() ReadAt { return ReadAt{kind: pb.ReadAt_KIND_LEASED} }
+
 func (at ReadAt) encode() *pb.ReadAt { return &pb.ReadAt{Kind: at.kind, Nanos: at.nanos} }
 
 // A Snapshot has balances in the order in which they were asked for.

@@ -40,6 +40,28 @@ func (c *Client) Wallets(ctx context.Context, at ReadAt, wallets ...uint64) ([]W
 	return states, Timestamp(reply.GetTimestamp()), err
 }
 
+// A SettledBalance leaves out the undecided transfers, and gives the most that they can take and add.
+type SettledBalance struct {
+	Balance                       int64
+	DebitsInDoubt, CreditsInDoubt uint64
+}
+
+// SettledBalances is a leased read of up to 16 wallets that waits for no undecided transfer.
+func (c *Client) SettledBalances(ctx context.Context, wallets ...uint64) ([]SettledBalance, Timestamp, error) {
+	var t tries
+	if len(wallets) > 0 {
+		t.wallet = wallets[0]
+	}
+	request := &pb.SettledBalancesRequest{Wallets: append([]uint64(nil), wallets...), Seen: c.seen.Load()}
+	reply, err := retry(ctx, c, t, unary(c, pb.LedgerClient.SettledBalances, request))
+	var balances []SettledBalance
+	for _, b := range reply.GetBalances() {
+		balances = append(balances, SettledBalance{b.Balance, b.DebitsInDoubt, b.CreditsInDoubt})
+	}
+	c.Observe(Timestamp(reply.GetTimestamp()))
+	return balances, Timestamp(reply.GetTimestamp()), err
+}
+
 // Holds lists a wallet's open holds in one snapshot, soonest to expire first. An error ends the list.
 func (c *Client) Holds(ctx context.Context, wallet uint64, at ReadAt) iter.Seq2[OpenHold, error] {
 	return func(yield func(OpenHold, error) bool) {

@@ -84,8 +84,12 @@ def run(client: meridian.Client, words: list[str]) -> Iterator[Line]:
         case ["lookup", owner, id]:
             found = client.lookup(int(owner), int(id))
             yield (found.state,) if found.outcome is None else result_line(found.outcome)
+        case ["settled", wallet]:
+            for settled in client.settled_balances([int(wallet)]).balances.values():
+                yield settled.balance, settled.debits_in_doubt, settled.credits_in_doubt
         case ["balances", at, *asked]:
-            snapshot = client.balances(map(int, asked), int(at) or None)
+            read_at = meridian.LEASED if at == "leased" else int(at) or None
+            snapshot = client.balances(map(int, asked), read_at)
             yield snapshot.timestamp, *snapshot.balances.values()
         case ["statement", wallet, *after]:
             for posting in client.statement(int(wallet), after[0] if after else 0):

@@ -154,6 +154,20 @@ impl TryFrom<pb::LookupReply> for Found {
     }
 }
 
+impl From<meridian_model::SettledBalance> for pb::SettledBalance {
+    fn from(it: meridian_model::SettledBalance) -> Self {
+        let meridian_model::SettledBalance { balance, debits_in_doubt, credits_in_doubt } = it;
+        Self { balance, debits_in_doubt, credits_in_doubt }
+    }
+}
+
+impl From<pb::SettledBalance> for meridian_model::SettledBalance {
+    fn from(wire: pb::SettledBalance) -> Self {
+        let pb::SettledBalance { balance, debits_in_doubt, credits_in_doubt } = wire;
+        Self { balance, debits_in_doubt, credits_in_doubt }
+    }
+}
+
 impl From<ReadAt> for pb::ReadAt {
     fn from(at: ReadAt) -> Self {
         let (kind, nanos) = match at {
@@ -161,6 +175,7 @@ impl From<ReadAt> for pb::ReadAt {
             ReadAt::Timestamp(timestamp) => (Kind::Timestamp, timestamp.as_nanos()),
             ReadAt::Stale(age) => (Kind::Stale, age.as_nanos().max(0)),
             ReadAt::Unblocked => (Kind::Unblocked, 0),
+            ReadAt::Leased => (Kind::Leased, 0),
         };
         Self { kind: kind.into(), nanos }
     }
@@ -173,6 +188,7 @@ impl TryFrom<pb::ReadAt> for ReadAt {
         match (Kind::try_from(wire.kind), wire.nanos) {
             (Ok(Kind::Strong), 0) => Ok(Self::Strong),
             (Ok(Kind::Unblocked), 0) => Ok(Self::Unblocked),
+            (Ok(Kind::Leased), 0) => Ok(Self::Leased),
             (Ok(Kind::Timestamp), nanos) => Ok(Self::Timestamp(Timestamp::from_nanos(nanos))),
             (Ok(Kind::Stale), nanos @ 0..) => Ok(Self::Stale(Span::from_nanos(nanos))),
             _ => Err(Malformed("a read's kind is unknown, or its `nanos` does not suit the kind")),

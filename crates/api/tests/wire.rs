@@ -64,6 +64,7 @@ fn batch(rng: &mut SmallRng) -> (pb::Batch, Vec<Request>) {
         let times = [
             ReadAt::Strong,
             ReadAt::Unblocked,
+            ReadAt::Leased,
             ReadAt::Stale(Span::MAX),
             ReadAt::Timestamp(Timestamp::MAX),
         ];

@@ -178,10 +178,15 @@ async fn run(client: &Client, words: &[&str]) -> Result<Vec<String>, Error> {
                 Found::Final(found) => result_line(Ok(found.1)),
             });
         }
+        ["settled", wallet] => {
+            let it = client.settled_balances(&[parse(wallet)]).await?.balances[0];
+            lines.push(format!("{} {} {}", it.balance, it.debits_in_doubt, it.credits_in_doubt));
+        }
         ["balances", at, ref wallets @ ..] => {
-            let at = match parse(at) {
-                0 => ReadAt::Strong,
-                nanos => ReadAt::Timestamp(Timestamp::from_nanos(nanos)),
+            let at = match at {
+                "0" => ReadAt::Strong,
+                "leased" => ReadAt::Leased,
+                nanos => ReadAt::Timestamp(Timestamp::from_nanos(parse(nanos))),
             };
             let wallets = Vec::from_iter(wallets.iter().map(|wallet| parse(wallet)));
             let snapshot = client.balances(&wallets, at).await?;

@@ -193,7 +193,7 @@ impl Request {
             Self::Transfer(transfer) => transfer.legs.len() / 4,
             Self::Balances { .. } if self.asks_every_group() => EVERY_GROUP_WEIGHT - 1,
             Self::Balances { wallets, .. } => wallets.len() / 4,
-            Self::Wallets { wallets, .. } => wallets.len() / 4,
+            Self::Wallets { wallets, .. } | Self::Settled { wallets } => wallets.len() / 4,
             Self::Open { wallets, .. } => wallets.len() / 64,
             // The page itself is read later, in the time that is set aside for bulk reads.
             Self::Scan { .. } => PAGE_WEIGHT - 1,
@@ -211,7 +211,11 @@ impl Request {
             }
             Self::Wallets { wallets, .. } => wallets.len() > SMALL_READ_WALLETS,
             Self::Scan { .. } => true,
-            Self::Open { .. } | Self::Now | Self::Lookup(_) | Self::Find(_) => false,
+            Self::Open { .. }
+            | Self::Now
+            | Self::Lookup(_)
+            | Self::Find(_)
+            | Self::Settled { .. } => false,
         }
     }
 }
@@ -277,9 +281,10 @@ impl Metered {
             Request::Balances { at, .. } => match *at {
                 ReadAt::Timestamp(at) if is_ahead(at) => Self::Future,
                 _ if request.is_bulk() => Self::Wide,
-                ReadAt::Strong | ReadAt::Unblocked => Self::Small,
+                ReadAt::Strong | ReadAt::Leased | ReadAt::Unblocked => Self::Small,
                 ReadAt::Timestamp(_) | ReadAt::Stale(_) => Self::Past,
             },
+            Request::Settled { .. } => Self::Past,
             Request::Scan { scan, .. } if scan.wallet().is_some() => Self::Past,
             Request::Scan { .. } => Self::Page,
         })

@@ -37,6 +37,9 @@ pub enum Request {
     /// At most [`READ_WALLETS_MAX`] wallets, of any groups. Answered by [`Reply::Wallets`].
     /// [`Request::Balances`] of the same wallets picks the timestamp for any other [`ReadAt`].
     Wallets { wallets: Few<WalletId>, at: Timestamp },
+    /// A leased read that waits for no undecided transfer, of at most
+    /// [`SMALL_READ_WALLETS`](crate::limits::SMALL_READ_WALLETS). Answered by [`Reply::Settled`].
+    Settled { wallets: Few<WalletId> },
     /// One page of a long read of one group. Answered by [`Reply::Page`].
     Scan { group: GroupId, at: Timestamp, scan: Scan, limit: u32 },
 }
@@ -45,6 +48,15 @@ impl Request {
     #[inline]
     pub fn is_strong_read(&self) -> bool {
         matches!(self, Self::Balances { at: ReadAt::Strong, .. })
+    }
+
+    /// Whether only its stamp puts it after the transfers that were confirmed before it began.
+    #[inline]
+    pub fn is_ordered_by_clocks(&self) -> bool {
+        matches!(
+            self,
+            Self::Transfer(_) | Self::Balances { at: ReadAt::Leased, .. } | Self::Settled { .. }
+        )
     }
 
     /// It only picks a timestamp, at which any wallet may then be read.
@@ -64,6 +76,46 @@ pub enum ReadAt {
     Stale(Span),
     /// The newest timestamp at which no undecided transfer blocks these wallets.
     Unblocked,
+    /// As fresh as a strong read if the clocks that order transfers are right. It asks no follower.
+    Leased,
+}
+
+/// What is known of a balance while some transfers at or below its timestamp are undecided.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SettledBalance {
+    /// Without those transfers.
+    pub balance: i64,
+    /// The most that they can take from it, and add to it.
+    pub debits_in_doubt: u64,
+    pub credits_in_doubt: u64,
+}
+
+impl SettledBalance {
+    pub const WORDS: usize = 3;
+
+    /// How it travels between lanes.
+    pub fn to_words(self) -> [i64; Self::WORDS] {
+        [self.balance, self.debits_in_doubt.cast_signed(), self.credits_in_doubt.cast_signed()]
+    }
+
+    pub fn all_in(words: &[i64]) -> Vec<Self> {
+        let one = |&[balance, debits, credits]: &[i64; Self::WORDS]| Self {
+            balance,
+            debits_in_doubt: debits.cast_unsigned(),
+            credits_in_doubt: credits.cast_unsigned(),
+        };
+        words.as_chunks().0.iter().map(one).collect()
+    }
+
+    /// `changes` are the undecided transfers' legs.
+    pub fn new(balance: i64, changes: impl IntoIterator<Item = i64>) -> Self {
+        let (mut debits_in_doubt, mut credits_in_doubt) = (0u64, 0u64);
+        for change in changes {
+            let sum = if change < 0 { &mut debits_in_doubt } else { &mut credits_in_doubt };
+            *sum = sum.saturating_add(change.unsigned_abs());
+        }
+        Self { balance, debits_in_doubt, credits_in_doubt }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -231,6 +283,11 @@ pub enum Reply {
     Balances {
         timestamp: Timestamp,
         balances: Few<i64>,
+    },
+    /// In the order asked.
+    Settled {
+        timestamp: Timestamp,
+        balances: Vec<SettledBalance>,
     },
     Page(Box<Page>),
     Failed(Failure),

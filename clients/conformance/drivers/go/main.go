@@ -150,9 +150,17 @@ func run(ctx context.Context, client *meridian.Client, command string, args []st
 		found, err := client.Lookup(ctx, unsigned(args[0]), id(args[1]))
 		words := map[meridian.State]int{meridian.Confirmed: 1, meridian.Declined: 2}[found.State] + 1
 		return [][]any{[]any{found.State, found.Timestamp, found.DeclinedWallet}[:words]}, err
+	case "settled":
+		balances, _, err := client.SettledBalances(ctx, unsigned(args[0]))
+		for _, b := range balances {
+			lines = append(lines, []any{b.Balance, b.DebitsInDoubt, b.CreditsInDoubt})
+		}
+		return lines, err
 	case "balances":
 		at := meridian.Strong()
-		if args[0] != "0" {
+		if args[0] == "leased" {
+			at = meridian.Leased()
+		} else if args[0] != "0" {
 			at = meridian.At(meridian.Timestamp(signed(args[0])))
 		}
 		var wallets []uint64

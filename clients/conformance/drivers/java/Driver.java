@@ -200,14 +200,21 @@ public final class Driver {
       case "lookup" ->
           lines.add(
               foundLine(client.lookup(parseUnsignedLong(words.get(1)), id(words.get(2))).join()));
+      case "settled" -> {
+        var snapshot = client.settledBalances(List.of(parseUnsignedLong(words.get(1)))).join();
+        for (var it : snapshot.balances()) {
+          lines.add(it.balance() + " " + it.debitsInDoubt() + " " + it.creditsInDoubt());
+        }
+      }
       case "balances" -> {
-        long at = parseLong(words.get(1));
+        var at =
+            switch (words.get(1)) {
+              case "0" -> ReadAt.STRONG;
+              case "leased" -> ReadAt.LEASED;
+              default -> ReadAt.time(Instant.EPOCH.plusNanos(parseLong(words.get(1))));
+            };
         var wallets = words.stream().skip(2).map(Long::parseUnsignedLong).toList();
-        var snapshot =
-            client
-                .balances(
-                    wallets, at == 0 ? ReadAt.STRONG : ReadAt.time(Instant.EPOCH.plusNanos(at)))
-                .join();
+        var snapshot = client.balances(wallets, at).join();
         lines.add(
             nanos(snapshot.time())
                 + " "

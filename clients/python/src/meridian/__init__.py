@@ -5,6 +5,7 @@ from meridian._client import Client
 from meridian._errors import Conflict, Denied, HalfApplied, Invalid, MeridianError, Refused, Unknown
 from meridian._feed import Complete, Decided, Event, Opening
 from meridian._values import (
+    LEASED,
     UNBLOCKED,
     After,
     Amendment,
@@ -23,6 +24,8 @@ from meridian._values import (
     Outcome,
     Posting,
     ReadAt,
+    SettledBalance,
+    SettledBalances,
     Snapshot,
     Stale,
     Status,
@@ -35,6 +38,7 @@ from meridian._values import (
 )
 
 __all__ = [
+    "LEASED",
     "UNBLOCKED",
     "After",
     "Amendment",
@@ -65,6 +69,8 @@ __all__ = [
     "Posting",
     "ReadAt",
     "Refused",
+    "SettledBalance",
+    "SettledBalances",
     "Snapshot",
     "Stale",
     "Status",

@@ -34,6 +34,8 @@ from meridian._values import (
     Outcome,
     Posting,
     ReadAt,
+    SettledBalance,
+    SettledBalances,
     Snapshot,
     Total,
     Transfer,
@@ -262,6 +264,19 @@ class AsyncClient:
         self._note(reply.timestamp)
         states = map(_operations.decode_wallet, reply.wallets)
         return Wallets(reply.timestamp, dict(zip(read.wallets, states, strict=True)))
+
+    async def settled_balances(self, wallets: Iterable[int]) -> SettledBalances:
+        """A leased read of up to 16 wallets that waits for no undecided transfer."""
+        read = Read(wallets, None, self._deadline())
+        request = ledger.SettledBalancesRequest(wallets=read.wallets)
+        links, answer = self._session().links, ledger.SettledBalancesReply
+        reply = await _calls.read(links, read, "SettledBalances", request, answer)
+        self._note(reply.timestamp)
+        balances = {
+            wallet: SettledBalance(it.balance, it.debits_in_doubt, it.credits_in_doubt)
+            for wallet, it in zip(read.wallets, reply.balances, strict=True)
+        }
+        return SettledBalances(reply.timestamp, balances)
 
     def holds(self, wallet: int, at: ReadAt = None) -> AsyncGenerator[OpenHold, None]:
         """The wallet's open holds in one snapshot, soonest to expire first."""

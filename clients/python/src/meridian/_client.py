@@ -23,6 +23,7 @@ from meridian._values import (
     Outcome,
     Posting,
     ReadAt,
+    SettledBalances,
     Snapshot,
     Transfer,
     WalletBalance,
@@ -146,6 +147,10 @@ class Client:
     def wallets(self, wallets: Iterable[int], at: ReadAt = None) -> Wallets:
         """The same, with what each has held and its terms."""
         return _run(self._inner.wallets(list(wallets), at))
+
+    def settled_balances(self, wallets: Iterable[int]) -> SettledBalances:
+        """A leased read of up to 16 wallets that waits for no undecided transfer."""
+        return _run(self._inner.settled_balances(list(wallets)))
 
     def holds(self, wallet: int, at: ReadAt = None) -> Iterator[OpenHold]:
         """The wallet's open holds in one snapshot, soonest to expire first."""

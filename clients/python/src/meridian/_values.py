@@ -196,6 +196,21 @@ class Snapshot:
 
 
 @dataclass(frozen=True, slots=True)
+class SettledBalance:
+    """It leaves out the undecided transfers, and gives the most that they can take and add."""
+
+    balance: int
+    debits_in_doubt: int
+    credits_in_doubt: int
+
+
+@dataclass(frozen=True, slots=True)
+class SettledBalances:
+    timestamp: int
+    balances: Mapping[int, SettledBalance]
+
+
+@dataclass(frozen=True, slots=True)
 class Commit:
     timestamp: int
     transfer: Transfer
@@ -261,7 +276,15 @@ class Unblocked(enum.Enum):
 UNBLOCKED: Final = Unblocked.UNBLOCKED
 """The newest snapshot that no undecided transfer holds up."""
 
-ReadAt: TypeAlias = int | datetime | Stale | Unblocked | None
+
+class Leased(enum.Enum):
+    LEASED = enum.auto()
+
+
+LEASED: Final = Leased.LEASED
+"""As fresh as the default if the clocks that order transfers are right. It asks no follower."""
+
+ReadAt: TypeAlias = int | datetime | Stale | Unblocked | Leased | None
 """Which snapshot to read: a time, or by default one with every transfer confirmed so far."""
 
 After: TypeAlias = str | int | datetime

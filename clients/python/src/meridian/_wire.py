@@ -3,7 +3,7 @@
 import operator
 from datetime import UTC, datetime, timedelta
 
-from meridian._values import UNBLOCKED, After, Outcome, Posting, ReadAt, Stale, Transfer
+from meridian._values import LEASED, UNBLOCKED, After, Outcome, Posting, ReadAt, Stale, Transfer
 from meridian.v1 import ledger_pb2 as ledger
 from meridian.v1 import types_pb2 as pb
 
@@ -57,6 +57,8 @@ def decode_outcome(wire: pb.Outcome) -> Outcome:
 def encode_at(at: ReadAt) -> pb.ReadAt:
     if at is None:
         return pb.ReadAt(kind=pb.ReadAt.KIND_STRONG)
+    if at is LEASED:
+        return pb.ReadAt(kind=pb.ReadAt.KIND_LEASED)
     if at is UNBLOCKED:
         return pb.ReadAt(kind=pb.ReadAt.KIND_UNBLOCKED)
     if isinstance(at, Stale):

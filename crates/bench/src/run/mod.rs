@@ -19,6 +19,7 @@ use anyhow::{Context, ensure};
 use meridian_client::{Client, Options};
 use meridian_cluster::ClusterFile;
 use meridian_history::{History, Part};
+use meridian_model::ReadAt;
 use meridian_time::{Monotonic, Span, Timestamp};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::Runtime;
@@ -94,6 +95,8 @@ pub struct Config {
     pub drift_ppm: Option<u32>,
     /// Holds to place beforehand, which stay open. The load's payers must have money to spare.
     pub open_holds: u64,
+    /// How the load reads present balances. The check holds leased reads to the same as strong ones.
+    pub reads: ReadAt,
 }
 
 impl Config {
@@ -110,6 +113,7 @@ impl Config {
             callers: None,
             drift_ppm: None,
             open_holds: 0,
+            reads: ReadAt::Strong,
         }
     }
 
@@ -290,6 +294,7 @@ impl<'a> Bench<'a> {
             "the start time has passed; open the wallets first, with --open-only"
         );
         Ok(Origin {
+            reads: self.config.reads,
             counter: now() + wait,
             time: present.earliest + wait,
             prepared: present.earliest,

@@ -24,6 +24,8 @@ pub(super) struct Origin {
     pub time: Timestamp,
     /// A timestamp at which the wallets were open.
     pub prepared: Timestamp,
+    /// See [`Config::reads`](super::Config::reads).
+    pub reads: ReadAt,
 }
 
 impl Origin {
@@ -51,7 +53,7 @@ impl Origin {
             }
             Op::Read { wallets, ago_us } => {
                 let past = |ago| (present - span_us(ago)).max(self.prepared);
-                let at = ago_us.map_or(ReadAt::Strong, |ago| ReadAt::Timestamp(past(ago)));
+                let at = ago_us.map_or(self.reads, |ago| ReadAt::Timestamp(past(ago)));
                 Some(Item::Read { wallets: wallets.clone(), at })
             }
             Op::Apply(operation) => {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use meridian_client::Role;
+use meridian_client::{Role, SettledBalances};
 use meridian_model::{Found, Identity, ReadAt, WalletId};
 use meridian_time::Timestamp;
 use serde::Serialize;
@@ -104,6 +104,12 @@ pub struct Balance {
     /// Take the newest snapshot that no undecided transfer holds up.
     #[arg(long, group = "snapshot")]
     unblocked: bool,
+    /// Trust the leaders' leases and the clocks, and so save a strong read's round trip to the followers.
+    #[arg(long, group = "snapshot")]
+    leased: bool,
+    /// Like --leased, but wait for no undecided transfer, and show their amounts. Up to 16 wallets.
+    #[arg(long, group = "snapshot")]
+    settled: bool,
     #[command(flatten)]
     session: Session,
 }
@@ -122,12 +128,17 @@ impl Balance {
             held: &'a [i64],
         }
         let (client, _) = self.session.connect(Role::Auditor)?;
+        let wallets = numbers::all(&self.wallets);
+        if self.settled {
+            let snapshot = self.session.explain(client.settled_balances(&wallets).await)?;
+            return self.print_settled(&wallets, snapshot);
+        }
         let at = match self.stale {
             Some(age) => ReadAt::Stale(age.into()),
             None if self.unblocked => ReadAt::Unblocked,
+            None if self.leased => ReadAt::Leased,
             None => self.session.explain(read_at(self.at, &client).await)?,
         };
-        let wallets = numbers::all(&self.wallets);
         let snapshot = self.session.explain(client.wallets(&wallets, at).await)?;
         let (balances, held): (Vec<_>, Vec<_>) =
             snapshot.wallets.iter().map(|it| (it.posted, it.held)).unzip();
@@ -142,6 +153,35 @@ impl Balance {
                 table(["wallet", "balance", "held"], rows)
             };
             format!("{table}as of {} ({ts})", date(*ts))
+        })
+    }
+
+    fn print_settled(&self, wallets: &[WalletId], snapshot: SettledBalances) -> anyhow::Result<()> {
+        #[derive(Serialize)]
+        struct Report<'a> {
+            #[serde(flatten, serialize_with = "ts_and_time")]
+            ts: Timestamp,
+            #[serde(serialize_with = "all_exact")]
+            wallets: &'a [WalletId],
+            #[serde(serialize_with = "all_exact")]
+            settled: &'a [i64],
+            #[serde(serialize_with = "all_exact")]
+            debits_in_doubt: &'a [u64],
+            #[serde(serialize_with = "all_exact")]
+            credits_in_doubt: &'a [u64],
+        }
+        let SettledBalances { timestamp: ts, balances } = snapshot;
+        let columns =
+            balances.iter().map(|it| (it.balance, it.debits_in_doubt, it.credits_in_doubt));
+        let (settled, debits_in_doubt, credits_in_doubt): &(Vec<_>, Vec<_>, Vec<_>) =
+            &columns.clone().collect();
+        let report = Report { ts, wallets, settled, debits_in_doubt, credits_in_doubt };
+        self.session.output.print(&report, |_| {
+            let rows = wallets.iter().zip(columns).map(|(wallet, (settled, debits, credits))| {
+                [wallet.to_string(), settled.to_string(), debits.to_string(), credits.to_string()]
+            });
+            let table = table(["wallet", "settled", "debits in doubt", "credits in doubt"], rows);
+            format!("{table}as of {} ({ts})", date(ts))
         })
     }
 }

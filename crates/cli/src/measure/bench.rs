@@ -9,6 +9,7 @@ use meridian_bench::{
     Callers, Config, Load, Mix, PartReport, Report, Run, StartAt, Surge, Workload,
 };
 use meridian_history::{Part, Trace};
+use meridian_model::ReadAt;
 
 use crate::common::{ClusterArg, Output, Usage, seconds};
 
@@ -65,6 +66,9 @@ pub struct Args {
     /// timestamps against the time that passed between them.
     #[arg(long, value_name = "PPM")]
     drift_ppm: Option<u32>,
+    /// How the load reads present balances.
+    #[arg(long, default_value = "strong")]
+    reads: Reads,
     #[command(flatten)]
     output: Output,
 
@@ -95,6 +99,21 @@ pub struct Args {
     /// Open the wallets and stop.
     #[arg(long, help_heading = PARTS)]
     open_only: bool,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum Reads {
+    Strong,
+    Leased,
+}
+
+impl From<Reads> for ReadAt {
+    fn from(reads: Reads) -> Self {
+        match reads {
+            Reads::Strong => Self::Strong,
+            Reads::Leased => Self::Leased,
+        }
+    }
 }
 
 impl Args {
@@ -133,6 +152,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let config = Config {
         load,
         open_holds: args.open_holds,
+        reads: args.reads.into(),
         warmup,
         deadline,
         patience,

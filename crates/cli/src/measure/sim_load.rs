@@ -67,6 +67,9 @@ pub struct Args {
     /// Seconds for which a request is retried before it counts as missed.
     #[arg(long, value_parser = seconds, default_value = "10")]
     deadline: Duration,
+    /// How the load reads present balances.
+    #[arg(long, default_value = "strong")]
+    reads: super::bench::Reads,
     /// The first client's work takes so many percent of the usual time.
     #[arg(long, value_name = "PERCENT", default_value_t = 100)]
     slow_client: u32,
@@ -171,7 +174,14 @@ impl Args {
             return Err(Usage(problem).into());
         }
         let Self { warmup, deadline, senders, region, .. } = self;
-        let config = Config { warmup, deadline, senders, region, ..Config::new(load) };
+        let config = Config {
+            warmup,
+            deadline,
+            senders,
+            region,
+            reads: self.reads.into(),
+            ..Config::new(load)
+        };
         let mut run = LoadRun::new(self.shape(&size)?, config, seed);
         run.slow_client = self.slow_client.into();
         run.hiccups = self.hiccup.clone();

@@ -29,7 +29,7 @@ pub use feed::Events;
 pub use long::Audit;
 pub use open::Opened;
 use tries::{Effect, Peer};
-pub use wallets::Wallets;
+pub use wallets::{SettledBalances, Wallets};
 
 type Waiter = oneshot::Sender<Result<Answer, Error>>;
 

@@ -1,7 +1,7 @@
 //! Reads of what wallets have held, and of their terms.
 
 use meridian_api::{Malformed, pb};
-use meridian_model::{OpenHold, ReadAt, WalletId, WalletState};
+use meridian_model::{OpenHold, ReadAt, SettledBalance, WalletId, WalletState};
 use meridian_time::Timestamp;
 
 use super::Client;
@@ -12,6 +12,13 @@ pub struct Wallets {
     pub timestamp: Timestamp,
     /// In the order asked.
     pub wallets: Vec<WalletState>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SettledBalances {
+    pub timestamp: Timestamp,
+    /// In the order asked.
+    pub balances: Vec<SettledBalance>,
 }
 
 fn decoded<W, T: TryFrom<W, Error = Malformed>>(wire: Vec<W>) -> Result<Vec<T>, Error> {
@@ -31,6 +38,20 @@ impl Client {
         let timestamp = Timestamp::from_nanos(reply.timestamp);
         self.0.seen.raise(timestamp);
         Ok(Wallets { timestamp, wallets: decoded(reply.wallets)? })
+    }
+
+    /// A leased read of up to 16 wallets that waits for no undecided transfer, and gives their amounts instead.
+    pub async fn settled_balances(&self, wallets: &[WalletId]) -> Result<SettledBalances, Error> {
+        let near = self.routes().to_read(wallets.first().copied().unwrap_or(0));
+        let reply = self.call(near, |mut to| async move {
+            let (wallets, seen) = (wallets.to_vec(), self.0.seen.nanos());
+            to.ledger.settled_balances(pb::SettledBalancesRequest { wallets, seen }).await
+        });
+        let reply = reply.await?;
+        let timestamp = Timestamp::from_nanos(reply.timestamp);
+        self.0.seen.raise(timestamp);
+        let balances = reply.balances.into_iter().map(Into::into).collect();
+        Ok(SettledBalances { timestamp, balances })
     }
 
     /// Gives the wallet's open holds to `each`, soonest to expire first. Returns the snapshot's timestamp.

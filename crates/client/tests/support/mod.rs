@@ -203,6 +203,13 @@ impl pb::ledger_server::Ledger for StandIn {
         Err(Status::unimplemented("the stand-in keeps no terms"))
     }
 
+    async fn settled_balances(
+        &self,
+        _: Request<pb::SettledBalancesRequest>,
+    ) -> Answer<pb::SettledBalancesReply> {
+        Err(Status::unimplemented("the stand-in has no transfers in doubt"))
+    }
+
     async fn holds(
         &self,
         _: Request<pb::HoldsRequest>,

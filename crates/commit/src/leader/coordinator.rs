@@ -376,14 +376,9 @@ impl<B: Book> Leader<'_, B> {
         if self.leadership.attempts.get(serial).is_some() {
             return;
         }
-        let Ok(decision) = self.ledger.book.decision(identity) else {
+        let Ok(committed) = self.ledger.commit_of(serial, identity) else {
             return self.tell_not_leading(from, None);
         };
-        let committed = decision
-            .filter(|decision| {
-                decision.attempt == serial && decision.outcome.verdict == Verdict::Confirmed
-            })
-            .map(|decision| decision.outcome.timestamp);
         self.lane.turn.counters.inquiry_commits += u64::from(committed.is_some());
         self.lane.turn.counters.inquiry_aborts += u64::from(committed.is_none());
         self.tell_result((from, participant, 0), serial, committed);

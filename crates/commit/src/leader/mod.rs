@@ -25,6 +25,7 @@ mod reads;
 mod recall;
 mod reconcile;
 mod remote_attempts;
+mod stopped;
 mod strong;
 mod tables;
 mod transfers;
@@ -141,6 +142,7 @@ pub struct Leadership {
     /// Transfers that have lost, and when each is tried again.
     resting: BTreeSet<(Monotonic, Identity)>,
     expire_at: Monotonic,
+    ask_stopped_at: Monotonic,
     /// Since the last thorough sweep. Between two batches the tables are empty, which tells nothing.
     most_under_way: usize,
     openings: Openings,
@@ -216,6 +218,7 @@ impl Leadership {
             patient: VecDeque::new(),
             resting: BTreeSet::new(),
             expire_at: lane.turn.now + meridian_protocol::timing::EXPIRY,
+            ask_stopped_at: Monotonic::ZERO,
             most_under_way: 0,
             openings: Openings::default(),
             reads: BlockedReads::new(lane.turn.config.seed),
@@ -550,6 +553,7 @@ impl<B: Book> Leader<'_, B> {
         if thorough {
             self.sweep_attempts();
             self.sweep_remote_attempts();
+            self.ask_stopped_owners();
             self.sweep_wallet_checks();
             self.expire_parked();
             self.leadership.sweep_planning(self.lane.turn.now);
@@ -562,7 +566,6 @@ impl<B: Book> Leader<'_, B> {
             self.leadership.prepares.outbox.shrink(needed);
             self.leadership.commits.shrink(needed);
             self.leadership.escrow.shrink(needed);
-            self.leadership.unconfirmed.shrink();
             self.leadership.spare_transfers.shrink(needed);
         }
         // In a busy group the next entry is about to come anyway.

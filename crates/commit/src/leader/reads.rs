@@ -9,7 +9,7 @@
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 
-use meridian_model::{Endpoint, Few, Found, WalletId};
+use meridian_model::{Endpoint, Few, Found, SettledBalance, WalletId};
 use meridian_protocol::ports::{Book, Safeguard, Slot, Unreadable};
 use meridian_protocol::wire::{Answer, FrontRound, MovedUp, Query, ReadMode};
 use meridian_protocol::{Caller, timing};
@@ -389,6 +389,18 @@ impl<B: Book> Leader<'_, B> {
         }
     }
 
+    fn settled(&self, slot: Slot, at: Timestamp) -> Result<SettledBalance, Obstacle> {
+        let claims = || self.leadership.escrow.claims_up_to(slot, at);
+        // Its amount is forgotten, but a successor may yet commit it. Our own next entry decides that.
+        if claims().any(|it| it.is_forgone()) {
+            return Err(Obstacle::Other);
+        }
+        Ok(SettledBalance::new(
+            self.ledger.book.balance_at(slot, at)?,
+            claims().map(|it| it.change),
+        ))
+    }
+
     fn balances(
         &mut self,
         wallets: &[WalletId],
@@ -403,6 +415,9 @@ impl<B: Book> Leader<'_, B> {
                 Err(unknown) => return Ok(Answer::Invalid(unknown)),
             };
             match self.leadership.escrow.oldest_claim(slot) {
+                _ if how == ReadMode::Settled => {
+                    balances.extend(self.settled(slot, at)?.to_words())
+                }
                 Some(stamp) if stamp <= at && how != ReadMode::Unblocked => {
                     return Err(Obstacle::Claim(slot));
                 }

@@ -13,7 +13,7 @@
 //! brings its other groups up to that.
 //! `models/strong.pml` and `voted.pml` have the rules.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use meridian_model::{Endpoint, WalletId};
 use meridian_protocol::Caller;
@@ -24,9 +24,8 @@ use meridian_time::{Span, Timestamp};
 use super::front_rounds::FrontRounds;
 use super::reads::Obstacle;
 use super::{Leader, Leadership};
+use crate::ledger::PrepareNumber;
 
-/// The places that an empty queue keeps of those that a burst gave it.
-const QUEUE_KEPT: usize = 512;
 /// They gather for as long as one Prepare stays open.
 const STEPS_MAX: usize = 4_096;
 /// A read looks at so many of a wallet's claims, and takes any older one for another group's.
@@ -107,10 +106,16 @@ impl Overshoots {
     }
 }
 
-/// Answers that wait for their round. One that was long blocked may wait behind a later round's.
+type HeldAnswer = (Caller, Timestamp, Answer);
+
+/// Answers that wait for their round.
 #[derive(Default)]
 pub struct Unconfirmed {
-    answers: VecDeque<(u64, Caller, Timestamp, Answer)>,
+    /// By round. In one queue, a read that had been blocked would wait behind those of later rounds.
+    answers: BTreeMap<u64, Vec<HeldAnswer>>,
+    len: usize,
+    /// Every Prepare below this is known to be decided.
+    decided_below: PrepareNumber,
     /// Whether a read has arrived since the last round began.
     pub needs_round: bool,
     begun: u64,
@@ -133,11 +138,7 @@ impl Unconfirmed {
     }
 
     pub(super) fn fronts(&self) -> impl Iterator<Item = Endpoint> {
-        self.answers.iter().map(|it| it.1.front)
-    }
-
-    pub(super) fn shrink(&mut self) {
-        self.answers.shrink_to(2 * self.answers.len().max(QUEUE_KEPT));
+        self.answers.values().flatten().map(|it| it.0.front)
     }
 }
 
@@ -220,9 +221,13 @@ impl<B: Book> Leader<'_, B> {
     }
 
     /// The same for all the group's wallets.
-    pub(super) fn newest_of_all(&self, voted: Timestamp) -> Result<Timestamp, Obstacle> {
-        let is_decided = voted <= self.ledger.safe_time();
-        is_decided.then_some(self.ledger.state.closed).ok_or(Obstacle::Other)
+    pub(super) fn newest_of_all(&mut self, voted: Timestamp) -> Result<Timestamp, Obstacle> {
+        let (state, first) = (&self.ledger.state, &mut self.leadership.unconfirmed.decided_below);
+        let undecided = state.prepared.iter_from(*first).find(|it| it.1.committed.is_none());
+        *first = undecided.map_or(state.prepared.next_number(), |it| it.0);
+        let is_decided = undecided.map_or(voted <= state.closed, |it| voted < it.1.stamp);
+        let newest = state.closed.max(self.leadership.overshoots.prepared_by(voted));
+        is_decided.then_some(newest).ok_or(Obstacle::Other)
     }
 
     #[inline]
@@ -233,22 +238,26 @@ impl<B: Book> Leader<'_, B> {
         after: Timestamp,
         answer: Answer,
     ) {
-        if round <= self.leadership.unconfirmed.confirmed {
+        let unconfirmed = &mut self.leadership.unconfirmed;
+        if round <= unconfirmed.confirmed {
             self.answer(caller, after, answer);
-        } else if self.leadership.unconfirmed.answers.len() >= self.lane.turn.config.limits.requests
-        {
+        } else if unconfirmed.len >= self.lane.turn.config.limits.requests {
             self.answer(caller, after, Answer::Again);
         } else {
-            self.leadership.unconfirmed.answers.push_back((round, caller, after, answer));
+            unconfirmed.len += 1;
+            unconfirmed.answers.entry(round).or_default().push((caller, after, answer));
         }
     }
 
     pub(super) fn answer_confirmed(&mut self) {
-        let confirmed = self.leadership.unconfirmed.confirmed;
-        while let Some((_, caller, after, answer)) =
-            self.leadership.unconfirmed.answers.pop_front_if(|first| first.0 <= confirmed)
+        while let Some(first) = self.leadership.unconfirmed.answers.first_entry()
+            && *first.key() <= self.leadership.unconfirmed.confirmed
         {
-            self.answer(caller, after, answer);
+            let answers = first.remove();
+            self.leadership.unconfirmed.len -= answers.len();
+            for (caller, after, answer) in answers {
+                self.answer(caller, after, answer);
+            }
         }
     }
 }

@@ -1,6 +1,8 @@
 //! Answers from the book. The caller has made sure that nothing can change at or below `at`.
 
-use meridian_model::{Few, Found, Identity, Invalid, Page, Rows, Scan, WalletBalance, WalletId};
+use meridian_model::{
+    Few, Found, Identity, Invalid, Page, Rows, Scan, SettledBalance, WalletBalance, WalletId,
+};
 use meridian_protocol::ports::{Account, Book, Slot, Unreadable};
 use meridian_protocol::wire::{Answer, ReadMode};
 use meridian_time::Timestamp;
@@ -29,6 +31,8 @@ impl<B: Book> Ledger<B> {
                 Ok((slot, _)) if how == ReadMode::States => {
                     balances.extend(self.wallet_at(slot, at)?.to_words())
                 }
+                Ok((slot, _)) if how == ReadMode::Settled => balances
+                    .extend(SettledBalance::new(self.book.balance_at(slot, at)?, []).to_words()),
                 Ok((slot, _)) => balances.push(self.book.balance_at(slot, at)?),
                 Err(unknown) => return Ok(Answer::Invalid(unknown)),
             }

@@ -2,8 +2,7 @@
 
 use meridian_links::Sent;
 use meridian_model::{
-    Few, GroupId, ReadAt, Reply, Request, Rows, Scan, Sharding, Transfer, WalletId, WalletState,
-    prefetch_whole,
+    Few, GroupId, ReadAt, Reply, Request, Rows, Scan, Sharding, Transfer, WalletId, prefetch_whole,
 };
 use meridian_protocol::ports::Ticket;
 use meridian_protocol::wire::{Answer, CallId, FrontRound, MovedUp, Query, ReadMode, Sequence};
@@ -108,6 +107,10 @@ impl Call {
                 asking.add_wallets(wallets, sharding, true);
                 asking.balances.resize(wallets.len() * ReadMode::States.width(), 0);
             }
+            Request::Settled { wallets } => {
+                asking.add_wallets(wallets, sharding, false);
+                asking.balances.resize(wallets.len() * ReadMode::Settled.width(), 0);
+            }
         }
         asking.unanswered
     }
@@ -142,6 +145,9 @@ impl Call {
             }
             (Answer::Balances(words), Request::Wallets { .. }) => {
                 words.len() == asking.places_in(group).len() * ReadMode::States.width()
+            }
+            (Answer::Balances(words), Request::Settled { .. }) => {
+                words.len() == asking.places_in(group).len() * ReadMode::Settled.width()
             }
             (Answer::Blocked(stamp), Request::Balances { at: ReadAt::Unblocked, .. }) => {
                 *stamp <= self.stamp
@@ -218,12 +224,15 @@ impl Asking {
             Request::Transfer(transfer) => Query::Transfer(transfer.clone()),
             Request::Lookup(identity) | Request::Find(identity) => Query::Lookup(*identity),
             Request::Scan { scan, limit, .. } => Query::Scan { scan: *scan, limit: *limit },
-            Request::Balances { wallets, .. } | Request::Wallets { wallets, .. } => {
+            Request::Balances { wallets, .. }
+            | Request::Wallets { wallets, .. }
+            | Request::Settled { wallets } => {
                 let places = &self.places[self.places_in(group)];
                 let wallets = places.iter().map(|place| wallets[usize::from(place.1)]).collect();
                 let how = match request {
                     Request::Balances { at: ReadAt::Unblocked, .. } => ReadMode::Unblocked,
                     Request::Wallets { .. } => ReadMode::States,
+                    Request::Settled { .. } => ReadMode::Settled,
                     _ if is_strong => ReadMode::Strong(round),
                     _ => ReadMode::Waiting,
                 };
@@ -234,20 +243,15 @@ impl Asking {
 
     pub fn fill(&mut self, group: GroupId, balances: &[i64]) {
         let places = &self.places[self.places_in(group)];
-        if self.balances.len() == self.places.len() {
-            scatter(places, balances, &mut self.balances);
-        } else {
-            let states = balances.as_chunks::<{ WalletState::WORDS }>().0;
-            scatter(places, states, self.balances.as_chunks_mut().0);
+        let width = self.balances.len() / self.places.len();
+        assert_eq!(
+            places.len() * width,
+            balances.len(),
+            "P3: a read came back with wallets missing"
+        );
+        for (place, words) in places.iter().zip(balances.chunks(width)) {
+            self.balances[usize::from(place.1) * width..][..width].copy_from_slice(words);
         }
-    }
-}
-
-#[inline]
-fn scatter<T: Copy>(places: &[(GroupId, u16)], answers: &[T], all: &mut [T]) {
-    assert_eq!(places.len(), answers.len(), "P3: a read came back with wallets missing");
-    for (place, &answer) in places.iter().zip(answers) {
-        all[usize::from(place.1)] = answer;
     }
 }
 

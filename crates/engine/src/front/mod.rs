@@ -17,7 +17,8 @@ mod witness;
 
 use meridian_model::{
     CommitWait, Endpoint, Failure, Few, GroupId, Invalid, OPEN_WALLETS_MAX, Overload,
-    READ_WALLETS_MAX, ReadAt, Refusal, Reply, Request, Sharding, Verdict, WalletState,
+    READ_WALLETS_MAX, ReadAt, Refusal, Reply, Request, SettledBalance, Sharding, Verdict,
+    WalletState,
 };
 use meridian_protocol::ports::{Effect, RequestTime, Safeguard, Ticket};
 use meridian_protocol::timing;
@@ -175,7 +176,7 @@ impl Front {
         let (arrived, stamp, stage) = (lane.turn.now, Timestamp::ZERO, Stage::Stamping);
         let is_hasty = self.may_hasten(lane, &request);
         let is_unconfirmed = request.is_strong_read() && lane.turn.keeps(Safeguard::ReadRound);
-        let is_transfer = matches!(request, Request::Transfer(_));
+        let is_ordered_by_clocks = request.is_ordered_by_clocks();
         let since = lane.peers.links.next_sequence();
         let call = |id| Call {
             id,
@@ -199,7 +200,7 @@ impl Front {
             self.start(lane, id, at);
         } else if is_hasty {
             self.stamp(lane, id, lane.order.first_stamp(&lane.turn, own));
-        } else if lane.order.needs_second_clock(&lane.turn) && is_transfer {
+        } else if lane.order.needs_second_clock(&lane.turn) && is_ordered_by_clocks {
             self.witnesses.enqueue_transfer(lane, id);
         } else if lane.order.needs_second_clock(&lane.turn) {
             self.witnesses.enqueue(lane, id);
@@ -231,9 +232,8 @@ impl Front {
             }
             while let Some((first, id)) = self.witnesses.next_stamped(round) {
                 self.witnesses.soon_stamped().inspect(|&later| self.calls.prefetch(later));
-                let is_transfer = |it: &mut Call| matches!(it.request, Request::Transfer(_));
                 if lane.order.needs_third_clock(&lane.turn)
-                    && self.calls.get(id).is_some_and(is_transfer)
+                    && self.calls.get(id).is_some_and(|it| it.request.is_ordered_by_clocks())
                 {
                     self.witnesses.await_third(lane, from, (first, id), stamp);
                 } else {
@@ -304,6 +304,9 @@ impl Front {
                 Request::Now => None,
                 Request::Open { .. } => Some(Reply::Opened { timestamp: stamp, created: 0 }),
                 Request::Wallets { .. } => Some(Reply::Wallets(vec![])),
+                Request::Settled { .. } => {
+                    Some(Reply::Settled { timestamp: stamp, balances: vec![] })
+                }
                 _ => Some(Reply::Balances { timestamp: stamp, balances: Few::default() }),
             };
             call.window.take().inspect(|&window| self.admission.finish(lane.turn.now, window));
@@ -401,7 +404,7 @@ impl Front {
             // The leader knows that time had come further than our stamp: see `Past::least_stamp`.
             Answer::Balances(_) | Answer::Invalid(_)
                 if after > call.stamp
-                    && matches!(call.request, Request::Balances { at: ReadAt::Strong, .. }) =>
+                    && (call.request.is_strong_read() || call.request.is_ordered_by_clocks()) =>
             {
                 lane.turn.counters.reads_moved_up += 1;
                 let id = self.calls.renumber(id);
@@ -417,6 +420,10 @@ impl Front {
                 let balances = std::mem::take(&mut asking.balances);
                 match call.request {
                     Request::Wallets { .. } => Reply::Wallets(WalletState::all_in(&balances)),
+                    Request::Settled { .. } => Reply::Settled {
+                        timestamp: call.stamp,
+                        balances: SettledBalance::all_in(&balances),
+                    },
                     _ => Reply::Balances { timestamp: call.stamp, balances },
                 }
             }
@@ -587,6 +594,7 @@ fn check(request: &Request, sharding: Sharding) -> Result<(), Invalid> {
         Request::Balances { wallets, .. } | Request::Wallets { wallets, .. } => {
             wallets.len() <= READ_WALLETS_MAX
         }
+        Request::Settled { wallets } => wallets.len() <= meridian_model::limits::SMALL_READ_WALLETS,
         Request::Scan { group, scan, .. } if let Some(wallet) = scan.wallet() => {
             sharding.group_of(wallet) == *group
         }
@@ -662,6 +670,7 @@ fn reply(lane: &mut Lane, ticket: Ticket, reply: Reply) {
         Reply::Lookup(_)
         | Reply::Find { .. }
         | Reply::Wallets(_)
+        | Reply::Settled { .. }
         | Reply::Balances { .. }
         | Reply::Page(_) => &mut counters.reads,
         Reply::Failed(Failure::Invalid(_)) => &mut counters.invalid,

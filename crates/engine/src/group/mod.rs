@@ -120,6 +120,11 @@ impl<B: Book> Group<B> {
                 WalletCheckResult::Unsure,
             );
         }
+        if let &LedgerMessage::Inquire { serial, participant, identity } = message
+            && self.answers_for_a_leader()
+        {
+            self.ledger.answer_inquiry(lane.for_leader(), (from, participant), serial, identity);
+        }
         // P4: without a clock we start nothing. Finishing what others decided needs none.
         let starts_work = matches!(message, LedgerMessage::Ask { .. } | LedgerMessage::Prepares(_));
         self.has_far_coordinator |=
@@ -129,7 +134,8 @@ impl<B: Book> Group<B> {
                 self.askers.push(from);
             }
         } else if let &LedgerMessage::ConfirmTerm(round) = message {
-            if let Some(leader) = self.replica.leader() {
+            // A sick lane has enough to do, and its answer would seldom be the first.
+            if let (Some(leader), None) = (self.replica.leader(), lane.peers.health.sickness) {
                 let round = ReadRound::Front(round);
                 self.replica.confirm_term(&mut lane.for_replica(), leader.node(), round);
             }
@@ -150,11 +156,16 @@ impl<B: Book> Group<B> {
         }
     }
 
-    /// See [`Book::page_in`]. Only a leader looks for decisions.
+    fn answers_for_a_leader(&self) -> bool {
+        self.replica.leader().is_none() && self.is_sound() && !self.replica.is_frozen()
+    }
+
+    /// See [`Book::page_in`]. A leader's followers look for no decisions.
     #[inline]
     pub fn page_in(&self, read: Read) -> Option<PagingIn> {
-        let is_ours =
-            self.leadership.is_some() || self.is_readable() && !matches!(read, Read::Decision(_));
+        let is_ours = self.leadership.is_some()
+            || self.is_readable()
+                && (!matches!(read, Read::Decision(_)) || self.answers_for_a_leader());
         is_ours.then(|| self.ledger.book.page_in(read))?
     }
 

@@ -128,9 +128,9 @@ impl Lanes {
     pub fn of_request(&self, request: &Request) -> usize {
         let wallet = match request {
             Request::Transfer(transfer) => Some(transfer.identity.owner),
-            Request::Balances { wallets, .. } | Request::Wallets { wallets, .. } => {
-                wallets.first().copied()
-            }
+            Request::Balances { wallets, .. }
+            | Request::Wallets { wallets, .. }
+            | Request::Settled { wallets } => wallets.first().copied(),
             Request::Open { wallets, .. } => wallets.first().copied(),
             Request::Lookup(identity) | Request::Find(identity) => Some(identity.owner),
             Request::Scan { group, .. } => return self.of_group(*group),

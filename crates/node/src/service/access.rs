@@ -113,6 +113,7 @@ impl Permit {
             | Request::Lookup(_)
             | Request::Find(_)
             | Request::Wallets { .. }
+            | Request::Settled { .. }
             | Request::Balances { .. }
             | Request::Scan { .. } => return Ok(()),
         };

@@ -183,6 +183,14 @@ impl pb::ledger_server::Ledger for Ledger {
         snapshot.wallets(wallets).await.map(Response::new)
     }
 
+    async fn settled_balances(
+        &self,
+        call: Call<pb::SettledBalancesRequest>,
+    ) -> Answer<pb::SettledBalancesReply> {
+        let read = super::wallets::settled(caller(&call), Deadline::of(&call), call.into_inner());
+        read.await.map(Response::new)
+    }
+
     async fn holds(&self, call: Call<pb::HoldsRequest>) -> Answer<pb::HoldsReply> {
         let pb::HoldsRequest { wallet, at, seen, after } = *call.get_ref();
         let read = pb::BalancesRequest { wallets: vec![wallet], at, seen };

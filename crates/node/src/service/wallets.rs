@@ -1,7 +1,8 @@
 //! `Wallets` and `Holds`. Each picks a timestamp as a read of balances would, and then reads at it.
+//! `SettledBalances` takes one step.
 
 use meridian_api::pb;
-use meridian_model::limits::PAGE_ROWS;
+use meridian_model::limits::{PAGE_ROWS, SMALL_READ_WALLETS};
 use meridian_model::{Position, ReadAt, Reply, Request, Rows, Scan, Sharding, WalletId};
 use meridian_time::Timestamp;
 use tonic::Status;
@@ -69,5 +70,22 @@ impl Snapshot {
         };
         let holds = holds.into_iter().map(Into::into).collect();
         Ok(pb::HoldsReply { timestamp: self.at.as_nanos(), holds, next })
+    }
+}
+
+pub async fn settled(
+    caller: Caller,
+    deadline: Deadline,
+    pb::SettledBalancesRequest { wallets, seen }: pb::SettledBalancesRequest,
+) -> Result<pb::SettledBalancesReply, Status> {
+    // One too many is enough for the lane to refuse it.
+    let request =
+        Request::Settled { wallets: wallets.into_iter().take(SMALL_READ_WALLETS + 1).collect() };
+    match caller.ask_within(request, deadline, seen).await {
+        Reply::Settled { timestamp, balances } => Ok(pb::SettledBalancesReply {
+            timestamp: timestamp.as_nanos(),
+            balances: balances.into_iter().map(Into::into).collect(),
+        }),
+        other => Err(failure(other)),
     }
 }

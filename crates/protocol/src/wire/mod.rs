@@ -479,13 +479,19 @@ pub enum ReadMode {
     Strong(Option<FrontRound>),
     /// It waits, and each wallet is answered by [`meridian_model::WalletState::to_words`].
     States,
+    /// It waits for no other group, and each wallet is answered by [`meridian_model::SettledBalance::to_words`].
+    Settled,
 }
 
 impl ReadMode {
     /// How many numbers answer it for each wallet.
     #[inline]
     pub fn width(self) -> usize {
-        if self == Self::States { meridian_model::WalletState::WORDS } else { 1 }
+        match self {
+            Self::States => meridian_model::WalletState::WORDS,
+            Self::Settled => meridian_model::SettledBalance::WORDS,
+            _ => 1,
+        }
     }
 }
 

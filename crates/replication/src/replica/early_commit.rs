@@ -5,7 +5,7 @@
 //! committed. That is Raft's own rule, applied at the other end. Across regions it is worth a whole
 //! round trip: the follower is next to the coordinator that waits to hear, and the leader is not.
 
-use meridian_protocol::wire::{LogEnd, ReplicaMessage};
+use meridian_protocol::wire::{LogEnd, ReplicaId, ReplicaMessage};
 
 use super::Replica;
 use crate::Context;
@@ -67,7 +67,10 @@ impl Replica {
             && raft.raft_log.match_term(saved.index, saved.term)
         {
             let followers = self.members.voters.iter().filter(|&&voter| voter != self.id);
-            for &to in followers {
+            // It would be of no use to a slow follower that has yet to be sent the entry.
+            let was_sent =
+                |it: &&ReplicaId| raft.prs().get(it.0).is_some_and(|it| it.next_idx > saved.index);
+            for &to in followers.filter(was_sent) {
                 let message = ReplicaMessage::Saved { to, end: saved };
                 self.tell(lane, to.node(), message);
             }

@@ -11,17 +11,16 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use meridian_model::{Few, NodeId};
+use meridian_model::{Endpoint, Few, NodeId};
+use meridian_protocol::timing;
 use meridian_protocol::wire::{FrontRound, LogEnd, ReadRound, ReplicaId, ReplicaMessage};
-use meridian_time::Monotonic;
+use meridian_time::{Monotonic, Span};
 
 use super::Replica;
-use crate::Context;
+use crate::{Context, View};
 
 /// Beyond this many unanswered rounds, new reads share the one that begins with the next answer.
 const OPEN_ROUNDS_MAX: usize = 512;
-/// A follower in our region with this many unanswered is slow or cut off, and more would only pile up for it.
-const IN_FLIGHT_NEAR: usize = 8;
 /// The reads of any more wait for a round of our own.
 const FRONT_ROUNDS_MAX: usize = 1 << 14;
 
@@ -57,8 +56,25 @@ struct Follower {
     /// The newest round that it was asked, and the newest that it answered while that was open.
     asked: u64,
     answered: u64,
-    /// Bounded like appends, so that a follower which is short of CPU is not buried.
-    in_flight: usize,
+    /// Its questions since the last that it answered, and when each was sent.
+    unanswered: VecDeque<(u64, Monotonic)>,
+}
+
+impl Follower {
+    /// The later its answers are, the rarer its questions. A follower that is short of CPU would otherwise spend a third
+    /// of it on them, and never work off its queue. One that is merely silent is asked at every tick.
+    fn may_be_asked(&self, lane: View, peer: Endpoint) -> bool {
+        let (Some(first), Some(last)) = (self.unanswered.front(), self.unanswered.back()) else {
+            return true;
+        };
+        let (now, links) = (lane.turn.now, &lane.peers.links);
+        let distance = match lane.turn.is_in_our_region(peer.node) {
+            true => Span::ZERO,
+            false => links.trips(peer, now).and_then(|it| it.distance()).unwrap_or(timing::YOUNG),
+        };
+        let gap = now - last.1;
+        gap * 2 >= now - first.1 - distance * 2 || gap >= timing::TICK + links.lag(peer, now)
+    }
 }
 
 impl ReadIndex {
@@ -99,7 +115,7 @@ impl Replica {
         rounds.begun += 1 + u64::from(lane.turn.counter().as_nanos() as u16);
         rounds.open.push_back(rounds.begun);
         lane.turn.counters.read_rounds += 1;
-        self.ask_for_confirmation(lane);
+        self.ask_for_confirmation(lane, false);
         self.count_confirmations(self.read_index.begun);
         true
     }
@@ -108,37 +124,36 @@ impl Replica {
     pub fn repeat_read_round(&mut self, lane: &mut Context) {
         let ReadIndex { begun, confirmed, term, .. } = self.read_index;
         let is_late = std::mem::replace(&mut self.read_index.begun_at_tick, begun) > confirmed;
-        for follower in &mut self.read_index.followers {
-            follower.in_flight = follower.in_flight.saturating_sub(1);
-        }
         let forgotten = lane.turn.now - lane.turn.profile.silence;
         self.read_index.of_fronts.retain(|_, it| it.since > forgotten);
-        if is_late && self.leads() && term == self.term() {
-            for to in self.electorate().filter(|&voter| voter != self.id) {
-                self.tell(lane, to.node(), ReplicaMessage::ConfirmTerm { to, round: begun });
-            }
+        if begun > confirmed && self.leads() && term == self.term() {
+            self.ask_for_confirmation(lane, is_late);
             // The voters may have become fewer.
             self.count_confirmations(begun);
         }
     }
 
-    /// Asks the followers that have not had the newest round, and have room for it.
-    fn ask_for_confirmation(&mut self, lane: &mut Context) {
+    /// Asks the followers that have not had the newest round, or all of them `again`.
+    fn ask_for_confirmation(&mut self, lane: &mut Context, again: bool) {
         let round = self.read_index.begun;
         for to in Few::from_iter(self.electorate().filter(|&voter| voter != self.id)) {
-            let limit = match lane.turn.is_in_our_region(to.node()) {
-                true => IN_FLIGHT_NEAR,
-                false => self.in_flight(lane.view(), to),
-            };
             let followers = &mut self.read_index.followers;
             let follower = match followers.iter().position(|it| it.id == to) {
                 Some(at) => &mut followers[at],
-                None => {
-                    followers.push_mut(Follower { id: to, asked: 0, answered: 0, in_flight: 0 })
-                }
+                None => followers.push_mut(Follower {
+                    id: to,
+                    asked: 0,
+                    answered: 0,
+                    unanswered: VecDeque::new(),
+                }),
             };
-            if follower.asked < round && follower.in_flight < limit {
-                (follower.asked, follower.in_flight) = (round, follower.in_flight + 1);
+            if (again || follower.asked < round)
+                && let Some(peer) = lane.turn.endpoint(to.node(), self.group)
+                && follower.may_be_asked(lane.view(), peer)
+            {
+                follower.asked = round;
+                follower.unanswered.truncate(OPEN_ROUNDS_MAX);
+                follower.unanswered.push_back((round, lane.turn.now));
                 self.tell(lane, to.node(), ReplicaMessage::ConfirmTerm { to, round });
             }
         }
@@ -196,14 +211,13 @@ impl Replica {
     fn hear_for_own_round(&mut self, lane: &mut Context, from: ReplicaId, round: u64) {
         let ReadIndex { open, followers, .. } = &mut self.read_index;
         let Some(follower) = followers.iter_mut().find(|it| it.id == from) else { return };
-        follower.in_flight =
-            if round >= follower.asked { 0 } else { follower.in_flight.saturating_sub(1) };
+        while follower.unanswered.pop_front_if(|it| it.0 <= round).is_some() {}
         if open.binary_search(&round).is_ok() {
             follower.answered = round;
             self.count_confirmations(round);
         }
         if !self.read_index.open.is_empty() {
-            self.ask_for_confirmation(lane);
+            self.ask_for_confirmation(lane, false);
         }
     }
 

@@ -61,9 +61,11 @@ fn check_order(world: &World, first_sent: &FirstSent) -> Judgement {
         let timestamp = match (&call.request, reply) {
             (Request::Now, Reply::Now(now)) => now.earliest,
             (_, Reply::Transfer(outcome)) => outcome.timestamp,
-            (Request::Balances { at: ReadAt::Strong, .. }, Reply::Balances { timestamp, .. }) => {
-                *timestamp
-            }
+            (
+                Request::Balances { at: ReadAt::Strong | ReadAt::Leased, .. },
+                Reply::Balances { timestamp, .. },
+            )
+            | (_, Reply::Settled { timestamp, .. }) => *timestamp,
             _ => return None,
         };
         let is_owed = world.one_clock_at_most_was_wrong(start, end.min(stepped - Span::NANOSECOND));
@@ -104,7 +106,7 @@ pub fn check_timing(world: &World) -> Judgement {
                 (first_sent.get(call), outcome.timestamp, wait)
             }
             (Request::Balances { at, .. }, &Reply::Balances { timestamp, .. }) => match *at {
-                ReadAt::Strong => (call.start, timestamp, wait),
+                ReadAt::Strong | ReadAt::Leased => (call.start, timestamp, wait),
                 // How old is too old is judged by one clock: being stale breaks no promise.
                 ReadAt::Stale(age) if !call.by_wrong_clock => (call.start - age, timestamp, wait),
                 _ => (any, timestamp, wait),
@@ -117,6 +119,7 @@ pub fn check_timing(world: &World) -> Judgement {
             (_, &Reply::Find { timestamp, found: Found::Nothing }) => {
                 (call.start, timestamp.min(end), Span::ZERO)
             }
+            (_, &Reply::Settled { timestamp, .. }) => (call.start, timestamp, wait),
             (_, Reply::Opened { timestamp, .. }) => (any, *timestamp, wait),
             (Request::Scan { at, .. }, Reply::Page(_))
             | (Request::Wallets { at, .. }, Reply::Wallets(_)) => (any, *at, wait),
@@ -273,6 +276,19 @@ impl Judge<'_> {
                 let due: Vec<_> = wallets.iter().copied().map(balance).collect();
                 let same = balances.iter().copied().map(Some).eq(due.iter().copied());
                 require!(same, Whole, "the ledger had {due:?}");
+            }
+            (Request::Settled { wallets }, &Reply::Settled { timestamp, ref balances }) => {
+                require!(wallets.len() == balances.len(), Whole, "wallets are missing");
+                for (&wallet, it) in wallets.iter().zip(balances) {
+                    let due = self.open_at(wallet, timestamp).map(|it| it.balance_at(timestamp));
+                    let least = it.balance.saturating_sub_unsigned(it.debits_in_doubt);
+                    let most = it.balance.saturating_add_unsigned(it.credits_in_doubt);
+                    require!(
+                        (Some(least)..=Some(most)).contains(&due),
+                        Whole,
+                        "wallet {wallet} had {due:?}"
+                    );
+                }
             }
             (&Request::Scan { group, at, scan, limit }, Reply::Page(page)) => {
                 self.page(group, at, scan, limit, page)?;

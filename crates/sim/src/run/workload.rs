@@ -147,10 +147,14 @@ impl Workload {
             _ => {
                 let count = self.dice.pick(&[0, 1, 1, 2, 2, 3, wallets.len()]);
                 let wallets = self.dice.some(&wallets, count).into_iter().collect();
-                let at = match self.dice.below(8) {
+                let at = match self.dice.below(10) {
                     0 => ReadAt::Unblocked,
                     1 => ReadAt::Stale(self.dice.scaled(millis(1), secs(4))),
                     2 | 3 => ReadAt::Timestamp(self.near(now)),
+                    8 if count <= meridian_model::limits::SMALL_READ_WALLETS => {
+                        return Request::Settled { wallets };
+                    }
+                    9 => ReadAt::Leased,
                     _ => ReadAt::Strong,
                 };
                 Request::Balances { wallets, at }

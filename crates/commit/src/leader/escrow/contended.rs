@@ -27,6 +27,13 @@ pub struct Claim {
     pub depth: u32,
 }
 
+impl Claim {
+    /// See [`Escrow::forgo`](super::Escrow::forgo).
+    pub fn is_forgone(&self) -> bool {
+        self.change == 0 && self.kind == ActionKind::Post
+    }
+}
+
 #[derive(Clone, Copy)]
 pub struct Drain {
     /// The age of the waiter that starved. Younger credits yield.

@@ -26,7 +26,8 @@ pub fn window_for(lane: &Lane, request: &Request) -> GroupId {
         Request::Transfer(transfer) => {
             transfer.legs.iter().map(|leg| sharding.group_of(leg.wallet)).max_by_key(risk)
         }
-        Request::Balances { wallets, at: ReadAt::Strong | ReadAt::Unblocked } => {
+        Request::Balances { wallets, at: ReadAt::Strong | ReadAt::Leased | ReadAt::Unblocked }
+        | Request::Settled { wallets } => {
             wallets.iter().map(|&wallet| sharding.group_of(wallet)).max_by_key(risk)
         }
         Request::Open { wallets, .. } => wallets.first().map(|&it| sharding.group_of(it)),
@@ -61,9 +62,8 @@ fn draw(lane: &mut Lane, request: &Request, is_full: bool) -> bool {
     };
     let worst = match request {
         Request::Transfer(transfer) => transfer.legs.iter().map(|leg| delay_of(leg.wallet)).max(),
-        Request::Balances { wallets, at: ReadAt::Strong | ReadAt::Unblocked } => {
-            wallets.iter().copied().map(delay_of).max()
-        }
+        Request::Balances { wallets, at: ReadAt::Strong | ReadAt::Leased | ReadAt::Unblocked }
+        | Request::Settled { wallets } => wallets.iter().copied().map(delay_of).max(),
         // Followers serve the past, and the rest is rare or part of something longer.
         _ => None,
     };

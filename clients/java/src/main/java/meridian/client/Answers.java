@@ -51,6 +51,12 @@ public final class Answers {
   /** In the order in which they were asked for. */
   public record Wallets(Instant time, List<Wallet> wallets) {}
 
+  /** It leaves out the undecided transfers. The most that they can take and add is unsigned. */
+  public record SettledBalance(long balance, long debitsInDoubt, long creditsInDoubt) {}
+
+  /** In the order in which they were asked for. */
+  public record SettledBalances(Instant time, List<SettledBalance> balances) {}
+
   /** What one hold still reserves of one wallet. */
   public record OpenHold(Operation.Identity hold, long amount, Instant expiry) {}
 

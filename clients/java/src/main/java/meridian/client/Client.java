@@ -27,6 +27,8 @@ import meridian.client.Answers.Interval;
 import meridian.client.Answers.OpenHold;
 import meridian.client.Answers.Opened;
 import meridian.client.Answers.Posting;
+import meridian.client.Answers.SettledBalance;
+import meridian.client.Answers.SettledBalances;
 import meridian.client.Answers.Snapshot;
 import meridian.client.Answers.Total;
 import meridian.client.Answers.Wallet;
@@ -35,6 +37,7 @@ import meridian.client.Answers.Wallets;
 import meridian.client.LongRead.Part;
 import meridian.v1.Feed.FeedRequest;
 import meridian.v1.LedgerGrpc;
+import meridian.v1.LedgerOuterClass;
 import meridian.v1.LedgerOuterClass.AuditPart;
 import meridian.v1.LedgerOuterClass.AuditRequest;
 import meridian.v1.LedgerOuterClass.JournalPart;
@@ -44,6 +47,7 @@ import meridian.v1.LedgerOuterClass.LookupRequest;
 import meridian.v1.LedgerOuterClass.NowRequest;
 import meridian.v1.LedgerOuterClass.OpenWalletsReply;
 import meridian.v1.LedgerOuterClass.OpenWalletsRequest;
+import meridian.v1.LedgerOuterClass.SettledBalancesRequest;
 import meridian.v1.LedgerOuterClass.StatementPart;
 import meridian.v1.LedgerOuterClass.StatementRequest;
 import meridian.v1.LedgerOuterClass.WalletRange;
@@ -323,6 +327,21 @@ public final class Client implements AutoCloseable {
                 new Wallets(
                     observed(it.getTimestamp()),
                     it.getWalletsList().stream().map(decode).toList()));
+  }
+
+  /** A leased read of up to 16 wallets that waits for no undecided transfer. */
+  public CompletableFuture<SettledBalances> settledBalances(List<Long> wallets) {
+    var request =
+        SettledBalancesRequest.newBuilder().addAllWallets(wallets).setSeen(links.seen.get());
+    Function<LedgerOuterClass.SettledBalance, SettledBalance> decode =
+        it -> new SettledBalance(it.getBalance(), it.getDebitsInDoubt(), it.getCreditsInDoubt());
+    long first = wallets.isEmpty() ? 0 : wallets.get(0);
+    return read(first, LedgerGrpc.getSettledBalancesMethod(), request.build())
+        .thenApply(
+            it ->
+                new SettledBalances(
+                    observed(it.getTimestamp()),
+                    it.getBalancesList().stream().map(decode).toList()));
   }
 
   /** A wallet's open holds in one snapshot, soonest to expire first. */

@@ -13,6 +13,12 @@ public final class ReadAt {
   /** The newest that no undecided transfer holds up. */
   public static final ReadAt UNBLOCKED = new ReadAt(Kind.KIND_UNBLOCKED, 0);
 
+  /**
+   * As fresh as {@link #STRONG} if the clocks that order transfers are right. It saves a round trip
+   * between regions.
+   */
+  public static final ReadAt LEASED = new ReadAt(Kind.KIND_LEASED, 0);
+
   final Types.ReadAt wire;
 
   private ReadAt(Kind kind, long nanos) {

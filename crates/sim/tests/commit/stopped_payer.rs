@@ -1,0 +1,53 @@
+//! A payer's group stops for good, and leaves a Prepare open on a healthy merchant.
+
+use meridian_model::*;
+use meridian_time::Span;
+
+use crate::story::*;
+
+#[test]
+fn a_settled_read_gives_the_amounts_that_block_a_strong_one() -> Ending {
+    let mut story = Story::begin(1)?;
+    let ([payer], [merchant]) = (story.open(0, [100]), story.open(1, [50]));
+    assert!(story.pays(&[(payer, -1), (merchant, 1)]));
+    let [leader, followers @ ..] = story.nodes(0);
+    story.stop(&followers);
+    story.send(&[(payer, -7), (merchant, 7)]);
+    story.send(&[(payer, 2), (merchant, -2)]);
+    story.wait(MOMENT * 20)?;
+    story.stop(&[leader]);
+
+    let wallets = Few::from_iter([merchant]);
+    let strong = story.ask(1, Request::Balances { wallets: wallets.clone(), at: ReadAt::Strong });
+    assert_eq!(story.reply(strong), Reply::Failed(Refusal::Unavailable.into()));
+    let settled = story.ask(1, Request::Settled { wallets });
+    let due = SettledBalance { balance: 51, debits_in_doubt: 2, credits_in_doubt: 7 };
+    let reply = story.reply(settled);
+    assert!(
+        matches!(&reply, Reply::Settled { balances, .. } if balances[..] == [due]),
+        "{reply:?}"
+    );
+    let wide = story.ask(1, Request::Settled { wallets: [merchant; 17].into_iter().collect() });
+    assert_eq!(story.reply(wide), Reply::Failed(Invalid::Oversized.into()));
+    Ok(())
+}
+
+#[test]
+fn the_last_replica_of_a_stopped_group_tells_of_a_commit_that_the_merchant_missed() -> Ending {
+    let mut story = Story::begin(1)?;
+    let ([payer], [merchant]) = (story.open(0, [100]), story.open(1, [50]));
+    let ([leader, follower, survivor], merchants) = (story.nodes(0), story.nodes(1));
+    let call = story.send(&[(payer, -7), (merchant, 7)]);
+    while story.status(1).open_prepares == 0 {
+        story.wait(Span::from_micros(5))?;
+    }
+    let others = Vec::from_iter(story.world.node_ids().filter(|it| !story.nodes(0).contains(it)));
+    story.mute(leader, &others);
+    assert_eq!(story.verdict(call), Verdict::Confirmed);
+    story.wait(SECOND)?;
+    assert!(story.world.replicas_on(survivor).iter().all(|it| it.open_prepares == 0));
+    story.stop(&[leader, follower]);
+    assert_eq!((story.status(1).open_prepares, story.world.leader_of(1)), (1, Some(merchants[0])));
+    assert_eq!(story.balances(&[merchant]), [57]);
+    Ok(())
+}
