@@ -70,7 +70,8 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [batching](batching.md): one period in place of a dozen mechanisms, and four designs that lost.
 - [rounds](rounds.md): what a round between nodes costs, why lanes keep their own frames, and which waits pay.
 - [performance-of-0.1.0](performance-of-0.1.0.md): the benchmarks of 0.1.0 and the versions before it, with their plots.
-- [read-index](read-index.md): strong reads confirmed from the followers' memory: a third quicker, and not yet shipped.
+- [read-index](read-index.md): strong reads confirmed from the followers' memory: a third quicker, and how its questions buried a starved node.
+- [far-reads](far-reads.md): a strong read across regions in one round trip; leased and settled reads.
 - [unary-calls](unary-calls.md): what one call at a time costs, a short way past tonic, and why a few callers must not wait for company.
 - [main-job](main-job.md): a decline's second round, a period that flapped, and why 600,000 a second does not last.
 - [light-loads](light-loads.md): spending spare latency on CPU.

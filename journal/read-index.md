@@ -1,6 +1,6 @@
 # Strong reads without an entry or a sync
 
-**This is built and measured, but not shipped,** because [two fault tests fail](#why-it-was-taken-back). `bf42726f` has it, and reverting `fab46449` brings it back. The files named here are in that commit.
+It was [taken back](#why-it-was-taken-back) once, and has [come back](#what-the-two-failures-were). [far-reads](far-reads.md) builds on it.
 
 ## The problem
 Since [two frozen machines](two-frozen-machines.md) served a stale read, a leader had committed an entry for each strong read. So a read waited for a majority's disks, and was slower than a transfer:
@@ -54,7 +54,22 @@ So the bound on questions was not the whole cure, or no cure at all. Neither fai
 Of four campaigns of 1,000 fresh seeds on earlier builds, three were clean. The fourth had a capture that shared out its hold ambiguously, which `1bbb5d92` is thought to have mended.
 A second reader found no fault, in a build from before voters could be dropped. The fix for handovers stands by itself, and is in the product (`4809c3f5`): the ring in `cut_links.rs` failed without it. Nobody else has reviewed it.
 
+## What the two failures were
+**The starved payers.** We counted one starved node's messages in the trace of seed 1. Once it was slow, its appends fell to under 10 in half a second, as they should.
+But questions and answers stayed at about 100, each in a frame of its own, and `Saved` at 30 to 40. By their sizes that was about 40% of all that the node could do, so its queue never drained.
+A Prepare that the merchant had taken before the delay showed stayed open for over four seconds.
+The bound of eight had leaked: each tick gave a place back, and also asked every follower again whatever its places.
+
+- The bound is gone. A follower is now asked only when the gap since its last question is half the age of its oldest unanswered one. That is two or three questions for each of its round trips, however slow it is.
+- `Saved` no longer goes to a follower that has not been sent the entry, which ignored it.
+- A sick lane answers no front's round.
+
+Seeds 1 to 7 then served 92 to 94%. **Seed 8 still served 42%.** All three replicas of one payer's group are starved there. Its leader began a handover that it could not finish,
+and the other 63 nodes asked it who leads over 300 times a second. No bound on our questions mends that, and the merchant cannot take a Prepare back.
+
+**The lost packets.** The test wants no more handovers than leads lost by election. In 12 seeds we saw one handback that was called off, because its own packets stalled. Each such one is tried again, and so counts twice.
+We did not trace the seed that failed, so this is the likely cause and no more. A leader at home now waits with a handback until the link has stopped stalling.
+
 ## Not done
-- The front could ask the leader and a near follower at once, which saves two hops, and a round trip across regions.
 - A lookup that finds nothing still commits an entry.
 - A group that has had no read for 150 ms needs an entry for its lease.

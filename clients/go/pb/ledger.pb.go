@@ -697,6 +697,174 @@ func (x *BalancesReply) GetBalances() []int64 {
 	return nil
 }
 
+type SettledBalancesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 16.
+	Wallets       []uint64 `protobuf:"fixed64,1,rep,packed,name=wallets,proto3" json:"wallets,omitempty"`
+	Seen          int64    `protobuf:"fixed64,2,opt,name=seen,proto3" json:"seen,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SettledBalancesRequest) Reset() {
+	*x = SettledBalancesRequest{}
+	mi := &file_meridian_v1_ledger_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SettledBalancesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SettledBalancesRequest) ProtoMessage() {}
+
+func (x *SettledBalancesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_ledger_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SettledBalancesRequest.ProtoReflect.Descriptor instead.
+func (*SettledBalancesRequest) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *SettledBalancesRequest) GetWallets() []uint64 {
+	if x != nil {
+		return x.Wallets
+	}
+	return nil
+}
+
+func (x *SettledBalancesRequest) GetSeen() int64 {
+	if x != nil {
+		return x.Seen
+	}
+	return 0
+}
+
+type SettledBalancesReply struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Timestamp int64                  `protobuf:"fixed64,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// In the order asked.
+	Balances      []*SettledBalance `protobuf:"bytes,2,rep,name=balances,proto3" json:"balances,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SettledBalancesReply) Reset() {
+	*x = SettledBalancesReply{}
+	mi := &file_meridian_v1_ledger_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SettledBalancesReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SettledBalancesReply) ProtoMessage() {}
+
+func (x *SettledBalancesReply) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_ledger_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SettledBalancesReply.ProtoReflect.Descriptor instead.
+func (*SettledBalancesReply) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *SettledBalancesReply) GetTimestamp() int64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *SettledBalancesReply) GetBalances() []*SettledBalance {
+	if x != nil {
+		return x.Balances
+	}
+	return nil
+}
+
+// In the snapshot, the wallet will turn out to have from `balance` - `debits_in_doubt` to
+// `balance` + `credits_in_doubt`.
+type SettledBalance struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Balance        int64                  `protobuf:"fixed64,1,opt,name=balance,proto3" json:"balance,omitempty"`
+	DebitsInDoubt  uint64                 `protobuf:"fixed64,2,opt,name=debits_in_doubt,json=debitsInDoubt,proto3" json:"debits_in_doubt,omitempty"`
+	CreditsInDoubt uint64                 `protobuf:"fixed64,3,opt,name=credits_in_doubt,json=creditsInDoubt,proto3" json:"credits_in_doubt,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *SettledBalance) Reset() {
+	*x = SettledBalance{}
+	mi := &file_meridian_v1_ledger_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SettledBalance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SettledBalance) ProtoMessage() {}
+
+func (x *SettledBalance) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_ledger_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SettledBalance.ProtoReflect.Descriptor instead.
+func (*SettledBalance) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *SettledBalance) GetBalance() int64 {
+	if x != nil {
+		return x.Balance
+	}
+	return 0
+}
+
+func (x *SettledBalance) GetDebitsInDoubt() uint64 {
+	if x != nil {
+		return x.DebitsInDoubt
+	}
+	return 0
+}
+
+func (x *SettledBalance) GetCreditsInDoubt() uint64 {
+	if x != nil {
+		return x.CreditsInDoubt
+	}
+	return 0
+}
+
 // Items are laid out in columns, which decode without an allocation per item: item i is entry i of
 // each column. A column of lists is stored flat, beside a column of their lengths. Tags are the
 // client's own, and come back with the answers.
@@ -717,7 +885,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[10]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -729,7 +897,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[10]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -742,7 +910,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Batch) GetTransfers() *TransferColumns {
@@ -792,7 +960,7 @@ type BatchedOperation struct {
 
 func (x *BatchedOperation) Reset() {
 	*x = BatchedOperation{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[11]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -804,7 +972,7 @@ func (x *BatchedOperation) String() string {
 func (*BatchedOperation) ProtoMessage() {}
 
 func (x *BatchedOperation) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[11]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -817,7 +985,7 @@ func (x *BatchedOperation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchedOperation.ProtoReflect.Descriptor instead.
 func (*BatchedOperation) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BatchedOperation) GetTag() uint64 {
@@ -866,7 +1034,7 @@ type TransferColumns struct {
 
 func (x *TransferColumns) Reset() {
 	*x = TransferColumns{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[12]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +1046,7 @@ func (x *TransferColumns) String() string {
 func (*TransferColumns) ProtoMessage() {}
 
 func (x *TransferColumns) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[12]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +1059,7 @@ func (x *TransferColumns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferColumns.ProtoReflect.Descriptor instead.
 func (*TransferColumns) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TransferColumns) GetTags() []uint64 {
@@ -990,7 +1158,7 @@ type ReadColumns struct {
 
 func (x *ReadColumns) Reset() {
 	*x = ReadColumns{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[13]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +1170,7 @@ func (x *ReadColumns) String() string {
 func (*ReadColumns) ProtoMessage() {}
 
 func (x *ReadColumns) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[13]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +1183,7 @@ func (x *ReadColumns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadColumns.ProtoReflect.Descriptor instead.
 func (*ReadColumns) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadColumns) GetTags() []uint64 {
@@ -1084,7 +1252,7 @@ type Answers struct {
 
 func (x *Answers) Reset() {
 	*x = Answers{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[14]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +1264,7 @@ func (x *Answers) String() string {
 func (*Answers) ProtoMessage() {}
 
 func (x *Answers) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[14]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1277,7 @@ func (x *Answers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answers.ProtoReflect.Descriptor instead.
 func (*Answers) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Answers) GetConfirmed() *ConfirmedColumns {
@@ -1164,7 +1332,7 @@ type ConfirmedColumns struct {
 
 func (x *ConfirmedColumns) Reset() {
 	*x = ConfirmedColumns{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[15]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1176,7 +1344,7 @@ func (x *ConfirmedColumns) String() string {
 func (*ConfirmedColumns) ProtoMessage() {}
 
 func (x *ConfirmedColumns) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[15]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1189,7 +1357,7 @@ func (x *ConfirmedColumns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmedColumns.ProtoReflect.Descriptor instead.
 func (*ConfirmedColumns) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ConfirmedColumns) GetTags() []uint64 {
@@ -1219,7 +1387,7 @@ type DeclinedColumns struct {
 
 func (x *DeclinedColumns) Reset() {
 	*x = DeclinedColumns{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[16]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1399,7 @@ func (x *DeclinedColumns) String() string {
 func (*DeclinedColumns) ProtoMessage() {}
 
 func (x *DeclinedColumns) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[16]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1412,7 @@ func (x *DeclinedColumns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclinedColumns.ProtoReflect.Descriptor instead.
 func (*DeclinedColumns) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DeclinedColumns) GetTags() []uint64 {
@@ -1288,7 +1456,7 @@ type BalanceColumns struct {
 
 func (x *BalanceColumns) Reset() {
 	*x = BalanceColumns{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[17]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1468,7 @@ func (x *BalanceColumns) String() string {
 func (*BalanceColumns) ProtoMessage() {}
 
 func (x *BalanceColumns) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[17]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1481,7 @@ func (x *BalanceColumns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceColumns.ProtoReflect.Descriptor instead.
 func (*BalanceColumns) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *BalanceColumns) GetTags() []uint64 {
@@ -1355,7 +1523,7 @@ type FailedItems struct {
 
 func (x *FailedItems) Reset() {
 	*x = FailedItems{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[18]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1535,7 @@ func (x *FailedItems) String() string {
 func (*FailedItems) ProtoMessage() {}
 
 func (x *FailedItems) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[18]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1548,7 @@ func (x *FailedItems) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailedItems.ProtoReflect.Descriptor instead.
 func (*FailedItems) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FailedItems) GetTags() []uint64 {
@@ -1408,7 +1576,7 @@ type RoutesRequest struct {
 
 func (x *RoutesRequest) Reset() {
 	*x = RoutesRequest{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[19]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1588,7 @@ func (x *RoutesRequest) String() string {
 func (*RoutesRequest) ProtoMessage() {}
 
 func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[19]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1601,7 @@ func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesRequest.ProtoReflect.Descriptor instead.
 func (*RoutesRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RoutesRequest) GetMembersFromEpoch() uint32 {
@@ -1460,7 +1628,7 @@ type RoutesReply struct {
 
 func (x *RoutesReply) Reset() {
 	*x = RoutesReply{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[20]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1472,7 +1640,7 @@ func (x *RoutesReply) String() string {
 func (*RoutesReply) ProtoMessage() {}
 
 func (x *RoutesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[20]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1485,7 +1653,7 @@ func (x *RoutesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesReply.ProtoReflect.Descriptor instead.
 func (*RoutesReply) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RoutesReply) GetGroups() []uint32 {
@@ -1541,7 +1709,7 @@ type Members struct {
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[21]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1721,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[21]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +1734,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Members) GetClusterId() string {
@@ -1625,7 +1793,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[22]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1637,7 +1805,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[22]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1650,7 +1818,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Member) GetName() string {
@@ -1702,7 +1870,7 @@ type Period struct {
 
 func (x *Period) Reset() {
 	*x = Period{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[23]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1714,7 +1882,7 @@ func (x *Period) String() string {
 func (*Period) ProtoMessage() {}
 
 func (x *Period) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[23]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1727,7 +1895,7 @@ func (x *Period) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Period.ProtoReflect.Descriptor instead.
 func (*Period) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Period) GetAfter() isPeriod_After {
@@ -1813,7 +1981,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[24]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1825,7 +1993,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[24]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1838,7 +2006,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *End) GetRows() uint64 {
@@ -1866,7 +2034,7 @@ type StatementRequest struct {
 
 func (x *StatementRequest) Reset() {
 	*x = StatementRequest{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[25]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1878,7 +2046,7 @@ func (x *StatementRequest) String() string {
 func (*StatementRequest) ProtoMessage() {}
 
 func (x *StatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[25]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1891,7 +2059,7 @@ func (x *StatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementRequest.ProtoReflect.Descriptor instead.
 func (*StatementRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StatementRequest) GetWallet() uint64 {
@@ -1955,7 +2123,7 @@ type StatementPart struct {
 
 func (x *StatementPart) Reset() {
 	*x = StatementPart{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[26]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1967,7 +2135,7 @@ func (x *StatementPart) String() string {
 func (*StatementPart) ProtoMessage() {}
 
 func (x *StatementPart) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[26]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1980,7 +2148,7 @@ func (x *StatementPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementPart.ProtoReflect.Descriptor instead.
 func (*StatementPart) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StatementPart) GetTimestamp() int64 {
@@ -2019,7 +2187,7 @@ type StatementLine struct {
 
 func (x *StatementLine) Reset() {
 	*x = StatementLine{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[27]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2031,7 +2199,7 @@ func (x *StatementLine) String() string {
 func (*StatementLine) ProtoMessage() {}
 
 func (x *StatementLine) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[27]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2044,7 +2212,7 @@ func (x *StatementLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementLine.ProtoReflect.Descriptor instead.
 func (*StatementLine) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *StatementLine) GetPosition() *Position {
@@ -2092,7 +2260,7 @@ type JournalRequest struct {
 
 func (x *JournalRequest) Reset() {
 	*x = JournalRequest{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[28]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2104,7 +2272,7 @@ func (x *JournalRequest) String() string {
 func (*JournalRequest) ProtoMessage() {}
 
 func (x *JournalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[28]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2117,7 +2285,7 @@ func (x *JournalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JournalRequest.ProtoReflect.Descriptor instead.
 func (*JournalRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *JournalRequest) GetPeriod() *Period {
@@ -2146,7 +2314,7 @@ type JournalPart struct {
 
 func (x *JournalPart) Reset() {
 	*x = JournalPart{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[29]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2158,7 +2326,7 @@ func (x *JournalPart) String() string {
 func (*JournalPart) ProtoMessage() {}
 
 func (x *JournalPart) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[29]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2171,7 +2339,7 @@ func (x *JournalPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JournalPart.ProtoReflect.Descriptor instead.
 func (*JournalPart) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *JournalPart) GetTimestamp() int64 {
@@ -2210,7 +2378,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[30]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2222,7 +2390,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[30]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2235,7 +2403,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Commit) GetTimestamp() int64 {
@@ -2280,7 +2448,7 @@ type FeedPart struct {
 
 func (x *FeedPart) Reset() {
 	*x = FeedPart{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[31]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2292,7 +2460,7 @@ func (x *FeedPart) String() string {
 func (*FeedPart) ProtoMessage() {}
 
 func (x *FeedPart) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[31]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2305,7 +2473,7 @@ func (x *FeedPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedPart.ProtoReflect.Descriptor instead.
 func (*FeedPart) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *FeedPart) GetTimestamp() int64 {
@@ -2348,7 +2516,7 @@ type PostingsPart struct {
 
 func (x *PostingsPart) Reset() {
 	*x = PostingsPart{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[32]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2360,7 +2528,7 @@ func (x *PostingsPart) String() string {
 func (*PostingsPart) ProtoMessage() {}
 
 func (x *PostingsPart) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[32]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2373,7 +2541,7 @@ func (x *PostingsPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostingsPart.ProtoReflect.Descriptor instead.
 func (*PostingsPart) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *PostingsPart) GetTimestamp() int64 {
@@ -2409,7 +2577,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[33]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2421,7 +2589,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[33]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2434,7 +2602,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *AuditRequest) GetAt() *ReadAt {
@@ -2472,7 +2640,7 @@ type AuditPart struct {
 
 func (x *AuditPart) Reset() {
 	*x = AuditPart{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[34]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2484,7 +2652,7 @@ func (x *AuditPart) String() string {
 func (*AuditPart) ProtoMessage() {}
 
 func (x *AuditPart) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[34]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2497,7 +2665,7 @@ func (x *AuditPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditPart.ProtoReflect.Descriptor instead.
 func (*AuditPart) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *AuditPart) GetTimestamp() int64 {
@@ -2542,7 +2710,7 @@ type BalanceRun struct {
 
 func (x *BalanceRun) Reset() {
 	*x = BalanceRun{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[35]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2554,7 +2722,7 @@ func (x *BalanceRun) String() string {
 func (*BalanceRun) ProtoMessage() {}
 
 func (x *BalanceRun) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[35]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2567,7 +2735,7 @@ func (x *BalanceRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceRun.ProtoReflect.Descriptor instead.
 func (*BalanceRun) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *BalanceRun) GetCurrency() string {
@@ -2616,7 +2784,7 @@ type Total struct {
 
 func (x *Total) Reset() {
 	*x = Total{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[36]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2628,7 +2796,7 @@ func (x *Total) String() string {
 func (*Total) ProtoMessage() {}
 
 func (x *Total) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[36]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2641,7 +2809,7 @@ func (x *Total) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Total.ProtoReflect.Descriptor instead.
 func (*Total) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Total) GetCurrency() string {
@@ -2697,7 +2865,7 @@ type PostingsPart_Posting struct {
 
 func (x *PostingsPart_Posting) Reset() {
 	*x = PostingsPart_Posting{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[37]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2709,7 +2877,7 @@ func (x *PostingsPart_Posting) String() string {
 func (*PostingsPart_Posting) ProtoMessage() {}
 
 func (x *PostingsPart_Posting) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[37]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2722,7 +2890,7 @@ func (x *PostingsPart_Posting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostingsPart_Posting.ProtoReflect.Descriptor instead.
 func (*PostingsPart_Posting) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{32, 0}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{35, 0}
 }
 
 func (x *PostingsPart_Posting) GetWallet() uint64 {
@@ -2796,7 +2964,17 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\x04seen\x18\x03 \x01(\x10R\x04seen\"I\n" +
 	"\rBalancesReply\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\x12\x1a\n" +
-	"\bbalances\x18\x02 \x03(\x10R\bbalances\"\xe7\x01\n" +
+	"\bbalances\x18\x02 \x03(\x10R\bbalances\"F\n" +
+	"\x16SettledBalancesRequest\x12\x18\n" +
+	"\awallets\x18\x01 \x03(\x06R\awallets\x12\x12\n" +
+	"\x04seen\x18\x02 \x01(\x10R\x04seen\"m\n" +
+	"\x14SettledBalancesReply\x12\x1c\n" +
+	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\x127\n" +
+	"\bbalances\x18\x02 \x03(\v2\x1b.meridian.v1.SettledBalanceR\bbalances\"|\n" +
+	"\x0eSettledBalance\x12\x18\n" +
+	"\abalance\x18\x01 \x01(\x10R\abalance\x12&\n" +
+	"\x0fdebits_in_doubt\x18\x02 \x01(\x06R\rdebitsInDoubt\x12(\n" +
+	"\x10credits_in_doubt\x18\x03 \x01(\x06R\x0ecreditsInDoubt\"\xe7\x01\n" +
 	"\x05Batch\x12:\n" +
 	"\ttransfers\x18\x01 \x01(\v2\x1c.meridian.v1.TransferColumnsR\ttransfers\x12.\n" +
 	"\x05reads\x18\x02 \x01(\v2\x18.meridian.v1.ReadColumnsR\x05reads\x12\x12\n" +
@@ -2963,7 +3141,7 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\abalance\x18\x03 \x01(\tR\abalance\x12'\n" +
 	"\x0fopening_balance\x18\x04 \x01(\tR\x0eopeningBalance\x12 \n" +
 	"\vfingerprint\x18\b \x01(\tR\vfingerprint\x12-\n" +
-	"\x12posted_fingerprint\x18\t \x01(\tR\x11postedFingerprint2\xd7\a\n" +
+	"\x12posted_fingerprint\x18\t \x01(\tR\x11postedFingerprint2\xb2\b\n" +
 	"\x06Ledger\x125\n" +
 	"\x03Now\x12\x17.meridian.v1.NowRequest\x1a\x15.meridian.v1.Interval\x12M\n" +
 	"\vOpenWallets\x12\x1f.meridian.v1.OpenWalletsRequest\x1a\x1d.meridian.v1.OpenWalletsReply\x12=\n" +
@@ -2971,7 +3149,8 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\x05Apply\x12\x16.meridian.v1.Operation\x1a\x1a.meridian.v1.TransferReply\x12>\n" +
 	"\x06Lookup\x12\x1a.meridian.v1.LookupRequest\x1a\x18.meridian.v1.LookupReply\x12D\n" +
 	"\bBalances\x12\x1c.meridian.v1.BalancesRequest\x1a\x1a.meridian.v1.BalancesReply\x12A\n" +
-	"\aWallets\x12\x1b.meridian.v1.WalletsRequest\x1a\x19.meridian.v1.WalletsReply\x12;\n" +
+	"\aWallets\x12\x1b.meridian.v1.WalletsRequest\x1a\x19.meridian.v1.WalletsReply\x12Y\n" +
+	"\x0fSettledBalances\x12#.meridian.v1.SettledBalancesRequest\x1a!.meridian.v1.SettledBalancesReply\x12;\n" +
 	"\x05Holds\x12\x19.meridian.v1.HoldsRequest\x1a\x17.meridian.v1.HoldsReply\x128\n" +
 	"\bExchange\x12\x12.meridian.v1.Batch\x1a\x14.meridian.v1.Answers(\x010\x01\x12>\n" +
 	"\x06Routes\x12\x1a.meridian.v1.RoutesRequest\x1a\x18.meridian.v1.RoutesReply\x12H\n" +
@@ -2994,143 +3173,149 @@ func file_meridian_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_meridian_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meridian_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_meridian_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_meridian_v1_ledger_proto_goTypes = []any{
-	(LookupReply_State)(0),       // 0: meridian.v1.LookupReply.State
-	(*NowRequest)(nil),           // 1: meridian.v1.NowRequest
-	(*OpenWalletsRequest)(nil),   // 2: meridian.v1.OpenWalletsRequest
-	(*WalletRange)(nil),          // 3: meridian.v1.WalletRange
-	(*OpenWalletsReply)(nil),     // 4: meridian.v1.OpenWalletsReply
-	(*TransferReply)(nil),        // 5: meridian.v1.TransferReply
-	(*Conflict)(nil),             // 6: meridian.v1.Conflict
-	(*LookupRequest)(nil),        // 7: meridian.v1.LookupRequest
-	(*LookupReply)(nil),          // 8: meridian.v1.LookupReply
-	(*BalancesRequest)(nil),      // 9: meridian.v1.BalancesRequest
-	(*BalancesReply)(nil),        // 10: meridian.v1.BalancesReply
-	(*Batch)(nil),                // 11: meridian.v1.Batch
-	(*BatchedOperation)(nil),     // 12: meridian.v1.BatchedOperation
-	(*TransferColumns)(nil),      // 13: meridian.v1.TransferColumns
-	(*ReadColumns)(nil),          // 14: meridian.v1.ReadColumns
-	(*Answers)(nil),              // 15: meridian.v1.Answers
-	(*ConfirmedColumns)(nil),     // 16: meridian.v1.ConfirmedColumns
-	(*DeclinedColumns)(nil),      // 17: meridian.v1.DeclinedColumns
-	(*BalanceColumns)(nil),       // 18: meridian.v1.BalanceColumns
-	(*FailedItems)(nil),          // 19: meridian.v1.FailedItems
-	(*RoutesRequest)(nil),        // 20: meridian.v1.RoutesRequest
-	(*RoutesReply)(nil),          // 21: meridian.v1.RoutesReply
-	(*Members)(nil),              // 22: meridian.v1.Members
-	(*Member)(nil),               // 23: meridian.v1.Member
-	(*Period)(nil),               // 24: meridian.v1.Period
-	(*End)(nil),                  // 25: meridian.v1.End
-	(*StatementRequest)(nil),     // 26: meridian.v1.StatementRequest
-	(*StatementPart)(nil),        // 27: meridian.v1.StatementPart
-	(*StatementLine)(nil),        // 28: meridian.v1.StatementLine
-	(*JournalRequest)(nil),       // 29: meridian.v1.JournalRequest
-	(*JournalPart)(nil),          // 30: meridian.v1.JournalPart
-	(*Commit)(nil),               // 31: meridian.v1.Commit
-	(*FeedPart)(nil),             // 32: meridian.v1.FeedPart
-	(*PostingsPart)(nil),         // 33: meridian.v1.PostingsPart
-	(*AuditRequest)(nil),         // 34: meridian.v1.AuditRequest
-	(*AuditPart)(nil),            // 35: meridian.v1.AuditPart
-	(*BalanceRun)(nil),           // 36: meridian.v1.BalanceRun
-	(*Total)(nil),                // 37: meridian.v1.Total
-	(*PostingsPart_Posting)(nil), // 38: meridian.v1.PostingsPart.Posting
-	(*Outcome)(nil),              // 39: meridian.v1.Outcome
-	(*TransferId)(nil),           // 40: meridian.v1.TransferId
-	(*Transfer)(nil),             // 41: meridian.v1.Transfer
-	(*RecordedOperation)(nil),    // 42: meridian.v1.RecordedOperation
-	(*ReadAt)(nil),               // 43: meridian.v1.ReadAt
-	(*Operation)(nil),            // 44: meridian.v1.Operation
-	(ReadAt_Kind)(0),             // 45: meridian.v1.ReadAt.Kind
-	(DeclineReason)(0),           // 46: meridian.v1.DeclineReason
-	(*Failure)(nil),              // 47: meridian.v1.Failure
-	(*Position)(nil),             // 48: meridian.v1.Position
-	(*Event)(nil),                // 49: meridian.v1.Event
-	(*WalletsRequest)(nil),       // 50: meridian.v1.WalletsRequest
-	(*HoldsRequest)(nil),         // 51: meridian.v1.HoldsRequest
-	(*FeedRequest)(nil),          // 52: meridian.v1.FeedRequest
-	(*Interval)(nil),             // 53: meridian.v1.Interval
-	(*WalletsReply)(nil),         // 54: meridian.v1.WalletsReply
-	(*HoldsReply)(nil),           // 55: meridian.v1.HoldsReply
+	(LookupReply_State)(0),         // 0: meridian.v1.LookupReply.State
+	(*NowRequest)(nil),             // 1: meridian.v1.NowRequest
+	(*OpenWalletsRequest)(nil),     // 2: meridian.v1.OpenWalletsRequest
+	(*WalletRange)(nil),            // 3: meridian.v1.WalletRange
+	(*OpenWalletsReply)(nil),       // 4: meridian.v1.OpenWalletsReply
+	(*TransferReply)(nil),          // 5: meridian.v1.TransferReply
+	(*Conflict)(nil),               // 6: meridian.v1.Conflict
+	(*LookupRequest)(nil),          // 7: meridian.v1.LookupRequest
+	(*LookupReply)(nil),            // 8: meridian.v1.LookupReply
+	(*BalancesRequest)(nil),        // 9: meridian.v1.BalancesRequest
+	(*BalancesReply)(nil),          // 10: meridian.v1.BalancesReply
+	(*SettledBalancesRequest)(nil), // 11: meridian.v1.SettledBalancesRequest
+	(*SettledBalancesReply)(nil),   // 12: meridian.v1.SettledBalancesReply
+	(*SettledBalance)(nil),         // 13: meridian.v1.SettledBalance
+	(*Batch)(nil),                  // 14: meridian.v1.Batch
+	(*BatchedOperation)(nil),       // 15: meridian.v1.BatchedOperation
+	(*TransferColumns)(nil),        // 16: meridian.v1.TransferColumns
+	(*ReadColumns)(nil),            // 17: meridian.v1.ReadColumns
+	(*Answers)(nil),                // 18: meridian.v1.Answers
+	(*ConfirmedColumns)(nil),       // 19: meridian.v1.ConfirmedColumns
+	(*DeclinedColumns)(nil),        // 20: meridian.v1.DeclinedColumns
+	(*BalanceColumns)(nil),         // 21: meridian.v1.BalanceColumns
+	(*FailedItems)(nil),            // 22: meridian.v1.FailedItems
+	(*RoutesRequest)(nil),          // 23: meridian.v1.RoutesRequest
+	(*RoutesReply)(nil),            // 24: meridian.v1.RoutesReply
+	(*Members)(nil),                // 25: meridian.v1.Members
+	(*Member)(nil),                 // 26: meridian.v1.Member
+	(*Period)(nil),                 // 27: meridian.v1.Period
+	(*End)(nil),                    // 28: meridian.v1.End
+	(*StatementRequest)(nil),       // 29: meridian.v1.StatementRequest
+	(*StatementPart)(nil),          // 30: meridian.v1.StatementPart
+	(*StatementLine)(nil),          // 31: meridian.v1.StatementLine
+	(*JournalRequest)(nil),         // 32: meridian.v1.JournalRequest
+	(*JournalPart)(nil),            // 33: meridian.v1.JournalPart
+	(*Commit)(nil),                 // 34: meridian.v1.Commit
+	(*FeedPart)(nil),               // 35: meridian.v1.FeedPart
+	(*PostingsPart)(nil),           // 36: meridian.v1.PostingsPart
+	(*AuditRequest)(nil),           // 37: meridian.v1.AuditRequest
+	(*AuditPart)(nil),              // 38: meridian.v1.AuditPart
+	(*BalanceRun)(nil),             // 39: meridian.v1.BalanceRun
+	(*Total)(nil),                  // 40: meridian.v1.Total
+	(*PostingsPart_Posting)(nil),   // 41: meridian.v1.PostingsPart.Posting
+	(*Outcome)(nil),                // 42: meridian.v1.Outcome
+	(*TransferId)(nil),             // 43: meridian.v1.TransferId
+	(*Transfer)(nil),               // 44: meridian.v1.Transfer
+	(*RecordedOperation)(nil),      // 45: meridian.v1.RecordedOperation
+	(*ReadAt)(nil),                 // 46: meridian.v1.ReadAt
+	(*Operation)(nil),              // 47: meridian.v1.Operation
+	(ReadAt_Kind)(0),               // 48: meridian.v1.ReadAt.Kind
+	(DeclineReason)(0),             // 49: meridian.v1.DeclineReason
+	(*Failure)(nil),                // 50: meridian.v1.Failure
+	(*Position)(nil),               // 51: meridian.v1.Position
+	(*Event)(nil),                  // 52: meridian.v1.Event
+	(*WalletsRequest)(nil),         // 53: meridian.v1.WalletsRequest
+	(*HoldsRequest)(nil),           // 54: meridian.v1.HoldsRequest
+	(*FeedRequest)(nil),            // 55: meridian.v1.FeedRequest
+	(*Interval)(nil),               // 56: meridian.v1.Interval
+	(*WalletsReply)(nil),           // 57: meridian.v1.WalletsReply
+	(*HoldsReply)(nil),             // 58: meridian.v1.HoldsReply
 }
 var file_meridian_v1_ledger_proto_depIdxs = []int32{
 	3,  // 0: meridian.v1.OpenWalletsRequest.ranges:type_name -> meridian.v1.WalletRange
-	39, // 1: meridian.v1.TransferReply.outcome:type_name -> meridian.v1.Outcome
+	42, // 1: meridian.v1.TransferReply.outcome:type_name -> meridian.v1.Outcome
 	6,  // 2: meridian.v1.TransferReply.conflict:type_name -> meridian.v1.Conflict
-	40, // 3: meridian.v1.LookupRequest.id:type_name -> meridian.v1.TransferId
+	43, // 3: meridian.v1.LookupRequest.id:type_name -> meridian.v1.TransferId
 	0,  // 4: meridian.v1.LookupReply.state:type_name -> meridian.v1.LookupReply.State
-	41, // 5: meridian.v1.LookupReply.transfer:type_name -> meridian.v1.Transfer
-	39, // 6: meridian.v1.LookupReply.outcome:type_name -> meridian.v1.Outcome
-	42, // 7: meridian.v1.LookupReply.operation:type_name -> meridian.v1.RecordedOperation
-	43, // 8: meridian.v1.BalancesRequest.at:type_name -> meridian.v1.ReadAt
-	13, // 9: meridian.v1.Batch.transfers:type_name -> meridian.v1.TransferColumns
-	14, // 10: meridian.v1.Batch.reads:type_name -> meridian.v1.ReadColumns
-	12, // 11: meridian.v1.Batch.operations:type_name -> meridian.v1.BatchedOperation
-	44, // 12: meridian.v1.BatchedOperation.operation:type_name -> meridian.v1.Operation
-	45, // 13: meridian.v1.ReadColumns.at_kinds:type_name -> meridian.v1.ReadAt.Kind
-	16, // 14: meridian.v1.Answers.confirmed:type_name -> meridian.v1.ConfirmedColumns
-	17, // 15: meridian.v1.Answers.declined:type_name -> meridian.v1.DeclinedColumns
-	18, // 16: meridian.v1.Answers.balances:type_name -> meridian.v1.BalanceColumns
-	19, // 17: meridian.v1.Answers.failed:type_name -> meridian.v1.FailedItems
-	46, // 18: meridian.v1.DeclinedColumns.reasons:type_name -> meridian.v1.DeclineReason
-	47, // 19: meridian.v1.FailedItems.failure:type_name -> meridian.v1.Failure
-	22, // 20: meridian.v1.RoutesReply.members:type_name -> meridian.v1.Members
-	23, // 21: meridian.v1.Members.nodes:type_name -> meridian.v1.Member
-	48, // 22: meridian.v1.Period.after_position:type_name -> meridian.v1.Position
-	43, // 23: meridian.v1.Period.until:type_name -> meridian.v1.ReadAt
-	24, // 24: meridian.v1.StatementRequest.period:type_name -> meridian.v1.Period
-	28, // 25: meridian.v1.StatementPart.lines:type_name -> meridian.v1.StatementLine
-	25, // 26: meridian.v1.StatementPart.end:type_name -> meridian.v1.End
-	48, // 27: meridian.v1.StatementLine.position:type_name -> meridian.v1.Position
-	24, // 28: meridian.v1.JournalRequest.period:type_name -> meridian.v1.Period
-	31, // 29: meridian.v1.JournalPart.commits:type_name -> meridian.v1.Commit
-	25, // 30: meridian.v1.JournalPart.end:type_name -> meridian.v1.End
-	41, // 31: meridian.v1.Commit.transfer:type_name -> meridian.v1.Transfer
-	42, // 32: meridian.v1.Commit.operation:type_name -> meridian.v1.RecordedOperation
-	49, // 33: meridian.v1.FeedPart.events:type_name -> meridian.v1.Event
-	25, // 34: meridian.v1.FeedPart.end:type_name -> meridian.v1.End
-	38, // 35: meridian.v1.PostingsPart.postings:type_name -> meridian.v1.PostingsPart.Posting
-	25, // 36: meridian.v1.PostingsPart.end:type_name -> meridian.v1.End
-	43, // 37: meridian.v1.AuditRequest.at:type_name -> meridian.v1.ReadAt
-	36, // 38: meridian.v1.AuditPart.balances:type_name -> meridian.v1.BalanceRun
-	37, // 39: meridian.v1.AuditPart.totals:type_name -> meridian.v1.Total
-	25, // 40: meridian.v1.AuditPart.end:type_name -> meridian.v1.End
-	48, // 41: meridian.v1.PostingsPart.Posting.position:type_name -> meridian.v1.Position
-	1,  // 42: meridian.v1.Ledger.Now:input_type -> meridian.v1.NowRequest
-	2,  // 43: meridian.v1.Ledger.OpenWallets:input_type -> meridian.v1.OpenWalletsRequest
-	41, // 44: meridian.v1.Ledger.Transfer:input_type -> meridian.v1.Transfer
-	44, // 45: meridian.v1.Ledger.Apply:input_type -> meridian.v1.Operation
-	7,  // 46: meridian.v1.Ledger.Lookup:input_type -> meridian.v1.LookupRequest
-	9,  // 47: meridian.v1.Ledger.Balances:input_type -> meridian.v1.BalancesRequest
-	50, // 48: meridian.v1.Ledger.Wallets:input_type -> meridian.v1.WalletsRequest
-	51, // 49: meridian.v1.Ledger.Holds:input_type -> meridian.v1.HoldsRequest
-	11, // 50: meridian.v1.Ledger.Exchange:input_type -> meridian.v1.Batch
-	20, // 51: meridian.v1.Ledger.Routes:input_type -> meridian.v1.RoutesRequest
-	26, // 52: meridian.v1.Ledger.Statement:input_type -> meridian.v1.StatementRequest
-	29, // 53: meridian.v1.Ledger.Journal:input_type -> meridian.v1.JournalRequest
-	29, // 54: meridian.v1.Ledger.Postings:input_type -> meridian.v1.JournalRequest
-	34, // 55: meridian.v1.Ledger.Audit:input_type -> meridian.v1.AuditRequest
-	52, // 56: meridian.v1.Ledger.Feed:input_type -> meridian.v1.FeedRequest
-	53, // 57: meridian.v1.Ledger.Now:output_type -> meridian.v1.Interval
-	4,  // 58: meridian.v1.Ledger.OpenWallets:output_type -> meridian.v1.OpenWalletsReply
-	5,  // 59: meridian.v1.Ledger.Transfer:output_type -> meridian.v1.TransferReply
-	5,  // 60: meridian.v1.Ledger.Apply:output_type -> meridian.v1.TransferReply
-	8,  // 61: meridian.v1.Ledger.Lookup:output_type -> meridian.v1.LookupReply
-	10, // 62: meridian.v1.Ledger.Balances:output_type -> meridian.v1.BalancesReply
-	54, // 63: meridian.v1.Ledger.Wallets:output_type -> meridian.v1.WalletsReply
-	55, // 64: meridian.v1.Ledger.Holds:output_type -> meridian.v1.HoldsReply
-	15, // 65: meridian.v1.Ledger.Exchange:output_type -> meridian.v1.Answers
-	21, // 66: meridian.v1.Ledger.Routes:output_type -> meridian.v1.RoutesReply
-	27, // 67: meridian.v1.Ledger.Statement:output_type -> meridian.v1.StatementPart
-	30, // 68: meridian.v1.Ledger.Journal:output_type -> meridian.v1.JournalPart
-	33, // 69: meridian.v1.Ledger.Postings:output_type -> meridian.v1.PostingsPart
-	35, // 70: meridian.v1.Ledger.Audit:output_type -> meridian.v1.AuditPart
-	32, // 71: meridian.v1.Ledger.Feed:output_type -> meridian.v1.FeedPart
-	57, // [57:72] is the sub-list for method output_type
-	42, // [42:57] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	44, // 5: meridian.v1.LookupReply.transfer:type_name -> meridian.v1.Transfer
+	42, // 6: meridian.v1.LookupReply.outcome:type_name -> meridian.v1.Outcome
+	45, // 7: meridian.v1.LookupReply.operation:type_name -> meridian.v1.RecordedOperation
+	46, // 8: meridian.v1.BalancesRequest.at:type_name -> meridian.v1.ReadAt
+	13, // 9: meridian.v1.SettledBalancesReply.balances:type_name -> meridian.v1.SettledBalance
+	16, // 10: meridian.v1.Batch.transfers:type_name -> meridian.v1.TransferColumns
+	17, // 11: meridian.v1.Batch.reads:type_name -> meridian.v1.ReadColumns
+	15, // 12: meridian.v1.Batch.operations:type_name -> meridian.v1.BatchedOperation
+	47, // 13: meridian.v1.BatchedOperation.operation:type_name -> meridian.v1.Operation
+	48, // 14: meridian.v1.ReadColumns.at_kinds:type_name -> meridian.v1.ReadAt.Kind
+	19, // 15: meridian.v1.Answers.confirmed:type_name -> meridian.v1.ConfirmedColumns
+	20, // 16: meridian.v1.Answers.declined:type_name -> meridian.v1.DeclinedColumns
+	21, // 17: meridian.v1.Answers.balances:type_name -> meridian.v1.BalanceColumns
+	22, // 18: meridian.v1.Answers.failed:type_name -> meridian.v1.FailedItems
+	49, // 19: meridian.v1.DeclinedColumns.reasons:type_name -> meridian.v1.DeclineReason
+	50, // 20: meridian.v1.FailedItems.failure:type_name -> meridian.v1.Failure
+	25, // 21: meridian.v1.RoutesReply.members:type_name -> meridian.v1.Members
+	26, // 22: meridian.v1.Members.nodes:type_name -> meridian.v1.Member
+	51, // 23: meridian.v1.Period.after_position:type_name -> meridian.v1.Position
+	46, // 24: meridian.v1.Period.until:type_name -> meridian.v1.ReadAt
+	27, // 25: meridian.v1.StatementRequest.period:type_name -> meridian.v1.Period
+	31, // 26: meridian.v1.StatementPart.lines:type_name -> meridian.v1.StatementLine
+	28, // 27: meridian.v1.StatementPart.end:type_name -> meridian.v1.End
+	51, // 28: meridian.v1.StatementLine.position:type_name -> meridian.v1.Position
+	27, // 29: meridian.v1.JournalRequest.period:type_name -> meridian.v1.Period
+	34, // 30: meridian.v1.JournalPart.commits:type_name -> meridian.v1.Commit
+	28, // 31: meridian.v1.JournalPart.end:type_name -> meridian.v1.End
+	44, // 32: meridian.v1.Commit.transfer:type_name -> meridian.v1.Transfer
+	45, // 33: meridian.v1.Commit.operation:type_name -> meridian.v1.RecordedOperation
+	52, // 34: meridian.v1.FeedPart.events:type_name -> meridian.v1.Event
+	28, // 35: meridian.v1.FeedPart.end:type_name -> meridian.v1.End
+	41, // 36: meridian.v1.PostingsPart.postings:type_name -> meridian.v1.PostingsPart.Posting
+	28, // 37: meridian.v1.PostingsPart.end:type_name -> meridian.v1.End
+	46, // 38: meridian.v1.AuditRequest.at:type_name -> meridian.v1.ReadAt
+	39, // 39: meridian.v1.AuditPart.balances:type_name -> meridian.v1.BalanceRun
+	40, // 40: meridian.v1.AuditPart.totals:type_name -> meridian.v1.Total
+	28, // 41: meridian.v1.AuditPart.end:type_name -> meridian.v1.End
+	51, // 42: meridian.v1.PostingsPart.Posting.position:type_name -> meridian.v1.Position
+	1,  // 43: meridian.v1.Ledger.Now:input_type -> meridian.v1.NowRequest
+	2,  // 44: meridian.v1.Ledger.OpenWallets:input_type -> meridian.v1.OpenWalletsRequest
+	44, // 45: meridian.v1.Ledger.Transfer:input_type -> meridian.v1.Transfer
+	47, // 46: meridian.v1.Ledger.Apply:input_type -> meridian.v1.Operation
+	7,  // 47: meridian.v1.Ledger.Lookup:input_type -> meridian.v1.LookupRequest
+	9,  // 48: meridian.v1.Ledger.Balances:input_type -> meridian.v1.BalancesRequest
+	53, // 49: meridian.v1.Ledger.Wallets:input_type -> meridian.v1.WalletsRequest
+	11, // 50: meridian.v1.Ledger.SettledBalances:input_type -> meridian.v1.SettledBalancesRequest
+	54, // 51: meridian.v1.Ledger.Holds:input_type -> meridian.v1.HoldsRequest
+	14, // 52: meridian.v1.Ledger.Exchange:input_type -> meridian.v1.Batch
+	23, // 53: meridian.v1.Ledger.Routes:input_type -> meridian.v1.RoutesRequest
+	29, // 54: meridian.v1.Ledger.Statement:input_type -> meridian.v1.StatementRequest
+	32, // 55: meridian.v1.Ledger.Journal:input_type -> meridian.v1.JournalRequest
+	32, // 56: meridian.v1.Ledger.Postings:input_type -> meridian.v1.JournalRequest
+	37, // 57: meridian.v1.Ledger.Audit:input_type -> meridian.v1.AuditRequest
+	55, // 58: meridian.v1.Ledger.Feed:input_type -> meridian.v1.FeedRequest
+	56, // 59: meridian.v1.Ledger.Now:output_type -> meridian.v1.Interval
+	4,  // 60: meridian.v1.Ledger.OpenWallets:output_type -> meridian.v1.OpenWalletsReply
+	5,  // 61: meridian.v1.Ledger.Transfer:output_type -> meridian.v1.TransferReply
+	5,  // 62: meridian.v1.Ledger.Apply:output_type -> meridian.v1.TransferReply
+	8,  // 63: meridian.v1.Ledger.Lookup:output_type -> meridian.v1.LookupReply
+	10, // 64: meridian.v1.Ledger.Balances:output_type -> meridian.v1.BalancesReply
+	57, // 65: meridian.v1.Ledger.Wallets:output_type -> meridian.v1.WalletsReply
+	12, // 66: meridian.v1.Ledger.SettledBalances:output_type -> meridian.v1.SettledBalancesReply
+	58, // 67: meridian.v1.Ledger.Holds:output_type -> meridian.v1.HoldsReply
+	18, // 68: meridian.v1.Ledger.Exchange:output_type -> meridian.v1.Answers
+	24, // 69: meridian.v1.Ledger.Routes:output_type -> meridian.v1.RoutesReply
+	30, // 70: meridian.v1.Ledger.Statement:output_type -> meridian.v1.StatementPart
+	33, // 71: meridian.v1.Ledger.Journal:output_type -> meridian.v1.JournalPart
+	36, // 72: meridian.v1.Ledger.Postings:output_type -> meridian.v1.PostingsPart
+	38, // 73: meridian.v1.Ledger.Audit:output_type -> meridian.v1.AuditPart
+	35, // 74: meridian.v1.Ledger.Feed:output_type -> meridian.v1.FeedPart
+	59, // [59:75] is the sub-list for method output_type
+	43, // [43:59] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_ledger_proto_init() }
@@ -3145,8 +3330,8 @@ func file_meridian_v1_ledger_proto_init() {
 		(*TransferReply_Outcome)(nil),
 		(*TransferReply_Conflict)(nil),
 	}
-	file_meridian_v1_ledger_proto_msgTypes[19].OneofWrappers = []any{}
-	file_meridian_v1_ledger_proto_msgTypes[23].OneofWrappers = []any{
+	file_meridian_v1_ledger_proto_msgTypes[22].OneofWrappers = []any{}
+	file_meridian_v1_ledger_proto_msgTypes[26].OneofWrappers = []any{
 		(*Period_AfterTimestamp)(nil),
 		(*Period_AfterPosition)(nil),
 		(*Period_AfterCursor)(nil),
@@ -3157,7 +3342,7 @@ func file_meridian_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_ledger_proto_rawDesc), len(file_meridian_v1_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   38,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -113,6 +113,9 @@ const (
 	ReadAt_KIND_STALE ReadAt_Kind = 2
 	// The newest timestamp at which no undecided transfer blocks the wallets read.
 	ReadAt_KIND_UNBLOCKED ReadAt_Kind = 3
+	// As fresh as a strong read if the clocks that order transfers are right. The leaders answer
+	// under their leases and ask no follower, which across regions saves a round trip.
+	ReadAt_KIND_LEASED ReadAt_Kind = 4
 )
 
 // Enum value maps for ReadAt_Kind.
@@ -122,12 +125,14 @@ var (
 		1: "KIND_TIMESTAMP",
 		2: "KIND_STALE",
 		3: "KIND_UNBLOCKED",
+		4: "KIND_LEASED",
 	}
 	ReadAt_Kind_value = map[string]int32{
 		"KIND_STRONG":    0,
 		"KIND_TIMESTAMP": 1,
 		"KIND_STALE":     2,
 		"KIND_UNBLOCKED": 3,
+		"KIND_LEASED":    4,
 	}
 )
 
@@ -1243,16 +1248,17 @@ const file_meridian_v1_types_proto_rawDesc = "" +
 	"\bPosition\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12'\n" +
-	"\x02id\x18\x03 \x01(\v2\x17.meridian.v1.TransferIdR\x02id\"\x9d\x01\n" +
+	"\x02id\x18\x03 \x01(\v2\x17.meridian.v1.TransferIdR\x02id\"\xae\x01\n" +
 	"\x06ReadAt\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.meridian.v1.ReadAt.KindR\x04kind\x12\x14\n" +
-	"\x05nanos\x18\x02 \x01(\x10R\x05nanos\"O\n" +
+	"\x05nanos\x18\x02 \x01(\x10R\x05nanos\"`\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vKIND_STRONG\x10\x00\x12\x12\n" +
 	"\x0eKIND_TIMESTAMP\x10\x01\x12\x0e\n" +
 	"\n" +
 	"KIND_STALE\x10\x02\x12\x12\n" +
-	"\x0eKIND_UNBLOCKED\x10\x03\"\x81\x02\n" +
+	"\x0eKIND_UNBLOCKED\x10\x03\x12\x0f\n" +
+	"\vKIND_LEASED\x10\x04\"\x81\x02\n" +
 	"\aFailure\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\tR\amessage\x120\n" +
 	"\ainvalid\x18\x02 \x01(\v2\x14.meridian.v1.InvalidH\x00R\ainvalid\x120\n" +

@@ -53,10 +53,12 @@ impl Request {
     /// Whether only its stamp puts it after the transfers that were confirmed before it began.
     #[inline]
     pub fn is_ordered_by_clocks(&self) -> bool {
-        matches!(
-            self,
-            Self::Transfer(_) | Self::Balances { at: ReadAt::Leased, .. } | Self::Settled { .. }
-        )
+        matches!(self, Self::Transfer(_)) || self.is_leased_read()
+    }
+
+    #[inline]
+    pub fn is_leased_read(&self) -> bool {
+        matches!(self, Self::Balances { at: ReadAt::Leased, .. } | Self::Settled { .. })
     }
 
     /// It only picks a timestamp, at which any wallet may then be read.

@@ -407,7 +407,7 @@ impl Front {
             // The leader knows that time had come further than our stamp: see `Past::least_stamp`.
             Answer::Balances(_) | Answer::Invalid(_)
                 if after > call.stamp
-                    && (call.request.is_strong_read() || call.request.is_ordered_by_clocks()) =>
+                    && (call.request.is_strong_read() || call.request.is_leased_read()) =>
             {
                 lane.turn.counters.reads_moved_up += 1;
                 let id = self.calls.renumber(id);

@@ -137,7 +137,13 @@ impl Replica {
             let excused = lane.peers.links.lags.usual() + distance.unwrap_or(Span::ZERO) * 2;
             self.lag_of(lane, it) <= excused + timing::DELAY_BEARABLE
         };
-        let ready = |node| self.ready(lane, node, Fitness::Fit, wait).filter(is_prompt);
+        // A handback over a link that stalls may be called off, and has then stopped the group for nothing.
+        let is_worth_trying = |it: &ReplicaId| {
+            !is_home(me) || self.trips(lane, it.node()).is_none_or(|it| !it.is_unsteady)
+        };
+        let ready = |node| {
+            self.ready(lane, node, Fitness::Fit, wait).filter(is_prompt).filter(is_worth_trying)
+        };
         relief.or_else(|| ahead.find_map(ready))
     }
 
