@@ -37,6 +37,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 **The clock**
 - [reference-time](reference-time.md): where true time came from at first.
 - [three-references](three-references.md): time that rests on no one machine, and a step of all sources.
+- [real-time](real-time.md): masters that follow NTP or PTP, and ClockBound's format.
 - [changing-sources](changing-sources.md): moving a running cluster to real servers, and the runs with chronyd and on separate machines.
 - [interval-agreement](interval-agreement.md): agreeing on an interval when masters lie.
 - [drift-accounting](drift-accounting.md): how a reading ages.
@@ -57,12 +58,16 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [resumable-copies](resumable-copies.md): a rebuild that never ended, and how fast a copy must be to outrun the merges.
 - [check-of-0.1.0](check-of-0.1.0.md): a verdict for each of the 49 promises of the first release.
 - [cost-of-evidence](cost-of-evidence.md): `peak` before and after the detection of restores was replaced.
+- [second-group](second-group.md): written-off voters went on by a census, beside a survivor.
+- [needless-search](needless-search.md): a start searched for a group that could not have moved.
 - [dropping-voters](dropping-voters.md): building the drop, the clean stop and the shorter census, and where the code left the design.
 - [everyday-failures](everyday-failures.md): dropping a voter that is gone, a clean stop with no token, a shorter census, and a write-off outside Raft.
 - [write-off-generations](write-off-generations.md): freeze, fence and install in place of takeovers, which the older entries on write-offs describe.
 - [own-log](own-log.md): why raft-engine went, and what the page cache cost.
 - [bounded-history](bounded-history.md): telling that a transfer is new, in fixed memory.
 - [fewer-bytes](fewer-bytes.md): every byte of a transfer on disk, an id that was kept twice, and books that all merged at once.
+- [bulk-budget](bulk-budget.md): the bad seconds of a long run, and pacing checkpoints, merges and zeros.
+- [a-billion-wallets](a-billion-wallets.md): opening them, what they cost a node, and checking histories where they are.
 - [aged-ledger](aged-ledger.md): one read for a new id, off the lane, when the filters are far beyond memory.
 - [limits](limits.md): eight ways in which one caller could stop payments, and the fixed limits that end them.
 - [bulk-beside-payers](bulk-beside-payers.md): why sixteen journals slowed payments, why low priority did not help, and the rates that did.
@@ -72,6 +77,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [performance-of-0.1.0](performance-of-0.1.0.md): the benchmarks of 0.1.0 and the versions before it, with their plots.
 - [read-index](read-index.md): strong reads confirmed from the followers' memory: a third quicker, and how its questions buried a starved node.
 - [far-reads](far-reads.md): a strong read across regions in one round trip; leased and settled reads.
+- [lean-http2](lean-http2.md): `h2`, an HTTP/2 of our own and nghttp2 on the API port, and what a call costs with each.
 - [unary-calls](unary-calls.md): what one call at a time costs, a short way past tonic, and why a few callers must not wait for company.
 - [main-job](main-job.md): a decline's second round, a period that flapped, and why 600,000 a second does not last.
 - [light-loads](light-loads.md): spending spare latency on CPU.
@@ -114,7 +120,8 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [store-in-the-simulator](store-in-the-simulator.md): the real store under every seed, a label that was never synced, and why the disk in memory stayed as its model.
 - [aimed-faults](aimed-faults.md): why tens of thousands of seeds missed two leaders and a sole voter, and what finds them.
 - [review](review.md): what an outsider found in the engine, and verdicts on the changed fault tests.
-- [changed-tests](changed-tests.md): which tests became looser with drops, generations and operations, and two promises that narrowed.
+- [changed-tests](changed-tests.md): which tests became looser with drops, generations and operations, two promises that narrowed, and what is restored.
+- [scenes-by-evidence](scenes-by-evidence.md): why a kill missed its transfers on a quiet host, and which other tests raced the product.
 - [digests](digests.md): replicas that check their books and each other, and what a failed check may do.
 - [removed-voter](removed-voter.md): a voter that committed its own removal, and took commits with it.
 - [crash-vectors](crash-vectors.md): eight ways to lose confirmed money in a restart or a move, and the one design that ended them.
@@ -128,6 +135,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [renames](renames.md): the usual words in place of private ones, with the old and new names of types, files and tests.
 - [load-generator](load-generator.md): a load that cannot hide a stall.
 - [against-tigerbeetle](against-tigerbeetle.md): where TigerBeetle was ahead of 0.1.0 on one machine, and where behind.
+- [A nation's peak](nations-peak.md): the loss of a region, nodes that call themselves sick, and a cold start of 600.
 - Superseded runs: [on many machines](runs-on-many-machines.md), [of uneven traffic](runs-of-uneven-traffic.md) and [of the clock](runs-of-the-clock.md).
 - [checking-histories](checking-histories.md): checking every run, in memory.
 - [checks-that-could-not-fail](checks-that-could-not-fail.md): four impossible histories that passed, and a merge that checked nothing.

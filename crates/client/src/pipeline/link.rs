@@ -18,8 +18,9 @@ use crate::retry::{PATIENCE, SHUN, SILENCE};
 /// A node gives up on a request by itself after about this much more.
 const SLOW_MAX: Span = Span::from_secs(4);
 
-/// A node whose answers have been slow may be silent for up to this much longer.
-const SLOW_SILENCE_MAX: Span = Span::from_millis(210);
+/// A node whose answers have been slow may be silent for up to this much longer. Any more, and
+/// a paused one would hold its work for over the 250 ms that are promised.
+const SLOW_SILENCE_MAX: Span = Span::from_millis(90);
 
 /// And only for this long after the last slow one. A node that is behind answers or gives up as often.
 const SLOWNESS_LASTS: Span = Span::from_secs(5);
@@ -90,6 +91,8 @@ pub struct Link {
     slow_outcome: Span,
     /// When an outcome last bore that out, by taking at least half as long.
     slow_at: Monotonic,
+    /// When it last decided an item, or was sent one while it had none.
+    pub progress_at: Monotonic,
 }
 
 #[inline]
@@ -114,6 +117,13 @@ impl Link {
 
     pub fn is_silent(&self) -> bool {
         self.suspect && self.state != State::Closed
+    }
+
+    /// It answers pings, but asks to be avoided and decides nothing. It is probably cut off from its peers.
+    pub fn is_stuck(&self, now: Monotonic) -> bool {
+        self.is_sick
+            && !self.flying.is_empty()
+            && now - self.progress_at > SILENCE + self.round_trip
     }
 
     pub fn has_work(&self) -> bool {
@@ -180,7 +190,7 @@ impl Link {
     pub fn sending(&mut self, now: Monotonic) {
         self.sent_at = now;
         if self.flying.is_empty() {
-            self.quiet_since = now;
+            (self.quiet_since, self.progress_at) = (now, now);
         }
     }
 

@@ -189,7 +189,10 @@ impl<B: Book> Group<B> {
             }
             _ if step > 1 => {}
             LedgerMessage::Prepares(Batch { head, rows }) => {
-                rows.iter().flat_map(|row| &row.legs).for_each(|leg| wallet(leg.wallet));
+                let (legs, mut last) = (rows.iter().flat_map(|row| &row.legs), None);
+                legs.map(|leg| leg.wallet)
+                    .filter(|&it| last.replace(it) != Some(it))
+                    .for_each(wallet);
                 if step == 0 {
                     self.ledger.state.participant_votes.prefetch(head.owner);
                 }
@@ -287,7 +290,7 @@ impl<B: Book> Group<B> {
     }
 
     pub fn take_order(&mut self, lane: &mut Lane, order: WriteOffOrder) {
-        self.replica.take_order(&mut lane.for_replica(), order);
+        self.replica.take_order(&mut lane.for_replica(), order, self.ledger.safe_time());
         self.end_lost_leadership(lane);
     }
 
@@ -390,6 +393,8 @@ impl<B: Book> Group<B> {
                             vote_for_leader(&mut self.ledger, lane.for_leader(), first);
                         }
                     }
+                } else if let Some(after) = replica::history_kept_by(&entry) {
+                    self.ledger.note_loss(after, entry.term);
                 }
             }
             self.replica.evict();

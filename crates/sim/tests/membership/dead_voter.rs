@@ -59,9 +59,22 @@ impl Story {
 #[test]
 fn a_node_that_loses_power_beside_a_dropped_voter_serves_within_three_seconds_on_any_disk() -> Ending
 {
-    let copies = [Loss::SinceBackupNumber(0), Loss::SinceBackupNumber(1)];
+    lose_power_beside_a_dropped_voter(&[
+        Loss::Unsynced,
+        Loss::SinceBackupNumber(0),
+        Loss::SinceBackupNumber(1),
+    ])
+}
+
+#[test]
+#[should_panic(expected = "nothing is paid")]
+fn known_bug_an_empty_disk_beside_a_dropped_voter_stops_the_clocks() {
+    lose_power_beside_a_dropped_voter(&[Loss::Everything]).unwrap();
+}
+
+fn lose_power_beside_a_dropped_voter(disks: &[Loss]) -> Ending {
     for places in PLACES {
-        for loss in [Loss::Unsynced].into_iter().chain(copies) {
+        for &loss in disks {
             let mut story = Story::begin(3, 3, Options::default())?;
             let [dead, second, third] = story.cast(places);
             story.then(Fault::BackUp { node: second });
@@ -72,7 +85,11 @@ fn a_node_that_loses_power_beside_a_dropped_voter_serves_within_three_seconds_on
             assert!(story.pay(third, 2, secs(1))?);
             story.restart(second, loss);
             let has_paid = story.pays_within(third, (2, 3), secs(3))?;
-            assert!(has_paid, "{places:?} {loss:?}: {:?}", story.world.unsettled());
+            assert!(
+                has_paid,
+                "nothing is paid: {places:?} {loss:?}: {:?}",
+                story.world.unsettled()
+            );
             story.start(dead);
             story.end(&[])?;
         }
@@ -249,6 +266,26 @@ fn a_voter_that_has_logged_its_own_drop_does_not_lead_by_its_own_vote() -> Endin
     assert!(story.write_off(&[a])?, "{:?}", story.refusal());
     assert!(story.pays_within(d, (1, 2), secs(10))?, "{:?}", story.world.unsettled());
     story.start(a);
+    story.end(&[])
+}
+
+/// C's drop is undecided, so A needs B. The dead spare is listed in the cluster file that the log follows.
+#[test]
+fn a_reboot_during_a_move_waits_for_no_dead_spare_if_the_other_voters_have_rejoined() -> Ending {
+    let mut story = Story::begin(7, 3, Options::default())?;
+    let [a, b, c] = story.nodes();
+    let spare = story.world.topology().placement[0].spares[0];
+    story.stop(spare);
+    story.part(&[c], &Vec::from_iter(story.world.node_ids().filter(|&it| it != c)));
+    assert!(story.wait_for(a, Step::Removes(c), DROPPED_WITHIN)?);
+    story.stop(b);
+    story.then(Fault::Mend);
+    story.replace(c);
+    story.wait(secs(5))?;
+    story.start(b);
+    story.then(Fault::CopyFile { node: b });
+    assert!(story.pays_within(a, (1, 2), secs(5))?, "{:?}", story.world.unsettled());
+    story.start(spare);
     story.end(&[])
 }
 

@@ -40,6 +40,9 @@ const STALL: Span = Span::from_millis(50);
 const ROUTES_GAP: Span = Span::from_millis(100);
 const ROUTES_GAP_PER_NODE: Span = Span::from_millis(500);
 
+/// An item has left the cache by the time that it is answered, so this many are fetched ahead.
+const PREFETCHED_ITEMS: usize = 8;
+
 /// What an item hears that was not sent, because its node has been refusing the like.
 const NO_ROOM: Cause = Cause::Node(Failure::Refused(Overload::Lasting.refusal()));
 
@@ -358,7 +361,12 @@ impl<T> Dispatcher<T> {
             Event::Answers(answers) => {
                 self.link(node).heard(now);
                 self.link(node).is_sick = answers.sick;
-                let each = |tag, reply| self.answered(node, Key(tag), reply);
+                let mut ahead = answers.tags().into_iter().map(Key);
+                ahead.by_ref().take(PREFETCHED_ITEMS).for_each(|key| self.table.prefetch(key));
+                let each = |tag, reply| {
+                    ahead.next().inspect(|&key| self.table.prefetch(key));
+                    self.answered(node, Key(tag), reply);
+                };
                 if let Err(malformed) = answers.for_each_reply(each) {
                     self.disconnect(node, malformed.into(), wires);
                 }
@@ -400,6 +408,7 @@ impl<T> Dispatcher<T> {
             self.courtesy.first_try_took(took);
             self.refusals.first_try_ended(pending.destination.group, false);
         }
+        self.links[usize::from(node)].progress_at = self.now;
         if key.is_first_try() {
             self.links[usize::from(node)].answer_took(took, self.now);
         }
@@ -407,14 +416,18 @@ impl<T> Dispatcher<T> {
         self.completed.push(Completion { tag, item, result });
     }
 
-    /// Takes overdue tries from `node`, and all of them if it has fallen silent.
+    /// Takes overdue tries from `node`, and all of them if it has fallen silent or is stuck.
     fn watch(&mut self, node: NodeId, wires: &mut impl Wires) {
         let now = self.now;
         if self.link(node).check_silence(now) {
             return self.disconnect(node, Cause::NoAnswer, wires);
         }
         // If every node is silent the fault is likelier here, and moving would only add load.
-        if self.link(node).is_silent() && self.link(node).has_work() && self.any_usable() {
+        let is_better = |it: &Link| it.is_usable(now) && !it.is_best_avoided(now);
+        if self.link(node).is_silent() && self.link(node).has_work() && self.any_usable()
+            || self.link(node).is_stuck(now)
+                && self.routes.active().iter().any(|&it| is_better(&self.links[usize::from(it)]))
+        {
             self.outage.note_sign(now);
             let link = self.link(node);
             for Try { key, .. } in
