@@ -395,7 +395,7 @@ impl<B: Book> Leader<'_, B> {
     fn settled(&self, slot: Slot, at: Timestamp) -> Result<SettledBalance, Obstacle> {
         let claims = || self.leadership.escrow.claims_up_to(slot, at);
         // Its amount is forgotten, but a successor may yet commit it. Our own next entry decides that.
-        if claims().any(|it| it.is_forgone()) {
+        if claims().any(|it| it.is_forgone) {
             return Err(Obstacle::Other);
         }
         Ok(SettledBalance::new(

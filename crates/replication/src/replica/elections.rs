@@ -333,7 +333,7 @@ impl Replica {
     }
 
     /// It opens by degrees, since all at once it would bring back the queue that it has cleared.
-    pub(super) fn in_flight(&self, lane: View, peer: ReplicaId) -> usize {
+    fn in_flight(&self, lane: View, peer: ReplicaId) -> usize {
         let round_trips = lane
             .turn
             .endpoint(peer.node(), self.group)

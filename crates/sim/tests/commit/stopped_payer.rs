@@ -8,12 +8,13 @@ use crate::story::*;
 #[test]
 fn a_settled_read_gives_the_amounts_that_block_a_strong_one() -> Ending {
     let mut story = Story::begin(1)?;
-    let ([payer], [merchant]) = (story.open(0, [100]), story.open(1, [50]));
+    let ([payer, friend], [merchant]) = (story.open(0, [100, 0]), story.open(1, [50]));
     assert!(story.pays(&[(payer, -1), (merchant, 1)]));
     let [leader, followers @ ..] = story.nodes(0);
     story.stop(&followers);
     story.send(&[(payer, -7), (merchant, 7)]);
     story.send(&[(payer, 2), (merchant, -2)]);
+    story.send(&[(payer, -1), (friend, 1), (merchant, 0)]);
     story.wait(MOMENT * 20)?;
     story.stop(&[leader]);
 

@@ -19,19 +19,14 @@ pub struct Claim {
     pub stamp: Timestamp,
     pub age: Age,
     pub is_open: bool,
+    /// See [`Escrow::forgo`](super::Escrow::forgo).
+    pub is_forgone: bool,
     pub change: i64,
     pub kind: ActionKind,
     pub prepare: PrepareNumber,
     /// What riders may still take of a credit.
     pub spare: i64,
     pub depth: u32,
-}
-
-impl Claim {
-    /// See [`Escrow::forgo`](super::Escrow::forgo).
-    pub fn is_forgone(&self) -> bool {
-        self.change == 0 && self.kind == ActionKind::Post
-    }
 }
 
 #[derive(Clone, Copy)]
@@ -133,6 +128,7 @@ impl ContendedWallet {
     pub fn forgo(&mut self, stamp: Timestamp) {
         let at = self.claims.binary_search_by_key(&stamp, |it| it.stamp).expect("it was claimed");
         let claim = &mut self.claims[at];
+        claim.is_forgone = true;
         let (change, spare) = (std::mem::take(&mut claim.change), std::mem::take(&mut claim.spare));
         self.operations.count(std::mem::take(&mut claim.kind), change, -1);
         *self.side(change) -= i128::from(change).abs();

@@ -343,7 +343,17 @@ impl Escrow {
             (Place::default(), by);
         for &Posting { slot, change, kind } in postings {
             let spare = if is_funded { change.max(0) } else { 0 };
-            let claim = Claim { stamp, age, is_open: true, change, kind, prepare, spare, depth };
+            let claim = Claim {
+                stamp,
+                age,
+                is_open: true,
+                is_forgone: false,
+                change,
+                kind,
+                prepare,
+                spare,
+                depth,
+            };
             let entry;
             (entry, place.wallet) = self.wallets.entry(slot);
             match entry {
