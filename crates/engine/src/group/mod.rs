@@ -20,7 +20,7 @@ use meridian_protocol::ports::{
     Book, BookSize, Damage, GroupStatus, PagingIn, Read, Role, Safeguard,
 };
 use meridian_protocol::wire::{
-    Answer, Batch, LedgerMessage, Message, Query, ReplicaId, WalletCheckResult,
+    Answer, Batch, LedgerMessage, Message, Query, ReadRound, ReplicaId, WalletCheckResult,
 };
 use meridian_protocol::{Caller, timing};
 use meridian_replication::StoreBacklog;
@@ -80,6 +80,7 @@ impl<B: Book> Group<B> {
     fn leader<'a>(&'a mut self, lane: &'a mut Lane) -> Option<Leader<'a, B>> {
         let leadership = self.leadership.as_mut().filter(|_| self.ledger.flaw.is_none())?;
         leadership.announced_ahead = self.replica.announced_ahead();
+        leadership.unconfirmed.note_rounds(self.replica.read_rounds());
         Some(Leader { leadership, ledger: &mut self.ledger, lane: lane.for_leader() })
     }
 
@@ -119,6 +120,11 @@ impl<B: Book> Group<B> {
                 WalletCheckResult::Unsure,
             );
         }
+        if let &LedgerMessage::Inquire { serial, participant, identity } = message
+            && self.answers_for_a_leader()
+        {
+            self.ledger.answer_inquiry(lane.for_leader(), (from, participant), serial, identity);
+        }
         // P4: without a clock we start nothing. Finishing what others decided needs none.
         let starts_work = matches!(message, LedgerMessage::Ask { .. } | LedgerMessage::Prepares(_));
         self.has_far_coordinator |=
@@ -126,6 +132,12 @@ impl<B: Book> Group<B> {
         if matches!(message, LedgerMessage::WhoLeads) {
             if self.askers.len() < ASKERS_MAX && !self.askers.contains(&from) {
                 self.askers.push(from);
+            }
+        } else if let &LedgerMessage::ConfirmTerm(round) = message {
+            // A sick lane has enough to do, and its answer would seldom be the first.
+            if let (Some(leader), None) = (self.replica.leader(), lane.peers.health.sickness) {
+                let round = ReadRound::Front(round);
+                self.replica.confirm_term(&mut lane.for_replica(), leader.node(), round);
             }
         } else if starts_work && lane.order.clock.is_err() {
             turn_away(lane, from, group, None, message);
@@ -144,11 +156,16 @@ impl<B: Book> Group<B> {
         }
     }
 
-    /// See [`Book::page_in`]. Only a leader looks for decisions.
+    fn answers_for_a_leader(&self) -> bool {
+        self.replica.leader().is_none() && self.is_sound() && !self.replica.is_frozen()
+    }
+
+    /// See [`Book::page_in`]. A leader's followers look for no decisions.
     #[inline]
     pub fn page_in(&self, read: Read) -> Option<PagingIn> {
-        let is_ours =
-            self.leadership.is_some() || self.is_readable() && !matches!(read, Read::Decision(_));
+        let is_ours = self.leadership.is_some()
+            || self.is_readable()
+                && (!matches!(read, Read::Decision(_)) || self.answers_for_a_leader());
         is_ours.then(|| self.ledger.book.page_in(read))?
     }
 
@@ -411,7 +428,14 @@ impl<B: Book> Group<B> {
         self.leader(lane).is_some_and(|mut leader| leader.flush_deferred_declines())
     }
 
+    /// The question for strong reads shares its frame with the entry, if there is one.
     pub fn propose(&mut self, lane: &mut Lane) {
+        if let Some(leadership) = &mut self.leadership
+            && leadership.unconfirmed.needs_round
+        {
+            leadership.unconfirmed.needs_round =
+                !self.replica.begin_read_round(&mut lane.for_replica());
+        }
         while let Some(entry) = self.leadership.as_mut().and_then(|it| it.take_batch(lane.turn.now))
         {
             self.replica.propose(&mut lane.for_replica(), entry);
@@ -440,6 +464,7 @@ impl<B: Book> Group<B> {
         self.is_disk_stalled = lane.replication.is_disk_stalled(&lane.turn);
         if let Some(leadership) = &mut self.leadership {
             leadership.lacks_disk_room = self.replica.lacks_disk_room(lane.view());
+            self.replica.repeat_read_round(&mut lane.for_replica());
         }
         let mut has_compared = false;
         if self.check_for_damage(lane) {
@@ -542,6 +567,7 @@ pub fn turn_away(
 ) {
     match *message {
         LedgerMessage::WhoLeads
+        | LedgerMessage::ConfirmTerm(_)
         | LedgerMessage::WalletsChecked { .. }
         | LedgerMessage::Vote { .. }
         | LedgerMessage::Votes(_) => {}

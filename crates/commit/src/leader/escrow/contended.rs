@@ -19,6 +19,8 @@ pub struct Claim {
     pub stamp: Timestamp,
     pub age: Age,
     pub is_open: bool,
+    /// See [`Escrow::forgo`](super::Escrow::forgo).
+    pub is_forgone: bool,
     pub change: i64,
     pub kind: ActionKind,
     pub prepare: PrepareNumber,
@@ -126,6 +128,7 @@ impl ContendedWallet {
     pub fn forgo(&mut self, stamp: Timestamp) {
         let at = self.claims.binary_search_by_key(&stamp, |it| it.stamp).expect("it was claimed");
         let claim = &mut self.claims[at];
+        claim.is_forgone = true;
         let (change, spare) = (std::mem::take(&mut claim.change), std::mem::take(&mut claim.spare));
         self.operations.count(std::mem::take(&mut claim.kind), change, -1);
         *self.side(change) -= i128::from(change).abs();
