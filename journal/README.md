@@ -58,6 +58,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [resumable-copies](resumable-copies.md): a rebuild that never ended, and how fast a copy must be to outrun the merges.
 - [check-of-0.1.0](check-of-0.1.0.md): a verdict for each of the 49 promises of the first release.
 - [cost-of-evidence](cost-of-evidence.md): `peak` before and after the detection of restores was replaced.
+- [trusted-disks](trusted-disks.md): the switch that lets any majority serve after a power cut.
 - [second-group](second-group.md): written-off voters went on by a census, beside a survivor.
 - [needless-search](needless-search.md): a start searched for a group that could not have moved.
 - [dropping-voters](dropping-voters.md): building the drop, the clean stop and the shorter census, and where the code left the design.
@@ -75,7 +76,8 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [batching](batching.md): one period in place of a dozen mechanisms, and four designs that lost.
 - [rounds](rounds.md): what a round between nodes costs, why lanes keep their own frames, and which waits pay.
 - [performance-of-0.1.0](performance-of-0.1.0.md): the benchmarks of 0.1.0 and the versions before it, with their plots.
-- [read-index](read-index.md): strong reads confirmed from the followers' memory: a third quicker, and not yet shipped.
+- [read-index](read-index.md): strong reads confirmed from the followers' memory: a third quicker, and how its questions buried a starved node.
+- [far-reads](far-reads.md): a strong read across regions in one round trip; leased and settled reads.
 - [lean-http2](lean-http2.md): `h2`, an HTTP/2 of our own and nghttp2 on the API port, and what a call costs with each.
 - [unary-calls](unary-calls.md): what one call at a time costs, a short way past tonic, and why a few callers must not wait for company.
 - [main-job](main-job.md): a decline's second round, a period that flapped, and why 600,000 a second does not last.

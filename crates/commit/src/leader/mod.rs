@@ -10,6 +10,7 @@ mod agreement;
 mod attempt;
 mod coordinator;
 mod escrow;
+mod front_rounds;
 mod hashing;
 mod legs;
 mod listing;
@@ -25,6 +26,7 @@ mod reads;
 mod recall;
 mod reconcile;
 mod remote_attempts;
+mod stopped;
 mod strong;
 mod tables;
 mod transfers;
@@ -141,13 +143,14 @@ pub struct Leadership {
     /// Transfers that have lost, and when each is tried again.
     resting: BTreeSet<(Monotonic, Identity)>,
     expire_at: Monotonic,
+    ask_stopped_at: Monotonic,
     /// Since the last thorough sweep. Between two batches the tables are empty, which tells nothing.
     most_under_way: usize,
     openings: Openings,
     reads: BlockedReads,
     served: Served,
     overshoots: Overshoots,
-    unconfirmed: Unconfirmed,
+    pub unconfirmed: Unconfirmed,
     /// A follower may know so many of the entries that we have yet to apply to be committed.
     pub announced_ahead: usize,
     /// New transfers and openings are rejected.
@@ -216,6 +219,7 @@ impl Leadership {
             patient: VecDeque::new(),
             resting: BTreeSet::new(),
             expire_at: lane.turn.now + meridian_protocol::timing::EXPIRY,
+            ask_stopped_at: Monotonic::ZERO,
             most_under_way: 0,
             openings: Openings::default(),
             reads: BlockedReads::new(lane.turn.config.seed),
@@ -355,7 +359,9 @@ impl<B: Book> Leader<'_, B> {
 
     pub fn receive(&mut self, from: Endpoint, message: &LedgerMessage) {
         match *message {
-            LedgerMessage::WhoLeads => unreachable!("the group answers this itself"),
+            LedgerMessage::WhoLeads | LedgerMessage::ConfirmTerm(_) => {
+                unreachable!("the group answers this itself")
+            }
             LedgerMessage::Ask { call, stamp, ref query, .. } => {
                 let caller = Caller { front: from, call };
                 self.leadership.floor =
@@ -429,7 +435,6 @@ impl<B: Book> Leader<'_, B> {
         {
             self.follow_up(then);
         }
-        self.answer_confirmed();
     }
 
     fn follow_up_prepares(&mut self) {
@@ -486,9 +491,11 @@ impl<B: Book> Leader<'_, B> {
                 break;
             }
         }
+        self.give_up_front_rounds();
         if std::mem::take(&mut self.leadership.reads_dirty) {
             self.retry_reads();
         }
+        self.answer_confirmed();
         self.send_batches();
         self.leadership.attempts.tidy();
         self.leadership.remote_attempts.tidy();
@@ -548,6 +555,7 @@ impl<B: Book> Leader<'_, B> {
         if thorough {
             self.sweep_attempts();
             self.sweep_remote_attempts();
+            self.ask_stopped_owners();
             self.sweep_wallet_checks();
             self.expire_parked();
             self.leadership.sweep_planning(self.lane.turn.now);
@@ -560,7 +568,6 @@ impl<B: Book> Leader<'_, B> {
             self.leadership.prepares.outbox.shrink(needed);
             self.leadership.commits.shrink(needed);
             self.leadership.escrow.shrink(needed);
-            self.leadership.unconfirmed.shrink();
             self.leadership.spare_transfers.shrink(needed);
         }
         // In a busy group the next entry is about to come anyway.

@@ -388,6 +388,8 @@ pub enum LedgerMessage {
         participant: GroupId,
         finding: WalletCheckResult,
     },
+    /// From a front to a follower, which answers to its leader: see [`ReplicaMessage::TermConfirmed`].
+    ConfirmTerm(FrontRound),
 }
 
 /// From the owner of a capture, void or refund to the group that keeps its original.
@@ -450,14 +452,23 @@ pub enum Query {
         limit: u32,
     },
     /// A strong read of all the group's wallets, which asks only for [`Answer::Newest`].
-    Newest,
+    Newest(Option<FrontRound>),
 }
 
 impl Query {
     /// Whether only a leader may answer it, once a majority has confirmed that it still leads.
     #[inline]
     pub fn is_strong(&self) -> bool {
-        matches!(self, Self::Balances { how: ReadMode::Strong, .. } | Self::Newest)
+        matches!(self, Self::Balances { how: ReadMode::Strong(_), .. } | Self::Newest(_))
+    }
+
+    /// The round that its front began as it sent this.
+    #[inline]
+    pub fn front_round(&self) -> Option<FrontRound> {
+        match *self {
+            Self::Balances { how: ReadMode::Strong(round), .. } | Self::Newest(round) => round,
+            _ => None,
+        }
     }
 }
 
@@ -467,16 +478,22 @@ pub enum ReadMode {
     Unblocked,
     Waiting,
     /// It waits too. If a confirmed transfer may lie above it, it is answered [`Answer::MovedUp`].
-    Strong,
+    Strong(Option<FrontRound>),
     /// It waits, and each wallet is answered by [`meridian_model::WalletState::to_words`].
     States,
+    /// It waits for no other group, and each wallet is answered by [`meridian_model::SettledBalance::to_words`].
+    Settled,
 }
 
 impl ReadMode {
     /// How many numbers answer it for each wallet.
     #[inline]
     pub fn width(self) -> usize {
-        if self == Self::States { meridian_model::WalletState::WORDS } else { 1 }
+        match self {
+            Self::States => meridian_model::WalletState::WORDS,
+            Self::Settled => meridian_model::SettledBalance::WORDS,
+            _ => 1,
+        }
     }
 }
 
