@@ -53,6 +53,18 @@ That misses groups put back to different moments, if the one with the last event
 
 What held: 300,000 wallets with extreme holds, two currencies and a closed wallet, restored to one shard, gave the same fingerprint and the same decisions in the feed, and could be backed up again.
 
+## A lost refund
+
+A refund may have another owner than its original. If that owner's group loses it, the original's group still counts it, but only in a sum, and no event names the original any more.
+So a restored cluster took the same refund again. It also missed the payees' side of a lost capture, and counted a draw that the original's own group had lost, after which a void left money held.
+
+| option | why not |
+|---|---|
+| Infer the draw from postings, as for holds | A posting does not name an original. |
+| Read the sums, and subtract the journal's draws | A sum has no timestamp, so it cannot be cut at an instant. |
+| A timestamp in the key of every sum | Each capture would read all earlier ones, and `cards` would pay for it. |
+| **A second tally, only for a draw by another owner** | Chosen. A draw by the same owner is lost together with its count. `Draws` reads it by the commit's position, in one page. |
+
 ## Figures
 
 [The manual](../docs/backup.md#what-it-costs) has the runs of `scripts/backup.sh`, at `f3e40a8c`.

@@ -67,8 +67,7 @@ The changelog names the two narrower assumptions under "Changed".
 | `a_frozen_replica_takes_no_late_append…` | It stays, beside `an_append_that_arrives_between_the_freeze_and_the_new_log…`. That has a run with no write-off, in which the append must be taken. | The old story's leader sends its learner a snapshot and no append. |
 | `a_survivor_that_skipped_from_the_same_term…` | It also stops as soon as the first entry of its term is saved. | Nothing. |
 
-**What is left.** A lost refund leaves postings and nothing that names its original. So a restored cluster does not count it, and the same amount can be refunded again.
-Nor does it count a lost capture against the payee's leg of the hold. To mend both, the original's group would have to tell a backup its draws.
+Lost refunds were [mended later](backup.md#a-lost-refund).
 
 ## The fault no longer exists
 

@@ -632,6 +632,113 @@ func (x *Wallet) GetStatus() WalletStatus {
 	return WalletStatus_WALLET_STATUS_UNSPECIFIED
 }
 
+type DrawsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The owner of the hold or transfer.
+	Wallet uint64 `protobuf:"fixed64,1,opt,name=wallet,proto3" json:"wallet,omitempty"`
+	// The commit of the capture, void or refund.
+	By            *Position `protobuf:"bytes,2,opt,name=by,proto3" json:"by,omitempty"`
+	Seen          int64     `protobuf:"fixed64,3,opt,name=seen,proto3" json:"seen,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DrawsRequest) Reset() {
+	*x = DrawsRequest{}
+	mi := &file_meridian_v1_operations_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrawsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrawsRequest) ProtoMessage() {}
+
+func (x *DrawsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_operations_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrawsRequest.ProtoReflect.Descriptor instead.
+func (*DrawsRequest) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *DrawsRequest) GetWallet() uint64 {
+	if x != nil {
+		return x.Wallet
+	}
+	return 0
+}
+
+func (x *DrawsRequest) GetBy() *Position {
+	if x != nil {
+		return x.By
+	}
+	return nil
+}
+
+func (x *DrawsRequest) GetSeen() int64 {
+	if x != nil {
+		return x.Seen
+	}
+	return 0
+}
+
+type DrawsReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty if the commit drew on nothing that the wallet owns, or is the wallet's own.
+	Draws         []*DrawsReply_Draw `protobuf:"bytes,1,rep,name=draws,proto3" json:"draws,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DrawsReply) Reset() {
+	*x = DrawsReply{}
+	mi := &file_meridian_v1_operations_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrawsReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrawsReply) ProtoMessage() {}
+
+func (x *DrawsReply) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_operations_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrawsReply.ProtoReflect.Descriptor instead.
+func (*DrawsReply) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *DrawsReply) GetDraws() []*DrawsReply_Draw {
+	if x != nil {
+		return x.Draws
+	}
+	return nil
+}
+
 type HoldsRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Wallet uint64                 `protobuf:"fixed64,1,opt,name=wallet,proto3" json:"wallet,omitempty"`
@@ -646,7 +753,7 @@ type HoldsRequest struct {
 
 func (x *HoldsRequest) Reset() {
 	*x = HoldsRequest{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[6]
+	mi := &file_meridian_v1_operations_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -658,7 +765,7 @@ func (x *HoldsRequest) String() string {
 func (*HoldsRequest) ProtoMessage() {}
 
 func (x *HoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[6]
+	mi := &file_meridian_v1_operations_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -671,7 +778,7 @@ func (x *HoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldsRequest.ProtoReflect.Descriptor instead.
 func (*HoldsRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{6}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HoldsRequest) GetWallet() uint64 {
@@ -715,7 +822,7 @@ type HoldsReply struct {
 
 func (x *HoldsReply) Reset() {
 	*x = HoldsReply{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[7]
+	mi := &file_meridian_v1_operations_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -727,7 +834,7 @@ func (x *HoldsReply) String() string {
 func (*HoldsReply) ProtoMessage() {}
 
 func (x *HoldsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[7]
+	mi := &file_meridian_v1_operations_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -740,7 +847,7 @@ func (x *HoldsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldsReply.ProtoReflect.Descriptor instead.
 func (*HoldsReply) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{7}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HoldsReply) GetTimestamp() int64 {
@@ -776,7 +883,7 @@ type OpenHold struct {
 
 func (x *OpenHold) Reset() {
 	*x = OpenHold{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[8]
+	mi := &file_meridian_v1_operations_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -788,7 +895,7 @@ func (x *OpenHold) String() string {
 func (*OpenHold) ProtoMessage() {}
 
 func (x *OpenHold) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[8]
+	mi := &file_meridian_v1_operations_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,7 +908,7 @@ func (x *OpenHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenHold.ProtoReflect.Descriptor instead.
 func (*OpenHold) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{8}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *OpenHold) GetHold() *Identity {
@@ -839,7 +946,7 @@ type Operation_Leg struct {
 
 func (x *Operation_Leg) Reset() {
 	*x = Operation_Leg{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[9]
+	mi := &file_meridian_v1_operations_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +958,7 @@ func (x *Operation_Leg) String() string {
 func (*Operation_Leg) ProtoMessage() {}
 
 func (x *Operation_Leg) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[9]
+	mi := &file_meridian_v1_operations_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -902,7 +1009,7 @@ type Operation_Transfer struct {
 
 func (x *Operation_Transfer) Reset() {
 	*x = Operation_Transfer{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[10]
+	mi := &file_meridian_v1_operations_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +1021,7 @@ func (x *Operation_Transfer) String() string {
 func (*Operation_Transfer) ProtoMessage() {}
 
 func (x *Operation_Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[10]
+	mi := &file_meridian_v1_operations_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -968,7 +1075,7 @@ type Operation_Hold struct {
 
 func (x *Operation_Hold) Reset() {
 	*x = Operation_Hold{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[11]
+	mi := &file_meridian_v1_operations_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +1087,7 @@ func (x *Operation_Hold) String() string {
 func (*Operation_Hold) ProtoMessage() {}
 
 func (x *Operation_Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[11]
+	mi := &file_meridian_v1_operations_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1166,7 @@ type Operation_Capture struct {
 
 func (x *Operation_Capture) Reset() {
 	*x = Operation_Capture{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[12]
+	mi := &file_meridian_v1_operations_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1071,7 +1178,7 @@ func (x *Operation_Capture) String() string {
 func (*Operation_Capture) ProtoMessage() {}
 
 func (x *Operation_Capture) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[12]
+	mi := &file_meridian_v1_operations_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1225,7 @@ type Operation_Void struct {
 
 func (x *Operation_Void) Reset() {
 	*x = Operation_Void{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[13]
+	mi := &file_meridian_v1_operations_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1237,7 @@ func (x *Operation_Void) String() string {
 func (*Operation_Void) ProtoMessage() {}
 
 func (x *Operation_Void) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[13]
+	mi := &file_meridian_v1_operations_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1168,7 +1275,7 @@ type Operation_Amendment struct {
 
 func (x *Operation_Amendment) Reset() {
 	*x = Operation_Amendment{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[14]
+	mi := &file_meridian_v1_operations_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1180,7 +1287,7 @@ func (x *Operation_Amendment) String() string {
 func (*Operation_Amendment) ProtoMessage() {}
 
 func (x *Operation_Amendment) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[14]
+	mi := &file_meridian_v1_operations_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1365,7 @@ type RecordedOperation_Step struct {
 
 func (x *RecordedOperation_Step) Reset() {
 	*x = RecordedOperation_Step{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[15]
+	mi := &file_meridian_v1_operations_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1270,7 +1377,7 @@ func (x *RecordedOperation_Step) String() string {
 func (*RecordedOperation_Step) ProtoMessage() {}
 
 func (x *RecordedOperation_Step) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[15]
+	mi := &file_meridian_v1_operations_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1308,6 +1415,67 @@ func (x *RecordedOperation_Step) GetAction() RecordedOperation_Step_Action {
 }
 
 func (x *RecordedOperation_Step) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+type DrawsReply_Draw struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Original *Identity              `protobuf:"bytes,1,opt,name=original,proto3" json:"original,omitempty"`
+	Wallet   uint64                 `protobuf:"fixed64,2,opt,name=wallet,proto3" json:"wallet,omitempty"`
+	// How much was taken of that wallet's leg.
+	Amount        int64 `protobuf:"fixed64,3,opt,name=amount,proto3" json:"amount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DrawsReply_Draw) Reset() {
+	*x = DrawsReply_Draw{}
+	mi := &file_meridian_v1_operations_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrawsReply_Draw) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrawsReply_Draw) ProtoMessage() {}
+
+func (x *DrawsReply_Draw) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_operations_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrawsReply_Draw.ProtoReflect.Descriptor instead.
+func (*DrawsReply_Draw) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{7, 0}
+}
+
+func (x *DrawsReply_Draw) GetOriginal() *Identity {
+	if x != nil {
+		return x.Original
+	}
+	return nil
+}
+
+func (x *DrawsReply_Draw) GetWallet() uint64 {
+	if x != nil {
+		return x.Wallet
+	}
+	return 0
+}
+
+func (x *DrawsReply_Draw) GetAmount() int64 {
 	if x != nil {
 		return x.Amount
 	}
@@ -1394,7 +1562,18 @@ const file_meridian_v1_operations_proto_rawDesc = "" +
 	"\x06posted\x18\x02 \x01(\x10R\x06posted\x12\x12\n" +
 	"\x04held\x18\x03 \x01(\x10R\x04held\x12'\n" +
 	"\x0foverdraft_limit\x18\x04 \x01(\x10R\x0eoverdraftLimit\x121\n" +
-	"\x06status\x18\x05 \x01(\x0e2\x19.meridian.v1.WalletStatusR\x06status\"\x8c\x01\n" +
+	"\x06status\x18\x05 \x01(\x0e2\x19.meridian.v1.WalletStatusR\x06status\"a\n" +
+	"\fDrawsRequest\x12\x16\n" +
+	"\x06wallet\x18\x01 \x01(\x06R\x06wallet\x12%\n" +
+	"\x02by\x18\x02 \x01(\v2\x15.meridian.v1.PositionR\x02by\x12\x12\n" +
+	"\x04seen\x18\x03 \x01(\x10R\x04seen\"\xab\x01\n" +
+	"\n" +
+	"DrawsReply\x122\n" +
+	"\x05draws\x18\x01 \x03(\v2\x1c.meridian.v1.DrawsReply.DrawR\x05draws\x1ai\n" +
+	"\x04Draw\x121\n" +
+	"\boriginal\x18\x01 \x01(\v2\x15.meridian.v1.IdentityR\boriginal\x12\x16\n" +
+	"\x06wallet\x18\x02 \x01(\x06R\x06wallet\x12\x16\n" +
+	"\x06amount\x18\x03 \x01(\x10R\x06amount\"\x8c\x01\n" +
 	"\fHoldsRequest\x12\x16\n" +
 	"\x06wallet\x18\x01 \x01(\x06R\x06wallet\x12#\n" +
 	"\x02at\x18\x02 \x01(\v2\x13.meridian.v1.ReadAtR\x02at\x12\x12\n" +
@@ -1431,7 +1610,7 @@ func file_meridian_v1_operations_proto_rawDescGZIP() []byte {
 }
 
 var file_meridian_v1_operations_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_meridian_v1_operations_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_meridian_v1_operations_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_meridian_v1_operations_proto_goTypes = []any{
 	(WalletStatus)(0),                  // 0: meridian.v1.WalletStatus
 	(RecordedOperation_Step_Action)(0), // 1: meridian.v1.RecordedOperation.Step.Action
@@ -1441,51 +1620,57 @@ var file_meridian_v1_operations_proto_goTypes = []any{
 	(*WalletsRequest)(nil),             // 5: meridian.v1.WalletsRequest
 	(*WalletsReply)(nil),               // 6: meridian.v1.WalletsReply
 	(*Wallet)(nil),                     // 7: meridian.v1.Wallet
-	(*HoldsRequest)(nil),               // 8: meridian.v1.HoldsRequest
-	(*HoldsReply)(nil),                 // 9: meridian.v1.HoldsReply
-	(*OpenHold)(nil),                   // 10: meridian.v1.OpenHold
-	(*Operation_Leg)(nil),              // 11: meridian.v1.Operation.Leg
-	(*Operation_Transfer)(nil),         // 12: meridian.v1.Operation.Transfer
-	(*Operation_Hold)(nil),             // 13: meridian.v1.Operation.Hold
-	(*Operation_Capture)(nil),          // 14: meridian.v1.Operation.Capture
-	(*Operation_Void)(nil),             // 15: meridian.v1.Operation.Void
-	(*Operation_Amendment)(nil),        // 16: meridian.v1.Operation.Amendment
-	(*RecordedOperation_Step)(nil),     // 17: meridian.v1.RecordedOperation.Step
-	(*TransferId)(nil),                 // 18: meridian.v1.TransferId
-	(*ReadAt)(nil),                     // 19: meridian.v1.ReadAt
-	(*Position)(nil),                   // 20: meridian.v1.Position
+	(*DrawsRequest)(nil),               // 8: meridian.v1.DrawsRequest
+	(*DrawsReply)(nil),                 // 9: meridian.v1.DrawsReply
+	(*HoldsRequest)(nil),               // 10: meridian.v1.HoldsRequest
+	(*HoldsReply)(nil),                 // 11: meridian.v1.HoldsReply
+	(*OpenHold)(nil),                   // 12: meridian.v1.OpenHold
+	(*Operation_Leg)(nil),              // 13: meridian.v1.Operation.Leg
+	(*Operation_Transfer)(nil),         // 14: meridian.v1.Operation.Transfer
+	(*Operation_Hold)(nil),             // 15: meridian.v1.Operation.Hold
+	(*Operation_Capture)(nil),          // 16: meridian.v1.Operation.Capture
+	(*Operation_Void)(nil),             // 17: meridian.v1.Operation.Void
+	(*Operation_Amendment)(nil),        // 18: meridian.v1.Operation.Amendment
+	(*RecordedOperation_Step)(nil),     // 19: meridian.v1.RecordedOperation.Step
+	(*DrawsReply_Draw)(nil),            // 20: meridian.v1.DrawsReply.Draw
+	(*TransferId)(nil),                 // 21: meridian.v1.TransferId
+	(*ReadAt)(nil),                     // 22: meridian.v1.ReadAt
+	(*Position)(nil),                   // 23: meridian.v1.Position
 }
 var file_meridian_v1_operations_proto_depIdxs = []int32{
-	18, // 0: meridian.v1.Identity.id:type_name -> meridian.v1.TransferId
-	18, // 1: meridian.v1.Operation.id:type_name -> meridian.v1.TransferId
-	12, // 2: meridian.v1.Operation.transfer:type_name -> meridian.v1.Operation.Transfer
-	13, // 3: meridian.v1.Operation.hold:type_name -> meridian.v1.Operation.Hold
-	14, // 4: meridian.v1.Operation.capture:type_name -> meridian.v1.Operation.Capture
-	15, // 5: meridian.v1.Operation.void:type_name -> meridian.v1.Operation.Void
-	16, // 6: meridian.v1.Operation.amendment:type_name -> meridian.v1.Operation.Amendment
+	21, // 0: meridian.v1.Identity.id:type_name -> meridian.v1.TransferId
+	21, // 1: meridian.v1.Operation.id:type_name -> meridian.v1.TransferId
+	14, // 2: meridian.v1.Operation.transfer:type_name -> meridian.v1.Operation.Transfer
+	15, // 3: meridian.v1.Operation.hold:type_name -> meridian.v1.Operation.Hold
+	16, // 4: meridian.v1.Operation.capture:type_name -> meridian.v1.Operation.Capture
+	17, // 5: meridian.v1.Operation.void:type_name -> meridian.v1.Operation.Void
+	18, // 6: meridian.v1.Operation.amendment:type_name -> meridian.v1.Operation.Amendment
 	3,  // 7: meridian.v1.RecordedOperation.request:type_name -> meridian.v1.Operation
-	17, // 8: meridian.v1.RecordedOperation.steps:type_name -> meridian.v1.RecordedOperation.Step
-	19, // 9: meridian.v1.WalletsRequest.at:type_name -> meridian.v1.ReadAt
+	19, // 8: meridian.v1.RecordedOperation.steps:type_name -> meridian.v1.RecordedOperation.Step
+	22, // 9: meridian.v1.WalletsRequest.at:type_name -> meridian.v1.ReadAt
 	7,  // 10: meridian.v1.WalletsReply.wallets:type_name -> meridian.v1.Wallet
 	0,  // 11: meridian.v1.Wallet.status:type_name -> meridian.v1.WalletStatus
-	19, // 12: meridian.v1.HoldsRequest.at:type_name -> meridian.v1.ReadAt
-	20, // 13: meridian.v1.HoldsRequest.after:type_name -> meridian.v1.Position
-	10, // 14: meridian.v1.HoldsReply.holds:type_name -> meridian.v1.OpenHold
-	20, // 15: meridian.v1.HoldsReply.next:type_name -> meridian.v1.Position
-	2,  // 16: meridian.v1.OpenHold.hold:type_name -> meridian.v1.Identity
-	11, // 17: meridian.v1.Operation.Transfer.legs:type_name -> meridian.v1.Operation.Leg
-	2,  // 18: meridian.v1.Operation.Transfer.refunds:type_name -> meridian.v1.Identity
-	11, // 19: meridian.v1.Operation.Hold.legs:type_name -> meridian.v1.Operation.Leg
-	11, // 20: meridian.v1.Operation.Capture.legs:type_name -> meridian.v1.Operation.Leg
-	2,  // 21: meridian.v1.Operation.Capture.hold:type_name -> meridian.v1.Identity
-	2,  // 22: meridian.v1.Operation.Void.hold:type_name -> meridian.v1.Identity
-	0,  // 23: meridian.v1.Operation.Amendment.status:type_name -> meridian.v1.WalletStatus
-	1,  // 24: meridian.v1.RecordedOperation.Step.action:type_name -> meridian.v1.RecordedOperation.Step.Action
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	23, // 12: meridian.v1.DrawsRequest.by:type_name -> meridian.v1.Position
+	20, // 13: meridian.v1.DrawsReply.draws:type_name -> meridian.v1.DrawsReply.Draw
+	22, // 14: meridian.v1.HoldsRequest.at:type_name -> meridian.v1.ReadAt
+	23, // 15: meridian.v1.HoldsRequest.after:type_name -> meridian.v1.Position
+	12, // 16: meridian.v1.HoldsReply.holds:type_name -> meridian.v1.OpenHold
+	23, // 17: meridian.v1.HoldsReply.next:type_name -> meridian.v1.Position
+	2,  // 18: meridian.v1.OpenHold.hold:type_name -> meridian.v1.Identity
+	13, // 19: meridian.v1.Operation.Transfer.legs:type_name -> meridian.v1.Operation.Leg
+	2,  // 20: meridian.v1.Operation.Transfer.refunds:type_name -> meridian.v1.Identity
+	13, // 21: meridian.v1.Operation.Hold.legs:type_name -> meridian.v1.Operation.Leg
+	13, // 22: meridian.v1.Operation.Capture.legs:type_name -> meridian.v1.Operation.Leg
+	2,  // 23: meridian.v1.Operation.Capture.hold:type_name -> meridian.v1.Identity
+	2,  // 24: meridian.v1.Operation.Void.hold:type_name -> meridian.v1.Identity
+	0,  // 25: meridian.v1.Operation.Amendment.status:type_name -> meridian.v1.WalletStatus
+	1,  // 26: meridian.v1.RecordedOperation.Step.action:type_name -> meridian.v1.RecordedOperation.Step.Action
+	2,  // 27: meridian.v1.DrawsReply.Draw.original:type_name -> meridian.v1.Identity
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_operations_proto_init() }
@@ -1502,11 +1687,11 @@ func file_meridian_v1_operations_proto_init() {
 		(*Operation_Amendment_)(nil),
 	}
 	file_meridian_v1_operations_proto_msgTypes[2].OneofWrappers = []any{}
-	file_meridian_v1_operations_proto_msgTypes[11].OneofWrappers = []any{
+	file_meridian_v1_operations_proto_msgTypes[13].OneofWrappers = []any{
 		(*Operation_Hold_ExpiresAt)(nil),
 		(*Operation_Hold_ExpiresAfterNanos)(nil),
 	}
-	file_meridian_v1_operations_proto_msgTypes[14].OneofWrappers = []any{
+	file_meridian_v1_operations_proto_msgTypes[16].OneofWrappers = []any{
 		(*Operation_Amendment_OverdraftLimit)(nil),
 		(*Operation_Amendment_Status)(nil),
 	}
@@ -1516,7 +1701,7 @@ func file_meridian_v1_operations_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_operations_proto_rawDesc), len(file_meridian_v1_operations_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   16,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

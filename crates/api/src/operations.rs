@@ -1,8 +1,8 @@
 //! Conversions for holds, refunds, changes of terms and deadlines, and for the reads that show them.
 
 use meridian_model::{
-    Action, Amendment, AskedLeg, Expiry, Identity, Kind, Leg, OpenHold, Operation, Plan, ReadAt,
-    Step, Transfer, WalletState, WalletStatus,
+    Action, Amendment, AskedLeg, Draw, Expiry, Identity, Kind, Leg, OpenHold, Operation, Plan,
+    ReadAt, Step, Transfer, WalletState, WalletStatus,
 };
 use meridian_time::{Span, Timestamp};
 
@@ -250,6 +250,23 @@ impl TryFrom<pb::Wallet> for WalletState {
         let pb::Wallet { currency, posted, held, overdraft_limit, status } = wire;
         let (currency, status) = (recorded_currency(&currency)?, status_numbered(status)?);
         Ok(Self { currency, posted, held, overdraft_limit, status })
+    }
+}
+
+impl From<Draw> for pb::draws_reply::Draw {
+    fn from(Draw { original, wallet, amount }: Draw) -> Self {
+        Self { original: Some(original.into()), wallet, amount }
+    }
+}
+
+impl TryFrom<pb::draws_reply::Draw> for Draw {
+    type Error = Malformed;
+    fn try_from(wire: pb::draws_reply::Draw) -> Result<Self, Malformed> {
+        Ok(Self {
+            original: required_hold(wire.original)?,
+            wallet: wire.wallet,
+            amount: wire.amount,
+        })
     }
 }
 

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_model::feed::{Event, History, Kind};
 use meridian_model::packing::Unpacker;
-use meridian_model::{Fingerprint, Leg, OpenHold, Position, Verdict, WalletId};
+use meridian_model::{Draw, Fingerprint, Leg, OpenHold, Position, Verdict, WalletId};
 use meridian_time::Timestamp;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -18,6 +18,8 @@ pub struct HalfApplied {
     pub unrecorded: Vec<Leg>,
     /// What those added to the holds on their wallets. An amount that they freed is negative.
     pub held: Vec<(WalletId, OpenHold)>,
+    /// What the group of the hold or transfer that it drew on has counted for it.
+    pub drawn: Vec<Draw>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

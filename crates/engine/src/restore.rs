@@ -8,7 +8,7 @@ use std::sync::Arc;
 use meridian_commit::ledger::{Flaw, Ledger, State};
 use meridian_model::feed::{Event, Kind};
 use meridian_model::{
-    Fingerprint, GroupId, Leg, NodeId, OpenHold, Page, Position, Rows, Scan, Terms, Topology,
+    Draw, Fingerprint, GroupId, Leg, NodeId, OpenHold, Page, Position, Rows, Scan, Terms, Topology,
     WalletId,
 };
 use meridian_protocol::ports::{Book, Decision, LogWrite, ReplicaState, Serial};
@@ -84,10 +84,11 @@ impl<B: Book> RestoredGroup<B> {
         missing: Vec<Leg>,
         unrecorded: &[Leg],
         held: &[(WalletId, OpenHold)],
+        drawn: &[Draw],
     ) -> Result<(), Flaw> {
         self.open_below(position.timestamp)?;
         self.missing = Some((position, missing));
-        self.ledger.restore_unrecorded(position, unrecorded, held)
+        self.ledger.restore_unrecorded(position, unrecorded, held, drawn)
     }
 
     /// A wallet's postings are all above its opening.

@@ -175,6 +175,14 @@ pub struct OpenHold {
     pub expiry: Timestamp,
 }
 
+/// What a capture, void or refund took of one wallet's leg in its original.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Draw {
+    pub original: Identity,
+    pub wallet: WalletId,
+    pub amount: i64,
+}
+
 impl Transfer {
     /// Checks all that can be checked without the ledger, and puts it in canonical form. What
     /// [`Transfer::new`] could have made comes out the same.

@@ -139,6 +139,9 @@ pub enum Scan {
     /// The postings of all wallets above `since`, wallet by wallet in the order of opening. It skips the first
     /// `from` wallets, and the next one's postings up to `after`.
     Postings { since: Timestamp, from: u32, after: Position },
+    /// What another owner's commit at the scan's timestamp drew on this wallet's hold or transfer. A page of
+    /// [`LEGS_MAX`] rows has it all.
+    Draws { wallet: WalletId, by: Identity },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -157,6 +160,7 @@ pub enum Rows {
     Feed(GroupEvents),
     Holds(Vec<OpenHold>),
     Postings(Vec<WalletPosting>),
+    Draws(Vec<crate::Draw>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -222,6 +226,7 @@ impl Scan {
         match self {
             Self::Statement { wallet, .. }
             | Self::StatementBefore { wallet, .. }
+            | Self::Draws { wallet, .. }
             | Self::Holds { wallet, .. } => Some(wallet),
             _ => None,
         }

@@ -95,6 +95,7 @@ impl State {
                         position,
                         missing: vec![],
                         held: vec![],
+                        drawn: vec![],
                         unrecorded,
                     });
                 }

@@ -78,7 +78,7 @@ mod tests {
     fn lost(id: u128) -> HalfApplied {
         let position = Position { timestamp: AT, identity: Identity { owner: 2, id } };
         let unrecorded = vec![Leg { wallet: 1, change: -3 }];
-        HalfApplied { position, missing: vec![], unrecorded, held: vec![] }
+        HalfApplied { position, missing: vec![], unrecorded, held: vec![], drawn: vec![] }
     }
 
     fn void_of_five() -> Commit {
@@ -110,7 +110,8 @@ mod tests {
     #[test]
     fn a_recorded_draw_that_was_never_posted_explains_nothing() {
         let (position, missing) = (void_of_five().position(), vec![Leg { wallet: 1, change: 0 }]);
-        let unposted = HalfApplied { position, missing, unrecorded: vec![], held: vec![] };
+        let unposted =
+            HalfApplied { position, missing, unrecorded: vec![], held: vec![], drawn: vec![] };
         assert_eq!(draws(-3, &[void_of_five()], &mut [unposted, lost(1)]), [-3]);
     }
 }

@@ -263,8 +263,8 @@ fn apply(piece: &Piece<Routes>, builder: &mut GroupBuilder) -> Result<()> {
         }
         let applied = records.drain(..).try_for_each(|record| match record {
             Record::Event(event) => group.apply(event),
-            Record::HalfApplied(HalfApplied { position, missing, unrecorded, held }) => {
-                group.apply_half(position, missing, &unrecorded, &held)
+            Record::HalfApplied(HalfApplied { position, missing, unrecorded, held, drawn }) => {
+                group.apply_half(position, missing, &unrecorded, &held, &drawn)
             }
         });
         applied.map_err(Error::msg).context("the backup does not make a ledger")?;

@@ -53,6 +53,11 @@ impl Source for Cluster {
         for tied in all.chunk_by_mut(|a, b| a.position.timestamp == b.position.timestamp) {
             lost_holds::find(&self.client, tied).await.map_err(failed)?;
         }
+        for HalfApplied { position, unrecorded, drawn, .. } in &mut all {
+            for leg in unrecorded {
+                drawn.extend(self.client.draws(leg.wallet, *position).await.map_err(failed)?);
+            }
+        }
         Ok(all)
     }
 }

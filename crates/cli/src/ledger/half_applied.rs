@@ -105,7 +105,7 @@ pub async fn find(
 }
 
 impl List {
-    /// As a backup keeps them, but for their holds.
+    /// As a backup keeps them, but for their holds and draws.
     pub fn into_records(self) -> Vec<meridian_backup::HalfApplied> {
         let legs = |legs: Vec<_>| {
             legs.into_iter().map(|(Exact(wallet), Exact(change))| Leg { wallet, change }).collect()
@@ -116,6 +116,7 @@ impl List {
             meridian_backup::HalfApplied {
                 position,
                 held: vec![],
+                drawn: vec![],
                 missing: legs(missing),
                 unrecorded: legs(unrecorded),
             }

@@ -275,6 +275,56 @@ fn a_lost_capture_of_another_owners_hold_is_restored_with_its_draw() {
     }
 }
 
+/// Wallet 1's group loses a refund of Bob's transfer, and a capture of his hold for two payees.
+#[test]
+fn a_lost_refund_or_capture_still_counts_against_every_leg_of_its_original() {
+    let (mut old, [one, two, survivor], bob) = start_with_groups_apart();
+    let (places, carol) = ([(); 2].map(|()| tempfile::tempdir().unwrap()), 200);
+    let send =
+        |cluster: &Cluster, line: String| cluster.run(&format!("{line} --timeout 2m --json"));
+    old.fleet.kill(&survivor).unwrap();
+    send(&old, format!("transfer --id 1 {bob}:-30 1:30")).succeeds();
+    send(&old, format!("transfer --id 2 --owner 1 --refunds {bob}:1 1:-20 {bob}:20")).succeeds();
+    send(&old, format!("hold --id 3 --expires 1h {bob}:-10 1:6 {carol}:4")).succeeds();
+    send(&old, format!("capture --id 4 --owner 1 --hold {bob}:3 --keep {bob}:-2 1:2")).succeeds();
+    old.run("audit --transfers").succeeds();
+    write_off(&mut old, [&one, &two], &survivor);
+    // The second backup is made from a restored cluster.
+    let [first, second] = places.each_ref().map(|it| it.path());
+    back_up(&old, first);
+    back_up(&restore(first, "--shards 1"), second);
+    for cluster in [&old, &restore(second, "--shards 3")] {
+        send(cluster, format!("transfer --id 5 --refunds {bob}:1 1:-11 {bob}:11"))
+            .fails(1, "exceeded");
+        send(cluster, format!("transfer --id 6 --refunds {bob}:1 1:-10 {bob}:10")).succeeds();
+        send(cluster, format!("capture --id 7 --hold {bob}:3")).succeeds();
+        assert_eq!(cluster.balances(&[1, bob, carol]), [94, 90, 104]);
+    }
+}
+
+#[test]
+fn a_capture_that_its_holds_group_has_lost_is_not_counted_by_a_restore_either() {
+    let (mut old, [one, two, survivor], bob) = start_with_groups_apart();
+    let place = tempfile::tempdir().unwrap();
+    // Only with the survivor is there a majority for the hold.
+    old.fleet.kill(&one).unwrap();
+    old.run(&format!("hold --id 1 --expires 1h 1:-20 {bob}:20 --timeout 2m")).succeeds();
+    old.run("audit --transfers").succeeds();
+    old.fleet.start(&one).unwrap();
+    old.fleet.wait_for(Goal::Whole).unwrap();
+    old.fleet.kill(&survivor).unwrap();
+    old.run(&format!("capture --id 2 --hold 1:1 --owner {bob} --keep 1:-2 {bob}:2 --timeout 2m"))
+        .succeeds();
+    old.run("audit --transfers").succeeds();
+    write_off(&mut old, [&one, &two], &survivor);
+    back_up(&old, place.path());
+    for cluster in [&old, &restore(place.path(), "--shards 3")] {
+        assert_eq!(cluster.run("balance 1 --json --timeout 2m").json()["held"][0], 20);
+        cluster.run("void --id 3 --hold 1:1 --timeout 2m").succeeds();
+        assert_eq!(cluster.run("balance 1 --json --timeout 2m").json()["held"][0], 0);
+    }
+}
+
 #[test]
 fn a_cluster_that_was_put_back_to_old_disks_is_not_joined_to_what_it_lost() {
     let (mut old, place) = (Cluster::start(), tempfile::tempdir().unwrap());

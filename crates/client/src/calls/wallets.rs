@@ -1,7 +1,7 @@
 //! Reads of what wallets have held, and of their terms.
 
 use meridian_api::{Malformed, pb};
-use meridian_model::{OpenHold, ReadAt, SettledBalance, WalletId, WalletState};
+use meridian_model::{Draw, OpenHold, Position, ReadAt, SettledBalance, WalletId, WalletState};
 use meridian_time::Timestamp;
 
 use super::Client;
@@ -52,6 +52,15 @@ impl Client {
         self.0.seen.raise(timestamp);
         let balances = reply.balances.into_iter().map(Into::into).collect();
         Ok(SettledBalances { timestamp, balances })
+    }
+
+    /// What another owner's capture, void or refund took of a hold or transfer that `wallet` owns.
+    pub async fn draws(&self, wallet: WalletId, by: Position) -> Result<Vec<Draw>, Error> {
+        let request = pb::DrawsRequest { wallet, by: Some(by.into()), seen: self.0.seen.nanos() };
+        let reply = self.call(self.routes().to_read(wallet), |mut to| async move {
+            to.ledger.draws(request).await
+        });
+        decoded(reply.await?.draws)
     }
 
     /// Gives the wallet's open holds to `each`, soonest to expire first. Returns the snapshot's timestamp.

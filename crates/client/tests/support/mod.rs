@@ -210,6 +210,10 @@ impl pb::ledger_server::Ledger for StandIn {
         Err(Status::unimplemented("the stand-in has no transfers in doubt"))
     }
 
+    async fn draws(&self, _: Request<pb::DrawsRequest>) -> Answer<pb::DrawsReply> {
+        Err(Status::unimplemented("the stand-in keeps no draws"))
+    }
+
     async fn holds(
         &self,
         _: Request<pb::HoldsRequest>,

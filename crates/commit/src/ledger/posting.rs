@@ -1,9 +1,11 @@
 //! What a commit writes to the book: its postings, its tallies, and in the owner's group its decision.
 
 use meridian_model::packing::Unpacker;
-use meridian_model::{Action, Identity, Leg, Position, Step, Transfer, WalletId};
+use meridian_model::{Action, Draw, Identity, Leg, Position, Step, Transfer, WalletId};
 use meridian_money::ActionKind;
-use meridian_protocol::ports::{Account, Book, Breach, PackedDecision, Rule, Tally, TallyKey};
+use meridian_protocol::ports::{
+    Account, Book, Breach, PackedDecision, Rule, Slot, Tally, TallyKey,
+};
 use meridian_time::Timestamp;
 
 use super::agreement::Summing;
@@ -35,12 +37,24 @@ pub fn tallies_of(book: &impl Book, position: Position, content: &[u8]) -> Vec<(
         }
     }
     if let Some((transfer, original)) = transfer.zip(original)
-        && book.find(original.owner).is_some()
+        && let Some(slot) = book.find(original.owner)
     {
-        let draws = meridian_money::draws(&transfer);
-        draws.for_each(|(wallet, amount)| add(Tally::Drawn { original, wallet }, amount));
+        for (wallet, amount) in meridian_money::draws(&transfer) {
+            tallies.extend(tallies_of_draw(slot, position, Draw { original, wallet, amount }));
+        }
     }
     tallies
+}
+
+/// `slot` is that of the original's owner.
+pub(super) fn tallies_of_draw(
+    slot: Slot,
+    by: Position,
+    Draw { original, wallet, amount }: Draw,
+) -> impl Iterator<Item = (TallyKey, i64)> {
+    let apart =
+        (by.identity.owner != original.owner).then(|| Tally::draw(slot, by, original.id, wallet));
+    [Tally::Drawn { original, wallet }].into_iter().chain(apart).map(move |it| (it.key(), amount))
 }
 
 #[cold]

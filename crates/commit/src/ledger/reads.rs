@@ -1,7 +1,8 @@
 //! Answers from the book. The caller has made sure that nothing can change at or below `at`.
 
 use meridian_model::{
-    Few, Found, Identity, Invalid, Page, Rows, Scan, SettledBalance, WalletBalance, WalletId,
+    Few, Found, Identity, Invalid, Page, Position, Rows, Scan, SettledBalance, WalletBalance,
+    WalletId,
 };
 use meridian_protocol::ports::{Account, Book, Slot, Unreadable};
 use meridian_protocol::wire::{Answer, ReadMode};
@@ -81,6 +82,12 @@ impl<B: Book> Ledger<B> {
             }
             Scan::Holds { wallet, after } => match self.find_at(wallet, at) {
                 Ok((slot, _)) => self.open_holds(slot, after, at, limit as usize)?,
+                Err(unknown) => return Ok(Answer::Invalid(unknown)),
+            },
+            Scan::Draws { wallet, by: identity } => match self.find_at(wallet, at) {
+                Ok((slot, _)) => {
+                    self.draws(slot, Position { timestamp: at, identity }, limit as usize)?
+                }
                 Err(unknown) => return Ok(Answer::Invalid(unknown)),
             },
             Scan::Postings { since, from, after } => {

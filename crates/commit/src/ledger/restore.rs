@@ -4,12 +4,13 @@
 use meridian_model::feed::Loss;
 use meridian_model::packing::{put_content, put_plan};
 use meridian_model::{
-    Action, Expiry, Leg, OpenHold, Plan, Position, Step, Terms, Verdict, WalletId,
+    Action, Draw, Expiry, Leg, OpenHold, Plan, Position, Step, Terms, Verdict, WalletId,
 };
 use meridian_protocol::ports::{Book, Decision, Tally};
 use meridian_time::{Span, Timestamp};
 
 use super::checks::require;
+use super::posting::tallies_of_draw;
 use super::{Flaw, Ledger, Posting, Record, tallies_of};
 
 impl<B: Book> Ledger<B> {
@@ -75,12 +76,13 @@ impl<B: Book> Ledger<B> {
     }
 
     /// This group's part of a transfer that a loss of history left half applied: the legs that are in no
-    /// journal, and what they added to holds.
+    /// journal, what they added to holds, and what they drew on an original.
     pub fn restore_unrecorded(
         &mut self,
         position: Position,
         legs: &[Leg],
         held: &[(WalletId, OpenHold)],
+        drawn: &[Draw],
     ) -> Result<(), Flaw> {
         let Position { timestamp, identity } = position;
         self.restore_legs(position, legs)?;
@@ -94,13 +96,11 @@ impl<B: Book> Ledger<B> {
             put_plan(&mut content, &Plan { hold: Some((hold.id, Expiry::At(expiry))), steps });
             self.restore_tallies(Position { timestamp, identity: hold }, &content, &[]);
         }
-        // A hold's own group posts a leg of each draw, and counts the draw with it.
-        for &(wallet, OpenHold { hold, amount, .. }) in held {
-            let is_posted = legs.iter().any(|leg| leg.wallet == hold.owner);
-            if amount < 0 && is_posted && self.sharding.group_of(hold.owner) == self.group {
-                let key = Tally::Drawn { original: hold, wallet }.key();
-                self.state.digests.tally(key, -amount);
-                self.book.add_to_tally(key, -amount, timestamp);
+        for &draw in drawn {
+            let Some(slot) = self.book.find(draw.original.owner) else { continue };
+            for (key, amount) in tallies_of_draw(slot, position, draw) {
+                self.state.digests.tally(key, amount);
+                self.book.add_to_tally(key, amount, timestamp);
             }
         }
         if self.sharding.group_of(identity.owner) == self.group {
@@ -119,12 +119,15 @@ impl<B: Book> Ledger<B> {
 
     fn restore_tallies(&mut self, position: Position, content: &[u8], missing: &[Leg]) {
         for (key, amount) in tallies_of(&self.book, position, content) {
-            let is_lost = |leg: &Leg| {
-                matches!(
-                    Tally::of(key),
-                    Some(Tally::Held { slot, .. } | Tally::Hold { slot, .. } | Tally::Expiring { slot, .. })
-                        if self.book.find(leg.wallet) == Some(slot)
-                )
+            let is_lost = |leg: &Leg| match Tally::of(key) {
+                Some(Tally::Drawn { original, .. }) => leg.wallet == original.owner,
+                Some(
+                    Tally::Draw { slot, .. }
+                    | Tally::Held { slot, .. }
+                    | Tally::Hold { slot, .. }
+                    | Tally::Expiring { slot, .. },
+                ) => self.book.find(leg.wallet) == Some(slot),
+                Some(Tally::Amended { .. }) | None => false,
             };
             if !missing.iter().any(is_lost) {
                 self.state.digests.tally(key, amount);

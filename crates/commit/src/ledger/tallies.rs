@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use meridian_model::{
-    Currency, Fingerprint, Identity, OpenHold, Page, Position, Rows, Scan, Total, Verdict,
+    Currency, Draw, Fingerprint, Identity, OpenHold, Page, Position, Rows, Scan, Total, Verdict,
     WalletState, WalletStatus,
 };
 use meridian_money::Original;
@@ -106,6 +106,18 @@ impl<B: Book> Ledger<B> {
         }
         holds.retain(|hold| hold.amount > 0);
         Ok(Page { rows: Rows::Holds(holds), next })
+    }
+
+    pub(super) fn draws(&self, slot: Slot, by: Position, limit: usize) -> Result<Page, Unreadable> {
+        let owner = self.book.account(slot).wallet;
+        let draw = |(key, amount)| match Tally::of(key)? {
+            Tally::Draw { original: id, wallet, .. } => {
+                Some(Draw { original: Identity { owner, id }, wallet, amount })
+            }
+            _ => None,
+        };
+        let tallies = self.book.tallies(&TallyRange::draws_by(slot, by), limit)?;
+        Ok(Page { rows: Rows::Draws(tallies.into_iter().filter_map(draw).collect()), next: None })
     }
 
     /// The confirmed operation with this identity, if others can draw on it, and its timestamp.

@@ -165,6 +165,7 @@ impl Call {
                             | (Rows::Feed(_), Scan::Feed { .. })
                             | (Rows::Postings(_), Scan::Postings { .. })
                             | (Rows::Holds(_), Scan::Holds { .. })
+                            | (Rows::Draws(_), Scan::Draws { .. })
                     )
                 };
                 is_of(scan) && page.next.is_none_or(is_of)

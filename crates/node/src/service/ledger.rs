@@ -191,6 +191,13 @@ impl pb::ledger_server::Ledger for Ledger {
         read.await.map(Response::new)
     }
 
+    async fn draws(&self, call: Call<pb::DrawsRequest>) -> Answer<pb::DrawsReply> {
+        let sharding = self.node.cluster.load().sharding();
+        super::wallets::draws(caller(&call), Deadline::of(&call), sharding, *call.get_ref())
+            .await
+            .map(Response::new)
+    }
+
     async fn holds(&self, call: Call<pb::HoldsRequest>) -> Answer<pb::HoldsReply> {
         let pb::HoldsRequest { wallet, at, seen, after } = *call.get_ref();
         let read = pb::BalancesRequest { wallets: vec![wallet], at, seen };

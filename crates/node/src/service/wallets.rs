@@ -1,9 +1,9 @@
 //! `Wallets` and `Holds`. Each picks a timestamp as a read of balances would, and then reads at it.
-//! `SettledBalances` takes one step.
+//! `SettledBalances` and `Draws` take one step.
 
 use meridian_api::pb;
 use meridian_model::limits::{PAGE_ROWS, SMALL_READ_WALLETS};
-use meridian_model::{Position, ReadAt, Reply, Request, Rows, Scan, Sharding, WalletId};
+use meridian_model::{LEGS_MAX, Position, ReadAt, Reply, Request, Rows, Scan, Sharding, WalletId};
 use meridian_time::Timestamp;
 use tonic::Status;
 
@@ -70,6 +70,24 @@ impl Snapshot {
         };
         let holds = holds.into_iter().map(Into::into).collect();
         Ok(pb::HoldsReply { timestamp: self.at.as_nanos(), holds, next })
+    }
+}
+
+pub async fn draws(
+    caller: Caller,
+    deadline: Deadline,
+    sharding: Sharding,
+    pb::DrawsRequest { wallet, by, seen }: pb::DrawsRequest,
+) -> Result<pb::DrawsReply, Status> {
+    let Position { timestamp: at, identity: by } = by.unwrap_or_default().try_into()?;
+    let (group, scan) = (sharding.group_of(wallet), Scan::Draws { wallet, by });
+    let request = Request::Scan { group, at, scan, limit: LEGS_MAX as u32 };
+    match caller.ask_within(request, deadline, seen).await {
+        Reply::Page(page) => {
+            let Rows::Draws(draws) = page.rows else { panic!("a page of draws has other rows") };
+            Ok(pb::DrawsReply { draws: draws.into_iter().map(Into::into).collect() })
+        }
+        other => Err(failure(other)),
     }
 }
 

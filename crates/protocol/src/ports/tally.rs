@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use meridian_model::{Amendment, Identity, Position, WalletId, WalletStatus};
+use meridian_model::{Amendment, Identity, Position, TransferId, WalletId, WalletStatus};
 use meridian_time::Timestamp;
 
 use super::{Slot, hash_words};
@@ -22,6 +22,9 @@ const TALLIED_WALLETS_MAX: usize = 512;
 pub enum Tally {
     /// How much captures, voids and refunds have taken of one leg. The original's owner keeps it.
     Drawn { original: Identity, wallet: WalletId },
+    /// One commit's part of that, if it has another owner, whose group may lose it. Only a backup reads it.
+    /// `slot` is that of the original's owner, and `by` a hash of the commit's identity.
+    Draw { slot: Slot, at: Timestamp, by: u64, original: TransferId, wallet: WalletId },
     /// How much more of a wallet was reserved at this timestamp, or less.
     Held { slot: Slot, at: Timestamp },
     /// The same for one hold.
@@ -39,6 +42,7 @@ const HOLD: u64 = 2 << 32;
 const EXPIRING: u64 = 3 << 32;
 const LIMIT: u64 = 4 << 32;
 const STATUS: u64 = 5 << 32;
+const DRAW: u64 = 6 << 32;
 
 const EVER: Timestamp = Timestamp::from_nanos(i64::MIN);
 
@@ -69,11 +73,25 @@ fn beyond(words: &[u64]) -> TallyKey {
 }
 
 impl Tally {
+    pub fn draw(slot: Slot, by: Position, original: TransferId, wallet: WalletId) -> Self {
+        let Position { timestamp: at, identity: Identity { owner, id } } = by;
+        let by = hash_words([owner, (id >> 64) as u64, id as u64]);
+        Self::Draw { slot, at, by, original, wallet }
+    }
+
     pub fn key(self) -> TallyKey {
         match self {
             Self::Drawn { original: Identity { owner, id }, wallet } => {
                 first(&[DRAWN, owner, (id >> 64) as u64, id as u64, wallet])
             }
+            Self::Draw { slot, at, by, original, wallet } => [
+                DRAW + u64::from(slot),
+                word(at),
+                by,
+                (original >> 64) as u64,
+                original as u64,
+                wallet,
+            ],
             Self::Held { slot, at } => first(&[HELD + u64::from(slot), word(at)]),
             Self::Hold { slot, expiry, hold: Identity { owner, id }, at } => [
                 HOLD + u64::from(slot),
@@ -100,6 +118,13 @@ impl Tally {
         let amended = |amendment| Self::Amended { slot, at: timestamp(!a), amendment };
         Some(match head - u64::from(slot) {
             DRAWN => Self::Drawn { original: identity(a, b, c), wallet: d },
+            DRAW => Self::Draw {
+                slot,
+                at: timestamp(a),
+                by: b,
+                original: identity(0, c, d).id,
+                wallet: e,
+            },
             HELD => Self::Held { slot, at: timestamp(a) },
             HOLD => {
                 Self::Hold { slot, expiry: timestamp(a), hold: identity(b, c, d), at: timestamp(e) }
@@ -165,6 +190,11 @@ impl TallyRange {
         Self { keys: start..beyond(&start[..4]), after: timestamp }
     }
 
+    pub fn draws_by(slot: Slot, by: Position) -> Self {
+        let start = Tally::draw(slot, by, 0, 0).key();
+        Self { keys: start..beyond(&start[..3]), after: EVER }
+    }
+
     pub fn held_after(slot: Slot, at: Timestamp) -> Self {
         Self::rest_from(beyond(&Tally::Held { slot, at }.key()[..2]), at)
     }
@@ -188,7 +218,7 @@ impl TallyRange {
 
     /// All that a [`TallyIndex`](super::TallyIndex) with this horizon needs.
     pub fn indexed(horizon: Timestamp) -> Self {
-        Self { keys: first(&[EXPIRING, word(horizon)])..beyond(&[]), after: EVER }
+        Self { keys: first(&[EXPIRING, word(horizon)])..first(&[DRAW]), after: EVER }
     }
 }
 

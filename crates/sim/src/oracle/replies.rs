@@ -163,7 +163,9 @@ pub fn check(world: &World, ledger: &Ledger) -> Judgement {
                         .filter(|it| matches!(it.kind, feed::Kind::Decided { .. }))
                         .map(|it| it.position.identity)
                         .collect(),
-                    Rows::Balances(_) | Rows::Totals(_) | Rows::Holds(_) => continue,
+                    Rows::Balances(_) | Rows::Totals(_) | Rows::Holds(_) | Rows::Draws(_) => {
+                        continue;
+                    }
                 };
                 told.into_iter().for_each(|identity| lower(&mut judge.known, identity, end));
             }
@@ -536,6 +538,7 @@ impl Judge<'_> {
                 }
                 Rows::Postings(rows)
             }
+            Scan::Draws { .. } => unreachable!("only a backup asks for draws"),
             Scan::Feed { after } => {
                 let events = (self.ledger.events[group as usize].iter())
                     .filter(|it| it.position > after && it.position.timestamp <= at);

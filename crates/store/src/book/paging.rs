@@ -136,6 +136,13 @@ impl Book {
                 let range = TallyRange::holds_after(self.wallets.find(wallet)?, after, at);
                 runs.has_tallies().then_some(Missing::Tallies(range, limit as usize))
             }
+            Read::Page(Scan::Draws { wallet, by: identity }, timestamp, limit) => {
+                let range = TallyRange::draws_by(
+                    self.wallets.find(wallet)?,
+                    Position { timestamp, identity },
+                );
+                runs.has_tallies().then_some(Missing::Tallies(range, limit as usize))
+            }
             Read::Page(scan @ Scan::Totals { from }, at, limit) if runs.has_tallies() => {
                 Some(Missing::Totals(
                     from..self.wallets.len().min(from.saturating_add(limit)),
