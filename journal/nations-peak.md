@@ -7,3 +7,7 @@ One host of 32 cores cannot say what gives way on real ones. Its nine nodes shar
 2. What makes the median 120 ms at 600,000/s, where the simulator has 64?
 3. Which thread of which node is full first, before and after the cut?
 4. Does the longest wait at the cut fall as it did in the simulator?
+
+## What an attack found
+A link outside the grid counted as idle at the end that only received on it. That end hung up every 20 s, and the frames on their way were lost.
+The test's network hid it, since it reported a new connection with each write. Frames that arrive now count as use.

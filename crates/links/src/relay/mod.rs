@@ -265,6 +265,7 @@ impl Router {
 
     /// After each read. Part of a long frame counts as `has_frames`, and so does a signal.
     pub fn read(&mut self, peer: NodeId, has_receipt: bool, has_frames: bool) {
+        let now = self.ticks;
         let link = self.link(peer);
         if has_receipt {
             (link.is_late, link.awaited, link.detour) = (false, None, None);
@@ -272,6 +273,7 @@ impl Router {
         }
         if has_frames {
             link.owed.get_or_insert(0);
+            link.used_at = now;
         }
     }
 

@@ -174,3 +174,18 @@ fn a_node_whose_relays_are_down_makes_links_slowly_and_closes_them_once_idle() {
     assert_eq!(net.run(2 * IDLE_TICKS, &pairs), 0);
     assert_eq!((net.router(0).connected_peers(), net.detours()), (grid, 0));
 }
+
+#[test]
+fn a_link_outside_the_grid_is_not_idle_while_frames_come_by_it() {
+    let mut net = Net::new(100, 1, 63);
+    let grid = net.router(0).connected_peers();
+    net.router(0).connected(55);
+    for has_frames in [true, false] {
+        for _ in 0..=IDLE_TICKS {
+            net.router(0).read(55, false, has_frames);
+            net.router(0).take_receipt(55);
+            net.run(1, &[]);
+        }
+        assert_eq!(net.router(0).connected_peers(), grid + usize::from(has_frames));
+    }
+}
