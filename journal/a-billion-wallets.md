@@ -40,3 +40,9 @@ An excerpt is an ordinary history, and the same checker reads it. Holds and thei
 
 ## Found on the way
 With one node in each region, every page of an audit waits for a witness in another region, although a local replica serves it. An audit of 45M wallets then took 10 s, and a listing ran at 150,000 wallets a second. This is not mended.
+
+## What an attack found
+Every wallet is judged by one part, with all its postings. But the manual admitted only one of three gaps. A transfer that is left `unknown` can show in one share and not in another.
+And two requests of different parts may meet in no check, so their order is not compared although they share a clock.
+
+A trace's lookups were also counted by every part, so `bench-merge` would have called such a run unchecked. That is mended.

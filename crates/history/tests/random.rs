@@ -86,7 +86,8 @@ fn check_by_shares(records: Vec<Record>, has_own_ids: bool) -> Vec<Report> {
     let mut histories = parts
         .map(|part| History::new(Setup { part: Some(part), has_own_ids, ..history(vec![]).setup }));
     for (line, record) in records.iter().enumerate() {
-        let own = record.op.identity().filter(|_| has_own_ids);
+        let named = if let Op::Lookup(it) = record.op { Some(it) } else { record.op.identity() };
+        let own = named.filter(|_| has_own_ids);
         histories[own.map_or(line, |identity| identity.id as usize) % 3].push(record);
     }
     let check_share = |part: Part| {
@@ -103,7 +104,13 @@ fn check_by_shares(records: Vec<Record>, has_own_ids: bool) -> Vec<Report> {
 #[test]
 fn a_check_by_shares_raises_no_alarm_and_counts_each_line_once() {
     for seed in 0..120 {
-        let records = correct_records(seed, 300, [0.0, 0.02, 0.3][seed as usize % 3]);
+        let mut records = correct_records(seed, 300, [0.0, 0.02, 0.3][seed as usize % 3]);
+        let lookup = |it: &Record| {
+            let Answer::Confirmed(ts) = it.answer else { return None };
+            let (op, answer) = (Op::Lookup(it.op.identity()?), Answer::Found(Found::Confirmed(ts)));
+            Some(Record { op, answer, ..it.clone() })
+        };
+        records.extend(records.iter().find_map(lookup));
         let whole = check(&[history(records.clone())]).unwrap();
         let shares = check_by_shares(records, seed % 2 == 0);
         assert!(!Report::of_shares(shares[1..].into()).complete);

@@ -5,12 +5,13 @@ use meridian_model::Identity;
 use rayon::prelude::*;
 use rustc_hash::FxHashSet;
 
-use super::{Domain, Lines, Promise, Report};
+use super::{Domain, Lines, Place, Promise, Report};
 use crate::{Answer, Found, Op, Record};
 
 /// A transfer's or a lookup's line.
 struct Line {
     identity: Identity,
+    place: Place,
     domain: Domain,
     record: Record,
 }
@@ -39,16 +40,16 @@ pub(super) fn check(lines: &Lines, report: &mut Report) {
     if asked.is_empty() {
         return;
     }
-    let line = |(_, domain, record): (_, _, Record)| {
+    let line = |(place, domain, record): (_, _, Record)| {
         let identity = record.op.identity().or_else(|| asks_about(&record))?;
-        asked.contains(&identity).then_some(Line { identity, domain, record })
+        asked.contains(&identity).then_some(Line { identity, place, domain, record })
     };
     let mut all: Vec<_> = lines.all().filter_map(line).collect();
     all.par_sort_by_key(|line| line.identity);
     for same in all.chunk_by(|a, b| a.identity == b.identity) {
         for lookup in same {
             if let Answer::Found(found) = lookup.record.answer {
-                report.lookups += 1;
+                report.lookups += u64::from(lines.counts(lookup.place));
                 check_one(lines, lookup, found, same, report);
             }
         }

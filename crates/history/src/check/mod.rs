@@ -9,7 +9,7 @@
 //! that the histories hold every transfer that was sent. Known gaps: transfers left `unknown` are
 //! judged a wallet at a time, even if a lookup has told their outcome, the wallets of any other
 //! write that is left `unknown` are not judged at all, and a node's error bound (P4) shows only through its timestamps.
-//! In a check by [shares](crate::excerpt), nor is a decline for funds whose payers are in several shares.
+//! A check by [shares](crate::excerpt) misses more, which `docs/benchmarks.md` lists.
 
 mod identities;
 mod lookups;
