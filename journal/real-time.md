@@ -24,3 +24,9 @@ The default is therefore all that Linux allows, 11%, with an update every 10 ms.
 Steering the system clock ourselves would be narrower, but needs privileges and would fight the host's daemon.
 
 Version 3 of the format can carry a time of its own, with no system clock. It is not built, and would be the better design.
+
+## What an attack found
+This is by reading. Such masters name no line, so nodes exclude a dead machine as under stock servers. A master's ageing is part of its bound, so its holdover and a node's end together, and the wait for missing machines still suffices.
+
+- A master that cannot hear its source keeps the old line through a step, and is then a liar. Its poll also takes up to 0.6 s of the 5 s by which sources may step apart. The manual now says the first.
+- A PTP device was opened once. After a reset of its driver the master would have had no time until a restart. It is now opened for each reading, which no test covers.

@@ -11,24 +11,19 @@ use rustix::time::{DynamicClockId, clock_gettime_dynamic};
 
 use crate::raw_counter;
 
-pub struct PtpClock {
-    file: File,
-    options: PtpDevice,
-}
+pub struct PtpClock(PtpDevice);
 
 impl PtpClock {
     /// It reads the clock once, so that a wrong path shows at the start.
     pub fn open(options: PtpDevice) -> io::Result<Self> {
-        let name = options.device.display().to_string();
-        let open = || {
-            let clock = Self { file: File::open(&options.device)?, options };
-            clock.estimate().map(|_| clock)
-        };
-        open().map_err(|it| io::Error::other(format!("cannot read the PTP clock {name}: {it}")))
+        let (name, clock) = (options.device.display().to_string(), Self(options));
+        let unreadable = |why| io::Error::other(format!("cannot read the PTP clock {name}: {why}"));
+        clock.estimate().map(|_| clock).map_err(unreadable)
     }
 
+    /// It opens the device each time, since a driver that is reset leaves every open descriptor dead.
     pub fn estimate(&self) -> io::Result<Estimate> {
-        estimate(DynamicClockId::Dynamic(self.file.as_fd()), &self.options)
+        estimate(DynamicClockId::Dynamic(File::open(&self.0.device)?.as_fd()), &self.0)
     }
 }
 
