@@ -31,3 +31,7 @@ The first feature behind it is `--freeze credits`. Release 0.2.0 cannot decode t
 `.ci/upgrade` builds 0.2.0 from a pinned commit, and runs it beside the present code. A change to what nodes store or send in format 25 fails there, if the test's load comes to it. Rare messages are not covered.
 
 Until 0.2.0 is published, such a change is still possible. Make it, revert the commit that adds format 26, apply that again, and pin the commit in between.
+
+## What an attack found
+By reading, no way for new data to reach the old release. But `finalize` asked only the active nodes. Say that a cluster is upgraded by replacing its machines, and the old ones are still most of a group's voters.
+Finalizing shut them out, and stopped that group. It now counts a retired node that answers and has replicas.

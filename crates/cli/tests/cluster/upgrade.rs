@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use meridian_client::{Client, Options};
-use meridian_cluster::{ClusterFile, FILE_NAME};
+use meridian_cluster::{Change, ClusterFile, FILE_NAME, LOOPBACK};
 use meridian_fleet::{Fleet, Goal, Lifetime, Load, Ports, Traffic, Workload};
 use meridian_model::{FORMAT, FORMAT_MIN, RELEASE};
 
@@ -105,4 +105,17 @@ fn nodes_upgrade_and_go_back_under_load_until_it_is_final() {
     }
     cluster.fleet.start("node0").unwrap();
     cluster.fleet.wait_for(Goal::Whole).unwrap();
+}
+
+/// Its successor is never started, so it stays a voter. Finalizing would shut it out if its release were old.
+#[test]
+fn a_retired_node_counts_in_an_upgrade_while_it_has_replicas() {
+    let cluster = Cluster::start();
+    let add = vec![cluster.fleet.cluster().next_node(0, LOOPBACK)];
+    let change = Change { add, retire: vec!["node0".into()], ..Change::default() };
+    cluster.fleet.cluster().commit(&change).unwrap();
+    eventually("its release is listed", || {
+        let first = &cluster.run("upgrade status --json").json()["nodes"][0];
+        first["name"] == "node0" && first["release"] == RELEASE
+    });
 }
