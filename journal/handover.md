@@ -72,3 +72,6 @@ hands over in the same way, before it would have to refuse transfers.
 ## Not done
 A closed connection could start the election early. But the successor must still wait out the lease, of which
 250 to 450 ms are left, so about 100 ms of 500 would be gained, and only when a process dies and its host lives.
+
+## What an attack found
+A leader stands at once when a handover's target unseats it too late to win (`4809c3f5`). A second reader found no fault in that: it only moves a timer, and Raft's election still decides.

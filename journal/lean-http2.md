@@ -69,3 +69,7 @@ So at both ends most of the cost is for each message and wake-up, and not for ea
 - Three of the library's defaults are changed, each with its reason in the code. Its limits on resets and on stray frames would close an honest connection whose deadlines expire together.
   And it gives back room only when half the connection's window is free, so one stream that stalled with the other half would have stopped the rest.
 - Data that a call has not read is dropped when the call is cancelled. Before, it could still be acted on. Either way the caller does not know the outcome.
+
+## What an attack found
+Nothing, by reading. It followed each callback's pointers, the counts of unread bytes and memory through resets and closing, padding, refused streams, repeated trailers, headers that HPACK multiplies, and a caller that never reads.
+All that a caller can make the library keep is charged within one portion. The four unit tests that were removed tested only the estimates of `h2`'s memory.

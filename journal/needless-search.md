@@ -10,3 +10,6 @@ Each change of members is committed by a quorum of the voters before it. If most
 
 **The test** is `a_reboot_during_a_move_waits_for_no_dead_spare…` in `sim/tests/membership/dead_voter.rs`.
 `a_write_off_that_is_interrupted_at_any_step…` had asserted the same wait for one of two survivors that reboots, and now asserts that it needs no second command.
+
+## What an attack found
+Nothing, by reading. It tried each change of one voter from two to six. The rejoined voters meet every quorum of the next membership, so no second change can pass them by.

@@ -18,3 +18,6 @@ After a power cut that one node does not survive, the command is the write-off, 
 
 **The tests.** `written_off_voters_form_no_group_out_of_the_survivors_reach` tells both stories. Two tests had asserted the fault's safe twin.
 `two_restarts_that_overlap_beside_a_dead_node_stop_no_group` is now two more cases of `the_dead_voter_or_its_write_off_ends_the_wait…`, and `after_a_power_cut_a_voter_that_does_not_return…` is again as in 0.1.0.
+
+## What an attack found
+Nothing, by reading. The rule only makes more starts wait, and the changed tests assert as much as those of 0.1.0.

@@ -18,3 +18,6 @@ That alone left the story at 20.7 s in all 8 seeds. The restarted node won, coul
 **A second weakness** showed in [rounds](rounds.md). A candidate's time ran from its request for pre-votes, so one that got them late stood again before its votes could come. It now has 300 ms from its candidacy.
 
 **The test** is `far_apart_voters_on_slow_disks_do_not_split_their_vote` in `sim/tests/disks/slow_disks.rs`.
+
+## What an attack found
+Nothing, by reading. Two rivals could withhold their pre-votes from each other only if each thought that it goes first. A rival's fitness comes in the frame of its request, and files that differ show in the next report.
