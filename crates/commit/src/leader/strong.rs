@@ -3,37 +3,40 @@
 //! Its timestamp comes from two clocks, and both may have stood still. So the leader notes two things
 //! when the read arrives, and neither is a time of day:
 //!
-//! - Its next entry. Once that is committed, a majority have followed it since the read began, so no
-//!   later leader had confirmed anything by then. All the reads that wait share the entry.
+//! - The next round in which it asks its followers to confirm its term. Once a majority have, no later
+//!   leader had been elected when the read began. All the reads of a batch share the round.
 //! - Which Prepares anyone can have voted for. Only those can belong to a confirmed transfer. Their
-//!   owners choose the timestamps, so the read waits until those on its wallets are decided.
+//!   owners choose the timestamps, so the read waits until those on its wallets are decided. An attempt
+//!   that this tenure began is no such case, since nobody hears of its commit before we have posted it.
 //!
 //! If one of its wallets then has a commit above the read's timestamp, it is read there, and the front
 //! brings its other groups up to that.
-//! `models/strong.pml` has the rules.
+//! `models/strong.pml` and `voted.pml` have the rules.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use meridian_model::{Endpoint, WalletId};
 use meridian_protocol::Caller;
-use meridian_protocol::ports::Book;
-use meridian_protocol::wire::Answer;
+use meridian_protocol::ports::{Book, Slot};
+use meridian_protocol::wire::{Answer, FrontRound, Query};
 use meridian_time::{Span, Timestamp};
 
-use super::Leader;
+use super::front_rounds::FrontRounds;
 use super::reads::Obstacle;
-use crate::ledger::Record;
+use super::{Leader, Leadership};
+use crate::ledger::PrepareNumber;
 
-/// The places that an empty queue keeps of those that a burst gave it.
-const QUEUE_KEPT: usize = 512;
 /// They gather for as long as one Prepare stays open.
 const STEPS_MAX: usize = 4_096;
+/// A read looks at so many of a wallet's claims, and takes any older one for another group's.
+const CLAIMS_SEARCHED: usize = 16;
 
 /// What a strong read must still wait for.
 #[derive(Clone, Copy)]
 pub struct Confirmation {
-    /// The first batch that is proposed after it arrived.
-    batch: u64,
+    /// Any round from this one on began after it arrived. Zero once its front's round has confirmed it.
+    pub(super) round: u64,
+    pub front_round: Option<FrontRound>,
     pub has_moved_up: bool,
     /// No Prepare above this had a vote when it arrived. None once those on its wallets are decided.
     pub voted: Option<Timestamp>,
@@ -103,91 +106,158 @@ impl Overshoots {
     }
 }
 
-/// Answers that wait for their batch. One that was long blocked may wait behind a later batch's.
+type HeldAnswer = (Caller, Timestamp, Answer);
+
+/// Answers that wait for their round.
 #[derive(Default)]
-pub struct Unconfirmed(VecDeque<(u64, Caller, Timestamp, Answer)>);
+pub struct Unconfirmed {
+    /// By round. In one queue, a read that had been blocked would wait behind those of later rounds.
+    answers: BTreeMap<u64, Vec<HeldAnswer>>,
+    len: usize,
+    /// Every Prepare below this is known to be decided.
+    decided_below: PrepareNumber,
+    /// Whether a read has arrived since the last round began.
+    pub needs_round: bool,
+    begun: u64,
+    pub(super) confirmed: u64,
+    pub(super) of_fronts: FrontRounds,
+}
 
 impl Unconfirmed {
-    pub fn fronts(&self) -> impl Iterator<Item = Endpoint> {
-        self.0.iter().map(|it| it.1.front)
+    /// Takes from the replica the newest round that has begun, and the newest that is confirmed.
+    #[inline]
+    pub fn note_rounds(&mut self, (begun, confirmed): (u64, u64)) {
+        (self.begun, self.confirmed) = (begun, confirmed);
     }
 
-    pub fn shrink(&mut self) {
-        self.0.shrink_to(2 * self.0.len().max(QUEUE_KEPT));
+    /// For a read that has just arrived, and has been tried once.
+    #[inline]
+    pub(super) fn ask_majority(&mut self, Confirmation { round, front_round, .. }: Confirmation) {
+        self.needs_round |= round > self.confirmed;
+        front_round.inspect(|&it| self.of_fronts.await_until(round, it));
+    }
+
+    pub(super) fn fronts(&self) -> impl Iterator<Item = Endpoint> {
+        self.answers.values().flatten().map(|it| it.0.front)
+    }
+}
+
+impl Leadership {
+    /// Whether a read at `at` waits for records that are yet to be proposed.
+    pub(super) fn needs_batch_to_reach(&self, at: Timestamp) -> bool {
+        let proposed = self.unapplied.back().map_or(Timestamp::ZERO, |it| it.2);
+        at > proposed.max(self.lease_asked) && !self.batch.is_empty()
     }
 }
 
 impl<B: Book> Leader<'_, B> {
-    /// For a strong read that has just arrived.
+    /// For a strong read that has just arrived. Moves `at` up to what is posted on its wallets.
     #[inline]
-    pub(super) fn ask_majority(&mut self) -> Confirmation {
-        let leadership = &mut *self.leadership;
-        if leadership.batch.is_empty() {
-            leadership.log(&Record::Close(Timestamp::ZERO));
+    pub(super) fn begin_strong_read(&self, at: &mut Timestamp, query: &Query) -> Confirmation {
+        // We vote for what we have applied, and followers for what we have announced.
+        let voted = self.closed_after(self.leadership.announced_ahead);
+        let (asked, mut awaited) = (*at, Some(voted));
+        if let Query::Balances { wallets, .. } = query {
+            awaited = None;
+            for slot in wallets.iter().filter_map(|&wallet| self.ledger.book.find(wallet)) {
+                *at = self.move_up(*at, slot, voted);
+                awaited = awaited.max(self.last_decided_elsewhere(slot, voted));
+            }
         }
-        // A group that is busy will soon propose anyway, and a sweep does if it does not. Entries
-        // for reads alone would add a third to those of a loaded cluster.
-        let is_busy =
-            self.lane.turn.batching.period.0 > Span::ZERO && !leadership.unapplied.is_empty();
-        leadership.batch_awaited |= !is_busy;
-        // Stamps rise along the log. We vote for what we have applied, and followers for what we have announced.
-        let announced = leadership.unapplied.iter().take(leadership.announced_ahead).next_back();
-        let voted = announced.map_or(self.ledger.state.closed, |it| it.2);
         Confirmation {
-            batch: leadership.batches_proposed + 1,
-            has_moved_up: false,
-            voted: Some(voted),
+            round: self.leadership.unconfirmed.begun + 1,
+            front_round: query.front_round(),
+            has_moved_up: *at > asked,
+            voted: awaited,
         }
     }
 
-    /// At or above the wallets' openings, and their commits that were prepared up to `voted`.
+    /// The highest stamp in what we have applied and in so many entries more. Stamps rise along the log.
+    #[inline]
+    pub(super) fn closed_after(&self, entries: usize) -> Timestamp {
+        let last = self.leadership.unapplied.iter().take(entries).next_back();
+        last.map_or(self.ledger.state.closed, |it| it.2)
+    }
+
+    /// The stamp of the wallet's last open Prepare up to `voted` that may have committed without our knowing.
+    #[inline]
+    fn last_decided_elsewhere(&self, slot: Slot, voted: Timestamp) -> Option<Timestamp> {
+        let Leadership { escrow, remote_attempts, inherited_below, .. } = &*self.leadership;
+        let is_ours =
+            |prepare| prepare >= *inherited_below && remote_attempts.get(prepare).is_none();
+        let mut claims = escrow.claims_up_to(slot, voted).rev().zip(0..);
+        claims
+            .find(|(it, count)| *count == CLAIMS_SEARCHED || !is_ours(it.prepare))
+            .map(|it| it.0.stamp)
+    }
+
+    /// At or above `at`, the wallet's opening, and its commits that were prepared up to `voted`.
+    #[inline]
+    fn move_up(&self, at: Timestamp, slot: Slot, voted: Timestamp) -> Timestamp {
+        let book = &self.ledger.book;
+        let (at, posted) = (at.max(book.account(slot).opened_at), book.ceiling(slot));
+        if posted <= at {
+            at
+        } else {
+            posted.min(self.leadership.overshoots.prepared_by(voted)).max(at)
+        }
+    }
+
+    /// Where a read at `at` must move, once its wallets' Prepares up to `voted` are decided.
     #[inline]
     pub(super) fn newest_of(
         &self,
         wallets: &[WalletId],
+        mut at: Timestamp,
         voted: Timestamp,
     ) -> Result<Timestamp, Obstacle> {
-        let book = &self.ledger.book;
-        let (mut posted, mut opened) = (Timestamp::ZERO, Timestamp::ZERO);
-        for slot in wallets.iter().filter_map(|&wallet| book.find(wallet)) {
+        for slot in wallets.iter().filter_map(|&wallet| self.ledger.book.find(wallet)) {
             if self.leadership.escrow.oldest_claim(slot).is_some_and(|stamp| stamp <= voted) {
                 return Err(Obstacle::Claim(slot));
             }
-            posted = posted.max(book.ceiling(slot));
-            opened = opened.max(book.account(slot).opened_at);
+            at = self.move_up(at, slot, voted);
         }
-        Ok(posted.min(self.leadership.overshoots.prepared_by(voted)).max(opened))
+        Ok(at)
     }
 
     /// The same for all the group's wallets.
-    pub(super) fn newest_of_all(&self, voted: Timestamp) -> Result<Timestamp, Obstacle> {
-        let is_decided = voted <= self.ledger.safe_time();
-        is_decided.then_some(self.ledger.state.closed).ok_or(Obstacle::Other)
+    pub(super) fn newest_of_all(&mut self, voted: Timestamp) -> Result<Timestamp, Obstacle> {
+        let (state, first) = (&self.ledger.state, &mut self.leadership.unconfirmed.decided_below);
+        let undecided = state.prepared.iter_from(*first).find(|it| it.1.committed.is_none());
+        *first = undecided.map_or(state.prepared.next_number(), |it| it.0);
+        let is_decided = undecided.map_or(voted <= state.closed, |it| voted < it.1.stamp);
+        let newest = state.closed.max(self.leadership.overshoots.prepared_by(voted));
+        is_decided.then_some(newest).ok_or(Obstacle::Other)
     }
 
     #[inline]
     pub(super) fn answer_once_confirmed(
         &mut self,
-        Confirmation { batch, .. }: Confirmation,
+        Confirmation { round, .. }: Confirmation,
         caller: Caller,
         after: Timestamp,
         answer: Answer,
     ) {
-        if batch <= self.leadership.batches_applied {
+        let unconfirmed = &mut self.leadership.unconfirmed;
+        if round <= unconfirmed.confirmed {
             self.answer(caller, after, answer);
-        } else if self.leadership.unconfirmed.0.len() >= self.lane.turn.config.limits.requests {
+        } else if unconfirmed.len >= self.lane.turn.config.limits.requests {
             self.answer(caller, after, Answer::Again);
         } else {
-            self.leadership.unconfirmed.0.push_back((batch, caller, after, answer));
+            unconfirmed.len += 1;
+            unconfirmed.answers.entry(round).or_default().push((caller, after, answer));
         }
     }
 
     pub(super) fn answer_confirmed(&mut self) {
-        let applied = self.leadership.batches_applied;
-        while let Some((_, caller, after, answer)) =
-            self.leadership.unconfirmed.0.pop_front_if(|first| first.0 <= applied)
+        while let Some(first) = self.leadership.unconfirmed.answers.first_entry()
+            && *first.key() <= self.leadership.unconfirmed.confirmed
         {
-            self.answer(caller, after, answer);
+            let answers = first.remove();
+            self.leadership.unconfirmed.len -= answers.len();
+            for (caller, after, answer) in answers {
+                self.answer(caller, after, answer);
+            }
         }
     }
 }
