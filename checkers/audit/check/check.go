@@ -21,13 +21,14 @@ type Rule string
 
 const (
 	Durable       Rule = "P1 a confirmed transfer is in the journal, at its timestamp"
-	ReadsInclude  Rule = "P1 a strong read is at or above all confirmed before it"
+	ReadsInclude  Rule = "P1 a strong or leased read is at or above all confirmed before it"
 	Ordered       Rule = "P2 a transfer is above all confirmed before it"
 	NotEarly      Rule = "P2 no timestamp is before its request, in true time"
 	NotLate       Rule = "P2 no timestamp is after its reply, in true time"
 	Whole         Rule = "P3 balances are the replay's"
 	WholeLong     Rule = "P3 statements and journals are the replay's"
 	WholeTerms    Rule = "P3 held money, open holds and terms are the replay's"
+	InDoubt       Rule = "P3 a settled balance is the replay's, but for what is in doubt"
 	RightSnapshot Rule = "P3 the snapshot is the one asked for"
 	Honest        Rule = "P4 a node over 10 ms gives no timestamp"
 	Once          Rule = "P5 an identity has one outcome"
@@ -56,7 +57,7 @@ const (
 	Recovers      Rule = "the cluster recovers, and its streams keep their form"
 )
 
-var rules = []Rule{Durable, ReadsInclude, Ordered, NotEarly, NotLate, Whole, WholeLong, WholeTerms, RightSnapshot, Honest,
+var rules = []Rule{Durable, ReadsInclude, Ordered, NotEarly, NotLate, Whole, WholeLong, WholeTerms, InDoubt, RightSnapshot, Honest,
 	Once, Asked, Limit, Freezes, Bounds, Exceeds, Posts, Justified, Conserved, Conflicts, Lookups, FinalNo,
 	FeedOnce, FeedOrder, Watermarks, NowTrue, NowPast, Opening, TurnedAway, Serves, Pauses, Truthful, Minority, Recovers}
 

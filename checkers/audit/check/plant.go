@@ -75,6 +75,11 @@ func plants(events []*record.Event) []plant {
 		{Lookups, "a lookup lags just behind the telling", prompt, func(e *record.Event) { e.Result = record.Pending }},
 		{Durable, "the journal loses a commit", closing, func(e *record.Event) { e.Commits = e.Commits[1:] }},
 		{ReadsInclude, "a strong read is served from the past", strong, late},
+		{ReadsInclude, "a leased read is served from the past", func(e *record.Event) bool { return read(e) && e.At == record.Leased }, late},
+		{InDoubt, "a settled balance is 1 too high for its doubt", is(record.OpSettled, record.OK), func(e *record.Event) {
+			e.Balances = bump(e.Balances)
+			e.Balances[0] += e.Doubts[0].Debits + e.Doubts[0].Credits
+		}},
 		{Ordered, "a transfer is stamped below an earlier one", lone, late},
 		{NotEarly, "a stamp is 1 ns before its request", exact(lone, false), func(e *record.Event) { e.Start = e.TS + 1 }},
 		{NotLate, "a reply skips the last 1 ns of commit-wait", exact(lone, false), func(e *record.Event) { e.End = e.TS }},

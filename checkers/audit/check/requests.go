@@ -32,6 +32,9 @@ func (c *checker) request(e *record.Event) {
 		c.snapshot(e)
 		c.balances(e)
 		c.states(e)
+	case record.OpSettled:
+		c.snapshot(e)
+		c.settled(e)
 	case record.OpHolds:
 		c.snapshot(e)
 		c.holds(e)
@@ -61,7 +64,7 @@ func (c *checker) turnedAway(e *record.Event) {
 	case e.Detail == "UNKNOWN_WALLET":
 		// The answer has no timestamp, so take the lowest that it can have had.
 		switch e.At {
-		case record.Strong:
+		case record.Strong, record.Leased:
 			c.wallet(e.Wallet).missed(c.truth.earliest(e.Start), e)
 		case record.AtTimestamp:
 			c.wallet(e.Wallet).missed(e.Nanos, e)
@@ -88,7 +91,7 @@ func (c *checker) snapshot(e *record.Event) {
 	}
 	start := c.truth.earliest(e.Start)
 	switch e.At {
-	case record.Strong:
+	case record.Strong, record.Leased:
 		c.require(NotEarly, start <= e.TS, e, start-e.TS)
 		c.require(ReadsInclude, c.confirmed.before(e.Start) <= e.TS, e, c.confirmed.before(e.Start))
 		c.require(Honest, !c.whileUncertain(e), e, nil)
@@ -109,6 +112,19 @@ func (c *checker) balances(e *record.Event) {
 		if want := w.balance(record.EndOf(e.TS)); want != e.Balances[i] {
 			c.require(Whole, false, e, map[string]any{"wallet": id, "replay": want, "answer": e.Balances[i], "ts": e.TS})
 			return
+		}
+	}
+}
+
+func (c *checker) settled(e *record.Event) {
+	if !c.require(InDoubt, len(e.Balances) == len(e.Wallets), e, "a balance for each wallet") {
+		return
+	}
+	for i, id := range e.Wallets {
+		want, doubt := c.wallet(id).balance(record.EndOf(e.TS)), e.Doubts[i]
+		c.require(InDoubt, e.Balances[i]-doubt.Debits <= want && want <= e.Balances[i]+doubt.Credits, e, map[string]any{"wallet": id, "replay": want})
+		if doubt != (record.Doubt{}) {
+			c.reached["settled balances with amounts in doubt"]++
 		}
 	}
 }

@@ -118,6 +118,14 @@ func (c call) send() {
 		}
 	case record.OpWallets:
 		c.wallets(at)
+	case record.OpSettled:
+		if r := new(pb.SettledBalancesReply); c.unary(ledger+"SettledBalances", &pb.SettledBalancesRequest{Wallets: e.Wallets}, r) {
+			e.TS = r.Timestamp
+			for _, b := range r.Balances {
+				e.Balances = append(e.Balances, b.Balance)
+				e.Doubts = append(e.Doubts, record.Doubt{Debits: int64(b.DebitsInDoubt), Credits: int64(b.CreditsInDoubt)})
+			}
+		}
 	case record.OpHolds:
 		c.holds(at)
 	case record.OpAdmin:

@@ -129,6 +129,7 @@ func (l *Load) Run(ctx context.Context) {
 	every(4, false, func() { l.send(l.newPeriod(record.OpJournal, 40*time.Millisecond), false, l.resume) })
 	every(racesPerSecond, false, l.race)
 	every(30, false, l.readCards)
+	every(50, false, l.readSettled)
 	every(4, false, l.audit)
 	every(2, false, l.auditTogether)
 	every(10, false, l.openLatecomer)

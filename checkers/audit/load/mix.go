@@ -172,7 +172,9 @@ func spoil(t *record.Transfer) record.Event {
 func (l *Load) snapshot(op record.Op) record.Event {
 	e, now := record.Event{Op: op}, l.cluster.Now()
 	switch p := rand.Float64(); {
+	case p < 0.4:
 	case p < 0.5:
+		e.At = record.Leased
 	case p < 0.6:
 		e.At, e.Nanos = record.Stale, rand.N(int64(time.Second)>>rand.N(10))
 	case p < 0.7:
@@ -207,6 +209,15 @@ func (l *Load) newRead() record.Event {
 		}
 	}
 	return e
+}
+
+// readSettled asks for wallets that are likely to have transfers under way.
+func (l *Load) readSettled() {
+	wallets := []uint64{hot(), merchant, card()}
+	if legs := l.anIntent(true).Legs; len(legs) > 0 {
+		wallets = append(wallets, legs[0].Wallet, legs[len(legs)-1].Wallet)
+	}
+	l.send(record.Event{Op: record.OpSettled, At: record.Leased, Wallets: wallets}, false, nil)
 }
 
 // newPeriod is a statement or journal of about the given length.

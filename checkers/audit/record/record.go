@@ -26,6 +26,7 @@ const (
 	OpAudit     Op = "audit"
 	OpAdmin     Op = "admin"
 	OpWallets   Op = "wallets"
+	OpSettled   Op = "settled"
 	OpHolds     Op = "holds"
 	OpFeed      Op = "feed" // One part. Count numbers those of each consumer.
 	// The rest are not requests.
@@ -70,6 +71,7 @@ const (
 	AtTimestamp
 	Stale
 	Unblocked
+	Leased
 )
 
 type Identity struct{ Owner, High, Low uint64 }
@@ -135,6 +137,9 @@ type Terms struct {
 	Opening, Limit int64
 }
 
+// A Doubt is how far a settled balance may be from the snapshot's.
+type Doubt struct{ Debits, Credits int64 }
+
 type Total struct {
 	Currency, Balance, Opening string
 	Wallets                    uint64
@@ -175,6 +180,7 @@ type Event struct {
 	Found    *Transfer  `json:",omitzero"`
 	Posted   []Leg      `json:",omitzero"`
 	States   []State    `json:",omitzero"`
+	Doubts   []Doubt    `json:",omitzero"`
 	Holds    []OpenHold `json:",omitzero"`
 	Items    []Item     `json:",omitzero"`
 	Balances []int64    `json:",omitzero"`
