@@ -29,14 +29,25 @@ But the read trusts no clock, so it also waited for every Prepare that could hav
 | and 3 | 65 | 99 | 66 |
 | leased reads | 59 | 95 | 66 |
 
+`meridian sim --load peak --regions 3 --nodes 9 --groups 18 --rate 20000 --warmup 4 --seconds 1` gave 115 and 187 at `4c8d2236`, on 6.08 cores. With all three it gave 64 and 97, on 5.86.
 The first two were not measured apart. In `sim/tests/commit/far_reads.rs` a quiet far wallet takes 101% of a round trip.
 
 A far wallet whose group has no traffic from its own region still takes two round trips while it is paid from afar. Such a Prepare keeps its owner's stamp, which is 30 ms old on arrival.
 Stamping it at the present would mend that. We left it, since it moves transfers nearer to their deadlines.
 
+## Reads that moved up for nothing
+Three reads in ten still moved up by a few milliseconds, and so asked their other group again. A busy front stamps its transfers ahead by half a commit, up to nearly two periods.
+Across regions it always reached that bound, so the *last* batch's Prepares were above this batch's reads. There the bound is now about half a period.
+In one simulated second at 20,000/s, 1,802 reads moved up where 5,884 had. At 8,000/s it was 135 against 1,651. Latency stayed the same.
+The rule for the period changed between those runs too, so the gain is not of this change alone. We left one region as it was, since we had no measurement there.
+
+## Reads by the batch
+We did not build this. In a profile of `lane_cost --per-wave 4000` a transfer and its read took 5.8 µs, and by the functions' names we put the read at about 1 µs.
+A message of columns would save its encoding and dispatch, which we guess is a third of that.
+
 ## Journals
 A journal's timestamp waited until each group had *applied* the Commits of its Prepares, which is a round trip after they are decided. At 200 ms that took up to 780 ms on a quiet cluster, of the 900 allowed.
-It now waits only until they are decided.
+It now waits only until they are decided, which takes under 600 ms. On six real nodes with `--wan-ms 200` under 300 transfers a second, three strong audits took 0.9 to 1.2 s each.
 
 ## A stopped group
 - A replica with no leader now answers an inquiry if it knows of the commit. That helps when the merchant's leader missed the commit, for example because it died with the payer's.
