@@ -317,6 +317,7 @@ fn a_capture_that_its_holds_group_has_lost_is_not_counted_by_a_restore_either() 
         .succeeds();
     old.run("audit --transfers").succeeds();
     write_off(&mut old, [&one, &two], &survivor);
+    old.pay(4, &[(1, -1), (bob, 1)]);
     back_up(&old, place.path());
     for cluster in [&old, &restore(place.path(), "--shards 3")] {
         assert_eq!(cluster.run("balance 1 --json --timeout 2m").json()["held"][0], 20);

@@ -25,6 +25,8 @@ use rows::Row;
 
 const ROWS_UNDER_WAY: usize = 4_096;
 const PROBLEMS_SHOWN: usize = 20;
+/// So many commits in a row take about ten seconds.
+const SLOW_CHAIN: usize = 5_000;
 
 #[derive(clap::Args)]
 #[command(
@@ -116,6 +118,12 @@ impl Import {
             true => Order::none(rows.len()),
             false => Order::by_wallet(rows.iter().map(|row| &row.transfer)),
         };
+        if let chain @ SLOW_CHAIN.. = order.longest_chain() {
+            eprintln!(
+                "{chain} rows must go one after another, since they share wallets. \
+                 If their order does not matter, interrupt this and add --any-order."
+            );
+        }
         let repeats = rows.len()
             - HashSet::<_>::from_iter(rows.iter().map(|row| row.transfer.identity)).len();
         let mut report =

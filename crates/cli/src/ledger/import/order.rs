@@ -30,6 +30,17 @@ impl Order {
         Self { waits: vec![0; rows], successors: vec![Few::default(); rows], ready }
     }
 
+    /// The most rows that must go one after another.
+    pub fn longest_chain(&self) -> usize {
+        let mut lengths = vec![1; self.waits.len()];
+        for (row, successors) in self.successors.iter().enumerate() {
+            for &next in successors.iter() {
+                lengths[next] = lengths[next].max(lengths[row] + 1);
+            }
+        }
+        lengths.into_iter().max().unwrap_or(0)
+    }
+
     pub fn take_ready(&mut self) -> Option<usize> {
         self.ready.pop().map(|Reverse(row)| row)
     }
@@ -43,4 +54,16 @@ impl Order {
             }
         }
     }
+}
+
+#[test]
+fn a_chain_goes_through_every_shared_wallet() {
+    let transfer = |(from, to)| {
+        let legs =
+            [(from, -1), (to, 1)].map(|(wallet, change)| meridian_model::Leg { wallet, change });
+        Transfer::new(1, None, legs.into_iter().collect(), None, "".into()).unwrap()
+    };
+    let rows = [(1, 2), (5, 6), (2, 3), (7, 8), (3, 5)].map(transfer);
+    assert_eq!(Order::by_wallet(rows.iter()).longest_chain(), 3);
+    assert_eq!(Order::none(rows.len()).longest_chain(), 1);
 }
