@@ -45,6 +45,24 @@ def test_a_hold_is_listed_captured_in_part_and_refunded_up_to_the_capture(client
     assert client.ask("wallets", a) == ["EUR 100 0 0 false"]
 
 
+def test_a_capture_or_void_with_its_own_owner_is_read_and_sent_again_as_the_same(cluster, client):
+    a, b = two_wallets(client, 30)
+    confirmed(client.ask("hold", 1, 3600, f"{a}:-60", f"{b}:60"))
+    for id, words in (2, ["capture", "--keep", f"{a}:-5", f"{b}:5"]), (3, ["void"]):
+        sent = cluster.json(*words, "--id", id, "--owner", b, "--hold", f"{a}:1", "--timeout", "2m")
+        assert confirmed(client.ask("details", b, id)) == sent["ts"]
+    assert client.ask("wallets", a) == ["EUR 95 0 0 false"]
+
+
+def test_many_holds_and_their_captures_are_sent_at_once(client):
+    a, b = two_wallets(client, 40)
+    held = client.ask("bulk", 101, "hold", 1000, 3600, f"{a}:-1", f"{b}:1")
+    captured = client.ask("bulk", 101, "capture", 2000, f"{a}:1000")
+    assert sum(line.startswith("confirmed") for line in captured) == 100
+    assert held[captured.index("invalid")].startswith("declined")
+    assert client.ask("wallets", a, b) == ["EUR 0 0 0 false", "EUR 200 0 0 false"]
+
+
 def test_an_exchange_commits_before_its_deadline_and_not_after(cluster, client):
     a, b = two_wallets(client, 10)
     cluster.run("open", f"{a + 2}-{b + 2}", "--currency", "USDC", "--balance", 100)

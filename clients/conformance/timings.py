@@ -1,19 +1,19 @@
-"""Times each call through each client on a local cluster, and prints the medians as a table."""
+"""Times each call through each client and the commands, and prints the medians as a table."""
 
 import itertools
 import statistics
 import tempfile
-import time
 from collections.abc import Callable
 from pathlib import Path
 
+from commands import Commands
 from harness import CLIENTS, Driver, local_cluster
 
 ROWS = 100_000
 FAILURES = {"conflict", "invalid", "denied", "refused", "unknown"}
 
 
-def median_ms(driver: Driver, command: Callable[[], str], repeats: int) -> float:
+def median_ms(driver: Driver | Commands, command: Callable[[], str], repeats: int) -> float:
     """The first run only warms the client up."""
     times = []
     for _ in range(repeats + 1):
@@ -44,11 +44,14 @@ def main() -> None:
         ("now", lambda: "now", 300),
         ("lookup", lambda: "lookup 1 1", 300),
         ("2 balances", lambda: "balances 0 1 2", 300),
+        ("2 balances, leased", lambda: "balances leased 1 2", 300),
+        ("2 balances in the past", lambda: f"balances {filled} 1 2", 300),
+        ("1 settled balance", lambda: "settled 1", 300),
         ("10,000 balances", lambda: f"balances 0 {many_wallets}", 9),
         ("statement of 1,000 rows", lambda: "statement 1", 9),
         ("journal of 100,000 rows", lambda: "journal", 3),
         ("newest 20 postings", lambda: "newest 1 20", 100),
-        ("feed of 100,000 events", lambda: f"feed 0 1 {time.time_ns()}", 3),
+        ("feed of 100,000 events", lambda: f"feed 0 1 {filled}", 3),
         ("audit of 100,000 wallets", lambda: "audit", 3),
         ("list of 100,000 wallets", lambda: "every", 3),
         ("transfer of 2 legs", lambda: f"transfer {next(ids)} 1:-1 2:1", 300),
@@ -57,8 +60,10 @@ def main() -> None:
         ("hold of 2 legs", lambda: f"hold {remembered(holds)} 3600 1:-1 2:1", 300),
         ("capture of 2 legs", lambda: f"capture {remembered(captures)} 1:{holds.pop()}", 300),
         ("refund of 2 legs", lambda: f"refund {next(ids)} 1:{captures.pop()} 2:-1 1:1", 300),
+        ("100,000 holds", lambda: f"bulk {ROWS} hold {remembered(holds)} 3600 3:-1 4:1", 3),
+        ("100,000 captures", lambda: f"bulk {ROWS} capture {next(ids)} 3:{holds.pop()}", 3),
         ("hold of 1,000 legs", lambda: f"hold {remembered(holds)} 3600 2000:-999 {wide}", 9),
-        ("list of 40 holds", lambda: "holds 2000", 30),
+        ("list of 50 holds", lambda: "holds 2000", 30),
         ("capture of 1,000 legs", lambda: f"capture {next(ids)} 2000:{holds.pop()}", 9),
         ("new limit", lambda: f"limit {next(ids)} 1 5", 300),
         ("terms of 2 wallets", lambda: "wallets 1 2", 300),
@@ -67,12 +72,17 @@ def main() -> None:
         ("open 100,000 wallets", lambda: opening(ROWS), 3),
     ]
     with tempfile.TemporaryDirectory() as folder, local_cluster(Path(folder)) as cluster:
-        drivers = [cluster.driver(name) for name in CLIENTS]
-        drivers[0].ask("open", 1, ROWS, 10**9)
-        drivers[0].ask("many", next(ids), ROWS, 1)
-        print(f"| milliseconds | {' | '.join(CLIENTS)} |\n|---{'|--:' * len(CLIENTS)}|")
+        drivers: list[Driver | Commands] = [cluster.driver(name) for name in CLIENTS]
+        drivers.append(Commands(cluster, Path(folder)))
+        drivers[0].ask(f"open 1 {ROWS} {10**9}")
+        drivers[0].ask(f"many {next(ids)} {ROWS} 1")
+        [filled] = drivers[0].ask("now")
+        print(f"| milliseconds | {' | '.join(it.name for it in drivers)} |")
+        print(f"|---{'|--:' * len(drivers)}|")
         for name, command, repeats in calls:
-            medians = [f"{median_ms(driver, command, repeats):,.1f}" for driver in drivers]
+            # No command sends many holds or captures.
+            able = drivers[:-1] if name in ("100,000 holds", "100,000 captures") else drivers
+            medians = [f"{median_ms(driver, command, repeats):,.1f}" for driver in able]
             print(f"| {name} | {' | '.join(medians)} |", flush=True)
 
 

@@ -228,13 +228,17 @@ func (c *Client) Transfer(ctx context.Context, t Transfer) (Timestamp, error) {
 // TransferMany gives each transfer's result at its place. They are separate transfers, and take effect
 // in any order: one that spends what another brings may be declined.
 func (c *Client) TransferMany(ctx context.Context, transfers []Transfer) []Result {
-	results := make([]Result, len(transfers))
+	return sendMany(ctx, transfers, c.Transfer)
+}
+
+func sendMany[T any](ctx context.Context, all []T, send func(context.Context, T) (Timestamp, error)) []Result {
+	results := make([]Result, len(all))
 	var taken atomic.Int64
 	var senders sync.WaitGroup
-	for range min(len(transfers), transfersUnderWay) {
+	for range min(len(all), transfersUnderWay) {
 		senders.Go(func() {
-			for i := taken.Add(1) - 1; i < int64(len(transfers)); i = taken.Add(1) - 1 {
-				results[i].Timestamp, results[i].Err = c.Transfer(ctx, transfers[i])
+			for i := taken.Add(1) - 1; i < int64(len(all)); i = taken.Add(1) - 1 {
+				results[i].Timestamp, results[i].Err = send(ctx, all[i])
 			}
 		})
 	}

@@ -38,7 +38,7 @@ type Hold struct {
 	Reference    string
 }
 
-// A Capture posts held money. It has its hold's owner.
+// A Capture posts held money.
 type Capture struct {
 	ID   ID
 	Hold Identity
@@ -49,14 +49,18 @@ type Capture struct {
 	Currencies map[uint64]string
 	ValidUntil Timestamp
 	Reference  string
+	// Owner is one of the wallets in Legs. By default it is the hold's owner.
+	Owner *uint64
 }
 
-// A Void frees all that is left of a hold. It has that hold's owner.
+// A Void frees all that is left of a hold.
 type Void struct {
 	ID         ID
 	Hold       Identity
 	ValidUntil Timestamp
 	Reference  string
+	// Owner is one of the hold's wallets. By default it is the hold's owner.
+	Owner *uint64
 }
 
 // An Amendment changes a wallet's terms. The wallet is its owner.
@@ -115,6 +119,11 @@ func (c *Client) Apply(ctx context.Context, operation Operation) (Timestamp, err
 	wire.Seen = c.seen.Load()
 	outcome, err := c.exchange(ctx, tries{wallet: *wire.Owner, writes: true}, &item{operation: wire})
 	return outcome.Timestamp, err
+}
+
+// ApplyMany is [Client.TransferMany] for any operations.
+func (c *Client) ApplyMany(ctx context.Context, operations []Operation) []Result {
+	return sendMany(ctx, operations, c.Apply)
 }
 
 func legsOf(wire *pb.Operation) []*pb.Operation_Leg {
@@ -185,14 +194,14 @@ func (h Hold) encode() *pb.Operation {
 }
 
 func (c Capture) encode() *pb.Operation {
-	wire := newOperation(c.ID, c.Hold.Owner, c.ValidUntil, c.Reference)
+	wire := newOperation(c.ID, *cmp.Or(c.Owner, &c.Hold.Owner), c.ValidUntil, c.Reference)
 	kind := &pb.Operation_Capture{Legs: encodeLegs(c.Legs, c.Currencies, ""), Hold: c.Hold.encode(), KeepRest: c.KeepRest}
 	wire.Kind = &pb.Operation_Capture_{Capture: kind}
 	return wire
 }
 
 func (v Void) encode() *pb.Operation {
-	wire := newOperation(v.ID, v.Hold.Owner, v.ValidUntil, v.Reference)
+	wire := newOperation(v.ID, *cmp.Or(v.Owner, &v.Hold.Owner), v.ValidUntil, v.Reference)
 	wire.Kind = &pb.Operation_Void_{Void: &pb.Operation_Void{Hold: v.Hold.encode()}}
 	return wire
 }
@@ -231,9 +240,9 @@ func decodeOperation(wire *pb.Operation) Operation {
 		at, after := Timestamp(kind.Hold.GetExpiresAt()), time.Duration(kind.Hold.GetExpiresAfterNanos())
 		return Hold{id, legs, wire.Owner, at, after, currencies, until, reference}
 	case *pb.Operation_Capture_:
-		return Capture{id, decodeIdentity(kind.Capture.Hold), legs, kind.Capture.KeepRest, currencies, until, reference}
+		return Capture{id, decodeIdentity(kind.Capture.Hold), legs, kind.Capture.KeepRest, currencies, until, reference, wire.Owner}
 	case *pb.Operation_Void_:
-		return Void{id, decodeIdentity(kind.Void.Hold), until, reference}
+		return Void{id, decodeIdentity(kind.Void.Hold), until, reference, wire.Owner}
 	case *pb.Operation_Amendment_:
 		a := Amendment{id, kind.Amendment.Wallet, nil, kind.Amendment.GetStatus(), until, reference}
 		if a.Status == 0 {

@@ -5,7 +5,8 @@ use std::path::PathBuf;
 
 use prost::Message;
 
-const ROOT: &str = "../../proto";
+/// A link to the repository's folder, so that `cargo package` takes the files along.
+const ROOT: &str = "proto";
 
 fn main() -> Result<(), Box<dyn Error>> {
     println!("cargo::rerun-if-changed={ROOT}");

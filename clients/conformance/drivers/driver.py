@@ -63,6 +63,13 @@ def run(client: meridian.Client, words: list[str]) -> Iterator[Line]:
             yield result_line(client.transfer(meridian.Transfer(int(id), changes)))
         case ["hold" | "capture" | "void" | "refund" | "until" | "freeze" | "limit", *_]:
             yield applied(client, operation(words[0], int(words[1]), words[2], words[3:]))
+        case ["bulk", copies, command, id, first, *rest]:
+            owner, colon, number = first.rpartition(":")
+            operations = (
+                operation(command, int(id) + i, f"{owner}{colon}{int(number) + i}", rest)
+                for i in range(int(copies))
+            )
+            yield from map(result_line, client.transfer_many(operations))
         case ["details", owner, id]:
             found = client.lookup(int(owner), int(id))
             if details := found.details:

@@ -5,9 +5,9 @@ use std::str::FromStr;
 use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, stream};
+use meridian_client::model::*;
+use meridian_client::time::{Span, Timestamp};
 use meridian_client::{Client, Credentials, Error, Lines, Options, Period, SetupError};
-use meridian_model::*;
-use meridian_time::{Span, Timestamp};
 
 fn parse<T: FromStr<Err: std::fmt::Debug>>(word: &str) -> T {
     word.parse().expect("the suite sends only valid words")
@@ -139,6 +139,14 @@ async fn run(client: &Client, words: &[&str]) -> Result<Vec<String>, Error> {
         }
         ["hold" | "capture" | "void" | "refund" | "until" | "freeze" | "limit", id, first, ..] => {
             lines.push(applied(client, operation(words[0], parse(id), first, &words[3..])?).await);
+        }
+        ["bulk", count, command, id, first, ref rest @ ..] => {
+            let (owner, number) = first.split_at(first.rfind(':').map_or(0, |at| at + 1));
+            let copies = (0..parse(count)).map(|i: u128| async move {
+                let first = format!("{owner}{}", parse::<u128>(number) + i);
+                client.transfer(operation(command, parse::<u128>(id) + i, &first, rest)?).await
+            });
+            lines = stream::iter(copies).buffered(4_096).map(result_line).collect().await;
         }
         ["details", owner, id] => {
             lines = details(client, Identity { owner: parse(owner), id: parse(id) }).await?

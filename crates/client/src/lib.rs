@@ -9,10 +9,10 @@
 //!
 //! ```no_run
 //! # async fn pay() -> Result<(), Box<dyn std::error::Error>> {
-//! use meridian_client::{Client, Options};
-//! use meridian_model::{Leg, Transfer};
+//! use meridian_client::model::{Leg, Transfer};
+//! use meridian_client::{Client, ClusterFile, Options};
 //!
-//! let cluster = meridian_cluster::ClusterFile::load("cluster.toml")?;
+//! let cluster = ClusterFile::load("cluster.toml")?;
 //! let client = Client::new(&cluster, Options::default())?;
 //! let legs = [Leg { wallet: 1, change: -50 }, Leg { wallet: 2, change: 50 }];
 //! let transfer = Transfer::new(7, None, legs.into_iter().collect(), None, "order 7".into())?;
@@ -41,9 +41,10 @@ pub use dial::Credentials;
 pub use error::{Cause, Error, SetupError};
 pub use files::Courier;
 pub use meridian_api::{Cursor, Lines, Period};
-pub use meridian_cluster::Role;
+pub use meridian_cluster::{ClusterFile, Role};
 use meridian_time::Timestamp;
 pub use pipeline::{Answer, Completion, Feed, Item, Pipeline, Snapshot};
+pub use {meridian_model as model, meridian_time as time};
 // For the simulator, which runs the dispatcher over connections of its own.
 #[doc(hidden)]
 pub use {

@@ -113,6 +113,16 @@ func run(ctx context.Context, client *meridian.Client, command string, args []st
 		return [][]any{resultLine(client.Transfer(ctx, transfer))}, nil
 	case "hold", "capture", "void", "refund", "until", "freeze", "limit":
 		return [][]any{applied(ctx, client, operation(command, id(args[0]), args[1], args[2:]))}, nil
+	case "bulk":
+		var operations []meridian.Operation
+		cut := strings.LastIndex(args[3], ":") + 1
+		for i := range unsigned(args[0]) {
+			first := fmt.Sprint(args[3][:cut], unsigned(args[3][cut:])+i)
+			operations = append(operations, operation(args[1], meridian.IDOf(unsigned(args[2])+i), first, args[4:]))
+		}
+		for _, result := range client.ApplyMany(ctx, operations) {
+			lines = append(lines, resultLine(result.Timestamp, result.Err))
+		}
 	case "details":
 		found, err := client.Lookup(ctx, unsigned(args[0]), id(args[1]))
 		if found.Details == nil {

@@ -160,6 +160,17 @@ public final class Driver {
         var rest = words.subList(3, words.size());
         lines.add(applied(client, operation(words.get(0), id(words.get(1)), words.get(2), rest)));
       }
+      case "bulk" -> {
+        var operations = new ArrayList<Operation>();
+        int cut = words.get(4).lastIndexOf(':') + 1;
+        long number = parseLong(words.get(4).substring(cut));
+        for (long i = 0, count = parseLong(words.get(1)); i < count; i++) {
+          var id = new UUID(0, parseLong(words.get(3)) + i);
+          String first = words.get(4).substring(0, cut) + (number + i);
+          operations.add(operation(words.get(2), id, first, words.subList(5, words.size())));
+        }
+        client.applyMany(operations).forEach(result -> lines.add(resultLine(result)));
+      }
       case "details" -> {
         var found = client.lookup(parseUnsignedLong(words.get(1)), id(words.get(2))).join();
         if (found instanceof Found.Confirmed it) {

@@ -75,11 +75,12 @@ def encode(it: Operation) -> pb.Operation:
                 wire.hold.expires_at = _wire.encode_time(it.expires)
             wire.owner = default_owner(it.legs) if it.owner is None else it.owner
         case Capture():
-            wire.owner, wire.capture.keep_rest = it.hold[0], it.keep_rest
+            wire.owner = it.hold[0] if it.owner is None else it.owner
+            wire.capture.keep_rest = it.keep_rest
             wire.capture.hold.CopyFrom(_identity(it.hold))
             wire.capture.legs.extend(_legs(it))
         case Void():
-            wire.owner = it.hold[0]
+            wire.owner = it.hold[0] if it.owner is None else it.owner
             wire.void.hold.CopyFrom(_identity(it.hold))
         case Amendment():
             wire.owner = wire.amendment.wallet = it.wallet
@@ -112,10 +113,10 @@ def _decode_request(wire: pb.Operation) -> Operation:
             expires = wire.hold.expires_at or wire.hold.expires_after_nanos // 1000 * _MICROSECOND
             return Hold(expires=expires, owner=wire.owner, **legs, **common)
         case "capture":
-            hold = _decode_identity(wire.capture.hold)
-            return Capture(hold=hold, keep_rest=wire.capture.keep_rest, **legs, **common)
+            hold, keep_rest = _decode_identity(wire.capture.hold), wire.capture.keep_rest
+            return Capture(hold=hold, keep_rest=keep_rest, owner=wire.owner, **legs, **common)
         case "void":
-            return Void(hold=_decode_identity(wire.void.hold), **common)
+            return Void(hold=_decode_identity(wire.void.hold), owner=wire.owner, **common)
         case "amendment":
             status = _STATUS_NAMES.get(wire.amendment.status)
             limit = None if status else wire.amendment.overdraft_limit

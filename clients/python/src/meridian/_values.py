@@ -39,7 +39,7 @@ class Transfer:
     currencies: Mapping[int, str] | None = None
     """Those of single wallets. The legs in each currency sum to zero."""
     refunds: Identity | None = None
-    """The transfer or capture that it reverses part of. It then has that one's owner."""
+    """The transfer or capture that it reverses part of. That one's owner is then the default."""
     privileged: bool = False
     """It may pass a limit or a freeze, as a chargeback must. Its token must allow that."""
     valid_until: int | datetime | None = None
@@ -62,7 +62,7 @@ class Hold:
 
 @dataclass(frozen=True, slots=True)
 class Capture:
-    """Posts held money. It has its hold's owner."""
+    """Posts held money."""
 
     id: int
     hold: Identity
@@ -72,16 +72,20 @@ class Capture:
     currencies: Mapping[int, str] | None = None
     reference: str = ""
     valid_until: int | datetime | None = None
+    owner: int | None = None
+    """One of the legs' wallets. By default the hold's owner."""
 
 
 @dataclass(frozen=True, slots=True)
 class Void:
-    """Frees all that is left of a hold. It has that hold's owner."""
+    """Frees all that is left of a hold."""
 
     id: int
     hold: Identity
     reference: str = ""
     valid_until: int | datetime | None = None
+    owner: int | None = None
+    """One of the hold's wallets. By default its owner."""
 
 
 Status: TypeAlias = Literal["open", "debits-frozen", "credits-frozen", "frozen", "closed"]

@@ -240,11 +240,22 @@ public final class Client implements AutoCloseable {
    */
   public List<CompletableFuture<Instant>> transferMany(Iterable<Transfer> transfers)
       throws InterruptedException {
+    return sendMany(transfers, this::transfer);
+  }
+
+  /** The same for any operations. */
+  public List<CompletableFuture<Instant>> applyMany(Iterable<Operation> operations)
+      throws InterruptedException {
+    return sendMany(operations, this::apply);
+  }
+
+  private static <T> List<CompletableFuture<Instant>> sendMany(
+      Iterable<T> all, Function<T, CompletableFuture<Instant>> send) throws InterruptedException {
     var room = new Semaphore(TRANSFERS_UNDER_WAY);
     var results = new ArrayList<CompletableFuture<Instant>>();
-    for (Transfer transfer : transfers) {
+    for (T one : all) {
       room.acquire();
-      var result = transfer(transfer);
+      var result = send.apply(one);
       var unused = result.whenComplete((time, error) -> room.release());
       results.add(result);
     }

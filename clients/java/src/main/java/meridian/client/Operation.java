@@ -103,6 +103,11 @@ public record Operation(
     return new Operation(id, wallet, new Kind.SetStatus(status));
   }
 
+  /** A capture, void or refund otherwise has its original's owner. */
+  public Operation withOwner(long wallet) {
+    return new Operation(id, wallet, kind, validUntil, reference);
+  }
+
   public Operation withValidUntil(Instant deadline) {
     return new Operation(id, owner, kind, Optional.of(deadline), reference);
   }
