@@ -71,5 +71,8 @@ So at both ends most of the cost is for each message and wake-up, and not for ea
 - Data that a call has not read is dropped when the call is cancelled. Before, it could still be acted on. Either way the caller does not know the outcome.
 
 ## What an attack found
-Nothing, by reading. It followed each callback's pointers, the counts of unread bytes and memory through resets and closing, padding, refused streams, repeated trailers, headers that HPACK multiplies, and a caller that never reads.
+The library goes through every open stream for each `GOAWAY`, and for each window in a `SETTINGS`. With 4,096 calls open, 190 KB of the first held the thread for 285 ms, and of the second for 31 (one run, in the test build).
+More than eight such frames between two writes now end the connection. Resets and stray frames need no limit: each costs the same however many streams are open, and a cancelled call stays charged.
+
+Reading found nothing else. It followed each callback's pointers, the counts of unread bytes and memory through resets and closing, padding, refused streams, repeated trailers, headers that HPACK multiplies, and a caller that never reads.
 All that a caller can make the library keep is charged within one portion. The four unit tests that were removed tested only the estimates of `h2`'s memory.

@@ -16,11 +16,15 @@ pub struct Frame {
     pub is_headers: bool,
     pub ends_stream: bool,
     pub answers_ping: bool,
+    /// The library goes through every open stream for it.
+    pub is_for_all_streams: bool,
 }
 
 pub trait Handler {
-    /// Any frame has begun to come, which may yet prove faulty.
-    fn frame_begun(&mut self, _: Frame) {}
+    /// Any frame has begun to come, which may yet prove faulty. Returns false to end the connection.
+    fn frame_begun(&mut self, _: Frame) -> bool {
+        true
+    }
     fn headers_begun(&mut self) {}
     /// Returns false to end the connection.
     fn field(&mut self, stream: StreamId, name: &[u8], value: &[u8]) -> bool;
@@ -41,6 +45,7 @@ impl From<nghttp2_frame_hd> for Frame {
             ends_stream: matches!(kind, NGHTTP2_HEADERS | NGHTTP2_DATA)
                 && has(NGHTTP2_FLAG_END_STREAM),
             answers_ping: kind == NGHTTP2_PING && has(NGHTTP2_FLAG_ACK),
+            is_for_all_streams: matches!(kind, NGHTTP2_SETTINGS | NGHTTP2_GOAWAY),
         }
     }
 }
@@ -64,8 +69,10 @@ pub unsafe extern "C" fn frame_begun<H: Handler>(
     head: *const nghttp2_frame_hd,
     user: User,
 ) -> c_int {
+    let mut goes_on = false;
     // SAFETY: the library is the caller.
-    unsafe { tell(user, |it: &mut H| it.frame_begun((*head).into())) }
+    unsafe { tell(user, |it: &mut H| goes_on = it.frame_begun((*head).into())) };
+    if goes_on { 0 } else { NGHTTP2_ERR_CALLBACK_FAILURE }
 }
 
 pub unsafe extern "C" fn headers<H: Handler>(_: Raw, _: *const nghttp2_frame, user: User) -> c_int {

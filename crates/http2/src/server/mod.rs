@@ -124,6 +124,7 @@ impl<H: Head> Server<H> {
 
     /// What is to be written next.
     pub fn output(&mut self) -> Result<&[u8], Error> {
+        self.streams.frames_for_all = 0;
         while self.out.len() < OUT_BYTES_FULL
             && self.session.write_frame(&mut self.out, &mut self.streams)?
         {

@@ -14,6 +14,8 @@ use crate::session::{Field, StreamId};
 const FIELD_BYTES: usize = 32;
 /// Headers that decode to more end the connection.
 const HEADER_BYTES_FATAL: usize = 64 << 10;
+/// So do more frames for all streams between two writes. A flood of them would keep the thread from other callers.
+const FRAMES_FOR_ALL_MAX: usize = 8;
 
 #[derive(Default)]
 pub struct Streams<H> {
@@ -27,6 +29,7 @@ pub struct Streams<H> {
     /// What the library is to be told, which cannot be done from a callback.
     pub orders: Vec<Order>,
     pub awaits_pong: bool,
+    pub frames_for_all: usize,
     header_bytes_max: usize,
     last_opened: StreamId,
     /// The headers that are being decoded.
@@ -88,9 +91,11 @@ impl<H: Head> Streams<H> {
 }
 
 impl<H: Head> Handler for Streams<H> {
-    fn frame_begun(&mut self, frame: Frame) {
+    fn frame_begun(&mut self, frame: Frame) -> bool {
         self.received.frames += 1;
         self.received.header_blocks += usize::from(frame.is_headers);
+        self.frames_for_all += usize::from(frame.is_for_all_streams);
+        self.frames_for_all <= FRAMES_FOR_ALL_MAX
     }
 
     fn headers_begun(&mut self) {

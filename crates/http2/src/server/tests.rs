@@ -285,3 +285,16 @@ fn a_client_gets_each_of_many_bodies_echoed_through_small_windows() {
     }
     assert_eq!((answered, scene.0.streams.open.len()), (200, 0));
 }
+
+#[test]
+fn frames_for_all_streams_may_come_often_but_not_in_a_flood() {
+    for one in [setting(INITIAL_WINDOW_SIZE, 70_000), frame(GOAWAY, 0, 0, &[0; 8])] {
+        let mut scene = Scene::greeted();
+        scene.feed(&[call(1)]);
+        for _ in 0..100 {
+            scene.feed(&[one.repeat(4)]);
+            scene.sent();
+        }
+        assert!(scene.0.receive(&one.repeat(20)).is_err());
+    }
+}
