@@ -13,4 +13,11 @@ Each change of members is committed by a quorum of the voters before it. If most
 Three unit tests in `replica/tests/starts.rs` had voters on old disks report that they had rejoined, which none can. They now report that they are recovering, and the same waits are asserted.
 
 ## What an attack found
-Nothing, by reading. It tried each change of one voter from two to six. The rejoined voters meet every quorum of the next membership, so no second change can pass them by.
+Two second groups, both within the assumptions. The argument counts voters, but a report comes from a process, and a frozen twin says that it has rejoined. Our first reading counted quorums too, and passed the change.
+
+- **Three voters.** C is started twice. B is cut off while A is replaced, and A is then put back on an old disk. It hears C's first process, and then B. B's crash vector supersedes that process, but A kept its report.
+  A later incarnation now takes back the word that a voter has rejoined. With an old cluster file, this could happen before the change too.
+- **Two voters.** Only A knew of C's second start, and has forgotten it. So one of two searches again if its file does not want both, or its masters know of a newer file.
+  The replacement of a dropped voter still needs no search. An old file under stock time servers is a limit in `docs/promises.md`.
+
+No case of `rejoin.pml` had a twin and a move together, and `dropping.pml` has no twins. The stories are the last four in `sim/tests/membership/replaced_replicas.rs`.

@@ -198,6 +198,9 @@ inline merge(who, from) {
         if
         :: on[from].vector[j] > on[who].vector[j] && j != node(who) ->
             on[who].vector[j] = on[from].vector[j];
+#if (SPARES || MOVES) && !defined(A_TWIN_HAS_REJOINED)
+            on[who].rejoined = on[who].rejoined & ~(1 << j);
+#endif
             if
             :: on[who].role == leader ->
                 on[who].counted = on[who].counted & ~(1 << j); on[who].news = on[who].news | 1 << j

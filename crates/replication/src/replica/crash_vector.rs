@@ -80,6 +80,9 @@ impl Replica {
                 self.crash_vector.incarnations.set(id, incarnation);
                 self.crash_vector.is_changed = true;
                 self.peer_restarted(replica.node());
+                if let Some(rejoin) = self.state.heard_mut() {
+                    rejoin.hear_of_later_start(replica.node());
+                }
             }
         }
         let sender = newest_on(theirs, node);

@@ -42,6 +42,12 @@ impl Rejoin {
         own.or_newer(&self.newest)
     }
 
+    /// Its last report may be from a twin, which has missed all that the later start took part in.
+    pub(super) fn hear_of_later_start(&mut self, node: NodeId) {
+        let earlier = self.reports.iter_mut().filter(|it| it.from.node() == node);
+        earlier.for_each(|report| report.has_rejoined = false);
+    }
+
     /// The reports that set the recovery target. Every commit is on a majority of the voters. A learner or a
     /// removed replica may hold entries that no voter has, and that no leader could ever reach.
     fn binding<'a>(&'a self, own: &'a Members) -> impl Iterator<Item = &'a Report> {
@@ -133,8 +139,8 @@ impl Replica {
     pub(super) fn needs_census(&self, lane: View) -> bool {
         let is_due = |it| self.unreported(lane, it).is_empty() || self.has_long_lacked_leader(lane);
         self.state.heard().is_some_and(is_due)
-            && !self.is_blank()
-            && self.may_all_be_old()
+            && (!self.is_blank() || self.is_one_of_two())
+            && self.may_all_be_old(lane)
             && lane.turn.keeps(Safeguard::AskWanted)
     }
 
@@ -261,7 +267,7 @@ impl Replica {
             && !self.has_withdrawn()
             && self.knows_its_members()
             && self.unheard(lane.view()).is_empty()
-            && lane.turn.now - self.started_at >= self.time_for_a_newer_file()
+            && lane.turn.now - self.started_at >= self.time_for_a_newer_file(lane.view())
         {
             let best = rejoin.binding(&self.members).map(|report| report.log).max();
             if self.skip_unsaved_terms(lane) {

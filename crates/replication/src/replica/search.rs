@@ -54,7 +54,7 @@ impl Replica {
     /// An ordinary start needs no search. Each step of a move takes most of the voters, and one that has rejoined
     /// has forgotten none.
     pub(super) fn may_have_moved(&self, lane: View) -> bool {
-        self.may_all_be_old() && lane.turn.keeps(Safeguard::AskWanted)
+        self.may_all_be_old(lane) && lane.turn.keeps(Safeguard::AskWanted)
     }
 
     /// The nodes that the group may be on, and that have yet to answer in this round.
@@ -69,7 +69,7 @@ impl Replica {
         }
         nodes.extend(members.voters.iter().map(|it| it.node()));
         nodes.extend(
-            lane.replication.strays(lane.turn, self.group).filter(|_| self.may_all_be_old()),
+            lane.replication.strays(lane.turn, self.group).filter(|_| self.may_all_be_old(lane)),
         );
         // A file that is older than the log does not say where the group may be.
         let has_the_file = members.epoch <= lane.turn.config.topology.epoch;
@@ -94,8 +94,22 @@ impl Replica {
     /// Hosts that were restored together have old files too, and none of them can tell, even if their images
     /// are from before the first start, or have a running process in them. Nor can those that were written
     /// off and replaced, proved or not.
-    pub(super) fn may_all_be_old(&self) -> bool {
-        !self.every_quorum_has_one_rejoined()
+    pub(super) fn may_all_be_old(&self, lane: View) -> bool {
+        !self.every_quorum_has_one_rejoined() || self.may_hear_only_a_twin(lane)
+    }
+
+    /// Of two voters, only we would know that the other runs twice. Our disk may have forgotten that
+    /// once either has been replaced, since only one then counts as bad.
+    fn may_hear_only_a_twin(&self, lane: View) -> bool {
+        let is_unwanted = |it: &ReplicaId| !self.wanted_nodes(lane).contains(&it.node());
+        self.is_one_of_two()
+            && (self.known_members().voters.iter().any(is_unwanted)
+                || lane.replication.may_lack_the_newest_file(lane.turn))
+    }
+
+    pub(super) fn is_one_of_two(&self) -> bool {
+        let voters = &self.known_members().voters;
+        voters.len() == 2 && voters.contains(&self.id)
     }
 
     /// Any one node that the group may be on can be a write-off's only survivor, so each must answer. If it is frozen it
@@ -108,8 +122,8 @@ impl Replica {
     }
 
     /// Where all may be old, each must have been up for this long, in which a node with a newer file offers it.
-    pub(super) fn time_for_a_newer_file(&self) -> Span {
-        if self.may_all_be_old() { timing::NEWER_FILE } else { Span::ZERO }
+    pub(super) fn time_for_a_newer_file(&self, lane: View) -> Span {
+        if self.may_all_be_old(lane) { timing::NEWER_FILE } else { Span::ZERO }
     }
 
     /// A group can evade one round: we ask one node before it arrives or is refilled, and another after it
@@ -124,7 +138,7 @@ impl Replica {
     ) {
         // A file that lists other nodes than ours ever has may have sent the group to them.
         let has_no_news = epoch <= lane.turn.config.topology.epoch && self.expects(lane, wanted);
-        let least_time = self.time_for_a_newer_file();
+        let least_time = self.time_for_a_newer_file(lane);
         let Some(rejoin) = self.state.heard_mut() else { return };
         let Search { lives, searched, round_began, .. } = &mut rejoin.search;
         let node = from.0;

@@ -838,3 +838,75 @@ fn limit_a_former_cluster_restored_with_its_old_file_serves_an_old_ledger() {
     let is_held = hold(&mut story, &founders[..1], founders[0]).is_ok();
     assert!(is_held, "they have formed a second group");
 }
+
+/// C runs twice, and B misses the replacement of A. A is then put back, and hears C's first process before B.
+#[test]
+fn a_twins_word_that_it_has_rejoined_excuses_no_search() -> Ending {
+    let mut story = Story::begin_in(one_group_among(3, true), Options::default())?;
+    let [a, b, c] = story.nodes();
+    story.then(Fault::BackUp { node: a });
+    story.then(Fault::Twin { node: c, loss: Loss::Unsynced });
+    story.wait(secs(4))?;
+    story.then(Fault::StaleFile { node: b, length: secs(40) });
+    let d = story.replace(a);
+    story.part(&[b], &[a, c, d]);
+    await_voters(&mut story, &[c, b, d])?;
+    assert!(story.pay(c, 2, secs(3))?);
+
+    story.part(&[d], &[a, c]);
+    story.then(Fault::SwapTwins { node: c });
+    story.restart(a, Loss::SinceBackup);
+    story.wait(secs(1))?;
+    story.then(Fault::Mend);
+    story.part(&[a, b], &[c, d]);
+    story.then(Fault::SwapTwins { node: c });
+    story.then(Fault::KillTwin { node: c });
+    hold(&mut story, &[a], d)?;
+    story.end(&[])
+}
+
+/// B has been dropped, so only A knows that C runs twice. A is replaced and put back, and hears C's first process.
+fn put_back_beside_a_twin(stock_masters: bool, has_old_file: bool, loss: Loss) -> Ending {
+    let mut story = Story::begin_in(one_group_among(3, stock_masters), Options::default())?;
+    let [a, b, c] = story.nodes();
+    story.stop(b);
+    await_voters(&mut story, &[c, a])?;
+    story.wait(secs(1))?;
+    [a, c].into_iter().for_each(|node| story.then(Fault::BackUp { node }));
+    story.then(Fault::Twin { node: c, loss: Loss::Unsynced });
+    story.start(b);
+    await_voters(&mut story, &[c, a, b])?;
+    let d = story.replace(a);
+    await_voters(&mut story, &[c, b, d])?;
+    assert!(story.pay(c, 2, secs(3))?);
+
+    story.part(&[a, c], &[b, d]);
+    for node in [a, c].into_iter().filter(|_| has_old_file) {
+        story.then(Fault::FileFromBackup { node, number: 0, length: secs(20) });
+    }
+    story.then(Fault::SwapTwins { node: c });
+    story.restart(a, loss);
+    story.wait(secs(10))?;
+    let is_held = story.replica(a).is_none_or(|it| it.role == Role::Recovering);
+    assert!(is_held, "they have formed a second group");
+    story.then(Fault::SwapTwins { node: c });
+    story.then(Fault::KillTwin { node: c });
+    story.end(&[])
+}
+
+#[test]
+fn one_of_two_voters_searches_if_it_has_been_replaced() -> Ending {
+    put_back_beside_a_twin(true, false, Loss::SinceBackup)
+}
+
+#[test]
+fn one_of_two_voters_waits_for_a_cluster_file_that_its_masters_know_of() -> Ending {
+    put_back_beside_a_twin(false, true, Loss::SinceBackup)?;
+    put_back_beside_a_twin(false, true, Loss::Everything)
+}
+
+#[test]
+#[should_panic(expected = "check: One")]
+fn limit_one_of_two_voters_put_back_with_its_file_joins_a_twin_under_stock_servers() {
+    put_back_beside_a_twin(true, true, Loss::SinceBackup).unwrap();
+}
