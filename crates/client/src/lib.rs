@@ -63,7 +63,7 @@ pub struct Options {
     pub linger: Duration,
     /// The items that one pipeline holds, waiting or under way.
     pub backlog: usize,
-    /// A pipeline connects to the nodes of its region and asks for their routes as it starts, so
+    /// A pipeline connects to all nodes, or of over 64 to those of its region, and asks for their routes as it starts, so
     /// that its first items are not slower. Otherwise it connects to a node when it first needs to.
     pub eager: bool,
     /// Each request carries the highest timestamp that the client has been told, starting from this one,

@@ -5,6 +5,9 @@ use std::sync::Arc;
 use meridian_api::pb;
 use meridian_model::{GroupId, NodeId, Topology, WalletId};
 
+/// In a larger cluster a client keeps no idle connections to other regions.
+const STANDBY_NODES_MAX: usize = 64;
+
 /// What a request's best node depends on.
 #[derive(Clone, Copy, Debug)]
 pub struct Destination {
@@ -67,6 +70,16 @@ impl Routes {
         if self.local.is_empty() { &self.active } else { &self.local }
     }
 
+    /// Those that are worth a connection in advance. If the caller's region is lost, all the others are needed at once.
+    pub fn likeliest(&self) -> &[NodeId] {
+        if self.active.len() <= STANDBY_NODES_MAX { &self.active } else { self.nearest() }
+    }
+
+    /// Whether the caller has named a region, and `node` is in another.
+    pub fn is_far(&self, node: NodeId) -> bool {
+        self.region.is_some() && !self.is_local(node)
+    }
+
     pub fn to_write(&self, owner: WalletId) -> Destination {
         Destination { group: self.topology.sharding.group_of(owner), nearby: false }
     }
@@ -81,7 +94,7 @@ impl Routes {
     pub fn pick(&self, to: Destination, mut usable: impl FnMut(NodeId) -> bool) -> Option<NodeId> {
         let group = to.group as usize;
         let replicas = || {
-            let wanted = self.topology.placement[group].wanted.iter().copied();
+            let wanted = self.topology.succession(to.group);
             let wanted = wanted.filter(|&node| self.is_active(node));
             std::iter::once(self.leaders[group].0).chain(wanted)
         };

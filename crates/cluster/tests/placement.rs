@@ -297,3 +297,16 @@ fn the_answers_never_change() {
         1002048326914856201
     );
 }
+
+#[test]
+fn the_two_regions_that_survive_share_the_groups_of_the_third() {
+    for lanes in 1..=6 {
+        let topology = cluster(18, 3, 216, lanes).topology();
+        let survives = |node: &NodeId| topology.nodes[usize::from(*node)].region != 1;
+        let leaders = Vec::from_iter((0..216).map(|it| topology.succession(it).find(survives)));
+        for node in (0..18).filter(survives) {
+            let led = leaders.iter().filter(|&&it| it == Some(node)).count();
+            assert!((16..=20).contains(&led), "with {lanes} lanes, node {node} leads {led}");
+        }
+    }
+}

@@ -157,7 +157,11 @@ impl Link {
         self.shunned_until = now + SHUN;
     }
 
-    pub fn dialled(&mut self, now: Monotonic) {
+    /// No handshake with another region is done within [`SILENCE`], so it gets the longest round trips.
+    pub fn dialled(&mut self, now: Monotonic, is_far: bool) {
+        if is_far {
+            self.round_trip = ROUND_TRIP_MAX * ROUND_TRIPS_TO_CONNECT;
+        }
         self.state = State::Connecting;
         self.asked_at = Some(now);
     }

@@ -59,3 +59,16 @@ fn a_starved_client_recovers_from_the_loss_of_its_region() {
     let missed: u64 = timeline[4..].iter().map(|second| second.missed).sum();
     assert_eq!(missed, 0, "{timeline:#?}");
 }
+
+/// The lost region's nodes still answer their clients' pings, so only their own word sends those away in time.
+#[test]
+fn nobody_waits_a_second_when_a_region_is_cut_off() {
+    let hardware = Some(Hardware::default());
+    let shape =
+        Shape { regions: 3, nodes: 6, groups: 12, hardware, real_store: false, ..Shape::default() };
+    let mut load = LoadRun::new(shape, peak(2_000.0, 4.0), 0);
+    load.cut_region(1, Span::from_secs(2), Span::from_secs(100));
+    let report = run(load);
+    assert_eq!(report.missed, 0, "{report}");
+    assert!(report.longest_gap_ms.max(report.read_ms.max.unwrap()) < 1_000.0, "{report}");
+}

@@ -109,9 +109,11 @@ pub struct Dispatcher<T> {
 
 impl<T> Dispatcher<T> {
     pub fn new(routes: Routes, options: &Options, seed: u64) -> Self {
-        let to_dial = if options.eager { routes.nearest().to_vec() } else { Vec::new() };
+        let to_dial = if options.eager { routes.likeliest().to_vec() } else { Vec::new() };
         let mut links: Vec<_> = (0..routes.nodes()).map(|_| Link::default()).collect();
-        to_dial.iter().for_each(|&node| links[usize::from(node)].dialled(Monotonic::ZERO));
+        to_dial.iter().for_each(|&node| {
+            links[usize::from(node)].dialled(Monotonic::ZERO, routes.is_far(node))
+        });
         Self {
             now: Monotonic::ZERO,
             wake_at: None,
@@ -255,7 +257,7 @@ impl<T> Dispatcher<T> {
         let Self { now, links, to_dial, .. } = self;
         let pending = self.table.get_mut(key).expect("the key is current");
         let mut dial = |node, link: &mut Link| {
-            link.dialled(*now);
+            link.dialled(*now, self.routes.is_far(node));
             to_dial.push(node);
         };
         let best = pending.tried.pick(|tried| {
