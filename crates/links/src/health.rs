@@ -42,6 +42,8 @@ const LATE: Span = Span::from_millis(10);
 const PEERS_LATE: Span = Span::from_millis(50);
 /// A lane that wants less of a core than this is neither starved nor overloaded.
 const BUSY: Percent = 33;
+/// One that wants this much can take no more.
+const FULL: Percent = 100;
 /// Beside a hot group, the others cost a lane about what its peers' groups cost them. They are worth
 /// lending only if that is this much of its own load. Under one hot payer it was 30% at most.
 const SPARE: u32 = 40;
@@ -302,6 +304,20 @@ impl Health {
         self.sickness.is_some() && (!self.is_sick_by_load() || is_spare && self.finds_room_at(peer))
     }
 
+    /// The same for a peer in another region, `distance` away. That handover stops the group for several round trips,
+    /// and after the loss of a region there is only one peer to take them all. So mild lateness moves nothing, unless
+    /// the lane is full and the peer is not. Groups then go one by one, and none that `is_new` to this lane.
+    pub fn would_lend_afar(&self, peer: HealthReport, distance: Span, is_new: bool) -> bool {
+        let [own, theirs] = [self.health_report, peer].map(|it| Percent::from(it.load));
+        if Span::from(self.health_report.sick_by) > distance {
+            return theirs < FULL || self.finds_room_at(peer);
+        }
+        (own >= FULL || self.is_sick_by_load())
+            && self.finds_room_at(peer)
+            && !self.has_lent
+            && !is_new
+    }
+
     fn is_sick_by_load(&self) -> bool {
         self.sickness.is_some_and(|it| it.symptom == Symptom::Load)
     }
@@ -551,4 +567,21 @@ fn an_idle_neighbour_does_not_keep_a_lane_sick() {
     let found = Sickness { symptom: Symptom::Turns, by: ms(27), peers: ms(6) };
     health.judge(Some(found), Monotonic::ZERO);
     assert!(health.is_starved(ms(40), 5) && !health.is_starved(ms(12), 5));
+}
+
+#[test]
+fn a_group_goes_to_another_region_only_for_a_gain_and_to_a_peer_with_room() {
+    let lends = |late_ms, load, peers_load, is_new| {
+        let (mut health, by) = (Health::default(), Span::from_millis(late_ms));
+        health.judge(
+            Some(Sickness { symptom: Symptom::Turns, by, peers: Span::ZERO }),
+            Monotonic::ZERO,
+        );
+        health.health_report.load = load;
+        let peer = HealthReport { load: peers_load, ..HealthReport::default() };
+        health.would_lend_afar(peer, Span::from_millis(60), is_new)
+    };
+    assert!(!lends(20, 80, 30, false) && lends(90, 80, 80, false));
+    assert!(lends(20, 150, 60, false) && !lends(20, 150, 60, true));
+    assert!(!lends(20, 150, 120, false) && !lends(90, 150, 120, false));
 }

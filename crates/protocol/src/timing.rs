@@ -87,6 +87,8 @@ pub const QUORUM: Span = ms(800);
 pub const RETURNING: Span = ms(1_500);
 /// A handover that has not worked by then is called off.
 pub const HANDOVER: Span = ms(500);
+/// Within this round trip a handover costs so little that any sickness is worth one.
+pub const NEARBY: Span = ms(10);
 /// A peer must have been well this long before it is handed a group.
 pub const STEADY: Span = ms(2_000);
 /// Its groups then come back over this long, so that few are on their way if it fails again.

@@ -116,7 +116,13 @@ impl Replica {
         let well = well.filter(|&node| self.compare_room(lane, node).is_ge());
         // One follower alone should not get them all.
         let favoured = (fraction_of(self.group) * (preference.len() as i64 - 1)) >> 16;
-        let would_lend = |it: &PeerLatency| lane.peers.health.would_lend(self.group, it.told);
+        // The backlog of a failover says nothing of the load to come.
+        let is_new = lane.turn.now - self.led_since < timing::STEADY * 2;
+        let would_lend = |it: &PeerLatency| {
+            let afar = it.distance().filter(|&distance| distance > timing::NEARBY);
+            lane.peers.health.would_lend(self.group, it.told)
+                && afar.is_none_or(|afar| lane.peers.health.would_lend_afar(it.told, afar, is_new))
+        };
         let handover_targets =
             (0..).zip(well).filter(|it| self.trips(lane, it.1).is_some_and(would_lend));
         let handover_targets = handover_targets
