@@ -17,6 +17,8 @@ use crate::Canvass;
 /// A node that takes longer than this to say how it is counts as silent.
 const ANSWER_WAIT: Duration = Duration::from_secs(3);
 const POLL_PERIOD: Duration = Duration::from_millis(100);
+/// A large cluster is asked less often, so that the asking does not slow its start.
+const POLL_PERIOD_PER_NODE: Duration = Duration::from_millis(2);
 
 /// Runs a client's call to its end from synchronous code.
 pub fn block_on<T>(call: impl Future<Output = T>) -> T {
@@ -141,7 +143,7 @@ impl Surveyor {
             if Instant::now() >= deadline {
                 bail!("after {} s, {shortfall}", patience.as_secs());
             }
-            std::thread::sleep(POLL_PERIOD);
+            std::thread::sleep(POLL_PERIOD.max(POLL_PERIOD_PER_NODE * survey.nodes.len() as u32));
         }
     }
 }

@@ -12,6 +12,7 @@ use meridian_protocol::{Turn, timing};
 use meridian_time::{Monotonic, Span};
 
 use super::Peers;
+use crate::relay::DIRECT_PEERS_MAX;
 
 /// An answer may itself wait for a round of replication, and that for another transfer's.
 const DELAYS: i64 = 4;
@@ -282,9 +283,14 @@ impl Peers {
         self.routes.learn(group, leader);
     }
 
-    /// Tells every lane of the cluster that we have begun to lead the group.
-    pub fn announce(&mut self, turn: &Turn, group: GroupId, term: u64) {
+    /// Tells every lane of the cluster that we have begun to lead the group. `is_first` if nobody has since our start.
+    pub fn announce(&mut self, turn: &Turn, group: GroupId, term: u64, is_first: bool) {
         let topology = turn.config.topology.clone();
+        // Every route begins with the preferred leader. To tell 600 nodes so of 2,000 groups would swamp their start.
+        let is_preferred = topology.placement[group as usize].wanted[0] == turn.config.me.node;
+        if is_first && is_preferred && topology.nodes.len() > DIRECT_PEERS_MAX + 1 {
+            return self.announce_to(turn, turn.config.me.node, group, term);
+        }
         for (node, _) in (0..).zip(&topology.nodes).filter(|(_, info)| !info.retired) {
             self.announce_to(turn, node, group, term);
         }

@@ -20,6 +20,9 @@ use meridian_time::Monotonic;
 
 use super::Replication;
 
+/// At a cold start every node asks every other, so in a larger cluster a question is repeated less often.
+const QUESTIONS_PER_ROUND: usize = 100;
+
 #[derive(Default)]
 pub struct Census {
     ask_at: BTreeMap<Endpoint, Monotonic>,
@@ -94,10 +97,11 @@ impl Replication {
         let is_asked = |node| !turn.is_retired(node);
         let differing =
             self.epochs(turn, group).filter(|it| it.1 != Some(turn.config.topology.epoch));
+        let rounds = turn.config.topology.nodes.len().div_ceil(QUESTIONS_PER_ROUND);
         for peer in Vec::from_iter(differing.map(|it| it.0).filter(|it| is_asked(it.node))) {
             let ask_at = self.census.ask_at.entry(peer).or_default();
             if turn.now >= *ask_at {
-                *ask_at = turn.now + timing::LIVENESS_CHECK;
+                *ask_at = turn.now + timing::LIVENESS_CHECK * rounds as i64;
                 peers.tell_spare(turn, peer, &Message::Census);
             }
         }

@@ -342,7 +342,8 @@ impl<B: Book> Group<B> {
             lane.turn.counters.tenures += 1;
             lane.peers.routes.learn(self.id(), lane.turn.config.me);
             if lane.order.clock.is_ok() {
-                lane.peers.announce(&lane.turn, self.id(), self.replica.term());
+                let is_first = self.loaded_until.is_some();
+                lane.peers.announce(&lane.turn, self.id(), self.replica.term(), is_first);
             }
             let mut leadership =
                 Leadership::begin(self.replica.term(), &mut self.ledger, lane.for_leader());
