@@ -8,6 +8,8 @@ use crate::{Address, ClusterFile, Master, Node, Reference, Restores, Settings, s
 /// The name of the cluster file in a cluster's folder.
 pub const FILE_NAME: &str = "cluster.toml";
 pub const LOOPBACK: &str = "127.0.0.1";
+/// Every lane keeps a route and a queue for each group, so no default is much higher.
+const GROUPS_AMPLE: u32 = 2_000;
 
 /// The choices that a new cluster makes once, wherever its processes run.
 #[derive(Clone, Copy, Debug)]
@@ -50,6 +52,12 @@ impl Default for LocalLayout {
 /// lanes and to move in small pieces when the cluster grows.
 pub fn default_groups(shards: u32, nodes: u32, regions: u32) -> u32 {
     shards.min((6 * nodes).next_multiple_of(regions.max(1)))
+}
+
+/// For a cluster on real hosts, which may grow tenfold and still give each node a group to lead. Twelve also
+/// share out evenly over 1, 2, 3, 4 or 6 lanes.
+pub fn groups_to_grow(nodes: u32, regions: u32) -> u32 {
+    (12 * nodes).clamp(1, GROUPS_AMPLE.max(nodes)).next_multiple_of(regions.max(1))
 }
 
 /// Lanes for each of `nodes` that share `cores`. The rest of the cores go to the network, the
@@ -241,6 +249,20 @@ impl ClusterFile {
             weight: last.weight,
             ..node
         }
+    }
+
+    /// A warning, if some region has more nodes than groups to lead.
+    pub fn outgrown(&self) -> Option<String> {
+        (0..self.regions).find_map(|region| {
+            let nodes = self.active_nodes().filter(|it| u32::from(it.1.region) == region).count();
+            let groups = (self.groups - region).div_ceil(self.regions) as usize;
+            (nodes > groups && self.active_nodes().count() > self.replicas as usize).then(|| {
+                format!(
+                    "The cluster has outgrown its groups: region {region} has {nodes} nodes and only {groups} \
+                     to lead. For more groups, restore a backup into a new cluster."
+                )
+            })
+        })
     }
 
     /// Whether every process is on this host, as those of `meridian up` are.

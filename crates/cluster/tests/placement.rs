@@ -310,3 +310,14 @@ fn the_two_regions_that_survive_share_the_groups_of_the_third() {
         }
     }
 }
+
+#[test]
+fn a_cluster_may_grow_tenfold_and_is_warned_once_a_node_has_nothing_to_lead() {
+    for (nodes, regions) in [(3, 1), (18, 3)] {
+        let groups = meridian_cluster::groups_to_grow(nodes.into(), regions);
+        assert_eq!(cluster(10 * nodes, regions, groups, 1).outgrown(), None);
+        let full = cluster(groups as u16, regions, groups, 1);
+        assert_eq!(full.outgrown(), None);
+        assert!(grown(&full, 0).outgrown().unwrap().contains("outgrown its groups: region 0"));
+    }
+}

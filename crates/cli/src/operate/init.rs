@@ -221,7 +221,8 @@ pub fn run(args: Args) -> Result<()> {
     let last_region = nodes.iter().map(|node| node.region).max().unwrap_or(0);
     let masters_in = |region| masters.iter().filter(|master| master.region == region).count();
     let fewest = (0..=last_region).map(masters_in).min().unwrap_or(0);
-    let mut shape = args.shape.shape(u32::from(last_region) + 1, fewest as u32);
+    let mut shape =
+        args.shape.shape_to_grow(u32::from(last_region) + 1, fewest as u32, nodes.len() as u32);
     shape.settings.allow_faults = args.allow_faults;
     shape.settings.restores = args.restores;
     let mut cluster = ClusterFile::found(&args.dir, shape, references, masters, nodes);

@@ -155,6 +155,7 @@ impl Follow {
         let (cluster, missed) = canvass.publish_by(&change, quorum)?;
         let added: Vec<_> = change.add.iter().map(|node| node.name.as_str()).collect();
         eprintln!("Wrote epoch {} of {}.", cluster.epoch, cluster.path.display());
+        cluster.outgrown().inspect(|warning| eprintln!("{warning}"));
         let asked_by = Instant::now() + ASKING_WAIT;
         if change.retire.iter().any(|it| missed.contains(it)) && missed.len() > 1 {
             // A write-off must name them all, even those that were retired long ago.

@@ -1,15 +1,16 @@
 //! The flags that `up` and `init` share: the choices that a new cluster makes.
 
-use meridian_cluster::{ClusterFile, Settings, Shape};
+use meridian_cluster::{ClusterFile, Settings, Shape, groups_to_grow};
 use meridian_model::CommitWait;
 use serde::de::{DeserializeOwned, IntoDeserializer};
 
 #[derive(clap::Args, Default)]
 pub struct ShapeArgs {
-    /// The pieces that the wallets are split into, for good. [default: 64]
+    /// The pieces that the wallets are split into, for good. [default: 64, which `init` rounds up to a multiple of its groups]
     #[arg(long)]
     shards: Option<u32>,
     /// Raft groups, which the shards share out. A multiple of the regions, or as many as the shards.
+    /// [default: for each node, 6 with `up` and 12 with `init`]
     #[arg(long)]
     groups: Option<u32>,
     /// Copies of each group: 1, 3, 5 or 7. [default: 3]
@@ -51,6 +52,16 @@ impl ShapeArgs {
                 ..settings
             },
         }
+    }
+
+    /// The same with `init`'s defaults, which leave `nodes` room to grow.
+    pub fn shape_to_grow(&self, regions: u32, masters: u32, nodes: u32) -> Shape {
+        let (shape, ample) = (self.shape(regions, masters), groups_to_grow(nodes, regions));
+        if self.groups.is_some() {
+            return shape;
+        }
+        let shards = self.shards.unwrap_or(shape.shards.next_multiple_of(ample));
+        Shape { shards, groups: Some(ample.min(shards)), ..shape }
     }
 
     /// Each flag, and whether it was given with a value that `cluster` does not have.

@@ -72,6 +72,8 @@ struct Report {
     waits: Option<String>,
     /// Two leaders that cannot talk because their cluster files have parted, and what ends that.
     parted_leaders: Option<String>,
+    /// If some nodes have no group to lead.
+    outgrown: Option<String>,
     /// What keeps the cluster from being settled.
     trouble: Option<String>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
@@ -278,6 +280,7 @@ fn report(survey: &Survey, groups: bool) -> Result<Report> {
         waits: survey.waits().filter(|_| shut_out.is_none()),
         shut_out,
         parted_leaders: survey.parted_leaders()?,
+        outgrown: cluster.outgrown(),
         trouble: [survey.shortfall(Goal::Settled), timeless]
             .into_iter()
             .flatten()
@@ -357,7 +360,7 @@ fn render(report: &Report) -> String {
             report.shards_disk_full
         );
     }
-    let notes = [&report.healing, &report.waits, &report.parted_leaders];
+    let notes = [&report.healing, &report.waits, &report.parted_leaders, &report.outgrown];
     text.extend(notes.into_iter().flatten().map(|it| format!("{it}\n")));
     if let Some(group) = &report.stopped_example {
         text +=
