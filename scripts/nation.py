@@ -3,7 +3,7 @@
 
 On one host, `local` and `cold-start` each make a whole run. On several, run `init` once and copy its
 folder to every host. Then run `serve` on each server, `load` on each generator and `watch` anywhere,
-cut the region with your network's own means, and gather the generators' files for `report`.
+and cut the region by your network's own means. Last come `check` on each generator, and `report`.
 docs/scale.md has the steps. MERIDIAN names the binary; the default is this checkout's release build.
 """
 
@@ -171,9 +171,18 @@ def load(args: argparse.Namespace) -> None:
         meridian(*words, "--open-only")
         return
     words += ["--part", f"{args.part}/{args.parts}", "--region", args.part % REGIONS, "--json"]
-    words += ["--start-at", args.start_at, "--history", args.dir / f"part{args.part}.packed"]
+    history = args.dir / f"part{args.part}.packed"
+    words += ["--start-at", args.start_at, "--history", history]
     with open(args.dir / f"part{args.part}.json", "w") as report:
         subprocess.run(command(*words), stdout=report, check=True)
+    meridian("excerpt", history, "--to", args.dir / "out")
+
+
+def check(args: argparse.Namespace) -> None:
+    """Checks one part where it was sent. First copy here each other generator's out/*-for-PART.packed."""
+    histories = [args.dir / f"part{args.part}.packed", *args.dir.glob(f"*-for-{args.part}.packed")]
+    with open(args.dir / f"part{args.part}.check", "w") as verdict:
+        subprocess.run(command("check", *histories, "--json"), stdout=verdict, check=True)
 
 
 def watch(args: argparse.Namespace) -> None:
@@ -215,9 +224,9 @@ def steal(args: argparse.Namespace) -> None:
 
 
 def report(args: argparse.Namespace) -> None:
-    """Merges the parts' reports, checks their histories together, and prints the figures."""
-    parts, histories = (sorted(args.dir.glob(f"part*.{it}")) for it in ["json", "packed"])
-    merge = command("bench-merge", *parts, "--json", *(["--histories", *histories] if histories else []))
+    """Prints a run's figures. First copy here every generator's part*.json and part*.check."""
+    parts, checks = (sorted(args.dir.glob(f"part*.{it}")) for it in ["json", "check"])
+    merge = command("bench-merge", *parts, "--json", "--checks", *checks)
     done = subprocess.run(merge, stdout=subprocess.PIPE)
     if done.stdout:
         (args.dir / "report.json").write_bytes(done.stdout)
@@ -248,10 +257,10 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     steps = parser.add_subparsers(required=True)
     of = {}
-    for step in [local, cold_start, init, serve, load, watch, steal, report]:
+    for step in [local, cold_start, init, serve, load, watch, steal, check, report]:
         of[step] = steps.add_parser(step.__name__.replace("_", "-"), help=step.__doc__, description=step.__doc__)
         of[step].set_defaults(step=step)
-    for step in [init, serve, load, watch, report]:
+    for step in [init, serve, load, watch, check, report]:
         of[step].add_argument("--dir", type=Path, required=True, help="the cluster's folder on this host")
     for step, whose in [(local, "up"), (cold_start, "up"), (init, "init"), (load, "bench")]:
         of[step].add_argument("flags", nargs="*", help=f"after --, more flags for `meridian {whose}`")
@@ -271,6 +280,7 @@ def main() -> None:
     of[init].add_argument("--lanes", type=int, default=4)
     of[serve].add_argument("--host", required=True, help="this host, as `init` was given it")
     of[load].add_argument("--part", type=int)
+    of[check].add_argument("--part", type=int, required=True)
     of[load].add_argument("--parts", type=int, default=REGIONS, help="a multiple of 3")
     of[load].add_argument("--start-at", default="-", help="as for `meridian bench`")
     of[report].add_argument("--cut-at", type=int, help="the cut's second [default: the slowest]")

@@ -66,7 +66,7 @@ impl Routes {
     }
 
     /// The nodes of the caller's region, or all if it named none.
-    pub fn nearest(&self) -> &[NodeId] {
+    fn nearest(&self) -> &[NodeId] {
         if self.local.is_empty() { &self.active } else { &self.local }
     }
 
