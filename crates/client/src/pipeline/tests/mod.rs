@@ -303,7 +303,7 @@ fn reads_leave_a_region_that_answers_its_caller_but_is_cut_off_and_come_back_wit
 fn a_transfer_gets_past_two_nodes_that_are_cut_off_together() {
     let mut world = World::new();
     let group = world.topology.sharding.group_of(world.wallet_led_by(0));
-    let line = world.topology.placement[group as usize].wanted.clone();
+    let line = Vec::from_iter(world.topology.succession(group));
     line[..2].iter().for_each(|&node| world.set(node, Mood::Holding));
     world.submit(world.transfer_to(0));
     assert!(world.result().is_ok());
