@@ -28,6 +28,16 @@ func (c *checker) request(e *record.Event) {
 	case record.OpRead:
 		c.snapshot(e)
 		c.balances(e)
+	case record.OpWallets:
+		c.snapshot(e)
+		c.balances(e)
+		c.states(e)
+	case record.OpSettled:
+		c.snapshot(e)
+		c.settled(e)
+	case record.OpHolds:
+		c.snapshot(e)
+		c.holds(e)
 	case record.OpStatement:
 		c.snapshot(e)
 		w := c.wallet(e.Wallets[0])
@@ -38,7 +48,9 @@ func (c *checker) request(e *record.Event) {
 		c.snapshot(e)
 		from := c.commitsUpTo(e.After)
 		want := c.journal[from:max(from, c.commitsUpTo(record.EndOf(e.TS)))]
-		rows(c, e, e.Commits, want, func(a, b record.Commit) bool { return a.TS == b.TS && a.Same(b.Transfer) })
+		rows(c, e, e.Commits, want, func(a, b record.Commit) bool {
+			return a.TS == b.TS && a.Same(b.Transfer) && slices.Equal(a.Posted, b.Posted)
+		})
 	case record.OpAudit:
 		c.snapshot(e)
 		c.balances(e)
@@ -52,13 +64,16 @@ func (c *checker) turnedAway(e *record.Event) {
 	case e.Detail == "UNKNOWN_WALLET":
 		// The answer has no timestamp, so take the lowest that it can have had.
 		switch e.At {
-		case record.Strong:
+		case record.Strong, record.Leased:
 			c.wallet(e.Wallet).missed(c.truth.earliest(e.Start), e)
 		case record.AtTimestamp:
 			c.wallet(e.Wallet).missed(e.Nanos, e)
 		case record.Stale:
 			c.wallet(e.Wallet).missed(c.truth.earliest(e.Start)-e.Nanos, e)
 		}
+	case e.LacksOriginal():
+		original := c.original(e.Transfer.Does().Original)
+		c.require(TurnedAway, original == nil || c.confirmed.before(e.Start) < original.TS, e, original)
 	default:
 		c.require(TurnedAway, e.Op == record.OpOpen && e.Detail == "OTHER_TERMS", e, nil)
 	}
@@ -76,7 +91,7 @@ func (c *checker) snapshot(e *record.Event) {
 	}
 	start := c.truth.earliest(e.Start)
 	switch e.At {
-	case record.Strong:
+	case record.Strong, record.Leased:
 		c.require(NotEarly, start <= e.TS, e, start-e.TS)
 		c.require(ReadsInclude, c.confirmed.before(e.Start) <= e.TS, e, c.confirmed.before(e.Start))
 		c.require(Honest, !c.whileUncertain(e), e, nil)
@@ -97,6 +112,19 @@ func (c *checker) balances(e *record.Event) {
 		if want := w.balance(record.EndOf(e.TS)); want != e.Balances[i] {
 			c.require(Whole, false, e, map[string]any{"wallet": id, "replay": want, "answer": e.Balances[i], "ts": e.TS})
 			return
+		}
+	}
+}
+
+func (c *checker) settled(e *record.Event) {
+	if !c.require(InDoubt, len(e.Balances) == len(e.Wallets), e, "a balance for each wallet") {
+		return
+	}
+	for i, id := range e.Wallets {
+		want, doubt := c.wallet(id).balance(record.EndOf(e.TS)), e.Doubts[i]
+		c.require(InDoubt, e.Balances[i]-doubt.Debits <= want && want <= e.Balances[i]+doubt.Credits, e, map[string]any{"wallet": id, "replay": want})
+		if doubt != (record.Doubt{}) {
+			c.reached["settled balances with amounts in doubt"]++
 		}
 	}
 }

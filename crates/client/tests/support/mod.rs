@@ -203,6 +203,17 @@ impl pb::ledger_server::Ledger for StandIn {
         Err(Status::unimplemented("the stand-in keeps no terms"))
     }
 
+    async fn settled_balances(
+        &self,
+        _: Request<pb::SettledBalancesRequest>,
+    ) -> Answer<pb::SettledBalancesReply> {
+        Err(Status::unimplemented("the stand-in has no transfers in doubt"))
+    }
+
+    async fn draws(&self, _: Request<pb::DrawsRequest>) -> Answer<pb::DrawsReply> {
+        Err(Status::unimplemented("the stand-in keeps no draws"))
+    }
+
     async fn holds(
         &self,
         _: Request<pb::HoldsRequest>,

@@ -1,6 +1,9 @@
 //! Answers from the book. The caller has made sure that nothing can change at or below `at`.
 
-use meridian_model::{Few, Found, Identity, Invalid, Page, Rows, Scan, WalletBalance, WalletId};
+use meridian_model::{
+    Few, Found, Identity, Invalid, Page, Position, Rows, Scan, SettledBalance, WalletBalance,
+    WalletId,
+};
 use meridian_protocol::ports::{Account, Book, Slot, Unreadable};
 use meridian_protocol::wire::{Answer, ReadMode};
 use meridian_time::Timestamp;
@@ -29,6 +32,8 @@ impl<B: Book> Ledger<B> {
                 Ok((slot, _)) if how == ReadMode::States => {
                     balances.extend(self.wallet_at(slot, at)?.to_words())
                 }
+                Ok((slot, _)) if how == ReadMode::Settled => balances
+                    .extend(SettledBalance::new(self.book.balance_at(slot, at)?, []).to_words()),
                 Ok((slot, _)) => balances.push(self.book.balance_at(slot, at)?),
                 Err(unknown) => return Ok(Answer::Invalid(unknown)),
             }
@@ -77,6 +82,12 @@ impl<B: Book> Ledger<B> {
             }
             Scan::Holds { wallet, after } => match self.find_at(wallet, at) {
                 Ok((slot, _)) => self.open_holds(slot, after, at, limit as usize)?,
+                Err(unknown) => return Ok(Answer::Invalid(unknown)),
+            },
+            Scan::Draws { wallet, by: identity } => match self.find_at(wallet, at) {
+                Ok((slot, _)) => {
+                    self.draws(slot, Position { timestamp: at, identity }, limit as usize)?
+                }
                 Err(unknown) => return Ok(Answer::Invalid(unknown)),
             },
             Scan::Postings { since, from, after } => {

@@ -1,8 +1,9 @@
 //! `Wallets` and `Holds`. Each picks a timestamp as a read of balances would, and then reads at it.
+//! `SettledBalances` and `Draws` take one step.
 
 use meridian_api::pb;
-use meridian_model::limits::PAGE_ROWS;
-use meridian_model::{Position, ReadAt, Reply, Request, Rows, Scan, Sharding, WalletId};
+use meridian_model::limits::{PAGE_ROWS, SMALL_READ_WALLETS};
+use meridian_model::{LEGS_MAX, Position, ReadAt, Reply, Request, Rows, Scan, Sharding, WalletId};
 use meridian_time::Timestamp;
 use tonic::Status;
 
@@ -69,5 +70,40 @@ impl Snapshot {
         };
         let holds = holds.into_iter().map(Into::into).collect();
         Ok(pb::HoldsReply { timestamp: self.at.as_nanos(), holds, next })
+    }
+}
+
+pub async fn draws(
+    caller: Caller,
+    deadline: Deadline,
+    sharding: Sharding,
+    pb::DrawsRequest { wallet, by, seen }: pb::DrawsRequest,
+) -> Result<pb::DrawsReply, Status> {
+    let Position { timestamp: at, identity: by } = by.unwrap_or_default().try_into()?;
+    let (group, scan) = (sharding.group_of(wallet), Scan::Draws { wallet, by });
+    let request = Request::Scan { group, at, scan, limit: LEGS_MAX as u32 };
+    match caller.ask_within(request, deadline, seen).await {
+        Reply::Page(page) => {
+            let Rows::Draws(draws) = page.rows else { panic!("a page of draws has other rows") };
+            Ok(pb::DrawsReply { draws: draws.into_iter().map(Into::into).collect() })
+        }
+        other => Err(failure(other)),
+    }
+}
+
+pub async fn settled(
+    caller: Caller,
+    deadline: Deadline,
+    pb::SettledBalancesRequest { wallets, seen }: pb::SettledBalancesRequest,
+) -> Result<pb::SettledBalancesReply, Status> {
+    // One too many is enough for the lane to refuse it.
+    let request =
+        Request::Settled { wallets: wallets.into_iter().take(SMALL_READ_WALLETS + 1).collect() };
+    match caller.ask_within(request, deadline, seen).await {
+        Reply::Settled { timestamp, balances } => Ok(pb::SettledBalancesReply {
+            timestamp: timestamp.as_nanos(),
+            balances: balances.into_iter().map(Into::into).collect(),
+        }),
+        other => Err(failure(other)),
     }
 }
