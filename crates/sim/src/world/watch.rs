@@ -378,6 +378,11 @@ impl Watch<'_> {
         // A crash while a damaged replica is being dropped leaves its log without a book.
         let is_damaged = disk.is_unsound(group)
             || disk.quarantined(group).is_some() && disk.checkpoint_end(group).is_none();
+        // So does one while a sound replica is. That copy was judged when its book went, and the log alone is none.
+        let has_its_start = || disk.last_durable(group, |it| it.index == 2).is_some();
+        if !is_damaged && disk.checkpoint_end(group).is_none() && !has_its_start() {
+            return Ok(());
+        }
         let configured = self.world.shape.replicas as usize;
         let others_with = |index| -> Vec<_> {
             let others = self.world.node_ids().filter(|&it| it != self.node);
