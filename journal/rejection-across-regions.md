@@ -10,3 +10,6 @@ This is not mended, and no mend was tried.
 **The story** shows that the short tries are the cause. A try with time enough is rejected in 1.7 s if it comes alone. With three tries of 0.59 s before each such one, it takes 5 to 8 s, and 23 to 31 s if the tries are 1.05 to 1.12 s apart.
 Without held frames the worst of 200 gaps is 18 s, but a try with time enough still ends `unknown` after three short ones, and that is what the test asks.
 It is `known_bug_slow_disks_across_regions_keep_a_rejection_from_its_caller` in `sim/tests/slow_disks.rs`.
+
+**Seed 922 at `b449cebc`** showed the cause. A try took two or three syncs, and a copy that came meanwhile had to wait for that and then for its own. All but the last had deadlines of 0.9 s or less.
+That transfer had a wrong currency, which nothing can change, so such a rejection now answers every waiting copy. A missing wallet may be opened meanwhile, so that case stays.

@@ -44,6 +44,7 @@ The pass over the wallets, and the totals, still grow with their number.
 - Every test that the change removed is accounted for below, by name. The bodies of those that changed were not compared.
 
 Seed 1611 later showed a survivor in quarantine. The installed log ended in its removal and no member was lost, so the members had no cutoff by which it could tell that its log was kept. One is now always recorded.
+Seed 83001141 was a false alarm. A crash had come between the erasure of a book and that of its log, and the simulator took that log for a sound copy.
 
 ## What was run
 3,500 fresh seeds had no violation, before voters could be dropped. The independent audit played 11 write-offs after a power cut, on three, five and six nodes, with none.

@@ -139,18 +139,18 @@ impl PendingTransfer {
     }
 
     /// Whether a rejection holds for the joiner at this place too. One that came later, or has a later
-    /// stamp, may have been sent after the missing wallet was opened.
-    pub fn speaks_for(&self, place: usize) -> bool {
+    /// stamp, may have been sent after the missing wallet was opened. But no wallet changes its currency.
+    pub fn speaks_for(&self, place: usize, why: Invalid) -> bool {
         let (_, stamp, transfer) = &self.joiners[place];
-        place < self.early_joiners
-            && *stamp <= self.stamp
+        let is_early = place < self.early_joiners && *stamp <= self.stamp;
+        (is_early || matches!(why, Invalid::WrongCurrency { .. }))
             && transfer.is_same_request(&self.transfer)
     }
 
     /// One for each request that will be told so, since a late copy of any must not take effect.
     pub fn rejections(&self, serial: Serial, why: Invalid) -> Vec<Record> {
         let caller = self.caller.expect("only the tenure that began a transfer finds it invalid");
-        let joiners = self.joiners.iter().enumerate().filter(|it| self.speaks_for(it.0));
+        let joiners = self.joiners.iter().enumerate().filter(|it| self.speaks_for(it.0, why));
         let requests = joiners.map(|(_, it)| (it.0, it.1)).chain([(caller, self.stamp)]);
         requests.map(|(it, stamp)| Record::Reject { serial, stamp, call: it.call, why }).collect()
     }

@@ -403,7 +403,7 @@ impl<B: Book> Leader<'_, B> {
         }
         if let Answer::Invalid(why) = answer {
             for place in (0..underway.joiners.len()).rev() {
-                if underway.speaks_for(place) {
+                if underway.speaks_for(place, why) {
                     let (caller, ..) = underway.joiners.remove(place);
                     self.answer(caller, after, Answer::Invalid(why));
                 }

@@ -353,6 +353,27 @@ fn every_copy_of_an_invalid_transfer_is_rejected_on_slow_disks() -> Result<(), V
     Ok(())
 }
 
+/// No copy waits for as long as a try takes.
+#[test]
+fn a_wrong_currency_is_told_to_a_caller_whose_deadlines_are_shorter_than_two_syncs()
+-> Result<(), Violation> {
+    let mut copies = Copies::new(1, None, false)?;
+    let terms = Terms { currency: Currency(*b"USD"), opening_balance: 0, overdraft_limit: 0 };
+    copies.world.ask(copies.front, Request::Open { terms, wallets: vec![2 * copies.caller + 1] });
+    copies.world.run_for(SECOND)?;
+    let (mut copies, deadline) = (copies.on_slow_disks(), Span::from_millis(900));
+    for _ in 0..10 {
+        copies.sent.extend(copies.world.ask_within(
+            copies.front,
+            payment(copies.caller, 0),
+            deadline,
+        ));
+        copies.world.run_for(deadline)?;
+    }
+    assert!(copies.rejected()?.contains(&true));
+    copies.world.judge()
+}
+
 /// The word that the wallet is unknown is held up, and meanwhile it is opened and a second copy is sent.
 #[test]
 fn a_copy_does_not_share_a_rejection_that_is_older_than_itself() -> Result<(), Violation> {
