@@ -297,3 +297,27 @@ fn the_answers_never_change() {
         1002048326914856201
     );
 }
+
+#[test]
+fn the_two_regions_that_survive_share_the_groups_of_the_third() {
+    for lanes in 1..=6 {
+        let topology = cluster(18, 3, 216, lanes).topology();
+        let survives = |node: &NodeId| topology.nodes[usize::from(*node)].region != 1;
+        let leaders = Vec::from_iter((0..216).map(|it| topology.succession(it).find(survives)));
+        for node in (0..18).filter(survives) {
+            let led = leaders.iter().filter(|&&it| it == Some(node)).count();
+            assert!((16..=20).contains(&led), "with {lanes} lanes, node {node} leads {led}");
+        }
+    }
+}
+
+#[test]
+fn a_cluster_may_grow_tenfold_and_is_warned_once_a_node_has_nothing_to_lead() {
+    for (nodes, regions) in [(3, 1), (18, 3)] {
+        let groups = meridian_cluster::groups_to_grow(nodes.into(), regions);
+        assert_eq!(cluster(10 * nodes, regions, groups, 1).outgrown(), None);
+        let full = cluster(groups as u16, regions, groups, 1);
+        assert_eq!(full.outgrown(), None);
+        assert!(grown(&full, 0).outgrown().unwrap().contains("outgrown its groups: region 0"));
+    }
+}
