@@ -38,18 +38,17 @@ func (i *item) weight() int {
 	return 1 + len(i.wallets)
 }
 
-// An answer is final, unless it has failed.
+// An answer is final.
 type answer struct {
 	Snapshot
-	err    error
-	failed *failure
+	err error
 }
 
 // A waiter is one try of an item.
 type waiter struct {
 	*item
-	ctx      context.Context
-	answered chan answer
+	ctx context.Context
+	end func(answer, *failure)
 }
 
 // A queue gathers tries for one node. Reads have their own, since a token may be denied only transfers.
@@ -62,8 +61,8 @@ type queue struct {
 
 // exchange sends an item until it has a final answer.
 func (c *Client) exchange(ctx context.Context, t tries, it *item) (Snapshot, error) {
-	final, err := retry(ctx, c, t, func(ctx context.Context, n *node) (answer, *failure) {
-		w, q := waiter{it, ctx, make(chan answer, 1)}, &n.reads
+	final, err := retryStarted(ctx, c, t, func(ctx context.Context, n *node, end func(answer, *failure)) {
+		w, q := waiter{it, ctx, end}, &n.reads
 		if t.writes {
 			q = &n.transfers
 		}
@@ -74,8 +73,6 @@ func (c *Client) exchange(ctx context.Context, t tries, it *item) (Snapshot, err
 			go c.flush(n, q)
 		}
 		q.mu.Unlock()
-		a := <-w.answered
-		return a, a.failed
 	})
 	if err != nil {
 		return Snapshot{}, err
@@ -106,7 +103,7 @@ func (c *Client) flush(n *node, q *queue) {
 			q.flying--
 			q.mu.Unlock()
 			for _, w := range unanswered {
-				w.answered <- answer{failed: f}
+				w.end(answer{}, f)
 			}
 		}()
 	}
@@ -121,7 +118,7 @@ func (c *Client) send(n *node, waiters []waiter) (map[uint64]waiter, *failure) {
 	for tag, w := range waiters {
 		deadline, _ := w.ctx.Deadline()
 		if w.ctx.Err() != nil {
-			w.answered <- answer{failed: unsent(n.late(0))}
+			w.end(answer{}, unsent(n.late(0)))
 			continue
 		}
 		waiting[uint64(tag)], longest = w, max(longest, deadline.Sub(now))
@@ -179,10 +176,10 @@ func (i *item) addTo(batch *pb.Batch, tag uint64, millisLeft uint32, seen Timest
 
 // deliver takes the tries that are answered out of waiting. It reports whether the columns agree.
 func deliver(n *node, answers *pb.Answers, waiting map[uint64]waiter) bool {
-	give := func(tag uint64, a answer) {
+	give := func(tag uint64, a answer, f *failure) {
 		if w, found := waiting[tag]; found {
 			delete(waiting, tag)
-			w.answered <- a
+			w.end(a, f)
 		}
 	}
 	confirmed, declined, read := answers.Confirmed, answers.Declined, answers.Balances
@@ -192,17 +189,17 @@ func deliver(n *node, answers *pb.Answers, waiting map[uint64]waiter) bool {
 		return false
 	}
 	for i, tag := range confirmed.GetTags() {
-		give(tag, answer{Snapshot: Snapshot{Timestamp: Timestamp(confirmed.Timestamps[i])}})
+		give(tag, answer{Snapshot: Snapshot{Timestamp: Timestamp(confirmed.Timestamps[i])}}, nil)
 	}
 	for i, tag := range declined.GetTags() {
 		at, reason := Timestamp(declined.Timestamps[i]), pb.DeclineReason_DECLINE_REASON_UNSPECIFIED
 		if i < len(declined.Reasons) {
 			reason = declined.Reasons[i]
 		}
-		give(tag, answer{Snapshot: Snapshot{Timestamp: at}, err: &DeclinedError{declined.Wallets[i], at, reasonName(reason)}})
+		give(tag, answer{Snapshot: Snapshot{Timestamp: at}, err: &DeclinedError{declined.Wallets[i], at, reasonName(reason)}}, nil)
 	}
 	for _, tag := range answers.Conflicts {
-		give(tag, answer{err: ErrConflict})
+		give(tag, answer{err: ErrConflict}, nil)
 	}
 	balances := read.GetBalances()
 	for i, tag := range read.GetTags() {
@@ -210,13 +207,13 @@ func deliver(n *node, answers *pb.Answers, waiting map[uint64]waiter) bool {
 		if w, found := waiting[tag]; !found || size != len(w.wallets) || size > len(balances) {
 			return false
 		}
-		give(tag, answer{Snapshot: Snapshot{Timestamp(read.Timestamps[i]), balances[:size:size]}})
+		give(tag, answer{Snapshot: Snapshot{Timestamp(read.Timestamps[i]), balances[:size:size]}}, nil)
 		balances = balances[size:]
 	}
 	for _, alike := range answers.Failed {
 		f := n.said(alike.Failure)
 		for _, tag := range alike.Tags {
-			give(tag, answer{failed: f})
+			give(tag, answer{}, f)
 		}
 	}
 	return true

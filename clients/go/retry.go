@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -108,9 +109,17 @@ func (t *tries) err(ctx context.Context) error {
 	return class
 }
 
-// retry tries until one is answered. A try that is slow is not cancelled when the next is sent, so its
-// answer still counts. A write fails with anything but ErrUnknown only if no try of it can still take effect.
+// retry is [retryStarted] for tries that block.
 func retry[T any](ctx context.Context, c *Client, t tries, try func(context.Context, *node) (T, *failure)) (T, error) {
+	return retryStarted(ctx, c, t, func(ctx context.Context, n *node, end func(T, *failure)) {
+		go func() { end(try(ctx, n)) }()
+	})
+}
+
+// retryStarted starts tries until one is answered. A try that is slow is not cancelled when the next is sent, so its
+// answer still counts. A write fails with anything but ErrUnknown only if no try of it can still take effect.
+// Each try calls end once, which never blocks.
+func retryStarted[T any](ctx context.Context, c *Client, t tries, start func(ctx context.Context, n *node, end func(T, *failure))) (T, error) {
 	type result struct {
 		serial int
 		from   *node
@@ -119,7 +128,7 @@ func retry[T any](ctx context.Context, c *Client, t tries, try func(context.Cont
 	}
 	ctx, cancel := c.withDeadline(ctx)
 	defer cancel()
-	results, timer := make(chan result), time.NewTimer(0)
+	results, timer := make(chan result, 1), time.NewTimer(math.MaxInt64)
 	defer timer.Stop()
 	var (
 		open, serial int
@@ -136,10 +145,31 @@ func retry[T any](ctx context.Context, c *Client, t tries, try func(context.Cont
 		}
 		timer.Reset(wait)
 	}
+	sendNext := func() {
+		n := c.cluster.pick(&t)
+		if f := c.reach(ctx, n, t.grown(silence)); f != nil {
+			moveOn(n, f)
+			return
+		}
+		open, serial, current = open+1, serial+1, n
+		own := serial
+		start(ctx, n, func(value T, failed *failure) { offer(ctx, results, result{own, n, value, failed}) })
+		if !t.isSlow {
+			timer.Reset(t.grown(patience))
+		}
+	}
+	if ctx.Err() == nil && c.ctx.Err() == nil {
+		sendNext()
+	}
 	for ctx.Err() == nil && c.ctx.Err() == nil && !(t.isRejected() && (open == 0 || !t.writes)) {
+		// Closing the client ends every open try. Those requests need not all queue on its one channel.
+		var closed <-chan struct{}
+		if open == 0 {
+			closed = c.ctx.Done()
+		}
 		select {
 		case <-ctx.Done():
-		case <-c.ctx.Done():
+		case <-closed:
 		case r := <-results:
 			if open--; r.failed == nil {
 				c.budget.earn(isPaid)
@@ -160,25 +190,24 @@ func retry[T any](ctx context.Context, c *Client, t tries, try func(context.Cont
 			case isPaid && !c.budget.spend():
 				timer.Reset(t.backoff())
 			default:
-				n := c.cluster.pick(&t)
-				if f := c.reach(ctx, n, t.grown(silence)); f != nil {
-					moveOn(n, f)
-					continue
-				}
-				open, serial, current = open+1, serial+1, n
-				go func(r result) {
-					r.value, r.failed = try(ctx, n)
-					select {
-					case results <- r:
-					case <-ctx.Done():
-					}
-				}(result{serial: serial, from: n})
-				if !t.isSlow {
-					timer.Reset(t.grown(patience))
-				}
+				sendNext()
 			}
 		}
 	}
 	t.inDoubt = t.inDoubt || open > 0
 	return *new(T), t.err(ctx)
+}
+
+// offer sends a value unless the context ends first. It never blocks.
+func offer[T any](ctx context.Context, to chan<- T, value T) {
+	select {
+	case to <- value:
+	default:
+		go func() {
+			select {
+			case to <- value:
+			case <-ctx.Done():
+			}
+		}()
+	}
 }

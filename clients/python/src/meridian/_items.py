@@ -76,11 +76,12 @@ class Payment(Item):
     def __init__(self, transfer: Transfer, deadline: float) -> None:
         legs = transfer.legs
         self.id = _wire.checked_id(transfer.id)
-        self.wallets, self.changes = _numbers("Q", legs), _numbers("q", legs.values())
+        self.wallets, self.changes = _numbers("Q", [*legs]), _numbers("q", [*legs.values()])
         self.currency, self.reference = transfer.currency or "", transfer.reference or ""
         if not 2 <= len(legs) <= _LEGS_MAX:
             raise _leg_count(len(legs))
-        _check_texts(self.reference, self.currency)
+        if self.reference or self.currency:
+            _check_texts(self.reference, self.currency)
         if transfer.owner is None:
             owner = _operations.default_owner(legs)
         else:
