@@ -60,9 +60,14 @@ impl Nemesis {
         self.back_up_twice(world, node, after + notice);
         let stops_at = world.now() + after + notice;
         self.later.push(world.now() + after, Later::Inject(Fault::Stop { node, notice, length }));
-        self.later.push(stops_at + millis(1), Later::Inject(Fault::BackUp { node }));
+        self.later.push(stops_at + millis(1), Later::BackUpAfterCleanStop(node));
         self.later.push(stops_at + length - millis(1), Later::BootFromAnyCopy(node));
         self.go_missing(world, missing)
+    }
+
+    pub(super) fn back_up_after_clean_stop(&mut self, world: &World, node: NodeId) -> Vec<Fault> {
+        self.clean_stops.entry(node).or_insert(world.backups_of(node));
+        vec![Fault::BackUp { node }]
     }
 
     /// The node dies in the power cut, or earlier.
@@ -85,16 +90,21 @@ impl Nemesis {
     }
 
     /// Otherwise it starts by itself a moment later, on its own disk.
-    pub(super) fn boot_from_any_copy(&mut self, world: &World, node: NodeId) -> Vec<Fault> {
+    pub(super) fn boot_from_any_copy(&mut self, world: &mut World, node: NodeId) -> Vec<Fault> {
         let is_down = !world.is_up(node) && !world.is_gone(node);
         if !(is_down && self.dice.percent(60) && self.damaged.allows(world, node)) {
             return Vec::new();
         }
         self.damaged.add(world, node);
         let backup = self.some_backup(world, node);
-        vec![Fault::Start {
-            node,
-            loss: self.dice.pick(&[backup, backup, backup, Loss::Everything]),
-        }]
+        let loss = self.dice.pick(&[backup, backup, backup, Loss::Everything]);
+        if let (Loss::SinceBackupNumber(copy), Some(&stop)) = (loss, self.clean_stops.get(&node)) {
+            if copy < stop {
+                world.count("fault: old copy from before a clean stop");
+            } else if copy + 1 < world.backups_of(node) {
+                world.count("fault: old copy from after a clean stop");
+            }
+        }
+        vec![Fault::Start { node, loss }]
     }
 }

@@ -5,6 +5,8 @@
 //! no more liars than allowed for, clocks as [`ClockFaults`] says, and only a minority of any
 //! group's replicas on old or empty disks, or gone, until the group has made up for them.
 
+use std::collections::BTreeMap;
+
 use meridian_clock::{Fault as ClockFault, Lie};
 use meridian_engine::{Damage, Role};
 use meridian_model::{GroupId, NodeId};
@@ -79,6 +81,8 @@ pub struct Nemesis {
     pub(super) later: Queue<Later>,
     /// The least time until the next strike. Healing needs the other voters well.
     pub(super) lull: Span,
+    /// How many backups each node had at its first clean stop.
+    pub(super) clean_stops: BTreeMap<NodeId, usize>,
     /// The leader, and the follower that is to forget, between the two strikes of [`TWO_STRIKES`].
     sequel: Option<(NodeId, NodeId)>,
 }
@@ -86,6 +90,7 @@ pub struct Nemesis {
 /// What is to be done at a set time. Whether the limit on disks allows it is asked only then.
 pub enum Later {
     Inject(Fault),
+    BackUpAfterCleanStop(NodeId),
     Damage {
         node: NodeId,
         loss: Loss,
@@ -135,6 +140,7 @@ impl Nemesis {
             length_max,
             later,
             lull: Span::ZERO,
+            clean_stops: BTreeMap::new(),
             sequel: None,
         }
     }
@@ -199,6 +205,7 @@ impl Nemesis {
                 Later::StrikeHealed(node) => self.strike_healed(world, node),
                 Later::ForgetMove(old) => self.forget_move(world, old),
                 Later::BootFromAnyCopy(node) => self.boot_from_any_copy(world, node),
+                Later::BackUpAfterCleanStop(node) => self.back_up_after_clean_stop(world, node),
                 Later::Operate => self.operate(world),
                 Later::RestartUnheard(group) => self.restart_unheard_in(world, group),
                 Later::SwapTwins(node) => vec![Fault::SwapTwins { node }],
