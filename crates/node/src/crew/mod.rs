@@ -205,11 +205,18 @@ impl Crew {
         self.gauge.watch_this_thread();
         let (mut weighed_at, mut weighed_cpu) = (Instant::now(), thread_cpu());
         let (mut in_lanes, mut in_long_rounds) = (Duration::ZERO, Duration::ZERO);
+        let mut cpu_after_long_round = None;
         loop {
             let (mut due, took) = self.round(SOCKETS);
             in_lanes += took;
             if took > LONG_ROUND {
                 in_long_rounds += took;
+            }
+            // A pause of the machine makes a round long too, but takes no CPU.
+            let before =
+                std::mem::replace(&mut cpu_after_long_round, (took > LONG_ROUND).then(thread_cpu));
+            if let Some((before, after)) = before.zip(cpu_after_long_round) {
+                planner.meet_flood(took.min(after - before)).inspect(|plan| self.follow(plan));
             }
             let now = Instant::now();
             if now - weighed_at >= WEIGHING {

@@ -21,6 +21,8 @@ const BESIDE_SOCKETS: Limits = Limits { full: 0.85, comfortable: 0.76 };
 const ON_HANDS: Limits = Limits { full: 0.7, comfortable: 0.55 };
 /// One weighing this high means that the load has leapt, by no one knows how much.
 const SATURATED: f64 = 0.95;
+/// So much CPU in one round beside the sockets means a flood. A steady load that fits there takes half of it at most.
+const FLOODED_ROUND: Duration = Duration::from_millis(6);
 /// What is left of the loads once threads no longer wake each other and pass memory between cores.
 const SOCKETS_WITHOUT_HANDS: f64 = 0.4;
 const LANES_WITHOUT_HANDS: f64 = 0.68;
@@ -98,8 +100,8 @@ impl Planner {
             let least =
                 if leapt { 2 * self.hands() } else { self.hands() }.max(2).min(self.hands_max);
             let hands = self.fewest_hands().unwrap_or(self.hands_max).max(least);
-            if hands > self.hands() && self.gathered_for.take().is_some() {
-                self.patience = (2 * self.patience).min(PATIENCE_MAX);
+            if hands > self.hands() {
+                self.doubt_gathering();
             }
             self.deal(hands, load);
         } else if let Some(hands) = fewer.filter(|_| self.room_for >= self.patience) {
@@ -112,6 +114,24 @@ impl Planner {
             }
         }
         &self.workers
+    }
+
+    /// Takes the CPU time of a long round of the sockets' thread. If that shows a flood, it returns each lane's new
+    /// worker. A flood gets all the hands, since its backlog would grow during each weighing that doubled them.
+    pub fn meet_flood(&mut self, round: Duration) -> Option<&[Worker]> {
+        if round < FLOODED_ROUND || self.uses_hands() || self.hands_max == 0 {
+            return None;
+        }
+        self.workers = (0..self.lanes.len()).map(|lane| 1 + lane % self.hands_max).collect();
+        self.room_for = Duration::ZERO;
+        self.doubt_gathering();
+        Some(&self.workers)
+    }
+
+    fn doubt_gathering(&mut self) {
+        if self.gathered_for.take().is_some() {
+            self.patience = (2 * self.patience).min(PATIENCE_MAX);
+        }
     }
 
     /// The fewest with which no thread would be more than comfortable, or than one lane makes it.
@@ -212,6 +232,15 @@ mod tests {
     fn a_full_thread_keeps_the_lanes_while_nothing_queues_for_it() {
         let planner = &mut Planner { has_backlog: false, ..Planner::new(4, 4) };
         assert_eq!(after(planner, 100, [0.2; 4]), [SOCKETS; 4]);
+    }
+
+    #[test]
+    fn a_flood_gets_all_the_hands_at_once_and_gives_them_back() {
+        let planner = &mut Planner::new(4, 3);
+        assert_eq!(planner.meet_flood(FLOODED_ROUND / 2), None);
+        assert_eq!(planner.meet_flood(FLOODED_ROUND), Some(&[1, 2, 3, 1][..]));
+        assert_eq!(after(planner, 100, [0.1; 4]), [SOCKETS; 4]);
+        assert_eq!(Planner::new(4, 0).meet_flood(FLOODED_ROUND), None);
     }
 
     #[test]

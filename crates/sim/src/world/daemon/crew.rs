@@ -18,6 +18,7 @@ pub struct Crew {
     /// By lane.
     workers: Vec<Worker>,
     relief: Option<Relief>,
+    last_round: Span,
     /// How many lanes could run at once.
     width: u16,
     cores: u16,
@@ -101,6 +102,7 @@ impl Crew {
 
     pub(super) fn count_round(&mut self, took: Span) {
         self.weighing.in_rounds += took;
+        self.last_round = took.min(self.weighing.in_turns.iter().fold(Span::ZERO, |a, &b| a + b));
         if took > policy::LONG_ROUND.into() {
             self.weighing.in_long_rounds += took;
         }
@@ -117,6 +119,10 @@ impl Crew {
     }
 
     fn weigh(&mut self, now: Timestamp) {
+        let round = std::mem::take(&mut self.last_round).to_duration();
+        if let Some(workers) = self.planner.as_mut().and_then(|it| it.meet_flood(round)) {
+            self.workers = workers.to_vec();
+        }
         let Some((usage, seconds)) = self.weighing.take_after(WEIGHING, now) else { return };
         let planner = self.planner.as_mut().expect("a world with hardware has a planner");
         planner.has_backlog = usage.in_long_rounds * 2 > usage.in_rounds;
