@@ -18,17 +18,26 @@ pub const CHUNK_WORDS: usize = 2_048;
 const CHUNK_BYTES: usize = CHUNK_WORDS * 8;
 const WRITE_AHEAD_BYTES: usize = 320;
 const REGION_BYTES: usize = 16 << 20;
-/// With fewer free chunks than this, another region is made ready.
-const RESERVE_CHUNKS: usize = REGION_BYTES / CHUNK_BYTES * 3 / 4;
+/// The free chunks that are kept ready are half as many as are in use, within these bounds. A flood of transfers
+/// can fill pages faster than a virtual machine can give them.
+const RESERVE_CHUNKS_MIN: usize = REGION_BYTES / CHUNK_BYTES * 3 / 4;
+const RESERVE_CHUNKS_MAX: usize = 4 * REGION_BYTES / CHUNK_BYTES;
 
 pub type Chunk = &'static mut [u64; CHUNK_WORDS];
 
 struct Pool {
     free: VecDeque<Chunk>,
+    in_use: usize,
     refilling: bool,
 }
 
-static POOL: Mutex<Pool> = Mutex::new(Pool { free: VecDeque::new(), refilling: false });
+impl Pool {
+    fn is_low(&self) -> bool {
+        self.free.len() < (self.in_use / 2).clamp(RESERVE_CHUNKS_MIN, RESERVE_CHUNKS_MAX)
+    }
+}
+
+static POOL: Mutex<Pool> = Mutex::new(Pool { free: VecDeque::new(), in_use: 0, refilling: false });
 
 fn new_region(touched: bool) -> impl Iterator<Item = Chunk> {
     let region = MmapMut::map_anon(REGION_BYTES).expect("out of memory");
@@ -49,7 +58,7 @@ pub fn take_chunk() -> Chunk {
         pool.free.extend(new_region(false));
     }
     // The first touch of a huge page can take milliseconds in a virtual machine: spare the lane that.
-    if pool.free.len() < RESERVE_CHUNKS && !pool.refilling {
+    if pool.is_low() && !pool.refilling {
         let refill = || {
             let chunks = new_region(true);
             let mut pool = POOL.lock();
@@ -58,12 +67,17 @@ pub fn take_chunk() -> Chunk {
         };
         pool.refilling = thread::Builder::new().name("store-memory".into()).spawn(refill).is_ok();
     }
+    pool.in_use += 1;
     pool.free.pop_front().expect("the pool was just filled")
 }
 
 pub fn give_back(chunks: impl IntoIterator<Item = Chunk>) {
     // One at a time, so that a lane that needs one never waits for thousands.
-    chunks.into_iter().for_each(|chunk| POOL.lock().free.push_front(chunk));
+    for chunk in chunks {
+        let mut pool = POOL.lock();
+        pool.free.push_front(chunk);
+        pool.in_use -= 1;
+    }
 }
 
 /// An array of a fixed length, for a background thread to fill. Small ones take no whole chunk.
@@ -77,7 +91,7 @@ impl Words {
     pub fn new(words: usize) -> Self {
         let take = |_| {
             // The reserve is for the lanes.
-            if POOL.lock().free.len() <= RESERVE_CHUNKS {
+            if POOL.lock().free.len() <= RESERVE_CHUNKS_MIN {
                 let chunks = new_region(true);
                 POOL.lock().free.extend(chunks);
             }
