@@ -57,6 +57,7 @@ pub struct Front {
 impl Front {
     pub fn new(lane: &mut Lane) -> Self {
         assert!(lane.turn.config.limits.requests <= CALLS_MAX);
+        let nodes = lane.turn.config.topology.nodes.iter().filter(|it| !it.retired);
         Self {
             calls: Calls::new(lane.turn.rng.random()),
             sharing: Sharing::new(),
@@ -64,6 +65,7 @@ impl Front {
                 lane.turn.profile,
                 lane.turn.config.limits.requests,
                 lane.turn.config.topology.sharding.groups + 1,
+                nodes.map(|it| usize::from(it.lanes)).sum(),
             ),
             seen: Seen::default(),
             witnesses: Witnesses::new(lane),

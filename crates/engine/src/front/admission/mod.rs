@@ -23,6 +23,10 @@ use window::Window;
 /// is half, and that until the strain has ebbed: more room would hide an overload that goes on. With
 /// much less, a cluster whose commits are slow could not carry its usual load, and would never recover.
 const UNDER_WAY_FREE: usize = 8_192;
+/// What all the cluster's lanes together start in that way for one leader, though each may start the second number.
+/// The leader of a wallet that all pay would otherwise get more Prepares than it takes, and each refusal costs an Abort.
+const FREE_FOR_A_LEADER: usize = 32_768;
+const FREE_IN_WINDOW_MIN: usize = 1_024;
 /// Clients ask another node after this long, and a stale copy would only be work done twice. So it
 /// is also the longest burst that a queue here can help.
 const WAIT_MAX: Span = Span::from_secs(1);
@@ -44,6 +48,7 @@ pub enum AdmissionDecision {
 pub struct Admission<T> {
     profile: Profile,
     requests_max: usize,
+    free_in_window: usize,
     /// Both by group. Each request is queued with the time at which its client sent it.
     windows: Vec<Window>,
     queues: Vec<VecDeque<(Monotonic, T)>>,
@@ -60,10 +65,12 @@ pub struct Admission<T> {
 }
 
 impl<T> Admission<T> {
-    pub fn new(profile: Profile, requests_max: usize, groups: u32) -> Self {
+    /// `lanes` are those of the whole cluster.
+    pub fn new(profile: Profile, requests_max: usize, groups: u32, lanes: usize) -> Self {
         Self {
             profile,
             requests_max,
+            free_in_window: (FREE_FOR_A_LEADER / lanes.max(1)).max(FREE_IN_WINDOW_MIN),
             windows: (0..groups).map(|_| Window::default()).collect(),
             queues: (0..groups).map(|_| VecDeque::new()).collect(),
             waiting: VecDeque::new(),
@@ -216,6 +223,7 @@ impl<T> Admission<T> {
             if self.strain > self.profile.silence { UNDER_WAY_FREE / 2 } else { UNDER_WAY_FREE };
         // Under a small limit some of it is left for the queues, which the simulator then reaches.
         self.under_way < free.min(self.requests_max.div_ceil(2))
+            && self.windows[group as usize].under_way() < self.free_in_window
             || self.windows[group as usize].has_room(now, self.profile.admitted_latency)
     }
 

@@ -22,7 +22,7 @@ impl Scene {
     fn new() -> Self {
         Self {
             now: Monotonic::ZERO,
-            admission: Admission::new(Profile::ONE_REGION, REQUESTS_MAX, 2),
+            admission: Admission::new(Profile::ONE_REGION, REQUESTS_MAX, 2, 1),
             capacity: [50, 50],
             commit: MILLISECOND * 5,
             under_way: Default::default(),
@@ -137,6 +137,17 @@ fn a_burst_is_queued_each_time_that_it_comes() {
         scene.run(999, [1, 1]);
         assert_eq!((scene.served.len() / 1_000, scene.refused.len()), (31, 0));
     }
+}
+
+#[test]
+fn many_lanes_share_what_an_unproved_leader_gets_and_a_burst_still_soon_has_all_its_capacity() {
+    let mut scene = Scene::new();
+    scene.admission = Admission::new(Profile::ONE_REGION, REQUESTS_MAX, 2, 16);
+    scene.capacity = [1_000; 2];
+    scene.run(1, [30_000, 0]);
+    assert_eq!(16 * scene.under_way[0].len(), FREE_FOR_A_LEADER);
+    scene.run(45, [0; 2]);
+    assert_eq!((scene.served.len(), scene.refused.len()), (30_000, 0));
 }
 
 #[test]
