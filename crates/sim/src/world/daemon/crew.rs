@@ -18,6 +18,8 @@ pub struct Crew {
     /// By lane.
     workers: Vec<Worker>,
     relief: Option<Relief>,
+    /// The CPU time of the turns in the sockets' present round, and in their last.
+    in_round: Span,
     last_round: Span,
     /// How many lanes could run at once.
     width: u16,
@@ -87,6 +89,7 @@ impl Crew {
 
     /// One job of one of its threads: a lane's turn, or else the work of the sockets.
     pub(super) fn count(&mut self, lane: Option<u16>, waited: Span, took: Span) {
+        self.in_round += lane.map_or(Span::ZERO, |_| took);
         for usage in [&mut self.weighing, &mut self.gauging] {
             (usage.running, usage.waiting) = (usage.running + took, usage.waiting + waited);
             match lane {
@@ -102,7 +105,7 @@ impl Crew {
 
     pub(super) fn count_round(&mut self, took: Span) {
         self.weighing.in_rounds += took;
-        self.last_round = took.min(self.weighing.in_turns.iter().fold(Span::ZERO, |a, &b| a + b));
+        self.last_round = took.min(std::mem::take(&mut self.in_round));
         if took > policy::LONG_ROUND.into() {
             self.weighing.in_long_rounds += took;
         }
