@@ -497,7 +497,9 @@ impl<D: Disk> Engine<D> {
             self.empty_inbox();
             self.front.stamp_checked(&mut self.lane);
             self.front.open_gate(&mut self.lane);
-            self.front.admit_queued(&mut self.lane);
+            while self.front.admit_queued(&mut self.lane, PREFETCH_BATCH) {
+                self.empty_inbox();
+            }
             self.groups.each_dirty(|group| group.wake(&mut self.lane));
             if self.lane.peers.inbox.is_empty() {
                 break;

@@ -73,7 +73,7 @@ impl<B: Book> Leader<'_, B> {
             }
             return None;
         }
-        let Ok(decided) = self.ledger.book.decision(identity) else {
+        let Ok(decided) = &self.ledger.book.decision(identity) else {
             self.answer(caller, stamp, Answer::NotLeader);
             return None;
         };

@@ -9,8 +9,6 @@ use meridian_model::{Action, Few, GroupPlan, Identity, Transfer};
 use meridian_money::ActionKind;
 use meridian_protocol::ports::{Book, Slot};
 
-use super::checks::Legs;
-
 /// With this a Prepare takes two cache lines. It is enough for a payment with a fee.
 const SHORT_BYTES: usize = 38;
 const INTACT: &str = "a body that passed its checksum unpacks";
@@ -209,11 +207,11 @@ impl Body {
         self.pass_postings(each);
     }
 
-    /// Shows each posting. Returns the content, and a reader of the legs that it has in the owner's group.
+    /// Shows each posting. Returns the content, and the same with its padding.
     #[inline(always)]
-    pub(super) fn content(&self, each: impl FnMut(Posting)) -> (&[u8], Legs<'_>) {
+    pub(super) fn content(&self, each: impl FnMut(Posting)) -> (&[u8], &[u8]) {
         let ((tail, length), rest) = (self.padded_tail(), self.pass_postings(each));
-        (&tail[tail.len() - rest.len()..length], Legs::of(rest))
+        (&tail[tail.len() - rest.len()..length], rest)
     }
 
     pub fn postings(&self) -> Few<Posting> {

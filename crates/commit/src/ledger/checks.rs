@@ -44,6 +44,8 @@ pub(super) struct Legs<'a> {
 }
 
 impl<'a> Legs<'a> {
+    pub const NONE: Self = Self { input: Unpacker(&[]), left: 0, sum: 0 };
+
     #[inline(always)]
     pub fn of(content: &'a [u8]) -> Self {
         let mut input = Unpacker(content);

@@ -7,7 +7,7 @@ use meridian_protocol::ports::{Account, Book, Breach, PackedDecision, Rule, Tall
 use meridian_time::Timestamp;
 
 use super::agreement::Summing;
-use super::checks::{self, require};
+use super::checks::{self, Legs, require};
 use super::{Digests, Flaw, Ledger, NOT_OPEN, Posting, PrepareNumber, digest};
 
 /// What a commit at `position` adds to this book's tallies. `content` is its packed transfer, or what a
@@ -78,20 +78,25 @@ impl<B: Book> Ledger<B> {
         let (position, is_own, mut are_open) =
             (Position { timestamp, identity }, attempt.owner == group, true);
         let mut summing = IS_LOGGED.then(|| Summing::of(&mut state.agreement, position));
-        let (content, mut legs) = body.content(|posting| {
+        let (content, padded) = body.content(|posting| {
             are_open &= digests.has(posting.slot);
             if !is_own && let Some(summing) = &mut summing {
                 summing.add(attempt.owner, posting.change);
             }
         });
         require(are_open, "its log posts to a wallet that it never opened")?;
-        let mut sum = |leg: Leg| {
-            if leg.wallet != identity.owner
-                && let Some(summing) = &mut summing
+        let mut legs = if is_own { Legs::of(padded) } else { Legs::NONE };
+        let mut add_leg = |leg: Leg| {
+            if let Some(summing) = &mut summing
                 && let peer = sharding.group_of(leg.wallet)
                 && peer != group
             {
                 summing.add(peer, leg.change);
+            }
+        };
+        let mut sum = |leg: Leg| {
+            if leg.wallet != identity.owner {
+                add_leg(leg)
             }
         };
         let (bytes, mut broken) = (body.bytes(), None);

@@ -36,6 +36,9 @@ use witness::Witnesses;
 /// All that waited for a leader is sent to it in portions, so that it can still send heartbeats.
 const RESENDS_PER_SWEEP: usize = 1_024;
 
+/// So many calls are fetched into the cache together.
+const CALLS_AT_ONCE: usize = 16;
+
 /// A request that has not been started.
 struct Arrival {
     ticket: Ticket,
@@ -148,7 +151,8 @@ impl Front {
         }
     }
 
-    pub fn admit_queued(&mut self, lane: &mut Lane) {
+    /// Returns true if it has stopped because so many messages wait in the inbox, where they would grow cold.
+    pub fn admit_queued(&mut self, lane: &mut Lane, messages_max: usize) -> bool {
         for Ahead { ticket, request, time } in self.seen.take_due(lane.turn.now) {
             // That wait was no sign of overload.
             self.seek_admission(
@@ -160,7 +164,11 @@ impl Front {
         }
         while let Some((window, arrival)) = self.admission.next(lane.turn.now) {
             self.admit(lane, window, arrival);
+            if lane.peers.inbox.len() >= messages_max {
+                return true;
+            }
         }
+        false
     }
 
     #[inline(always)]
@@ -342,9 +350,10 @@ impl Front {
         if !matches!(answer, Answer::Outcome(_))
             && let Some(sharers) = self.sharing.take((id, group))
         {
-            for (at, &id) in sharers.iter().enumerate() {
-                sharers.get(at + 2).inspect(|&&soon| self.calls.prefetch(soon));
-                self.answered(lane, from, group, id, after, answer.clone());
+            for some in sharers.chunks(CALLS_AT_ONCE) {
+                some.iter().for_each(|&id| self.calls.prefetch(id));
+                some.iter()
+                    .for_each(|&id| self.answered(lane, from, group, id, after, answer.clone()));
             }
         }
         let Some(call) = self.calls.get(id) else { return };

@@ -5,6 +5,7 @@
 //! this identity's. A run that has some of them and some later ones counts as unknown.
 
 use std::cell::LazyCell;
+use std::collections::VecDeque;
 use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -19,6 +20,9 @@ use super::run::Run;
 use super::sieve::Sieve;
 use crate::cache::Patience;
 
+/// More than a lane fetches ahead at once.
+const PREFETCHED_MAX: usize = 64;
+
 /// What one reader remembers of an archive's sieves.
 #[derive(Default)]
 pub struct Sifter {
@@ -29,6 +33,8 @@ pub struct Sifter {
     union: Option<(usize, Arc<Sieve>)>,
     /// The identity that was last found absent.
     absent: Option<Identity>,
+    /// The hashes of those that were lately prefetched, oldest first.
+    prefetched: VecDeque<(Identity, u64)>,
 }
 
 /// What a search of the first so many decisions has found.
@@ -99,6 +105,10 @@ impl RunArchive {
             first = *runs;
         }
         sifter.reaching(identity.id, first).for_each(|(_, sieve)| sieve.prefetch(*hash));
+        if let Some(&hash) = LazyCell::get(&hash) {
+            sifter.prefetched.truncate(PREFETCHED_MAX - 1);
+            sifter.prefetched.push_back((identity, hash));
+        }
     }
 
     /// The lines that must be read before the identity is known to be absent. None if a run's whole
@@ -143,7 +153,10 @@ impl RunArchive {
             return Ok(None);
         }
         self.fill(sifter);
-        let hash = LazyCell::new(|| self.hasher.hash(identity));
+        // Those before it were found in a memtable.
+        let known =
+            std::iter::from_fn(|| sifter.prefetched.pop_front()).find(|it| it.0 == identity);
+        let hash = LazyCell::new(|| known.map_or_else(|| self.hasher.hash(identity), |it| it.1));
         let first = sifter.union.as_ref().filter(|it| !it.1.may_hold(*hash)).map_or(0, |it| it.0);
         let earlier = LazyCell::new(|| earlier().filter(|it| it.identity == identity));
         for (number, sieve) in sifter.reaching(identity.id, first).filter(|it| it.1.may_hold(*hash))

@@ -207,7 +207,8 @@ impl Escrow {
             Some(Claims::Contended(it)) if it.is_restricted() || it.drain.is_some() => {
                 return false;
             }
-            claims => claims.map_or_else(Undecided::default, Claims::undecided),
+            Some(claims) => claims.undecided(),
+            None => Undecided::default(),
         };
         let held = if change >= 0 { 0 } else { book.held(slot, at) };
         let wallet = book.account(slot).state(book.amendments(slot), held);
