@@ -88,7 +88,9 @@ impl Leadership {
     #[inline(always)]
     fn prefetch_postings(&self, ledger: &Ledger<impl Book>, prepare: PrepareNumber, place: Place) {
         let Some(prepared) = ledger.state.prepared.get(prepare) else { return };
-        prepared.body.for_each_posting(|posting| ledger.book.prefetch(posting.slot));
-        self.escrow.prefetch_claim(place);
+        prepared.body.for_each_posting(|posting| {
+            ledger.book.prefetch(posting.slot);
+            self.escrow.prefetch_claim(posting.slot, place);
+        });
     }
 }

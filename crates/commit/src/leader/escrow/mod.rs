@@ -170,10 +170,10 @@ impl Escrow {
 
     /// For a claim that is about to be released.
     #[inline]
-    pub fn prefetch_claim(&self, place: Place) {
+    pub fn prefetch_claim(&self, slot: Slot, place: Place) {
         // Only a claim that was not its wallet's first has a number.
         if place.claim == 0 {
-            self.wallets.prefetch_place(place.wallet);
+            self.wallets.prefetch(slot);
         } else if let Some(Claims::Contended(contended)) = self.wallets.at_place(place.wallet) {
             contended.prefetch(place);
         }

@@ -51,12 +51,7 @@ impl<T> SlotTable<T> {
 
     #[inline]
     pub fn prefetch(&self, slot: Slot) {
-        self.find(slot).inspect(|&at| self.prefetch_place(at as u32));
-    }
-
-    #[inline]
-    pub fn prefetch_place(&self, at: u32) {
-        self.places.get(at as usize).inspect(|&place| prefetch_whole(place));
+        self.find(slot).inspect(|&at| prefetch_whole(&self.places[at]));
     }
 
     /// Whatever is there now.
@@ -88,7 +83,9 @@ impl<T> SlotTable<T> {
                     self.places.len() as u32 - 1
                 });
                 self.places[at as usize].1 = slot;
-                *entry.insert(at)
+                // Reading it back would wait for that cache line.
+                entry.insert(at);
+                at
             }
         }
     }
