@@ -126,6 +126,7 @@ impl Permit {
             | Request::Lookup(_)
             | Request::Find(_)
             | Request::Wallets { .. }
+            | Request::Settled { .. }
             | Request::Balances { .. }
             | Request::Scan { .. } => return Ok(()),
         };
