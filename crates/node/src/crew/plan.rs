@@ -119,7 +119,8 @@ impl Planner {
     /// Takes the CPU time of a long round of the sockets' thread. If that shows a flood, it returns each lane's new
     /// worker. A flood gets all the hands, since its backlog would grow during each weighing that doubled them.
     pub fn meet_flood(&mut self, round: Duration) -> Option<&[Worker]> {
-        if round < FLOODED_ROUND || self.uses_hands() || self.hands_max == 0 {
+        // One hand would work it off no sooner.
+        if round < FLOODED_ROUND || self.uses_hands() || self.hands_max < 2 {
             return None;
         }
         self.workers = (0..self.lanes.len()).map(|lane| 1 + lane % self.hands_max).collect();
@@ -240,7 +241,7 @@ mod tests {
         assert_eq!(planner.meet_flood(FLOODED_ROUND / 2), None);
         assert_eq!(planner.meet_flood(FLOODED_ROUND), Some(&[1, 2, 3, 1][..]));
         assert_eq!(after(planner, 100, [0.1; 4]), [SOCKETS; 4]);
-        assert_eq!(Planner::new(4, 0).meet_flood(FLOODED_ROUND), None);
+        assert_eq!(Planner::new(4, 1).meet_flood(FLOODED_ROUND), None);
     }
 
     #[test]
