@@ -27,6 +27,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [packed-records](packed-records.md): a log of less than half the size, and what limits the rate now.
 - [cache-misses](cache-misses.md): why a flat profile was still mostly waiting, and what is left before a million a second.
 - [commit-by-the-batch](commit-by-the-batch.md): many attempts in one message, found by position, and what a transfer still costs.
+- [rows-in-the-log](rows-in-the-log.md): a second design for the top rate, hot wallets and floods.
 - [a-million](a-million.md): fewer and fuller steps at every load, cheaper merges, and why a million a second still misses 25 ms.
 - [overload](overload.md): admission by Little's law.
 - [admission](admission.md): one rule for admission, deadlines, and when the client stops retrying.
