@@ -85,6 +85,7 @@ type checker struct {
 	serving   []*record.Event
 	cutOff    []*record.Event
 	pauses    []*record.Event
+	writeOffs []*record.Event
 }
 
 func Check(events []*record.Event) Report {
@@ -107,6 +108,8 @@ func Check(events []*record.Event) Report {
 			c.cutOff = append(c.cutOff, e)
 		case record.OpPause:
 			c.pauses = append(c.pauses, e)
+		case record.OpWriteOff:
+			c.writeOffs = append(c.writeOffs, e)
 		case record.OpStatus:
 			c.require(Truthful, e.Result == record.OK, e, nil)
 		case record.OpLine, record.OpStep:

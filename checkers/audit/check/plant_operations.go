@@ -87,6 +87,8 @@ func feedPlants() []plant {
 	decline := func(i record.Item) bool { return i.Decided != nil && i.Decided.Result == record.Declined }
 	none := func(record.Item) []record.Item { return nil }
 	return []plant{
+		{TurnedAway, "history is called lost without a write-off", is(record.OpFeed, record.OK),
+			func(e *record.Event) { e.Result, e.Detail = record.Invalid, "HISTORY_LOST" }},
 		with(FeedOnce, "the feed skips a commit", commit, none),
 		with(FeedOnce, "the feed skips a decline", decline, none),
 		with(FeedOnce, "the feed skips an opening", func(i record.Item) bool { return i.Opened != nil }, none),

@@ -71,6 +71,8 @@ func (c *checker) turnedAway(e *record.Event) {
 		case record.Stale:
 			c.wallet(e.Wallet).missed(c.truth.earliest(e.Start)-e.Nanos, e)
 		}
+	case e.LostHistory():
+		c.require(TurnedAway, slices.ContainsFunc(c.writeOffs, func(w *record.Event) bool { return w.Start < e.End }), e, "nothing was written off")
 	case e.LacksOriginal():
 		original := c.original(e.Transfer.Does().Original)
 		c.require(TurnedAway, original == nil || c.confirmed.before(e.Start) < original.TS, e, original)

@@ -241,6 +241,7 @@ func setError(e *record.Event, err error, trailer metadata.MD) {
 func setFailure(e *record.Event, failure *pb.Failure) {
 	if invalid := failure.GetInvalid(); invalid != nil {
 		e.Result, e.Detail, e.Wallet = record.Invalid, strings.TrimPrefix(invalid.Kind.String(), "KIND_"), invalid.Wallet
+		e.TS = invalid.Timestamp
 	} else if refused := failure.GetRefused(); refused != nil {
 		e.Result, e.Detail = record.Refused, strings.TrimPrefix(refused.Reason.String(), "REASON_")
 	} else {

@@ -78,7 +78,9 @@ func (f *Consumer) read(n *Node) {
 		e := &record.Event{Op: record.OpFeed, Node: n.Name, Start: start, End: f.cluster.Now(), Result: record.OK,
 			Partition: f.request.Partition, Partitions: f.request.Partitions, Count: f.parts}
 		if leaving = err != nil; leaving {
-			setError(e, err, stream.Trailer())
+			if setError(e, err, stream.Trailer()); e.LostHistory() {
+				f.request.After = &pb.FeedRequest_AfterTimestamp{AfterTimestamp: e.TS}
+			}
 		} else if leaving = len(part.Events) > 0 && time.Now().After(leaveAt); leaving {
 			part.Events, e.Detail = part.Events[:1+rand.N(len(part.Events))], "and broken off"
 		}

@@ -391,6 +391,7 @@ func (s *scene) powerCutOneMissing() {
 			lost = append(lost, node.Name)
 		}
 	}
+	s.cluster.Note(record.OpWriteOff, "", s.cluster.Now(), "")
 	// It fails where no group needs it, as after a mere kill. Then all must have leaders without it.
 	if said, err := s.command("release", "--write-off", strings.Join(lost, ","), "--accept-data-loss").CombinedOutput(); err == nil {
 		s.cluster.NoteReached("write-offs after a power cut", 1)

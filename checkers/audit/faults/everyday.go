@@ -74,6 +74,7 @@ var everyday = []episode{
 		s.cutPower(s.nodes...)
 		s.boot(s.without(s.a)...)
 		s.sparedGroupsLead()
+		s.cluster.Note(record.OpWriteOff, "", s.cluster.Now(), "")
 		s.meridian("release", "--write-off", s.a.Name, "--accept-data-loss")
 		s.paysAgain()
 		s.boot(s.a)

@@ -61,6 +61,9 @@ type Item struct {
 	Opened  *Event `json:",omitzero"` // As the request to open them.
 }
 
+// LostHistory is whether a consumer of the feed was told to read again from TS.
+func (e *Event) LostHistory() bool { return e.Detail == "HISTORY_LOST" }
+
 func (e *Event) LacksOriginal() bool {
 	return e.Detail == "UNKNOWN_HOLD" || e.Detail == "UNKNOWN_TRANSFER"
 }

@@ -38,6 +38,7 @@ const (
 	OpStatus    Op = "status"    // The Result is OK if `meridian status` said what Expect names, which was true.
 	OpLine      Op = "line"      // From Start to End the active reference's line was Nanos above the recorder's clock.
 	OpStep      Op = "step"      // From Start to End all sources may have been off by Nanos.
+	OpWriteOff  Op = "write-off" // One was ordered after Start.
 	OpReached   Op = "reached"   // The nodes did what Detail names Count times.
 	OpBroken    Op = "broken"    // Detail says what the recorder saw for itself to be wrong.
 )
