@@ -65,6 +65,8 @@ So a restored cluster took the same refund again. It also missed the payees' sid
 | A timestamp in the key of every sum | Each capture would read all earlier ones, and `cards` would pay for it. |
 | **A second tally, only for a draw by another owner** | Chosen. A draw by the same owner is lost together with its count. `Draws` reads it by the commit's position, in one page. |
 
+A second reader found no fault in this.
+
 ## Figures
 
 [The manual](../docs/backup.md#what-it-costs) has the runs of `scripts/backup.sh`, at `f3e40a8c`.

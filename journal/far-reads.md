@@ -56,3 +56,8 @@ It now waits only until they are decided, which takes under 600 ms. On six real 
 
 ## What it costs
 A round of a front is four messages: for each lane, turn and far group that is read. With thousands of groups that is nearly four for each far read.
+
+## What an attack found
+No stale read, by reading. It tried twins of the leader and of a follower, a drop or promotion under way, a round that outlasts a term, a front that is a follower itself, and a written-off replica that tells of a commit.
+
+A leg of zero looked like a claim whose Abort is under way. So a stopped payer's fee of 0 blocked the settled reads of that wallet. That is mended.

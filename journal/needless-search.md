@@ -20,4 +20,4 @@ Two second groups, both within the assumptions. The argument counts voters, but 
 - **Two voters.** Only A knew of C's second start, and has forgotten it. So one of two searches again if its file does not want both, or its masters know of a newer file.
   The replacement of a dropped voter still needs no search. An old file under stock time servers is a limit in `docs/promises.md`.
 
-No case of `rejoin.pml` had a twin and a move together, and `dropping.pml` has no twins. The stories are the last four in `sim/tests/membership/replaced_replicas.rs`.
+No case of `rejoin.pml` had a twin and a move together, and `dropping.pml` has no twins. Such a case had 19M states and was still an entry too short, so `twin.pml` has only the members. The stories are the last four in `sim/tests/membership/replaced_replicas.rs`.

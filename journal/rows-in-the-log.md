@@ -63,3 +63,7 @@ On a machine short of cores, one pair of `step` gave 193 ms before these changes
   for digests and sums, a dozen short integers, the checks, and two appends.
 - *A claim's place spares fetching escrow's index.* Removing the wallet still reads the index, and without the hint that miss took 1.7% of the lanes. The hint is back.
 - *A flood should move even a lone lane to a thread of its own.* That adds no capacity, and the story of a node that loses packets then failed.
+
+## What an attack found
+Nothing, by reading. Every path but the commit unpacks a transfer first, and its Begin is in the draft or in the ledger at each of them.
+A commit adds the same legs to the same sums and digests as before, and rings and votes are saved in the same bytes.

@@ -15,3 +15,6 @@ Nor is a folder that has moved to another machine.
 **Write-offs.** A plain release [waits for a silent voter](second-group.md), which may have survived a write-off. That is just the wait which the switch is to end, so the operator must keep written-off nodes from starting unheard.
 
 **The model** is `RELEASES` in `models/rejoin.pml`, which releases any replica on a good disk at any time. The seeds do not draw the switch, since their faults put disks back.
+
+## What an attack found
+Nothing within the operator's statement, by reading. But rot in the log's last write looks like a torn write, and such a disk is trusted though it has lost what it acknowledged. The promises now say so.

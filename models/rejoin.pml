@@ -198,7 +198,7 @@ inline merge(who, from) {
         if
         :: on[from].vector[j] > on[who].vector[j] && j != node(who) ->
             on[who].vector[j] = on[from].vector[j];
-#if (SPARES || MOVES) && !defined(A_TWIN_HAS_REJOINED)
+#if SPARES || MOVES
             on[who].rejoined = on[who].rejoined & ~(1 << j);
 #endif
             if
