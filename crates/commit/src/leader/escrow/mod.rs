@@ -170,10 +170,10 @@ impl Escrow {
 
     /// For a claim that is about to be released.
     #[inline]
-    pub fn prefetch_claim(&self, place: Place) {
+    pub fn prefetch_claim(&self, slot: Slot, place: Place) {
         // Only a claim that was not its wallet's first has a number.
         if place.claim == 0 {
-            self.wallets.prefetch_place(place.wallet);
+            self.wallets.prefetch(slot);
         } else if let Some(Claims::Contended(contended)) = self.wallets.at_place(place.wallet) {
             contended.prefetch(place);
         }
@@ -207,7 +207,8 @@ impl Escrow {
             Some(Claims::Contended(it)) if it.is_restricted() || it.drain.is_some() => {
                 return false;
             }
-            claims => claims.map_or_else(Undecided::default, Claims::undecided),
+            Some(claims) => claims.undecided(),
+            None => Undecided::default(),
         };
         let held = if change >= 0 { 0 } else { book.held(slot, at) };
         let wallet = book.account(slot).state(book.amendments(slot), held);
