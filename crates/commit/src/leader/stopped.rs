@@ -29,7 +29,7 @@ impl<B: Book> Leader<'_, B> {
         let open = self.ledger.state.prepared.iter().map(|it| it.1).take_while(|it| it.stamp < old);
         for prepared in open.filter(|it| it.committed.is_none()).take(INQUIRIES_MAX) {
             let (owner, serial) = (prepared.attempt.owner, prepared.attempt.serial);
-            if peers.routes.leader(owner).is_none() {
+            if owner != participant && peers.routes.leader(owner).is_none() {
                 let identity = prepared.body.identity();
                 for to in turn.possible_replicas(owner, false) {
                     peers.tell(to, owner, LedgerMessage::Inquire { serial, participant, identity });
