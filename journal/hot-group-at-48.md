@@ -24,7 +24,7 @@ read. The engine and the store no longer do either.
 
 Waiting longer hardly moves the median, because a hop that waits less queues more. The bold row is now the default above 16 nodes.
 It rules out a p99 of 25 ms there, which these VMs did not give even 6 nodes at 10,000/s. On a better network it should be
-[overridden](../docs/deploy.md#where-packets-are-dear). A cadence that follows the host's load would suit both, and was not built.
+[overridden](../docs/flow-control.md#batching). A cadence that follows the host's load would suit both, and was not built.
 
 Without relays (400,000/s, 5,000 writes/s) p50 / p99 was 51 / 122 ms, against 41 / 123 with them.
 

@@ -5,7 +5,7 @@ A card product needs holds, captures, refunds, freezes and deadlines, across sha
 so another shard can lift a capture past its expiry, or a debit past a freeze. And commit was being batched: a path through it for each feature would have had to be batched five times.
 
 ## What was chosen
-[The design](../docs/design.md#holds-refunds-and-terms) has the rules, and [storage](../docs/storage.md#tallies) the tables. Four choices keep them small.
+[The design](../docs/design.md#holds-refunds-and-terms) has the rules, and [`tally.rs`](../crates/protocol/src/ports/tally.rs) the tables. Four choices keep them small.
 
 - **A planned operation's legs are exactly its postings,** zero for a hold, a void or a change of terms. So strong reads, the sums that groups compare, the search after a write-off and the audit needed no change.
   The price is a statement line of zero for each.

@@ -13,7 +13,7 @@ undid a rename, or cut the power between two steps of a merge, a copy or a quara
 | What becomes of the disk in memory? | Delete it, or keep it. | It stays, as the store's model. The plan was to delete it if the real store was fast enough, and it is. But three replicas hide what one store loses, and the invariants need to know at every step what each disk holds. |
 
 The store is opened again at the moment of the crash, not at the restart. What it finds must be one of the outcomes that the model allows, and the model then takes that
-outcome. So the oracle and the invariants needed no change, and know what a node has while it is down. [storage.md](../docs/storage.md#in-the-simulator) lists the faults.
+outcome. So the oracle and the invariants needed no change, and know what a node has while it is down. [The code](../crates/sim/src/disk/real) has the faults.
 
 ## Cost
 
