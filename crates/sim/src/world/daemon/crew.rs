@@ -18,6 +18,9 @@ pub struct Crew {
     /// By lane.
     workers: Vec<Worker>,
     relief: Option<Relief>,
+    /// The CPU time of the turns in the sockets' present round, and in their last.
+    in_round: Span,
+    last_round: Span,
     /// How many lanes could run at once.
     width: u16,
     cores: u16,
@@ -86,6 +89,7 @@ impl Crew {
 
     /// One job of one of its threads: a lane's turn, or else the work of the sockets.
     pub(super) fn count(&mut self, lane: Option<u16>, waited: Span, took: Span) {
+        self.in_round += lane.map_or(Span::ZERO, |_| took);
         for usage in [&mut self.weighing, &mut self.gauging] {
             (usage.running, usage.waiting) = (usage.running + took, usage.waiting + waited);
             match lane {
@@ -101,6 +105,7 @@ impl Crew {
 
     pub(super) fn count_round(&mut self, took: Span) {
         self.weighing.in_rounds += took;
+        self.last_round = took.min(std::mem::take(&mut self.in_round));
         if took > policy::LONG_ROUND.into() {
             self.weighing.in_long_rounds += took;
         }
@@ -117,6 +122,10 @@ impl Crew {
     }
 
     fn weigh(&mut self, now: Timestamp) {
+        let round = std::mem::take(&mut self.last_round).to_duration();
+        if let Some(workers) = self.planner.as_mut().and_then(|it| it.meet_flood(round)) {
+            self.workers = workers.to_vec();
+        }
         let Some((usage, seconds)) = self.weighing.take_after(WEIGHING, now) else { return };
         let planner = self.planner.as_mut().expect("a world with hardware has a planner");
         planner.has_backlog = usage.in_long_rounds * 2 > usage.in_rounds;
