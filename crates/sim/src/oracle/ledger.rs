@@ -179,3 +179,65 @@ impl Ledger {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use meridian_model::{Amendment, AskedLeg, Expiry, Kind, Outcome, WalletStatus};
+
+    use super::*;
+
+    const FIRST: Identity = Identity { owner: 1, id: 1 };
+
+    fn at(nanos: i64) -> Timestamp {
+        Timestamp::from_nanos((1 << 60) + nanos)
+    }
+
+    /// From wallet 1 to wallet 2.
+    fn legs(amount: i64) -> Vec<AskedLeg> {
+        let leg = |(wallet, change)| AskedLeg { wallet, change, currency: None };
+        [(1, -amount), (2, amount)].map(leg).into()
+    }
+
+    fn pay(amount: i64, refunds: Option<Identity>) -> Kind {
+        Kind::Transfer { legs: legs(amount), refunds, is_privileged: false }
+    }
+
+    /// Both wallets open with 100. `first` is confirmed at 10, and `second` at 20.
+    fn accepts(first: Kind, second: Kind, deadline: i64) -> bool {
+        let mut ledger = Ledger::default();
+        let terms = Terms { currency: Currency(*b"EUR"), opening_balance: 100, overdraft_limit: 0 };
+        for wallet in [1, 2] {
+            let account = Account { wallet, terms, balance: 100, opened_at: at(0) };
+            ledger.wallets.insert(wallet, Wallet { account, lines: vec![] });
+        }
+        let mut confirm = |id, kind, time| {
+            let transfer =
+                Transfer::of_kind(id, None, kind, Some(at(deadline)), "".into()).unwrap();
+            let outcome =
+                Outcome { verdict: Verdict::Confirmed, timestamp: at(time), reason: None };
+            ledger.replay(&Decision { transfer, outcome, attempt: Default::default() })
+        };
+        confirm(1, first, 10).unwrap();
+        confirm(2, second, 20).is_ok()
+    }
+
+    #[test]
+    fn the_oracle_rejects_an_operation_that_passes_its_bound_by_one() {
+        let hold = |expiry| Kind::Hold { legs: legs(60), expiry: Expiry::At(at(expiry)) };
+        let capture = |amount| Kind::Capture { hold: FIRST, legs: legs(amount), keeps_rest: false };
+        for (excess, status) in [(0, WalletStatus::CreditsFrozen), (1, WalletStatus::DebitsFrozen)]
+        {
+            let freeze = Kind::Amend { wallet: 1, amendment: Amendment::Status(status) };
+            let verdicts = [
+                accepts(hold(20 - excess), capture(60), 20),
+                accepts(hold(20), capture(60 + excess), 20),
+                accepts(hold(19 + excess), pay(100, None), 20),
+                accepts(hold(20), pay(40 + excess, None), 20),
+                accepts(pay(60, None), pay(-60 - excess, Some(FIRST)), 20),
+                accepts(pay(1, None), pay(1, None), 20 - excess),
+                accepts(freeze, pay(1, None), 20),
+            ];
+            assert_eq!(verdicts, [excess == 0; 7]);
+        }
+    }
+}
