@@ -2,9 +2,9 @@
 //! Szekeres call it. It is saved with a replica's vote, and travels with all its messages.
 
 use std::io;
-use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use smallvec::SmallVec;
 
 /// One start of a replica. A later start takes a higher one.
 #[derive(
@@ -16,9 +16,9 @@ pub struct Incarnation {
     pub salt: u32,
 }
 
-/// By replica id, in ascending order.
+/// By replica id, in ascending order. Every message has a copy, so those of three replicas take no allocation.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Incarnations(Arc<[(u64, Incarnation)]>);
+pub struct Incarnations(SmallVec<[(u64, Incarnation); 3]>);
 
 impl Incarnations {
     pub fn iter(&self) -> impl Iterator<Item = (u64, Incarnation)> {
@@ -31,14 +31,13 @@ impl Incarnations {
     }
 
     pub fn set(&mut self, replica: u64, incarnation: Incarnation) {
-        let mut all: Vec<_> = self.iter().filter(|it| it.0 != replica).collect();
-        all.push((replica, incarnation));
-        all.sort_unstable();
-        self.0 = all.into();
+        self.retain(|id| id != replica);
+        self.0.push((replica, incarnation));
+        self.0.sort_unstable();
     }
 
     pub fn retain(&mut self, keep: impl Fn(u64) -> bool) {
-        self.0 = self.iter().filter(|it| keep(it.0)).collect();
+        self.0.retain(|it| keep(it.0));
     }
 }
 
@@ -56,12 +55,12 @@ impl BorshSerialize for Incarnations {
 
 impl BorshDeserialize for Incarnations {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let mut all = Vec::new();
+        let mut all = SmallVec::new();
         for _ in 0..take_varint(reader)? {
             let (replica, count) = (take_varint(reader)?, take_varint(reader)?);
             all.push((replica, Incarnation { count, salt: u32::deserialize_reader(reader)? }));
         }
-        Ok(Self(all.into()))
+        Ok(Self(all))
     }
 }
 

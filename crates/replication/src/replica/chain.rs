@@ -90,7 +90,7 @@ impl Replica {
         let unstable = &mut self.raft.raft.raft_log.unstable;
         for entry in &mut unstable.entries[first..] {
             last = (entry.term, chain(last, entry));
-            entry.context = last.1.to_le_bytes().to_vec().into();
+            entry.context = last.1.to_le_bytes()[..].into();
             unstable.entries_size += entry.context.len();
         }
     }
