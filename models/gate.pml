@@ -6,7 +6,7 @@
  * at any time between its arrival and its reply, whatever happened before.
  *
  * A frame carries its sender's reading, and the number of the last frame that it had from the front.
- * A witness's answer and a participant's vote on a hasty transfer are both such frames here.
+ * A witness's answer is such a frame here, and so is a participant's vote or the owner's answer on a hasty transfer.
  *
  * Left out: the width of intervals, a leap too small to be seen, restarts, and the log. Floors and
  * leads only ever raise a stamp, so here a timestamp is any time at or above it.

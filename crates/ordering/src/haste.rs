@@ -1,8 +1,9 @@
 //! Rule 1 without a trip to a witness, for a transfer that must visit another machine anyway.
 //!
-//! A *hasty* transfer is stamped by its front's clock alone. One participant, on another machine,
-//! prepares it at or above its own `latest`. The attempt cannot commit without that Prepare, nor
-//! below it. So a hasty transfer may end as a commit and in no other way: for a decline, a wait or
+//! A *hasty* transfer is stamped by its front's clock alone. One leader, on another machine,
+//! prepares it at or above its own `latest`: the owner's, or a participant's if the owner's is on the
+//! front's node. The attempt cannot commit without that Prepare, nor below it.
+//! So a hasty transfer may end as a commit and in no other way: for a decline, a wait or
 //! an error it goes back to its front, to be stamped with a witness after all.
 //!
 //! Each of the two clocks counts only if it is near another's, so one that is far ahead does not
@@ -70,32 +71,29 @@ impl TimeOrder {
         peers: &Peers,
         transfer: &Transfer,
     ) -> Option<GroupId> {
-        // Whether an operation is valid or too late depends on its request's stamp.
-        if transfer.operation.is_some() {
-            return None;
-        }
         let sharding = turn.config.topology.sharding;
         let owner = sharding.group_of(transfer.identity.owner);
-        let mut found = None;
-        for leg in transfer.legs.iter().filter(|leg| leg.wallet != transfer.identity.owner) {
-            // It could be declined there, and a round of replication would be lost.
-            if leg.change < 0 {
-                return None;
-            }
-            let group = sharding.group_of(leg.wallet);
-            let suits = |node| {
-                turn.is_other_machine(node)
-                    && turn.is_in_our_region(node)
-                    && !peers.is_sick(turn, node)
-            };
-            if group != owner && peers.routes.leader(group).is_some_and(|it| suits(it.node)) {
-                found = found.or(Some(group));
-            }
-        }
-        found
+        let legs = transfer.legs.iter().filter(|leg| leg.wallet != transfer.identity.owner);
+        let suits = |&group: &GroupId| {
+            group != owner
+                && peers.routes.leader(group).is_some_and(|it| is_near(turn, peers, it.node))
+        };
+        legs.map(|leg| sharding.group_of(leg.wallet)).find(suits).filter(|_| is_simple(transfer))
     }
 
-    /// As that participant: the stamp that both clocks vouch for.
+    /// Whether our clock and that of `node` are the two, if one is the front and the other leads the owner's group.
+    #[inline]
+    pub fn may_pair_with(
+        &self,
+        turn: &Turn,
+        peers: &Peers,
+        node: NodeId,
+        transfer: &Transfer,
+    ) -> bool {
+        is_near(turn, peers, node) && is_simple(transfer)
+    }
+
+    /// As that leader: the stamp that both clocks vouch for.
     #[inline]
     pub fn second_stamp(&self, turn: &Turn, first: Timestamp) -> Option<Timestamp> {
         let latest = self.second_reading(turn)?.latest;
@@ -104,4 +102,18 @@ impl TimeOrder {
         let are_near = latest <= other + AHEAD_MAX && first <= latest + timing::STAMP_AHEAD_MAX;
         are_near.then(|| first.max(latest))
     }
+}
+
+#[inline]
+fn is_near(turn: &Turn, peers: &Peers, node: NodeId) -> bool {
+    turn.is_other_machine(node) && turn.is_in_our_region(node) && !peers.is_sick(turn, node)
+}
+
+/// Whether an operation is valid or too late depends on its request's stamp. Another wallet's debit
+/// could be declined, and a round of replication would be lost.
+#[inline]
+fn is_simple(transfer: &Transfer) -> bool {
+    let owner = transfer.identity.owner;
+    transfer.operation.is_none()
+        && transfer.legs.iter().all(|leg| leg.change >= 0 || leg.wallet == owner)
 }

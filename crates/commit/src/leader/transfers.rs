@@ -13,6 +13,7 @@ use super::escrow::{EscrowVerdict, Waiter};
 use super::packed::{PackedTransfer, Subject};
 use super::pending::{FundsCheck, PendingTransfer, RIDING_LOSSES_MAX, TransferView};
 use super::{Leader, LookupError, RareAfterCommit};
+use crate::Context;
 use crate::ledger::Record;
 
 /// Further requests for an identity that is under way are told to come back.
@@ -30,14 +31,19 @@ impl<B: Book> Leader<'_, B> {
 
     /// This may be a late copy of a request that has since been rejected, under a later stamp.
     pub(super) fn hasty_transfer(&mut self, caller: Caller, stamp: Timestamp, transfer: &Transfer) {
-        let is_sound = caller.front.node == self.lane.turn.config.me.node
-            && !self.ledger.state.rejections.any_since(stamp);
-        match self
-            .lane
-            .order
-            .second_clock_for(self.lane.turn, self.lane.peers, transfer)
-            .filter(|_| is_sound)
+        let Context { turn, peers, order, .. } = &self.lane;
+        let second_clock = if caller.front.node == turn.config.me.node {
+            order.second_clock_for(turn, peers, transfer)
+        } else if order.may_pair_with(turn, peers, caller.front.node, transfer)
+            && let Some(second) = order.second_stamp(turn, stamp)
         {
+            // Every Begin is above the floor. What is valid still goes by the request's own stamp.
+            self.leadership.floor = self.leadership.floor.max(second);
+            Some(self.group())
+        } else {
+            None
+        };
+        match second_clock.filter(|_| !self.ledger.state.rejections.any_since(stamp)) {
             None => self.answer(caller, stamp, Answer::NeedsWitness),
             second_clock => {
                 if let Some(underway) =

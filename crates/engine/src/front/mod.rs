@@ -215,8 +215,14 @@ impl Front {
         let owner = lane.turn.config.topology.sharding.group_of(transfer.identity.owner);
         lane.order.may_hasten(&lane.turn)
             && lane.order.needs_second_clock(&lane.turn)
-            && lane.peers.routes.leader(owner).is_some_and(|it| it.node == lane.turn.config.me.node)
-            && lane.order.second_clock_for(&lane.turn, &lane.peers, transfer).is_some()
+            && lane.peers.routes.leader(owner).is_some_and(|leader| {
+                let (turn, peers) = (&lane.turn, &lane.peers);
+                if leader.node == turn.config.me.node {
+                    lane.order.second_clock_for(turn, peers, transfer).is_some()
+                } else {
+                    lane.order.may_pair_with(turn, peers, leader.node, transfer)
+                }
+            })
     }
 
     pub fn witnessed(

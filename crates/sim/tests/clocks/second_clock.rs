@@ -1,5 +1,5 @@
-//! A hasty transfer takes its second clock from a participant on another machine. By the time that
-//! its Prepare arrives, that participant may be led from the first machine after all.
+//! A hasty transfer takes its second clock from a leader on another machine. By the time that
+//! its Prepare arrives, that group may be led from the first machine after all.
 
 use meridian_engine::Role;
 use meridian_model::*;
@@ -38,6 +38,49 @@ fn a_participant_that_has_moved_to_the_fronts_machine_is_no_second_clock() -> Re
     world.run_for(Span::from_secs(20))?;
     world.judge()?;
     assert_eq!((world.coverage()["hasty"], world.coverage()["hasty_refused"]), (1, 1));
+    Ok(())
+}
+
+/// Both wallets are in one group, so only its leader can be the second clock. One that is far ahead does not count.
+#[test]
+fn a_forwarded_transfer_takes_its_second_clock_from_the_owners_leader() -> Result<(), Violation> {
+    for (front_off, leader_off, returned) in [(0, 0, 0), (-20, 0, 0), (0, 60, 1)] {
+        let mut world = World::new(Shape::default(), 1, Options::default());
+        world.run_for(Span::from_secs(5))?;
+        let Topology { sharding, placement, .. } = world.topology().clone();
+        let leader = placement[0].wanted[0];
+        let front = Endpoint { node: placement[0].wanted[1], lane: 0 };
+        let wallets = Vec::from_iter((0..).filter(|&it| sharding.group_of(it) == 0).take(2));
+        let legs = [Leg { wallet: wallets[0], change: -7 }, Leg { wallet: wallets[1], change: 7 }];
+        let terms = Terms { currency: Currency(*b"EUR"), opening_balance: 100, overdraft_limit: 0 };
+        world.ask(front, Request::Open { terms, wallets });
+        world.run_for(Span::from_secs(1))?;
+        // A front is hasty only if it has lately heard the time from another machine.
+        world.ask(front, Request::Now);
+        world.run_for(Span::from_millis(5 - front_off))?;
+
+        for (node, by) in [(front.node, front_off), (leader, leader_off)] {
+            let (by, length) = (Span::from_millis(by), Span::from_millis(100));
+            if by != Span::ZERO {
+                world.inject(Fault::Delusion { node, by, length });
+            }
+        }
+        let transfer = Transfer::new(1, None, legs.into_iter().collect(), None, "".into()).unwrap();
+        let (began, call) = (world.now(), world.ask(front, Request::Transfer(transfer)).unwrap());
+        world.run_for(Span::from_secs(20))?;
+        let Some((ended, Reply::Transfer(outcome))) = world.calls()[call].end.clone() else {
+            panic!("{:?}", world.calls()[call].end);
+        };
+        assert!((began..ended).contains(&outcome.timestamp));
+        assert!(outcome.timestamp - began < Span::from_millis(10));
+        let count = |name| world.coverage().get(name).copied().unwrap_or(0);
+        assert_eq!(
+            (count("hasty"), count("hasty_returned")),
+            (1, returned),
+            "{front_off} {leader_off}"
+        );
+        world.judge()?;
+    }
     Ok(())
 }
 
