@@ -72,6 +72,8 @@ pub struct LogFiles {
     condemned_below: AtomicU32,
     /// How far the upkeep has dropped the log from the page cache.
     forgotten: Mutex<Option<(FileNumber, u32)>>,
+    /// The writes to the newest file, if it began empty.
+    growing_writes: AtomicU32,
     wanted_bytes: u64,
     /// A file is left once it has this much.
     file_bytes: u64,
@@ -91,6 +93,7 @@ impl LogFiles {
             fetching: Mutex::default(),
             condemned_below: AtomicU32::new(0),
             forgotten: Mutex::default(),
+            growing_writes: AtomicU32::new(0),
             wanted_bytes: size.wanted_bytes,
             file_bytes: (size.wanted_bytes / 8)
                 .max(size.file_bytes_min)

@@ -6,6 +6,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use meridian_model::GroupId;
@@ -21,6 +22,8 @@ use crate::failure::{Outcome, is_damage};
 const PERIOD: Duration = Duration::from_millis(100);
 /// The most that carrying adds to one write, besides a single larger entry or manifest.
 const CARRY_BYTES: usize = 128 << 10;
+/// A write that makes its file longer has a slower sync, however small it is.
+const GROWING_WRITES_MAX: u32 = 1_024;
 /// A reader is done with a file within a read's time.
 const READER_PAUSE: Duration = Duration::from_millis(1);
 
@@ -91,13 +94,18 @@ impl LogFiles {
             // While there is a spare, one file too many waits to become the next.
             let oldest = self.empty_oldest(writer, closing, blame)?;
             self.files.recycle(oldest, self.file_bytes, closing)?;
-        } else if wants_spare && self.counters.log_bytes_written.get() > self.file_bytes / 16 {
-            // A node that writes less never needs a second file.
+        } else if wants_spare && self.is_spare_worthwhile() {
             self.files.make_spare(self.file_bytes, closing)?;
         } else {
             return Ok(PERIOD);
         }
         Ok(Duration::ZERO)
+    }
+
+    /// A node that writes little and seldom never needs a second file.
+    fn is_spare_worthwhile(&self) -> bool {
+        self.counters.log_bytes_written.get() > self.file_bytes / 16
+            || self.growing_writes.load(Relaxed) > GROWING_WRITES_MAX
     }
 
     /// The oldest file, and that of the newest frame.

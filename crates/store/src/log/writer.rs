@@ -6,6 +6,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, Sender, SyncSender, channel, sync_channel};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
@@ -72,6 +73,7 @@ impl Tail {
         frame.oldest(index.oldest);
         drop(index);
         let ready_bytes = file.bytes().writing(&file.path)?;
+        log.growing_writes.store(0, Relaxed);
         Ok(Self { log, frame, file, offset: 0, ready_bytes })
     }
 
@@ -110,6 +112,7 @@ impl Tail {
         counters.log_sync_nanos.add((self.log.host.now() - began).as_nanos() as u64);
         counters.log_bytes_written.add(bytes as u64);
         counters.log_syncs.add(1);
+        self.log.growing_writes.fetch_add((self.ready_bytes == 0).into(), Relaxed);
         self.log.index.lock().apply(name.number, self.offset, &padded[..bytes])?;
         self.offset = end.try_into().expect("a file is under 4 GiB");
         *self.log.synced.lock() = LogPosition { secret: name.secret, bytes: self.offset };
