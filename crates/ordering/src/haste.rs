@@ -82,6 +82,7 @@ impl TimeOrder {
     }
 
     /// Whether our clock and that of `node` are the two, if one is the front and the other leads the owner's group.
+    /// Each counts the machines for itself, since one may have the newer cluster file.
     #[inline]
     pub fn may_pair_with(
         &self,
@@ -90,7 +91,7 @@ impl TimeOrder {
         node: NodeId,
         transfer: &Transfer,
     ) -> bool {
-        is_near(turn, peers, node) && is_simple(transfer)
+        !self.third_clock.has_three_others && is_near(turn, peers, node) && is_simple(transfer)
     }
 
     /// As that leader: the stamp that both clocks vouch for.

@@ -19,7 +19,7 @@ use super::TimeOrder;
 #[derive(Default)]
 pub struct ThirdClockRule {
     /// With fewer, no two machines are left to confirm a transfer without us and our witness.
-    has_three_others: bool,
+    pub(super) has_three_others: bool,
     has_two_near: bool,
     /// The machines of retired nodes that have told us the time. They may let answers out like any other.
     retired: BTreeSet<u32>,
