@@ -8,7 +8,7 @@ use meridian_links::GroupsHealth;
 use meridian_model::{Endpoint, GroupId};
 use meridian_protocol::ports::{Damage, Disk, Incarnations, LogWrite, ReplicaState, Stored};
 use meridian_protocol::timing;
-use meridian_protocol::wire::{Checksum, ReplicaId, ReplicaMessage};
+use meridian_protocol::wire::{Checksum, ReadRound, ReplicaId, ReplicaMessage};
 use meridian_replication::StoreBacklog;
 use meridian_replication::replica::{EntryReader, validation};
 use meridian_time::{Monotonic, Span};
@@ -162,7 +162,10 @@ impl<D: Disk> Groups<D> {
     pub fn retain_dirty(&mut self) -> bool {
         self.dirty.retain(|&id| {
             self.groups[id as usize].as_mut().is_some_and(|group| {
-                let has_proposal = group.leadership.as_ref().is_some_and(|it| it.has_proposal());
+                let has_proposal = group
+                    .leadership
+                    .as_ref()
+                    .is_some_and(|it| it.has_proposal() || it.unconfirmed.needs_round);
                 if has_proposal && !std::mem::replace(&mut group.lingering, true) {
                     self.lingering.push(id);
                 }
@@ -266,6 +269,17 @@ impl<D: Disk> Groups<D> {
                 );
             }
             ReplicaMessage::Saved { to, end } if to == me => replica.leader_saved(end),
+            ReplicaMessage::ConfirmTerm { to, round } if to == me => {
+                replica.confirm_term(&mut lane.for_replica(), from.node, ReadRound::Leader(round))
+            }
+            ReplicaMessage::TermConfirmed { from, end, round } => {
+                if let Some(it) =
+                    replica.term_confirmed(&mut lane.for_replica(), (from, end), round)
+                    && let Some(mut leader) = group.leader(lane)
+                {
+                    leader.front_round_confirmed(it.round, it.held_ahead);
+                }
+            }
             ReplicaMessage::Poll(poll) => replica.polled(&mut lane.for_replica(), poll),
             ReplicaMessage::Report(report) => {
                 replica.reported(&mut lane.for_replica(), *report, theirs);
@@ -301,6 +315,7 @@ impl<D: Disk> Groups<D> {
             ReplicaMessage::Raft(_)
             | ReplicaMessage::SeekRoom(_)
             | ReplicaMessage::Saved { .. }
+            | ReplicaMessage::ConfirmTerm { .. }
             | ReplicaMessage::Vouch { .. }
             | ReplicaMessage::Create(_)
             | ReplicaMessage::Differs { .. }
