@@ -42,7 +42,6 @@ pub use meridian_protocol::timing::{
 use meridian_protocol::wire;
 
 pub use engine::Engine;
-pub use meridian_protocol::tried;
 pub use restore::RestoredGroup;
 
 /// Runs every decoder of peers' and disks' bytes over `bytes`, for fuzzing. None may panic.

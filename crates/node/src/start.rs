@@ -93,9 +93,6 @@ pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result
     let topology = Arc::new(cluster.topology());
     let wanted = (0..).zip(&topology.placement).filter(|(_, place)| place.wanted.contains(&id));
     store.expect_replicas(&wanted.map(|(group, _)| group).collect::<Vec<_>>());
-    if meridian_engine::tried!("inline").is_some() {
-        let _ = crate::crew::INLINE_LOG.set(store.clone());
-    }
     let period = SharedPeriod::default();
     let own = period.clone();
     let peers_thread = spawn_runtime("peers".into(), move || own.get().pace())?;
@@ -108,7 +105,7 @@ pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result
     }
     let ports = Ports::new(places);
     let transport = Transport::start(
-        peers_thread.clone(),
+        peers_thread,
         (peer, ports.peer.clone()),
         Credentials::new(&cluster.id, id, peer_tls),
         (reload::peers(&cluster, id, options.direct_peers), cluster.roster()),
@@ -147,7 +144,7 @@ pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result
 
     let side = spawn_runtime("http".into(), Default::default)?;
     node.expire_tokens();
-    service::start(&node, api, &peers_thread)?;
+    service::start(&node, api)?;
     let _context = side.enter();
     tokio::spawn(observe::http::listen(node.clone(), port::adopt(http)?));
     tokio::spawn(node.clone().keep_expiring_tokens());

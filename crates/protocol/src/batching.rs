@@ -12,7 +12,6 @@ use meridian_time::{ClockRefusal, Interval, Monotonic, Span};
 
 use crate::ports::{Load, Percent};
 use crate::timing::SWEEP;
-use crate::tried;
 
 /// The shortest period but zero. Below it, the timers would cost more than the batches save.
 const PERIOD_MIN: Span = Span::from_micros(750);
@@ -45,9 +44,6 @@ pub struct Period(pub Span);
 impl Period {
     /// A shorter period adds up to a half to the load, which must not bring the longer one back.
     fn next(self, load: Load) -> Self {
-        if let Some(micros) = tried!("p") {
-            return Self(Span::from_micros(micros));
-        }
         let if_shorter = Load { node: load.node.saturating_add(load.node / 2), ..load };
         Self::of(load).max(Self::of(if_shorter).min(self))
     }
@@ -67,27 +63,27 @@ impl Period {
 
     /// How long a batch's records take to reach their groups, which then propose them.
     pub fn linger(self) -> Span {
-        self.sixteenths(tried!("linger").unwrap_or(6))
+        self.sixteenths(6)
     }
 
     /// How long the log waits for other nodes' entries before it syncs.
     pub fn sync_wait(self) -> Span {
-        self.sixteenths(tried!("sw").unwrap_or(2))
+        self.sixteenths(2)
     }
 
     /// The mean time between the wake-ups of the busy thread that serves peers.
     pub fn pace(self) -> Span {
-        self.sixteenths(tried!("pace").unwrap_or(1))
+        self.sixteenths(1)
     }
 
     /// The same for a hand. It costs most, since each of its turns sends frames to every other lane.
     pub fn hand_pace(self) -> Span {
-        self.sixteenths(tried!("hp").unwrap_or(2))
+        self.sixteenths(2)
     }
 
     /// The same for a thread that serves clients.
     pub fn client_pace(self) -> Span {
-        self.sixteenths(tried!("cp").unwrap_or(2))
+        self.sixteenths(2)
     }
 
     /// The least time between two packets to a peer that is neither a replica nor a witness of ours.
@@ -139,9 +135,7 @@ impl Batching {
 
     /// So many requests wait. Returns false if they are to start now after all.
     pub fn requests_wait(&mut self, count: usize) -> bool {
-        let at = self.start_at.unwrap_or_else(|| {
-            self.next(self.period.sixteenths(tried!("starts").unwrap_or(16)), Span::ZERO)
-        });
+        let at = self.start_at.unwrap_or_else(|| self.next(self.period.0, Span::ZERO));
         self.start_at = (count < BATCH_FULL).then_some(at);
         self.start_at.is_some()
     }
@@ -161,8 +155,7 @@ impl Batching {
 
     /// Records that miss their batch's entry, and those that it gives rise to, wait half a period more.
     pub fn records_wait(&mut self) -> Monotonic {
-        let at =
-            self.next(self.period.sixteenths(tried!("step").unwrap_or(8)), self.period.linger());
+        let at = self.next(self.period.sixteenths(8), self.period.linger());
         *self.propose_at.get_or_insert(at)
     }
 

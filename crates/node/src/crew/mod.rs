@@ -43,9 +43,6 @@ pub const LONG_ROUND: Duration = Duration::from_millis(1);
 /// For a worker with no lane.
 const FOR_EVER: Duration = Duration::from_secs(3_600);
 
-/// If set, the sockets' thread writes the log itself.
-pub static INLINE_LOG: OnceLock<meridian_store::Store> = OnceLock::new();
-
 /// What sits in a seat.
 pub trait Work: Send + 'static {
     /// Returns when it wants its next turn if nothing summons it before.
@@ -82,16 +79,7 @@ impl Crew {
     /// `sockets` is the runtime of the thread that turns the lanes while the load is light.
     pub fn start(lanes: usize, sockets: &Handle, period: &SharedPeriod) -> io::Result<Arc<Self>> {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        Self::with_hands(
-            lanes,
-            if cores > 1 && meridian_engine::tried!("one").is_none() {
-                lanes.min(cores)
-            } else {
-                0
-            },
-            sockets,
-            period,
-        )
+        Self::with_hands(lanes, if cores > 1 { lanes.min(cores) } else { 0 }, sockets, period)
     }
 
     fn new(lanes: usize) -> Self {
@@ -168,7 +156,7 @@ impl Crew {
         let mut ours: Vec<_> = locked.filter(|(seat, _)| is_ours(seat)).collect();
         let began = Instant::now();
         let mut now = began;
-        for _ in 0..meridian_engine::tried!("passes").unwrap_or(PASSES as i64) {
+        for _ in 0..PASSES {
             for (seat, occupant) in &mut ours {
                 let Some(Occupant { work, due }) = occupant.as_mut() else { continue };
                 if seat.summoned.swap(false, SeqCst) || *due <= now {
@@ -233,25 +221,6 @@ impl Crew {
             }
             if planner.uses_hands() {
                 due = due.min(weighed_at + WEIGHING);
-            }
-            if let Some(store) = INLINE_LOG.get() {
-                // The packets leave first, so that the followers write while we do.
-                let mut has_yielded = false;
-                std::future::poll_fn(|context| {
-                    if std::mem::replace(&mut has_yielded, true) {
-                        return std::task::Poll::Ready(());
-                    }
-                    context.waker().wake_by_ref();
-                    std::task::Poll::Pending
-                })
-                .await;
-                store.step_log();
-            }
-            while meridian_engine::tried!("poll").is_some()
-                && !self.is_summoned(SOCKETS)
-                && Instant::now() < due
-            {
-                tokio::task::yield_now().await;
             }
             if due <= now || self.is_summoned(SOCKETS) {
                 // The sockets get their turn between any two rounds.

@@ -67,11 +67,7 @@ struct Api {
     auditors_thread: Arc<Handle>,
 }
 
-pub fn start(
-    node: &Arc<Node>,
-    listener: std::net::TcpListener,
-    peers: &Handle,
-) -> anyhow::Result<()> {
+pub fn start(node: &Arc<Node>, listener: std::net::TcpListener) -> anyhow::Result<()> {
     let acceptor = spawn_runtime("api-accept".into(), Default::default)?;
     let paced = |name| {
         let period = node.lanes.period.clone();
@@ -79,10 +75,7 @@ pub fn start(
     };
     let under_way = Arc::default();
     let payers = (0..node.lanes.count().max(2)).map(|number| {
-        let thread = match meridian_engine::tried!("api") {
-            Some(_) => peers.clone(),
-            None => paced(format!("api-{number}"))?,
-        };
+        let thread = paced(format!("api-{number}"))?;
         let desk = Desk::open(&thread, node.lanes.clone(), Arc::clone(&under_way));
         anyhow::Ok((Arc::new(thread), desk))
     });

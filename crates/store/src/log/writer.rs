@@ -219,8 +219,7 @@ enum Drive {
 
 impl Writer {
     pub(super) fn start(tail: Tail) -> io::Result<Self> {
-        let has_threads =
-            tail.log.host.has_threads() && meridian_engine::tried!("inline").is_none();
+        let has_threads = tail.log.host.has_threads();
         let (jobs, queue) = channel();
         let (lanes, waiting) = (Vec::new(), Vec::new());
         let scribe = Scribe { tail, queue, put_off: None, is_behind: false, lanes, waiting };
