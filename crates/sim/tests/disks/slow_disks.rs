@@ -377,15 +377,22 @@ fn a_copy_does_not_share_a_rejection_that_is_older_than_itself() -> Result<(), V
 #[test]
 fn a_copy_with_other_content_does_not_share_a_rejection() -> Result<(), Violation> {
     let mut copies = Copies::new(1, None, false)?;
-    let (payer, payee) = (2 * copies.caller, 1_000);
+    let (payer, second_payer, payee) = (2 * copies.caller, 1_001, 1_000);
+    copies.open(second_payer, 100);
     copies.open(payee, 0);
     copies.world.run_for(SECOND)?;
-    let legs = [Leg { wallet: payer, change: -1 }, Leg { wallet: payee, change: 1 }];
-    let valid = Transfer::new(1, None, legs.into_iter().collect(), None, "".into()).unwrap();
-    copies.send_one();
-    copies.sent.extend(copies.world.ask(copies.front, Request::Transfer(valid)));
+    // With two payers they are not hasty, and so reach the leader once each and in this order.
+    let send = |copies: &mut Copies, payee| {
+        let legs = [(payer, -1), (second_payer, -1), (payee, 2)];
+        let legs = legs.into_iter().map(|(wallet, change)| Leg { wallet, change });
+        let transfer = Transfer::new(1, None, legs.collect(), None, "".into()).unwrap();
+        copies.sent.extend(copies.world.ask(copies.front, Request::Transfer(transfer)));
+    };
+    let unknown = payer + 1;
+    send(&mut copies, unknown);
+    send(&mut copies, payee);
     copies.world.run_for(Span::from_micros(300))?;
-    copies.send_one();
+    send(&mut copies, unknown);
     assert_eq!(copies.rejected()?, [true, false, true]);
     assert_eq!(copies.world.coverage()["joins"], 2);
     copies.world.judge()

@@ -2,7 +2,7 @@
 //! that it has used, in the same term. Each story then makes it hard to find the first entries.
 
 use meridian_engine::Limits;
-use meridian_model::{NodeId, ReadAt, Request};
+use meridian_model::{Leg, NodeId, ReadAt, Request, Transfer};
 use meridian_sim::{Fault, Loss, Shape, Violation};
 use meridian_time::Span;
 
@@ -39,7 +39,11 @@ pub fn on_the_brink(
             story.open_empty(node, 4 + u64::from(node));
         }
         story.delay(last, leader, UNDONE + ms(40));
-        story.pay(last, 3, ms(30)).map(|_| (story, leader))
+        // With two payers it is not hasty. A leader sends a hasty transfer back if that comes so late.
+        let legs = [(1, -999), (2, -1), (3, 1_000)].map(|(wallet, change)| Leg { wallet, change });
+        let transfer = Transfer::new(3, None, legs.into_iter().collect(), None, "".into());
+        story.send(last, Request::Transfer(transfer.unwrap()));
+        story.wait(ms(30)).map(|()| (story, leader))
     })?;
     let (voters, restore_at) = (story.voters(), story.world.now() + UNDONE);
     let (last, others) = voters.split_last().unwrap();
