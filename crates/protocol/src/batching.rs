@@ -61,6 +61,13 @@ impl Period {
         Self(doublings.map_or(Span::ZERO, |doublings| PERIOD_MIN * (1 << doublings)))
     }
 
+    /// The time from one batch to the next. Groups propose twice a period anyway, so under a heavy load
+    /// a second batch adds only frames, which ample batches can afford.
+    fn between_batches(self, load: Load) -> Span {
+        let requests = self.0.as_micros() * i64::from(load.requests_per_s) / 1_000_000;
+        self.sixteenths(if load.node > HEAVY && requests > BATCH_AMPLE { 8 } else { 16 })
+    }
+
     /// How long a batch's records take to reach their groups, which then propose them.
     pub fn linger(self) -> Span {
         self.sixteenths(6)
@@ -100,6 +107,7 @@ impl Period {
 #[derive(Default)]
 pub struct Batching {
     pub period: Period,
+    load: Load,
     now: Monotonic,
     /// True time, as near as the lane can tell. Without a clock, any steady count will do.
     time: Span,
@@ -118,7 +126,7 @@ impl Batching {
         load: Load,
     ) {
         let middle = |it: Interval| Span::from_nanos((it.earliest + it.error_bound()).as_nanos());
-        (self.period, self.now) = (self.period.next(load), now);
+        (self.period, self.load, self.now) = (self.period.next(load), load, now);
         self.time = clock.map_or(now - Monotonic::ZERO, middle);
     }
 
@@ -135,7 +143,8 @@ impl Batching {
 
     /// So many requests wait. Returns false if they are to start now after all.
     pub fn requests_wait(&mut self, count: usize) -> bool {
-        let at = self.start_at.unwrap_or_else(|| self.next(self.period.0, Span::ZERO));
+        let step = self.period.between_batches(self.load);
+        let at = self.start_at.unwrap_or_else(|| self.next(step, Span::ZERO));
         self.start_at = (count < BATCH_FULL).then_some(at);
         self.start_at.is_some()
     }
@@ -266,6 +275,18 @@ mod tests {
         turn(batching, 33_000, BUSY);
         assert!(batching.starts(100_000, 0) && batching.wait() == Span::MAX);
         assert!(!batching.requests_wait(BATCH_FULL) && batching.room(0) == 0);
+    }
+
+    #[test]
+    fn ample_batches_start_twice_a_period_under_a_heavy_load() {
+        let wait = |node, requests_per_s| {
+            let batching = &mut Batching::default();
+            turn(batching, 30_100, Load { node, requests_per_s, ..BUSY });
+            assert!(batching.requests_wait(1));
+            (batching.period.0.as_micros(), batching.wait().as_micros())
+        };
+        assert_eq!([wait(250, 60_000), wait(250, 30_000)], [(6_000, 2_900), (6_000, 5_900)]);
+        assert_eq!(wait(90, 100_000), (3_000, 2_900));
     }
 
     #[test]
