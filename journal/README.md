@@ -76,6 +76,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [threads-and-pacing](threads-and-pacing.md): which threads there are, and how often they wake.
 - [batching](batching.md): one period in place of a dozen mechanisms, and four designs that lost.
 - [rounds](rounds.md): what a round between nodes costs, why lanes keep their own frames, and which waits pay.
+- [cheaper-rounds](cheaper-rounds.md): fewer hops for a forwarded transfer, the designs that lost, and what bounds a light load.
 - [performance-of-0.1.0](performance-of-0.1.0.md): the benchmarks of 0.1.0 and the versions before it, with their plots.
 - [read-index](read-index.md): strong reads confirmed from the followers' memory: a third quicker, and how its questions buried a starved node.
 - [far-reads](far-reads.md): a strong read across regions in one round trip; leased and settled reads.

@@ -57,9 +57,5 @@ A shared header would gain only a part of that, and every rule about nonces and 
 - *A period saves CPU at a light load.* From 0 to 1.5 ms it saved a seventh at 5,000/s, and doubled the median.
 - *A lone transfer's six syncs come of two entries that miss each other.* It has 3.2 entries on a slow machine, since Commits that find none to ride on get their own.
 
-## What to try next
-1. Those three commits, one at a time. Then four lanes and 12 groups by default. They were better at 800,000/s, but our runs at 1,200,000/s gave no report with either number, and fewer groups leave less room to grow.
-2. The shorter period above 2.1 cores of load, and at 120,000/s once a transfer costs its thread a quarter less.
-3. Let the owner's leader be the second clock of a call that another node forwards. That saves two hops of the median lone call, and changes rule 1.
-4. Let a Commit wait 50 ms for an entry, unless a reader needs the safe time.
-5. For many groups: fetch the next group's state ahead in `each_dirty`, let a lease ride on the next entry, and ask one follower to confirm reads.
+## What came next
+[A second try](cheaper-rounds.md) brought those three commits back, and has the further designs.
