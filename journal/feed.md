@@ -73,6 +73,7 @@ One suspicion comes from reading, and was not run. A loss is dated at the safe t
 leader, which was never committed, the write-off adds an event at or below the loss's time. A consumer that reads again from that time misses it. 
 A story now shows it (`membership/unheard_write_offs.rs`). The entry that begins a generation carries the survivor's safe time at its commit index, and every replica dates a loss there, for the feed and for reconciling.
 That also gave a cluster of one group its losses, which no leader had logged. The price is that a write-off which loses nothing refuses more cursors, since the survivor's commit index may lag.
+It is saved only along with the next entry. So the test on real processes now opens more wallets first, and waits until they are saved, before it expects its first cursor to be taken.
 
 ## What is left
 

@@ -98,6 +98,15 @@ fn the_feed_refuses_a_cursor_from_the_history_that_a_write_off_lost() {
         cluster.run(&format!("feed --json --timeout 2m --until now --after {after}"))
     };
     let cursor = |event: &serde_json::Value| event["cursor"].as_str().unwrap().to_owned();
+    // A replica saves that the first openings are committed only along with its next entry.
+    cluster.open(400, 100);
+    let surveyor = cluster.surveyor();
+    for group in 0..cluster.fleet.cluster().groups {
+        let end = surveyor.survey().replicas(group).map(|it| it.1.last_index).max().unwrap();
+        eventually("each replica has saved the later openings", || {
+            surveyor.survey().replicas(group).filter(|it| it.1.saved_index >= end).count() == 3
+        });
+    }
     cluster.fleet.kill(&survivor).unwrap();
     cluster.pay(2, &[(PAYER, -9), (bob, 9)]);
     let before = crate::feed::lines(feed(&cluster, "0"));
