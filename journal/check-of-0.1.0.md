@@ -13,12 +13,12 @@ Every node is its own process, and things are broken under load. All that client
 - **54 records,** with 26 million tries and 3,100 faults. **None has a lost transfer, a stale read or a transfer out of order.** A control that rewinds every disk was caught. One record was marked as failed by a fault of its script, which asked for a write-off when every group had a leader.
 - **85 of the 89 scripts that once showed a bug** were played, and none shows it. Ten have steps that are now refused, and were played on from there. The other four judge a wait.
 - **The 17 pieces of `checkers/audit/at-once`** all ran to their end, and saw no violation in 17.5 million tries.
-- **Aimed scripts** found nothing new. [The stop that they found at 52fd475](survivor-under-a-new-id.md) is mended (D32).
+- **Aimed scripts** found nothing new. [The stop that they found at 52fd475](bugs/survivor-under-a-new-id.md) is mended (D32).
 
 The data was in memory, and the host was busy. Five runs with steps gave no record, since the masters did not step together, and each was played anew. The script that spoils a copy's terms missed its aim in four runs of five.
 
 **What this does not cover.** Stock NTP servers were not played, and the `known_bug_` tests are left to CI. Waits were last timed at 52fd475, on cores of their own, in a check of 68 records that also had no wrong answer.
-A row that rests on those timings, or only on tests, keeps that commit. Two changes of the code lie between the two: the mend of that stop, and [the exit code of `release`](release-by-a-few.md).
+A row that rests on those timings, or only on tests, keeps that commit. Two changes of the code lie between the two: the mend of that stop, and [the exit code of `release`](bugs/release-by-a-few.md).
 
 ## Long runs
 At abe3501, `meridian chaos --seconds 1800 --seed 73501` found no violation in 368,000 transfer lines and 355,000 reads. It had to release 48 replicas.
@@ -83,7 +83,7 @@ At abe3501, `meridian chaos --seconds 1800 --seed 73501` found no violation in 3
 | D29 | `status` exits with 1 if a group cannot commit (after 1.5 s for an election), `--wait` tells truly whether the state was reached, and the health checks and metrics agree. | held | abe3501 | Only by exit codes: `truth:859971`. |
 | D30 | Commands exit with 0 when done, 1 for a decline, any failure or a failed check, and 2 for bad usage; `--json` survives 2⁵³. | held | abe3501 | `commands:768114`, `rebalance:35644`. |
 | D31 | A replica with wrong balances stops within a minute, and one with a wrong history within seconds; a wrong copy is never installed; a breach stops its group's transfers. | **broken** | abe3501 | `known_bug_a_copy_of_a_wrong_leader_outvotes_the_right_replica`, `known_bug_a_leader_that_missed_a_breach_goes_on_until_the_next_digests`. The script `resume` saw the second: 2 more transfers. The script `wrong` had its balances, histories and copies caught in time. |
-| D32 | A lost majority stops its group alone and erases nothing; `release` and `--write-off` lose nothing within the assumptions, pass over no better copy, and fail if a group stays leaderless. | **broken** | abe3501 | `known_bug_a_step_beside_a_lost_disk_stops_the_clocks_once_a_node_has_been_retired` stops more than the group. In seven runs of the script `retaken`, [a survivor under a new id](survivor-under-a-new-id.md) went on after at most two write-offs, or once the lost were back. Write-offs lost nothing: `write-off:166029`, `tails-keeper:805285`, `absences:129091`. |
+| D32 | A lost majority stops its group alone and erases nothing; `release` and `--write-off` lose nothing within the assumptions, pass over no better copy, and fail if a group stays leaderless. | **broken** | abe3501 | `known_bug_a_step_beside_a_lost_disk_stops_the_clocks_once_a_node_has_been_retired` stops more than the group. In seven runs of the script `retaken`, [a survivor under a new id](bugs/survivor-under-a-new-id.md) went on after at most two write-offs, or once the lost were back. Write-offs lost nothing: `write-off:166029`, `tails-keeper:805285`, `absences:129091`. |
 | D33 | A node that runs twice, or is restored from a snapshot, gives no wrong answer; parted cluster files stop no transfer and erase nothing. | **broken** | abe3501 | The test of B6, and `known_bug_a_group_that_only_a_new_node_can_lead_is_cut_off_by_a_parted_file`. It held in `twins:699451` and `parted:407914`. |
 | D34 | A copy of a replica ends however long history is, if that grows at under a third of its speed, and resumes after restarts. | held | abe3501 | The script `growth`, at 0.31 of the copy's speed and with both ends restarted. |
 | D35 | A power cut or a full disk loses nothing confirmed; a folder with data is never formatted, nor used by two processes or by another node. | held | abe3501 | `power:534257`, `full:891822`, `commands:768114`. |

@@ -29,7 +29,7 @@ And **the cure for a doubtful replica was to throw it away**, which made the vot
 - Where the log cannot know, the cluster file says where else the group may be. A start asks there if most of its voters are no longer wanted, and a write-off always does.
 
 That deleted re-admission, the list of learners that a leader might create, the list of replicas that must never start again, the asking of learners with
-pending promotions, and the [voter that is never sent its own removal](removed-voter.md).
+pending promotions, and the [voter that is never sent its own removal](bugs/removed-voter.md).
 
 ## What else was weighed
 

@@ -45,4 +45,4 @@ A healthy simulated cluster of 150 nodes in three regions sent 533,947 packets a
   Two nodes of one region are then three crossings apart. Our guess is that such a round trip counts as lag, which stretches the 600 ms. The router could keep what has had no receipt and
   send it again by the detour, which should also halve the other waits. That has not been tried.
 
-A later design shortens these waits, and is [built but not kept](failover.md#a-design-that-is-built-and-not-kept). The ring was [mended with a part of it](ring-across-regions.md).
+A later design shortens these waits, and is [built but not kept](failover.md#a-design-that-is-built-and-not-kept). The ring was [mended with a part of it](bugs/ring-across-regions.md).

@@ -31,7 +31,7 @@ A paused node gives none and must meet the same aim, and the lease would still h
 
 The price is more leases, 2,600 in 9 s against 800. A strong read also waits for a commit if its group has had no read for 150 ms, where that was 450.
 With `meridian sim --large --nodes 75 --groups 250 --rate 15000` an idle node sends 73 frames a second, as before, and a loaded one 20,650 against 20,241. The longest wait after
-a crash there is 770 ms against 1,020. Those loaded figures were [mostly of lookups](large-run-of-lookups.md).
+a crash there is 770 ms against 1,020. Those loaded figures were [mostly of lookups](bugs/large-run-of-lookups.md).
 
 ## Real processes
 `scripts/bench.sh kill --rate 120000 --wallets 2000000 --seconds 9`, and `pause`, on 9 cores of a shared VM that was busy with other work. Nothing was missed.

@@ -46,7 +46,7 @@ Tokens add 20 bytes to a header of 64. The first version also added 25 to each a
 | Raft's own numbers packed too, which saves about 50 bytes a message | 1,715 to 1,915 |
 
 `it_is_not_handed_its_group_back` also failed. It required that a starved leader lose its group within 3 s, and its four seeds had met that by luck. Of 40 seeds, 7 missed it before this change and 9 after. The slowest took 4.7 s and 4.2 s.
-For a while the test allowed 5 s. That was wrong: [the system is now mended](ever-later-leader.md#the-word-that-waited-in-the-queue), and the limit is 3 s again.
+For a while the test allowed 5 s. That was wrong: [the system is now mended](bugs/ever-later-leader.md#the-word-that-waited-in-the-queue), and the limit is 3 s again.
 
 ## Seeds
 

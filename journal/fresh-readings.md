@@ -57,7 +57,7 @@ to a witness, where it used to need none. With a single node in each region, tha
 | A hasty stamp | Sound: both readings follow the request. The participant now also refuses a first stamp far *above* its own clock. |
 | Whether to be hasty, and how far to close a log | These have no request to date a reading by. They use the [time proved past](proved-past.md), and no reply leaves on its word. |
 | `Now` | Its lower end came from the kept reading. It now comes from the request's own. |
-| Leases and floors | They are timestamps in the log, and no clock is asked. But see [denials](denials.md). |
+| Leases and floors | They are timestamps in the log, and no clock is asked. But see [denials](bugs/denials.md). |
 | Shared reads and audits | They share a timestamp, which is picked after all have arrived. |
 | How far a stamp can be ahead | A participant assumed 50 ms, while a front's lead alone could reach 75. The lead is now capped at 30 ms, and one constant of 70 ms is checked against the sum when compiling. |
 

@@ -1,7 +1,7 @@
 # A resend after a write-off
 
 **The problem.** A write-off can take a confirmed transfer from its owner's group, while other groups have posted their legs. A resend then looked new, and the payee was paid twice.
-[missed-abort.md](missed-abort.md) shows that no rule in the owner's group alone can stop that. The participants have to be asked.
+[missed-abort.md](bugs/missed-abort.md) shows that no rule in the owner's group alone can stop that. The participants have to be asked.
 
 **The choice.** They are asked once, right after the loss, and not before every later vote. The group is read-only until each has listed the legs that it has posted for it since the
 survivor's safe time. Each listed transfer that has no outcome is logged as half applied. The [design](../docs/design.md#reconciling) has the rules.

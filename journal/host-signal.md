@@ -1,7 +1,7 @@
 # Asking the host whether the machine was restored
 
 **The problem.** With quorums of two in three, no rule about time can tell a restored machine from a paused one. Each rule that was tried had a look-alike,
-and 0.1.0 lost a confirmed transfer in a real QEMU guest whose counter was set forward. A [clone of a reference](cloned-reference.md) made a second time line for the same reason.
+and 0.1.0 lost a confirmed transfer in a real QEMU guest whose counter was set forward. A [clone of a reference](bugs/cloned-reference.md) made a second time line for the same reason.
 The hypervisor knows, and has two ways to say so.
 
 ## What is read

@@ -25,7 +25,7 @@ rotation, then the host. Timing each turn showed one lane on each node spending 
 fault and no more input than usual. mimalloc returns freed memory to the kernel on whichever thread next frees
 something. With that turned off, the next run at 120,000/s had p99.9 of 9 ms, against 31 to 42 in the three
 before. Spikes remain at 300,000/s and above, and we have not found their cause. A thread of its own now
-[gives freed memory back](peaks-that-added-up.md) when a node grows.
+[gives freed memory back](bugs/peaks-that-added-up.md) when a node grows.
 
 The same timing showed turns of 8 to 10 ms with exactly one page fault: the first touch of a huge page in a VM.
 The heap now has small pages. Three alternated pairs of runs were within the noise on cores and p99, so this

@@ -5,7 +5,7 @@ With 1,000 unary callers at `4c8d2236`, a call took about 43 µs on the API thre
 Of the rest, `h2` itself had a third. With the maps of headers, shared buffers, copies and allocations that its interface needs, it had over half.
 Each caller has a connection of its own, so every call finds that connection's state cold, and costs about as much as the cache lines that it touches.
 
-`h2` also does not say what memory it keeps. So the node [parsed every frame a second time](pinned-frames.md), to guess at that.
+`h2` also does not say what memory it keeps. So the node [parsed every frame a second time](bugs/pinned-frames.md), to guess at that.
 
 ## The options
 

@@ -5,41 +5,41 @@ The bugs that have been shown, and are not mended, are [the known issues](../doc
 Every area's mends were attacked by someone who had not written them, and most of those attacks found something more. Not all of the mends that came of that have been attacked in turn.
 
 ## Suspected, or seen once, with no test
-- **A lead that is not home in time,** in seeds 61046982 and 62023087 at `a3a3bd00`, and **a pause that is too long** in 61043684 and 61067516. [What their traces show](four-seeds.md#the-stops-and-waits).
+- **A lead that is not home in time,** in seeds 61046982 and 62023087 at `a3a3bd00`, and **a pause that is too long** in 61043684 and 61067516. [What their traces show](bugs/four-seeds.md#the-stops-and-waits).
 - **A wait for former nodes with no reboot.** On real processes, with five replicas, `heal_after_s = 1` and many moves, two groups stayed held for six nodes. By guess most voters had restarted together, and so had to search.
 - **A learner that stayed behind.** In one seed a replica that was removed and added again stayed at entry 84 of 90. The next change retold the seed, and it was not found again.
 - One undecided credit of over three quarters of a wallet's room can delay other payments, and large credits can delay large ones.
-- With thousands of currencies, audits that wait [keep the totals of their scans](one-line-for-all-audits.md), which are not charged. And by reading, a lane adds up a page in one step, in time that grows with the square of its currencies.
+- With thousands of currencies, audits that wait [keep the totals of their scans](bugs/one-line-for-all-audits.md), which are not charged. And by reading, a lane adds up a page in one step, in time that grows with the square of its currencies.
 - By reading, checking a cluster file takes time in proportion to its nodes times its pins, and a long file is hashed for each `Status` and `GetClusterFile` on the caller's thread, which may carry payments.
-- A change of the cluster file is offered only to the nodes that answered its first canvass. If that timed out for all, the command names them as missed, and [none has the file](two-tests-on-a-busy-machine.md) until it is offered again.
+- A change of the cluster file is offered only to the nodes that answered its first canvass. If that timed out for all, the command names them as missed, and [none has the file](bugs/two-tests-on-a-busy-machine.md) until it is offered again.
 - A refused write-off can suggest one that names nodes which are up. It does say that they must be switched off, or have lost their data.
 - A lane asks for the free room on its disk itself, which could block on a network file system that hangs.
 - A stand-in keeps the lead, as a fourth voter, for as long as all the wanted nodes are sick. Payments go on.
-- After a step back, two write-offs are kept apart [only by chance](skips-from-one-term.md), which fails about once in 65,000.
-- Seconds after a starved leader has lost its group, a front can still [refuse a lone request](ever-later-leader.md) for a `slow_leader`.
+- After a step back, two write-offs are kept apart [only by chance](bugs/skips-from-one-term.md), which fails about once in 65,000.
+- Seconds after a starved leader has lost its group, a front can still [refuse a lone request](bugs/ever-later-leader.md) for a `slow_leader`.
 - `init` spreads the references over regions without a warning, although they need a round trip of under 8 ms.
-- By reading, two nodes that are over 1.2 s of round trip apart [make no new connection](slow-handshakes-in-the-simulator.md). The simulator has no such limit.
+- By reading, two nodes that are over 1.2 s of round trip apart [make no new connection](bugs/slow-handshakes-in-the-simulator.md). The simulator has no such limit.
 - A replica that asks for pre-votes at every tick can win them just before its time is up, and then wastes that election. That was seen three times in 18 simulated restarts with 36 groups, and changed the longest wait by under 40 ms.
 
 ## Left by a fix, by argument and with no test
 These could give a wrong answer, or lose data:
 
-- A leader is restored as its stock servers step back by as much, its follower's servers step later, and [the link back is slow by just that time](second-entry-after-a-step.md).
-- A machine is restored while enough of its referees are [restored or frozen by the same amount](proof-thrown-away.md#what-is-left). Across regions, a step can hide a restore of up to 300 ms.
-- A snapshot is taken just after a node [met a peer without its referees' word](peer-with-no-old-line.md#what-is-left), and a step hides its restore.
-- Both machines that told a time [come back on old disks](old-disk-begins-a-line.md#what-is-suspected), and the sources have stepped back.
-- A wrong counter and two steps hide the absence of a written-off node [whose referees are peers, from one whose are masters](step-that-both-missed.md). Or the two share that counter.
-- A folder moves to a machine whose counter runs fast while [the sources keep stepping forward](mark-that-outlived-its-life.md#what-is-left), and is released there before its old mark has expired.
+- A leader is restored as its stock servers step back by as much, its follower's servers step later, and [the link back is slow by just that time](bugs/second-entry-after-a-step.md).
+- A machine is restored while enough of its referees are [restored or frozen by the same amount](bugs/proof-thrown-away.md#what-is-left). Across regions, a step can hide a restore of up to 300 ms.
+- A snapshot is taken just after a node [met a peer without its referees' word](bugs/peer-with-no-old-line.md#what-is-left), and a step hides its restore.
+- Both machines that told a time [come back on old disks](bugs/old-disk-begins-a-line.md#what-is-suspected), and the sources have stepped back.
+- A wrong counter and two steps hide the absence of a written-off node [whose referees are peers, from one whose are masters](bugs/step-that-both-missed.md). Or the two share that counter.
+- A folder moves to a machine whose counter runs fast while [the sources keep stepping forward](bugs/mark-that-outlived-its-life.md#what-is-left), and is released there before its old mark has expired.
 
 These could stop a group or a node:
 
-- A disk [hangs on reads but still writes](quiet-hung-disk.md).
-- A written-off voter [catches up after 64 more elections](caught-up-and-written-off.md), and is not refilled until its folder is emptied.
+- A disk [hangs on reads but still writes](bugs/quiet-hung-disk.md).
+- A written-off voter [catches up after 64 more elections](bugs/caught-up-and-written-off.md), and is not refilled until its folder is emptied.
 
 ## Checks that are missing or weak
 - `.ci/run` plays only those episodes of the audit that judge no waits. `checkers/audit/at-once` plays all.
-- The simulator does a store's errands at once, so no seed crashes between an install and the batch behind it. [Stories](hang-during-an-install.md) check that nothing is said meanwhile.
-- No seed has been seen to reach a restored leader whose tail differs. [Stories](two-futures-of-a-term.md) do.
+- The simulator does a store's errands at once, so no seed crashes between an install and the batch behind it. [Stories](bugs/hang-during-an-install.md) check that nothing is said meanwhile.
+- No seed has been seen to reach a restored leader whose tail differs. [Stories](bugs/two-futures-of-a-term.md) do.
 - No real hypervisor has restored a machine. The rules for that rest on the simulator, and on real nodes whose counters are made to lose time.
 - No model has two write-offs that part, slow links between a restored machine and its peers, or the length of an absence.
 

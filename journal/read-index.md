@@ -3,7 +3,7 @@
 It was [taken back](#why-it-was-taken-back) once, and has [come back](#what-the-two-failures-were). [far-reads](far-reads.md) builds on it.
 
 ## The problem
-Since [two frozen machines](two-frozen-machines.md) served a stale read, a leader had committed an entry for each strong read. So a read waited for a majority's disks, and was slower than a transfer:
+Since [two frozen machines](bugs/two-frozen-machines.md) served a stale read, a leader had committed an entry for each strong read. So a read waited for a majority's disks, and was slower than a transfer:
 a median of 3.1 ms against 2.4 at 5,000/s, and of 7.2 against 6.2 at 120,000/s. The entry only showed that a majority still followed the leader, which they know without a disk.
 
 ## The options

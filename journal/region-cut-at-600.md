@@ -131,4 +131,4 @@ at times exactly the 80,000 a second of the lost region's client, and went on so
 holds two or three answers, so the thread spends itself on packets, its tries become overdue, and the retries keep all the connections in use. A client that is behind should
 fall back on a few nodes, since any node gives the right answer. It should be reproduced first, with a throttled client.
 
-It was, and the cause was another: see [starved-client](starved-client.md).
+It was, and the cause was another: see [starved-client](bugs/starved-client.md).

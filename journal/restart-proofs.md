@@ -4,7 +4,7 @@
 With one node of three down, neither can happen. A crash or an upgrade of a second node's *process* then stopped their shards until the first returned, or until an operator
 ran `release --accept-data-loss`. Among 600 machines one is always down, so this is no rare case. And the disk was perfectly good: the node only could not know that.
 
-Three later entries change what is said here: [written-off-restart.md](written-off-restart.md), [snapshot-then-restart.md](snapshot-then-restart.md) and [proof-thrown-away.md](proof-thrown-away.md).
+Three later entries change what is said here: [written-off-restart.md](bugs/written-off-restart.md), [snapshot-then-restart.md](bugs/snapshot-then-restart.md) and [proof-thrown-away.md](bugs/proof-thrown-away.md).
 
 ## The design
 
@@ -42,7 +42,7 @@ None of these was built.
 
 ## What cannot be told
 
-This now holds only where [no master remembers](counter-set-forward.md) the undone time.
+This now holds only where [no master remembers](bugs/counter-set-forward.md) the undone time.
 
 B and A confirm a transfer that C misses, and A goes down. B's machine, with its memory, is put back to a moment before that transfer, and its host sets the counter to the present.
 In the other run B's machine was paused at that moment, and there was no transfer. B and C see the same bytes in both. A node that is *running* in the snapshot has always had this limit, whatever the counter does,
@@ -54,8 +54,8 @@ We have not tried a real hypervisor's snapshots. The simulator and the model sta
 - A start that has a mark waits for its clock, for a second at most.
 - The two clocks may drift apart by 100 ms in eight minutes at the worst, so a process that was down for longer may have no proof. It then waits as before.
   After 500 s it has none, because [a release on another machine](reviews-of-replication.md#eighth-round) must be able to wait a mark out.
-- Under stock servers the referees are peers, and two counters can drift 100 ms apart in 250 s. The peer then [looks new](new-referees.md). Beside a dead voter, a process that was down meanwhile then recovers, and its groups wait for that voter or for `release`.
-  That falls short of the promised eight minutes: `known_bug_a_restart_after_minutes_of_drift_waits_for_a_dead_voter`. No mend was tried, since to allow for more drift [has hidden a restore](new-referees.md#found-later).
+- Under stock servers the referees are peers, and two counters can drift 100 ms apart in 250 s. The peer then [looks new](bugs/new-referees.md). Beside a dead voter, a process that was down meanwhile then recovers, and its groups wait for that voter or for `release`.
+  That falls short of the promised eight minutes: `known_bug_a_restart_after_minutes_of_drift_waits_for_a_dead_voter`. No mend was tried, since to allow for more drift [has hidden a restore](bugs/new-referees.md#found-later).
 - A mark takes one page of memory. `meridian down` removes a local cluster's, and any start removes those that have not been written for a day.
 
 ## How it was checked

@@ -321,7 +321,7 @@ A second reader then went through the changes since b8292828 to tests, oracles a
 
 | what changed | verdict |
 |---|---|
-| `low_bandwidth::a_lagging_node_is_not_handed_its_group_back`, from 3 s to 5 s | Looser. [The system is mended](ever-later-leader.md#the-word-that-waited-in-the-queue), and the limit is 3 s again, over the four old seeds and twelve more. |
+| `low_bandwidth::a_lagging_node_is_not_handed_its_group_back`, from 3 s to 5 s | Looser. [The system is mended](bugs/ever-later-leader.md#the-word-that-waited-in-the-queue), and the limit is 3 s again, over the four old seeds and twelve more. |
 | `slow_links::starved_nodes_far_apart…`, 10 s more for the leads | Looser. The old test is back and passes, since frames became shorter or its seed was retold. Other seeds were not tried. |
 | `old_disks::a_power_cut_during_a_drain…`, from 1 s to 6 s | The old test was wrong: the simulator takes up to 4 s to deliver a file, so the drain had not always begun. It has its 1 s again, and the nodes get the file at once. As it first was, with the file left to chance, the clocks still stop beside the dead node. |
 | Four stories of `frozen.rs` | The assertions that went switched the third clock off to test the holding of late frames, which is deleted. All that was asserted with every safeguard on is kept. Two had also lost their controls, which are back. |

@@ -27,7 +27,7 @@ the rule now also needs one that is over a second old. Seeds 0 to 100,000 pass, 
   rejoining peer's bar. If it and that peer alone committed the removal, the leader crashed before its own
   sync, and the peer came back on an old disk, those entries can be replaced. No transfer was confirmed on
   them, as a leader applies only what it has synced, but a follower might have served a past read from them.
-  (It was real, and worse: see [removed-voter](removed-voter.md).)
+  (It was real, and worse: see [removed-voter](bugs/removed-voter.md).)
 
 ## Changed fault tests
 | change | verdict |

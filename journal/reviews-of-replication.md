@@ -67,7 +67,7 @@ A, B and C restart together and hear each other. Their files want D in place of 
 
 The three cannot tell these apart. They must either stop in the first run, although every voter is up with a good disk, or lose the transfer in the second.
 They serve, so C counts as a bad disk until A has caught up, and the second run has two. That is narrower than "until it has been replaced", which the promise once said.
-That choice has since been [reversed](missed-move.md): a whole restart during any move waits for the new node, or for `meridian release`.
+That choice has since been [reversed](bugs/missed-move.md): a whole restart during any move waits for the new node, or for `meridian release`.
 
 Nothing made them wait even for a D that was up and merely slower to answer. They now give it five seconds. That is no guarantee, and the promise does not lean on it.
 
@@ -180,7 +180,7 @@ that have no replica. The entry was truly committed, so what the replica applies
 | A replica that was cut off still says that a node is lost, long after that was refilled | The refill's incarnation is with a good voter, whose report is needed too, and voids the word. **This was wrong:** see the [fourth round](#fourth-round). |
 
 *Suspected, not shown:* a file that wants a group back on its old nodes, and then elsewhere again before it has moved, lists those nodes as the last to be left. Their search then skips
-the nodes in between. The promises count such replicas as bad disks again, but a file that kept every departure could spare them that. It was real, and has [since been mended](wanted-again.md).
+the nodes in between. The promises count such replicas as bad disks again, but a file that kept every departure could spare them that. It was real, and has [since been mended](bugs/wanted-again.md).
 
 After the mends, three and five replicas on real processes each took 2,000 checked transfers a second for 120 s, in one run each, through 23 and 20 faults. A minority was lost while others restarted,
 and was released or written off. Founders were replaced, and came back on old disks beside a minority of old disks, with and without a restart of all. The cluster was whole after every fault.
@@ -493,7 +493,7 @@ each third time with every process killed. The first returned on its own, an old
 Every group became whole unaided, there was no violation, and every balance matched the journal. Three replicas missed nothing, and their longest wait was 7 s. Five missed 22,194 deadlines of 10 s, and confirmed nothing for a while after each of the two kills of every process.
 The code before the mend, in one run of 7 faults, also had a gap of over 10 s there, and missed 6,700. Why those restarts take so long was not found.
 
-Not tried: parted files on real processes. Noticed and not counted: after a write-off a stand-in can be the only voter, and no search asks it. Those written off count until the group is whole, so that is beyond the limit on disks. It has [since been mended](sole-stand-in.md).
+Not tried: parted files on real processes. Noticed and not counted: after a write-off a stand-in can be the only voter, and no search asks it. Those written off count until the group is whole, so that is beyond the limit on disks. It has [since been mended](bugs/sole-stand-in.md).
 
 ### The tests that were changed
 

@@ -373,7 +373,7 @@ A strong read under a blind majority has no machine in it that knows better.
 
 ## Round 9, at `b54a988`: five wrong answers, of which three were left open
 
-All that is called open from here on has since been mended, by [joining](two-time-lines.md) and by [saving a proof before it is used](unsaved-proof.md).
+All that is called open from here on has since been mended, by [joining](bugs/two-time-lines.md) and by [saving a proof before it is used](bugs/unsaved-proof.md).
 
 This round attacked round 8's two arguments. All proofs are simulated, and none was tried on real processes.
 

@@ -114,7 +114,7 @@ The busiest node led the merchant's wallet.
 
 In the two failures the misses were as many as that one client sends, and **it did not recover while the load lasted**. Its one thread had 80,000 requests a second for up to 600 connections,
 and was full even on the better host. The last row changed the host, so it does not show that cured. A change to retries that is in the last three rows is also a suspect, and has been taken out.
-[The journal](region-cut-at-600.md#a-client-that-collapsed) has more. The cause has since been [found and removed](starved-client.md), as shown in the simulator and against stand-ins for 600 nodes.
+[The journal](region-cut-at-600.md#a-client-that-collapsed) has more. The cause has since been [found and removed](bugs/starved-client.md), as shown in the simulator and against stand-ins for 600 nodes.
 
 ![The last of those runs, second by second](../docs/scale/region-cut.svg)
 
@@ -132,7 +132,7 @@ On 12 nodes in three regions at 20,000/s, no request was missed in any of these 
 - Reads of two other regions' wallets as of 1 s ago took 7 ms (p99 24), all from followers nearby †.
 - 60 node processes on one machine, in three regions at 30,000/s, with one paused for 7 s: nothing missed, p99 144 ms in one region and 160 in two (`ef4805a`).
 - **Simulated**, by `meridian sim --large`: 600 nodes, 2,000 groups, 120,000/s. The mean node sends 4,950 frames a second and the
-  busiest 6,202, or 77 and 93 when idle. p99 is 62 ms, also across regions, and a crash costs 1.0 s. [The run](large-run-of-lookups.md) takes about 5 minutes and 4 GB.
+  busiest 6,202, or 77 and 93 when idle. p99 is 62 ms, also across regions, and a crash costs 1.0 s. [The run](bugs/large-run-of-lookups.md) takes about 5 minutes and 4 GB.
 
 ## To repeat it
 

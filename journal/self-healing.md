@@ -50,7 +50,7 @@ The argument has three parts.
 | question | the answer, and why |
 |---|---|
 | Who keeps the time? | Nobody. Voters send each other digests every 2 s, so each lane knows when it last heard the node. A change of leader does not begin the wait again. A restart of the leader does. |
-| What is silence? | No frame that [names a new one of ours](deaf-voter.md). A node with a hung disk or no clock is not healed: it has alerts of its own. |
+| What is silence? | No frame that [names a new one of ours](bugs/deaf-voter.md). A node with a hung disk or no clock is not healed: it has alerts of its own. |
 | Is it only this node? | The leader pings the region, and does nothing if over a third of it, rounded up, is silent. |
 | Is there room? | The spare says. Its lane must have its share of memory for the wallets, and of free disk for twice the book, since a full disk stops a node. |
 | How fast? | A lane takes one stand-in at a time, and at most one a second. A node sends at most 128 MiB a second of copies, as before. |

@@ -1,6 +1,6 @@
 # Work takes time in the simulator
 
-**Problem.** The worst failures were of queues: waits of seconds in overload, and [a client that collapsed](starved-client.md). None could happen in a seed, because a turn took no time, and
+**Problem.** The worst failures were of queues: waits of seconds in overload, and [a client that collapsed](bugs/starved-client.md). None could happen in a seed, because a turn took no time, and
 the client, the relays and the node's threads were not simulated. So they were tuned on noisy hosts, and some could be seen only on 600 machines.
 
 ## Choices

@@ -55,7 +55,7 @@ that test failed and no other in the engine did.
 
 ## At full size
 `meridian sim --large`: 600 nodes, 2,000 groups, three regions 60 ms apart, 120,000 transfers a second between
-uniformly chosen wallets, each with a strong read. It took about 95 s, and there are [newer figures](large-run-of-lookups.md). **These are simulated figures:** a turn
+uniformly chosen wallets, each with a strong read. It took about 95 s, and there are [newer figures](bugs/large-run-of-lookups.md). **These are simulated figures:** a turn
 takes no time, nothing paces a lane, and frames are counted as the engine emits them, before any relay.
 
 | each second, mean (busiest) node | frames | bytes | syncs |

@@ -37,7 +37,7 @@ It could have fetched from any caller with a valid certificate, but it has no ad
 answer now says "I am behind", and the asker offers its own file. That is one more field and no more calls in a healthy cluster.
 A node that the newest file has retired is still asked by nobody.
 
-Both have since changed: see [parted twins](parted-twins.md) and [old files](old-files-never-offered.md).
+Both have since changed: see [parted twins](bugs/parted-twins.md) and [old files](bugs/old-files-never-offered.md).
 
 ## Not done
 - It goes by the nodes' weights, which are fixed, so across regions nothing moves work off a machine that is merely slow.

@@ -1,6 +1,6 @@
 # Two frozen machines misordered a transfer
 
-**How it showed.** Two machines were [frozen with their counters](two-frozen-machines.md), while the rest confirmed a transfer A. They woke, and gave a later transfer B a timestamp below A's.
+**How it showed.** Two machines were [frozen with their counters](bugs/two-frozen-machines.md), while the rest confirmed a transfer A. They woke, and gave a later transfer B a timestamp below A's.
 Either the freeze was under 100 ms, so that their frames did not seem late, or they were a majority of B's group and woke cut off.
 
 **The cause.** A stamp took two clocks, and both were behind alike. Until the two next hear a third machine or a master, they read the same as in a healthy cluster between two frames.
@@ -26,7 +26,7 @@ A region that is down to two machines pays as in the last row. Two machines that
 
 ## What is left
 
-**A region of under three machines** was left out at first, since a far third clock doubled its latency and broke two fault tests. It [now asks its masters](third-clock-from-a-master.md).
+**A region of under three machines** was left out at first, since a far third clock doubled its latency and broke two fault tests. It [now asks its masters](bugs/third-clock-from-a-master.md).
 
 **Three frozen machines** have the same two runs again (`limit_three_frozen_machines_misorder_the_transfers_of_two_clients`), and so has any fixed number.
 Only machines that any two transfers share keep the order however many are frozen, such as a majority of the cluster. Every transfer would ask those at its start and tell them at its end, and a shard with a majority of its own would stop without them.

@@ -12,7 +12,7 @@ So a false statement loses a transfer only if the one other copy is also silent,
 **What is not trusted.** A replica that had not rejoined before it stopped, since it may be half refilled. So a trusted start keeps the id under which it last rejoined, where others save 0, and a second power cut does not end the trust.
 Nor is a folder that has moved to another machine.
 
-**Write-offs.** A plain release [waits for a silent voter](second-group.md), which may have survived a write-off. That is just the wait which the switch is to end, so the operator must keep written-off nodes from starting unheard.
+**Write-offs.** A plain release [waits for a silent voter](bugs/second-group.md), which may have survived a write-off. That is just the wait which the switch is to end, so the operator must keep written-off nodes from starting unheard.
 
 **The model** is `RELEASES` in `models/rejoin.pml`, which releases any replica on a good disk at any time. The seeds do not draw the switch, since their faults put disks back.
 

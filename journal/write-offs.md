@@ -64,7 +64,7 @@ The story is `a_refused_write_off_does_not_take_back_a_release`, which failed be
 
 ## The three exceptions for replaced replicas
 
-The promises once counted a replaced replica as a bad disk in three cases. [The first](missed-move.md) and [the third](wanted-again.md) are gone, and [the second](old-files-search.md) is narrower. A limit is allowed only where two runs look alike.
+The promises once counted a replaced replica as a bad disk in three cases. [The first](bugs/missed-move.md) and [the third](bugs/wanted-again.md) are gone, and [the second](bugs/old-files-search.md) is narrower. A limit is allowed only where two runs look alike.
 
 | case | its two runs |
 |---|---|

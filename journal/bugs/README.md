@@ -1,0 +1,320 @@
+# Bugs
+
+One entry each: how it showed, the cause, the fix, its cost and the test. Read the first of an area first, since many of the rest were found in its fix.
+† marks an entry that left something open when it was written. The [known issues](../../docs/known-issues.md) list what is open now.
+[costs-of-the-fixes](../costs-of-the-fixes.md) gathers the costs, and [the journal](../README.md) has the decisions.
+
+## Money and commits
+- [rider-circle](rider-circle.md): two riders that waited for each other.
+- [false-overflow](false-overflow.md): payments that were called an overflow.
+- [rich-payer-fills-a-wallet](rich-payer-fills-a-wallet.md): a rich payer's offers could hold up payments to a wallet.
+- [rejected-too-late](rejected-too-late.md): a transfer that was sent again and again was always rejected too late.
+- [rejection-of-an-older-try](rejection-of-an-older-try.md): on slow disks the clients never passed a rejection on.
+- [breach-that-the-leader-missed](breach-that-the-leader-missed.md) †: a breach that only the followers had found did not stop the group.
+- [two-bits-in-balances](two-bits-in-balances.md): two flipped bits in balances could cancel.
+- [misfit-messages](misfit-messages.md): a peer's request that ended a node.
+- [rejection-across-regions](rejection-across-regions.md) †: on slow disks across regions a rejection did not reach its caller.
+- [bounded-entries](bounded-entries.md): one entry larger than a frame, which stopped its group for good.
+- [denials](denials.md): why a lease cannot say that a transfer has no outcome.
+
+## The store
+- [two-bits-in-a-filter](two-bits-in-a-filter.md): two flipped bits in a filter paid a transfer twice.
+- [forged-frames](forged-frames.md): a payer's bytes passed for frames of the log.
+- [altered-log-name](altered-log-name.md): a start deleted a log file whose name had been altered.
+- [failed-write-is-not-damage](failed-write-is-not-damage.md): a failed write was taken for damage.
+- [log-scrub](log-scrub.md): rot in the log was found only by the next start.
+- [dear-retries](dear-retries.md): retries of one old transfer stalled every payer.
+- [descriptors-for-runs](descriptors-for-runs.md): runs could take the descriptors that the log needs.
+- [private-files](private-files.md): every local user could read the ledger.
+- [hang-during-an-install](hang-during-an-install.md): a disk that hung during an install paused its node.
+- [copy-with-a-spoilt-prefix](copy-with-a-spoilt-prefix.md): a copy with a spoilt prefix never ended.
+- [repair-cut-link](repair-cut-link.md): no repair crossed a cut link.
+- [copy-from-a-wrong-follower](copy-from-a-wrong-follower.md) †: a copy of a wrong follower outvoted a right leader.
+- [copies-are-no-votes](copies-are-no-votes.md): a copy and its source count as one vote, and the loser's book is kept.
+- [slow-disk-no-repair](slow-disk-no-repair.md): no repair finished on a slow disk under load.
+- [first-checkpoint-hangs](first-checkpoint-hangs.md): a leader whose first checkpoint hung blocked a move.
+
+## The references, and one machine's clock
+For the rules as they stand, see [clock.md](../../docs/clock.md#the-references).
+- [references-wrong-in-turn](references-wrong-in-turn.md): two references that were wrong in turn made two time lines.
+- [corrected-references-old-answer](corrected-references-old-answer.md): a corrected reference's old answer outvoted a right one.
+- [wide-standby-followed-a-frozen-reference](wide-standby-followed-a-frozen-reference.md): a standby with a wide interval followed a frozen reference.
+- [unseen-drift-added-up](unseen-drift-added-up.md): a drift that was not seen added up beyond its limit.
+- [cold-start-a-year-ahead](cold-start-a-year-ahead.md): a cold start set time a year ahead.
+- [flipped-bit-in-a-references-file](flipped-bit-in-a-references-file.md): one flipped bit in a reference's file stopped time for good.
+- [backing-a-useless-reference](backing-a-useless-reference.md): two sound references went on backing a useless one.
+- [active-reference-with-one-link](active-reference-with-one-link.md): an active reference with one good link stopped all payments.
+- [standbys-that-waited-for-each-other](standbys-that-waited-for-each-other.md): two standby references waited for each other.
+- [drift-behind-a-slow-path](drift-behind-a-slow-path.md): a drift behind a slow path made nodes refuse.
+- [drift-that-keeps-the-lead-moving](drift-that-keeps-the-lead-moving.md): a drift behind a slow path kept the lead moving.
+- [standby-beside-a-far-host](standby-beside-a-far-host.md): a far host with a wrong counter left the sound standby too wide.
+- [stale-rise](stale-rise.md): an old step forward stayed recent.
+- [jump-hidden-by-a-wide-agreement](jump-hidden-by-a-wide-agreement.md): a wide agreement hid a jump of the counter.
+- [cloned-reference](cloned-reference.md): a clone of a running reference made a second line.
+
+## Order across a step of the sources, or a freeze
+For the rules as they stand, see [Joining](../../docs/design.md#joining).
+- [two-time-lines](two-time-lines.md): two time lines served at once.
+- [two-frozen-machines](two-frozen-machines.md): two frozen machines served a stale strong read.
+- [third-clock-from-a-master](third-clock-from-a-master.md): so did two that were a whole region.
+- [invalid-and-short](invalid-and-short.md): a decline hid that a transfer was invalid.
+- [gaps-in-joining](gaps-in-joining.md) †: a way past joining that is open.
+- [unsaved-proof](unsaved-proof.md): a node forgot how far time had come.
+- [short-step-unsaved](short-step-unsaved.md): a short step forward was served before it was saved.
+- [now-beyond-its-stamp](now-beyond-its-stamp.md): `Now` told a time that no disk covered.
+- [small-step-after-a-restart](small-step-after-a-restart.md): nodes that restarted did not see a small step.
+- [retired-late-region](retired-late-region.md): a retired node bore out the old line.
+- [time-told-by-two](time-told-by-two.md): a time that only two missing machines told was forgotten.
+- [brief-return](brief-return.md): a brief return to the old line outlasted the wait for missing machines.
+- [file-that-a-quorum-missed](file-that-a-quorum-missed.md): a quorum that had missed a new cluster file forgot a time.
+- [old-disk-begins-a-line](old-disk-begins-a-line.md): a node on an old disk began a line below what had been said.
+- [proof-heard-late](proof-heard-late.md): an old disk was trusted for a proof that it had heard too late.
+- [release-of-an-old-clock](release-of-an-old-clock.md): a release let a clock trust an old disk, although its replicas refused.
+- [drained-tellers](drained-tellers.md) †: draining two missing machines forgot a time.
+- [four-seeds](four-seeds.md): retired nodes resumed on a line that the others had left, and the simulator damaged more than it meant to.
+- [forgetful-sponsors](forgetful-sponsors.md): a sponsor that forgets lets the time go back.
+- [operator-and-the-founding-entry](operator-and-the-founding-entry.md) †: the simulated operator passed over a replica that had only the founding entry.
+- [step-in-a-quick-answer](step-in-a-quick-answer.md): a step hid in a quick answer between near regions.
+
+## Clocks that did not serve
+- [time-far-ahead](time-far-ahead.md): a step far forward and back stopped all payments until that time.
+- [stopped-after-a-long-cut](stopped-after-a-long-cut.md): a long cut beside a lost majority stopped every group for good.
+- [successors-not-started](successors-not-started.md): draining every node before the new ones were started stopped all payments.
+- [no-sponsor-after-a-step](no-sponsor-after-a-step.md) †: after a step beside a lost disk, the clocks wait for retired nodes.
+- [bar-with-no-vote](bar-with-no-vote.md): a node that got no vote stayed below its bar for good.
+- [lane-below-a-rising-bar](lane-below-a-rising-bar.md): a lane stayed below a bar that another lane kept raising.
+- [polls-that-kept-a-queue](polls-that-kept-a-queue.md) †: starved nodes kept their own queue full, and never joined.
+- [undone-step-on-wide-clocks](undone-step-on-wide-clocks.md) †: a step that was undone stopped a wide clock for six seconds.
+
+## A restored machine that went unnoticed
+For the rules as they stand, see [Restored machines](../../docs/design.md#restored-machines).
+- [snapshot-then-restart](snapshot-then-restart.md) †: a restored snapshot of a running node.
+- [restored-without-a-time](restored-without-a-time.md): a machine that had never told the time missed its restore.
+- [restored-voter-late-frames](restored-voter-late-frames.md): a restored voter took frames that were as late as it was.
+- [counter-set-forward](counter-set-forward.md) †: a restore whose host sets the counter forward.
+- [forgetful-peers](forgetful-peers.md): peers that had restarted hid a counter set forward.
+- [stale-tallies](stale-tallies.md) †: a stale file of tallies passed for a full memory.
+- [counter-that-catches-up](counter-that-catches-up.md) †: a counter that catches up passed a restore off as a step.
+- [waits-for-a-referee](waits-for-a-referee.md): two waits that stop a second entry, and a group with it.
+- [peer-with-no-old-line](peer-with-no-old-line.md): a peer that knew of no old line got a restored machine's vote.
+- [meeting-a-peer](meeting-a-peer.md): three faults in how a lane meets a peer.
+- [first-mark-id](first-mark-id.md): a peer's reboot went unnoticed if its earlier mark id was unknown.
+- [new-referees](new-referees.md) †: referees with nothing to compare let a restore pass for a step.
+- [restart-after-a-hidden-restore](restart-after-a-hidden-restore.md): a restart got round the meeting of a peer.
+- [small-steps](small-steps.md): steps that were too small to be a break hid a restore.
+- [vague-dates](vague-dates.md) †: a machine that had long had no time hid a restore.
+
+## What a restored machine said and logged
+- [two-futures-of-a-term](two-futures-of-a-term.md) †: a restored leader logs a second entry for one place.
+- [restored-leader-answers-inquiry](restored-leader-answers-inquiry.md): a restored leader called a confirmed transfer aborted.
+- [reused-attempt-serials](reused-attempt-serials.md): one transfer's debit was committed with another's credit.
+- [reused-call-ids](reused-call-ids.md): a restored node gave a caller another's answer.
+- [reused-frame-numbers](reused-frame-numbers.md): an acknowledgement from an undone time committed a second entry.
+- [reused-incarnations](reused-incarnations.md): one snapshot that was restored twice took the same incarnation.
+- [reused-witness-rounds](reused-witness-rounds.md): a reading from an undone time passed for a second clock.
+- [undated-last-frame](undated-last-frame.md): the last frame of a stream let a restored leader's entry pass.
+- [second-entry-on-time](second-entry-on-time.md) †: a leader whose counter was set forward sent its second entry on time.
+- [second-entry-after-a-step](second-entry-after-a-step.md): an equal step back let a restored leader's entry pass.
+- [old-line-behind-a-delay](old-line-behind-a-delay.md): a delay hid the old line from a restored leader.
+- [old-line-after-a-reboot](old-line-after-a-reboot.md): a follower that had rebooted told too low an old line.
+- [check-before-a-jump-back](check-before-a-jump-back.md): a jump back made an old answer of the masters pass for a new one.
+- [held-frames-of-many-peers](held-frames-of-many-peers.md): held frames had no limit but one for each peer.
+- [tail-in-a-checkpoint](tail-in-a-checkpoint.md): a restored leader's entries were compared with an empty log.
+- [forgotten-tail](forgotten-tail.md): a former leader forgot a confirmed transfer.
+- [checkpoint-within-a-tail](checkpoint-within-a-tail.md): a checkpoint from within a restored leader's tail was not compared.
+- [compared-too-early](compared-too-early.md): a restored leader compared its tail too early.
+- [tail-on-a-stand-in](tail-on-a-stand-in.md): a restored leader did not compare its tail with a stand-in's.
+- [second-entry-committed-by-a-report](second-entry-committed-by-a-report.md): a report could commit a restored leader's second entries.
+- [second-entry-that-nobody-contradicts](second-entry-that-nobody-contradicts.md): a restored leader kept a second entry that no peer contradicted.
+- [second-entry-beside-a-reboot](second-entry-beside-a-reboot.md) †: a restored leader that rebooted with a peer kept its second entry.
+- [release-of-a-restored-leader](release-of-a-restored-leader.md) †: a release of a restored leader kept its second entry.
+- [tail-between-write-offs](tail-between-write-offs.md): a second write-off lost a tail that the first had dropped.
+- [uncounted-entries](uncounted-entries.md): a write-off passed over entries that a former leader had dropped as uncounted.
+- [two-former-leaders](two-former-leaders.md): two former leaders left a write-off to each other.
+
+## Stops that came of guarding against restores
+- [proof-thrown-away](proof-thrown-away.md) †: a good proof that was thrown away.
+- [proof-beside-a-hung-disk](proof-beside-a-hung-disk.md): a restart beside a hung disk gave up its proof.
+- [marked-file-given-up](marked-file-given-up.md): a mark that named a file which was gone.
+- [a-doubt-that-never-settled](a-doubt-that-never-settled.md): a doubt that never settled spoiled every later step.
+- [slow-answer-spoils-a-lead](slow-answer-spoils-a-lead.md): one slow answer of a referee stopped a group at the next step.
+- [slow-referees](slow-referees.md) †: peers that are far away bear out no step.
+- [peer-down-during-a-step](peer-down-during-a-step.md) †: a peer that was down during a step could not bear it out.
+- [silent-masters-after-a-step](silent-masters-after-a-step.md): silent masters after a step forward stopped a group.
+- [old-line-heard-long-ago](old-line-heard-long-ago.md): a node gave up its proof just before it was borne out.
+- [question-lost-at-a-step](question-lost-at-a-step.md): a step forward lost the first question to the referees.
+- [votes-dropped-after-a-step](votes-dropped-after-a-step.md): a step forward paused callers for over a second.
+- [elections-after-a-step](elections-after-a-step.md) †: under stock servers, payments wait for elections after a step.
+- [step-back-on-slow-links](step-back-on-slow-links.md): a step back stopped a cluster with slow links.
+- [jump-back-on-slow-links](jump-back-on-slow-links.md): a counter that jumped back left its node deaf on slow links.
+- [restored-node-unheard](restored-node-unheard.md): a restored node was not heard.
+- [skipped-in-the-undone-time](skipped-in-the-undone-time.md): a restored node was never heard again.
+- [flipped-bit-in-a-tally](flipped-bit-in-a-tally.md): one flipped bit in one master's tallies held every group.
+
+## Old disks and old cluster files
+For the rules as they stand, see [Moving](../../docs/design.md#moving).
+- [missed-move](missed-move.md): a start gave up on the node that its group had moved to.
+- [removed-stand-in](removed-stand-in.md): a stand-in that had been removed voted again.
+- [sole-stand-in](sole-stand-in.md): no search asked a stand-in that was the only voter.
+- [wanted-again](wanted-again.md): replaced replicas served when the file wanted their nodes again.
+- [reverted-past-a-spare](reverted-past-a-spare.md): machines that were put back to snapshots asked no spare.
+- [old-files-never-offered](old-files-never-offered.md): a node with an old cluster file was never offered the new one.
+- [old-files-search](old-files-search.md): restored hosts formed a group before a newer file could reach them.
+- [delayed-second-answer](delayed-second-answer.md): a delayed answer passed for a fresh one.
+- [old-files-wider](old-files-wider.md) †: restored hosts formed a second group where waiting would have helped.
+- [masters-remember-the-epoch](masters-remember-the-epoch.md) †: restored hosts formed a second group, although their masters knew better.
+- [waits-for-retired](waits-for-retired.md): a group waited for a node that had been retired properly.
+- [power-cut-during-a-drain](power-cut-during-a-drain.md) †: a power cut during a drain waited for a node that was retired long before.
+- [mark-that-outlived-its-life](mark-that-outlived-its-life.md) †: a wrong counter kept a mark alive for longer than a release waits.
+- [removed-voter](removed-voter.md): a voter that committed its own removal, and took commits with it.
+- [needless-search](needless-search.md): a start searched for a group that could not have moved.
+
+## Write-offs that left two groups, or passed over a copy
+For the rules as they stand, see [The operator's word](../../docs/design.md#operator-commands).
+- [written-off-restart](written-off-restart.md): written-off nodes that were started again.
+- [write-off-notice](write-off-notice.md): a write-off through the API gave no notice.
+- [brief-restarts](brief-restarts.md): brief restarts added up to an absence that could have been written off.
+- [hidden-absence](hidden-absence.md): one wrong counter hid an absence, and the written-off formed a second group.
+- [freeze-in-an-absence](freeze-in-an-absence.md): a release let written-off nodes form a second group.
+- [release-of-the-written-off](release-of-the-written-off.md): a release let written-off nodes form a second group.
+- [release-after-a-lost-proof](release-after-a-lost-proof.md): a release was refused to two nodes that had been down together for a moment.
+- [sole-voter-released](sole-voter-released.md): a sole voter was its own backer.
+- [learner-beside-a-voter](learner-beside-a-voter.md): a second group beside a learner that had taken over.
+- [hold-write-off](hold-write-off.md): a write-off that passed over a better copy.
+- [survivor-on-a-retired-node](survivor-on-a-retired-node.md): written-off voters did not wait for a survivor on a retired node.
+- [survivor-retired-afterwards](survivor-retired-afterwards.md): retiring a survivor hid it from those that it had taken over from.
+- [written-off-in-turn](written-off-in-turn.md) †: a survivor that was written off in turn came back and led.
+- [passed-without-a-change](passed-without-a-change.md): a survivor that was written off in turn led beside replicas that it had never known.
+- [skips-from-one-term](skips-from-one-term.md): two write-offs that skipped from one term passed for one history.
+- [term-of-a-forgotten-takeover](term-of-a-forgotten-takeover.md): the term of a forgotten takeover.
+- [step-that-a-counter-hides](step-that-a-counter-hides.md): a counter hid a step back, and with it an absence.
+- [step-that-both-missed](step-that-both-missed.md): two written-off nodes both missed a step back.
+- [second-group](second-group.md): written-off voters went on by a census, beside a survivor.
+
+## What a write-off left behind
+- [rider-after-write-off](rider-after-write-off.md): a write-off that cost a whole group.
+- [prepares-after-write-off](prepares-after-write-off.md): Prepares that stayed open after a write-off.
+- [abort-after-write-off](abort-after-write-off.md): an aborted transfer that a write-off confirmed.
+- [missed-abort](missed-abort.md) †: a write-off posted a transfer twice.
+- [terms-that-go-back](terms-that-go-back.md): a group whose terms had gone back could not pay into others.
+- [learner-after-write-off](learner-after-write-off.md): a learner ignored its leader for ever after a write-off.
+- [damaged-learner-after-write-off](damaged-learner-after-write-off.md): a damaged learner kept its node from being filled after a write-off.
+- [given-up-under-a-new-id](given-up-under-a-new-id.md): a learner took commits that were given up along to a higher id.
+- [learner-that-nobody-named](learner-that-nobody-named.md): a learner that the survivor never knew lost what a write-off gave up.
+- [caught-up-and-written-off](caught-up-and-written-off.md): a written-off voter that had caught up was never refilled.
+- [own-write-off](own-write-off.md) †: a replica that had applied its own write-off ignored its group for good.
+- [survivor-that-was-written-off](survivor-that-was-written-off.md) †: a survivor that its own log had written off kept the only copy, and then set it aside.
+- [survivor-under-a-new-id](survivor-under-a-new-id.md): a survivor waited for the vote of its own former self.
+- [leader-that-was-to-be-removed](leader-that-was-to-be-removed.md) †: a survivor ignored a leader that it had yet to remove.
+
+## Changing the cluster
+- [parted-twins](parted-twins.md): two hosts were given one node number.
+- [relays-behind](relays-behind.md): relays that lacked a new epoch joined nodes whose files had parted.
+- [parted-leaders](parted-leaders.md) †: parted cluster files kept two leaders apart.
+- [unknown-is-not-unfit](unknown-is-not-unfit.md): a leader without a clock kept its group from nodes that a parted file lacks.
+- [mended-to-a-lower-epoch](mended-to-a-lower-epoch.md): mending parted files could leave a group unable to move.
+- [edited-shards](edited-shards.md): a node started on an edited `shards`.
+- [drain-no-room](drain-no-room.md): a drain ran the remaining nodes out of memory.
+- [move-to-a-full-disk](move-to-a-full-disk.md): a move ended a node whose disk was full.
+- [no-room-no-healing](no-room-no-healing.md): the rule for room kept groups from healing.
+- [stays-on-one-machine](stays-on-one-machine.md): groups kept a majority on one machine.
+- [huge-epoch](huge-epoch.md): a cluster file could have any epoch.
+- [unreadable-vote](unreadable-vote.md): one odd vote could block every later change.
+- [change-too-long-to-pass-on](change-too-long-to-pass-on.md): a short change could make a cluster file of any length.
+
+## Commands that misled or refused
+- [whole-while-cut-off](whole-while-cut-off.md): a group was called whole while a voter was cut off.
+- [status-no-witness](status-no-witness.md): status counted no shard as stopped while none could commit.
+- [health-without-a-witness](health-without-a-witness.md): the health check passed on a leader that had no witness.
+- [write-off-omits](write-off-omits.md): a write-off that succeeded beside groups with no leader.
+- [same-address](same-address.md): a successor answered for the node that it had replaced.
+- [retired-tellers](retired-tellers.md): a write-off was refused after every old node had been replaced.
+- [write-off-before-the-answers](write-off-before-the-answers.md): a retired node refused a write-off of nodes that were up and empty.
+- [write-off-beside-a-retired-host](write-off-beside-a-retired-host.md): a write-off that had worked was reported as failed.
+- [write-off-on-a-lone-machine](write-off-on-a-lone-machine.md): a write-off on the last machine seemed to fail, and its peers could not be replaced.
+- [write-off-without-a-clock](write-off-without-a-clock.md): a write-off gave a false reason for its failure.
+- [removed-replicas-term](removed-replicas-term.md): a write-off that had worked was reported to have failed.
+- [rebalance-beside-a-change](rebalance-beside-a-change.md): `rebalance` called a sound cluster file faulty.
+- [huge-arguments](huge-arguments.md): huge numbers on the command line ended in a panic.
+- [start-limit](start-limit.md): systemd could give up on a node.
+- [advice-that-misled](advice-that-misled.md): four messages of the commands misled.
+- [release-by-a-few](release-by-a-few.md): a release that succeeded beside groups with no leader.
+
+## Slow disks
+- [slow-disks-stop](slow-disks-stop.md): slow disks stopped all commits.
+- [slow-disks-full-log](slow-disks-full-log.md) †: slow disks that kept up counted as full.
+- [silent-slow-follower](silent-slow-follower.md): a leader gave up on followers that were only slow.
+- [slow-votes](slow-votes.md): candidates on slow disks gave up just before their votes came.
+- [elections-on-idle-slow-disks](elections-on-idle-slow-disks.md): an idle group on slow disks wasted elections, and lost its leaders.
+- [deaf-voter-with-a-quick-disk](deaf-voter-with-a-quick-disk.md): a deaf voter's quick disk kept a group from having a leader.
+- [slow-return-beside-a-hung-disk](slow-return-beside-a-hung-disk.md): a group stayed down after its majority was back.
+- [split-vote-after-a-hang](split-vote-after-a-hang.md): a split vote waited for a disk that no longer hung.
+- [split-vote-far-apart](split-vote-far-apart.md) †: far-apart voters on slow disks split their vote.
+- [quiet-hung-disk](quiet-hung-disk.md): a quiet leader kept its groups on a hung disk.
+- [freed-for-a-learner](freed-for-a-learner.md) †: a voter that a write-off had freed showed the same wait.
+
+## Failover and cut links
+- [killed-again](killed-again.md): a kill soon after a pause cost more than promised.
+- [restart-backlog](restart-backlog.md): a restart beside a dead node cost seconds more than promised.
+- [election-after-a-restart](election-after-a-restart.md): after a restart beside a dead node, elections waited for timers.
+- [ring-across-regions](ring-across-regions.md): a ring across regions cost more than promised.
+- [election-across-a-healing-cut](election-across-a-healing-cut.md): a ring across regions still cost more than promised.
+- [result-for-a-silent-leader](result-for-a-silent-leader.md): a strong read outwaited a ring, for a result that was never sent.
+- [deaf-leader](deaf-leader.md): lanes went on asking a leader that heard nothing.
+- [deaf-voter](deaf-voter.md): a node that heard nothing got no stand-in.
+- [slow-names](slow-names.md): slow name servers stopped every new connection.
+- [two-nodes-cut-off](two-nodes-cut-off.md): clients went to and fro between two nodes that were cut off.
+- [last-known-node](last-known-node.md): a client with an old cluster file depended on the last node that it knew, and now learns of others.
+- [slow-answer-slows-a-failover](slow-answer-slows-a-failover.md) †: one slow answer made a later failover slow.
+- [returning-follower](returning-follower.md): a follower that came back and got nothing for 48 s.
+- [starved-client](starved-client.md): why a client of 600 nodes fell behind for good, and the one line that cured it.
+
+## Sick and overloaded nodes
+For the rules as they stand, see [policy.md](../../docs/policy.md#a-sick-node).
+- [starved-never-sick](starved-never-sick.md): a badly starved node never said that it was sick.
+- [ever-later-leader](ever-later-leader.md) †: a node whose frames were ever later stopped the others.
+- [starved-payers-test](starved-payers-test.md): a few starved payers blocked a merchant's reads.
+- [worst-symptom](worst-symptom.md): a starved node kept its leads across regions.
+- [one-lane-left-well](one-lane-left-well.md): one lane of a node that lost packets stayed well, and got its group back.
+- [blamed-for-a-common-pause](blamed-for-a-common-pause.md): one node was blamed when their host paused them all.
+- [pause-on-a-long-link](pause-on-a-long-link.md): one pause made a distant node sick.
+- [sick-after-overload](sick-after-overload.md): the last node to recover from an overload fell sick.
+- [lending-stopped-early](lending-stopped-early.md): an overloaded lane stopped lending while it was still late.
+- [quiet-window](quiet-window.md): one quiet window made a lane with a hot group lend its others.
+- [distance-taken-for-delay](distance-taken-for-delay.md): far regions were taken for an overload.
+- [overload-taken-for-distance](overload-taken-for-distance.md): an overload was taken for distance.
+
+## Callers
+For the rules as they stand, see [api.md](../../docs/api.md#limits).
+- [stranger-memory](stranger-memory.md): a stranger could run a node out of memory.
+- [stranger-log](stranger-log.md): a stranger could fill the log.
+- [stranger-starves](stranger-starves.md): strangers kept new payers out.
+- [greeting-floods](greeting-floods.md) †: a flood of greetings kept out a payer that the node had never seen.
+- [pinned-frames](pinned-frames.md): one connection could make a node keep any amount of memory.
+- [decoded-larger](decoded-larger.md): messages grew far beyond their charge when they were decoded.
+- [peaks-that-added-up](peaks-that-added-up.md) †: three tokens cost a node more than 2.5 GiB.
+- [forgotten-streams](forgotten-streams.md): a caller that left could abort a development build, and HTTP/2 kept its cancelled calls.
+- [offered-files](offered-files.md): cluster files that an operator offered could use any amount of memory.
+- [operators-lists](operators-lists.md): an operator's long list was logged whole.
+- [wide-lockout](wide-lockout.md): a burst of wide transfers locked its token out.
+- [bursts-of-calls](bursts-of-calls.md): short calls that began together all went the long way.
+- [late-messages](late-messages.md): the two ways of a unary call differed.
+- [silent-long-answers](silent-long-answers.md) †: a long answer was silent while it waited for its timestamp.
+- [timestamp-named-too-soon](timestamp-named-too-soon.md): a long answer named a timestamp that had not passed.
+- [totals-for-every-audit](totals-for-every-audit.md): an auditor could run a node out of memory with audits of many currencies.
+- [file-for-every-caller](file-for-every-caller.md): an auditor could run a node out of memory by asking for a long cluster file.
+- [one-line-for-all-audits](one-line-for-all-audits.md): an auditor's flood could hold up an operator's audit.
+
+## Faults in the checks themselves
+- [model-of-the-log](model-of-the-log.md): the simulator's model followed the wrong log after a crash.
+- [seeds-lost-a-safeguard](seeds-lost-a-safeguard.md): the seeds no longer missed a safeguard.
+- [erasure-of-a-tail](erasure-of-a-tail.md): the check of erasures objected to a dropped tail.
+- [slow-handshakes-in-the-simulator](slow-handshakes-in-the-simulator.md): simulated nodes hung up on their own slow handshakes.
+- [large-run-of-lookups](large-run-of-lookups.md): the simulation of 600 nodes did not end.
+- [lossy-alike-test](lossy-alike-test.md): a test demanded that lost packets never cause an election.
+- [two-tests-on-a-busy-machine](two-tests-on-a-busy-machine.md): two cluster tests that failed on a busy machine.
+- [chaos-met-a-wait](chaos-met-a-wait.md) †: a long run of `chaos` ended at a wait for an operator.
+- [start-beside-a-dying-process](start-beside-a-dying-process.md): a start just after a kill could not bind the fault port.
+- [audit-met-new-waits](audit-met-new-waits.md): two steps of the audit did not allow for new waits.
+- [pages-from-a-starved-node](pages-from-a-starved-node.md) †: a seed's own client kept asking a starved node.
+- [check-and-a-deposed-leader](check-and-a-deposed-leader.md) †: the check of write-offs objected to a deposed leader.
