@@ -4,7 +4,6 @@ mod features;
 mod full_batches;
 mod races;
 mod restarts;
-mod upgrade;
 
 use meridian_model::*;
 use meridian_sim::{CallId, Fault, Options, Shape, World};

@@ -29,7 +29,6 @@ public record Operation(
   public enum Status {
     OPEN,
     DEBITS_FROZEN,
-    CREDITS_FROZEN,
     FROZEN,
     CLOSED
   }
