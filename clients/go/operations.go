@@ -79,10 +79,11 @@ type Status = pb.WalletStatus
 
 // The statuses of a wallet. Closed is for good, and needs a wallet with nothing posted or held.
 const (
-	Open         = pb.WalletStatus_WALLET_STATUS_OPEN
-	DebitsFrozen = pb.WalletStatus_WALLET_STATUS_DEBITS_FROZEN
-	Frozen       = pb.WalletStatus_WALLET_STATUS_FROZEN
-	Closed       = pb.WalletStatus_WALLET_STATUS_CLOSED
+	Open          = pb.WalletStatus_WALLET_STATUS_OPEN
+	DebitsFrozen  = pb.WalletStatus_WALLET_STATUS_DEBITS_FROZEN
+	CreditsFrozen = pb.WalletStatus_WALLET_STATUS_CREDITS_FROZEN
+	Frozen        = pb.WalletStatus_WALLET_STATUS_FROZEN
+	Closed        = pb.WalletStatus_WALLET_STATUS_CLOSED
 )
 
 // Details are what a lookup, the journal and the feed add for anything but a plain transfer.

@@ -34,7 +34,8 @@ const (
 	WalletStatus_WALLET_STATUS_DEBITS_FROZEN WalletStatus = 2
 	WalletStatus_WALLET_STATUS_FROZEN        WalletStatus = 3
 	// For good. A wallet closes only with nothing posted or held.
-	WalletStatus_WALLET_STATUS_CLOSED WalletStatus = 4
+	WalletStatus_WALLET_STATUS_CLOSED         WalletStatus = 4
+	WalletStatus_WALLET_STATUS_CREDITS_FROZEN WalletStatus = 5
 )
 
 // Enum value maps for WalletStatus.
@@ -45,13 +46,15 @@ var (
 		2: "WALLET_STATUS_DEBITS_FROZEN",
 		3: "WALLET_STATUS_FROZEN",
 		4: "WALLET_STATUS_CLOSED",
+		5: "WALLET_STATUS_CREDITS_FROZEN",
 	}
 	WalletStatus_value = map[string]int32{
-		"WALLET_STATUS_UNSPECIFIED":   0,
-		"WALLET_STATUS_OPEN":          1,
-		"WALLET_STATUS_DEBITS_FROZEN": 2,
-		"WALLET_STATUS_FROZEN":        3,
-		"WALLET_STATUS_CLOSED":        4,
+		"WALLET_STATUS_UNSPECIFIED":    0,
+		"WALLET_STATUS_OPEN":           1,
+		"WALLET_STATUS_DEBITS_FROZEN":  2,
+		"WALLET_STATUS_FROZEN":         3,
+		"WALLET_STATUS_CLOSED":         4,
+		"WALLET_STATUS_CREDITS_FROZEN": 5,
 	}
 )
 
@@ -1585,13 +1588,14 @@ const file_meridian_v1_operations_proto_rawDesc = "" +
 	"\x04hold\x18\x01 \x01(\v2\x15.meridian.v1.IdentityR\x04hold\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x10R\x06amount\x12\x1d\n" +
 	"\n" +
-	"expires_at\x18\x03 \x01(\x10R\texpiresAt*\x9a\x01\n" +
+	"expires_at\x18\x03 \x01(\x10R\texpiresAt*\xbc\x01\n" +
 	"\fWalletStatus\x12\x1d\n" +
 	"\x19WALLET_STATUS_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12WALLET_STATUS_OPEN\x10\x01\x12\x1f\n" +
 	"\x1bWALLET_STATUS_DEBITS_FROZEN\x10\x02\x12\x18\n" +
 	"\x14WALLET_STATUS_FROZEN\x10\x03\x12\x18\n" +
-	"\x14WALLET_STATUS_CLOSED\x10\x04B)Z'meridian.example/meridian/clients/go/pbb\x06proto3"
+	"\x14WALLET_STATUS_CLOSED\x10\x04\x12 \n" +
+	"\x1cWALLET_STATUS_CREDITS_FROZEN\x10\x05B)Z'meridian.example/meridian/clients/go/pbb\x06proto3"
 
 var (
 	file_meridian_v1_operations_proto_rawDescOnce sync.Once

@@ -34,6 +34,7 @@ impl From<WalletStatus> for pb::WalletStatus {
         match status {
             WalletStatus::Open => Self::Open,
             WalletStatus::DebitsFrozen => Self::DebitsFrozen,
+            WalletStatus::CreditsFrozen => Self::CreditsFrozen,
             WalletStatus::Frozen => Self::Frozen,
             WalletStatus::Closed => Self::Closed,
         }

@@ -199,7 +199,8 @@ impl SerialLedger {
                 wallet,
             );
             let is_frozen = status == WalletStatus::Frozen && change != 0
-                || status == WalletStatus::DebitsFrozen && change < 0;
+                || status == WalletStatus::DebitsFrozen && change < 0
+                || status == WalletStatus::CreditsFrozen && change > 0;
             object(is_frozen && !is_privileged, Reason::Frozen, wallet);
             if change < 0 && !is_privileged && !is_capture {
                 let free = wallets.posted(wallet) - self.held(wallet) + i128::from(limit);

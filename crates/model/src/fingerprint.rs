@@ -62,7 +62,7 @@ impl Fingerprint {
     }
 
     /// What a wallet adds while its limit or status is not the one that it was opened with.
-    /// `status` is 0 if it is open, 1 with debits frozen, 2 if frozen, and 3 if closed.
+    /// `status` is 0 if it is open, 1 with debits frozen, 2 if frozen, 3 if closed, and 4 with credits frozen.
     pub fn of_amended(wallet: WalletId, overdraft_limit: i64, status: u8) -> Self {
         let all = weight(wallet).wrapping_mul(hash([overdraft_limit as u64, status.into()]));
         Self { all, posted: 0 }

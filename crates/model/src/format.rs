@@ -9,12 +9,12 @@
 //!
 //! So a folder with the old label holds nothing new, and the old release can take it back.
 
-use crate::Request;
+use crate::{Amendment, Kind, Request, WalletStatus};
 
 pub type Format = u32;
 
 /// Rises once in each release that adds to what nodes store or send each other.
-pub const FORMAT: Format = 25;
+pub const FORMAT: Format = 26;
 /// The oldest in which this release serves.
 pub const FORMAT_MIN: Format = 25;
 
@@ -24,6 +24,12 @@ impl Request {
     /// The cluster must have this format, or a later one, to take it.
     #[inline]
     pub fn format(&self) -> Format {
-        FORMAT_MIN
+        let Self::Transfer(transfer) = self else { return FORMAT_MIN };
+        match transfer.kind() {
+            Some(Kind::Amend {
+                amendment: Amendment::Status(WalletStatus::CreditsFrozen), ..
+            }) => 26,
+            _ => FORMAT_MIN,
+        }
     }
 }

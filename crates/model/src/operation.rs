@@ -116,17 +116,21 @@ pub enum WalletStatus {
     Frozen,
     /// For good. A wallet closes only with nothing posted or held.
     Closed,
+    /// Since format 26. It lets a wallet be emptied and closed while others still try to pay it.
+    CreditsFrozen,
 }
 
 impl WalletStatus {
     /// In the order of their discriminants, which are on disk.
-    pub const ALL: [Self; 4] = [Self::Open, Self::DebitsFrozen, Self::Frozen, Self::Closed];
+    pub const ALL: [Self; 5] =
+        [Self::Open, Self::DebitsFrozen, Self::Frozen, Self::Closed, Self::CreditsFrozen];
 
     /// As commands and histories spell it.
     pub fn name(self) -> &'static str {
         match self {
             Self::Open => "open",
             Self::DebitsFrozen => "debits-frozen",
+            Self::CreditsFrozen => "credits-frozen",
             Self::Frozen => "frozen",
             Self::Closed => "closed",
         }

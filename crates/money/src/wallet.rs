@@ -59,6 +59,7 @@ pub fn forbids(wallet: WalletState, kind: ActionKind, change: i64) -> Option<Rea
         WalletStatus::Closed => Some(Reason::Closed),
         WalletStatus::Frozen if direction != 0 => Some(Reason::Frozen),
         WalletStatus::DebitsFrozen if direction < 0 => Some(Reason::Frozen),
+        WalletStatus::CreditsFrozen if direction > 0 => Some(Reason::Frozen),
         _ => (kind == ActionKind::Close && !is_empty).then_some(Reason::NotEmpty),
     }
 }

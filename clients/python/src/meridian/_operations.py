@@ -25,6 +25,7 @@ from meridian.v1 import operations_pb2 as pb
 _STATUSES: dict[Status, pb.WalletStatus] = {
     "open": pb.WALLET_STATUS_OPEN,
     "debits-frozen": pb.WALLET_STATUS_DEBITS_FROZEN,
+    "credits-frozen": pb.WALLET_STATUS_CREDITS_FROZEN,
     "frozen": pb.WALLET_STATUS_FROZEN,
     "closed": pb.WALLET_STATUS_CLOSED,
 }

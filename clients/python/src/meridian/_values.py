@@ -88,7 +88,7 @@ class Void:
     """One of the hold's wallets. By default its owner."""
 
 
-Status: TypeAlias = Literal["open", "debits-frozen", "frozen", "closed"]
+Status: TypeAlias = Literal["open", "debits-frozen", "credits-frozen", "frozen", "closed"]
 
 
 @dataclass(frozen=True, slots=True)

@@ -67,6 +67,7 @@ impl Change {
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum Freeze {
     Debits,
+    Credits,
     All,
 }
 
@@ -76,7 +77,7 @@ struct Set {
     /// How far below zero it may go. A limit below what it owes blocks further debits.
     #[arg(long, value_name = "AMOUNT", group = "amendment", allow_negative_numbers = true)]
     overdraft: Option<i64>,
-    /// Decline its debits, or its credits too. Voids and privileged postings still pass.
+    /// Decline its debits, its credits or both. Voids and privileged postings still pass.
     #[arg(long, group = "amendment", ignore_case = true)]
     freeze: Option<Freeze>,
     /// End a freeze.
@@ -91,6 +92,7 @@ impl Set {
         let amendment = match (self.overdraft, self.freeze) {
             (Some(limit), _) => Amendment::OverdraftLimit(limit),
             (_, Some(Freeze::Debits)) => Amendment::Status(WalletStatus::DebitsFrozen),
+            (_, Some(Freeze::Credits)) => Amendment::Status(WalletStatus::CreditsFrozen),
             (_, Some(Freeze::All)) => Amendment::Status(WalletStatus::Frozen),
             (None, None) => Amendment::Status(WalletStatus::Open),
         };

@@ -83,7 +83,9 @@ fn spells(raw: &RawValue, name: &str) -> bool {
 
 fn status_of(raw: &RawValue) -> Result<WalletStatus, String> {
     let status = WalletStatus::ALL.into_iter().find(|status| spells(raw, status.name()));
-    status.ok_or_else(|| format!("a status is {raw}, not open, debits-frozen, frozen or closed"))
+    status.ok_or_else(|| {
+        format!("a status is {raw}, not open, debits-frozen, credits-frozen, frozen or closed")
+    })
 }
 
 impl Line<'_> {

@@ -4,6 +4,7 @@ mod features;
 mod full_batches;
 mod races;
 mod restarts;
+mod upgrade;
 
 use meridian_model::*;
 use meridian_sim::{CallId, Fault, Options, Shape, World};

@@ -29,6 +29,7 @@ public record Operation(
   public enum Status {
     OPEN,
     DEBITS_FROZEN,
+    CREDITS_FROZEN,
     FROZEN,
     CLOSED
   }
