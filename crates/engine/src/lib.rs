@@ -32,6 +32,7 @@ pub mod probe;
 mod restore;
 
 pub use meridian_links::relay;
+pub use meridian_protocol::Counters;
 pub use meridian_protocol::batching::Period;
 pub use meridian_protocol::ports::{self, *};
 pub use meridian_protocol::sizes::FRAME_BYTES_MAX;

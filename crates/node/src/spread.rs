@@ -5,7 +5,7 @@
 //! before they do, so they must be told at once, whether or not the newer file has retired them.
 //!
 //! A peer whose file has parted from ours can never be given ours. If it lacks this node, we lead no
-//! group that another node can lead: see `journal/parted-leaders.md`.
+//! group that another node can lead: see `journal/bugs/parted-leaders.md`.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

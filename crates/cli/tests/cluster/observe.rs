@@ -123,13 +123,15 @@ fn the_console_shows_a_lying_master_and_a_dead_node() {
     let wanted = ["All is well", "12 healthy", "limit 10 ms", "class=\"master blue\""];
     let page = once_it_shows(&wanted, || cluster.console());
     assert!(!page.contains("://"), "the page names something outside the node");
+    assert!(page.contains("MiB free") && !page.contains("Next:"), "{page}");
 
     cluster.run("fault master0 lie 500ms").succeeds();
     cluster.fleet.kill("node2").unwrap();
     let marked = "class=\"own\">master0<";
     let wanted =
         ["1 master doubted", marked, "1 node not serving", "does not answer", "12 degraded"];
-    once_it_shows(&wanted, || cluster.console());
+    let page = once_it_shows(&wanted, || cluster.console());
+    assert!(page.contains("start the nodes that do not answer"), "{page}");
 }
 
 #[test]

@@ -8,6 +8,7 @@ use meridian_time::{ERROR_BOUND_MAX, Span};
 
 use super::Survey;
 use super::status::resident_bytes;
+use super::totals::Total;
 use crate::Node;
 use crate::host::cpu_seconds;
 use crate::lane::{BOUNDS_MICROS, Histogram};
@@ -61,7 +62,11 @@ pub async fn render(node: &Node) -> String {
     page.gauge("disk_wait_seconds", help, disk.wait.as_secs_f64());
     let space = node.disk_space();
     page.gauge("disk_bytes", "The size of the data folder's file system.", space.total_bytes);
-    page.gauge("disk_free_bytes", "How much of it is free.", space.free_bytes);
+    page.gauge(
+        "disk_free_bytes",
+        "The free space on the data folder's file system.",
+        space.free_bytes,
+    );
     let help = "The free bytes below which the node has no room for new transfers.";
     page.gauge("disk_reserve_bytes", help, space.reserve_bytes);
     let help = "The groups that it leads which refuse new transfers, since their disks lack room.";
@@ -70,13 +75,12 @@ pub async fn render(node: &Node) -> String {
     replicas(&mut page, node, &survey);
     requests(&mut page, &survey);
     callers(&mut page, node);
-    for (name, count) in survey.counters().into_iter().chain(node.own_counters(&survey)) {
+    for Total { name, help, count } in node.totals(&survey) {
         let (name, value) = match name.strip_suffix("_nanos") {
             Some(name) => (format!("{name}_seconds"), count as f64 / 1e9),
             None => (name.to_owned(), count as f64),
         };
-        let help = format!("Running total of {}.", name.replace('_', " "));
-        page.family(&format!("meridian_{name}_total"), "counter", &help).sample("", value);
+        page.family(&format!("meridian_{name}_total"), "counter", help).sample("", value);
     }
     page.family("process_cpu_seconds_total", "counter", "User and system time.")
         .sample("", cpu_seconds());
@@ -104,7 +108,11 @@ fn clock(page: &mut Page, node: &Node) {
     page.family("meridian_clock_steps_total", "counter", "Times the agreed time left its line.")
         .sample("", clock.steps);
     let last_step = seconds(clock.last_step.unwrap_or_default());
-    page.gauge("clock_last_step_seconds", "How far it last stepped; back if negative.", last_step);
+    page.gauge(
+        "clock_last_step_seconds",
+        "How far the clock last stepped; back if negative.",
+        last_step,
+    );
     let behind = seconds(node.clock_behind().unwrap_or_default());
     page.gauge("clock_wait_seconds", "How far the clock is below a time that was used.", behind);
 
@@ -122,7 +130,11 @@ fn clock(page: &mut Page, node: &Node) {
     for (label, offset) in masters().filter_map(|(label, source)| Some((label, source.offset?))) {
         page.sample(&label, seconds(offset));
     }
-    page.family("meridian_master_error_bound_seconds", "gauge", "Half the width of its interval.");
+    page.family(
+        "meridian_master_error_bound_seconds",
+        "gauge",
+        "Half the width of this master's interval.",
+    );
     for (label, bound) in masters().filter_map(|(label, source)| Some((label, source.error_bound?)))
     {
         page.sample(&label, seconds(bound));
@@ -143,17 +155,17 @@ fn replicas(page: &mut Page, node: &Node, survey: &Survey) {
     }
     page.gauge(
         "replicas_disputed",
-        "Those that serve nothing, since their digests differ with no majority.",
+        "Replicas that serve nothing, since their digests differ with no majority.",
         survey.groups().filter(|group| group.is_disputed).count(),
     );
     page.gauge(
         "replicas_in_breach",
-        "Those that take no transfers, since one broke a rule of the ledger.",
+        "Replicas that take no transfers, since one broke a rule of the ledger.",
         survey.groups().filter(|group| group.breach.is_some()).count(),
     );
     page.gauge(
         "replicas_in_disagreement",
-        "Those that take no transfers, since their group disagrees with another about the ones they share.",
+        "Replicas that take no transfers, since their group disagrees with another about the ones they share.",
         survey.groups().filter(|group| group.disagreement.is_some()).count(),
     );
     let sharding = node.cluster.load().sharding();
@@ -165,15 +177,19 @@ fn replicas(page: &mut Page, node: &Node, survey: &Survey) {
     let prepares: usize = led().map(|group| group.open_prepares).sum();
     page.gauge("cluster_shards", "The shards of the whole cluster.", sharding.shards);
     page.gauge("shards_led", "The shards that this node leads and serves.", shards);
-    page.gauge("wallets_led", "The wallets in them.", wallets);
+    page.gauge("wallets_led", "The wallets in the shards that this node leads.", wallets);
     let held: u64 = survey.groups().map(|group| u64::from(group.wallets)).sum();
-    page.gauge("wallets", "The wallets in all its replicas.", held);
-    page.gauge("wallets_max", "How many it has memory for.", node.wallets_max);
-    page.gauge("open_prepares", "Their undecided transfers.", prepares);
+    page.gauge("wallets", "The wallets in all of this node's replicas.", held);
+    page.gauge("wallets_max", "How many wallets this node has memory for.", node.wallets_max);
+    page.gauge(
+        "open_prepares",
+        "Undecided transfers in the groups that this node leads.",
+        prepares,
+    );
     let help =
         "The groups that it leads in which a stand-in takes the place of a node that is gone.";
     page.gauge("groups_with_stand_in", help, led().filter(|it| !it.stand_ins.is_empty()).count());
-    let help = "Those with a voter that is overdue for a stand-in, and has none that votes yet.";
+    let help = "The groups that it leads with a voter that is overdue for a stand-in, and has none that votes yet.";
     page.gauge("groups_unhealed", help, led().filter(|it| it.lost_voter.is_some()).count());
     let on_loan = led().filter(|group| group.on_loan).count();
     page.gauge(
@@ -184,13 +200,17 @@ fn replicas(page: &mut Page, node: &Node, survey: &Survey) {
     let sick_by = survey.sickness().map_or(0.0, |it| it.by.to_duration().as_secs_f64());
     page.gauge(
         "sick_by_seconds",
-        "How late it has been, if it is far later than its peers.",
+        "How late the node has been, if it is far later than its peers.",
         sick_by,
     );
     let copies = || survey.groups().filter_map(|group| node.store.copy_progress(group.group));
     let missing: u64 = copies().map(|it| it.total_bytes.saturating_sub(it.bytes)).sum();
     page.gauge("copies", "Its replicas that have part of a copy.", copies().count());
-    page.gauge("copy_missing_bytes", "What those lack of their sources' checkpoints.", missing);
+    page.gauge(
+        "copy_missing_bytes",
+        "What the copies under way still lack of their sources' checkpoints.",
+        missing,
+    );
     let load = f64::from(survey.load()) / 100.0;
     page.gauge("lane_load", "How much of the time its busiest lane runs or waits to.", load);
     page.gauge("lanes", "Threads that run an engine.", survey.reports.len());
@@ -231,7 +251,11 @@ fn callers(page: &mut Page, node: &Node) {
         "Connections to the API, by the role of their token.",
     );
     tokens.iter().for_each(|(label, (connections, _))| page.sample(label, connections));
-    page.family("meridian_token_bytes", "gauge", "The memory that their calls are charged.");
+    page.family(
+        "meridian_token_bytes",
+        "gauge",
+        "The memory charged to calls, by the role of their token.",
+    );
     tokens.iter().for_each(|(label, (_, bytes))| page.sample(label, bytes));
     let help = "When each token that is still accepted will expire, if it will.";
     page.family("meridian_token_expiry_timestamp_seconds", "gauge", help);

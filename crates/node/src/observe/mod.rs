@@ -6,6 +6,7 @@ pub mod http;
 mod metrics;
 mod space;
 mod status;
+mod totals;
 
 pub use disk::DiskWatch;
 pub use status::{Latest, Survey, resident_bytes};

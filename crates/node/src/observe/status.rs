@@ -18,9 +18,9 @@ use meridian_timekeeper::generation;
 use meridian_timekeeper::{Diagnostics, SourceDiagnostics};
 
 use super::disk::DiskHealth;
+use crate::Node;
 use crate::host::cpu_seconds;
 use crate::lane::{Latencies, Report};
-use crate::{LogOutput, Node};
 
 /// How long a stuck lane, or a silent witness, may hold up the answer.
 const PATIENCE: Duration = Duration::from_millis(500);
@@ -65,7 +65,7 @@ pub struct Survey {
 }
 
 impl Survey {
-    fn lanes(&self) -> impl Iterator<Item = &Report> {
+    pub fn lanes(&self) -> impl Iterator<Item = &Report> {
         self.reports.iter().flatten().map(|report| &**report)
     }
 
@@ -242,40 +242,6 @@ impl Node {
         }
     }
 
-    /// The daemon's own running totals, beside those of the engines.
-    pub(super) fn own_counters(&self, survey: &Survey) -> [(&'static str, u64); 27] {
-        let (peers, store) = (&self.transport.counters, self.store.stats());
-        [
-            ("lane_turns", survey.lanes().map(|lane| lane.turns).sum()),
-            ("lane_busy_nanos", survey.lanes().map(|lane| lane.busy.as_nanos() as u64).sum()),
-            ("requests_shed", self.lanes.shed.load(Relaxed)),
-            ("log_lines_lost", LogOutput::lines_lost()),
-            ("tokens_refused", self.access.refused()),
-            ("cluster_files_refused", self.files_refused.load(Relaxed)),
-            ("peer_connections", peers.connections.load(Relaxed)),
-            ("peer_callers_refused", peers.callers_refused.load(Relaxed)),
-            ("peer_writes", peers.writes.load(Relaxed)),
-            ("peer_sent_bytes", peers.bytes_sent.load(Relaxed)),
-            ("peer_received_bytes", peers.bytes_received.load(Relaxed)),
-            ("peer_frames_dropped", peers.frames_dropped.load(Relaxed)),
-            ("peer_frames_relayed", peers.frames_relayed.load(Relaxed)),
-            ("log_syncs", store.log_syncs),
-            ("log_sync_nanos", store.log_sync_nanos),
-            ("log_written_bytes", store.log_bytes_written),
-            ("book_checkpoints", store.checkpoints),
-            ("book_decisions_saved", store.decisions_saved),
-            ("copy_sent_bytes", store.copy_bytes_sent),
-            ("copy_received_bytes", store.copy_bytes_received),
-            ("copy_runs_refused", store.copy_runs_refused),
-            ("book_merges", store.merges),
-            ("book_merges_put_off", store.merges_put_off),
-            ("book_unions", store.unions),
-            ("book_filter_reads", store.filter_reads),
-            ("book_scrubs", store.scrubs),
-            ("book_written_bytes", store.book_bytes_written),
-        ]
-    }
-
     pub(crate) async fn status(&self, with_groups: bool) -> pb::NodeStatus {
         let (survey, serving) = self.survey_and_serving().await;
         let (cluster, clock) = (self.cluster.load(), self.clock.diagnostics());
@@ -283,7 +249,7 @@ impl Node {
         let serving = survey.clock_waits_for().map_or(serving, |it| Err(not_joined(&cluster, it)));
         let awaited = survey.clock_waits_for().unwrap_or_default();
         let (led, disk) = (|| survey.led(), self.disk_health(&survey));
-        let counters = survey.counters().into_iter().chain(self.own_counters(&survey));
+        let counters = self.totals(&survey).into_iter().map(|it| (it.name.to_owned(), it.count));
         let over_limit = self.ports.refusals.totals().filter(|&(_, count)| count > 0);
         let over_limit = over_limit.map(|(name, count)| (format!("over_limit_{name}"), count));
         let address = |name: &str| cluster.master(name).map(|master| master.address.to_string());
@@ -323,7 +289,7 @@ impl Node {
             certificate_issuer: trust.issuer.unwrap_or_default(),
             groups: survey.groups_and_stalls().filter(|_| with_groups).map(group_status).collect(),
             quarantined: survey.quarantined().map(|(id, it)| (id, it.name().into())).collect(),
-            counters: counters.map(|(name, n)| (name.to_owned(), n)).chain(over_limit).collect(),
+            counters: counters.chain(over_limit).collect(),
             requests_under_way: survey.requests_under_way() as u64,
             load_percent: survey.load().into(),
             sick_because: survey.sickness().map(|it| it.to_string()).unwrap_or_default(),

@@ -3,7 +3,7 @@
 //! A copy goes in *rounds*, each on a connection of its own. The source describes its newest
 //! checkpoint, the receiver says how much it has of each run, and the source sends the rest, oldest
 //! first. Runs never change, so what has arrived stays good until the source merges it away, and a
-//! round needs only what is new since the last. `docs/storage.md` says why the rounds shrink.
+//! round needs only what is new since the last. `journal/resumable-copies.md` says why they shrink.
 //!
 //! Staged runs are ordinary files of the folder that no manifest names yet. A list beside them keeps
 //! the next start from sweeping them up. The list is only a hint: a run counts once all its bytes

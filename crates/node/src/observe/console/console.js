@@ -201,6 +201,12 @@ function drawShards(overview, groups) {
 
 const shardsThatAre = (groups, health) => sum(groups.filter((group) => group.health === health).map((group) => group.shards));
 
+function diskCell(space) {
+  if (!space?.total_bytes) return html("td", {}, "–");
+  const used = Math.floor(100 * (1 - space.free_bytes / space.total_bytes));
+  return html("td", { class: space.is_short ? "warn" : "", title: `${whole(space.free_bytes / 2 ** 20)} MiB free` }, `${used}%`);
+}
+
 function drawNodes({ nodes }, rates) {
   const row = (node) => html("tr", {},
     html("td", {}, node.name), html("td", {}, String(node.region)),
@@ -208,14 +214,30 @@ function drawNodes({ nodes }, rates) {
     [
       time(node.error_bound_us), whole(node.shards_led), rates?.cores.get(node.name)?.toFixed(2) ?? "–",
       node.resident_bytes ? `${whole(node.resident_bytes / 2 ** 20)} MiB` : "–",
-    ].map((cell) => html("td", {}, cell)));
-  const heads = ["node", "region", "state", "error bound", "shards led", "cores", "memory"];
+    ].map((cell) => html("td", {}, cell)),
+    diskCell(node.space));
+  const heads = ["node", "region", "state", "error bound", "shards led", "cores", "memory", "disk"];
   const sorted = [...nodes].sort((a, b) => Boolean(b.trouble ?? b.disk) - Boolean(a.trouble ?? a.disk));
   show("nodes", html("table", {}, html("tr", {}, heads.map((head) => html("th", {}, head))), sorted.map(row)));
 }
 
 function announce(text, colour) {
   Object.assign(document.getElementById("verdict"), { textContent: text, className: `pill ${colour}` });
+}
+
+/** What to do about the most urgent trouble. The quoted titles are the runbook's. */
+function nextStep(nodes, clocks, stopped) {
+  const steps = [
+    [stopped, "start the nodes that the stopped shards wait for", "Shards have no leader"],
+    [nodes.some((node) => !node.pid), "start the nodes that do not answer", "A node is down"],
+    [nodes.some((node) => node.disk), "restart no node until the disk is well or replaced", "A disk is slow or hangs"],
+    [nodes.some((node) => node.trouble), "find out why a node does not serve", "A node does not know the time"],
+    [nodes.some((node) => node.space?.is_short), "free disk space or add nodes", "A disk is filling"],
+    [clocks.some((clock) => clock.masters.some((master) => master.doubt)), "mend or stop the doubted masters", "A master is doubted"],
+    [nodes.some((node) => node.cut_from?.length), "check the network between the two nodes", "A link is cut"],
+  ];
+  const [, action, title] = steps.find(([applies]) => applies) ?? [];
+  return action ? `Next: run “meridian status”, and ${action}. See “${title}” in the runbook.` : "";
 }
 
 function drawVerdict({ nodes, clocks, epoch, served_by }, groups) {
@@ -226,12 +248,14 @@ function drawVerdict({ nodes, clocks, epoch, served_by }, groups) {
     ...some(stopped, "shard", "unable to commit"),
     ...some(nodes.filter((node) => node.trouble).length, "node", "not serving"),
     ...some(nodes.filter((node) => node.disk).length, "node", "with a sick disk"),
+    ...some(nodes.filter((node) => node.space?.is_short).length, "node", "short of disk space"),
     ...some(shardsThatAre(groups, "healed"), "shard", "healed by a stand-in"),
     ...some(shardsThatAre(groups, "degraded"), "shard", "degraded"),
     ...some(clocks.flatMap((clock) => clock.masters).filter((master) => master.doubt).length, "master", "doubted"),
     ...some(cuts.length, "link", `cut, ${cuts.length > 1 ? "such as " : ""}between ${cuts[0]}`),
   ];
   announce(troubles.join(" · ") || "All is well", stopped ? "bad" : troubles.length ? "warn" : "good");
+  show("next", nextStep(nodes, clocks, stopped));
   const shards = whole(sum(groups.map((group) => group.shards)));
   show("about", `${nodes.length} nodes · ${shards} shards in ${whole(groups.length)} groups · epoch ${epoch} · served by ${served_by}`);
 }

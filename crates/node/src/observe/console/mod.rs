@@ -118,6 +118,11 @@ fn node_view(node: &meridian_cluster::Node, status: &Option<pb::NodeStatus>) -> 
         "region": node.region,
         "trouble": (!status.serving).then_some(&status.not_serving_because),
         "disk": Some(&status.disk_trouble).filter(|it| !it.is_empty()),
+        "space": status.disk_space.map(|space| json!({
+            "total_bytes": space.total_bytes,
+            "free_bytes": space.free_bytes,
+            "is_short": space.state() != pb::disk_space::State::Ample,
+        })),
         "cut_from": status.detours.keys().collect::<Vec<_>>(),
         "pid": status.pid,
         "error_bound_us": status.error_bound_nanos.map(|nanos| nanos as f64 / 1e3),
