@@ -29,3 +29,14 @@ breaks `concurrent.futures`, which tests them for truth. So there is `Failed`. F
 
 **`import`** sends a row once the earlier rows on its wallets are decided, and keeps no file of its progress, since a resend has the first outcome. 300,000 rows on 100,000 wallets took 2.7 s.
 3,000 rows from one payer took 3.8 s. Letting credits to one wallet overtake each other would be faster, and would break the order that a statement shows.
+So it only says when 5,000 or more rows must go in turn, and names `--any-order`.
+
+**A recorded request must come back whole.** Go and Python had no field for a capture's own owner, so a lookup or the feed gave its request with the hold's owner. Sent again, that was a new capture.
+The conformance suite now sends such a request again through every client.
+
+**Go spent as much CPU on a transfer as Python.** Each try had a goroutine, two channels and a timer that fired at once, and 4,096 requests all selected on the channel that closes the client.
+A batched try now ends by a callback, and only a request with no open try watches that channel. 200,000 transfers took 4.1, 4.1 and 4.5 s of CPU before, and 2.9, 3.2 and 3.3 s after, in turn on a busy host.
+The parts were not measured apart. What is left is mostly a context, a timer and a goroutine's wake-up for each transfer. One dispatcher, as in Rust, would remove those, and was not built.
+
+**Python's profile is flat:** about 15 µs to send a transfer, and 9 to decode an event. Two small changes to the checks of a transfer gained nothing that could be measured.
+So one Python process cannot follow a feed of 120,000 events a second, and needs partitions.
