@@ -10,8 +10,9 @@
 
 use std::collections::BTreeMap;
 
+use meridian_links::Sent;
 use meridian_model::{
-    Currency, Endpoint, GroupPlan, Identity, Invalid, Reason, Transfer, WalletId,
+    Currency, Endpoint, GroupId, GroupPlan, Identity, Invalid, Reason, Transfer, WalletId,
 };
 use meridian_money::Planned;
 use meridian_protocol::ports::Book;
@@ -38,11 +39,13 @@ pub struct Planning {
     draws: IdentityMap<Draw>,
     /// From other groups, by their request's identity and stamp, with the time at which each came.
     answers: BTreeMap<(Identity, Timestamp), (Monotonic, PlanAnswer)>,
+    /// The first question to each group since its last answer.
+    unanswered: BTreeMap<GroupId, Sent>,
 }
 
 impl Planning {
     pub fn new(seed: u64) -> Self {
-        Self { draws: identity_map(seed), answers: BTreeMap::new() }
+        Self { draws: identity_map(seed), answers: BTreeMap::new(), unanswered: BTreeMap::new() }
     }
 }
 
@@ -173,6 +176,10 @@ impl<B: Book> Leader<'_, B> {
         let Some((_, answer)) = answer.filter(|it| it.1.transfer.is_same_request(request)) else {
             let question = PlanRequest { transfer: request.clone(), stamp, currency };
             let group = self.ledger.sharding.group_of(original.owner);
+            let now = self.lane.peers.sent_now(self.lane.turn, group);
+            let first = *self.leadership.planning.unanswered.entry(group).or_insert(now);
+            // The front says when to ask again. But only this gives up a leader that is gone.
+            self.lane.peers.should_resend(self.lane.turn, group, Some(first), timing::RESEND);
             self.lane.peers.ask_leader(
                 self.lane.turn,
                 group,
@@ -188,6 +195,10 @@ impl<B: Book> Leader<'_, B> {
     }
 
     pub(super) fn receive_plan(&mut self, answer: &PlanAnswer) {
+        if let Some(original) = answer.transfer.original() {
+            let group = self.ledger.sharding.group_of(original.owner);
+            self.leadership.planning.unanswered.remove(&group);
+        }
         let answers = &mut self.leadership.planning.answers;
         if answers.len() >= ANSWERS_MAX {
             self.leadership.sweep_planning(self.lane.turn.now);

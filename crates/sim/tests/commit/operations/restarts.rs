@@ -1,6 +1,6 @@
 //! Holds, what is left to refund, and terms outlast checkpoints, merges, restarts and copies.
 
-use meridian_sim::Loss;
+use meridian_sim::{Cut, Loss};
 
 use super::*;
 
@@ -70,5 +70,27 @@ fn the_widest_hold_with_the_longest_numbers_is_stored_and_captured() {
     bank.confirms(Kind::Capture { hold, legs, keeps_rest: true });
     bank.declines(Kind::Void { hold }, Reason::Settled);
     assert_eq!(bank.posted_and_held(u64::MAX), (-i64::MAX, 0));
+    bank.end();
+}
+
+/// The two groups have had nothing else to say to each other, and the new leader's announcement is lost.
+#[test]
+fn a_capture_with_another_owner_finds_the_new_leader_of_its_hold() {
+    let mut bank = Bank::open();
+    let ([a, b, _], near) = (bank.euros, bank.more_euros[0]);
+    let held = bank.confirms(hold(&[(a, -3), (near, 3)], ms(999_000))).identity;
+    let (from, to) = (bank.world.topology().placement[0].wanted.clone(), vec![bank.leader(1)]);
+    bank.world.inject(Fault::Cut { cut: Cut { from, to, delays: false }, length: ms(3_000) });
+    bank.world.inject(Fault::Kill {
+        node: bank.leader(0),
+        loss: Loss::Unsynced,
+        length: ms(15_000),
+    });
+    bank.wait(ms(5_000));
+    let (began, call) =
+        (bank.world.now(), bank.send_as(b, capture(held, &[(a, -3), (b, 3)], false)));
+    assert_eq!(bank.outcome(call).verdict, Verdict::Confirmed);
+    assert!(bank.world.now() - began < ms(1_000));
+    bank.wait(ms(20_000));
     bank.end();
 }
