@@ -4,7 +4,7 @@
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose};
 use rustls::pki_types::CertificateDer;
 
-use super::tls::is_issued_by;
+use super::tls::{generate_key, is_issued_by};
 use super::{Secrets, hash_of, random_hex};
 use crate::{ClusterFile, Result};
 
@@ -31,7 +31,7 @@ impl Secrets {
         params.distinguished_name.push(DnType::CommonName, name);
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-        let key = KeyPair::generate().map_err(failed)?;
+        let key = generate_key().map_err(failed)?;
         let certificate = params.self_signed(&key).map_err(failed)?;
         // In this order, so that after a crash `ca.key` still has its certificate.
         self.write("ca.pem", &(certificate.pem() + trusted))?;

@@ -78,6 +78,12 @@ fn provider() -> Arc<CryptoProvider> {
     Arc::new(CryptoProvider { cipher_suites, kx_groups, ..default_provider() })
 }
 
+/// The library's default is P-384, whose signatures make a handshake many times dearer. P-256 is as strong as
+/// our ciphers and key exchange.
+pub(super) fn generate_key() -> std::result::Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
+}
+
 fn server_builder() -> ConfigBuilder<ServerConfig, WantsVerifier> {
     ServerConfig::builder_with_provider(provider())
         .with_protocol_versions(&[&rustls::version::TLS13])
@@ -136,7 +142,7 @@ impl Secrets {
         params.use_authority_key_identifier_extension = true;
         params.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-        let key = KeyPair::generate().map_err(failed)?;
+        let key = generate_key().map_err(failed)?;
         let certificate = params.signed_by(&key, &issuer).map_err(failed)?;
         self.write(&format!("{}.key", node.name), &key.serialize_pem())?;
         self.write(&format!("{}.crt", node.name), &certificate.pem())

@@ -160,7 +160,10 @@ impl TimeOrder {
 
     fn all_but_one_agree_within(&self, turn: &Turn) -> Option<Span> {
         let agreed = self.joining.agreed(timing::JOINING_ROUND, turn.counter());
+        let machine_of = |node: NodeId| turn.config.topology.nodes[usize::from(node)].machine;
         let are_enough = agreed.iter().any(|&node| turn.is_other_machine(node))
+            // The next condition implies this one, which is far quicker among hundreds of nodes.
+            && !are_two_machines(self.missing(turn, &agreed).map(machine_of))
             && !self.span_two_machines(turn, &self.lacking(turn, &agreed))
             && !self.lacking_before(turn, &agreed).any(|it| self.span_two_machines(turn, &it.1))
             && self.has_sponsor(turn, &agreed);
