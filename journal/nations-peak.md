@@ -11,3 +11,5 @@ One host of 32 cores cannot say what gives way on real ones. Its nine nodes shar
 ## What an attack found
 A link outside the grid counted as idle at the end that only received on it. That end hung up every 20 s, and the frames on their way were lost.
 The test's network hid it, since it reported a new connection with each write. Frames that arrive now count as use.
+
+The second rehearsal asks the same nine machines whether the mended code holds their share of the target, which is 500M wallets and 600,000/s through the cut. It also asks whether opening those wallets makes nodes sick, and whether six lanes do better than four.
