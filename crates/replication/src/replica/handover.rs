@@ -4,6 +4,7 @@
 
 use meridian_links::PeerLatency;
 use meridian_model::{GroupId, NodeId};
+use meridian_protocol::ports::Symptom;
 use meridian_protocol::timing;
 use meridian_protocol::wire::{CompactSpan, Fitness, LogEnd, ReplicaId};
 use meridian_time::{Monotonic, Span, Timestamp};
@@ -125,8 +126,14 @@ impl Replica {
         };
         let handover_targets =
             (0..).zip(well).filter(|it| self.trips(lane, it.1).is_some_and(would_lend));
+        // A leader whose frames stall makes its followers catch up again and again, so none would ever be steady.
+        let sickness = lane.peers.health.sickness;
+        let stalls = sickness.is_some_and(|it| it.symptom == Symptom::Answers);
+        let fit = |node| {
+            self.ready(lane, node, Fitness::Fit, if stalls { Span::ZERO } else { timing::STEADY })
+        };
         let handover_targets = handover_targets
-            .filter_map(|(at, node)| Some((loss(node), at != favoured, steady(node)?)));
+            .filter_map(|(at, node)| Some((loss(node), at != favoured, fit(node)?)));
         let relief = handover_targets.filter(|it| it.0 < Span::ZERO).min().map(|it| it.2);
 
         // Among those that lead for the preferred leader, only the region matters.

@@ -77,6 +77,12 @@ fn a_node_that_loses_packets_costs_little_after_five_seconds() {
     is_done_without(Shape { lanes: 2, ..shape(6, 1) }, Lossy(5));
 }
 
+/// Each stall leaves a follower so many entries behind that it says it is catching up.
+#[test]
+fn a_node_that_loses_packets_hands_over_to_followers_that_it_keeps_behind() {
+    is_done_without(Shape { lanes: 2, ..shape(3, 1) }, Lossy(5));
+}
+
 /// Its links stall one at a time, and each only once in a few seconds.
 #[test]
 fn a_node_whose_links_stall_in_turn_costs_little_after_five_seconds() {
