@@ -6,7 +6,7 @@
 
 use meridian_model::generation_of;
 use meridian_protocol::ports::{Incarnation, Safeguard};
-use meridian_protocol::wire::{Cutoff, Members, ReplicaId, Report};
+use meridian_protocol::wire::{Cutoff, LogEnd, Members, ReplicaId, Report};
 
 use super::Replica;
 use crate::{Context, View};
@@ -83,6 +83,9 @@ impl Replica {
         let reports = self.answers.reports(lane.turn.now).filter(is_later);
         let newest = reports.map(|report| &report.members).reduce(Members::or_newer);
         let newest = newest.filter(|it| generation_of(it.changed_in) >= self.generation());
+        // A straggler may still name a learner on our node that has since been dropped.
+        let changed = newest.map(|it| LogEnd { term: it.changed_in, index: it.changed_at });
+        let Some(changed) = changed.filter(|&it| it > self.id_taken_at) else { return };
         let new = newest.and_then(|members| members.all().find(is_ours));
         let new = new.filter(|_| !self.is_given_up_by(self.newest_members(lane.view())));
         if let Some(new) = new.filter(|_| !self.leads() && !self.has_withdrawn()) {
@@ -92,7 +95,7 @@ impl Replica {
                 self.term(),
                 "going on as a new learner, with the same files",
             );
-            (self.id, self.raft.raft.id) = (new, new.0);
+            (self.id, self.raft.raft.id, self.id_taken_at) = (new, new.0, changed);
             self.start_new_incarnation(lane, Incarnation::default());
         }
     }

@@ -86,6 +86,8 @@ struct Unpersisted {
 pub struct Replica {
     pub group: GroupId,
     pub id: ReplicaId,
+    /// The change of members by which it last took another id, since this start.
+    id_taken_at: LogEnd,
     raft: RawNode<Log>,
     pub applied: LogEnd,
     /// As in [`Base`].
@@ -203,6 +205,7 @@ impl Replica {
         let mut replica = Self {
             group,
             id,
+            id_taken_at: LogEnd::default(),
             raft,
             applied: base.applied,
             applied_checksum: base.checksum,

@@ -127,3 +127,19 @@ fn a_replica_that_a_new_generation_lacks_moves_aside_and_takes_no_other_id() {
     scene.hear(Report { members, ..scene.report(B, end.term, end) });
     assert!(scene.replica.id == again && scene.replica.holds_discarded_entries(scene.lane.view()));
 }
+
+/// Our node was added, dropped and added again since the write-off. C has missed the last two.
+#[test]
+fn a_replica_that_was_left_behind_does_not_go_back_to_the_id_that_a_straggler_names() {
+    let mut scene = Scene::new(&[ME, B, C], &[]);
+    scene.wait(timing::LEADERLESS);
+    let term = first_term_of(1);
+    let [first, second] = [3, 5].map(|after| ReplicaId::new(BASE.index + after, ME.node()));
+    for (from, named, taken) in [(C, first, first), (B, second, second), (C, first, second)] {
+        let end = LogEnd { term, index: named.added_at() };
+        let written_off = vec![(ME, wire::Cutoff { kept: BASE, term })];
+        let members = Members { written_off, ..members_at(end, &[B, C], &[named]) };
+        scene.hear(Report { members, ..scene.report(from, term, end) });
+        assert_eq!(scene.replica.id, taken);
+    }
+}
