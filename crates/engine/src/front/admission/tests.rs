@@ -187,7 +187,7 @@ fn nothing_is_refused_for_a_failover() {
 fn a_queue_is_no_overload_just_after_a_third_of_the_groups_have_changed_leader() {
     let is_overloaded_after = |new_leaders: [usize; 2]| {
         let at = |millis: i64| Monotonic::ZERO + Span::from_millis(millis);
-        let mut admission = Admission::new(Profile::ACROSS_REGIONS, 1_000, 55);
+        let mut admission = Admission::new(Profile::ACROSS_REGIONS, 1_000, 55, 1);
         admission.count_new_leaders(at(0), new_leaders[0]);
         admission.count_new_leaders(at(10), new_leaders[1]);
         for now in (10..1_500).step_by(10).map(at) {
