@@ -564,8 +564,6 @@ impl Front {
         let groups = lane.turn.config.topology.sharding.groups;
         let is_leaderless = |group| group < groups && lane.peers.routes.leader(group).is_none();
         self.admission.expect_backlog(lane.turn.now, is_leaderless);
-        let new_leaders = std::mem::take(&mut lane.peers.routes.new_leaders);
-        self.admission.count_new_leaders(lane.turn.now, new_leaders);
         self.admission
             .sweep(lane.turn.now, |arrival, cause| refuse(lane, arrival.ticket, cause.refusal()));
         let (mut failed, mut moved, mut resent) = (vec![], vec![], 0);
