@@ -52,6 +52,35 @@ Three alternating runs on a quiet machine with 32 cores, of 4 s for `peak` (8M w
 
 On a machine short of cores, one pair of `step` gave 193 ms before these changes and 78 after.
 
+## How far ahead to stamp
+At the top a commit takes 15 to 20 ms, so transfers were stamped more than a period ahead, above the next batch's reads. The cap of three lingers that far reads got now holds in one region too.
+`peak` at 1,100,000/s, one build with a switch, in two quiet rounds. In a third the host was busy, and both confirmed only 580,000 a second.
+
+| cap | reads that moved up, thousands a second | p99, ms | per core-second |
+|---|---|---|---|
+| 10 lingers | 333, 355 | 52, 49 | 53,500, 53,700 |
+| 3 | 152, 154 | 38, 37 | 53,100, 54,200 |
+
+## Profiles, and fewer lanes
+Three alternating runs at 1,200,000/s, on a VM on which the same work took about 8% more CPU. The figures are thousands per core-second.
+
+| | `peak` | `merchant` |
+|---|---|---|
+| The ordinary build | 49.7, 50.2, 51.8, with requests missed | 98, 84, 82 |
+| `scripts/build-pgo.sh` | 56.9, 55.0, 53.7 | 100, 103, 114 |
+| That, with 4 lanes and 12 groups | 58.2, 57.6, 58.6, with requests missed | |
+
+The ordinary build does not use a profile: one in the repository would go stale with each change, and making one needs a cluster and LLVM's tools. Six lanes stay, since four carry less.
+
+## Overload
+Offered 2,400,000 a second, a cluster whose capacity was 1,030,000 confirmed 819,000, 901,000 and 772,000: 75 to 87%, where 90% is the goal. The generator then took 8.5 to 11.2 of the 32 cores
+in place of 5.5, and the nodes 17 to 18.5 in place of 20.4. For each of their cores they confirmed 90 to 97% of the usual. The runs were 4 s long, so they include the seconds before the client gives up its backlog.
+
+## What the flood rule uncovered
+A node that lost 5% of its packets kept its groups for good, in 4 of 10 seeds. Without the rule it did in none. Each of its stalls left a follower over 64 entries behind, so that follower said it was catching up.
+A sick leader handed over only to a follower that had been fit for 2 s, and none ever was. We suppose that quicker threads only made the entries more numerous.
+A leader whose answers are late now hands over to a follower that is fit at that moment. All of 12 seeds then recovered within 3 s.
+
 ## Designs that lost on paper
 - **Questions and answers as columns.** Their dispatch and copying are about 1,500 instructions of 31,000, and building them in place saved most of the copying with no new frame.
 - **Fixed-width columns in the log.** They would spare followers the short integers, but a record would grow from about 33 bytes to 48, and the disk is the next limit.
@@ -62,7 +91,7 @@ On a machine short of cores, one pair of `step` gave 193 ms before these changes
 - *A follower's loop is loose.* One pass over the legs saved few instructions. A record takes about 1,200, and the machine code has little waste: three or four hashes
   for digests and sums, a dozen short integers, the checks, and two appends.
 - *A claim's place spares fetching escrow's index.* Removing the wallet still reads the index, and without the hint that miss took 1.7% of the lanes. The hint is back.
-- *A flood should move even a lone lane to a thread of its own.* That adds no capacity, and the story of a node that loses packets then failed.
+- *A flood should move even a lone lane to a thread of its own.* That adds no capacity. Leaving it out also made a failing story pass, which hid the flaw above until we tried more lanes and seeds.
 
 ## What an attack found
 Nothing, by reading. Every path but the commit unpacks a transfer first, and its Begin is in the draft or in the ledger at each of them.
