@@ -18,6 +18,18 @@ The share of all transfers that the test's cluster served in 2 s stayed at 92%.
 
 **The test** is unchanged. Twelve seeds give 94 to 96%, and 85 to 94% within half a second. About 4% name a starved payer's wallet too, and are refused for that.
 
+**It came back** with the rounds that far fronts begin for strong reads. Eleven of seeds 1 to 16 failed, five of them with no read served. A starved node can pass about 700 frames a second.
+In its first second, those rounds were about a fifth of its frames. From then on a third were `WhoLeads` and the answers, so its queue never drained. Each row adds to the last.
+
+| change | seeds, of those that had failed | pass |
+|---|---|---|
+| No front's round where frames queue up (`is_backed_up`) | 1, 3, 4, 11, 14, 15 | 3 |
+| The first three probes pass over such a replica, and no sick one is asked beside a known leader | the same | 5 |
+| Six probes pass over a late one. This is shipped. | 1, 3, 4, 12, 13, 14, 16 | 5, with 94 to 96% |
+
+Probes only every 800 ms, in place of the third row, passed all of the six. We left that out, since a lost announcement would then cost more than the promised second.
+Seeds 14 and 16 still serve 67 and 37%. They have more abandoned handovers, probably of the group whose replicas are all starved.
+
 **What did not help enough.** With no holding of late frames it served 84%. With replicas' messages paced like the rest on a slow link it served 51%, and 62% with only their appends paced.
 
 **The shorter header** no longer names the receiver's boot. It already named the newest frame that the sender had heard from the receiver, and each boot numbers its frames from a random start.

@@ -197,6 +197,15 @@ impl Peers {
         self.delay_at(turn, leader) - ours > bearable
     }
 
+    /// Whether frames between us and `peer` queue up, at either end, or it owes us an answer to a ping.
+    /// It is then spared the messages that only save a little time.
+    pub fn is_backed_up(&self, turn: &Turn, peer: Endpoint) -> bool {
+        let distance = self.links.trips(peer, turn.now).and_then(|it| it.distance());
+        let distance = distance.unwrap_or(self.health.nearest_region);
+        self.links.was_pinged(peer)
+            || self.links.lag(peer, turn.now) > self.links.lags.excess(distance * 2)
+    }
+
     /// What is left of a leader's delay without the part that no refusal would shorten. That is the trip to
     /// it and the trip of its commit to another region.
     pub fn delay_beyond_distance(&self, turn: &Turn, leader: Endpoint) -> Span {

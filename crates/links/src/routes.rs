@@ -18,6 +18,8 @@ use crate::relay::DIRECT_PEERS_MAX;
 const DELAYS: i64 = 4;
 /// News of a handover can reach us this much sooner than the handover reaches its target.
 const OVERTAKING: Span = Span::from_millis(1);
+/// So many probes pass over a late replica. Those of all lanes would bury it, and it announces itself if it leads.
+const SPARING_PROBES: u32 = 6;
 
 #[derive(Clone, Copy)]
 struct Route {
@@ -220,7 +222,9 @@ impl Peers {
         if turn.now >= *check_after {
             *check_after = turn.now + timing::PROBE_MAX;
             for to in turn.possible_replicas(group, true).into_iter().filter(|&it| it != leader) {
-                self.send(to, Message::Ledger { group, message: LedgerMessage::WhoLeads });
+                if !self.is_sick(turn, to.node) {
+                    self.send(to, Message::Ledger { group, message: LedgerMessage::WhoLeads });
+                }
             }
         }
     }
@@ -312,9 +316,13 @@ impl Peers {
             route.probe_after = turn.now + gap + lag;
             route.probes = route.probes.saturating_add(1);
             // A stand-in seldom leads, and it announces itself if it does.
-            let with_spares = route.probes > 1;
+            let (with_spares, is_early) = (route.probes > 1, route.probes <= SPARING_PROBES);
             for to in turn.possible_replicas(group, with_spares) {
-                self.send(to, Message::Ledger { group, message: LedgerMessage::WhoLeads });
+                let is_spared = gap < timing::PROBE_MAX && self.is_backed_up(turn, to)
+                    || is_early && self.links.lag(to, turn.now) > timing::YOUNG;
+                if !is_spared {
+                    self.send(to, Message::Ledger { group, message: LedgerMessage::WhoLeads });
+                }
             }
         }
     }

@@ -25,6 +25,7 @@ impl Rounds {
     ) -> Option<FrontRound> {
         // Where queues are longer than the trip, more messages would cost more time than they save.
         if lane.turn.is_in_our_region(leader.node)
+            || lane.peers.is_backed_up(&lane.turn, leader)
             || lane.peers.is_laggard(&lane.turn, leader, meridian_time::Span::ZERO)
         {
             return None;
@@ -38,7 +39,10 @@ impl Rounds {
         let round = FrontRound::new(xxh3_64_with_seed(&counter, call))?;
         self.0.insert(group, (turn, round));
         for follower in lane.turn.possible_replicas(group, false) {
-            if follower != leader && !lane.peers.is_sick(&lane.turn, follower.node) {
+            if follower != leader
+                && !lane.peers.is_sick(&lane.turn, follower.node)
+                && !lane.peers.is_backed_up(&lane.turn, follower)
+            {
                 lane.peers.tell(follower, group, LedgerMessage::ConfirmTerm(round));
             }
         }

@@ -134,8 +134,11 @@ impl<B: Book> Group<B> {
                 self.askers.push(from);
             }
         } else if let &LedgerMessage::ConfirmTerm(round) = message {
-            // A sick lane has enough to do, and its answer would seldom be the first.
-            if let (Some(leader), None) = (self.replica.leader(), lane.peers.health.sickness) {
+            // A sick or late lane has enough to do, and its answer would seldom be the first.
+            if let (Some(leader), None) = (self.replica.leader(), lane.peers.health.sickness)
+                && let Some(peer) = lane.turn.endpoint(leader.node(), group)
+                && !lane.peers.is_backed_up(&lane.turn, peer)
+            {
                 let round = ReadRound::Front(round);
                 self.replica.confirm_term(&mut lane.for_replica(), leader.node(), round);
             }
