@@ -21,6 +21,11 @@ fn a_late_node_is_done_without_until_it_is_restarted() {
     eventually("it leads nothing", || node0(&cluster)["leaders"] == 0);
     assert_sound(traffic);
 
+    // The load's client has taken its last reads elsewhere, but node0 still finishes and counts its copies.
+    let surveyor = cluster.surveyor();
+    eventually("only its health check is under way", || {
+        surveyor.survey().nodes[0].as_ref().is_ok_and(|it| it.requests_under_way <= 1)
+    });
     let wallets: Vec<_> = (1..=40).collect();
     let reads = || node0(&cluster)["counters"]["reads"].as_u64().unwrap();
     let before = reads();
