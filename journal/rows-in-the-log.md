@@ -52,14 +52,19 @@ Three alternating runs on a quiet machine with 32 cores, of 4 s for `peak` (8M w
 
 On a machine short of cores, one pair of `step` gave 193 ms before these changes and 78 after.
 
+Eight traces that can fill a window ran once in the simulator, which charges both builds alike for a row. Against `4c8d2236`, with other changes and the cap below,
+their p99 rose by 2% at most (`bursts`, `renewals`), and fell by 22% for `batch-job` and 11% for `payroll` and `flash-sale`. The other traces were not run again.
+
 ## How far ahead to stamp
-At the top a commit takes 15 to 20 ms, so transfers were stamped more than a period ahead, above the next batch's reads. The cap of three lingers that far reads got now holds in one region too.
+At the top a commit takes 15 to 20 ms, so transfers were stamped more than a period ahead, above the next batch's reads. We tried the cap of three lingers, which holds across regions, in one region too (`146e3587`).
 `peak` at 1,100,000/s, one build with a switch, in two quiet rounds. In a third the host was busy, and both confirmed only 580,000 a second.
 
 | cap | reads that moved up, thousands a second | p99, ms | per core-second |
 |---|---|---|---|
 | 10 lingers | 333, 355 | 52, 49 | 53,500, 53,700 |
 | 3 | 152, 154 | 38, 37 | 53,100, 54,200 |
+
+**It was taken out again.** The story `slow_commits_put_no_stamp_further_ahead` needs stamps over 20 ms ahead to set its scene, and failed. With another scene for that story it is worth bringing back.
 
 ## Profiles, and fewer lanes
 Three alternating runs at 1,200,000/s, on a VM on which the same work took about 8% more CPU. The figures are thousands per core-second.
