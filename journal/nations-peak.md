@@ -13,3 +13,5 @@ A link outside the grid counted as idle at the end that only received on it. Tha
 The test's network hid it, since it reported a new connection with each write. Frames that arrive now count as use.
 
 The second rehearsal asks the same nine machines whether the mended code holds their share of the target, which is 500M wallets and 600,000/s through the cut. It also asks whether opening those wallets makes nodes sick, and whether six lanes do better than four.
+
+Nine machines held their share with six lanes. That leaves a question for 18: does the merchant's lane, whose load doubles, then cap the cluster?

@@ -121,6 +121,7 @@ def cold_start(args: argparse.Namespace) -> None:
         shape = ["--nodes", args.nodes, "--regions", REGIONS, "--shards", 2000]
         meridian("up", "--dir", folder, "--detach", *shape, *args.flags)
         figures = {"serving_s": time.monotonic() - began}
+        print(f"It serves after {figures['serving_s']:.1f} s.", file=sys.stderr)
         meridian("status", *cluster(folder), "--wait", "settled")
         figures["settled_s"] = time.monotonic() - began
         nodes = nodes_of(folder)
@@ -277,7 +278,7 @@ def main() -> None:
     of[cold_start].add_argument("--idle", type=int, default=30, help="seconds before it counts as idle")
     of[init].add_argument("--hosts", required=True, help="the servers, with commas between")
     of[init].add_argument("--time-host", required=True, help="for the references: near to every server")
-    of[init].add_argument("--lanes", type=int, default=4)
+    of[init].add_argument("--lanes", type=int, default=6)
     of[serve].add_argument("--host", required=True, help="this host, as `init` was given it")
     of[load].add_argument("--part", type=int)
     of[check].add_argument("--part", type=int, required=True)
