@@ -19,7 +19,6 @@ Every area's mends were attacked by someone who had not written them, and most o
 - Seconds after a starved leader has lost its group, a front can still [refuse a lone request](bugs/ever-later-leader.md) for a `slow_leader`.
 - `init` spreads the references over regions without a warning, although they need a round trip of under 8 ms.
 - By reading, two nodes that are over 1.2 s of round trip apart [make no new connection](bugs/slow-handshakes-in-the-simulator.md). The simulator has no such limit.
-- A replica that asks for pre-votes at every tick can win them just before its time is up, and then wastes that election. That was seen three times in 18 simulated restarts with 36 groups, and changed the longest wait by under 40 ms.
 
 ## Left by a fix, by argument and with no test
 These could give a wrong answer, or lose data:

@@ -167,6 +167,7 @@ For the rules as they stand, see [Moving](../../docs/design.md#moving).
 - [power-cut-during-a-drain](power-cut-during-a-drain.md) †: a power cut during a drain waited for a node that was retired long before.
 - [mark-that-outlived-its-life](mark-that-outlived-its-life.md) †: a wrong counter kept a mark alive for longer than a release waits.
 - [removed-voter](removed-voter.md): a voter that committed its own removal, and took commits with it.
+- [two-late-seeds](two-late-seeds.md): a plan was asked of a dead leader, and a replica changed between two ids.
 - [needless-search](needless-search.md): a start searched for a group that could not have moved.
 
 ## Write-offs that left two groups, or passed over a copy
