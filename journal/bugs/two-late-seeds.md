@@ -1,6 +1,6 @@
-# Two stops in 55,100 seeds
+# Two stops in 54,500 seeds
 
-We expected one stop in 3,000 seeds, as at `4809c3f5`. The first 34,600 had none, and the next 20,500 had these two and a [known pause](undone-step-on-wide-clocks.md).
+We expected one stop in 3,000 seeds, as at `4809c3f5`. The first 34,200 had none, and the next 20,300 had these two and a [known pause](undone-step-on-wide-clocks.md).
 
 **87006788: a plan was asked of a dead leader for good.** A capture with another owner asks its hold's leader for a plan. The front repeats the request, so that question had no timer.
 But only the check before a resend gives up a silent leader. A lane that had missed the new leader's announcement, and had nothing else to ask that group, never looked for it.
