@@ -53,7 +53,8 @@ def cluster(folder: Path) -> tuple[str, Path]:
 def nodes_of(folder: Path) -> list[Json]:
     # `status` exits with 1 while a node does not serve, and still prints its report.
     done = subprocess.run(command("status", *cluster(folder), "--json"), capture_output=True)
-    return json.loads(done.stdout)["nodes"]
+    nodes: list[Json] = json.loads(done.stdout)["nodes"]
+    return nodes
 
 
 def totals(nodes: list[Json]) -> Counter[str]:
@@ -132,7 +133,7 @@ def cold_start(args: argparse.Namespace) -> None:
         before, began = nodes_of(folder), time.monotonic()
         time.sleep(5)
         after = nodes_of(folder)
-        used = sum(b["cpu_seconds"] - a["cpu_seconds"] for a, b in zip(before, after))
+        used = sum(b["cpu_seconds"] - a["cpu_seconds"] for a, b in zip(before, after, strict=False))
         figures["idle_cores"] = used / (time.monotonic() - began)
         files = [len(os.listdir(f"/proc/{node['pid']}/fd")) for node in after]
         figures["open_files_each"] = statistics.mean(files)
@@ -199,7 +200,7 @@ def print_trouble(folder: Path, seconds: int) -> None:
         grown = totals(nodes) - totals(before)
         words = ["/".join(str(node["load_percent"]) for node in nodes)]
         words += [f"{name}={grown[name]}" for name in TROUBLE if grown[name]]
-        for old, new in zip(before, nodes):
+        for old, new in zip(before, nodes, strict=False):
             if new["sick_because"] and not old["sick_because"]:
                 words.append(f"[{new['name']}: {new['sick_because']}]")
         print(f"{int(passed):3}", *words, flush=True)
@@ -218,8 +219,8 @@ def steal(args: argparse.Namespace) -> None:
     for _ in range(args.seconds):
         time.sleep(1)
         readings.append(ticks())
-    for name, series in zip(["used", "stolen"], zip(*readings)):
-        cores = [(b - a) / os.sysconf("SC_CLK_TCK") for a, b in zip(series, series[1:])]
+    for name, series in zip(["used", "stolen"], zip(*readings, strict=False), strict=False):
+        cores = [(b - a) / os.sysconf("SC_CLK_TCK") for a, b in zip(series, series[1:], strict=False)]
         print(f"{name} {statistics.mean(cores):.2f} cores, at most {max(cores):.2f}.", end=" ")
     print()
 
