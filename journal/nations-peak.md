@@ -1,5 +1,8 @@
 # A nation's peak, through the loss of a region
 
+The target is a billion wallets and 1,200,000 transfers a second on 18 machines, with the merchant's region cut off. **It is missed:** nine machines held their half of the rate once, and 18 did not hold 1,000,000/s.
+[scale.md](../docs/scale.md) has the present figures and the commands. Every figure here is from one run, and none was alternated with an older version.
+
 ## The question for several machines
 One host of 32 cores cannot say what gives way on real ones. Its nine nodes share their cores and one disk, and its clients are no distance from any region. So we ask of nine machines of 8 cores in three regions:
 
@@ -15,3 +18,61 @@ The test's network hid it, since it reported a new connection with each write. F
 The second rehearsal asks the same nine machines whether the mended code holds their share of the target, which is 500M wallets and 600,000/s through the cut. It also asks whether opening those wallets makes nodes sick, and whether six lanes do better than four.
 
 Nine machines held their share with six lanes. That leaves a question for 18: does the merchant's lane, whose load doubles, then cap the cluster?
+
+## The runs on several machines
+The VMs had 8 cores. Each generator sent 200,000/s from its own region, and those of the lost region could reach both sides. The references ran on a small host with no delay to any region. All this took 41 core-hours.
+
+| code | nodes, lanes, groups | wallets | offered/s | missed | median ms | longest wait | cores stolen: the nodes' means; worst second |
+|---|---|---|---|---|---|---|---|
+| `7f796044`, merged | 9, 4, 54 | 20M | 600,000 | 145,000 | 95, and 154 from the lost region | 3.4 s | 0.1 to 1.2; 4.0 |
+| the same, with CUBIC | 9, 4, 36 | 20M | 400,000 † | 112,000 | 98, and 154 | 3.2 s | 0.0 to 2.4; 5.1 |
+| the same, with CUBIC | 9, 4, 108 | 6M | 400,000 † | 0 | 97, and 147 | 3.1 s | 0.3 to 1.8; 3.8 |
+| `241e9fc7` | 9, 4, 36 | 500M | 600,000 | 1.1M | 115 | 6.0 s | 0.1 to 3.1; 4.2 |
+| `241e9fc7` | 9, 6, 54 | 40M | 600,000 | 0 | 99 | 4.5 s | 0.1 to 1.1; 2.5 |
+| `241e9fc7` | 18, 6, 108 | 1,000M | 1,000,000 † | 34M | 131 to 154, and 205 | 10 s | 0.1 to 2.1; 4.4 |
+
+† Our mistake, three times: part 0 was not ready by the start time, and sent nothing. With a billion wallets, 22 s of notice were too few. **Give it a minute, or use `--start-at -`.**
+Only the fourth and fifth runs had their histories checked together. No check found a violation.
+
+## What was changed, and what each gained
+| change | why | gain |
+|---|---|---|
+| A lane that hears a majority of none of its groups sets `sick`, and the Rust client takes its work back | A cut-off node answers pings, so each request lay there for a second, and a read then tried its neighbour | In the simulator, 9 nodes at 10,000/s: longest wait from 2.6 to 0.53 s. That run also had the next change. |
+| Followers take turns to stand first (`Topology::succession`) | All of region 1's groups had their second replica in region 2, which then led two thirds of the cluster | Each survivor leads half as many again, where some led twice as many. Not timed alone. |
+| The client connects to other regions in advance, and allows a far handshake 450 ms more | By reading: a handshake of three round trips counted as silence after 110 ms | Not separated. The lost region's client waited 3.1 to 3.2 s before, and 2.8 and 6.0 s after. |
+| A mildly sick lane lends a group to another region only if it is full and the peer is not | With 30% stolen, turns are 20 ms late. Inherited groups then moved for nothing, and one such move took the p99 from 180 to 500 ms. | Not separated, and not enough: see below. |
+| `init` makes 12 groups a node | Room to grow tenfold | Three nodes, 36 groups against 18, two runs each: the same CPU. The median was 4.2 ms against 3.4 at 30,000/s, and 11.5 against 9.7 at 400,000/s. So `up` keeps 6. |
+
+## What gives way
+- **Lanes, and not machines.** No node averaged over 4.5 of its 8 cores, and the network's tunnel took over one of those. A lane that runs half the time and has a third of that stolen is nearly full. Six lanes held where four had not, but that run also had fewer wallets and less stolen. On one host three lanes held and two did not.
+- **A transfer costs about 32 µs across regions,** against 18 on three nodes in one. The profile is flat. Waking threads, first touches of memory and `Front::sweep` lead it.
+- **The median.** It was about 90 ms before the cut. In the first run the stamp took 10 ms on average, since it waits for two witnesses, and the period was 6 ms. We think that the rest is the two dozen wake-ups on a transfer's way. After the cut a third of the clients are 60 ms further off.
+- **Sickness has two causes.** Stolen time makes *turns* 10 to 50 ms late, on the busier nodes. That is under a round trip, so it moves no group from its home. *Stalls* of 150 to 230 ms on its links do, since they are longer than a round trip, and then for 10 to 60 s.
+  On 18 machines the opening alone made 40 lanes sick and moved 42 groups, and the run made 87 more and moved 148. Loads then ranged from 10% to 150%. **We did not find what stalls:** the hosts, the tunnel or a long turn. This is the first thing to mend.
+  The nodes are also placed in fixed triples, so a slow node's groups can only go to its two partners, and after the cut to one.
+- **The merchant's lane** did not stand out among the threads that we sampled, but the run that could have shown it was swamped by the above. Hot groups at home are still parted only by `rebalance --watch`.
+- **The backlog of the cut is taken for an overload.** New leaders serve before any queue has formed for the old ones, so admission sees no outage. A second later it refuses as `lasting`, and clients send their backlog last. We think that this makes the 4 s.
+  `0d30c4ff` (with `a088b1d7` for its test) excuses queues for 2 s once a quarter of the groups have new leaders. It came too late for the seeds, so `ac26bf6d` took it out again. **It has never run under load.**
+
+## A cold start
+`scripts/nation.py cold-start`, with 2,000 groups on 32 cores:
+
+| code | nodes | result |
+|---|---|---|
+| `4c8d2236`, with 720 groups on 4 busy cores | 120 | Settled in 83 s, with 114 connections a node: all pairs. |
+| One new link outside the grid a second, closed after 20 idle seconds (`1af5c4ce`) | 300 | Served in 13 s and settled in 18, with 54 connections a node. |
+| the same | 600 | Not settled in 75 s. |
+| No first announcement by a preferred leader; rarer censuses and surveys (`2a25bc9c`) | 600 | Not settled in 90 s. The last leaders came after over a minute, with 113,000 sockets open. |
+| Keys on P-256 (`8db2957f`) | 600 | Not settled in 85 s. All leaders came within 36 s, with 46,000 sockets open. |
+
+While relays were still starting, every frame left the grid for a connection of its own. And 30% of the CPU went to signatures, because the certificate library's default curve is P-384.
+
+What is left is the idle cost: 2.5 to 3.4% of a core for each node, so over half the machine at 600. **Idle groups do not go quiet.** A node has about 350 wake-ups and 110 frames a second. Its replicas' heartbeats are not aligned, the heap's watcher wakes 50 times a second,
+and each new leader compares sums with 64 groups at once and then 8 a second. We did not see whether the 600 served before they were stopped. The script now says.
+
+`sim --large` has 31 frames and 7.2 syncs for a transfer and its read, where it had 28 and 12. Neither is halved. Turns take no time there, so nothing batches.
+
+## Wrong guesses
+- *BBR's probing makes the tail.* CUBIC gave the same median and the same longest wait.
+- *The simulator's median of 94 ms is the cut.* It was the first six seconds of the clocks, in which each stamp waits out a doubt. After that it is 64.
+- *The hot wallets' leaders are full first.* In each run that we could read, it was a node from which much was stolen, or one that had been lent groups.
