@@ -88,3 +88,38 @@ a capture of one currency and then the rest, and deadlines in the past and at th
 - Expired holds leave memory only when later holds are placed on nearby wallets.
 - A hold takes about 190 bytes on each replica's disk, most of it the operation in Borsh. Backups pin that spelling.
 - The Go and Python clients give a capture or void no owner of its own.
+
+## What `peak` has lost
+
+[The last comparison](../docs/performance.md#the-present-version) with 0.1.0, at `b14e3500`, shows no loss of CPU: +1% for each core at 120,000/s, and +11% at 600,000/s, by the medians.
+At 120,000/s a transfer's median is 6% longer, and its p99 was higher in all three pairs. Much else has changed since 0.1.0, and the cause was not traced.
+
+That host was busy, so its figures are worse than these, which they replaced in the manual. They are from earlier builds, on quieter hosts, with runs of 10, 12 and 3 s.
+
+| case | figure | 0.1.0 | present |
+|---|---|---|---|
+| `peak`, 120,000/s | transfers' median | 6.1, 6.2, 6.3 | 6.1, 6.2, 6.0 |
+| | their p99 | 10.6, 9.7, 9.8 | 10.2, 10.6, 10.3 |
+| | reads' median | 7.0, 7.2, 7.3 | 7.1, 7.2, 6.9 |
+| | their p99 | 12.4, 11.6, 11.7 | 11.9, 12.4, 12.2 |
+| | server cores | 4.6, 5.9, 5.9 | 4.1, 5.1, 4.0 |
+| | confirmed per core-second | 24,800, 19,300, 19,400 | 27,600, 22,200, 28,600 |
+| `peak`, 600,000/s | transfers' median | 13.1, 16.5, 13.6 | 16.0, 13.0, 12.7 |
+| | their p99 | 19.6, **86.9**, **29.6** | **35.5**, 20.2, 17.9 |
+| | reads' median | 14.8, 19.2, 15.4 | 18.3, 14.8, 14.3 |
+| | their p99 | 23.7, 101, 33.0 | 42.8, 24.7, 20.3 |
+| | server cores | 12.8, 16.5, 14.0 | 15.6, 12.6, 11.7 |
+| | confirmed per core-second | 44,400, 34,500, 40,600 | 36,600, 45,200, 48,500 |
+| `hot-debit`, 400,000/s | confirmed a second | 365,000, 289,000, 339,000 | 385,000, 398,000, 399,000 |
+| | missed | **87,986**, **320,386**, 0 | 0, 0, 0 |
+| | median | 82, 90, 69 | 18.5, 14.8, 7.7 |
+| | p99 | a miss, a miss, **850** | **223**, 24.4, 17.6 |
+| | confirmed per core-second | 92,300, 70,900, 88,600 | 88,000, 88,900, 96,300 |
+
+Light loads and many groups ran with `--seconds 2 --warmup 1`, and not in turn with 0.1.0. Cores are the three nodes'.
+
+| case | median | p99 | cores |
+|---|---|---|---|
+| `callers --callers 1 --wallets 200000` | 1.19, 1.07, 1.20 | 2.4, 2.2, 2.6 | 1.5, 1.5, 1.5 |
+| `peak --rate 5000 --wallets 200000` | 1.70, 1.52, 1.59 | 3.7, 2.9, 3.3 | 4.0, 4.0, 3.9 |
+| `peak --rate 120000 --wallets 4000000 -- --groups 2000` | 14.2, 13.6, 14.3 | 21.1, 18.9, 20.6 | 13.9, 13.0, 13.8 |
