@@ -87,6 +87,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [log-tail](log-tail.md): what holds up the log's sync.
 - [resumable-copies](resumable-copies.md): a rebuild that never ended, and how fast a copy must be to outrun the merges.
 - [check-of-0.1.0](check-of-0.1.0.md): a verdict for each of the 49 promises of the first release.
+- [check-of-0.3.0](check-of-0.3.0.md): the audit of operations, the feed and everyday faults, and what it could not judge.
 - [cost-of-evidence](cost-of-evidence.md): `peak` before and after the detection of restores was replaced.
 - [trusted-disks](trusted-disks.md): the switch that lets any majority serve after a power cut.
 - [dropping-voters](dropping-voters.md): building the drop, the clean stop and the shorter census, and where the code left the design.
