@@ -81,6 +81,23 @@ The ordinary build does not use a profile: one in the repository would go stale 
 Offered 2,400,000 a second, a cluster whose capacity was 1,030,000 confirmed 819,000, 901,000 and 772,000: 75 to 87%, where 90% is the goal. The generator then took 8.5 to 11.2 of the 32 cores
 in place of 5.5, and the nodes 17 to 18.5 in place of 20.4. For each of their cores they confirmed 90 to 97% of the usual. The runs were 4 s long, so they include the seconds before the client gives up its backlog.
 
+With 4 s of warm-up and 6 s at 2,200,000/s, `e53173a8` confirmed 889,000, 902,000 and 783,000. We did not measure that VM's capacity.
+
+## Longer runs undo much of this
+All the runs above end before the first merges. `e53173a8` then ran `peak` at 750,000/s with 40M wallets, for 120 s. No answer was wrong.
+
+| run | requests missed, of 180M | median, ms | server cores | seconds that the CPUs waited for the host | spells with a p99 mostly over 100 ms, in seconds |
+|---|---|---|---|---|---|
+| 1 | 6.9M | 18 | 17.5 | 27 | 44 to 52, 79 to 96, 115 on |
+| 2 | 12.2M | 34 | 17.0 | 9 | 30 to 66, 82 to 107 |
+| 3 | 13.6M | 24 | 16.8 | 129 | 43 to 56, 76 to 93, 111 on |
+
+In the two quieter runs most of the first 17 s had a p99 of 18 to 21 ms, and the time between spells 22 to 45. A core-second confirmed 39,000, against 50,000 in short runs with 8M wallets.
+The spells came in the quietest run too, and at like times in two runs. **We suspect that all books merge at once, but did not trace it.** That is the first thing to do next.
+A run took 190 to 198 s in all. So a short time limit may be why earlier runs at 1,200,000/s gave no report. Every run here gave one.
+
+`hot-credit` at 1,000,000/s for 20 s missed nothing, but had a p99 of 46, 33 and 44 ms, where runs of 3 s had about 20.
+
 ## What the flood rule uncovered
 A node that lost 5% of its packets kept its groups for good, in 4 of 10 seeds. Without the rule it did in none. Each of its stalls left a follower over 64 entries behind, so that follower said it was catching up.
 A sick leader handed over only to a follower that had been fit for 2 s, and none ever was. We suppose that quicker threads only made the entries more numerous.
