@@ -123,3 +123,8 @@ Light loads and many groups ran with `--seconds 2 --warmup 1`, and not in turn w
 | `callers --callers 1 --wallets 200000` | 1.19, 1.07, 1.20 | 2.4, 2.2, 2.6 | 1.5, 1.5, 1.5 |
 | `peak --rate 5000 --wallets 200000` | 1.70, 1.52, 1.59 | 3.7, 2.9, 3.3 | 4.0, 4.0, 3.9 |
 | `peak --rate 120000 --wallets 4000000 -- --groups 2000` | 14.2, 13.6, 14.3 | 21.1, 18.9, 20.6 | 13.9, 13.0, 13.8 |
+
+## The run of `cards` that took 490 ms
+
+It did not come back in [three runs](../docs/performance.md#holds) of 30 s at `e53173a8`, where no measured second had a p99 above 26 ms. The bad run was 50 s long, so a later stall is not ruled out.
+A profile of three groups of the same size, for 60 s, showed no function that kept a lane for 10 ms. It would not show a wait for the disk.
