@@ -35,3 +35,11 @@ Those journal entries describe that code, and some of their links lead to pages 
 6. Of 9,600 fresh seeds at `4809c3f5` none has a wrong answer, and three stop: 80000797, 80004319 and 80004883. Of about 17,000 at `0be68405`, 70003897, 70012823 and 70016452 stop or wait for no known reason.
 
 The tests on real processes, the clients and the audit last ran whole at `7dd9f885`, before voters could be dropped.
+
+## How it came back
+All of it was restored in `4c8d2236`, and the list above was worked off. Before that, CI had failed once more on the older code, in [a test whose scene was a race](scenes-by-evidence.md).
+
+Scripted stories and CI's seeds then ran again and again on the merged code, and changes of timing stopped half an hour before the last merge. Nearly every such run found a failure, which was mended within minutes.
+Of 54,500 fresh seeds on eight builds, three stopped: 87006788 and 88008163 are mended, and 88003972 is a known issue. The stricter simulator objected to 83001630 and 83001141, both mended.
+
+`meridian chaos` ran only on the final code, and stopped at `old-disk-beside-dead`. Our guess is that the disk was from before the last cluster file, so its saved id of the time line did not count. Run it earlier next time.
