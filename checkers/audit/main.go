@@ -32,6 +32,8 @@ func main() {
 	flag.StringVar(&plan.Binary, "meridian", "meridian", "the binary, for faults")
 	flag.StringVar(&plan.Episodes, "episodes", "", "`all` the general ones, those for a load with \"aimed\" or \"crowded\", \"pauses\", \"healing\", \"everyday\", or a list. With none, record until interrupted, and leave the faults to others")
 	flag.BoolVar(&plan.Reboots, "reboots", false, "take its mark from each node that is started, as a reboot does")
+	flag.BoolVar(&plan.PowerCuts, "power-cuts", false, "make each kill of a node a power cut, which loses unsynced writes. It needs \"deployed --disks\"")
+	flag.StringVar(&plan.Previous, "previous", "", "the binary of the release that started the cluster, for the episode \"upgrade\"")
 	flag.IntVar(&plan.Rounds, "rounds", 1, "how often to play each episode")
 	flag.IntVar(&plan.Parts, "parts", 1, "deal the episodes out among this many runs")
 	flag.IntVar(&plan.Part, "part", 0, "which of those runs this is, from 0")

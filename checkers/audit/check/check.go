@@ -54,12 +54,13 @@ const (
 	Pauses        Rule = "one sick node or link costs only a pause"
 	Truthful      Rule = "status tells what is wrong, and when nothing is"
 	Minority      Rule = "a node that is cut off decides nothing"
+	HalfApplied   Rule = "just what a write-off left half applied is called so"
 	Recovers      Rule = "the cluster recovers, and its streams keep their form"
 )
 
 var rules = []Rule{Durable, ReadsInclude, Ordered, NotEarly, NotLate, Whole, WholeLong, WholeTerms, InDoubt, RightSnapshot, Honest,
 	Once, Asked, Limit, Freezes, Bounds, Exceeds, Posts, Justified, Conserved, Conflicts, Lookups, FinalNo,
-	FeedOnce, FeedOrder, Watermarks, NowTrue, NowPast, Opening, TurnedAway, Serves, Pauses, Truthful, Minority, Recovers}
+	FeedOnce, FeedOrder, Watermarks, NowTrue, NowPast, Opening, TurnedAway, Serves, Pauses, Truthful, Minority, HalfApplied, Recovers}
 
 type tally struct {
 	checked, broken int
@@ -95,7 +96,7 @@ func Check(events []*record.Event) Report {
 		c.tallies[rule] = new(tally)
 	}
 	var requests []*record.Event
-	var closing *record.Event
+	var closing, loss *record.Event
 	for _, e := range events {
 		switch e.Op {
 		case record.OpFault:
@@ -110,6 +111,8 @@ func Check(events []*record.Event) Report {
 			c.pauses = append(c.pauses, e)
 		case record.OpWriteOff:
 			c.writeOffs = append(c.writeOffs, e)
+		case record.OpLoss:
+			loss = e
 		case record.OpStatus:
 			c.require(Truthful, e.Result == record.OK, e, nil)
 		case record.OpLine, record.OpStep:
@@ -131,6 +134,10 @@ func Check(events []*record.Event) Report {
 	c.truth = newTruth(events)
 	c.truth.tally(requests, c.reached)
 	c.confirmed = newHighWater(requests)
+	if loss != nil {
+		c.afterLoss(loss, closing, requests)
+		return c.Report
+	}
 	c.openings(requests)
 	c.replay(closing)
 	feeds := c.readFeeds(requests)

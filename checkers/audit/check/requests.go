@@ -23,7 +23,7 @@ func (c *checker) request(e *record.Event) {
 	switch e.Op {
 	case record.OpNow:
 		c.require(NowTrue, e.Earliest <= end && start <= e.Latest && e.Earliest <= e.Latest, e, nil)
-		c.require(NowPast, c.confirmed.before(e.Start) < e.Earliest, e, c.confirmed.before(e.Start))
+		c.require(NowPast, max(e.Seen, c.confirmed.before(e.Start)) < e.Earliest, e, c.confirmed.before(e.Start))
 		c.require(Honest, !c.whileUncertain(e), e, nil)
 	case record.OpRead:
 		c.snapshot(e)
@@ -95,7 +95,7 @@ func (c *checker) snapshot(e *record.Event) {
 	switch e.At {
 	case record.Strong, record.Leased:
 		c.require(NotEarly, start <= e.TS, e, start-e.TS)
-		c.require(ReadsInclude, c.confirmed.before(e.Start) <= e.TS, e, c.confirmed.before(e.Start))
+		c.require(ReadsInclude, max(e.Seen, c.confirmed.before(e.Start)) <= e.TS, e, c.confirmed.before(e.Start))
 		c.require(Honest, !c.whileUncertain(e), e, nil)
 	case record.AtTimestamp:
 		c.require(RightSnapshot, e.TS == e.Nanos, e, nil)

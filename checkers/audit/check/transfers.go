@@ -88,7 +88,7 @@ func (c *checker) outcome(s *story, outcome *record.Event) {
 	t := content(outcome)
 	var causes []*record.Event
 	for _, e := range s.tries {
-		if e.Transfer.Same(t) && !e.Result.HadNoEffect() {
+		if e.Transfer.Same(t) && !e.Result.HadNoEffect() && e.Expect != "DEBIT_DENIED" {
 			causes = append(causes, e)
 		}
 	}
@@ -97,7 +97,8 @@ func (c *checker) outcome(s *story, outcome *record.Event) {
 	}
 	first := slices.MinFunc(causes, func(a, b *record.Event) int { return cmp.Compare(a.Start, b.Start) })
 	c.require(NotEarly, c.truth.earliest(first.Start) <= outcome.TS, outcome, s.tries)
-	c.require(Ordered, c.confirmed.before(first.Start) < outcome.TS, outcome, s.tries)
+	seen := slices.MinFunc(causes, func(a, b *record.Event) int { return cmp.Compare(a.Seen, b.Seen) }).Seen
+	c.require(Ordered, max(seen, c.confirmed.before(first.Start)) < outcome.TS, outcome, s.tries)
 	if len(causes) == 1 && first.Result.IsOutcome() {
 		c.require(Honest, !c.whileUncertain(first), first, nil)
 	}

@@ -58,14 +58,18 @@ func (n *Node) TryJournal(after record.Position, midway func()) *record.Event {
 
 func (n *Node) try(role Role, request record.Event, midway func()) *record.Event {
 	e, timeout := &request, patience
-	if e.Closing {
+	if e.Closing || e.Op == record.OpPostings {
 		timeout = closingPatience
 	}
 	ctx, cancel := context.WithTimeout(n.as(role), timeout)
 	defer cancel()
 	call := call{Node: n, ctx: ctx, e: e, midway: midway}
 	e.Node, e.Result, e.Start = n.Name, record.OK, n.cluster.Now()
+	e.Seen = n.cluster.Seen.claim(e.Start)
 	call.send()
+	if e.Result == record.Confirmed {
+		n.cluster.Seen.observe(e.TS)
+	}
 	e.End = n.cluster.Now()
 	n.cluster.out.Add(e)
 	return e
@@ -91,7 +95,7 @@ func (c call) send() {
 	at := &pb.ReadAt{Kind: pb.ReadAt_Kind(e.At), Nanos: e.Nanos}
 	switch e.Op {
 	case record.OpNow:
-		if r := new(pb.Interval); c.unary(ledger+"Now", &pb.NowRequest{}, r) {
+		if r := new(pb.Interval); c.unary(ledger+"Now", &pb.NowRequest{Seen: e.Seen}, r) {
 			e.Earliest, e.Latest = r.Earliest, r.Latest
 		}
 	case record.OpOpen:
@@ -101,9 +105,11 @@ func (c call) send() {
 			e.TS, e.Count = r.Timestamp, r.Created
 		}
 	case record.OpTransfer:
-		method, request := "Transfer", proto.Message(toWire(e.Transfer))
+		plain := toWire(e.Transfer)
+		plain.Seen = e.Seen
+		method, request := "Transfer", proto.Message(plain)
 		if e.Transfer.Operation != nil {
-			method, request = "Apply", operationToWire(e.Transfer)
+			method, request = "Apply", operationToWire(e.Transfer, e.Seen)
 		}
 		if r := new(pb.TransferReply); c.unary(ledger+method, request, r) {
 			if e.Result = record.Conflict; r.GetConflict() == nil {
@@ -113,13 +119,13 @@ func (c call) send() {
 	case record.OpLookup:
 		c.lookup()
 	case record.OpRead:
-		if r := new(pb.BalancesReply); c.unary(ledger+"Balances", &pb.BalancesRequest{Wallets: e.Wallets, At: at}, r) {
+		if r := new(pb.BalancesReply); c.unary(ledger+"Balances", &pb.BalancesRequest{Wallets: e.Wallets, At: at, Seen: e.Seen}, r) {
 			e.TS, e.Balances = r.Timestamp, r.Balances
 		}
 	case record.OpWallets:
 		c.wallets(at)
 	case record.OpSettled:
-		if r := new(pb.SettledBalancesReply); c.unary(ledger+"SettledBalances", &pb.SettledBalancesRequest{Wallets: e.Wallets}, r) {
+		if r := new(pb.SettledBalancesReply); c.unary(ledger+"SettledBalances", &pb.SettledBalancesRequest{Wallets: e.Wallets, Seen: e.Seen}, r) {
 			e.TS = r.Timestamp
 			for _, b := range r.Balances {
 				e.Balances = append(e.Balances, b.Balance)
@@ -132,16 +138,14 @@ func (c call) send() {
 		// It names no group, so it would change nothing if it were let through.
 		c.unary(admin+"Release", &pb.ReleaseRequest{}, &pb.ReleaseReply{})
 	case record.OpStatement:
-		request := &pb.StatementRequest{Wallet: e.Wallets[0], Period: period(e.After, at)}
+		request := &pb.StatementRequest{Wallet: e.Wallets[0], Period: period(e.After, at), Seen: e.Seen}
 		long(c, "Statement", request, func(part *pb.StatementPart) {
 			for _, line := range part.Lines {
-				p := line.Position
-				position := record.Position{TS: p.GetTimestamp(), Identity: identity(p.GetOwner(), p.GetId())}
-				e.Lines = append(e.Lines, record.Line{Position: position, Change: line.Change, BalanceAfter: line.BalanceAfter})
+				e.Lines = append(e.Lines, record.Line{Position: position(line.Position), Change: line.Change, BalanceAfter: line.BalanceAfter})
 			}
 		})
 	case record.OpJournal:
-		long(c, "Journal", &pb.JournalRequest{Period: period(e.After, at)}, func(part *pb.JournalPart) {
+		long(c, "Journal", &pb.JournalRequest{Period: period(e.After, at), Seen: e.Seen}, func(part *pb.JournalPart) {
 			for _, commit := range part.Commits {
 				t, posted := requestOf(commit.Transfer, commit.Operation)
 				e.Commits = append(e.Commits, record.Commit{TS: commit.Timestamp, Transfer: t, Posted: posted})
@@ -150,8 +154,15 @@ func (c call) send() {
 				c.midway()
 			}
 		})
+	case record.OpPostings:
+		long(c, "Postings", &pb.JournalRequest{Period: period(e.After, at)}, func(part *pb.PostingsPart) {
+			for _, posting := range part.Postings {
+				e.Wallets = append(e.Wallets, posting.Wallet)
+				e.Lines = append(e.Lines, record.Line{Position: position(posting.Position), Change: posting.Change})
+			}
+		})
 	case record.OpAudit:
-		long(c, "Audit", &pb.AuditRequest{At: at, EveryBalance: e.Listing}, func(part *pb.AuditPart) {
+		long(c, "Audit", &pb.AuditRequest{At: at, EveryBalance: e.Listing, Seen: e.Seen}, func(part *pb.AuditPart) {
 			for _, run := range part.Balances {
 				e.Wallets, e.Balances = append(e.Wallets, run.Wallets...), append(e.Balances, run.Balances...)
 			}
@@ -164,7 +175,7 @@ func (c call) send() {
 
 func (c call) lookup() {
 	e, r := c.e, new(pb.LookupReply)
-	if !c.unary(ledger+"Lookup", &pb.LookupRequest{Owner: e.Transfer.Owner, Id: id(e.Transfer.Identity)}, r) {
+	if !c.unary(ledger+"Lookup", &pb.LookupRequest{Owner: e.Transfer.Owner, Id: id(e.Transfer.Identity), Seen: e.Seen}, r) {
 		return
 	}
 	switch r.State {
@@ -244,6 +255,8 @@ func setFailure(e *record.Event, failure *pb.Failure) {
 		e.TS = invalid.Timestamp
 	} else if refused := failure.GetRefused(); refused != nil {
 		e.Result, e.Detail = record.Refused, strings.TrimPrefix(refused.Reason.String(), "REASON_")
+	} else if failure.GetHalfApplied() != nil {
+		e.Result, e.Detail = record.Unknown, "HALF_APPLIED"
 	} else {
 		e.Result, e.Detail = record.Unknown, "said so"
 	}
@@ -261,6 +274,10 @@ func id(i record.Identity) *pb.TransferId { return &pb.TransferId{High: i.High, 
 
 func identity(owner uint64, id *pb.TransferId) record.Identity {
 	return record.Identity{Owner: owner, High: id.GetHigh(), Low: id.GetLow()}
+}
+
+func position(p *pb.Position) record.Position {
+	return record.Position{TS: p.GetTimestamp(), Identity: identity(p.GetOwner(), p.GetId())}
 }
 
 func period(after record.Position, until *pb.ReadAt) *pb.Period {

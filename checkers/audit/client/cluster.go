@@ -9,6 +9,7 @@ import (
 	"crypto/x509"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -27,6 +28,7 @@ import (
 	"meridian/checkers/audit/record"
 )
 
+// A Role is one of these, or else the secret of a token.
 type Role string
 
 const (
@@ -38,9 +40,10 @@ const (
 
 // Process is a node's or a master's entry in the cluster file.
 type Process struct {
-	Name   string
-	Region int
-	API    string
+	Name     string
+	Region   int
+	API      string
+	External bool
 }
 
 type File struct {
@@ -58,10 +61,11 @@ type Cluster struct {
 	out    *record.Writer
 	origin int64
 	shape  File
-	tls    *tls.Config
+	tls    atomic.Pointer[tls.Config]
 	tokens map[Role]string
 
 	lineIsWrong atomic.Bool
+	Seen        Seen
 
 	mutex sync.Mutex
 	nodes []*Node
@@ -87,16 +91,31 @@ func Connect(path string, out *record.Writer) (*Cluster, error) {
 	for _, role := range []Role{Auditor, Payer, Operator} {
 		c.tokens[role] = strings.TrimSpace(string(read(file.Secrets, string(role)+".token")))
 	}
-	c.tls = &tls.Config{RootCAs: x509.NewCertPool(), ServerName: "api.meridian"}
-	c.tls.RootCAs.AppendCertsFromPEM(read(file.Secrets, "ca.pem"))
-
 	c.shape = file
 	first, failure := c.activeLine()
-	if err = cmp.Or(err, failure); err != nil {
+	if err = cmp.Or(err, failure, c.ReadAuthorities()); err != nil {
 		return nil, err
 	}
 	c.origin = first.origin
 	return c, c.Refresh()
+}
+
+// ReadAuthorities has new connections trust what ca.pem now holds.
+func (c *Cluster) ReadAuthorities() error {
+	pem, err := os.ReadFile(filepath.Join(filepath.Dir(c.Path), c.shape.Secrets, "ca.pem"))
+	config := &tls.Config{RootCAs: x509.NewCertPool(), ServerName: "api.meridian"}
+	config.RootCAs.AppendCertsFromPEM(pem)
+	c.tls.Store(config)
+	return err
+}
+
+type newestTLS struct {
+	credentials.TransportCredentials
+	cluster *Cluster
+}
+
+func (t newestTLS) ClientHandshake(ctx context.Context, authority string, conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	return credentials.NewTLS(t.cluster.tls.Load()).ClientHandshake(ctx, authority, conn)
 }
 
 func (c *Cluster) File() (file File, err error) {
@@ -116,7 +135,7 @@ func (c *Cluster) Refresh() error {
 		// Reconnect eagerly, to be among the first that a restarted node hears.
 		eager := backoff.Config{BaseDelay: 30 * time.Millisecond, Multiplier: 1, MaxDelay: 30 * time.Millisecond}
 		conn, err := grpc.NewClient("passthrough:///"+file.Nodes[i].API,
-			grpc.WithTransportCredentials(credentials.NewTLS(c.tls)), grpc.WithNoProxy(), grpc.WithDisableRetry(),
+			grpc.WithTransportCredentials(newestTLS{credentials.NewTLS(c.tls.Load()), c}), grpc.WithNoProxy(), grpc.WithDisableRetry(),
 			grpc.WithConnectParams(grpc.ConnectParams{Backoff: eager, MinConnectTimeout: 5 * time.Second}))
 		if err != nil {
 			return err
@@ -145,7 +164,11 @@ func (c *Cluster) Any() *Node {
 }
 
 // Now is the recorder's clock: the first line, which is true time until another reference takes over.
+// Real servers must serve this host's system clock.
 func (c *Cluster) Now() int64 {
+	if len(c.shape.References) == 0 {
+		return time.Now().UnixNano()
+	}
 	var raw unix.Timespec
 	if err := unix.ClockGettime(unix.CLOCK_MONOTONIC_RAW, &raw); err != nil {
 		panic(err)
@@ -174,6 +197,11 @@ func (c *Cluster) NoteStatus(from int64, claim string, wasMade bool, said string
 	c.out.Add(&record.Event{Op: record.OpStatus, Start: from, End: c.Now(), Expect: claim, Result: result, Detail: said})
 }
 
+// NoteLoss records a write-off that may have lost what was decided in a period, and what was then called half applied.
+func (c *Cluster) NoteLoss(from, to int64, named []record.Commit) {
+	c.out.Add(&record.Event{Op: record.OpLoss, Start: from, End: to, Commits: named})
+}
+
 // NoteReached adds to a count in the report, on which no verdict rests.
 func (c *Cluster) NoteReached(what string, count uint64) {
 	c.out.Add(&record.Event{Op: record.OpReached, Detail: what, Count: count})
@@ -193,5 +221,5 @@ func (n *Node) Connected() bool {
 }
 
 func (n *Node) as(role Role) context.Context {
-	return metadata.AppendToOutgoingContext(context.Background(), "authorization", "Bearer "+n.cluster.tokens[role])
+	return metadata.AppendToOutgoingContext(context.Background(), "authorization", "Bearer "+cmp.Or(n.cluster.tokens[role], string(role)))
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,6 +23,7 @@ const (
 // An Exchange keeps a batch stream open to one node.
 type Exchange struct {
 	node  *Node
+	role  Role
 	queue chan item
 }
 
@@ -30,8 +32,8 @@ type item struct {
 	done  func(*record.Event)
 }
 
-func (n *Node) OpenExchange() *Exchange {
-	x := &Exchange{n, make(chan item, queueMax)}
+func (n *Node) OpenExchange(role Role) *Exchange {
+	x := &Exchange{n, role, make(chan item, queueMax)}
 	go func() {
 		for ; ; time.Sleep(10 * time.Millisecond) {
 			x.runStream()
@@ -62,7 +64,7 @@ type stream struct {
 }
 
 func (x *Exchange) runStream() {
-	ctx, cancel := context.WithCancel(x.node.as(Payer))
+	ctx, cancel := context.WithCancel(x.node.as(x.role))
 	defer cancel()
 	wire, err := x.node.conn.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, ledger+"Exchange")
 	if err != nil {
@@ -92,9 +94,15 @@ func (s *stream) send(ctx context.Context) {
 			s.tag++
 			s.unanswered[s.tag] = next
 			next.event.Node, next.event.Streamed, next.event.Start = s.node.Name, true, s.node.cluster.Now()
+			next.event.Seen = s.node.cluster.Seen.claim(next.event.Start)
 			addTo(batch, s.tag, next.event)
 		}
 		s.mutex.Unlock()
+		for _, column := range []*[]int64{&batch.Transfers.Seen, &batch.Reads.Seen} {
+			if len(*column) > 0 && slices.Max(*column) == 0 {
+				*column = nil
+			}
+		}
 		if batch.Ping {
 			pinged = time.Now()
 		}
@@ -108,18 +116,19 @@ func addTo(batch *pb.Batch, tag uint64, e *record.Event) {
 	if e.Op == record.OpRead {
 		c := batch.Reads
 		c.Tags, c.WalletCounts = append(c.Tags, tag), append(c.WalletCounts, uint32(len(e.Wallets)))
-		c.Wallets = append(c.Wallets, e.Wallets...)
+		c.Wallets, c.Seen = append(c.Wallets, e.Wallets...), append(c.Seen, e.Seen)
 		c.AtKinds, c.AtNanos = append(c.AtKinds, pb.ReadAt_Kind(e.At)), append(c.AtNanos, e.Nanos)
 		return
 	}
 	if e.Transfer.Operation != nil {
-		batch.Operations = append(batch.Operations, &pb.BatchedOperation{Tag: tag, Operation: operationToWire(e.Transfer)})
+		batch.Operations = append(batch.Operations, &pb.BatchedOperation{Tag: tag, Operation: operationToWire(e.Transfer, e.Seen)})
 		return
 	}
 	c, t := batch.Transfers, e.Transfer
 	c.Tags, c.LegCounts = append(c.Tags, tag), append(c.LegCounts, uint32(len(t.Legs)))
 	c.Owners, c.IdHigh, c.IdLow = append(c.Owners, t.Owner), append(c.IdHigh, t.High), append(c.IdLow, t.Low)
 	c.Currencies, c.References = append(c.Currencies, t.Currency), append(c.References, t.Reference)
+	c.Seen = append(c.Seen, e.Seen)
 	for _, leg := range toWire(t).Legs {
 		c.Wallets, c.Changes = append(c.Wallets, leg.Wallet), append(c.Changes, leg.Change)
 	}
@@ -127,6 +136,7 @@ func addTo(batch *pb.Batch, tag uint64, e *record.Event) {
 
 func (s *stream) receive(context.Context) {
 	for a := new(pb.Answers); s.wire.RecvMsg(a) == nil; a = new(pb.Answers) {
+		s.node.cluster.Seen.observe(a.Confirmed.GetTimestamps()...)
 		end := s.node.cluster.Now()
 		s.mutex.Lock()
 		s.heard = time.Now()

@@ -20,6 +20,9 @@ type line struct {
 // activeLine reads the references' files, and asks no process. A reference is active if it has drawn
 // a line and another is pledged to it. One that has this host to itself is taken at its word.
 func (c *Cluster) activeLine() (line, error) {
+	if len(c.shape.References) == 0 {
+		return line{}, nil
+	}
 	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	var drawn []line
 	pledges, files := map[int]int{}, 0

@@ -10,9 +10,9 @@ import (
 )
 
 // operationToWire gives the legs in any order.
-func operationToWire(t *record.Transfer) *pb.Operation {
+func operationToWire(t *record.Transfer, seen int64) *pb.Operation {
 	op := t.Operation
-	wire := &pb.Operation{Id: id(t.Identity), Owner: proto.Uint64(t.Owner), Reference: t.Reference}
+	wire := &pb.Operation{Id: id(t.Identity), Owner: proto.Uint64(t.Owner), Reference: t.Reference, Seen: seen}
 	if op.ValidUntil != 0 {
 		wire.ValidUntil = proto.Int64(op.ValidUntil)
 	}
@@ -84,7 +84,7 @@ func requestOf(transfer *pb.Transfer, recorded *pb.RecordedOperation) (t *record
 
 func (c call) wallets(at *pb.ReadAt) {
 	e, r := c.e, new(pb.WalletsReply)
-	if !c.unary(ledger+"Wallets", &pb.WalletsRequest{Wallets: e.Wallets, At: at}, r) {
+	if !c.unary(ledger+"Wallets", &pb.WalletsRequest{Wallets: e.Wallets, At: at, Seen: e.Seen}, r) {
 		return
 	}
 	e.TS = r.Timestamp
@@ -97,7 +97,7 @@ func (c call) wallets(at *pb.ReadAt) {
 // holds reads every page.
 func (c call) holds(at *pb.ReadAt) {
 	e := c.e
-	for request := (&pb.HoldsRequest{Wallet: e.Wallets[0], At: at}); ; {
+	for request := (&pb.HoldsRequest{Wallet: e.Wallets[0], At: at, Seen: e.Seen}); ; {
 		r := new(pb.HoldsReply)
 		if !c.unary(ledger+"Holds", request, r) {
 			return

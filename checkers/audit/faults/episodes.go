@@ -144,11 +144,13 @@ var beyondModel = []episode{
 }
 
 type Plan struct {
-	Binary   string
-	Episodes string // "all", "aimed", "crowded", "pauses", "healing", "everyday", or names with commas between.
-	Rounds   int
-	Seed     uint64
-	Reboots  bool // Every start of a node is as after a reboot.
+	Binary    string
+	Previous  string // The binary of the release before, for the upgrade.
+	Episodes  string // "all", "aimed", "crowded", "pauses", "healing", "everyday", or names with commas between.
+	Rounds    int
+	Seed      uint64
+	Reboots   bool // Every start of a node is as after a reboot.
+	PowerCuts bool // Every kill of a node loses what it has not synced.
 	// Runs that differ only in Part play each episode once between them.
 	Part, Parts int
 }
@@ -171,7 +173,7 @@ func (p Plan) Play(ctx context.Context, cluster *client.Cluster, dials *load.Dia
 		episodes, forRegions = everyday, nil
 	default:
 		forRegions = nil
-		known := slices.Concat(withinModel, timekeeping, badCopies, acrossRegions, aimed, spreading, aimedAcrossRegions, sickness, crowded, pauses, healing, everyday, beyondModel, wrongHopes)
+		known := slices.Concat(withinModel, timekeeping, badCopies, acrossRegions, aimed, spreading, aimedAcrossRegions, sickness, crowded, pauses, healing, everyday, ownDisks, credentials, claims, lasts, beyondModel, wrongHopes)
 		episodes = nil
 		for name := range strings.SplitSeq(p.Episodes, ",") {
 			i := slices.IndexFunc(known, func(e episode) bool { return e.name == name })
@@ -190,7 +192,7 @@ func (p Plan) Play(ctx context.Context, cluster *client.Cluster, dials *load.Dia
 			err = failed
 		}
 	}()
-	s := &scene{fleet: &fleet{binary: p.Binary, cluster: cluster, dials: dials, reboots: p.Reboots}, random: rand.New(rand.NewPCG(p.Seed, 0))}
+	s := &scene{fleet: &fleet{binary: p.Binary, cluster: cluster, dials: dials, reboots: p.Reboots || p.PowerCuts, powerCuts: p.PowerCuts, previous: p.Previous}, random: rand.New(rand.NewPCG(p.Seed, 0))}
 	s.awaitWhole()
 	if slices.ContainsFunc(s.nodes, func(m *member) bool { return m.Region >= 2 }) {
 		episodes = append(episodes, forRegions...)
@@ -231,7 +233,7 @@ func (s *scene) play(e episode) {
 // troubleMasters sets the backdrop for an episode.
 func (s *scene) troubleMasters(e episode) string {
 	switch kind := s.random.IntN(4); {
-	case slices.ContainsFunc(slices.Concat(pauses, wrongHopes), func(other episode) bool { return other.name == e.name }):
+	case slices.ContainsFunc(slices.Concat(pauses, wrongHopes, claims), func(other episode) bool { return other.name == e.name }):
 		return "well"
 	case e.name == "too-uncertain" || e.name == "all-masters-lie" || e.name == "sources-step" || kind == 0:
 		return "well"

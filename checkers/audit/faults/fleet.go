@@ -35,6 +35,8 @@ type fleet struct {
 	masters    []*member
 	references []*member
 	reboots    bool
+	powerCuts  bool
+	previous   string // The binary of the release before.
 }
 
 type failure struct{ error }
@@ -46,6 +48,10 @@ func must(err error) {
 }
 
 func (f *fleet) command(args ...string) *exec.Cmd {
+	if slices.Contains([]string{"token", "cert", "upgrade"}, args[0]) {
+		// Their flags follow a second word.
+		return exec.Command(f.binary, append(args, "--cluster", f.cluster.Path)...)
+	}
 	return exec.Command(f.binary, append([]string{args[0], "--cluster", f.cluster.Path}, args[1:]...)...)
 }
 
@@ -72,6 +78,9 @@ func (f *fleet) awaitWhole() {
 	for i, master := range file.Masters {
 		f.masters[i].Region = master.Region
 	}
+	if file.Masters[0].External {
+		f.masters = nil // They take no orders.
+	}
 	must(f.cluster.Refresh())
 }
 
@@ -91,6 +100,11 @@ func (f *fleet) signal(m *member, signal syscall.Signal) {
 func (f *fleet) kill(members ...*member) {
 	for _, m := range members {
 		f.signal(m, syscall.SIGKILL)
+	}
+	if f.powerCuts {
+		for _, m := range members {
+			defer f.cutDisk(m)()
+		}
 	}
 	for _, m := range members {
 		for !m.hasEnded() {
@@ -170,6 +184,9 @@ func (f *fleet) backUp(m *member) {
 
 func (f *fleet) copyFolder(m *member) {
 	must(exec.Command("cp", "-a", m.DataDir, m.DataDir+".old").Run())
+	if f.powerCuts {
+		must(exec.Command("sync", "--file-system", m.DataDir).Run())
+	}
 }
 
 func (f *fleet) whileStopped(m *member, meanwhile func()) {

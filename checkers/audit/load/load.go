@@ -43,6 +43,7 @@ type Rates struct {
 type Dials struct {
 	Surge     atomic.Bool   // Multiplies the rate on the streams while it is set.
 	Patient   atomic.Bool   // Adds patient transfers while it is set.
+	Lossy     atomic.Bool   // A write-off has lost transfers, so "half applied" is an answer.
 	Favourite atomic.Uint64 // The wallet that the crowded load pays and reads. It may be counted up.
 }
 
@@ -193,7 +194,7 @@ func (l *Load) exchange(node *client.Node) *client.Exchange {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.exchanges[node] == nil {
-		l.exchanges[node] = node.OpenExchange()
+		l.exchanges[node] = node.OpenExchange(client.Payer)
 	}
 	return l.exchanges[node]
 }
@@ -257,6 +258,9 @@ func (l *Load) try(i *intent, streamed bool, retries int) {
 			return
 		case record.Unknown:
 			i.doubted.Store(true)
+			if e.IsHalfApplied() && l.Lossy.Load() {
+				i.final.Store(true)
+			}
 		default:
 			i.refused.Store(true)
 		}

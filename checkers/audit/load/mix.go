@@ -112,6 +112,9 @@ func Everywhere() *record.Transfer {
 	return as(record.Operation{Kind: record.Pay, Privileged: true}, ofLegs(legs...))
 }
 
+// Between is a plain transfer between two wallets of the crowd, which are numbered from 11 to 5010.
+func Between(payer, payee uint64) *record.Transfer { return among([]uint64{payer, payee}) }
+
 func clone(t *record.Transfer) *record.Transfer {
 	other := *t
 	other.Legs = slices.Clone(t.Legs)

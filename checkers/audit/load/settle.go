@@ -40,7 +40,7 @@ func (l *Load) settleLedger() error {
 		if i.refused.Load() && !i.final.Load() && !i.doubted.Load() && chance(0.05) {
 			l.send(record.Event{Op: record.OpLookup, Transfer: i.Transfer}, false, nil)
 		}
-		if i.declined.Load() || (i.doubted.Load() && !i.final.Load()) || (i.final.Load() && n%20 == 0) {
+		if i.declined.Load() || (i.doubted.Load() && !i.final.Load()) || (i.final.Load() && (n%20 == 0 || l.Lossy.Load())) {
 			i.final.Store(false)
 			i.orphaned.Store(false)
 			again = append(again, i)
@@ -51,6 +51,11 @@ func (l *Load) settleLedger() error {
 	}
 	if _, err := l.insist(record.Event{Op: record.OpJournal, Closing: true}, nil); err != nil {
 		return err
+	}
+	if l.Lossy.Load() {
+		if _, err := l.insist(record.Event{Op: record.OpPostings}, nil); err != nil {
+			return err
+		}
 	}
 	for _, node := range l.cluster.Nodes() {
 		if node.Connected() {

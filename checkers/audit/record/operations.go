@@ -64,6 +64,8 @@ type Item struct {
 // LostHistory is whether a consumer of the feed was told to read again from TS.
 func (e *Event) LostHistory() bool { return e.Detail == "HISTORY_LOST" }
 
+func (e *Event) IsHalfApplied() bool { return e.Detail == "HALF_APPLIED" }
+
 func (e *Event) LacksOriginal() bool {
 	return e.Detail == "UNKNOWN_HOLD" || e.Detail == "UNKNOWN_TRANSFER"
 }

@@ -28,7 +28,8 @@ const (
 	OpWallets   Op = "wallets"
 	OpSettled   Op = "settled"
 	OpHolds     Op = "holds"
-	OpFeed      Op = "feed" // One part. Count numbers those of each consumer.
+	OpPostings  Op = "postings" // All of them, in Wallets and Lines.
+	OpFeed      Op = "feed"     // One part. Count numbers those of each consumer.
 	// The rest are not requests.
 	OpFault     Op = "fault"     // Detail names an episode.
 	OpUncertain Op = "uncertain" // Node's error bound was over 10 ms from Start to End.
@@ -39,6 +40,7 @@ const (
 	OpLine      Op = "line"      // From Start to End the active reference's line was Nanos above the recorder's clock.
 	OpStep      Op = "step"      // From Start to End all sources may have been off by Nanos.
 	OpWriteOff  Op = "write-off" // One was ordered after Start.
+	OpLoss      Op = "loss"      // A write-off may have lost what was decided from Start to End. The command named Commits as half applied.
 	OpReached   Op = "reached"   // The nodes did what Detail names Count times.
 	OpBroken    Op = "broken"    // Detail says what the recorder saw for itself to be wrong.
 )
@@ -160,6 +162,7 @@ type Event struct {
 	Terms                 Terms     `json:",omitzero"`
 	At                    Snapshot  `json:",omitzero"`
 	Nanos                 int64     `json:",omitzero"`
+	Seen                  int64     `json:",omitzero"`
 	After                 Position  `json:",omitzero"`
 	Listing               bool      `json:",omitzero"`
 	Partition, Partitions uint32    `json:",omitzero"`

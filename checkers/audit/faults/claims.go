@@ -1,0 +1,115 @@
+package faults
+
+import (
+	"encoding/binary"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+)
+
+// These check what callers and other programs are promised of time.
+var claims = []episode{
+	{"seen-ahead", func(s *scene) {
+		s.cluster.Seen.Ahead.Store(true)
+		defer s.cluster.Seen.Ahead.Store(false)
+		s.pause(2, 2)
+		s.jumps()
+	}},
+	{"seen-all-frozen", (*scene).seenAllFrozen},
+	{"clockbound", (*scene).clockbound},
+}
+
+func (s *scene) together(members []*member, kind ...string) {
+	var orders errgroup.Group
+	for _, m := range members {
+		orders.Go(func() error { return s.command(append([]string{"fault", m.Name}, kind...)...).Run() })
+	}
+	must(orders.Wait())
+}
+
+// seenAllFrozen is beyond the assumptions: every node wakes 2 s behind, and no master tells it so.
+// Timestamps may then miss true time, but callers that say what they have seen must stay in order.
+func (s *scene) seenAllFrozen() {
+	const length = 2 * time.Second
+	s.cluster.Seen.Told.Store(true)
+	defer s.cluster.Seen.Told.Store(false)
+	start := s.cluster.Now()
+	s.pause(2, 2)
+	for _, kind := range [][]string{{"freeze", length.String()}, {"jump", "-200ms"}} {
+		for _, master := range s.masters {
+			s.signal(master, syscall.SIGSTOP)
+		}
+		s.together(s.nodes, kind...)
+		s.pause(4, 4)
+		for _, master := range s.masters {
+			s.signal(master, syscall.SIGCONT)
+		}
+		s.pause(1, 1)
+		s.paysAgain()
+	}
+	s.cluster.NoteStep(start, -2*length)
+}
+
+// The start of ClockBound's shared memory, from its PROTOCOL.md of version 2.
+type segment struct {
+	Magic               uint64
+	Size                uint32
+	Version, Generation uint16
+	AsOf, VoidAfter     unix.Timespec
+	Bound, Disruption   int64
+	DriftPPB, Status    uint32
+}
+
+// clockbound steps the sources off the system clock, so that a bound which is too narrow shows. It needs
+// the recorder's clock to be true time, as it is while no other reference has taken over.
+func (s *scene) clockbound() {
+	const step = 50 * time.Millisecond
+	path := filepath.Join(filepath.Dir(s.cluster.Path), "clockbound")
+	publisher := s.command("clockbound", "--path", path, "--slew-ppm", "1000")
+	must(publisher.Start())
+	defer func() { _, _ = publisher.Process.Kill(), publisher.Wait() }()
+	read := func() (it segment) {
+		bytes, _ := os.ReadFile(path)
+		_, _ = binary.Decode(bytes, binary.NativeEndian, &it)
+		return it
+	}
+	watch := func(length time.Duration) (known uint64) {
+		for began := time.Now(); time.Since(began) < length; time.Sleep(time.Millisecond) {
+			var now unix.Timespec
+			it := read()
+			must(unix.ClockGettime(unix.CLOCK_MONOTONIC_COARSE, &now))
+			if it != read() || it.Generation%2 == 1 || it.Status == 0 || now.Nano() > it.VoidAfter.Nano() {
+				continue
+			}
+			known++
+			bound := time.Duration(it.Bound + (now.Nano()-it.AsOf.Nano())*int64(it.DriftPPB)/1e9)
+			if bound < step || bound > 2*step {
+				s.cluster.Broken("", "clockbound gave %v for a system clock that is %v off", bound, step)
+			}
+		}
+		s.cluster.NoteReached("bounds read from clockbound", known)
+		return known
+	}
+
+	start := s.cluster.Now() - int64(step)
+	s.together(s.masters, "lie", step.String())
+	s.pause(3, 3)
+	for _, lie := range []string{"45ms", "-1s", "1s"} {
+		s.together(s.masters[:2], "lie", lie)
+		if watch(2*time.Second) == 0 {
+			s.cluster.Broken("", "clockbound gave no bound beside two liars")
+		}
+	}
+	must(publisher.Process.Kill())
+	if watch(6 * time.Second); watch(time.Second) > 0 {
+		s.cluster.Broken("", "clockbound's bound is still valid 6 s after its death")
+	}
+	s.together(s.masters, "heal")
+	s.pause(2, 2)
+	s.paysAgain()
+	s.cluster.NoteStep(start, step)
+}

@@ -1,0 +1,97 @@
+package faults
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"log"
+	"math/big"
+	"os/exec"
+	"slices"
+	"strconv"
+
+	"meridian/checkers/audit/record"
+)
+
+// These change a cluster for good, so a run can play one of them, once.
+var lasts = []episode{
+	{"loss-emptied", func(s *scene) { s.loseTwo(func() { s.forget(s.a); s.forget(s.b) }) }},
+	{"loss-returned", func(s *scene) { s.loseTwo(func() {}) }},
+	{"upgrade", (*scene).upgrade},
+}
+
+// loseTwo writes off a and b, which have confirmed transfers that c lacks.
+func (s *scene) loseTwo(beforeTheyStart func()) {
+	s.castNeighbours()
+	s.pause(3, 3)
+	s.dials.Lossy.Store(true)
+	start := s.cluster.Now()
+	must(s.cluster.AwaitCaughtUp())
+	s.isolate(s.c)
+	s.pause(2, 4)
+	s.kill(s.a, s.b)
+	s.reconnect(s.c)
+	s.pause(3, 4)
+	s.cluster.Note(record.OpWriteOff, "", s.cluster.Now(), "")
+	lost := s.a.Name + "," + s.b.Name
+	if s.command("release", "--write-off", lost).Run() == nil {
+		s.cluster.Broken("", "a write-off that can lose transfers went ahead without --accept-data-loss")
+	}
+	s.meridian("release", "--write-off", lost, "--accept-data-loss")
+	end := s.cluster.Now()
+	beforeTheyStart()
+	s.start(s.a, s.b)
+	s.awaitWhole()
+	s.paysAgain()
+	s.pause(3, 3)
+	s.cluster.NoteLoss(start, end, s.namedHalfApplied())
+}
+
+func (s *scene) namedHalfApplied() (named []record.Commit) {
+	var report struct {
+		HalfApplied []struct{ Owner, ID json.Number } `json:"half_applied"`
+	}
+	// It exits with 1 if it names any.
+	said, _ := s.command("audit", "--transfers", "--json", "--timeout", "120s").Output()
+	must(json.Unmarshal(said, &report))
+	for _, it := range report.HalfApplied {
+		owner, err := strconv.ParseUint(it.Owner.String(), 10, 64)
+		must(err)
+		id, _ := new(big.Int).SetString(it.ID.String(), 10)
+		high, low := new(big.Int).DivMod(id, new(big.Int).Lsh(big.NewInt(1), 64), new(big.Int))
+		named = append(named, record.Commit{Transfer: &record.Transfer{Identity: record.Identity{Owner: owner, High: high.Uint64(), Low: low.Uint64()}}})
+	}
+	return named
+}
+
+// upgrade takes each node to this release, back, and forward again, by a stop or a kill. Once that is
+// final, the old release must refuse a node's folder and leave it whole.
+func (s *scene) upgrade() {
+	present := s.binary
+	for _, binary := range []string{present, s.previous, present} {
+		for _, i := range s.random.Perm(len(s.nodes)) {
+			if s.random.IntN(2) == 0 {
+				s.kill(s.nodes[i])
+			} else {
+				s.term(func() {}, s.nodes[i])
+			}
+			s.binary = binary
+			s.start(s.nodes[i])
+			s.binary = present
+			s.awaitWhole()
+			s.pause(2, 3)
+		}
+	}
+	s.meridian("upgrade", "finalize")
+	s.pause(2, 2)
+	a := s.nodes[slices.IndexFunc(s.nodes, func(m *member) bool { return m.Name == s.a.Name })]
+	s.kill(a)
+	ctx, cancel := context.WithTimeout(context.Background(), recovery)
+	defer cancel()
+	said, _ := exec.CommandContext(ctx, s.previous, "node", "--cluster", s.cluster.Path, "--name", a.Name).CombinedOutput()
+	if ctx.Err() != nil {
+		must(fmt.Errorf("the old release runs on the folder of %s after the upgrade is final", a.Name))
+	}
+	log.Printf("  the old release said: %s", said)
+	s.start(a)
+}
