@@ -18,7 +18,6 @@ import threading
 import time
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Any
 
 import pytest
 from harness import CLIENTS, Cluster, local_cluster
@@ -38,11 +37,6 @@ def start(folder: Path, *words: object) -> subprocess.Popen[bytes]:
     flags = ["--json", "--cluster", str(folder / "cluster/cluster.toml")]
     command = [os.environ["MERIDIAN"], *map(str, words), *flags]
     return subprocess.Popen(command, stdout=subprocess.PIPE)
-
-
-def rows(cluster: Cluster, *words: object) -> list[Any]:
-    lines = map(json.loads, cluster.run(*words, "--json").splitlines())
-    return [row for row in lines if "id" in row]
 
 
 @contextlib.contextmanager
@@ -89,7 +83,7 @@ def test_drill_each_client_says_truly_what_became_of_a_transfer(cluster: Cluster
     with faults(cluster), concurrent.futures.ThreadPoolExecutor(2 * len(CLIENTS)) as pool:
         for payer in [pool.submit(pay, name, ms) for name in CLIENTS for ms in (300, 1500)]:
             payer.result()
-    journal = rows(cluster, "journal")
+    journal = cluster.json("journal")["commits"]
     stamps = {int(row["id"]): row["ts"] for row in journal}
     assert len(stamps) == len(journal) and stamps.keys() <= told.keys()
     for number, (name, (word, *rest)) in told.items():
@@ -127,7 +121,7 @@ def test_drill_an_import_that_is_killed_pays_each_row_once_and_in_order(
             assert not json.loads(said).get("declined"), said[:500]
             if importing.returncode == 0:
                 break
-    journal = rows(cluster, "journal")
+    journal = cluster.json("journal")["commits"]
     assert sorted(int(row["id"]) for row in journal) == list(range(1, count + 1))
     last: dict[int, int] = {}
     for row in journal:
@@ -138,22 +132,32 @@ def test_drill_an_import_that_is_killed_pays_each_row_once_and_in_order(
 
 
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
-@pytest.mark.parametrize(("callers", "promised_ms"), [([], 250), (["--callers", "16"], 400)])
 def test_drill_the_loss_of_a_node_costs_the_rust_client_a_short_wait(
-    cluster: Cluster, tmp_path: Path, fault: int, callers: list[str], promised_ms: int
+    cluster: Cluster, tmp_path: Path, fault: int
 ) -> None:
-    """It judges a wait, so it needs a quiet host."""
-    load = ["--workload", "uniform", "--wallets", 10_000, "--seconds", 6]
-    rate = callers or ["--rate", "20000"]
-    victim = random.choice(cluster.pids())
-    with start(tmp_path, "bench", *load, *rate) as bench:
-        time.sleep(3)
-        os.kill(victim, fault)
-        report = json.loads(bench.communicate()[0])
-    if fault == signal.SIGSTOP:
-        os.kill(victim, signal.SIGCONT)
-    print(report)
-    assert bench.returncode == 0
+    """It judges waits, so it needs a quiet host."""
+    load = ["--workload", "uniform", "--wallets", 10_000, "--rate", 20_000, "--seconds", 4]
+    cluster.run("open", "20001-20100", "--currency", "CHF", "--balance", 10**9)
+    ids, pipeline, single = itertools.count(1), [], []
+    for node in range(3):
+        victim, driver, waits = cluster.pids()[node], cluster.driver("rust"), []
+        with start(tmp_path, "bench", *load) as bench:
+            threading.Timer(2, os.kill, [victim, fault]).start()
+            ends = time.monotonic() + 5
+            while time.monotonic() < ends:
+                payer, payee = random.sample(range(20_001, 20_101), 2)
+                said = driver.ask("transfer", next(ids), f"{payer}:-1", f"{payee}:1")
+                assert said[0].startswith("confirmed")
+                waits.append(driver.micros // 1000)
+            if fault == signal.SIGSTOP:
+                os.kill(victim, signal.SIGCONT)
+            report = json.loads(bench.communicate()[0])
+        assert bench.returncode == 0 and report["missed"] == 0
+        pipeline.append(round(report["longest_gap_ms"]))
+        single.append(max(waits))
+        cluster.up()
+    print(f"the longest waits were {pipeline} ms in the pipeline, and {single} for single calls")
+    assert max(pipeline) <= 250 and max(single) <= 400
 
 
 def test_drill_a_ledger_of_the_first_release_migrates_whole(
@@ -163,7 +167,18 @@ def test_drill_a_ledger_of_the_first_release_migrates_whole(
     present, history = os.environ["MERIDIAN"], tmp_path / "history.jsonl"
     monkeypatch.setenv("MERIDIAN", os.environ["MERIDIAN_FIRST"])
     with local_cluster(tmp_path / "cluster", *SHAPE) as cluster:
-        load = ["--workload", "contended", "--rate", 5000, "--seconds", 12, "--deadline", 1]
+        load = [
+            "--workload",
+            "contended",
+            "--wallets",
+            500,
+            "--rate",
+            5000,
+            "--seconds",
+            12,
+            "--deadline",
+            1,
+        ]
         with start(tmp_path, "bench", *load, "--patience", 1, "--history", history) as bench:
             time.sleep(10)
             for pid in cluster.pids():
@@ -174,5 +189,24 @@ def test_drill_a_ledger_of_the_first_release_migrates_whole(
         cluster.run("migrate", "--dir", tmp_path / "cluster")
         cluster.up()
         cluster.run("upgrade", "finalize")
-        print(history.read_text()[:300], history.read_text()[300000:304000])
-        print(rows(cluster, "feed", "--until", "now")[:4])
+        events = map(json.loads, cluster.run("feed", "--until", "now", "--json").splitlines())
+        decided = {
+            (int(it["id"]), it.get("declined_ts", it["ts"])): it for it in events if "id" in it
+        }
+        answers = [json.loads(line) for line in history.read_text().splitlines()]
+        told = [it for it in answers if it["op"] == "transfer" and "ts" in it]
+        reads = [it for it in answers if it["op"] == "read" and it["outcome"] == "ok"]
+        for it in told:
+            event = decided[it["id"], it["ts"]]
+            assert (event["kind"] == "commit") == (it["outcome"] == "confirmed")
+            assert sorted(event["legs"]) == sorted(it["legs"])
+        driver = cluster.driver("rust")
+        for it in random.sample([it for it in told if "owner" not in it], 1000):
+            again = driver.ask("transfer", it["id"], *(f"{w}:{change}" for w, change in it["legs"]))
+            assert again[0].split()[:2] == [it["outcome"], str(it["ts"])]
+        for it in random.sample(reads, 1000):
+            again = driver.ask("balances", it["ts"], *it["wallets"])
+            assert list(map(int, again[0].split())) == [it["ts"], *it["balances"]]
+        print(
+            f"{len(told)} outcomes are in the feed, and 1,000 resends and past reads are the same"
+        )
