@@ -12,7 +12,10 @@
 //! the sums of all events before and after it, and a reader checks that they join up.
 //!
 //! The logic reaches the world only through [`Source`] and [`Objects`], so `tests/faults` runs it from a seed.
+//!
+//! The nodes' [`Archive`] shares the object store and the envelopes, and nothing else.
 
+mod archive;
 mod catalog;
 mod objects;
 mod prune;
@@ -22,6 +25,7 @@ mod seal;
 mod segment;
 mod writer;
 
+pub use archive::Archive;
 pub use catalog::{Catalog, Series, SeriesId};
 use meridian_time::Timestamp;
 pub use objects::{Location, Objects};

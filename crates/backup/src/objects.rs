@@ -1,5 +1,8 @@
 //! The object store: a folder, or a bucket of S3.
 
+use std::ops::Range;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,7 +28,8 @@ pub trait Objects: Send + Sync {
     fn delete(&self, name: String) -> BoxFuture<'_, Result<()>>;
 }
 
-pub struct Location(PrefixStore<Arc<dyn ObjectStore>>);
+/// With its path, if it is a folder.
+pub struct Location(PrefixStore<Arc<dyn ObjectStore>>, Option<PathBuf>);
 
 impl Location {
     /// Takes a folder, `file:///FOLDER` or `s3://BUCKET/PREFIX`. `variable` looks one up in the
@@ -41,7 +45,7 @@ impl Location {
             ("file", _) => Self::folder(&url.to_file_path().map_err(|()| unknown())?),
             ("s3", Some(bucket)) if url.authority() == bucket => {
                 let prefix = Path::from_url_path(url.path()).map_err(setup)?;
-                Ok(Self(PrefixStore::new(s3(bucket, variable)?, prefix)))
+                Ok(Self(PrefixStore::new(s3(bucket, variable)?, prefix), None))
             }
             _ => Err(unknown()),
         }
@@ -56,7 +60,23 @@ impl Location {
         }
         let rest = path.strip_prefix(root).expect("it is an ancestor").to_string_lossy();
         let store = LocalFileSystem::new_with_prefix(root).map_err(setup)?.with_fsync(true);
-        Ok(Self(PrefixStore::new(Arc::new(store), Path::parse(rest).map_err(setup)?)))
+        Ok(Self(PrefixStore::new(Arc::new(store), Path::parse(rest).map_err(setup)?), Some(path)))
+    }
+
+    /// Makes a folder that only this user can enter, whatever the umask. A bucket has its own rules.
+    pub(crate) fn make_private(&self, folder: &str) -> Result<()> {
+        let Some(path) = self.1.as_ref().map(|it| it.join(folder)) else { return Ok(()) };
+        let make = || {
+            let missing = path.ancestors().take_while(|it| !it.exists()).count();
+            std::fs::DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
+            let mut changed = path.ancestors().skip(1).take(missing);
+            changed.try_for_each(|it| std::fs::File::open(it)?.sync_all())
+        };
+        make().map_err(|error| Error::Store(format!("cannot make {}: {error}", path.display())))
+    }
+
+    pub(crate) async fn get_range(&self, name: &str, range: Range<u64>) -> Result<Vec<u8>> {
+        self.0.get_range(&name.into(), range).await.map(Vec::from).map_err(failed)
     }
 }
 

@@ -1,8 +1,13 @@
 //! `meridian node`.
 
-use meridian_node::{LogOutput, Options};
+use std::path::PathBuf;
+use std::time::Duration;
 
-use crate::common::ClusterArg;
+use meridian_node::{ArchiveOptions, LogOutput, Options};
+use meridian_time::Span;
+
+use crate::backup::KeyArg;
+use crate::common::{ClusterArg, duration};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -27,6 +32,15 @@ pub struct Args {
     /// Memory for telling that a transfer is new. Each MiB covers 390,000 in the node's books, and beyond that some need a read.
     #[arg(long, env = "MERIDIAN_FILTER_MIB", default_value_t = 1_024)]
     filter_mib: u32,
+    /// Where old history is kept: s3://BUCKET/PREFIX, or a folder. All nodes must reach the same place.
+    #[arg(long, env = "MERIDIAN_ARCHIVE", value_name = "URL")]
+    archive: Option<String>,
+    /// Move history that is older than this, such as 30d, from the disk to the archive.
+    #[arg(long, env = "MERIDIAN_ARCHIVE_AFTER", value_name = "AGE", value_parser = duration, requires = "archive")]
+    archive_after: Option<Duration>,
+    /// The archive is encrypted with the 64 hexadecimal digits in this file. All nodes need the same.
+    #[arg(long, env = "MERIDIAN_ARCHIVE_KEY_FILE", value_name = "FILE", requires = "archive")]
+    archive_key_file: Option<PathBuf>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -47,10 +61,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         direct_peers: args.direct_peers,
         filter_bytes: u64::from(args.filter_mib) << 20,
     };
+    let key = KeyArg { key_file: args.archive_key_file };
+    let nanos = args.archive_after.map(|age| age.as_nanos().try_into().unwrap_or(i64::MAX));
+    let archive = (args.archive.map(|url| key.locate(&url)).transpose()?)
+        .map(|(location, key)| ArchiveOptions { location, key, age: nanos.map(Span::from_nanos) });
     crate::heap::warm_up(cluster.node(&args.name)?.1.lanes);
     crate::heap::watch_growth()?;
     LogOutput::start_queue()?;
-    let Err(error) = meridian_node::run(cluster, &args.name, options);
+    let Err(error) = meridian_node::run(cluster, &args.name, options, archive);
     LogOutput::drain();
     Err(error)
 }

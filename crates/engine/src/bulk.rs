@@ -11,7 +11,7 @@ use meridian_model::limits::{
     BULK_AGE, BULK_DISK_READS, BULK_WAITING_WALLETS, BULK_WALLETS, PAGE_ROWS, SMALL_READ_WALLETS,
 };
 use meridian_model::{Few, GroupId, Page, Rows, Scan};
-use meridian_protocol::ports::{Disk, PagingIn, Read};
+use meridian_protocol::ports::{Disk, Paged, PagingIn, Read};
 use meridian_protocol::wire::{Answer, LedgerMessage, Query, ReadMode};
 use meridian_protocol::{Caller, timing};
 use meridian_time::{Monotonic, Span, Timestamp};
@@ -86,6 +86,8 @@ pub struct BulkReads {
     /// The queue that had the last step.
     last: usize,
     at_disk: Vec<(PagingIn, Job)>,
+    /// These count in no size, so that an archive that hangs keeps no other read out.
+    at_archive: Vec<(PagingIn, Job)>,
     /// A question that is sent again takes no second place.
     known: BTreeSet<(Caller, GroupId)>,
     /// For the next turn. Those without an answer are for their group to serve, or to turn away.
@@ -213,8 +215,8 @@ impl BulkReads {
                 Answer::Page(page)
             }
             Ok(answer) => answer,
-            // The replica is about to go out of service, and the front then finds another.
-            Err(_damaged) => Answer::Again,
+            // The book fetches what it lacks, or else the replica is about to go out of service.
+            Err(_unreadable) => Answer::Again,
         };
         lane.turn.counters.reads_from_followers += u64::from(!group.replica.leads());
         self.finish(job, Some(answer))
@@ -227,11 +229,27 @@ impl BulkReads {
         Some(PRESENT_WALLET * left as i64)
     }
 
+    fn poll(&mut self, now: Monotonic) {
+        for waiting in self.at_disk.extract_if(.., |(poll, _)| poll() != Paged::Reading) {
+            self.sizes[queue_of(&waiting.1.query)] -= size(&waiting.1.query);
+            self.at_archive.push(waiting);
+        }
+        let has_ended = |(poll, job): &mut (PagingIn, Job)| {
+            poll() != Paged::Fetching || now - job.since > timing::REQUEST_DEADLINE
+        };
+        for (mut poll, job) in self.at_archive.extract_if(.., has_ended) {
+            if poll() == Paged::Done {
+                self.sizes[queue_of(&job.query)] += size(&job.query);
+                self.queues[queue_of(&job.query)].push_front(Job { is_paged_in: true, ..job });
+            } else {
+                self.finished.push((job, Some(Answer::Again)));
+            }
+        }
+    }
+
     /// Sends the answers that are ready. Returns the questions that are for their groups.
     pub fn begin_turn(&mut self, lane: &mut Lane) -> Vec<DeferredMessage> {
-        for (_, job) in self.at_disk.extract_if(.., |(is_done, _)| is_done()) {
-            self.queues[queue_of(&job.query)].push_front(Job { is_paged_in: true, ..job });
-        }
+        self.poll(lane.turn.now);
         let mut letters = vec![];
         for (Job { caller, group, at, query, .. }, answer) in self.finished.drain(..) {
             self.known.remove(&(caller, group));

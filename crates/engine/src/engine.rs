@@ -104,7 +104,7 @@ impl<D: Disk> Engine<D> {
         let bulk = self.bulk.begin_turn(&mut self.lane);
         let mut bulk = bulk.into_iter();
         self.paging.begin_turn();
-        while let Some(deferred) = self.paging.take_ready().or_else(|| bulk.next()) {
+        while let Some(deferred) = self.paging.take_ready(&mut self.lane).or_else(|| bulk.next()) {
             let DeferredMessage { from, group, message } = deferred;
             self.hand_to_group(from, group, &message);
         }

@@ -6,8 +6,8 @@
 use std::collections::VecDeque;
 
 use meridian_model::{Endpoint, GroupId};
-use meridian_protocol::Caller;
-use meridian_protocol::ports::{Disk, PagingIn, Read};
+use meridian_protocol::{Caller, timing};
+use meridian_protocol::ports::{Disk, Paged, PagingIn, Read};
 use meridian_protocol::wire::{Answer, LedgerMessage, Query, ReadMode};
 use meridian_time::{Monotonic, Span};
 
@@ -23,11 +23,30 @@ pub struct DeferredMessage {
     pub message: LedgerMessage,
 }
 
+impl DeferredMessage {
+    /// Other messages than a front's are repeated until they are answered.
+    fn refuse(&self, lane: &mut Lane, answer: Answer) {
+        if let LedgerMessage::Ask { call, stamp, .. } = self.message {
+            let caller = Caller { front: self.from, call };
+            lane.order.answer(&mut lane.peers, caller, self.group, stamp, answer);
+        }
+    }
+
+    /// For want of the archive. `Again` to a hasty transfer would slow its front's others too.
+    fn put_off(&self, lane: &mut Lane) {
+        let is_hasty =
+            matches!(self.message, LedgerMessage::Ask { query: Query::HastyTransfer(_), .. });
+        self.refuse(lane, if is_hasty { Answer::NeedsWitness } else { Answer::Again });
+    }
+}
+
 #[derive(Default)]
 pub struct Paging {
     /// Oldest first, each with the time at which it began to wait.
     waiting: VecDeque<(PagingIn, Monotonic, DeferredMessage)>,
     unpolled: usize,
+    /// Those that wait for the archive. They take no place of the others.
+    fetching: VecDeque<(PagingIn, Monotonic, DeferredMessage)>,
 }
 
 #[inline]
@@ -80,41 +99,36 @@ impl Paging {
 
     #[cold]
     pub fn set_aside(&mut self, lane: &mut Lane, deferral: Deferral, deferred: DeferredMessage) {
-        match (deferral, &deferred.message) {
-            (Deferral::Until(paging_in), _) => {
+        match deferral {
+            Deferral::Until(paging_in) => {
                 lane.turn.counters.paged_in += 1;
                 self.waiting.push_back((paging_in, lane.turn.now, deferred));
             }
-            (Deferral::Refused, &LedgerMessage::Ask { call, stamp, .. }) => {
-                lane.order.answer(
-                    &mut lane.peers,
-                    Caller { front: deferred.from, call },
-                    deferred.group,
-                    stamp,
-                    Answer::Again,
-                );
-            }
-            // An inquiry is repeated until it is answered.
-            (Deferral::Refused, _) => {}
+            Deferral::Refused => deferred.refuse(lane, Answer::Again),
         }
     }
 
     /// Each is to be delivered before the next is taken, since a book keeps only what it last found.
     /// They are not deferred a second time, so each gets through however little the cache keeps.
-    pub fn take_ready(&mut self) -> Option<DeferredMessage> {
+    pub fn take_ready(&mut self, lane: &mut Lane) -> Option<DeferredMessage> {
         while self.unpolled > 0 {
             self.unpolled -= 1;
-            let (mut is_done, since, deferred) = self.waiting.pop_front().expect("it is counted");
-            if is_done() {
-                return Some(deferred);
+            let (mut poll, since, deferred) = self.waiting.pop_front().expect("it is counted");
+            match poll() {
+                Paged::Done => return Some(deferred),
+                Paged::Reading => self.waiting.push_back((poll, since, deferred)),
+                Paged::Fetching if lane.turn.now - since <= timing::REQUEST_DEADLINE => {
+                    self.fetching.push_back((poll, since, deferred));
+                }
+                Paged::Fetching | Paged::Failed => deferred.put_off(lane),
             }
-            self.waiting.push_back((is_done, since, deferred));
         }
         None
     }
 
     /// Starts a pass of [`Paging::take_ready`] over all that wait.
     pub fn begin_turn(&mut self) {
+        self.waiting.append(&mut self.fetching);
         self.unpolled = self.waiting.len();
     }
 
@@ -125,6 +139,6 @@ impl Paging {
 
     /// How long the lane may sleep.
     pub fn wait(&self) -> Span {
-        if self.waiting.is_empty() { Span::MAX } else { POLL }
+        if self.waiting.is_empty() && self.fetching.is_empty() { Span::MAX } else { POLL }
     }
 }

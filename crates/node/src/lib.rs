@@ -10,6 +10,7 @@
 //! few threads as will do.
 //! A node that is told to stop hands over its leads, and then ends as in a crash, which must be safe.
 
+mod archive;
 mod crew;
 mod folder;
 mod forked;
@@ -44,6 +45,7 @@ use meridian_timekeeper::Clock;
 /// The daemon's decisions that need no thread, clock or socket. The simulator runs them too.
 #[doc(hidden)]
 pub mod policy {
+    pub use crate::archive::archived_until;
     pub use crate::crew::{
         GAUGING, LONG_ROUND, PASS_MAX, PASSES, Planner, Relief, SOCKETS, WEIGHING, Worker,
         choose_relief, is_flat_out, share_out,
@@ -53,6 +55,7 @@ pub mod policy {
     pub use crate::service::LANES_PER_API_THREAD;
 }
 
+pub use archive::ArchiveOptions;
 pub use folder::migrate;
 pub use log_output::LogOutput;
 pub use meridian_engine::relay::DIRECT_PEERS_MAX;

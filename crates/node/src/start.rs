@@ -25,7 +25,7 @@ use crate::past::PastFile;
 use crate::peers::{Credentials, Duplex, Receiver, Transport};
 use crate::port::{self, Ports};
 use crate::service::Access;
-use crate::{LogOutput, Node, Options, folder, leave, moved, observe, reload, service, spread};
+use crate::{ArchiveOptions, LogOutput, Node, Options, folder, leave, moved, observe, reload, service, spread};
 
 /// Over all lanes: the log kept for replicas that fall behind, and the log to replay at a restart.
 const RETAINED_BYTES: u64 = 2 << 30;
@@ -51,7 +51,7 @@ pub fn create(cluster: &ClusterFile, name: &str) -> anyhow::Result<()> {
 }
 
 /// Returns only if the node cannot start.
-pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result<Infallible> {
+pub fn run(cluster: ClusterFile, name: &str, options: Options, archive: Option<ArchiveOptions>) -> anyhow::Result<Infallible> {
     let descriptors = raise_file_limit();
     let (id, entry) = cluster.node(name)?;
     cluster.check_release()?;
@@ -139,6 +139,7 @@ pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result
         last_serving: observe::Latest::new(),
     });
     node.lanes.recall_past(mark.past);
+    archive.map_or(Ok(()), |archive| crate::archive::start(&node, archive))?;
     start_lanes(&node, (&topology, limits), stored, &crew, &mark)?;
     past.keep_saving(node.lanes.clone(), node.disk_watch.clone(), mark.clone())?;
 

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use meridian_engine::{Book as _, Decision, Entry, LogBatch, LogWrite, Read, ReplicaState, Serial};
+use meridian_engine::{Paged, Book as _, Decision, Entry, LogBatch, LogWrite, Read, ReplicaState, Serial};
 use meridian_model::*;
 use meridian_store::{Book, Label, Options, Store};
 use meridian_time::{Span, Timestamp};
@@ -251,13 +251,13 @@ fn measure_misses(name: &str, lane: &[Group], lasting: Duration) {
         let mut held = Vec::new();
         for (book, identity) in batch {
             match book.page_in(Read::Decision(identity)) {
-                Some(is_done) => held.push((is_done, book, identity)),
+                Some(poll) => held.push((poll, book, identity)),
                 None => assert!(book.decision(identity).unwrap().is_none()),
             }
         }
         on_lane += start.elapsed();
-        for (mut is_done, book, identity) in held {
-            while !is_done() {
+        for (mut poll, book, identity) in held {
+            while poll() != Paged::Done {
                 std::thread::yield_now();
             }
             let resumed = Instant::now();
@@ -301,8 +301,8 @@ fn measure_reads(lane: &[Group], end: Timestamp) {
     }
     let (start, at) = (Instant::now(), end - Span::from_secs(30));
     for from in (0..book.wallets()).step_by(1_024) {
-        if let Some(mut is_done) = book.page_in(Read::Page(Scan::Totals { from }, at, 1_024)) {
-            while !is_done() {
+        if let Some(mut poll) = book.page_in(Read::Page(Scan::Totals { from }, at, 1_024)) {
+            while poll() != Paged::Done {
                 std::thread::yield_now();
             }
         }

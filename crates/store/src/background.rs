@@ -79,8 +79,13 @@ impl Workers {
     pub fn start(name: &str, count: usize, niceness: i32) -> io::Result<Self> {
         let jobs = Mutex::new(Some(VecDeque::new()));
         let queue = Arc::new(Queue { jobs, changed: Condvar::new() });
+        let workers = Self { queue, threads: Mutex::default(), budget: Budget::default() };
+        workers.add_threads(name, count, niceness).map(|()| workers)
+    }
+
+    fn add_threads(&self, name: &str, count: usize, niceness: i32) -> io::Result<()> {
         let spawn = |_| {
-            let queue = queue.clone();
+            let queue = self.queue.clone();
             thread::Builder::new().name(name.into()).spawn(move || {
                 system::lower_priority(niceness);
                 while let Some(job) = queue.take() {
@@ -88,8 +93,9 @@ impl Workers {
                 }
             })
         };
-        let threads = (0..count).map(spawn).collect::<io::Result<_>>()?;
-        Ok(Self { queue, threads: Mutex::new(threads), budget: Budget::default() })
+        let threads = (0..count).map(spawn).collect::<io::Result<Vec<_>>>()?;
+        self.threads.lock().extend(threads);
+        Ok(())
     }
 
     /// After [`Workers::close`] the job is dropped.
@@ -100,8 +106,8 @@ impl Workers {
         self.queue.changed.notify_one();
     }
 
-    pub fn has_job(&self) -> bool {
-        self.queue.jobs.lock().as_ref().is_some_and(|jobs| !jobs.is_empty())
+    pub fn queued(&self) -> usize {
+        self.queue.jobs.lock().as_ref().map_or(0, VecDeque::len)
     }
 
     /// Runs the oldest job, if there is one, on the caller's thread.
@@ -129,6 +135,9 @@ pub struct Background {
     pub unions: Workers,
     /// Reads what a lane is about to, and mostly waits for the disk.
     pub reads: Workers,
+    /// Move runs to the archive, and read from it. They have no threads unless it is on.
+    pub uploads: Workers,
+    pub fetches: Workers,
     /// Frees memory, and lets go of runs.
     pub disposal: Workers,
     /// One thread for each [`Chore`](crate::Chore).
@@ -148,10 +157,18 @@ impl Background {
             // New transfers are slow until it is done.
             unions: start("store-union", 2, 3)?,
             reads: start("store-read", 8, 0)?,
+            uploads: start("store-upload", 0, 0)?,
+            fetches: start("store-fetch", 0, 0)?,
             disposal: start("store-dispose", 1, 3)?,
             // Not lowered: the log's upkeep takes locks that the log's writer needs.
             upkeep: start("store-upkeep", 3, 0)?,
         })
+    }
+
+    /// Both mostly wait for the network.
+    pub fn start_archive(&self) -> io::Result<()> {
+        self.uploads.add_threads("store-upload", 4, 10)?;
+        self.fetches.add_threads("store-fetch", 32, 3)
     }
 
     pub fn dispose(&self, garbage: impl Send + 'static) {
@@ -159,7 +176,9 @@ impl Background {
     }
 
     pub fn close(&self) {
-        let Self { checkpoints, short_merges, long_merges, unions, reads, disposal, upkeep } = self;
+        let Self { checkpoints, short_merges, long_merges, unions, reads, disposal, upkeep, .. } = self;
+        self.uploads.close();
+        self.fetches.close();
         for workers in [checkpoints, short_merges, long_merges, unions, reads, upkeep, disposal] {
             workers.close();
         }

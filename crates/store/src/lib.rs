@@ -12,6 +12,8 @@
 //! those writes, a background thread adds them to the book's archive, and one record in the log
 //! then makes the new edition the durable one (`book/shelf.rs`).
 //!
+//! Old runs can leave for an object store (`bucket/`), and small stubs then stand for them (`runs/stub.rs`).
+//!
 //! The page cache is used on purpose (`cache.rs`), and a lane does not wait for it (`book/paging.rs`).
 //!
 //! Files, the time and threads come from a [`Host`], and background work is made of steps (`steps.rs`),
@@ -22,6 +24,7 @@
 
 mod background;
 mod book;
+mod bucket;
 mod budget;
 mod cache;
 mod codec;
@@ -46,6 +49,7 @@ mod system;
 mod testing;
 
 pub use book::Book;
+pub use bucket::{ObjectStore, STORED_CHUNK_BYTES, fetching};
 pub use cache::Patience;
 pub use failure::{EXIT_DISK_FAILED, OpenError};
 pub use folder::Label;

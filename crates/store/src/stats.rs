@@ -28,6 +28,14 @@ pub struct Stats {
     pub copy_bytes_received: u64,
     /// Runs that arrived whole and failed their checksums.
     pub copy_runs_refused: u64,
+    /// Runs that have left for the archive.
+    pub runs_archived: u64,
+    /// Written to the object store, and read back.
+    pub archive_bytes_written: u64,
+    /// Ranges that reads have fetched from it.
+    pub archive_fetches: u64,
+    /// Calls to it that failed, or brought wrong bytes.
+    pub archive_failures: u64,
     /// Not a total: the memory that the runs' filters take now.
     pub filter_bytes: u64,
 }
@@ -65,6 +73,10 @@ pub(crate) struct Counters {
     pub copy_bytes_sent: Counter,
     pub copy_bytes_received: Counter,
     pub copy_runs_refused: Counter,
+    pub runs_archived: Counter,
+    pub archive_bytes_written: Counter,
+    pub archive_fetches: Counter,
+    pub archive_failures: Counter,
     pub filter_bytes: Counter,
 }
 
@@ -85,6 +97,10 @@ impl Counters {
             copy_bytes_sent: self.copy_bytes_sent.get(),
             copy_bytes_received: self.copy_bytes_received.get(),
             copy_runs_refused: self.copy_runs_refused.get(),
+            runs_archived: self.runs_archived.get(),
+            archive_bytes_written: self.archive_bytes_written.get(),
+            archive_fetches: self.archive_fetches.get(),
+            archive_failures: self.archive_failures.get(),
             filter_bytes: self.filter_bytes.get(),
         }
     }

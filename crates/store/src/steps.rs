@@ -31,16 +31,21 @@ pub enum Job {
     Union,
     Read,
     Disposal,
+    /// To the archive, and from it.
+    Upload,
+    Fetch,
 }
 
 impl Job {
-    pub const ALL: [Self; 6] = [
+    pub const ALL: [Self; 8] = [
         Self::Checkpoint,
         Self::ShortMerge,
         Self::LongMerge,
         Self::Union,
         Self::Read,
         Self::Disposal,
+        Self::Upload,
+        Self::Fetch,
     ];
 }
 
@@ -135,11 +140,13 @@ impl Store {
             Job::Union => &background.unions,
             Job::Read => &background.reads,
             Job::Disposal => &background.disposal,
+            Job::Upload => &background.uploads,
+            Job::Fetch => &background.fetches,
         }
     }
 
     pub fn has_queued(&self, job: Job) -> bool {
-        self.workers(job).has_job()
+        self.workers(job).queued() > 0
     }
 
     /// Does the oldest job of this kind.

@@ -13,6 +13,7 @@ use meridian_engine::{
     Unreadable,
 };
 use meridian_model::{GroupId, NodeId};
+use meridian_time::Timestamp;
 use parking_lot::Mutex;
 
 use crate::background::{Background, Closing};
@@ -28,7 +29,7 @@ use crate::runs::{Offer, RunArchive, RunFolder, Staging};
 use crate::space::{Reserve, Space};
 use crate::stats::Counters;
 use crate::steps::Chores;
-use crate::{Book, Label, OpenError, RestoreRecord, Stats, system};
+use crate::{Book, Label, ObjectStore, OpenError, RestoreRecord, Stats, system};
 
 /// Sixteen load in half the time, but hold up other nodes on the same host while they do.
 const LOADING_THREADS_MAX: usize = 3;
@@ -310,6 +311,20 @@ impl Store {
 
     pub fn copy_progress(&self, group: GroupId) -> Option<CopyProgress> {
         self.0.copy_progress(group)
+    }
+
+    /// Names the archive's object store, once. Without it, reads of archived history fail.
+    pub fn use_archive(&self, objects: Arc<dyn ObjectStore>) -> io::Result<()> {
+        let Services { runs, host, background, .. } = &*self.0.services;
+        assert!(runs.bucket.objects.set(objects).is_ok(), "a store has one archive");
+        if host.has_threads() { background.start_archive() } else { Ok(()) }
+    }
+
+    /// Starts moving the runs that have nothing above `until` to the archive. Only for a folder of format
+    /// 26 or later. It is to be called again and again, which also retries what has failed.
+    pub fn archive_until(&self, until: Timestamp) {
+        let shelves: Vec<_> = self.0.shelves.lock().values().cloned().collect();
+        shelves.iter().for_each(|shelf| shelf.archive_until(until));
     }
 
     pub fn stats(&self) -> Stats {

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use meridian_backup::{
-    Catalog, Error, Location, Reader, Repository, Series, SeriesId, Sums, Writer,
+    Catalog, Error, Key, Location, Reader, Repository, Series, SeriesId, Sums, Writer,
 };
 use meridian_client::{Client, Options, Role};
 use meridian_cluster::ClusterFile;
@@ -89,11 +89,15 @@ enum Command {
 pub struct KeyArg {
     /// The backup is encrypted with the 64 hexadecimal digits in this file.
     #[arg(long, env = "MERIDIAN_BACKUP_KEY_FILE", value_name = "FILE")]
-    key_file: Option<PathBuf>,
+    pub key_file: Option<PathBuf>,
 }
 
 impl KeyArg {
     fn open(&self, url: &str) -> Result<Repository> {
+        self.locate(url).map(|(location, key)| Repository::new(Arc::new(location), key))
+    }
+
+    pub fn locate(&self, url: &str) -> Result<(Location, Option<Key>)> {
         let read = |path: &PathBuf| {
             let key = std::fs::read_to_string(path)
                 .map_err(anyhow::Error::from)
@@ -102,7 +106,7 @@ impl KeyArg {
         };
         let key = self.key_file.as_ref().map(read).transpose()?;
         let location = Location::parse(url, |name| std::env::var(name).ok());
-        Ok(Repository::new(Arc::new(location.map_err(|error| Usage(error.to_string()))?), key))
+        Ok((location.map_err(|error| Usage(error.to_string()))?, key))
     }
 }
 

@@ -369,7 +369,11 @@ impl<B: Book> Leader<'_, B> {
             return;
         }
         let Ok(committed) = self.ledger.commit_of(serial, identity) else {
-            return self.tell_not_leading(from, None);
+            // If it only lacks a part of the archive, the inquiry is repeated.
+            if self.ledger.book.damage().is_some() {
+                self.tell_not_leading(from, None);
+            }
+            return;
         };
         self.lane.turn.counters.inquiry_commits += u64::from(committed.is_some());
         self.lane.turn.counters.inquiry_aborts += u64::from(committed.is_none());

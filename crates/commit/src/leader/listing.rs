@@ -52,9 +52,11 @@ impl<B: Book> Leader<'_, B> {
         let Some(cursor) = cursors.min().filter(|_| *budget > 0) else { return };
         let due = self.leadership.listings.extract_if(.., |_, it| it.1.cursor == cursor);
         let mut pages: Pages = due.map(|(peer, (to, asked))| (peer, (to, asked, vec![]))).collect();
-        // If not, the tenure is about to end.
         if let Ok(next) = self.fill_pages(&mut pages, cursor, budget) {
             pages.into_iter().for_each(|(peer, page)| self.send_page(peer, page, next));
+        } else if self.ledger.book.damage().is_none() {
+            // The book is fetching from the archive.
+            self.leadership.listings.extend(pages.into_iter().map(|it| (it.0, (it.1.0, it.1.1))));
         }
     }
 

@@ -203,7 +203,8 @@ impl BlockedReads {
     }
 }
 
-/// The tenure is about to end, and then sends every blocked read to the next leader.
+/// The book is fetching from the archive. Or else the tenure is about to end, and then sends every blocked
+/// read to the next leader.
 impl From<Unreadable> for Obstacle {
     fn from(_: Unreadable) -> Self {
         Self::Other

@@ -62,7 +62,7 @@ impl<B: Book> Leader<'_, B> {
             for search in &of_wallet {
                 (after, until) = (after.min(search.after), until.max(search.until));
             }
-            // If not, the tenure is about to end, and the owner asks the next leader.
+            // If not, the owner asks again: once the archive has answered, or else the next leader.
             let Ok(page) = self.ledger.book.statement(slot, after, until, PAGE_ROWS) else {
                 return;
             };

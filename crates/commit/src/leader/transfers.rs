@@ -80,7 +80,8 @@ impl<B: Book> Leader<'_, B> {
             return None;
         }
         let Ok(decided) = &self.ledger.book.decision(identity) else {
-            self.answer(caller, stamp, Answer::NotLeader);
+            let answer = self.ledger.book.damage().map_or(Answer::Again, |_| Answer::NotLeader);
+            self.answer(caller, stamp, answer);
             return None;
         };
         if let Some(decision) = decided {

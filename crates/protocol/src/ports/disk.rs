@@ -160,7 +160,8 @@ impl Damage {
     }
 }
 
-/// A read met damage, which [`Book::damage`] reports from then on. No answer may depend on it.
+/// A read met damage, which [`Book::damage`] reports from then on. Or else it needs a part of the archive that
+/// is not at hand, which the book starts to fetch. No answer may depend on it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Unreadable;
 
@@ -196,7 +197,18 @@ impl JournalPage {
 
 /// Tells whether the book has finished what [`Book::page_in`] started. Once it has, the read should
 /// follow before another is asked, or it may wait for the disk after all.
-pub type PagingIn = Box<dyn FnMut() -> bool + Send>;
+pub type PagingIn = Box<dyn FnMut() -> Paged + Send>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Paged {
+    /// From this node's disk.
+    Reading,
+    /// From the archive, which may take any time and says nothing of the disk. The book lets only so many wait.
+    Fetching,
+    Done,
+    /// The archive cannot serve it now.
+    Failed,
+}
 
 /// One group's wallets and history. Writes show at once, and are durable from the next checkpoint.
 /// After a crash the book is exactly as it was at some checkpoint, and the log supplies the rest.

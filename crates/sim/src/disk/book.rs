@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use meridian_engine::{
-    Account, Amendments, Book, Damage, Decision, JournalPage, PackedDecision, PagingIn, Read, Slot,
+    Account, Amendments, Book, Damage, Decision, JournalPage, PackedDecision, Paged, PagingIn, Read, Slot,
     TallyIndex, TallyKey, TallyRange, Unreadable, posting_digest, tally_digest,
 };
 use meridian_model::packing::Unpacker;
@@ -256,7 +256,10 @@ impl Book for MemoryBook {
         pages.reads += 1;
         let mut turns = scatter(pages.reads) % 64;
         (pages.saved.is_some() && !pages.is_resident && turns < 8).then(|| -> PagingIn {
-            Box::new(move || turns.checked_sub(1).map(|left| turns = left).is_none())
+            Box::new(move || {
+                let left = turns.checked_sub(1).map(|left| turns = left);
+                left.map_or(Paged::Done, |()| Paged::Reading)
+            })
         })
     }
 

@@ -13,6 +13,7 @@ use crate::memory::Visitor;
 
 /// The lowest `limit` rows offered in a range of positions, or the highest. The range shrinks once that many
 /// are held, which lets a source skip most of what it has. A large row counts as several.
+#[derive(Clone)]
 pub struct Firsts<T> {
     pub after: Position,
     until: Position,
@@ -42,6 +43,12 @@ impl<T> Firsts<T> {
 
     pub fn overlaps(&self, oldest: Timestamp, newest: Timestamp) -> bool {
         self.after.timestamp <= newest && oldest <= self.until.timestamp
+    }
+
+    /// Whether it keeps the highest, and has all it wants from above this.
+    pub fn is_full_above(&self, at: Timestamp) -> bool {
+        let is_full = self.before.is_some() && self.rows.len() >= self.limit;
+        is_full && self.rows.first_key_value().is_none_or(|(lowest, _)| lowest.timestamp > at)
     }
 
     /// Whether a source that goes in order may stop here.

@@ -6,6 +6,7 @@
 //!
 //! Only present balances are stored. A past one is the present one less the postings above it.
 
+mod archiving;
 mod firsts;
 mod paging;
 mod scrub;

@@ -3,20 +3,23 @@
 //!
 //! So nothing here can change an answer: at worst the lane waits after all. Decisions are the
 //! exception, and have a way of their own (`searches.rs`).
+//!
+//! A read that turns out to need the object store is made again by a thread that may wait for that
+//! (`archiving.rs`). A lane never does: its own read fails instead, and is asked for again.
 
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::{Acquire, Release};
 
-use meridian_engine::{PagingIn, Read, Slot, TallyRange, tallied_wallets};
+use meridian_engine::{Paged, PagingIn, Read, Slot, TallyRange, tallied_wallets};
 use meridian_model::{
     Identity, LEGS_MAX, PAGE_ROWS_MAX, POSTINGS_WALLETS_MAX, Position, Scan, WalletId,
 };
 use meridian_time::Timestamp;
+use parking_lot::Mutex;
 
 use super::{Book, Encoded, Firsts, Past};
+use crate::bucket::is_unavailable;
 use crate::cache::Patience::{self, CacheOnly, ReadAhead, Wait};
 use crate::runs::{Bookmarks, RunArchive};
 
@@ -24,10 +27,12 @@ use crate::runs::{Bookmarks, RunArchive};
 const DENSE_SLOTS: usize = 64;
 
 /// The part of a read that may need the disk.
+#[derive(Clone)]
 pub enum Missing {
     Balances(Vec<Slot>, Timestamp),
     Statement(Slot, WalletId, Firsts<i64>),
-    Statements(Vec<Missing>),
+    /// With the most rows that are wanted of them all.
+    Statements(Vec<(Slot, WalletId, Firsts<i64>)>, usize),
     Journal(Firsts<Encoded>),
     States(Vec<Slot>, Timestamp),
     Tallies(TallyRange, usize),
@@ -66,6 +71,22 @@ fn read_original(
     runs.tallies(&range, LEGS_MAX, marks, patience, |_, _| ())
 }
 
+/// Returns how many lines it has found.
+fn read_statement(
+    runs: &RunArchive,
+    (slot, wallet, mut firsts): (Slot, WalletId, Firsts<i64>),
+    marks: &mut Bookmarks,
+) -> io::Result<usize> {
+    let start = firsts.newest_wanted().is_none().then_some(firsts.after);
+    runs.statement(slot, wallet, &mut firsts)?;
+    let (count, last) = firsts.into_rows().fold((0, None), |it, row| (it.0 + 1, Some(row.0)));
+    // In ordinary runs, its balance needs the blocks that its lines have.
+    if let Some(position) = start.or(last).filter(|_| runs.has_stubs()) {
+        runs.sum_after(slot, wallet, position, marks)?;
+    }
+    Ok(count)
+}
+
 impl Missing {
     fn read(self, runs: &RunArchive) -> io::Result<()> {
         let marks = &mut Bookmarks::default();
@@ -76,8 +97,16 @@ impl Missing {
                     |slot| runs.sum_above(slot, Position::end_of(at), marks, patience).map(drop);
                 slots.into_iter().try_for_each(read)
             }
-            Self::Statement(slot, wallet, mut firsts) => runs.statement(slot, wallet, &mut firsts),
-            Self::Statements(all) => all.into_iter().try_for_each(|it| it.read(runs)),
+            Self::Statement(slot, wallet, firsts) => {
+                read_statement(runs, (slot, wallet, firsts), marks).map(drop)
+            }
+            Self::Statements(all, limit) => {
+                let (mut all, mut rows) = (all.into_iter(), 0);
+                while let Some(statement) = all.next().filter(|_| rows < limit || !runs.has_stubs()) {
+                    rows += read_statement(runs, statement, marks)?;
+                }
+                Ok(())
+            }
             Self::Journal(mut firsts) => runs.journal(&mut firsts),
             Self::States(slots, at) => {
                 slots.iter().try_for_each(|&slot| read_state(runs, slot, at, marks))?;
@@ -164,7 +193,7 @@ impl Book {
             Read::Page(scan, at, limit) => {
                 let missing = self.missing_page(scan, at, limit, newest)?;
                 // An audit comes once in a while, and reads nothing twice.
-                if !matches!(missing, Missing::Balances(..) | Missing::Statements(_)) {
+                if !matches!(missing, Missing::Balances(..) | Missing::Statements(..)) {
                     runs.note_interest();
                 }
                 Some(missing)
@@ -195,11 +224,11 @@ impl Book {
                 let statement = |slot| {
                     let after = if slot == from { after } else { Position::end_of(since) };
                     let firsts = Firsts::new(after, at, limit as usize);
-                    Missing::Statement(slot, self.wallets.get(slot).id, firsts)
+                    (slot, self.wallets.get(slot).id, firsts)
                 };
                 // A page that begins within a wallet ends with that one.
                 let count = if after.timestamp > since { 1 } else { limit as usize };
-                Some(Missing::Statements(changed.take(count).map(statement).collect()))
+                Some(Missing::Statements(changed.take(count).map(statement).collect(), limit as usize))
             }
             Scan::Statement { wallet, after } if after.timestamp <= newest => {
                 let firsts = Firsts::new(after, at, limit as usize);
@@ -216,12 +245,19 @@ impl Book {
     #[cold]
     pub(super) fn start_paging(&self, missing: Missing) -> PagingIn {
         let archive = self.past.borrow().edition.archive.clone();
-        let done = Arc::new(AtomicBool::new(false));
-        let (flag, shelf) = (done.clone(), self.shelf.clone());
+        let polled = Arc::new(Mutex::new(Paged::Reading));
+        let (paged, shelf) = (polled.clone(), self.shelf.clone());
         self.shelf.services.background.reads.run(move || {
-            shelf.finish(missing.read(&archive));
-            flag.store(true, Release);
+            match (archive.has_stubs().then(|| missing.clone()), missing.read(&archive)) {
+                (Some(again), Err(error)) if is_unavailable(&error) => {
+                    shelf.fetch_for(paged, move || again.read(&archive));
+                }
+                (_, read) => {
+                    shelf.finish(read);
+                    *paged.lock() = Paged::Done;
+                }
+            }
         });
-        Box::new(move || done.load(Acquire))
+        Box::new(move || *polled.lock())
     }
 }

@@ -5,13 +5,14 @@
 //! them side by side, and the slower it is the more it gets. A lane is handed the answer, and reads nothing.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
-use meridian_engine::{Decision, PagingIn};
+use meridian_engine::{Decision, Paged, PagingIn};
 use meridian_model::Identity;
 use parking_lot::Mutex;
 
 use super::{Services, Shelf};
+use crate::bucket::is_unavailable;
 use crate::cache::Patience::{CacheOnly, Wait};
 use crate::runs::{Finding, Probe, RunArchive, Sifter};
 
@@ -33,6 +34,8 @@ struct Search {
     identity: Identity,
     /// `Some(None)` if it has failed.
     outcome: Mutex<Option<Option<Box<Finding>>>>,
+    /// Set if it needs the object store.
+    fetch: OnceLock<Arc<Mutex<Paged>>>,
 }
 
 /// Of a whole node. It is `Some` while a thread is working through it, or about to.
@@ -42,7 +45,8 @@ pub struct Searches(Mutex<Option<Vec<Arc<Search>>>>);
 impl Searches {
     /// Once the result has said that it is done, the shelf has the finding, until the next says so.
     pub fn start(shelf: &Arc<Shelf>, identity: Identity) -> PagingIn {
-        let search = Arc::new(Search { shelf: shelf.clone(), identity, outcome: Mutex::default() });
+        let (outcome, fetch) = Default::default();
+        let search = Arc::new(Search { shelf: shelf.clone(), identity, outcome, fetch });
         let mut queue = shelf.services.searches.0.lock();
         let is_idle = queue.is_none();
         queue.get_or_insert_default().push(search.clone());
@@ -56,7 +60,12 @@ impl Searches {
             if let Some(finding) = search.outcome.lock().take() {
                 (*search.shelf.finding.lock(), is_done) = (finding, true);
             }
-            is_done
+            match search.fetch.get() {
+                _ if is_done => Paged::Done,
+                Some(fetch) if *fetch.lock() == Paged::Failed => Paged::Failed,
+                Some(_) => Paged::Fetching,
+                None => Paged::Reading,
+            }
         })
     }
 
@@ -120,8 +129,23 @@ impl Search {
     fn go_through(self: &Arc<Self>, archive: &RunArchive) {
         let (search, archive) = (self.clone(), archive.clone());
         self.shelf.services.background.reads.run(move || {
-            let found = archive.decision(search.identity, &mut Sifter::default(), Wait, || None);
-            search.end(&archive, found);
+            match search.find(&archive) {
+                Err(error) if is_unavailable(&error) => search.go_to_store(archive),
+                found => search.end(&archive, found),
+            }
+        });
+    }
+
+    fn find(&self, archive: &RunArchive) -> io::Result<Option<Decision>> {
+        archive.decision(self.identity, &mut Sifter::default(), Wait, || None)
+    }
+
+    fn go_to_store(self: &Arc<Self>, archive: RunArchive) {
+        let paged = self.fetch.get_or_init(|| Arc::new(Mutex::new(Paged::Fetching)));
+        let awaited = Arc::downgrade(self);
+        self.shelf.fetch_for(paged.clone(), move || {
+            let Some(search) = awaited.upgrade() else { return Ok(()) };
+            search.find(&archive).map(|found| search.end(&archive, Ok(found)))
         });
     }
 

@@ -12,17 +12,20 @@ use std::time::Duration;
 
 use meridian_engine::{Damage, Unreadable};
 use meridian_model::GroupId;
+use meridian_time::Timestamp;
 use parking_lot::Mutex;
 
 use super::Searches;
+use super::archiving::Archiving;
 use crate::background::{Background, Closing};
+use crate::bucket::{Missed, is_unavailable};
 use crate::budget::Booking;
 use crate::failure::is_damage;
 use crate::host::Host;
 use crate::log::{LogFiles, Writer};
 use crate::memory::Memtable;
 use crate::quarantine::Quarantine;
-use crate::runs::{Finding, RunArchive, RunFolder};
+use crate::runs::{Departure, Finding, RunArchive, RunFolder};
 use crate::space::{Reserve, Space};
 use crate::stats::Counters;
 
@@ -106,8 +109,9 @@ pub struct Shelf {
     edition_number: AtomicU64,
     /// When the last checkpoint began.
     frozen_at: Mutex<Duration>,
-    /// The levels at which a merge is under way.
+    /// The levels at which a merge or a departure is under way.
     merging: Mutex<Vec<u8>>,
+    pub(super) archiving: Archiving,
     /// For the reads of filters since the last union. None while the next is being made.
     debt: Mutex<Option<u64>>,
     /// Of the search that the lane last took up.
@@ -129,6 +133,7 @@ impl Shelf {
             edition_number: AtomicU64::new(0),
             frozen_at: Mutex::new(services.host.now()),
             merging: Mutex::default(),
+            archiving: Archiving::default(),
             debt: Mutex::new(Some(0)),
             finding: Mutex::default(),
             damage: OnceLock::new(),
@@ -152,14 +157,17 @@ impl Shelf {
 
     /// Charges a failed read of the book's files to this replica.
     #[inline]
-    pub fn check<T>(&self, read: io::Result<T>) -> Result<T, Unreadable> {
+    pub fn check<T>(self: &Arc<Self>, read: io::Result<T>) -> Result<T, Unreadable> {
         read.map_err(|error| self.blame(Damage::Book, &error))
     }
 
-    /// The lane learns of it within a tick. An error that is not damage stops the process.
+    /// The lane learns of it within a tick. An error of the disk that is not damage stops the process.
+    /// What a read has missed of the archive is fetched, for its next try.
     #[cold]
-    pub fn blame(&self, damage: Damage, error: &io::Error) -> Unreadable {
-        if !is_damage(error) {
+    pub fn blame(self: &Arc<Self>, damage: Damage, error: &io::Error) -> Unreadable {
+        if is_unavailable(error) {
+            Missed::of(error).map(|missed| self.fetch(move || missed.read()));
+        } else if !is_damage(error) {
             self.services.stop(error);
         } else if self.note_damage(damage, error.to_string()) {
             tracing::error!(group = self.group, %error, "found damage on the disk");
@@ -173,7 +181,7 @@ impl Shelf {
     }
 
     /// For a background job of this book's.
-    pub fn finish(&self, job: io::Result<()>) {
+    pub fn finish(self: &Arc<Self>, job: io::Result<()>) {
         if !self.services.closing.has_begun() {
             let _ = self.check(job);
         }
@@ -228,7 +236,7 @@ impl Shelf {
         self.resume();
     }
 
-    fn amend(&self, change: impl FnOnce(&mut Edition)) -> io::Result<()> {
+    pub(super) fn amend(&self, change: impl FnOnce(&mut Edition)) -> io::Result<()> {
         let _amending = self.amending.lock();
         let old = self.edition();
         let mut new = Edition { number: old.number + 1, ..old.clone() };
@@ -289,13 +297,13 @@ impl Shelf {
         }
     }
 
-    fn unite_if_room(&self) {
+    fn unite_if_room(self: &Arc<Self>) {
         let bytes = self.edition().archive.decisions() * UNION_BYTES_PER_DECISION;
         self.services.if_room_for(bytes, || self.unite());
         *self.debt.lock() = Some(0);
     }
 
-    fn unite(&self) {
+    fn unite(self: &Arc<Self>) {
         self.finish(self.edition().archive.unite(|union| {
             // No manifest changes, but `amend` must not put back the edition that it started from.
             let _amending = self.amending.lock();
@@ -304,6 +312,21 @@ impl Shelf {
             self.edition_number.store(edition.number, Ordering::Release);
         }));
         self.services.counters.unions.add(1);
+    }
+
+    /// Keeps merges away from the run, until [`Shelf::release_level`].
+    pub(super) fn claim_departure(&self, until: Timestamp) -> Option<Departure> {
+        let is_sound = *self.lifecycle.lock() == Lifecycle::Own && self.damage().is_none();
+        let mut merging = self.merging.lock();
+        let departure = self.edition().archive.next_departure(until);
+        departure
+            .filter(|it| is_sound && !merging.contains(&it.level()))
+            .inspect(|it| merging.push(it.level()))
+    }
+
+    pub(super) fn release_level(self: &Arc<Self>, level: u8) {
+        self.merging.lock().retain(|it| *it != level);
+        self.start_merges();
     }
 
     fn start_merges(self: &Arc<Self>) {

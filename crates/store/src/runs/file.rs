@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use super::sieve::Sieves;
 use super::sums::Sums;
 use crate::background::Closing;
+use crate::bucket::{Bucket, Object, unavailable};
 use crate::budget::Booking;
 use crate::cache::{Bypass, PAGE_BYTES, Patience, Piece};
 use crate::failure::{Outcome, ensure};
@@ -48,6 +49,7 @@ pub struct RunFolder {
     unclaimed: Mutex<BTreeSet<(GroupId, u64)>>,
     unwanted: Unwanted,
     pub sieves: Arc<Sieves>,
+    pub bucket: Arc<Bucket>,
     /// Whether a client has read from a run since a writer last looked, and when one last saw so.
     asked: AtomicBool,
     asked_at: Mutex<Option<Duration>>,
@@ -96,6 +98,7 @@ impl RunFolder {
             unclaimed,
             unwanted: Unwanted::default(),
             sieves: Arc::new(Sieves::new(host.clone(), filter_bytes, counters.clone())),
+            bucket: Arc::new(Bucket::new(host.clone(), counters.clone())),
             asked: AtomicBool::new(false),
             asked_at: Mutex::default(),
             counters,
@@ -113,9 +116,18 @@ impl RunFolder {
             number,
             bytes: 0,
             descriptor: None,
+            object: None,
             kept,
             unwanted,
         }
+    }
+
+    /// An object of the archive, to be read through [`RunFile::source`].
+    pub fn file_of(&self, object: Object) -> RunFile {
+        let mut file = self.name(object.name.group, 0, true);
+        (file.path, file.bytes) = (object.name.to_string().into(), object.bytes);
+        file.object = Some(Box::new(object));
+        file
     }
 
     /// What it leaves, the next start finds again.
@@ -212,6 +224,7 @@ impl RunFolder {
             is_cached: self.is_of_interest(),
             bypass: None,
             booking: None,
+            is_optional: false,
             sums,
         }
     }
@@ -241,6 +254,8 @@ pub struct RunFile {
     pub bytes: u64,
     /// `None` when descriptors ran short, as they may with 2,000 books. Each read then opens one.
     descriptor: Option<Arc<dyn File>>,
+    /// Set if its bytes are in the archive, and not on this disk.
+    object: Option<Box<Object>>,
     /// Whether a durable manifest names the file. If none does, it goes with its last reader.
     pub kept: AtomicBool,
     unwanted: Unwanted,
@@ -255,6 +270,12 @@ impl RunFile {
         let budget = run_descriptors(self.host.open_files_max() as usize) as u64;
         let take = |held| (held < budget).then_some(held + 1);
         self.descriptor = DESCRIPTORS.fetch_update(SeqCst, SeqCst, take).ok().map(|_| descriptor);
+    }
+
+    pub fn close(&mut self) {
+        if self.descriptor.take().is_some() {
+            DESCRIPTORS.fetch_sub(1, SeqCst);
+        }
     }
 
     pub fn source(&self, patience: Patience) -> Source<'_> {
@@ -311,6 +332,9 @@ impl Source<'_> {
         let mut read = |descriptor: &Arc<dyn File>| descriptor.read(buffer, offset, self.patience);
         match &self.file.descriptor {
             Some(descriptor) => read(descriptor),
+            None if let Some(object) = &self.file.object => {
+                return object.read(offset, buffer, self.patience);
+            }
             None => read(&self.file.open()?),
         }
         .in_file(&self.file.path)
@@ -358,9 +382,7 @@ impl Stream {
 
 impl Drop for RunFile {
     fn drop(&mut self) {
-        if self.descriptor.take().is_some() {
-            DESCRIPTORS.fetch_sub(1, SeqCst);
-        }
+        self.close();
         if !*self.kept.get_mut() {
             self.unwanted.lock().push(std::mem::take(&mut self.path));
         }
@@ -378,12 +400,19 @@ pub struct FileWriter {
     pub is_cached: bool,
     bypass: Option<Bypass>,
     booking: Option<Booking>,
+    is_optional: bool,
     sums: Sums,
 }
 
 impl FileWriter {
     pub fn paced(self, booking: Booking) -> Self {
         Self { booking: Some(booking), ..self }
+    }
+
+    /// For a file that frees more room than it takes. It may use half of what is kept free, and then fails
+    /// without stopping the node.
+    pub fn optional(self) -> Self {
+        Self { is_optional: true, ..self }
     }
 
     pub fn number(&self) -> u64 {
@@ -418,6 +447,10 @@ impl FileWriter {
 
     fn write_out(&mut self) -> io::Result<()> {
         self.folder.closing.check()?;
+        let RunFolder { host, path, kept_free, .. } = &*self.folder;
+        if self.is_optional && host.free_bytes(path).is_ok_and(|it| it < kept_free.load(Relaxed) / 2) {
+            return Err(unavailable("the disk has no room"));
+        }
         let (offset, path, piece_bytes) =
             (self.file.bytes, &self.file.path, self.piece.bytes().len());
         let piece = &self.piece.bytes()[..std::mem::take(&mut self.filled)];
@@ -445,7 +478,7 @@ impl FileWriter {
         let (path, kept) = (self.file.path.clone(), AtomicBool::new(true));
         let (host, unwanted) = (self.file.host.clone(), self.file.unwanted.clone());
         let mut reader =
-            RunFile { host, path, group, number, bytes, descriptor: None, kept, unwanted };
+            RunFile { host, path, group, number, bytes, descriptor: None, object: None, kept, unwanted };
         reader.keep_open(self.descriptor.clone());
         Ok(reader)
     }

@@ -31,6 +31,10 @@ pub struct Sifter {
     changes: u64,
     /// With the number of runs that it stands for.
     union: Option<(usize, Arc<Sieve>)>,
+    /// How many runs are the base and the stubs, and the highest of their ids.
+    archived: (usize, TransferId),
+    /// The ids of the stubs whose identities are only in the archive, by run. In `sieves` they have none.
+    unsieved: Vec<(usize, RangeInclusive<TransferId>)>,
     /// The identity that was last found absent.
     absent: Option<Identity>,
     /// The hashes of those that were lately prefetched, oldest first.
@@ -62,8 +66,16 @@ impl Sifter {
     /// The runs from `first` on whose ids reach around this one, newest first, by number.
     #[inline]
     fn reaching(&self, id: TransferId, first: usize) -> impl Iterator<Item = (usize, &Sieve)> {
+        let first = if id > self.archived.1 { first.max(self.archived.0) } else { first };
         let all = (first..self.sieves.len()).zip(&self.sieves[first..]).rev();
         all.filter(move |(_, (ids, _))| ids.contains(&id)).map(|(run, (_, sieve))| (run, &**sieve))
+    }
+
+    /// The same for the stubs that have no sieve.
+    #[inline]
+    fn reaching_unsieved(&self, id: TransferId) -> impl Iterator<Item = usize> {
+        let all = if id > self.archived.1 { &[] } else { &self.unsieved[..] };
+        all.iter().rev().filter(move |(_, ids)| ids.contains(&id)).map(|(run, _)| *run)
     }
 }
 
@@ -91,6 +103,13 @@ impl RunArchive {
             sifter.changes = self.folder.sieves.changes();
             let ids = |run: &Run| run.summary.lowest_id..=run.summary.highest_id;
             sifter.sieves = self.runs.iter().map(|run| (ids(run), run.share.sieve())).collect();
+            for (number, run) in self.runs[..self.first_local()].iter().enumerate() {
+                sifter.archived = (number + 1, sifter.archived.1.max(run.summary.highest_id));
+                if !run.has_identities() {
+                    sifter.unsieved.push((number, ids(run)));
+                    sifter.sieves[number].0 = RangeInclusive::new(1, 0);
+                }
+            }
             let union = self.union.as_ref();
             sifter.union = union.map(|it| (self.runs_within(it.decisions), it.share.sieve()));
         }
@@ -112,9 +131,12 @@ impl RunArchive {
     }
 
     /// The lines that must be read before the identity is known to be absent. None if a run's whole
-    /// filter has let it through already.
+    /// filter has let it through already, or if the archive must be asked.
     pub fn probes(&self, identity: Identity, sifter: &mut Sifter) -> Option<Vec<Probe<'_>>> {
         self.fill(sifter);
+        if sifter.reaching_unsieved(identity.id).next().is_some() {
+            return None;
+        }
         let (hash, mut first, mut probes) = (self.hasher.hash(identity), 0, vec![]);
         if let Some((union, (runs, sieve))) = self.union.as_ref().zip(sifter.union.as_ref()) {
             first = *runs;
@@ -173,6 +195,19 @@ impl RunArchive {
             }
             let run = &self.runs[number];
             if (sieve.is_whole() || run.filter.may_hold(run.file.source(patience), *hash)?)
+                && let Some(decision) = run.decision(*hash, identity, patience)?
+            {
+                return Ok(Some(decision));
+            }
+        }
+        for number in sifter.reaching_unsieved(identity.id) {
+            match &*earlier {
+                Some(Finding { decision: found @ Some(_), .. }) => return Ok(found.clone()),
+                Some(finding) if number < self.runs_within(finding.searched) => break,
+                _ => {}
+            }
+            let run = &self.runs[number];
+            if run.filter.may_hold(run.rows(patience), *hash)?
                 && let Some(decision) = run.decision(*hash, identity, patience)?
             {
                 return Ok(Some(decision));

@@ -10,6 +10,7 @@
 //! and `union.rs` the reads.
 
 mod block;
+mod departure;
 mod file;
 mod filter;
 mod identities;
@@ -18,6 +19,7 @@ mod run;
 mod send;
 mod sieve;
 mod staging;
+mod stub;
 mod sums;
 mod table;
 mod tallies;
@@ -40,6 +42,7 @@ use crate::book::{Encoded, Firsts};
 use crate::budget::Booking;
 use crate::cache::Patience;
 use crate::memory::{IdentityHasher, Memtable, Wallets};
+pub use departure::{Departure, Unfinished};
 use file::RunFile;
 pub use file::{RunFolder, run_files};
 pub use identities::{Finding, Probe, Sifter};
@@ -69,6 +72,8 @@ pub struct Bookmarks {
     cursors: Vec<Cursor<7>>,
     /// The same in their tallies, by run and by the kind of tally.
     tallies: BTreeMap<(usize, u64), Cursor<7>>,
+    /// The same in the totals of the base and the stubs.
+    totals: BTreeMap<usize, Cursor<1>>,
     pub sifter: Sifter,
 }
 
@@ -123,7 +128,7 @@ impl RunArchive {
         }
         let Manifest { hasher, state, runs } = borsh::from_slice(manifest)?;
         let open = |(number, summary): (u64, Summary)| {
-            Run::new(folder.claim(group, number, summary.bytes)?, summary, &folder.sieves)
+            Run::new(folder.claim(group, number, summary.bytes)?, summary, folder)
                 .map(Arc::new)
         };
         let runs = runs.into_iter().map(open).collect::<io::Result<_>>()?;
@@ -154,7 +159,9 @@ impl RunArchive {
 
     /// The runs that may hold something above `after`.
     fn reaching(&self, after: Position) -> impl Iterator<Item = (usize, &Arc<Run>)> {
-        self.runs.iter().enumerate().filter(move |(_, run)| run.summary.newest >= after.timestamp)
+        let reaches = move |run: &Arc<Run>| run.summary.newest >= after.timestamp;
+        let first = self.base().filter(|base| !reaches(base)).map_or(0, |_| self.first_local());
+        (first..).zip(&self.runs[first..]).filter(move |(_, run)| reaches(run))
     }
 
     #[inline]
@@ -186,7 +193,8 @@ impl RunArchive {
         if marks.cursors.is_empty() {
             marks.cursors.extend(self.runs.iter().map(|run| run.cursor(POSTINGS)));
         }
-        self.reaching(after).try_fold(0i64, |sum, (number, run)| {
+        let (summed, sum) = self.sum_of_last_stubs(slot, after, marks, patience)?;
+        self.reaching(after).filter(|it| !summed.contains(&it.0)).try_fold(sum, |sum, (number, run)| {
             Ok(sum.wrapping_add(run.sum_above(
                 &mut marks.cursors[number],
                 slot,
@@ -206,7 +214,8 @@ impl RunArchive {
     ) -> io::Result<i64> {
         let mut sum = self.sum_above(slot, after, marks, Patience::Wait)?;
         if after != Position::end_of(after.timestamp) {
-            for (number, run) in self.reaching(after) {
+            let around = self.reaching(after).filter(|it| !it.1.is_archived_above(after.timestamp));
+            for (number, run) in around {
                 let nameless = run.nameless_above(&mut marks.cursors[number], slot, wallet, after);
                 sum = sum.wrapping_add(nameless?);
             }
@@ -250,7 +259,7 @@ impl RunArchive {
     /// wait behind that. A book's first merge at each level takes up to seven runs more, by its
     /// group, which puts the books out of step for good.
     pub fn next_merge(&self, busy: &[u8]) -> Option<Merge> {
-        let levels = self.runs.chunk_by(|a, b| a.summary.level == b.summary.level);
+        let levels = self.local_runs().chunk_by(|a, b| a.summary.level == b.summary.level);
         let mut due = levels.enumerate().filter_map(|(higher_levels, runs)| {
             runs.get(..FAN_IN + if higher_levels == 0 { self.group as usize % FAN_IN } else { 0 })
         });

@@ -10,10 +10,11 @@ use meridian_model::{Identity, Position, TransferId, WalletId};
 use meridian_time::Timestamp;
 
 use super::block::Columns;
-use super::file::{Prefix, RunFile, Source};
+use super::file::{Prefix, RunFile, RunFolder, Source};
 use super::filter::Filter;
 use super::rows::{DecisionRow, PostingRow, sign};
-use super::sieve::{Share, Sieves};
+use super::sieve::Share;
+use super::stub::Stub;
 use super::table::{Cursor, Root};
 use crate::book::{Encoded, Firsts};
 use crate::cache::Patience;
@@ -91,6 +92,8 @@ pub struct Run {
     pub filter: Filter,
     pub share: Arc<Share>,
     pub file: RunFile,
+    /// Set if it stands for a run in the archive.
+    pub stub: Option<Box<Stub>>,
     /// When this process made or opened it.
     pub since: Duration,
 }
@@ -99,12 +102,36 @@ fn slot_of(number: u64) -> io::Result<Slot> {
     number.try_into().map_err(|_| damaged("a slot is out of range"))
 }
 
+/// The slots and sums in a row of [`TOTALS`].
+pub fn totals_of(
+    ([first], encoded): ([u64; 1], &[u8]),
+) -> impl Iterator<Item = io::Result<(Slot, i64)>> {
+    let (mut slot, mut input) = (first, Input(encoded));
+    std::iter::from_fn(move || {
+        (!input.0.is_empty()).then(|| {
+            slot = slot.wrapping_add(input.unsigned()?);
+            Ok((slot_of(slot)?, input.signed()?))
+        })
+    })
+}
+
 impl Run {
-    pub fn new(file: RunFile, summary: Summary, sieves: &Sieves) -> io::Result<Self> {
-        let filter =
-            Filter::locate(&file, summary.filter_offset, summary.decisions, summary.history)?;
-        let share = sieves.insert(filter, file.source(Patience::ReadAhead))?;
-        Ok(Self { summary, filter, share, since: file.host.now(), file })
+    pub fn new(mut file: RunFile, summary: Summary, folder: &RunFolder) -> io::Result<Self> {
+        let stub = Stub::open(&mut file, &summary, folder)?;
+        let object = stub.as_ref().filter(|it| !it.head.has_identities).map(|it| &it.rows);
+        let Summary { filter_offset, decisions, history, .. } = summary;
+        let filter = Filter::locate(object.unwrap_or(&file), filter_offset, decisions, history)?;
+        let share = match object {
+            Some(_) => folder.sieves.enrol(file.group, filter, false),
+            None => folder.sieves.insert(filter, file.source(Patience::ReadAhead))?,
+        };
+        Ok(Self { summary, filter, share, since: file.host.now(), file, stub })
+    }
+
+    /// Where its postings and decisions are.
+    #[inline]
+    pub fn rows(&self, patience: Patience) -> Source<'_> {
+        self.stub.as_ref().map_or(&self.file, |stub| &stub.rows).source(patience)
     }
 
     /// For reading many rows in order.
@@ -132,11 +159,10 @@ impl Run {
         // Totals lie far apart, among the postings.
         let (mut totals, sparsely) = (self.cursor(TOTALS), self.source().sparsely());
         totals.seek(sparsely, &[0])?;
-        while let Some(([first], encoded)) = totals.row() {
-            let (mut slot, mut input) = (slot_of(first)?, Input(encoded));
-            while !input.0.is_empty() {
-                slot = slot.wrapping_add(input.unsigned()? as Slot);
-                wallets.restore_total(slot, self.summary.newest, input.signed()?)?;
+        while let Some(row) = totals.row() {
+            for found in totals_of(row) {
+                let (slot, total) = found?;
+                wallets.restore_total(slot, self.summary.newest, total)?;
             }
             totals.advance(sparsely)?;
         }
@@ -152,7 +178,7 @@ impl Run {
         patience: Patience,
     ) -> io::Result<i64> {
         let key = PostingRow::new(slot, after, true, i64::MIN).0;
-        let source = self.file.source(patience);
+        let source = self.rows(patience);
         postings.seek(source, &key)?;
         if postings.numbers().is_some_and(|found| found[..6] == key[..6]) {
             postings.advance(source)?;
@@ -169,7 +195,7 @@ impl Run {
         after: Position,
     ) -> io::Result<i64> {
         let (key, mut sum) = (PostingRow::new(slot, after, false, i64::MIN).0, 0i64);
-        postings.seek(self.file.source(Patience::Wait), &key)?;
+        postings.seek(self.rows(Patience::Wait), &key)?;
         if postings.numbers().is_some_and(|found| found[..3] == key[..3]) {
             self.name(postings, &mut self.cursor(DECISIONS), wallet, |position, change| {
                 sum = sum.wrapping_add(if position > after { change } else { 0 });
@@ -191,20 +217,20 @@ impl Run {
             |postings: &Cursor<7>| PostingRow::remaining(postings.numbers(), first.slot());
         let (mut count, before) = (0, remaining(postings));
         while postings.numbers().is_some_and(|found| found[..3] == first.0[..3]) {
-            postings.advance(self.source())?;
+            postings.advance(self.rows(Patience::ReadAhead))?;
             count += 1;
         }
         let mut sum = before.wrapping_sub(remaining(postings));
         let identity = Identity { owner: wallet, id: 0 };
         let key = DecisionRow::key(Position { identity, ..first.position() });
-        decisions.seek(self.source().sparsely(), &key)?;
+        decisions.seek(self.rows(Patience::Wait), &key)?;
         while let Some((row, tail)) = decisions.row().filter(|(row, _)| row[..2] == key[..2]) {
             let row = DecisionRow(row);
             if let Some(change) = row.own_change(tail).filter(|_| row.has_nameless_posting()) {
                 take(row.position(), change);
                 (count, sum) = (count - 1, sum.wrapping_sub(change));
             }
-            decisions.advance(self.source().sparsely())?;
+            decisions.advance(self.rows(Patience::Wait))?;
         }
         ensure((count, sum) == (0, 0), "a posting differs from its decision")
             .in_file(&self.file.path)
@@ -218,7 +244,7 @@ impl Run {
         end: Position,
         mut count: usize,
     ) -> io::Result<Position> {
-        let (source, mut from) = (self.source().sparsely(), end);
+        let (source, mut from) = (self.rows(Patience::Wait), end);
         postings.seek_below(source, &PostingRow::new(slot, end, true, i64::MIN).0)?;
         while let Some(row) = postings.numbers().copied().map(PostingRow)
             && row.slot() == u64::from(slot)
@@ -232,13 +258,18 @@ impl Run {
         Ok(from)
     }
 
+    fn is_stub_outside<T>(&self, firsts: &Firsts<T>) -> bool {
+        let (Some(stub), newest) = (&self.stub, self.summary.newest) else { return false };
+        !firsts.overlaps(stub.head.oldest, newest) || firsts.is_full_above(newest)
+    }
+
     pub fn statement(
         &self,
         slot: Slot,
         wallet: WalletId,
         firsts: &mut Firsts<i64>,
     ) -> io::Result<()> {
-        if self.summary.newest < firsts.after.timestamp {
+        if self.summary.newest < firsts.after.timestamp || self.is_stub_outside(firsts) {
             return Ok(());
         }
         let (mut postings, mut decisions) = (self.cursor(POSTINGS), self.cursor(DECISIONS));
@@ -247,14 +278,14 @@ impl Run {
             from = from.max(self.step_back(&mut postings, slot, end, count)?);
         }
         let key = PostingRow::new(slot, from, false, i64::MIN).0;
-        postings.seek(self.source().sparsely(), &key)?;
+        postings.seek(self.rows(Patience::Wait), &key)?;
         while let Some(row) = postings.numbers().copied().map(PostingRow)
             && row.slot() == u64::from(slot)
             && !firsts.ends_before(row.position())
         {
             if row.is_named() {
                 let sum = PostingRow::remaining(Some(&row.0), row.slot());
-                postings.advance(self.source())?;
+                postings.advance(self.rows(Patience::ReadAhead))?;
                 let rest = PostingRow::remaining(postings.numbers(), row.slot());
                 firsts.offer(row.position(), sum.wrapping_sub(rest), 1);
             } else {
@@ -271,12 +302,13 @@ impl Run {
         identity: Identity,
         patience: Patience,
     ) -> io::Result<Option<Decision>> {
-        let source = self.file.source(patience);
+        let rows = self.rows(patience);
+        let source = if self.has_identities() { self.file.source(patience) } else { rows };
         let (mut hashes, mut decisions) = (self.cursor(IDENTITIES), self.cursor(DECISIONS));
         hashes.seek(source, &[hash, 0])?;
         while let Some(&[_, at]) = hashes.numbers().filter(|found| found[0] == hash) {
             let position = Position { timestamp: Timestamp::from_nanos(sign(at)), identity };
-            decisions.seek(source, &DecisionRow::key(position))?;
+            decisions.seek(rows, &DecisionRow::key(position))?;
             if let Some((row, tail)) = decisions.row().map(|it| (DecisionRow(it.0), it.1))
                 && row.position() == position
             {
@@ -288,13 +320,16 @@ impl Run {
     }
 
     pub fn journal(&self, firsts: &mut Firsts<Encoded>) -> io::Result<()> {
+        if self.is_stub_outside(firsts) {
+            return Ok(());
+        }
         let (mut decisions, mut scratch) = (self.cursor(DECISIONS), vec![]);
-        decisions.seek(self.source(), &DecisionRow::key(firsts.after))?;
+        decisions.seek(self.rows(Patience::ReadAhead), &DecisionRow::key(firsts.after))?;
         while let Some((row, tail)) = decisions.row().map(|it| (DecisionRow(it.0), it.1))
             && !firsts.ends_before(row.position())
         {
             firsts.offer_decision(&row.decision(tail, &mut scratch)?);
-            decisions.advance(self.source())?;
+            decisions.advance(self.rows(Patience::ReadAhead))?;
         }
         Ok(())
     }

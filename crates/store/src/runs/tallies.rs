@@ -39,9 +39,8 @@ impl RunArchive {
         mut visit: impl FnMut(&mut Cursor<7>, Source) -> io::Result<()>,
     ) -> io::Result<()> {
         // Each commit that adds to a tally also posts, so a run's `newest` covers its tallies.
-        for (number, run) in
-            self.runs.iter().enumerate().filter(|it| it.1.summary.newest > range.after)
-        {
+        let runs = self.runs.iter().enumerate().filter(|it| it.1.stub.is_none());
+        for (number, run) in runs.filter(|it| it.1.summary.newest > range.after) {
             let cursor =
                 marks.tallies.entry((number, range.kind())).or_insert_with(|| run.cursor(TALLIES));
             cursor.seek(run.file.source(patience), &row(range.keys.start, i64::MIN))?;

@@ -16,7 +16,8 @@ use crate::cache::Patience;
 use crate::failure::Outcome;
 
 pub struct Union {
-    /// It has the identities of so many decisions of the book: those in its oldest runs.
+    /// It has the identities of so many decisions of the book: those in its oldest runs. It leaves out
+    /// those that are only in the archive.
     pub(super) decisions: u64,
     pub(super) filter: Filter,
     pub(super) share: Arc<Share>,
@@ -28,13 +29,16 @@ impl RunArchive {
     /// the sieves that it replaces, so that no new transfer meanwhile needs more than one read.
     pub fn unite(&self, publish: impl FnOnce(Arc<Union>)) -> io::Result<()> {
         let (mut file, decisions) = (self.folder.create_union(self.group)?, self.decisions());
-        let mut inputs = Vec::new();
-        for run in &self.runs {
+        let (mut inputs, mut identities) = (Vec::new(), 0);
+        for run in self.runs.iter().filter(|run| run.has_identities()) {
+            identities += run.summary.decisions;
             inputs.push((run.scan(IDENTITIES)?, run.source()));
         }
-        let offset = filter::write(&mut file, decisions, self.history(), &mut inputs)?;
+        // A sieve with no line could not be asked.
+        let identities = identities.max(1);
+        let offset = filter::write(&mut file, identities, self.history(), &mut inputs)?;
         let (file, sieves) = (file.finish_unsynced()?, &self.folder.sieves);
-        let filter = Filter::locate(&file, offset, decisions, self.history())?;
+        let filter = Filter::locate(&file, offset, identities, self.history())?;
         let share = sieves.enrol(self.group, filter, true);
         let union = Arc::new(Union { decisions, filter, share, file });
         publish(union.clone());

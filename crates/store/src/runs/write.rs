@@ -1,5 +1,7 @@
 //! Making a run, from a memtable or from older runs. A merge is one pass in constant memory.
 
+mod archived;
+
 use std::cell::Cell;
 use std::io;
 use std::sync::Arc;
@@ -18,6 +20,7 @@ use crate::cache::Patience;
 use crate::codec;
 use crate::failure::{Outcome, ensure};
 use crate::memory::{IdentityHasher, Memtable};
+pub use archived::{base, stub};
 
 const TOTALS_ROW_BYTES: usize = 2_048;
 /// More than any merge has, and a power of two.
@@ -195,11 +198,16 @@ impl RunWriter {
         hashes.seek(written, &[0, 0])?;
         summary.filter_offset =
             filter::write(&mut file, summary.decisions, summary.history, &mut [(hashes, written)])?;
-        let sieves = file.folder.sieves.clone();
+        Self { file, summary, digests }.close()
+    }
+
+    fn close(self) -> io::Result<Run> {
+        let Self { file, summary, .. } = self;
+        let folder = file.folder.clone();
         let (file, sums) = file.finish()?;
         let (checksum, seeded_checksum) = (sums.crc(), sums.seeded());
         let summary = Summary { bytes: file.bytes, checksum, seeded_checksum, ..summary };
-        Run::new(file, summary, &sieves)
+        Run::new(file, summary, &folder)
     }
 }
 

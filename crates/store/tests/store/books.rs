@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use meridian_engine::{Book as _, Decision, Disk as _, LogWrite, Read, Serial, Slot};
+use meridian_engine::{Paged, Book as _, Decision, Disk as _, LogWrite, Read, Serial, Slot};
 use meridian_model::*;
 use meridian_store::Book;
 use meridian_time::Timestamp;
@@ -223,8 +223,8 @@ fn filters_keep_to_their_budget_and_no_decision_is_forgotten() {
 fn search(book: &mut Book, identity: Identity, meanwhile: impl FnOnce(&mut Book)) -> bool {
     let paging_in = book.page_in(Read::Decision(identity));
     meanwhile(book);
-    if let Some(mut is_done) = paging_in {
-        while !is_done() {
+    if let Some(mut poll) = paging_in {
+        while poll() != Paged::Done {
             std::thread::yield_now();
         }
     }
@@ -360,8 +360,8 @@ fn a_read_that_was_paged_in_does_not_touch_the_disk() {
     ];
     for (read, make) in reads {
         files(folder.path(), ".run").iter().for_each(|file| evict(file));
-        if let Some(is_done) = book.page_in(read) {
-            wait_until("it is paged in", is_done);
+        if let Some(mut poll) = book.page_in(read) {
+            wait_until("it is paged in", || poll() == Paged::Done);
         }
         let before = blocks_read();
         make();

@@ -1,0 +1,94 @@
+//! The background work of the archive: moving old runs there, and fetching what reads need of them.
+//! Both have threads of their own, so a store that hangs holds up nothing else.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use meridian_engine::Paged;
+use meridian_time::Timestamp;
+use parking_lot::Mutex;
+
+use super::Shelf;
+use crate::bucket::fetching;
+use crate::runs::{Departure, Unfinished};
+
+/// Beyond this, reads of the archive are told to come back.
+const FETCHES_QUEUED_MAX: usize = 256;
+const BASE_WRITING: Duration = Duration::from_secs(1);
+
+/// A book's own. None while a job has it.
+pub struct Archiving(Mutex<Option<Unfinished>>);
+
+impl Default for Archiving {
+    fn default() -> Self {
+        Self(Mutex::new(Some(None)))
+    }
+}
+
+impl Shelf {
+    /// Starts moving the runs that have nothing above `until`. After a failure, the next call goes on.
+    pub fn archive_until(self: &Arc<Self>, until: Timestamp) {
+        let is_due = self.edition().archive.next_departure(until).is_some();
+        let Some(mut unfinished) = self.archiving.0.lock().take_if(|_| is_due) else { return };
+        let shelf = self.clone();
+        self.services.background.uploads.run(move || {
+            let has_moved = shelf.claim_departure(until).is_some_and(|departure| {
+                let moved = shelf.depart(&departure, &mut unfinished);
+                let has_moved = moved.is_ok();
+                shelf.finish(moved);
+                shelf.release_level(departure.level());
+                has_moved
+            });
+            *shelf.archiving.0.lock() = Some(unfinished);
+            if has_moved {
+                shelf.archive_until(until);
+            }
+        });
+    }
+
+    fn depart(&self, departure: &Departure, unfinished: &mut Unfinished) -> io::Result<()> {
+        let budget = &self.services.background.uploads.budget;
+        let departed =
+            departure.write(unfinished, || budget.book(departure.bytes(), BASE_WRITING))?;
+        self.amend(|edition| edition.archive.substitute_stub(departure, departed))?;
+        self.services.counters.runs_archived.add(1);
+        Ok(())
+    }
+
+    /// Has another thread make a read that needs the object store, and tell of it in `paged`. It is
+    /// skipped if nobody else holds `paged` by then.
+    pub(super) fn fetch_for(
+        self: &Arc<Self>,
+        paged: Arc<Mutex<Paged>>,
+        read: impl FnOnce() -> io::Result<()> + Send + 'static,
+    ) {
+        *paged.lock() = Paged::Fetching;
+        let awaited = Arc::downgrade(&paged);
+        let is_queued = self.fetch(move || {
+            let Some(paged) = awaited.upgrade() else { return Ok(()) };
+            let read = read();
+            *paged.lock() = if read.is_ok() { Paged::Done } else { Paged::Failed };
+            read
+        });
+        if !is_queued {
+            *paged.lock() = Paged::Failed;
+        }
+    }
+
+    /// Returns false if too many wait already.
+    pub(super) fn fetch(
+        self: &Arc<Self>,
+        read: impl FnOnce() -> io::Result<()> + Send + 'static,
+    ) -> bool {
+        let (shelf, background) = (self.clone(), &self.services.background);
+        // Without an archive it fails at once, and says why.
+        let is_on = self.services.runs.bucket.objects.get().is_some();
+        let workers = if is_on { &background.fetches } else { &background.reads };
+        let has_room = workers.queued() < FETCHES_QUEUED_MAX;
+        if has_room {
+            workers.run(move || shelf.finish(fetching(read)));
+        }
+        has_room
+    }
+}

@@ -1,0 +1,136 @@
+//! Moving a book's oldest ordinary run to the archive. See `stub.rs` for what takes its place.
+
+use std::io;
+use std::sync::Arc;
+
+use meridian_model::TransferId;
+use meridian_time::Timestamp;
+
+use super::file::Prefix;
+use super::rows::{DecisionRow, PostingRow};
+use super::run::{DECISIONS, POSTINGS, Run, TOTALS};
+use super::stub::Head;
+use super::{RunArchive, write};
+use crate::bucket::{Content, Name, Object, Upload};
+use crate::budget::Booking;
+
+/// The last so-manyth of a run's decisions shows where the ids have got to.
+const LAST_DIVISOR: u64 = 8;
+
+/// An upload that has failed so far, with the number of its run's file.
+pub type Unfinished = Option<(u64, Upload)>;
+
+pub struct Departure {
+    /// Without its runs, so that a slow upload keeps no others on the disk.
+    book: RunArchive,
+    base: Option<Arc<Run>>,
+    run: Arc<Run>,
+    /// Whether the book's newest ids are all above the run's.
+    is_overtaken: bool,
+}
+
+/// Durable files that are not yet part of any book.
+pub struct Departed {
+    base: Run,
+    stub: Run,
+}
+
+impl RunArchive {
+    /// For the oldest ordinary run, if it has nothing above `until`.
+    pub fn next_departure(&self, until: Timestamp) -> Option<Departure> {
+        let run = self.local_runs().first().filter(|run| run.summary.newest <= until)?.clone();
+        let newest = self.local_runs().iter().rfind(|run| run.summary.decisions > 0);
+        Some(Departure {
+            book: Self { runs: Vec::new(), union: None, ..self.clone() },
+            base: self.base().cloned(),
+            is_overtaken: newest.is_some_and(|it| it.summary.lowest_id > run.summary.highest_id),
+            run,
+        })
+    }
+
+    pub fn substitute_stub(&mut self, departure: &Departure, Departed { base, stub }: Departed) {
+        let number = self.first_local();
+        assert!(Arc::ptr_eq(&self.runs[number], &departure.run), "no merge takes a departing run");
+        self.runs[number] = Arc::new(stub);
+        self.runs.splice(..number.min(1), [Arc::new(base)]);
+    }
+}
+
+impl Departure {
+    pub fn level(&self) -> u8 {
+        self.run.summary.level
+    }
+
+    /// About what it writes to this disk.
+    pub fn bytes(&self) -> u64 {
+        self.base.as_ref().map_or(0, |base| base.summary.bytes)
+    }
+
+    /// When this returns, every byte of the run has been read back from the store.
+    pub fn write(
+        &self,
+        unfinished: &mut Unfinished,
+        booking: impl Fn() -> Booking,
+    ) -> io::Result<Departed> {
+        let (RunArchive { folder, group, hasher, .. }, run) = (&self.book, &self.run);
+        unfinished.take_if(|it| it.0 != run.file.number);
+        let (_, rows) = unfinished.get_or_insert_with(|| {
+            let id = u128::from(folder.host.secret()) << 64 | u128::from(folder.host.secret());
+            let name = Name { group: *group, id, content: Content::Rows };
+            let (bucket, seed) = (folder.bucket.clone(), folder.host.secret());
+            (run.file.number, Upload::new(Object { bucket, name, seed, bytes: run.summary.bytes }))
+        });
+        self.upload(run, rows)?;
+        let rows = rows.object.clone();
+
+        let create = || Ok::<_, io::Error>(folder.create(*group, hasher.seed())?.paced(booking()));
+        let inputs: Vec<_> = self.base.iter().chain([run]).cloned().collect();
+        let (base, totals_bytes) = write::base(create()?.optional(), &inputs)?;
+        let name = Name { content: Content::Totals, ..rows.name };
+        self.upload(&base, &mut Upload::new(Object { name, bytes: totals_bytes, ..rows.clone() }))?;
+
+        let (oldest, ids_rise) = self.survey()?;
+        let head = Head {
+            id: name.id,
+            seed: rows.seed,
+            rows_bytes: rows.bytes,
+            totals_bytes,
+            totals: base.summary.roots[TOTALS.0],
+            oldest,
+            has_identities: !ids_rise && !self.is_overtaken,
+        };
+        let stub = write::stub(create()?.optional(), run, &head)?;
+        *unfinished = None;
+        Ok(Departed { base, stub })
+    }
+
+    /// It fails if the file is not as it was written, so damage never reaches a stub.
+    fn upload(&self, run: &Run, upload: &mut Upload) -> io::Result<()> {
+        let (bytes, checksum) = upload.resume();
+        run.read_after(Prefix { bytes, checksum }, |piece| {
+            self.book.folder.closing.check().and_then(|()| upload.append(piece))
+        })?
+    }
+
+    /// The run's oldest timestamp, and whether its last ids are all in the upper half of its range.
+    /// A wrong guess at that costs disk or time, and changes no answer.
+    fn survey(&self) -> io::Result<(Timestamp, bool)> {
+        let (run, summary) = (&self.run, &self.run.summary);
+        let (mut oldest, mut lowest_of_last) = (Timestamp::MAX, TransferId::MAX);
+        let mut postings = run.scan(POSTINGS)?;
+        while let Some(row) = postings.numbers() {
+            oldest = oldest.min(PostingRow(*row).position().timestamp);
+            postings.advance(run.source())?;
+        }
+        let (mut decisions, mut left) = (run.scan(DECISIONS)?, summary.decisions);
+        while let Some(position) = decisions.numbers().map(|row| DecisionRow(*row).position()) {
+            oldest = oldest.min(position.timestamp);
+            if left <= summary.decisions / LAST_DIVISOR + LAST_DIVISOR {
+                lowest_of_last = lowest_of_last.min(position.identity.id);
+            }
+            left = left.saturating_sub(1);
+            decisions.advance(run.source())?;
+        }
+        Ok((oldest, lowest_of_last > summary.lowest_id.midpoint(summary.highest_id)))
+    }
+}

@@ -1,0 +1,173 @@
+//! Runs that have left for the archive, and reading them.
+//!
+//! A book's runs are then its *base*, its *stubs* and its ordinary runs, in that order. The first two are
+//! files with summaries like any run, so manifests, copies, scrubs and quarantine know nothing of them.
+//!
+//! - The base has what a start needs of all archived runs: their openings, totals and tallies.
+//! - A stub stands for one of them. Its postings and decisions are in an object, which its file names.
+//!   Unless its ids rise with time, its file also has its identities, which every new transfer needs.
+
+use std::io;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use meridian_engine::Slot;
+use meridian_model::Position;
+use meridian_time::Timestamp;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::file::{RunFile, RunFolder};
+use super::run::{Run, Summary, TOTALS, totals_of};
+use super::table::{Cursor, Root};
+use super::{Bookmarks, RunArchive};
+use crate::bucket::{Content, Name, Object};
+use crate::cache::Patience;
+use crate::failure::{Outcome, ensure};
+
+/// No merge reaches these levels. Only format 26 has them.
+pub const BASE_LEVEL: u8 = u8::MAX;
+pub const STUB_LEVEL: u8 = u8::MAX - 1;
+const HEAD_BYTES: usize = 128;
+
+/// The start of a stub's file.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Head {
+    pub id: u128,
+    pub seed: u64,
+    pub rows_bytes: u64,
+    pub totals_bytes: u64,
+    /// Of the base's totals, as they were with this run as the last.
+    pub totals: Option<Root>,
+    /// No posting or decision is below this.
+    pub oldest: Timestamp,
+    pub has_identities: bool,
+}
+
+impl Head {
+    pub fn encode(&self, history: u64) -> io::Result<[u8; HEAD_BYTES]> {
+        let mut bytes = [0; HEAD_BYTES];
+        let (checksum, body) = bytes.split_at_mut(8);
+        borsh::to_writer(&mut *body, self)?;
+        checksum.copy_from_slice(&xxh3_64_with_seed(body, history).to_le_bytes());
+        Ok(bytes)
+    }
+
+    fn read(file: &RunFile, history: u64) -> io::Result<Self> {
+        let mut bytes = [0; HEAD_BYTES];
+        file.source(Patience::Wait).read(0, &mut bytes)?;
+        let (checksum, mut body) = bytes.split_at(8);
+        let holds = checksum == xxh3_64_with_seed(body, history).to_le_bytes();
+        ensure(holds, "a stub fails its checksum").in_file(&file.path)?;
+        Self::deserialize(&mut body)
+    }
+}
+
+pub struct Stub {
+    pub head: Head,
+    pub rows: RunFile,
+    totals: RunFile,
+}
+
+impl Stub {
+    /// None for a file that is no stub.
+    pub fn open(
+        file: &mut RunFile,
+        summary: &Summary,
+        folder: &RunFolder,
+    ) -> io::Result<Option<Box<Self>>> {
+        if summary.level != STUB_LEVEL {
+            return Ok(None);
+        }
+        let head = Head::read(file, summary.history)?;
+        if !head.has_identities {
+            file.close();
+        }
+        let object = |content, bytes| {
+            let name = Name { group: file.group, id: head.id, content };
+            folder.file_of(Object { bucket: folder.bucket.clone(), name, seed: head.seed, bytes })
+        };
+        let rows = object(Content::Rows, head.rows_bytes);
+        let totals = object(Content::Totals, head.totals_bytes);
+        Ok(Some(Box::new(Self { head, rows, totals })))
+    }
+}
+
+impl Run {
+    /// Whether its identities and their filter are on this disk.
+    #[inline]
+    pub fn has_identities(&self) -> bool {
+        self.stub.as_ref().is_none_or(|stub| stub.head.has_identities)
+    }
+
+    /// Whether it is a stub that has nothing at or below `at`.
+    #[inline]
+    pub fn is_archived_above(&self, at: Timestamp) -> bool {
+        self.stub.as_ref().is_some_and(|stub| stub.head.oldest > at)
+    }
+}
+
+impl RunArchive {
+    #[inline]
+    pub(super) fn base(&self) -> Option<&Arc<Run>> {
+        self.runs.first().filter(|run| run.summary.level == BASE_LEVEL)
+    }
+
+    pub fn has_stubs(&self) -> bool {
+        self.base().is_some()
+    }
+
+    /// The number of the first ordinary run.
+    pub(super) fn first_local(&self) -> usize {
+        self.runs.partition_point(|run| run.summary.level >= STUB_LEVEL)
+    }
+
+    /// Only these are ever merged.
+    pub(super) fn local_runs(&self) -> &[Arc<Run>] {
+        &self.runs[self.first_local()..]
+    }
+
+    /// The last stubs, which have nothing at or below `after`, and the sum of the wallet's postings in
+    /// them. That is a difference of two totals, however many they are.
+    #[inline]
+    pub(super) fn sum_of_last_stubs(
+        &self,
+        slot: Slot,
+        after: Position,
+        marks: &mut Bookmarks,
+        patience: Patience,
+    ) -> io::Result<(std::ops::Range<usize>, i64)> {
+        if self.base().is_none_or(|base| base.summary.newest < after.timestamp) {
+            return Ok((0..0, 0));
+        }
+        let end = self.first_local();
+        let is_before = |run: &Arc<Run>| !run.is_archived_above(after.timestamp);
+        let before = self.runs[..end].iter().rposition(is_before).expect("the base is no stub");
+        let mut total = |number| self.total(number, slot, marks, patience);
+        let sum = match before {
+            _ if before + 1 == end => 0,
+            0 => total(0)?,
+            _ => total(0)?.wrapping_sub(total(before)?),
+        };
+        Ok((before + 1..end, sum))
+    }
+
+    /// The sum of the wallet's postings in a stub and all before it. The base's is that of all stubs.
+    fn total(
+        &self,
+        number: usize,
+        slot: Slot,
+        marks: &mut Bookmarks,
+        patience: Patience,
+    ) -> io::Result<i64> {
+        let run = &self.runs[number];
+        let (root, file) = match &run.stub {
+            Some(stub) => (stub.head.totals, &stub.totals),
+            None => (run.summary.roots[TOTALS.0], &run.file),
+        };
+        let cursor = marks.totals.entry(number).or_insert_with(|| Cursor::new(root));
+        cursor.seek_below(file.source(patience), &[u64::from(slot) + 1])?;
+        let mut totals = cursor.row().into_iter().flat_map(totals_of);
+        let reached = totals.find(|it| !matches!(it, Ok((earlier, _)) if *earlier < slot));
+        Ok(reached.transpose()?.filter(|it| it.0 == slot).map_or(0, |it| it.1))
+    }
+}

@@ -1,0 +1,82 @@
+//! Making the two files that stay when a run leaves for the archive. See `stub.rs`.
+
+use std::io;
+use std::sync::Arc;
+
+use meridian_engine::Slot;
+
+use super::{Digests, Inputs, RunWriter, Totals, merge_tallies};
+use crate::failure::Outcome;
+use crate::runs::file::FileWriter;
+use crate::runs::run::{IDENTITIES, OPENINGS, Run, Summary, TALLIES, TOTALS, totals_of};
+use crate::runs::stub::{BASE_LEVEL, Head, STUB_LEVEL};
+use crate::runs::table::Cursor;
+
+/// A run's totals, by slot.
+struct TotalsReader<'a> {
+    run: &'a Run,
+    rows: Cursor<1>,
+    /// What is left of the last row, lowest slot last. It is empty only at the end.
+    rest: Vec<(Slot, i64)>,
+}
+
+impl<'a> TotalsReader<'a> {
+    fn new(run: &'a Arc<Run>) -> io::Result<Self> {
+        let mut reader = Self { run, rows: run.cursor(TOTALS), rest: Vec::new() };
+        reader.rows.seek(run.source().sparsely(), &[0])?;
+        reader.refill().map(|()| reader)
+    }
+
+    fn refill(&mut self) -> io::Result<()> {
+        while let Some(row) = self.rows.row().filter(|_| self.rest.is_empty()) {
+            self.rest = totals_of(row).collect::<io::Result<_>>()?;
+            self.rest.reverse();
+            self.rows.advance(self.run.source().sparsely())?;
+        }
+        Ok(())
+    }
+
+    fn take(&mut self, slot: Slot) -> io::Result<i64> {
+        let total = self.rest.pop_if(|it| it.0 == slot).map_or(0, |it| it.1);
+        self.refill().map(|()| total)
+    }
+}
+
+/// `runs` are the last base, if there is one, and the run that leaves. The totals come first in the file,
+/// and their length is returned too.
+pub fn base(file: FileWriter, runs: &[Arc<Run>]) -> io::Result<(Run, u64)> {
+    let (mut base, mut totals) = (RunWriter::new(file, BASE_LEVEL), Totals::new());
+    let mut inputs = runs.iter().map(TotalsReader::new).collect::<io::Result<Vec<_>>>()?;
+    while let Some(slot) = inputs.iter().filter_map(|it| Some(it.rest.last()?.0)).min() {
+        let mut sum = 0i64;
+        for input in &mut inputs {
+            sum = sum.wrapping_add(input.take(slot)?);
+        }
+        // Even a sum of zero tells a start that the wallet has postings.
+        totals.push(&mut base.file, slot.into(), sum)?;
+    }
+    totals.close_row(&mut base.file)?;
+    base.summary.roots[TOTALS.0] = totals.table.finish(&mut base.file)?;
+    let totals_bytes = base.file.offset();
+    base.merge(OPENINGS, runs, |_, _, _| Ok(()))?;
+    merge_tallies(Inputs::new(runs, TALLIES)?, &mut base)?;
+    base.summary.newest = runs.iter().map(|it| it.summary.newest).fold(base.summary.newest, Ord::max);
+    // Each stub keeps the digest of its whole run, tallies included.
+    base.digests = Digests::default();
+    Ok((base.finish()?, totals_bytes))
+}
+
+pub fn stub(mut file: FileWriter, run: &Arc<Run>, head: &Head) -> io::Result<Run> {
+    file.append(&head.encode(run.summary.history)?)?;
+    let mut summary = Summary { level: STUB_LEVEL, ..run.summary.clone() };
+    for table in [OPENINGS.0, TOTALS.0, TALLIES.0] {
+        summary.roots[table] = None;
+    }
+    let digests = Digests { history: summary.history.wrapping_sub(summary.names), unpaired: 0 };
+    let (path, mut stub) = (file.path().to_owned(), RunWriter { file, summary, digests });
+    if !head.has_identities {
+        return stub.close().writing(&path);
+    }
+    stub.merge(IDENTITIES, std::slice::from_ref(run), |_, _, _| Ok(()))?;
+    stub.finish()
+}
