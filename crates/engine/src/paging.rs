@@ -6,9 +6,9 @@
 use std::collections::VecDeque;
 
 use meridian_model::{Endpoint, GroupId};
-use meridian_protocol::{Caller, timing};
 use meridian_protocol::ports::{Disk, Paged, PagingIn, Read};
 use meridian_protocol::wire::{Answer, LedgerMessage, Query, ReadMode};
+use meridian_protocol::{Caller, timing};
 use meridian_time::{Monotonic, Span};
 
 use crate::group::Groups;

@@ -25,7 +25,10 @@ use crate::past::PastFile;
 use crate::peers::{Credentials, Duplex, Receiver, Transport};
 use crate::port::{self, Ports};
 use crate::service::Access;
-use crate::{ArchiveOptions, LogOutput, Node, Options, folder, leave, moved, observe, reload, service, spread};
+use crate::{
+    ArchiveOptions, LogOutput, Node, Options, folder, leave, moved, observe, reload, service,
+    spread,
+};
 
 /// Over all lanes: the log kept for replicas that fall behind, and the log to replay at a restart.
 const RETAINED_BYTES: u64 = 2 << 30;
@@ -51,7 +54,12 @@ pub fn create(cluster: &ClusterFile, name: &str) -> anyhow::Result<()> {
 }
 
 /// Returns only if the node cannot start.
-pub fn run(cluster: ClusterFile, name: &str, options: Options, archive: Option<ArchiveOptions>) -> anyhow::Result<Infallible> {
+pub fn run(
+    cluster: ClusterFile,
+    name: &str,
+    options: Options,
+    archive: Option<ArchiveOptions>,
+) -> anyhow::Result<Infallible> {
     let descriptors = raise_file_limit();
     let (id, entry) = cluster.node(name)?;
     cluster.check_release()?;

@@ -29,11 +29,11 @@ pub use disk::StoreSafeguard;
 pub use oracle::{Check, Violation};
 pub use run::{
     Campaign, Failure, LargeReport, LargeRun, LoadRun, Summary, Verdict, play_the_operator,
-    run_seed,
+    run_archive, run_seed,
 };
 pub use shape::{Options, Safeguard, Shape};
 pub use timekeeping::run_timekeeping;
 pub use world::{
-    Call, CallId, Corruption, Costs, Cut, Fault, Hardware, Loss, Moment, Sickness, Step, Weather,
-    World,
+    ArchiveFault, Bucket, Call, CallId, Corruption, Costs, Cut, Fault, Hardware, Loss, Moment,
+    Sickness, Step, Weather, World,
 };

@@ -7,7 +7,9 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use meridian_engine::{Paged, Book as _, Decision, Entry, LogBatch, LogWrite, Read, ReplicaState, Serial};
+use meridian_engine::{
+    Book as _, Decision, Entry, LogBatch, LogWrite, Paged, Read, ReplicaState, Serial,
+};
 use meridian_model::*;
 use meridian_store::{Book, Label, Options, Store};
 use meridian_time::{Span, Timestamp};

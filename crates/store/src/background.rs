@@ -176,7 +176,9 @@ impl Background {
     }
 
     pub fn close(&self) {
-        let Self { checkpoints, short_merges, long_merges, unions, reads, disposal, upkeep, .. } = self;
+        let Self {
+            checkpoints, short_merges, long_merges, unions, reads, disposal, upkeep, ..
+        } = self;
         self.uploads.close();
         self.fetches.close();
         for workers in [checkpoints, short_merges, long_merges, unions, reads, upkeep, disposal] {

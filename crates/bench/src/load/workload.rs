@@ -110,13 +110,25 @@ pub struct Mix {
     pub audit_at: Option<f64>,
     /// Adds a transfer of 1,000 legs this often.
     pub wide_every: Option<f64>,
+    /// If set, each id begins as a UUIDv7 does: with its time in milliseconds, counted from this.
+    pub ids_rise_from_ms: Option<u64>,
     pub surge: Option<Surge>,
 }
 
 impl Mix {
     pub fn new(workload: Workload, wallets: u64, rate: f64, seconds: f64) -> Self {
         let (audit_at, wide_every, surge) = (None, None, None);
-        Self { workload, wallets, rate, seconds, seed: 0, audit_at, wide_every, surge }
+        Self {
+            workload,
+            wallets,
+            rate,
+            seconds,
+            seed: 0,
+            ids_rise_from_ms: None,
+            audit_at,
+            wide_every,
+            surge,
+        }
     }
 
     pub(super) fn requests_per_s(&self) -> f64 {
@@ -200,8 +212,14 @@ impl<'a> Generator<'a> {
         let staff = (first..).map(|rank| self.payees.ranked(rank)).filter(|&payee| payee != payer);
         let credits = staff.take(LEGS_MAX - 1).map(|wallet| Leg { wallet, change: 1 });
         let legs = credits.chain([Leg { wallet: payer, change: 1 - LEGS_MAX as i64 }]).collect();
-        let op = Op::Transfer { id: self.ids.random(), owner: None, legs };
+        let op = Op::Transfer { id: self.id(at_us + (every * 1e6) as u64), owner: None, legs };
         self.plan(at_us + (every * 1e6) as u64, op, Class::Wide);
+    }
+
+    fn id(&mut self, at_us: u64) -> u128 {
+        let random: u128 = self.ids.random();
+        let rising = |from_ms| u128::from(from_ms + at_us / 1_000) << 80 | random >> 48;
+        self.mix.ids_rise_from_ms.map_or(random, rising)
     }
 
     fn payer(&mut self) -> WalletId {
@@ -254,7 +272,7 @@ impl<'a> Generator<'a> {
         if !places_hold && let Some(settlement) = self.cards.take_due(at_us) {
             return settlement.into();
         }
-        let (legs, id, random) = (self.payment(), self.ids.random(), &mut self.random);
+        let (legs, id, random) = (self.payment(), self.id(at_us), &mut self.random);
         let (payer, Leg { wallet: payee, change: amount }) = (legs[0].wallet, legs[1]);
         let op = match workload {
             _ if places_hold => {

@@ -78,6 +78,9 @@ pub struct Args {
     /// A transfer of 1,000 legs this often, timed apart from the others.
     #[arg(long, value_name = "S", requires = "rate", help_heading = EXTRAS)]
     wide_every: Option<f64>,
+    /// Give transfers ids that rise with time, as UUIDv7 does, and not random ones.
+    #[arg(long, requires = "rate", help_heading = EXTRAS)]
+    rising_ids: bool,
     /// Multiply the rate for a while.
     #[arg(long, value_name = "AT,SECONDS,FACTOR", requires = "rate", help_heading = EXTRAS)]
     surge: Option<Surge>,
@@ -130,10 +133,21 @@ impl Args {
                 _,
             ) => {
                 let &Self { seed, audit_at, wide_every, surge, .. } = self;
+                let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
+                let ids_rise_from_ms = self.rising_ids.then_some(now.as_millis() as u64);
                 let guess = self.callers.map(|count| CLOSED_LOOP_RATE * f64::from(count));
                 let rate = self.rate.or(guess).expect("the parser requires one of them");
-                let mix =
-                    Mix { workload, wallets, rate, seconds, seed, audit_at, wide_every, surge };
+                let mix = Mix {
+                    workload,
+                    wallets,
+                    rate,
+                    seconds,
+                    seed,
+                    audit_at,
+                    wide_every,
+                    ids_rise_from_ms,
+                    surge,
+                };
                 Ok(Load::Workload(mix))
             }
             _ => unreachable!("the parser requires a trace or a whole workload"),

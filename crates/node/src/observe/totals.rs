@@ -116,10 +116,26 @@ impl Node {
                 store.scrubs,
             ),
             ("book_written_bytes", "Bytes written to files of history.", store.book_bytes_written),
-            ("archive_runs", "Files of history that have left for the archive.", store.runs_archived),
-            ("archive_written_bytes", "Bytes written to the archive and read back.", store.archive_bytes_written),
-            ("archive_fetches", "Ranges that reads have fetched from the archive.", store.archive_fetches),
-            ("archive_failures", "Calls to the archive that failed or brought wrong bytes.", store.archive_failures),
+            (
+                "archive_runs",
+                "Files of history that have left for the archive.",
+                store.runs_archived,
+            ),
+            (
+                "archive_written_bytes",
+                "Bytes written to the archive and read back.",
+                store.archive_bytes_written,
+            ),
+            (
+                "archive_fetches",
+                "Ranges that reads have fetched from the archive.",
+                store.archive_fetches,
+            ),
+            (
+                "archive_failures",
+                "Calls to the archive that failed or brought wrong bytes.",
+                store.archive_failures,
+            ),
         ];
         engines.chain(own).map(|(name, help, count)| Total { name, help, count }).collect()
     }

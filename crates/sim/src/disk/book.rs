@@ -5,8 +5,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use meridian_engine::{
-    Account, Amendments, Book, Damage, Decision, JournalPage, PackedDecision, Paged, PagingIn, Read, Slot,
-    TallyIndex, TallyKey, TallyRange, Unreadable, posting_digest, tally_digest,
+    Account, Amendments, Book, Damage, Decision, JournalPage, PackedDecision, Paged, PagingIn,
+    Read, Slot, TallyIndex, TallyKey, TallyRange, Unreadable, posting_digest, tally_digest,
 };
 use meridian_model::packing::Unpacker;
 use meridian_model::{Identity, Position, StatementLine, Terms, Total, WalletId, scatter};

@@ -163,7 +163,8 @@ impl NodeDisk {
         store.come_to_rare_step();
         let book =
             store.change(None, |it| it.store.fetch(group, from).run(|| Ok(connection)))?.ok()?;
-        if let Err(what) = compare(&book, &model, store.has_rotted(group)) {
+        let compare = || compare(&book, &model, store.has_rotted(group), store.may_have_stubs());
+        if let Err(what) = meridian_store::fetching(compare) {
             store.complain(format!("a copy of group {group} {what}"));
         }
         Some(self.paired(group, model, Some(book)))

@@ -51,7 +51,7 @@ impl NodeBook {
         answer
     }
 
-    /// The store may refuse, but only by reporting damage.
+    /// The store may refuse, but only by reporting damage or for want of the archive.
     fn read<T: PartialEq + Debug>(
         &self,
         what: &str,
@@ -60,7 +60,7 @@ impl NodeBook {
         let due = read(&self.model);
         let Some(RealBook { book, group, store }) = self.real() else { return due };
         let answer = read(book);
-        if answer != due && (answer.is_ok() || self.damage().is_none()) {
+        if answer != due && (answer.is_ok() || self.damage().is_none() && !store.may_have_stubs()) {
             store.complain(format!("group {group} has {what} {answer:?}, and not {due:?}"));
         }
         answer

@@ -1,6 +1,7 @@
 //! One seed from start to finish: open the wallets, raise a storm, wait for the calm, judge.
 
 mod aim;
+mod archive;
 mod calm;
 mod campaign;
 mod clients;
@@ -31,6 +32,7 @@ use crate::world::Rehearsal;
 use crate::{
     Check, Fault, Options, Safeguard, Shape, Sickness, Violation, World, oracle, run_timekeeping,
 };
+pub use archive::run_archive;
 pub use campaign::{Campaign, Failure, Summary};
 use clients::Clients;
 use consumer::Consumer;
@@ -68,6 +70,8 @@ const MEMBERSHIP_EVERY: u64 = 3;
 const HEALING_EVERY: u64 = 6;
 /// And one in so many runs a second cluster with faults beside a voter that is dropped.
 const DROPPING_EVERY: u64 = 3;
+/// And one in so many a second cluster with the archive on.
+const ARCHIVE_EVERY: u64 = 12;
 /// In one seed in so many, work takes time, frames take the relays, and the real client is used.
 /// The others do without, since every delay is slack in which a missing wait could hide.
 const HARDWARE_EVERY: u64 = 5;
@@ -96,14 +100,16 @@ pub fn run_seed(seed: u64, options: Options) -> Verdict {
         return time;
     }
     let mut verdict = run_ledger(Run::new, seed, options);
-    let second: Option<fn(u64, Options) -> Run> = match seed {
-        _ if seed.is_multiple_of(MEMBERSHIP_EVERY) => Some(Run::against_membership),
-        _ if seed % HEALING_EVERY == 1 => Some(Run::against_healing),
-        _ if seed % DROPPING_EVERY == 2 => Some(Run::against_dropping),
+    let run = |begin: fn(u64, Options) -> Run| Some(run_ledger(begin, seed, options));
+    let second = match seed {
+        _ if verdict.violation.is_some() => None,
+        _ if seed.is_multiple_of(MEMBERSHIP_EVERY) => run(Run::against_membership),
+        _ if seed % HEALING_EVERY == 1 => run(Run::against_healing),
+        _ if seed % DROPPING_EVERY == 2 => run(Run::against_dropping),
+        _ if seed % ARCHIVE_EVERY == 10 => Some(run_archive(seed, options)),
         _ => None,
     };
-    if let Some(second) = second.filter(|_| verdict.violation.is_none()) {
-        let second = run_ledger(second, seed, options);
+    if let Some(second) = second {
         for (path, times) in second.coverage {
             let total = verdict.coverage.entry(path).or_default();
             *total = total.saturating_add(times);
@@ -114,7 +120,7 @@ pub fn run_seed(seed: u64, options: Options) -> Verdict {
     verdict
 }
 
-fn run_ledger(begin: fn(u64, Options) -> Run, seed: u64, options: Options) -> Verdict {
+fn run_ledger(begin: impl Fn(u64, Options) -> Run, seed: u64, options: Options) -> Verdict {
     let mut run = begin(seed, options);
     run.world.rehearsal = Rehearsal::UnderWay;
     let mut violation = run.play().err();
@@ -155,6 +161,7 @@ pub struct Run {
     stepping: Option<Dice>,
     /// In as many others, one fault then stays.
     lasting: Option<Dice>,
+    failing_archive: Option<Dice>,
 }
 
 impl Run {
@@ -214,6 +221,7 @@ impl Run {
             slowing: None,
             stepping: None,
             lasting: None,
+            failing_archive: None,
             dice,
             world,
         }
@@ -261,6 +269,7 @@ impl Run {
         let gap_max = self.dice.pick(&[millis(300), secs(1), secs(3), secs(10)]);
         for _ in 0..self.dice.between(4, 14) {
             self.slow_a_node();
+            self.fail_the_archive();
             let spread = self.burst(self.world.now(), None);
             let into_it = self.dice.up_to(spread * 2);
             self.run_for(into_it)?;

@@ -2,6 +2,7 @@
 //!
 //! Invariant: what happens depends only on the shape, the seed and the calls made on the [`World`].
 
+mod archive;
 mod calls;
 mod clocks;
 mod commands;
@@ -37,6 +38,7 @@ use crate::dice::{Dice, micros};
 use crate::disk::{Image, MemoryBook, MemoryDisk, NodeBook, NodeDisk, Setup};
 use crate::oracle::GroupLog;
 use crate::{Check, Options, Safeguard, Shape, Violation};
+pub use archive::{ArchiveFault, Bucket};
 pub use calls::{Call, CallId};
 use clocks::{Machine, TimeMaster, raw};
 pub use daemon::{Costs, Hardware};
@@ -156,6 +158,7 @@ pub struct World {
     /// For all that the real store adds, and what it is run with if it is.
     disk_dice: Dice,
     store_setup: Option<Setup>,
+    archive: Option<archive::Archive>,
     /// The nodes whose real stores the present event may have used.
     entered_stores: Vec<NodeId>,
     nodes: Vec<Node>,
@@ -219,6 +222,7 @@ impl World {
             dice,
             disk_dice,
             store_setup,
+            archive: None,
             entered_stores: Vec::new(),
             nodes: Vec::new(),
             machines: Vec::new(),

@@ -13,6 +13,7 @@ use crate::disk::{NodeDisk, RealStore};
 
 /// So many threads save checkpoints, and may finish together.
 const JOBS_AT_ONCE_MAX: usize = 4;
+const FETCHES_AT_ONCE_MAX: usize = 32;
 
 #[derive(Clone, Copy)]
 pub enum StoreStep {
@@ -48,6 +49,9 @@ impl World {
             StoreStep::Job(Job::Checkpoint | Job::Union) => self.shape.checkpoint_delay,
             StoreStep::Job(Job::ShortMerge | Job::LongMerge) => self.shape.checkpoint_delay * 4,
             StoreStep::Job(Job::Read) => self.shape.sync_delay,
+            StoreStep::Job(Job::Upload | Job::Fetch) => {
+                self.archive.as_ref().map_or(Span::ZERO, |it| it.delay)
+            }
             StoreStep::Job(Job::Disposal) | StoreStep::Chore(_) => millis(5),
         };
         let at = from + micros(10) + self.disk_dice.up_to(most);
@@ -61,18 +65,25 @@ impl World {
         if let StoreStep::Job(Job::Checkpoint | Job::ShortMerge | Job::LongMerge) = step {
             free_at = free_at.max(node.books_stuck_until);
         }
+        if let (StoreStep::Job(Job::Upload | Job::Fetch), Some(archive)) = (step, &self.archive) {
+            free_at = free_at.max(archive.hung_until);
+        }
         if self.now < free_at {
             return self.schedule_step(id, step, free_at);
         }
         let store = node.disk.real().expect("only the real store takes steps");
         match step {
             StoreStep::Job(job) => {
-                (0..=self.disk_dice.below(JOBS_AT_ONCE_MAX)).for_each(|_| store.step(job));
+                let most = if job == Job::Fetch { FETCHES_AT_ONCE_MAX } else { JOBS_AT_ONCE_MAX };
+                (0..=self.disk_dice.below(most)).for_each(|_| store.step(job));
                 self.process(id).store_jobs.retain(|it| *it != job);
                 #[cfg(test)]
                 self.keep_specimens_of_books(id);
             }
             StoreStep::Chore(chore) => {
+                if chore == Chore::Deletion {
+                    self.archive_old_history(id);
+                }
                 let rest = Span::from_nanos(store.step_chore(chore).as_nanos() as i64);
                 self.schedule_step(id, step, self.now + rest);
             }
@@ -83,6 +94,7 @@ impl World {
     pub(super) fn enter_store(&mut self, node: NodeId) {
         let Some(store) = self.real_store(node) else { return };
         store.set_time(since_start(self.now), self.spite);
+        self.connect_archive(node);
         if !self.entered_stores.contains(&node) {
             self.entered_stores.push(node);
         }

@@ -1,5 +1,6 @@
 //! Disks that are slow, hung or damaged, and replicas whose stored state has diverged.
 
+mod archive;
 mod damage;
 mod divergence;
 mod sick_disk;

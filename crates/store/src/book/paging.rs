@@ -102,7 +102,8 @@ impl Missing {
             }
             Self::Statements(all, limit) => {
                 let (mut all, mut rows) = (all.into_iter(), 0);
-                while let Some(statement) = all.next().filter(|_| rows < limit || !runs.has_stubs()) {
+                while let Some(statement) = all.next().filter(|_| rows < limit || !runs.has_stubs())
+                {
                     rows += read_statement(runs, statement, marks)?;
                 }
                 Ok(())
@@ -228,7 +229,10 @@ impl Book {
                 };
                 // A page that begins within a wallet ends with that one.
                 let count = if after.timestamp > since { 1 } else { limit as usize };
-                Some(Missing::Statements(changed.take(count).map(statement).collect(), limit as usize))
+                Some(Missing::Statements(
+                    changed.take(count).map(statement).collect(),
+                    limit as usize,
+                ))
             }
             Scan::Statement { wallet, after } if after.timestamp <= newest => {
                 let firsts = Firsts::new(after, at, limit as usize);

@@ -128,11 +128,9 @@ impl Search {
     /// has a thread to itself. It also meets any damage again, and reports it.
     fn go_through(self: &Arc<Self>, archive: &RunArchive) {
         let (search, archive) = (self.clone(), archive.clone());
-        self.shelf.services.background.reads.run(move || {
-            match search.find(&archive) {
-                Err(error) if is_unavailable(&error) => search.go_to_store(archive),
-                found => search.end(&archive, found),
-            }
+        self.shelf.services.background.reads.run(move || match search.find(&archive) {
+            Err(error) if is_unavailable(&error) => search.go_to_store(archive),
+            found => search.end(&archive, found),
         });
     }
 

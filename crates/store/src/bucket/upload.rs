@@ -42,7 +42,8 @@ impl Upload {
 
     fn send_part(&mut self) -> io::Result<()> {
         let (object, part) = (&self.object, std::mem::take(&mut self.part));
-        let (first, chunks) = (self.verified_bytes / CHUNK_BYTES, part.chunks(CHUNK_BYTES as usize));
+        let (first, chunks) =
+            (self.verified_bytes / CHUNK_BYTES, part.chunks(CHUNK_BYTES as usize));
         let mut stored = Vec::with_capacity(chunks.len() * super::STORED_CHUNK_BYTES as usize);
         for (number, chunk) in (first..).zip(chunks.clone()) {
             stored.extend_from_slice(chunk);

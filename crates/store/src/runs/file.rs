@@ -448,7 +448,9 @@ impl FileWriter {
     fn write_out(&mut self) -> io::Result<()> {
         self.folder.closing.check()?;
         let RunFolder { host, path, kept_free, .. } = &*self.folder;
-        if self.is_optional && host.free_bytes(path).is_ok_and(|it| it < kept_free.load(Relaxed) / 2) {
+        if self.is_optional
+            && host.free_bytes(path).is_ok_and(|it| it < kept_free.load(Relaxed) / 2)
+        {
             return Err(unavailable("the disk has no room"));
         }
         let (offset, path, piece_bytes) =
@@ -477,8 +479,17 @@ impl FileWriter {
         let RunFile { group, number, bytes, .. } = self.file;
         let (path, kept) = (self.file.path.clone(), AtomicBool::new(true));
         let (host, unwanted) = (self.file.host.clone(), self.file.unwanted.clone());
-        let mut reader =
-            RunFile { host, path, group, number, bytes, descriptor: None, object: None, kept, unwanted };
+        let mut reader = RunFile {
+            host,
+            path,
+            group,
+            number,
+            bytes,
+            descriptor: None,
+            object: None,
+            kept,
+            unwanted,
+        };
         reader.keep_open(self.descriptor.clone());
         Ok(reader)
     }

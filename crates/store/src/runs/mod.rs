@@ -128,8 +128,7 @@ impl RunArchive {
         }
         let Manifest { hasher, state, runs } = borsh::from_slice(manifest)?;
         let open = |(number, summary): (u64, Summary)| {
-            Run::new(folder.claim(group, number, summary.bytes)?, summary, folder)
-                .map(Arc::new)
+            Run::new(folder.claim(group, number, summary.bytes)?, summary, folder).map(Arc::new)
         };
         let runs = runs.into_iter().map(open).collect::<io::Result<_>>()?;
         let (union, unopened) = Default::default();
@@ -194,14 +193,17 @@ impl RunArchive {
             marks.cursors.extend(self.runs.iter().map(|run| run.cursor(POSTINGS)));
         }
         let (summed, sum) = self.sum_of_last_stubs(slot, after, marks, patience)?;
-        self.reaching(after).filter(|it| !summed.contains(&it.0)).try_fold(sum, |sum, (number, run)| {
-            Ok(sum.wrapping_add(run.sum_above(
-                &mut marks.cursors[number],
-                slot,
-                after,
-                patience,
-            )?))
-        })
+        self.reaching(after).filter(|it| !summed.contains(&it.0)).try_fold(
+            sum,
+            |sum, (number, run)| {
+                Ok(sum.wrapping_add(run.sum_above(
+                    &mut marks.cursors[number],
+                    slot,
+                    after,
+                    patience,
+                )?))
+            },
+        )
     }
 
     /// The same with those. `wallet` is the one in `slot`.

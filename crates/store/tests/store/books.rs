@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use meridian_engine::{Paged, Book as _, Decision, Disk as _, LogWrite, Read, Serial, Slot};
+use meridian_engine::{Book as _, Decision, Disk as _, LogWrite, Paged, Read, Serial, Slot};
 use meridian_model::*;
 use meridian_store::Book;
 use meridian_time::Timestamp;

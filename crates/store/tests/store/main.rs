@@ -1,5 +1,6 @@
 //! The store through its public interface, on real files.
 
+mod archive;
 mod books;
 mod copies;
 mod damage;

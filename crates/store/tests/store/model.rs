@@ -17,6 +17,7 @@ const START: Position =
 pub struct Model {
     random: SmallRng,
     now: i64,
+    pub has_rising_ids: bool,
     accounts: Vec<(Account, BTreeMap<Position, i64>)>,
     decisions: BTreeMap<Position, Decision>,
 }
@@ -24,7 +25,17 @@ pub struct Model {
 impl Model {
     pub fn new(seed: u64) -> Self {
         let random = SmallRng::seed_from_u64(!seed);
-        Self { random, now: -2_000, accounts: Vec::new(), decisions: BTreeMap::new() }
+        Self {
+            random,
+            now: -2_000,
+            has_rising_ids: false,
+            accounts: Vec::new(),
+            decisions: BTreeMap::new(),
+        }
+    }
+
+    pub fn with_rising_ids(self) -> Self {
+        Self { has_rising_ids: true, ..self }
     }
 
     /// The same seed and counts give the same writes. Without a book, only the model takes them.
@@ -77,8 +88,8 @@ impl Model {
             changes.map(|(slot, change)| Leg { wallet: self.accounts[slot].0.wallet, change });
         let reference = "é".repeat(random.random_range(0..10)).into();
         let currency = random.random::<bool>().then_some(Currency(*b"EUR"));
-        let transfer =
-            Transfer::new(random.random(), None, legs.into_iter().collect(), currency, reference);
+        let id = if self.has_rising_ids { self.decisions.len() as u128 } else { random.random() };
+        let transfer = Transfer::new(id, None, legs.into_iter().collect(), currency, reference);
         let transfer = transfer.unwrap();
         let position = Position { timestamp, identity: transfer.identity };
         let mut verdict = Verdict::Declined { wallet: legs[0].wallet };

@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use meridian_engine::{Disk as _, LogBatch, Stored};
 use meridian_model::GroupId;
-use meridian_store::{Book, Chore, Disk, Job, Log, Store};
+use meridian_store::{Book, Chore, Disk, Job, Log, ObjectStore, Store};
 use meridian_time::Span;
 use parking_lot::Mutex;
 
@@ -38,6 +38,8 @@ pub struct Setup {
     options: meridian_store::Options,
     groups: GroupId,
     without: Option<StoreSafeguard>,
+    /// Whether an earlier life had an archive.
+    may_have_stubs: bool,
 }
 
 impl Setup {
@@ -50,7 +52,7 @@ impl Setup {
             scrub_period: Duration::from_secs(dice.pick(&[2, 10])),
             ..Default::default()
         };
-        Self { options, groups, without }
+        Self { options, groups, without, may_have_stubs: false }
     }
 }
 
@@ -84,6 +86,7 @@ pub struct RealStore {
     /// The serial of the newest batch that the store has reported.
     written: Arc<AtomicU64>,
     has_ended: AtomicBool,
+    has_archive: AtomicBool,
     notes: Mutex<Notes>,
 }
 
@@ -95,6 +98,18 @@ impl RealStore {
     /// None once the process has ended. The rest of that turn is void, and the model serves it.
     pub fn running(&self) -> Option<&Running> {
         self.running.as_ref().filter(|_| !self.has_ended.load(Relaxed))
+    }
+
+    /// A start comes before this, and so must do without the object store.
+    pub fn use_archive(&self, objects: Arc<dyn ObjectStore>) {
+        if let Some(running) = self.running().filter(|_| !self.has_archive.swap(true, Relaxed)) {
+            running.store.use_archive(objects).expect("it starts no thread");
+        }
+    }
+
+    /// Whether a read may fail although nothing is damaged.
+    pub fn may_have_stubs(&self) -> bool {
+        self.setup.may_have_stubs || self.has_archive.load(Relaxed)
     }
 
     pub fn complain(&self, what: String) {
@@ -121,6 +136,9 @@ impl RealStore {
         let mut paths = self.notes.lock().paths.clone();
         if let Some(stats) = self.running.as_ref().map(|it| it.store.stats()) {
             paths.insert("store: checkpoints", stats.checkpoints);
+            paths.insert("store: runs archived", stats.runs_archived);
+            paths.insert("store: fetches from the archive", stats.archive_fetches);
+            paths.insert("store: failures of the archive", stats.archive_failures);
             paths.insert("store: merges", stats.merges);
             paths.insert("store: unions of filters", stats.unions);
             paths.insert("store: runs of a copy refused", stats.copy_runs_refused);

@@ -60,7 +60,8 @@ pub fn base(file: FileWriter, runs: &[Arc<Run>]) -> io::Result<(Run, u64)> {
     let totals_bytes = base.file.offset();
     base.merge(OPENINGS, runs, |_, _, _| Ok(()))?;
     merge_tallies(Inputs::new(runs, TALLIES)?, &mut base)?;
-    base.summary.newest = runs.iter().map(|it| it.summary.newest).fold(base.summary.newest, Ord::max);
+    base.summary.newest =
+        runs.iter().map(|it| it.summary.newest).fold(base.summary.newest, Ord::max);
     // Each stub keeps the digest of its whole run, tallies included.
     base.digests = Digests::default();
     Ok((base.finish()?, totals_bytes))

@@ -1,0 +1,105 @@
+//! An object store that fails holds up only the requests that need it.
+
+use meridian_engine::Limits;
+use meridian_model::*;
+use meridian_sim::{ArchiveFault, Fault, Loss, Options, Shape, Violation, World};
+use meridian_time::Span;
+
+const SECOND: Span = Span::from_secs(1);
+const FRONT: Endpoint = Endpoint { node: 0, lane: 0 };
+
+/// Call 1 is the first of 300 transfers, most of which are old enough for the archive.
+fn aged(is_upgrading: bool) -> Result<World, Violation> {
+    let limits = Limits { unsaved_bytes: 2_000, retained_bytes: 4_000, ..Limits::default() };
+    let shape = Shape { groups: 1, limits, is_upgrading, ..Shape::default() };
+    let mut world = World::new(shape, 1, Options::default());
+    world.turn_on_archive(Default::default(), SECOND * 3, Span::from_millis(20));
+    world.run_for(SECOND * 3)?;
+    let terms = Terms { currency: Currency(*b"EUR"), opening_balance: 1 << 40, overdraft_limit: 0 };
+    world.ask(FRONT, Request::Open { terms, wallets: vec![1, 2] });
+    world.run_for(SECOND)?;
+    pay_promptly(&mut world, 300)?;
+    world.run_for(SECOND * 2).map(|()| world)
+}
+
+/// Each transfer, and a page of the journal that has it, must take no more than 50 ms.
+fn pay_promptly(world: &mut World, times: usize) -> Result<(), Violation> {
+    for _ in 0..times {
+        let legs = [Leg { wallet: 1, change: -1 }, Leg { wallet: 2, change: 1 }];
+        let id = world.calls().len() as u128;
+        let transfer = Transfer::new(id, None, legs.into_iter().collect(), None, "".into());
+        let paid = world.ask(FRONT, Request::Transfer(transfer.unwrap())).unwrap();
+        world.run_for(Span::from_millis(50))?;
+        let read = world.ask(FRONT, requests_about(world, paid).remove(0)).unwrap();
+        world.run_for(Span::from_millis(50))?;
+        assert!(matches!(world.calls()[read].reply(), Some(Reply::Page(..))));
+    }
+    Ok(())
+}
+
+fn requests_about(world: &World, call: usize) -> Vec<Request> {
+    let call = &world.calls()[call];
+    let (Request::Transfer(transfer), Some(Reply::Transfer(outcome))) =
+        (&call.request, call.reply())
+    else {
+        panic!("a transfer has no outcome: {:?}", call.reply());
+    };
+    let (at, after) = (outcome.timestamp, Position::end_of(outcome.timestamp - SECOND));
+    vec![
+        Request::Scan { group: 0, at, scan: Scan::Journal { after }, limit: 20 },
+        Request::Scan { group: 0, at, scan: Scan::Statement { wallet: 1, after }, limit: 20 },
+        Request::Balances { wallets: [1, 2].into_iter().collect(), at: ReadAt::Timestamp(at) },
+        Request::Lookup(transfer.identity),
+        call.request.clone(),
+    ]
+}
+
+#[test]
+fn payments_go_on_and_old_requests_get_their_answers_once_it_is_back() -> Result<(), Violation> {
+    for fault in [ArchiveFault::Hung, ArchiveFault::Down] {
+        let mut world = aged(false)?;
+        world.fail_archive(fault, SECOND * 3);
+        let first = world.calls().len();
+        for request in (0..40).flat_map(|it| requests_about(&world, 1 + 2 * it)).collect::<Vec<_>>()
+        {
+            world.ask(FRONT, request);
+        }
+        let old = first..world.calls().len();
+        pay_promptly(&mut world, 29)?;
+        assert!(world.calls()[old.clone()].iter().all(|it| it.reply().is_none()), "{fault:?}");
+        world.run_for(SECOND * 2)?;
+        for call in &world.calls()[old] {
+            assert!(!matches!(call.reply(), None | Some(Reply::Failed(_))), "{:?}", call.request);
+        }
+        world.judge()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn nodes_start_and_are_rebuilt_while_it_is_down() -> Result<(), Violation> {
+    let mut world = aged(false)?;
+    world.fail_archive(ArchiveFault::Down, SECOND * 100);
+    for (node, loss) in
+        [(0, Loss::Unsynced), (1, Loss::Everything), (2, Loss::Everything), (0, Loss::Everything)]
+    {
+        world.inject(Fault::Crash { node, loss, length: SECOND });
+        world.run_for(SECOND * 24)?;
+        assert_eq!(world.unsettled(), None);
+    }
+    pay_promptly(&mut world, 50)?;
+    let retry = world.ask(FRONT, world.calls()[1].request.clone()).unwrap();
+    world.run_for(SECOND)?;
+    assert_eq!(world.calls()[retry].reply(), world.calls()[1].reply());
+    world.judge()
+}
+
+#[test]
+fn nothing_leaves_a_disk_before_an_upgrade_is_final() -> Result<(), Violation> {
+    let mut world = aged(true)?;
+    assert_eq!(world.coverage()["store: runs archived"], 0);
+    world.inject(Fault::Finalize);
+    world.run_for(SECOND * 5)?;
+    assert_ne!(world.coverage()["store: runs archived"], 0);
+    world.judge()
+}
