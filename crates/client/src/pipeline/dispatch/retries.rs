@@ -126,8 +126,17 @@ impl<T> Dispatcher<T> {
             }
         }
         let hopeless = cause.is_permanent() || self.now >= pending.deadline;
-        // A try that the deadline cut short says less than the failure before it.
-        if !(hopeless && cause == Cause::NoAnswer && pending.last_cause.is_some()) {
+        // A try that the deadline cut short says less than the failure before it. So does a node of
+        // the old release, which can only end the stream, once another has said that the request is too new.
+        let says_less = match (&cause, pending.last_cause.as_deref()) {
+            (
+                Cause::NoAnswer | Cause::Connection(_),
+                Some(Cause::Node(Failure::Refused(Refusal::NotFinalized))),
+            ) => true,
+            (Cause::NoAnswer, Some(_)) => hopeless,
+            _ => false,
+        };
+        if !says_less {
             pending.last_cause = Some(Box::new(cause));
         }
         if hopeless || pending.is_excess() && self.refusals.are_final() {
