@@ -74,6 +74,8 @@ impl Remembered {
     /// For a new cluster file.
     pub fn follow(&mut self, epoch: u32, masters: Rememberers) {
         self.epoch.own = self.epoch.own.max(epoch.into());
+        self.epoch.tally(&masters);
+        self.whole_at.tally(&masters);
         (self.masters, self.asked_at) = (masters, None);
     }
 
@@ -99,7 +101,7 @@ impl Remembered {
     pub fn reminders(&mut self, now: Monotonic) -> Option<[Reminder; 2]> {
         let (counts, names) = ([&self.epoch, &self.whole_at], &self.masters.names);
         // The few that answer first may be those that have forgotten.
-        let has_all = counts.iter().all(|it| it.answers(&self.masters).count() == names.len());
+        let has_all = counts.iter().all(|it| it.answers == names.len());
         let period = if has_all { TELLING } else { ASKING };
         let is_early =
             self.asked_at.is_some_and(|then| (Span::ZERO..period).contains(&(now - then)));
@@ -117,6 +119,7 @@ impl Remembered {
         {
             let newest = it.heard.entry(master.into()).or_default();
             *newest = (round, count).max(*newest);
+            it.tally(&self.masters);
         }
     }
 }
@@ -130,21 +133,24 @@ struct Count {
     own: u64,
     /// The round and the count of each master's newest answer.
     heard: BTreeMap<String, (u64, u64)>,
+    /// How many of the present masters have answered, and the highest of their counts.
+    answers: usize,
+    highest: u64,
 }
 
 impl Count {
     fn new(id: u64, own: u64) -> Self {
-        Self { id, own, heard: BTreeMap::new() }
+        Self { id, own, heard: BTreeMap::new(), answers: 0, highest: 0 }
     }
 
-    fn answers(&self, masters: &Rememberers) -> impl Iterator<Item = u64> {
-        masters.names.iter().filter_map(|name| self.heard.get(name)).map(|it| it.1)
+    fn tally(&mut self, masters: &Rememberers) {
+        let counts = masters.names.iter().filter_map(|name| self.heard.get(name)).map(|it| it.1);
+        (self.answers, self.highest) = (counts.clone().count(), counts.max().unwrap_or(0));
     }
 
     /// None until enough have answered.
     fn highest(&self, masters: &Rememberers) -> Option<u64> {
-        let is_known = self.answers(masters).count() >= masters.fewest;
-        is_known.then(|| self.answers(masters).max().unwrap_or(0))
+        (self.answers >= masters.fewest).then_some(self.highest)
     }
 }
 
