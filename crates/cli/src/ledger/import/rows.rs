@@ -12,7 +12,7 @@ use crate::ledger::json::Id;
 use crate::ledger::pay::parse_leg;
 
 const COLUMNS: &str = "the header names id, and either from, to and amount, or legs. It may add \
-    owner, currency and reference. Commas separate them";
+    owner, currency and reference. Commas, semicolons or tabs separate them";
 
 pub struct Row {
     /// In the file, from 1.
@@ -93,7 +93,10 @@ impl Cells<'_> {
 fn from_csv(text: &str) -> Result<Vec<Row>> {
     // The library miscounts lines that end in CRLF.
     let text = text.replace("\r\n", "\n");
-    let mut reader = csv::Reader::from_reader(text.as_bytes());
+    // No column's name has a separator in it, so the first one is the header's.
+    let delimiter = text.bytes().find(|byte| b",;\t".contains(byte)).unwrap_or(b',');
+    let mut reader =
+        csv::ReaderBuilder::new().delimiter(delimiter).flexible(true).from_reader(text.as_bytes());
     let header: csv::StringRecord =
         reader.headers()?.iter().map(|name| name.trim().to_ascii_lowercase()).collect();
     ensure!(header.iter().any(|name| name == "id"), "line 1: {COLUMNS}");
@@ -106,6 +109,8 @@ fn from_csv(text: &str) -> Result<Vec<Row>> {
         let line = record.position().map_or(0, csv::Position::line);
         // A spreadsheet may leave rows of empty cells.
         if !record.as_slice().trim().is_empty() {
+            let (cells, columns) = (record.len(), header.len());
+            ensure!(cells == columns, "line {line} has {cells} cells, and the header {columns}");
             let transfer = record.deserialize::<Cells>(Some(&header))?.transfer();
             rows.push(Row { line, transfer: transfer.with_context(|| format!("line {line}"))? });
         }
@@ -175,6 +180,8 @@ mod tests {
                 "ID, From,To,Amount,Currency,Reference\r\n{id}, 1,2,5,eur,\" a, b\"\r\n,,,,,\r\n"
             ),
             format!("legs,owner,id,reference,currency\n2:5 1:-5,,{id},\" a, b\",EUR"),
+            format!("id;from;to;amount;currency;reference\n  \n{id};1;2;5;EUR; a, b"),
+            format!("id\tlegs\tcurrency\treference\n{id}\t1:-5 2:5\tEUR\t a, b"),
         ] {
             assert_eq!(transfers(from_csv(&csv)), expected, "{csv}");
         }
@@ -189,8 +196,12 @@ mod tests {
             let why = why(from_csv(&format!("id,from,to,amount\r\n1,1,2,5\r\n{row}\r\n")));
             assert!(why.starts_with("line 3"), "{row}: {why}");
         }
-        assert!(why(from_csv("id,from,to,amount\n1,1,2,1,000")).contains("line: 2"));
-        for header in ["id;from;to;amount", "id,from,to,amount,curency", "1,1,2,5", "id,legs,legs"]
+        assert!(why(from_csv("id,from,to,amount\n1,1,2,1,000")).starts_with("line 2"));
+        for row in ["1;1;2;1,000", "1;1;2;1.000", "1;1;2", "1,1,2,5"] {
+            let why = why(from_csv(&format!("id;from;to;amount\n{row}")));
+            assert!(why.starts_with("line 2"), "{row}: {why}");
+        }
+        for header in ["id|from|to|amount", "id,from,to,amount,curency", "1,1,2,5", "id,legs,legs"]
         {
             assert!(why(from_csv(header)).starts_with("line 1"), "{header}");
         }
