@@ -21,7 +21,7 @@ pub struct ReferenceArgs {
     #[arg(long)]
     name: Option<String>,
     /// Let it begin time from the system clock if nobody knows of an earlier time, and exit. `init` and
-    /// `up` do this for a new cluster. It is also your word that no copy of this reference runs elsewhere.
+    /// `up` do this for a new cluster. It also states that no copy of this reference runs elsewhere.
     #[arg(long)]
     create: bool,
     /// Listen beyond loopback although the cluster has no secrets.

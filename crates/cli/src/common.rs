@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
+use clap::error::{ContextKind, ContextValue, ErrorKind};
 use meridian_cluster::ClusterFile;
 use tracing_subscriber::EnvFilter;
 
@@ -13,6 +14,17 @@ pub struct ClusterArg {
     /// The cluster file. Credentials are read from the folder that it names, or from MERIDIAN_TOKEN.
     #[arg(long, env = "MERIDIAN_CLUSTER", value_name = "FILE")]
     pub cluster: PathBuf,
+}
+
+/// The parser says that `--cluster` is missing, but not that a variable can take its place.
+pub fn with_cluster_tip(mut error: clap::Error) -> clap::Error {
+    if error.kind() == ErrorKind::MissingRequiredArgument
+        && error.get(ContextKind::InvalidArg).is_some_and(|it| it.to_string().contains("--cluster"))
+    {
+        let tip = "in place of --cluster, you can `export MERIDIAN_CLUSTER=DIR/cluster.toml`";
+        error.insert(ContextKind::Suggested, ContextValue::StyledStrs(vec![tip.into()]));
+    }
+    error
 }
 
 impl ClusterArg {

@@ -143,7 +143,7 @@ fn run(command: Command) -> anyhow::Result<()> {
 
 fn main() -> ExitCode {
     heap::keep_freed_memory();
-    let cli = Cli::parse();
+    let cli = Cli::try_parse().unwrap_or_else(|error| common::with_cluster_tip(error).exit());
     common::start_logging();
     match run(cli.command) {
         Ok(()) => ExitCode::SUCCESS,

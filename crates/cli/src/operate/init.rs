@@ -47,7 +47,7 @@ pub struct Args {
     hosts: PathBuf,
     #[command(flatten)]
     shape: ShapeArgs,
-    /// For the nodes whose lines do not say. About half a host's cores is right.
+    /// Event loops in each node whose line does not say. About half a host's cores is right.
     #[arg(long, default_value_t = 1)]
     lanes: u16,
     /// The folder for nodes' data folders, absolute or relative to the cluster file.

@@ -16,7 +16,7 @@ use crate::common::{Output, Usage};
 /// What a new cluster on this host looks like.
 #[derive(clap::Args, Default)]
 pub struct LayoutArgs {
-    /// In all, dealt to the regions in turn. At least 2, since each timestamp takes two clocks.
+    /// How many in all, spread evenly over the regions. At least 2, since each timestamp takes two clocks.
     /// [default: 3, or as many as the regions and replicas need]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=2000))]
     nodes: Option<u16>,
@@ -26,7 +26,7 @@ pub struct LayoutArgs {
     /// Time masters in each region. [default: 5]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=64))]
     masters: Option<u16>,
-    /// Threads with an engine in each node. [default: from this host's cores]
+    /// Event loops in each node. [default: from this host's cores]
     #[arg(long)]
     lanes: Option<u16>,
     #[command(flatten)]

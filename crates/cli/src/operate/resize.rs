@@ -40,7 +40,7 @@ pub struct NewNode {
     /// clocks. [default: as the other processes on that host, or else the host]
     #[arg(long)]
     machine: Option<String>,
-    /// Its threads with an engine. [default: as the node replaced, or the last one]
+    /// Its event loops. [default: as the node replaced, or the last one]
     #[arg(long)]
     lanes: Option<u16>,
     /// Its share of its region's load. [default: as the node replaced, or the last one]

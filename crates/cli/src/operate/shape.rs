@@ -9,7 +9,7 @@ pub struct ShapeArgs {
     /// The pieces that the wallets are split into, for good. [default: 64, which `init` rounds up to a multiple of its groups]
     #[arg(long)]
     shards: Option<u32>,
-    /// Raft groups, which the shards share out. A multiple of the regions, or as many as the shards.
+    /// Raft groups, each of which holds some shards. A multiple of the regions, or as many as the shards.
     /// [default: for each node, 6 with `up` and 12 with `init`]
     #[arg(long)]
     groups: Option<u32>,
