@@ -411,7 +411,7 @@ fn a_front_finds_a_third_clock_beyond_its_usual_witnesses() {
     assert!(bank.try_for(ms(1_000), 3, &bank.payment_in(0)).unwrap().is_some());
 }
 
-/// Three machines of six are frozen, and bear each other out as two once did. Meanwhile another group
+/// Three machines of six are frozen, and their clocks agree with each other. Meanwhile another group
 /// confirms a transfer. Gives one of the three, and that timestamp.
 pub fn with_three_frozen() -> (Bank, NodeId, Timestamp) {
     let mut bank = Bank::open(Shape { nodes: 6, groups: 2, ..Shape::default() }, None).unwrap();

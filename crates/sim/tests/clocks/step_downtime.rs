@@ -53,10 +53,10 @@ fn a_step_forward_costs_a_second() -> Result<(), Violation> {
     Ok(())
 }
 
-/// With a retired node silent, no clock is a sponsor until its referees have borne the step out.
-/// So the pause includes their verdict, and has no room for a question that is lost.
+/// With a retired node silent, no clock is a sponsor until other machines have agreed with its new time.
+/// So the pause includes their answers, and has no room for a question that is lost.
 #[test]
-fn a_step_forward_costs_a_second_although_the_clocks_wait_for_their_referees()
+fn a_step_forward_costs_a_second_although_the_clocks_wait_for_other_machines()
 -> Result<(), Violation> {
     let shape = Shape { regions: 3, stock_masters: true, wan_delay: ms(30), ..Shape::default() };
     let mut bank = Bank::open(shape, None)?;

@@ -1,4 +1,4 @@
-//! Ways in which restarts, moves and replacements once lost confirmed money, each told step by step.
+//! Ways in which restarts, moves and replacements could lose confirmed money, each told step by step.
 //!
 //! A story goes on when a step that it waits for does not come, since a sound design may refuse that
 //! step. The world judges every turn of it, and the books and replies at its end.

@@ -323,7 +323,7 @@ fn parted_files_are_mended_without_erasing_anything() -> Ending {
     story.end(&[])
 }
 
-/// The runbook once said to choose the file that most nodes have, and erase the other's new nodes.
+/// An operator chooses the file that most nodes have, and erases the other's new nodes.
 #[test]
 fn no_group_moves_to_nodes_that_only_its_leaders_file_has() -> Ending {
     let erase = |options| {
