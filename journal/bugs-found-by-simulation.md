@@ -82,7 +82,7 @@ Both were found before [riding](riding.md) landed.
 
 ## Mistakes of the simulator itself
 - It kept a client running after all three nodes of its cluster file had been destroyed and retired (49507). The cluster was well, but one transfer drew that client
-  25 times running. [api.md](../docs/api.md#how-the-clients-retry) says to restart a client before then, and the simulator now does so once the last of them is retired.
+  25 times running. [api.md](../docs/writing-a-client.md#how-the-clients-retry) says to restart a client before then, and the simulator now does so once the last of them is retired.
   It was so rare because a quarter of all tries go around the client, so a client that is stuck for good seldom fails a seed.
 - It held `Now` to 40 ms of width (seeds 0, 55, 71). The design returns the lower of two `earliest`, and a
   witness's is as old as its message. It now checks the upper end, and `docs/promises.md` says so.

@@ -43,7 +43,7 @@ What is in bold matters most. This was a page of the manual, and is no longer ke
 |---|---|---|
 | They reboot, as in a power cut, or a cluster starts for the first time | The group serves 2 s later. It [waits](../docs/promises.md#when-an-operator-is-needed) for a missing voter, or if a third of the machines are missing. | [a missed move](bugs/missed-move.md), [stand-ins](bugs/removed-stand-in.md), [old files](bugs/old-files-wider.md) |
 | The same | It also waits for most of its masters, and for any newer cluster file that one of those has heard of. If that file is lost, it takes `release`. | [restored hosts](bugs/masters-remember-the-epoch.md) |
-| Their processes restart at the same moment | It waits 2 s for [a census](../docs/design.md#the-census). With one replica to a group, so does every restart. | [the written-off](bugs/written-off-restart.md) |
+| Their processes restart at the same moment | It waits 2 s for [a census](../docs/replication.md#the-census). With one replica to a group, so does every restart. | [the written-off](bugs/written-off-restart.md) |
 | Half of them are drained but not yet removed | The group waits for every node that it was ever listed on, or for a write-off of those. It leaves out those whose retirement it has logged. | [a drain](bugs/power-cut-during-a-drain.md) |
 | A node that the group was once listed on is silent, and is only then retired | The group still waits for it, or for an operator. | [a survivor](bugs/survivor-retired-afterwards.md) |
 
@@ -51,12 +51,12 @@ What is in bold matters most. This was a page of the manual, and is no longer ke
 | when | what happens now | why |
 |---|---|---|
 | `release`, while a node that may have a copy is silent, even a retired one | It is refused unless a majority backs the replica, and names the write-off that ends the wait. So **a power cut from which a voter does not return takes a write-off.** | [releases](bugs/release-of-the-written-off.md), [a sole voter](bugs/sole-voter-released.md) |
-| `release`, after the node's folder has moved to another machine, or while a restore is recorded | It is refused. It takes the absent node, or a write-off of it. A moved folder takes that only once its old machine is ruled out. | [releases](../docs/design.md#operator-commands) |
+| `release`, after the node's folder has moved to another machine, or while a restore is recorded | It is refused. It takes the absent node, or a write-off of it. A moved folder takes that only once its old machine is ruled out. | [releases](../docs/replication.md#operator-commands) |
 | `release`, if the node's masters have heard from a later state of its disk, its `proved-past` is damaged, or most of them are silent | It is refused, for its replicas and its clock. It takes the absent node, or a write-off of it. | [a restored leader](bugs/release-of-a-restored-leader.md), [its clock](bugs/release-of-an-old-clock.md) |
 | A write-off | It adds an epoch to the cluster file, which every other active node must save. Every silent node must be named, retired ones too. A damaged replica on a disk that hangs can be written off only once its node is stopped. | [a better copy](bugs/hold-write-off.md), [installs](bugs/hang-during-an-install.md) |
 | It is interrupted, or a survivor restarts meanwhile | Replicas stay frozen until it is run again. | [generations](write-off-generations.md) |
 | The only copy is on a retired node | Nodes that the lost would ask must be able to tell them of the write-off, so some may have to be started, if need be on empty folders. | [a retired survivor](bugs/survivor-on-a-retired-node.md), [its file](bugs/retired-tellers.md) |
-| A group has been written off, or resumed after a disagreement, or must abort a transfer for what such a group has lost | It is read-only until every other group has read its wallets' postings since the loss. Each half-applied transfer then takes 32 bytes of its memory and checkpoints for good. | [reconciling](../docs/design.md#reconciling) |
+| A group has been written off, or resumed after a disagreement, or must abort a transfer for what such a group has lost | It is read-only until every other group has read its wallets' postings since the loss. Each half-applied transfer then takes 32 bytes of its memory and checkpoints for good. | [reconciling](../docs/replication.md#reconciling) |
 | An attempt is open from before a write-off | It waits until its wallet's history has been read. | [open Prepares](bugs/prepares-after-write-off.md), [a missed Abort](bugs/missed-abort.md) |
 | A replica is repaired in a group that has had a write-off | Its old files stay until an operator deletes them. | [a learner](bugs/learner-that-nobody-named.md) |
 | `add-node`, `drain`, `replace`, `rebalance` | They are refused without a majority of the nodes. All but `add-node` are refused too if the replicas would not fit in memory or on disk. A change may copy more, to spread a group over machines. | [twins](bugs/parted-twins.md), [memory](bugs/drain-no-room.md), [disks](bugs/move-to-a-full-disk.md), [machines](bugs/stays-on-one-machine.md) |

@@ -4,7 +4,7 @@
 with 631 transfers half applied. Each group's log was a true prefix of its history, so no check inside a group could see it. Only `audit --transfers` did, if someone ran it.
 
 **The choice.** Each pair of groups keeps one sum of hashes of the legs that either has posted for the other, and their leaders compare it as of a whole second below both safe times.
-The [design](../docs/design.md#groups-check-each-other) has the rules. These were the other options, judged by argument and not built:
+The [design](../docs/replication.md#groups-check-each-other) has the rules. These were the other options, judged by argument and not built:
 
 | option | why not |
 |---|---|

@@ -4,7 +4,7 @@
 [missed-abort.md](bugs/missed-abort.md) shows that no rule in the owner's group alone can stop that. The participants have to be asked.
 
 **The choice.** They are asked once, right after the loss, and not before every later vote. The group is read-only until each has listed the legs that it has posted for it since the
-survivor's safe time. Each listed transfer that has no outcome is logged as half applied. The [design](../docs/design.md#reconciling) has the rules.
+survivor's safe time. Each listed transfer that has no outcome is logged as half applied. The [design](../docs/replication.md#reconciling) has the rules.
 
 | option | why not |
 |---|---|

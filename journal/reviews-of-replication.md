@@ -332,7 +332,7 @@ The command hands out the newest file first, and refuses a waiting node that lac
 
 ### The simulator's restart of a client
 
-f8ea61a is no gentler than the documents allow. [api.md](../docs/api.md#how-the-clients-retry) has a client restarted *before* the last node that it knows is retired, and the simulator waits until after.
+f8ea61a is no gentler than the documents allow. [api.md](../docs/writing-a-client.md#how-the-clients-retry) has a client restarted *before* the last node that it knows is retired, and the simulator waits until after.
 A client that knows one node which is dead but not retired is left alone. The old client's calls are still judged, and no check or limit changed. The new client escapes a cut that was aimed at the old one, for that cut's length.
 
 This round found lost data, so another is due. It made no run under load.

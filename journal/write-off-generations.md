@@ -3,7 +3,7 @@
 **The problem.** A write-off was a *takeover*: the operator's word reached the replicas, and they worked out among themselves who had the best copy, voted without a quorum,
 and removed the lost one entry at a time. Every state in between could meet a restart, a returning node or a second write-off. Seven known bugs and seed 40003023 came from that.
 
-**The decision.** The command decides, and replicas obey two orders: *freeze* and *install*. [The design](../docs/design.md#write-offs) has the steps.
+**The decision.** The command decides, and replicas obey two orders: *freeze* and *install*. [The design](../docs/replication.md#write-offs) has the steps.
 The decisions are pure (`cluster/src/write_off`), and the simulator's operator runs them too, with interruptions and rivals.
 A generation is the term's bits from 52 up. The takeovers of 0.1.0 made terms below that, so their folders are of generation 0.
 "Frozen" needs no saved field: it is a term of a later generation than the log's last entry.

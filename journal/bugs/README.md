@@ -87,7 +87,7 @@ For the rules as they stand, see [Joining](../../docs/design.md#joining).
 - [undone-step-on-wide-clocks](undone-step-on-wide-clocks.md) †: a step that was undone stopped a wide clock for six seconds.
 
 ## A restored machine that went unnoticed
-For the rules as they stand, see [Restored machines](../../docs/design.md#restored-machines).
+For the rules as they stand, see [Restored machines](../../docs/replication.md#restored-machines).
 - [snapshot-then-restart](snapshot-then-restart.md) †: a restored snapshot of a running node.
 - [restored-without-a-time](restored-without-a-time.md): a machine that had never told the time missed its restore.
 - [restored-voter-late-frames](restored-voter-late-frames.md): a restored voter took frames that were as late as it was.
@@ -152,7 +152,7 @@ For the rules as they stand, see [Restored machines](../../docs/design.md#restor
 - [flipped-bit-in-a-tally](flipped-bit-in-a-tally.md): one flipped bit in one master's tallies held every group.
 
 ## Old disks and old cluster files
-For the rules as they stand, see [Moving](../../docs/design.md#moving).
+For the rules as they stand, see [Moving](../../docs/replication.md#moving).
 - [missed-move](missed-move.md): a start gave up on the node that its group had moved to.
 - [removed-stand-in](removed-stand-in.md): a stand-in that had been removed voted again.
 - [sole-stand-in](sole-stand-in.md): no search asked a stand-in that was the only voter.
@@ -171,7 +171,7 @@ For the rules as they stand, see [Moving](../../docs/design.md#moving).
 - [needless-search](needless-search.md): a start searched for a group that could not have moved.
 
 ## Write-offs that left two groups, or passed over a copy
-For the rules as they stand, see [The operator's word](../../docs/design.md#operator-commands).
+For the rules as they stand, see [The operator's word](../../docs/replication.md#operator-commands).
 - [written-off-restart](written-off-restart.md): written-off nodes that were started again.
 - [write-off-notice](write-off-notice.md): a write-off through the API gave no notice.
 - [brief-restarts](brief-restarts.md): brief restarts added up to an absence that could have been written off.

@@ -9,6 +9,6 @@ The spares are asked too, so one node with a newer file among five is enough.
 
 **What it costs.** A group serves 2 s later after most of its voters have restarted.
 
-**What is left.** A start now [hears from every other node too](old-files-wider.md). If every node of the old file was restored with it, no other node reaches one of them in time, and [no master remembers](masters-remember-the-epoch.md) a newer file, they still form a second group. [The promises](../../docs/promises.md#what-cannot-be-told-apart) have the two runs.
+**What is left.** A start now [hears from every other node too](old-files-wider.md). If every node of the old file was restored with it, no other node reaches one of them in time, and [no master remembers](masters-remember-the-epoch.md) a newer file, they still form a second group. [The promises](../../docs/promises-in-detail.md#what-cannot-be-told-apart) have the two runs.
 
 **The test** is `hosts_that_are_restored_with_their_files_give_their_group_time_to_offer_a_newer_one` in `crates/sim/tests/membership/searches.rs`. `stand_in.pml` fails with `NO_TIME_FOR_A_NEWER_FILE`.

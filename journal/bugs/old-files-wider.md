@@ -20,7 +20,7 @@ A majority of the nodes would not do. The one node that was not restored may be 
 Before, only the groups that had it as a voter or spare waited. A cluster's first start takes 2 s longer, and needs every node. So does any restart in a cluster with one replica, a restart of processes that were all down for 5 s, and a recovery after a step that no referees bear out.
 
 **Where no waiting can help.** Every active node of the old file is restored with it, no other node reaches any of them in 2 s, and [no master remembers a newer file](masters-remember-the-epoch.md). They have then heard from every node that they know of, and have read the same bytes as after a power cut on the day of the backup.
-[The promises](../../docs/promises.md#what-cannot-be-told-apart) have the two runs, and `limit_a_former_cluster_restored_with_its_old_file_serves_an_old_ledger` plays the bad one.
+[The promises](../../docs/promises-in-detail.md#what-cannot-be-told-apart) have the two runs, and `limit_a_former_cluster_restored_with_its_old_file_serves_an_old_ledger` plays the bad one.
 
 **The tests** are in `crates/sim/tests/membership/ghosts.rs`: `restored_hosts_wait_for_a_node_that_is_not_listed_for_their_group`, `hosts_restored_from_before_their_first_start_listen_for_a_newer_file`,
 `machines_that_are_reverted_in_turn_wait_for_a_node_that_is_not_listed`, `machines_whose_restore_a_step_has_hidden_wait_for_a_node_that_is_not_listed`, `a_start_finds_a_replica_on_a_node_that_only_a_discarded_file_listed` and `a_release_ends_the_wait_for_a_node_that_is_not_listed`. `models/takeover.pml` fails with `NO_CENSUS`.

@@ -11,4 +11,4 @@ The replicas always waited for that. Here the clocks did too, since with a retir
 
 **The cost.** None. No rule changes, so no model does.
 
-**The test** is `a_step_forward_costs_a_second_although_the_clocks_wait_for_their_referees` in `sim/tests/clocks/pauses.rs`.
+**The test** is `a_step_forward_costs_a_second_although_the_clocks_wait_for_other_machines` in `sim/tests/clocks/step_downtime.rs`.
