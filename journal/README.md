@@ -41,8 +41,6 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [baseline](baseline.md): the first version, with locks, an LSM tree and a Raft group for each shard.
 - [escrow](escrow.md): claims on a balance in place of locks.
 - [operations](operations.md): holds, refunds, terms and deadlines as one kind of step.
-- [backup](backup.md): why a backup copies events and not files, and the bugs that its seeds found.
-- [upgrades](upgrades.md): one format for folders and frames, and how it is frozen.
 - [contention](contention.md): busy wallets near zero, and why they are drained in one go.
 - [riding](riding.md): spending a credit before it is decided, and declining in the recent past.
 - [collapse](collapse.md): why thin wallets confirmed less as the load rose, and the five causes.
@@ -60,6 +58,8 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [admission](admission.md): one rule for admission, deadlines, and when the client stops retrying.
 - [excess](excess.md): the second design of admission, in which the client keeps the excess and a hiccup misses nothing.
 - [bursts](bursts.md): bursts, standing queues, one busy payer and many audits.
+- [read-index](read-index.md): strong reads confirmed from the followers' memory: a third quicker, and how its questions buried a starved node.
+- [far-reads](far-reads.md): a strong read across regions in one round trip; leased and settled reads.
 
 **The clock**
 - [reference-time](reference-time.md): where true time came from at first.
@@ -73,52 +73,53 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [two-bounds](two-bounds.md): the rule that replaced five rounds of margins above that time, and what slow masters cost.
 - [finding-a-witness](finding-a-witness.md): healthy nodes that refused, and a search that opened too many connections.
 - [sync-storm](sync-storm.md): thousands of clocks that poll five masters.
-- [vendored-raft](vendored-raft.md): why the Raft library is copied into the repository, and how the copy was checked.
 - [third-clock](third-clock.md): two frozen machines misordered a transfer.
 - [seen](seen.md): a caller keeps its own order against any number of wrong clocks.
 - [clock-beside-a-dead-node](clock-beside-a-dead-node.md): the id of the references' line, and excluding a silent machine under stock servers.
 
-**The node**
-- [engine-in-parts](engine-in-parts.md): the engine as six crates, and what each may borrow of a lane.
-- [books](books.md): history in immutable runs, against an LSM insert for each row, and why the LSM tree was removed.
-- [damage](damage.md): why a flipped bit costs one replica and not a node, and a label that was never synced.
-- [reviews-of-the-store](reviews-of-the-store.md): power cuts during repairs, and a repaired flaw that came back at the next start; then searches, unions and packed rows, which held.
-- [sick-disk](sick-disk.md): committing on any two disks, what else had waited for the third, and a status that said all was well.
-- [log-tail](log-tail.md): what holds up the log's sync.
-- [resumable-copies](resumable-copies.md): a rebuild that never ended, and how fast a copy must be to outrun the merges.
-- [check-of-0.1.0](check-of-0.1.0.md): a verdict for each of the 49 promises of the first release.
-- [check-of-0.3.0](check-of-0.3.0.md): the audit of operations, the feed and everyday faults, and what it could not judge.
-- [cost-of-evidence](cost-of-evidence.md): `peak` before and after the detection of restores was replaced.
-- [trusted-disks](trusted-disks.md): the switch that lets any majority serve after a power cut.
-- [dropping-voters](dropping-voters.md): building the drop, the clean stop and the shorter census, and where the code left the design.
+**Replication and recovery**
+- [crash-vectors](crash-vectors.md): eight ways to lose confirmed money in a restart or a move, and the one design that ended them.
+- [restart-proofs](restart-proofs.md): how a node that was merely killed shows that its disk is not old, and why that makes its restart a pause.
 - [everyday-failures](everyday-failures.md): dropping a voter that is gone, a clean stop with no token, a shorter census, and a write-off outside Raft.
+- [dropping-voters](dropping-voters.md): building the drop, the clean stop and the shorter census, and where the code left the design.
+- [trusted-disks](trusted-disks.md): the switch that lets any majority serve after a power cut.
+- [self-healing](self-healing.md): stand-ins for a dead node's replicas, on spares that the cluster file already names, and why healed is not whole.
+- [write-offs](write-offs.md): an operator's word is true for one moment. How a replica acts on it later with no clock and no gossip.
 - [write-off-generations](write-off-generations.md): freeze, fence and install in place of takeovers, which the older entries on write-offs describe.
+- [restores-by-evidence](restores-by-evidence.md): deleting the detection of restores from timing, what had to stay, and what it had silently been doing.
+- [host-signal](host-signal.md): asking the hypervisor whether the machine was restored, and refusing to start where it cannot say.
+- [forks](forks.md): tokens and chained checksums, by which peers find a restore that no host signals.
+- [cost-of-evidence](cost-of-evidence.md): `peak` before and after the detection of restores was replaced.
+- [digests](digests.md): replicas that check their books and each other, and what a failed check may do.
+- [vendored-raft](vendored-raft.md): why the Raft library is copied into the repository, and how the copy was checked.
+
+**Storage**
 - [own-log](own-log.md): why raft-engine went, and what the page cache cost.
+- [log-tail](log-tail.md): what holds up the log's sync.
+- [books](books.md): history in immutable runs, against an LSM insert for each row, and why the LSM tree was removed.
 - [bounded-history](bounded-history.md): telling that a transfer is new, in fixed memory.
+- [aged-ledger](aged-ledger.md): one read for a new id, off the lane, when the filters are far beyond memory.
 - [fewer-bytes](fewer-bytes.md): every byte of a transfer on disk, an id that was kept twice, and books that all merged at once.
 - [bulk-budget](bulk-budget.md): the bad seconds of a long run, and pacing checkpoints, merges and zeros.
-- [a-billion-wallets](a-billion-wallets.md): opening them, what they cost a node, and checking histories where they are.
-- [aged-ledger](aged-ledger.md): one read for a new id, off the lane, when the filters are far beyond memory.
+- [resumable-copies](resumable-copies.md): a rebuild that never ended, and how fast a copy must be to outrun the merges.
+- [damage](damage.md): why a flipped bit costs one replica and not a node, and a label that was never synced.
+- [sick-disk](sick-disk.md): committing on any two disks, what else had waited for the third, and a status that said all was well.
+- [disks-that-fill](disks-that-fill.md): all nodes exited together when their disks were full.
+- [backup](backup.md): why a backup copies events and not files, and the bugs that its seeds found.
+
+**The node**
+- [engine-in-parts](engine-in-parts.md): the engine as six crates, and what each may borrow of a lane.
 - [limits](limits.md): eight ways in which one caller could stop payments, and the fixed limits that end them.
 - [bulk-beside-payers](bulk-beside-payers.md): why sixteen journals slowed payments, why low priority did not help, and the rates that did.
 - [threads-and-pacing](threads-and-pacing.md): which threads there are, and how often they wake.
 - [batching](batching.md): one period in place of a dozen mechanisms, and four designs that lost.
 - [rounds](rounds.md): what a round between nodes costs, why lanes keep their own frames, and which waits pay.
 - [cheaper-rounds](cheaper-rounds.md): fewer hops for a forwarded transfer, the designs that lost, and what bounds a light load.
-- [performance-of-0.1.0](performance-of-0.1.0.md): the benchmarks of 0.1.0 and the versions before it, with their plots.
-- [read-index](read-index.md): strong reads confirmed from the followers' memory: a third quicker, and how its questions buried a starved node.
-- [far-reads](far-reads.md): a strong read across regions in one round trip; leased and settled reads.
 - [lean-http2](lean-http2.md): `h2`, an HTTP/2 of our own and nghttp2 on the API port, and what a call costs with each.
 - [unary-calls](unary-calls.md): what one call at a time costs, a short way past tonic, and why a few callers must not wait for company.
-- [main-job](main-job.md): a decline's second round, a period that flapped, and why 600,000 a second does not last.
 - [light-loads](light-loads.md): spending spare latency on CPU.
 - [waves](waves.md): waiting once for company, and turning the lanes on as few threads as will do.
-- [restores-by-evidence](restores-by-evidence.md): deleting the detection of restores from timing, what had to stay, and what it had silently been doing.
-- [host-signal](host-signal.md): asking the hypervisor whether the machine was restored, and refusing to start where it cannot say.
-- [forks](forks.md): tokens and chained checksums, by which peers find a restore that no host signals.
-- [restore-tests](restore-tests.md): each test that went with the detection of restores from timing, and what takes its place.
-- [disks-that-fill](disks-that-fill.md): all nodes exited together when their disks were full.
-- [credentials-that-rotate](credentials-that-rotate.md): changing a token failed payments, and any payer could mint money.
+- [renames](renames.md): the usual words in place of private ones, with the old and new names of types, files and tests.
 
 **The cluster**
 - [placement](placement.md): where groups live, with no coordinator.
@@ -139,6 +140,8 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [cadence](cadence.md): steps that follow the host's load, and an admission window that closed for good.
 - [unequal-machines](unequal-machines.md): hot groups on the fastest machines, shared reads, and packets that only acknowledged.
 - [local-cluster](local-cluster.md): starting, killing and finding processes on one host.
+- [upgrades](upgrades.md): one format for folders and frames, and how it is frozen.
+- [credentials-that-rotate](credentials-that-rotate.md): changing a token failed payments, and any payer could mint money.
 
 **Clients**
 - [stream-shape](stream-shape.md): why the stream carries batches of columns.
@@ -147,6 +150,16 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [feed](feed.md): paging the books in place of pushing, where a decline is placed, and what a cursor knows of write-offs.
 - [cursors-and-misread-input](cursors-and-misread-input.md): resuming inside a tie, times in the wrong unit, and how old a stale read is.
 - [client-retries](client-retries.md): when a client sends again, and what it may then say.
+
+**Measurements**
+- [load-generator](load-generator.md): a load that cannot hide a stall.
+- [performance-of-0.1.0](performance-of-0.1.0.md): the benchmarks of 0.1.0 and the versions before it, with their plots.
+- [against-tigerbeetle](against-tigerbeetle.md): where TigerBeetle was ahead of 0.1.0 on one machine, and where behind.
+- [main-job](main-job.md): a decline's second round, a period that flapped, and why 600,000 a second does not last.
+- [a-billion-wallets](a-billion-wallets.md): opening them, what they cost a node, and checking histories where they are.
+- [nations-peak](nations-peak.md): the loss of a region, nodes that call themselves sick, and a cold start of 600.
+- [sick-machines](sick-machines.md): each fault of one machine, on six VMs in one region and in three, and what only they showed.
+- Superseded runs: [on many machines](runs-on-many-machines.md), [of uneven traffic](runs-of-uneven-traffic.md) and [of the clock](runs-of-the-clock.md).
 
 **Checking**
 - [simulation](simulation.md): what the simulator does, and how we know that it can fail.
@@ -157,21 +170,14 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [review](review.md): what an outsider found in the engine, and verdicts on the changed fault tests.
 - [changed-tests](changed-tests.md): which tests became looser with drops, generations and operations, two promises that narrowed, and what is restored.
 - [scenes-by-evidence](scenes-by-evidence.md): why a kill missed its transfers on a quiet host, and which other tests raced the product.
-- [digests](digests.md): replicas that check their books and each other, and what a failed check may do.
-- [crash-vectors](crash-vectors.md): eight ways to lose confirmed money in a restart or a move, and the one design that ended them.
 - [reviews-of-replication](reviews-of-replication.md): each round of attack on restarts and moves, and what it found.
-- [sick-machines](sick-machines.md): each fault of one machine, on six VMs in one region and in three, and what only they showed.
-- [restart-proofs](restart-proofs.md): how a node that was merely killed shows that its disk is not old, and why that makes its restart a pause.
-- [write-offs](write-offs.md): an operator's word is true for one moment. How a replica acts on it later with no clock and no gossip.
-- [self-healing](self-healing.md): stand-ins for a dead node's replicas, on spares that the cluster file already names, and why healed is not whole.
 - [reviews-of-the-clock](reviews-of-the-clock.md): each round of attack on time, and a pause that shrank with the poll period.
 - [reviews-of-the-api](reviews-of-the-api.md): each round of attack on what a caller is told, and a frozen client that was refused for minutes.
-- [renames](renames.md): the usual words in place of private ones, with the old and new names of types, files and tests.
-- [load-generator](load-generator.md): a load that cannot hide a stall.
-- [against-tigerbeetle](against-tigerbeetle.md): where TigerBeetle was ahead of 0.1.0 on one machine, and where behind.
-- [A nation's peak](nations-peak.md): the loss of a region, nodes that call themselves sick, and a cold start of 600.
-- Superseded runs: [on many machines](runs-on-many-machines.md), [of uneven traffic](runs-of-uneven-traffic.md) and [of the clock](runs-of-the-clock.md).
 - [checking-histories](checking-histories.md): checking every run, in memory.
 - [checks-that-could-not-fail](checks-that-could-not-fail.md): four impossible histories that passed, and a merge that checked nothing.
 - [independent-audit](independent-audit.md): a client and checker that share no code with Meridian.
 - [final-checks](final-checks.md): what was run again after the last fix.
+- [reviews-of-the-store](reviews-of-the-store.md): power cuts during repairs, and a repaired flaw that came back at the next start; then searches, unions and packed rows, which held.
+- [restore-tests](restore-tests.md): each test that went with the detection of restores from timing, and what takes its place.
+- [check-of-0.1.0](check-of-0.1.0.md): a verdict for each of the 49 promises of the first release.
+- [check-of-0.3.0](check-of-0.3.0.md): the audit of operations, the feed and everyday faults, and what it could not judge.
