@@ -91,6 +91,12 @@ impl Fleet {
         Self { binary: binary.to_owned(), cluster, lifetime, children: Vec::new(), _ports: None }
     }
 
+    /// Keeps the claim on its ports for as long as it lasts.
+    pub fn on_ports(mut self, ports: Ports) -> Self {
+        self._ports = Some(ports);
+        self
+    }
+
     pub fn format_founders(&self) -> Result<()> {
         let format = |name: &str| {
             let mut command = self.command("node");

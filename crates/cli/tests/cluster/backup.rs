@@ -67,14 +67,15 @@ fn back_up(cluster: &Cluster, place: &Path) -> Timestamp {
     ts(cluster.run(&format!("backup --to {} --json", place.display())))
 }
 
-/// Starts the cluster whose folder `make` fills.
-pub fn start_in(make: impl FnOnce(&Path)) -> Cluster {
-    let folder = tempfile::tempdir().unwrap();
-    make(folder.path());
+/// Starts the cluster whose folder `make` fills, which must pass on the flag that it is given.
+/// Ports that a command chose itself would be free for another test as soon as it had ended.
+pub fn start_in(make: impl FnOnce(&Path, &str)) -> Cluster {
+    let (folder, ports) = (tempfile::tempdir().unwrap(), Ports::reserve(120).unwrap());
+    make(folder.path(), &format!("--base-port {}", ports.base));
     let file = ClusterFile::load(folder.path().join(FILE_NAME)).unwrap();
     let client = Client::new(&file, Options { deadline: PATIENCE, ..Options::default() }).unwrap();
-    let mut cluster =
-        Cluster { client, fleet: Fleet::of(BINARY.as_ref(), file, Lifetime::Tied), folder };
+    let fleet = Fleet::of(BINARY.as_ref(), file, Lifetime::Tied).on_ports(ports);
+    let mut cluster = Cluster { client, fleet, folder };
     cluster.fleet.start_missing().unwrap();
     cluster
 }
@@ -87,8 +88,12 @@ fn run_restore(place: &Path, dir: &Path, flags: &str) -> Ran {
     ))
 }
 
+fn start_restored(place: &Path, flags: &str) -> Cluster {
+    start_in(|dir, ports| drop(run_restore(place, dir, &format!("{ports} {flags}")).succeeds()))
+}
+
 fn restore(place: &Path, flags: &str) -> Cluster {
-    let cluster = start_in(|dir| drop(run_restore(place, dir, flags).succeeds()));
+    let cluster = start_restored(place, flags);
     cluster.fleet.wait_for(Goal::Whole).unwrap();
     cluster
 }
@@ -370,15 +375,13 @@ fn each_host_restores_its_own_node_and_a_lost_disk_is_then_refilled() {
     old.run("open 5001-5200 --currency EUR --balance 100").succeeds();
     (0..20).for_each(|it| _ = old.pay(it.into(), &[(5_001 + it, -7), (5_100 + it, 7)]));
     let at = back_up(&old, place.path());
-    let (then, ports, from) =
-        (past(&old.client, at), Ports::reserve(120).unwrap(), place.path().display());
-    let mut new = start_in(|dir| {
+    let (then, from) = (past(&old.client, at), place.path().display());
+    let mut new = start_in(|dir, ports| {
         let hosts = (0..3)
             .map(|it| format!("node 127.0.0.1 machine=n{it}\nmaster 127.0.0.1 machine=m{it}\n"));
         fs::write(dir.join("hosts"), hosts.collect::<String>()).unwrap();
         let dir = dir.display();
-        let flags =
-            format!("--shards 6 --restores never --allow-faults --base-port {}", ports.base);
+        let flags = format!("--shards 6 --restores never --allow-faults {ports}");
         meridian(&format!("init --dir {dir} --hosts {dir}/hosts --from {from} {flags}")).succeeds();
         for (name, id) in ["node0", "node1", "node2"].into_iter().zip(100..) {
             // The backup grows meanwhile, and every node must still get the same point of it.
@@ -411,7 +414,7 @@ fn a_restored_cluster_whose_clock_is_behind_the_cut_serves_nothing_until_it_is_p
     old.open(2, 100);
     old.pay(1, &[(1, -7), (2, 7)]);
     let at = back_up(&old, place.path());
-    let new = start_in(|dir| drop(run_restore(place.path(), dir, "--shards 3").succeeds()));
+    let new = start_restored(place.path(), "--shards 3");
     let status = || String::from_utf8(new.run("status").0.stdout).unwrap();
     eventually("status names the way out", || status().contains("time_offset_s"));
     new.run("balance 1 --timeout 1s").fails(1, "Nothing changed");

@@ -71,8 +71,8 @@ fn an_encrypted_backup_in_s3_is_extended_pruned_verified_and_restored() {
     let pruned = server.run(PASSWORD, &format!("backup prune --older-than 0s --from {place}"));
     assert_eq!(pruned.json()["segments_deleted"], 3);
     assert_eq!(ts(server.run(PASSWORD, &format!("backup verify --from {place}"))), at);
-    let new = start_in(|dir| {
-        let flags = format!("--dir {} --lanes 1 --shards 3", dir.display());
+    let new = start_in(|dir, ports| {
+        let flags = format!("--dir {} --lanes 1 --shards 3 {ports}", dir.display());
         server.run(PASSWORD, &format!("restore --from {place} {flags}")).succeeds();
     });
     let audit = format!("audit --json --timeout 120s --at {at}");

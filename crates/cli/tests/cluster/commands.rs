@@ -62,11 +62,15 @@ fn killing_up_leaves_no_orphans() {
 fn init_lays_out_six_hundred_hosts_and_names_a_bad_line() {
     let folder = tempfile::tempdir().unwrap();
     let (dir, hosts) = (folder.path().join("cluster"), folder.path().join("hosts"));
-    let masters = (0..15).map(|n| format!("master host{n}.example region={}\n", n % 3));
-    let nodes = (0..600).map(|n| format!("node host{n}.example region={} # a remark\n", n % 3));
+    // `add-node` calls every host, and names would have it wait for a name server.
+    let (host, ports) =
+        (|n| format!("127.1.{}.{}", n / 200, 1 + n % 200), Ports::reserve(120).unwrap());
+    let masters = (0..15).map(|n| format!("master {} region={}\n", host(n), n % 3));
+    let nodes = (0..600).map(|n| format!("node {} region={} # a remark\n", host(n), n % 3));
     let list: String =
-        ["reference host0.example\n".to_owned()].into_iter().chain(masters).chain(nodes).collect();
-    let init = format!("init --dir {} --hosts {} --shards 2000", dir.display(), hosts.display());
+        [format!("reference {}\n", host(0))].into_iter().chain(masters).chain(nodes).collect();
+    let flags = format!("--hosts {} --shards 2000 --base-port {}", hosts.display(), ports.base);
+    let init = format!("init --dir {} {flags}", dir.display());
 
     std::fs::write(&hosts, format!("{list}node x colour=red")).unwrap();
     meridian(&init).fails(2, "line 617 of the list of hosts: a node has no key `colour`");
@@ -79,10 +83,10 @@ fn init_lays_out_six_hundred_hosts_and_names_a_bad_line() {
     let cluster = ClusterFile::load(dir.join(FILE_NAME)).unwrap();
     assert_eq!((cluster.regions, cluster.settings.liars), (3, 2));
     let references = cluster.references.iter().map(|it| (it.region, &*it.machine));
-    assert!(references.eq([(0, "host0.example"), (1, "host1.example"), (2, "host2.example")]));
+    assert!(references.eq([(0, "127.1.0.1"), (1, "127.1.0.2"), (2, "127.1.0.3")]));
     assert!(!cluster.settings.allow_faults);
     assert_eq!(cluster.settings.restores, None, "only the operator can state that");
-    let add = format!("add-node --cluster {} --host new.example --no-wait", cluster.path.display());
+    let add = format!("add-node --cluster {} --host 127.1.3.1 --no-wait", cluster.path.display());
     meridian(&add).fails(1, "needs a majority of the nodes");
     assert!(cluster.secrets().unwrap().peer_tls("node600").is_err());
     meridian(&format!("{add} --without-majority")).succeeds();

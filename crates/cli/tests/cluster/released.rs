@@ -156,9 +156,10 @@ fn a_migrated_cluster_that_is_backed_up_and_restored_gives_the_release_s_answers
     let [place, dir] = ["backup", "restored"].map(|it| old.folder.path().join(it));
     old.run(&format!("backup --to {}", place.display())).succeeds();
     old.fleet.kill_all().unwrap();
-    meridian(&format!("restore --from {} --dir {} --shards 5", place.display(), dir.display()))
-        .succeeds();
+    let ports = Ports::reserve(64).unwrap();
+    let flags = format!("--dir {} --shards 5 --base-port {}", dir.display(), ports.base);
+    meridian(&format!("restore --from {} {flags}", place.display())).succeeds();
     let file = ClusterFile::load(dir.join(FILE_NAME)).unwrap();
-    old.fleet = Fleet::of(BINARY.as_ref(), file, Lifetime::Tied);
+    old.fleet = Fleet::of(BINARY.as_ref(), file, Lifetime::Tied).on_ports(ports);
     old.assert_whole();
 }
