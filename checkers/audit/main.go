@@ -29,6 +29,7 @@ func main() {
 	flag.Float64Var(&rates.Aimed, "aimed", 0, "further transfers a second, sent to their leaders: half plain, and half among wallets that are nearly empty")
 	flag.Float64Var(&rates.Crowded, "crowded", 0, "further transfers a second, to one much-read wallet and among a few thin ones")
 	flag.Float64Var(&rates.Ballast, "ballast", 0, "unaffordable transfers of 1,000 legs a second, which are not recorded and fill the disks")
+	flag.BoolVar(&load.RisingIDs, "rising-ids", false, "begin each transfer's id with the time")
 	flag.StringVar(&plan.Binary, "meridian", "meridian", "the binary, for faults")
 	flag.StringVar(&plan.Episodes, "episodes", "", "`all` the general ones, those for a load with \"aimed\" or \"crowded\", \"pauses\", \"healing\", \"everyday\", or a list. With none, record until interrupted, and leave the faults to others")
 	flag.BoolVar(&plan.Reboots, "reboots", false, "take its mark from each node that is started, as a reboot does")

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -19,7 +20,7 @@ var claims = []episode{
 		s.pause(2, 2)
 		s.jumps()
 	}},
-	{"seen-all-frozen", (*scene).seenAllFrozen},
+	{"seen-three-frozen", (*scene).seenThreeFrozen},
 	{"clockbound", (*scene).clockbound},
 }
 
@@ -31,26 +32,32 @@ func (s *scene) together(members []*member, kind ...string) {
 	must(orders.Wait())
 }
 
-// seenAllFrozen is beyond the assumptions: every node wakes 2 s behind, and no master tells it so.
-// Timestamps may then miss true time, but callers that say what they have seen must stay in order.
-func (s *scene) seenAllFrozen() {
-	const length = 2 * time.Second
+// seenThreeFrozen is beyond the assumptions, and needs six nodes. Three wake behind what the others have confirmed,
+// and hear only each other. Their times may miss true time, but callers that say what they have seen must stay in order.
+func (s *scene) seenThreeFrozen() {
+	const length = 5 * time.Second
+	s.castNeighbours()
+	frozen := []*member{s.a, s.b, s.c}
+	rest := slices.DeleteFunc(slices.Clone(s.nodes), func(m *member) bool { return slices.Contains(frozen, m) })
 	s.cluster.Seen.Told.Store(true)
 	defer s.cluster.Seen.Told.Store(false)
 	start := s.cluster.Now()
 	s.pause(2, 2)
-	for _, kind := range [][]string{{"freeze", length.String()}, {"jump", "-200ms"}} {
-		for _, master := range s.masters {
-			s.signal(master, syscall.SIGSTOP)
-		}
-		s.together(s.nodes, kind...)
-		s.pause(4, 4)
-		for _, master := range s.masters {
-			s.signal(master, syscall.SIGCONT)
-		}
-		s.pause(1, 1)
-		s.paysAgain()
+	for _, m := range frozen {
+		s.cut(m, rest, rest)
 	}
+	s.together(frozen, "freeze", length.String())
+	s.pause(3.5, 3.5)
+	for _, master := range s.masters {
+		s.signal(master, syscall.SIGSTOP)
+	}
+	s.pause(4, 4)
+	for _, master := range s.masters {
+		s.signal(master, syscall.SIGCONT)
+	}
+	s.reconnect(frozen...)
+	s.pause(1, 1)
+	s.paysAgain()
 	s.cluster.NoteStep(start, -2*length)
 }
 

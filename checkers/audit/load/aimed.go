@@ -100,7 +100,7 @@ func (l *Load) passMoneyRound() {
 
 func ofLegs(legs ...record.Leg) *record.Transfer {
 	slices.SortFunc(legs, func(a, b record.Leg) int { return cmp.Compare(a.Wallet, b.Wallet) })
-	return &record.Transfer{Identity: record.Identity{Owner: client.DefaultOwner(legs), High: rand.Uint64(), Low: rand.Uint64()}, Legs: legs}
+	return &record.Transfer{Identity: record.Identity{Owner: client.DefaultOwner(legs), High: idHigh(), Low: rand.Uint64()}, Legs: legs}
 }
 
 func (l *Load) readCircle() {

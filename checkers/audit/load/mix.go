@@ -25,6 +25,16 @@ const (
 
 func chance(p float64) bool { return rand.Float64() < p }
 
+// RisingIDs has ids begin with the time. An archive then keeps nothing of old ones on the nodes.
+var RisingIDs bool
+
+func idHigh() uint64 {
+	if RisingIDs {
+		return uint64(time.Now().UnixMilli())
+	}
+	return rand.Uint64()
+}
+
 func hot() uint64   { return 1 + rand.N[uint64](issuer) }
 func crowd() uint64 { return crowdFirst + rand.N[uint64](crowdWallets) }
 
@@ -80,7 +90,7 @@ func (l *Load) newTransfer() *record.Transfer {
 
 // among has the first wallet pay, the last be paid, and the rest do either.
 func among(wallets []uint64) *record.Transfer {
-	t := &record.Transfer{Identity: record.Identity{High: rand.Uint64(), Low: rand.Uint64()}}
+	t := &record.Transfer{Identity: record.Identity{High: idHigh(), Low: rand.Uint64()}}
 	var sum int64
 	for i, wallet := range wallets[:len(wallets)-1] {
 		change := -1 - rand.N(max(120/int64(len(wallets)), 2))
