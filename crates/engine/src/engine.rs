@@ -374,6 +374,9 @@ impl<D: Disk> Engine<D> {
             Message::ClockAnswer(ref answer) => {
                 lane.order.hear_clock_answer(&mut lane.turn, &lane.peers, from.node, answer)
             }
+            Message::ServedLine { id, epoch } => {
+                lane.order.hear_served_line(&lane.turn, from, (id, epoch))
+            }
             Message::Census => {
                 let groups = self.groups.iter().map(|it| it.replica.group).collect();
                 lane.peers.send(

@@ -25,7 +25,7 @@
 //!   that has heard a group's, since a replica has recovered. A [newcomer](super::newcomers) is none.
 //!
 //! All three are waived if two machines rule out a step: they have heard their masters since their line last had support,
-//! or those name the line that they last served. The first is waived if all have [excluded](super::exclusion) the missing machine.
+//! or those name a line that is known to have been [served](served_line). The first is waived if all have [excluded](super::exclusion) the missing machine.
 //! An operator's release makes a memory sound, unless the masters know better. A write-off gives up what the lost remember.
 //!
 //! Soon after a run begins the sources may still be apart, by a step that hides in a slow answer. A lane
@@ -44,6 +44,7 @@ mod files;
 mod memory;
 mod questions;
 mod rules;
+mod served_line;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -105,6 +106,8 @@ pub struct Joining {
     joined_in: u32,
     joined_with: u32,
     served_line: Option<(LineId, u32)>,
+    /// By our counter: since when our masters have named their present id in this run.
+    line_named_at: Monotonic,
     is_formatted: bool,
     caught_up: Option<CaughtUp>,
     /// Another lane's waits for our next reading. Beside the last, its proof would show our clock to be behind.
@@ -186,6 +189,9 @@ impl TimeOrder {
         if was_deaf {
             (joining.deaf_at, joining.was_deaf_since_joining) = (reading.counter, true);
         }
+        if (reading.run.number, reading.run.line_id) != (joining.run.number, joining.run.line_id) {
+            joining.line_named_at = reading.counter;
+        }
         joining.run = reading.run;
         // The others do not wait for a retired node, so it must notice a step within their pause.
         let may_have_missed_a_line = self.may_have_missed_a_line(turn);
@@ -209,8 +215,11 @@ impl TimeOrder {
             }
             self.joining.leave();
         }
-        if self.joining.has_joined && self.settled_reading(turn).is_some() {
-            self.joining.served_line = self.present_line(turn).or(self.joining.served_line);
+        if self.joining.has_joined
+            && !self.has_new_line_id()
+            && self.settled_reading(turn).is_some()
+        {
+            self.note_line_served(turn);
         }
         if !self.has_joined(turn) {
             self.clock = self.clock.and(Err(ClockRefusal::NotJoined));

@@ -5,7 +5,7 @@ use meridian_model::NodeId;
 use meridian_protocol::ports::{CaughtUp, Config, ProvedPast, SavedTimeTrust};
 use meridian_protocol::wire::Sequence;
 use meridian_protocol::{Turn, timing};
-use meridian_time::{Interval, LineId, Monotonic, Timestamp};
+use meridian_time::{Interval, Monotonic, Timestamp};
 
 use super::Joining;
 use crate::TimeOrder;
@@ -114,22 +114,6 @@ impl TimeOrder {
             let with_all = (is_sound || has_heard_all).then_some(topology.epoch);
             self.catch_up(turn, CaughtUp { proved: self.past.proved(), with_all });
         }
-    }
-
-    pub(super) fn rules_out_a_step(&self, turn: &Turn) -> bool {
-        let Joining { supporters, deaf_at, served_line, .. } = &self.joining;
-        // A cluster file in between may have named other sources.
-        let is_same = |((id, epoch), (saved_id, saved_epoch)): ((_, u32), _)| {
-            id == saved_id && matches!(epoch.checked_sub(saved_epoch), Some(0 | 1))
-        };
-        self.has_kept_line() && supporters.have_agreed_since(*deaf_at)
-            || self.present_line(turn).zip(*served_line).is_some_and(is_same)
-    }
-
-    #[inline]
-    pub(super) fn present_line(&self, turn: &Turn) -> Option<(LineId, u32)> {
-        let id = self.joining.run.line_id.filter(|_| self.is_fresh(turn))?;
-        Some((id, turn.config.topology.epoch))
     }
 
     pub(crate) fn is_under_stock_servers(&self, turn: &Turn) -> bool {

@@ -28,7 +28,8 @@ impl TimeOrder {
         let has_need = self.is_held_up(turn)
             || supporters.are_due(turn.counter())
             || *doubt > Span::ZERO
-            || is_file_new;
+            || is_file_new
+            || self.has_new_line_id();
         if !has_need || !self.needs_joining(turn) {
             self.joining.asking_since = None;
             return Span::MAX;
@@ -195,6 +196,9 @@ impl TimeOrder {
             // It may join on this answer. The proofs that it then makes must not raise our minimum timestamp.
             self.past.end_wait();
         }
+        if reading.is_some() && question.is_urgent {
+            self.tell_served_line(turn, peers, from);
+        }
         peers.send(from, Message::ClockAnswer(Box::new(answer)));
     }
 
@@ -226,13 +230,18 @@ impl TimeOrder {
         if has_newer_file {
             self.close_files(turn);
         }
+        let hidden = self.hidden_by(turn, own, answer);
+        let serve = self.joining.has_joined && answer.has_joined && turn.is_other_machine(from);
+        if serve && hidden.is_some() {
+            self.note_line_borne_out(turn, asked_at);
+        }
         let is_overtaken = self.joining.heard.get(&from).is_some_and(|it| it.asked_at > asked_at);
         if self.joining.is_sure() || is_overtaken || from == turn.config.me.node {
             return;
         }
         let heard = Heard {
             asked_at,
-            hidden: self.hidden_by(turn, own, answer),
+            hidden,
             has_joined: answer.has_joined,
             has_kept_line: answer.has_kept_line,
             memory: answer.memory,
@@ -260,6 +269,8 @@ impl TimeOrder {
             (self.joining.asking_since, self.joining.joined_in) = (None, turn.config.mark_id);
             self.past.end_wait();
             (self.clock, self.clock_well_at) = (Ok(own), turn.now);
+            let recent = self.joining.within(timing::ANSWERS_KEPT, turn.counter());
+            self.note_line_borne_out(turn, recent.map(|it| it.1.asked_at).fold(asked_at, Ord::min));
             let agreed = self.joining.agreed(timing::ANSWERS_KEPT, turn.counter());
             self.note_closed_before(turn, self.first_open_file(&agreed));
             self.close_files(turn);

@@ -15,7 +15,7 @@ use meridian_model::{
     Currency, Few, Found, GroupId, GroupPlan, Identity, Invalid, Leg, NodeId, Outcome, Page,
     Reason, Scan, Terms, Transfer, WalletId,
 };
-use meridian_time::{Interval, Monotonic, Span, Timestamp};
+use meridian_time::{Interval, LineId, Monotonic, Span, Timestamp};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::ports::{Incarnations, Nonce, SavedTimeTrust, Serial};
@@ -238,6 +238,11 @@ pub enum Message {
     Counted {
         epoch: u32,
         groups: Vec<GroupId>,
+    },
+    /// Before an urgent [`ClockAnswer`], from format 26: a clock had joined on this line, with that cluster file.
+    ServedLine {
+        id: LineId,
+        epoch: u32,
     },
 }
 

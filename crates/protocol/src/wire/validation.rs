@@ -34,6 +34,7 @@ impl Message {
             | Self::Welcome { .. }
             | Self::ClockQuestion(_)
             | Self::ClockAnswer(_)
+            | Self::ServedLine { .. }
             | Self::Witness { .. }
             | Self::Witnessed { .. } => true,
         }

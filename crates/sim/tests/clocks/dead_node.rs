@@ -120,6 +120,18 @@ fn an_old_disk_beside_a_dead_node_serves_only_if_the_line_has_kept_its_id() -> E
     Ok(())
 }
 
+/// A is frozen for as long as the sources step back, so it sees no step and stays joined under the new id.
+#[test]
+fn a_node_that_was_frozen_through_a_step_does_not_pass_on_the_new_id() -> Ending {
+    let (mut bank, length) = (three(false)?, ms(8_100));
+    bank.world.inject(Fault::BackUp { node: B });
+    bank.world.inject(Fault::Freeze { node: A, length });
+    assert!(tell_apart(&mut bank).is_some());
+    restore_b(&mut bank, Some(length * -1))?;
+    assert_eq!(time_within(&mut bank, 10_000, B), None);
+    Ok(())
+}
+
 /// B's backup shows C as excluded, but A's disk no longer does.
 #[test]
 fn an_old_disk_from_an_earlier_exclusion_lets_no_line_begin() -> Ending {

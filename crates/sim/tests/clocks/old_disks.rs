@@ -255,10 +255,9 @@ fn a_power_cut_before_all_have_heard_of_a_retirement_stops_no_clock() {
     assert!(tells_the_time_after_a_power_cut_while_files_spread(false));
 }
 
-/// The file that they never had may have named other sources.
+/// The file that two of them never had may have named other sources. The third knows that it did not.
 #[test]
-#[should_panic(expected = "all groups stop")]
-fn known_bug_a_power_cut_before_two_have_heard_of_a_replacement_stops_the_clocks() {
+fn a_power_cut_before_two_have_heard_of_a_replacement_stops_no_clock() {
     assert!(tells_the_time_after_a_power_cut_while_files_spread(true), "all groups stop");
 }
 

@@ -59,22 +59,9 @@ impl Story {
 #[test]
 fn a_node_that_loses_power_beside_a_dropped_voter_serves_within_three_seconds_on_any_disk() -> Ending
 {
-    lose_power_beside_a_dropped_voter(&[
-        Loss::Unsynced,
-        Loss::SinceBackupNumber(0),
-        Loss::SinceBackupNumber(1),
-    ])
-}
-
-#[test]
-#[should_panic(expected = "nothing is paid")]
-fn known_bug_an_empty_disk_beside_a_dropped_voter_stops_the_clocks() {
-    lose_power_beside_a_dropped_voter(&[Loss::Everything]).unwrap();
-}
-
-fn lose_power_beside_a_dropped_voter(disks: &[Loss]) -> Ending {
+    let old = [Loss::SinceBackupNumber(0), Loss::SinceBackupNumber(1)];
     for places in PLACES {
-        for &loss in disks {
+        for loss in [[Loss::Unsynced, Loss::Everything], old].concat() {
             let mut story = Story::begin(3, 3, Options::default())?;
             let [dead, second, third] = story.cast(places);
             story.then(Fault::BackUp { node: second });
@@ -116,6 +103,39 @@ fn a_node_that_is_shut_down_beside_a_dead_one_serves_within_three_seconds_on_any
             assert!(has_paid, "{places:?} {loss:?} {dead_for:?}: {:?}", story.world.unsettled());
             story.start(dead);
             story.end(&[])?;
+        }
+    }
+    Ok(())
+}
+
+/// The disk is from before four changes of the cluster file, and perhaps from another time line.
+#[test]
+fn a_disk_from_before_two_replacements_serves_within_three_seconds_beside_a_dead_node() -> Ending {
+    for loss in [Loss::SinceBackup, Loss::Everything] {
+        for (is_added, has_stepped) in [(false, false), (false, true), (true, false), (true, true)]
+        {
+            let shape = Shape { groups: 1, lanes: 2, ..Shape::default() };
+            let mut story = Story::begin_in(shape, Options::default())?;
+            let replace = |story: &mut Story, node| {
+                let successor = story.replace(node);
+                story.wait(secs(10))?;
+                story.stop(node);
+                Ok::<_, Violation>(successor)
+            };
+            let second = if is_added { replace(&mut story, 0)? } else { 0 };
+            story.then(Fault::BackUp { node: second });
+            if has_stepped {
+                story.then(Fault::StepSources { offset: secs(1), within: Span::ZERO });
+            }
+            let (dead, third) = (replace(&mut story, 1)?, replace(&mut story, 2)?);
+            story.stop(dead);
+            story.wait(secs(1))?;
+            story.shut_down(second)?;
+            story.wait(secs(1))?;
+            story.then(Fault::Start { node: second, loss });
+            let has_paid = story.pays_within(third, (1, 2), secs(3))?;
+            assert!(has_paid, "{loss:?} {is_added} {has_stepped}: {:?}", story.world.unsettled());
+            story.world.judge_timing()?;
         }
     }
     Ok(())
