@@ -21,9 +21,13 @@ const FIRST_FORMAT: Format = 26;
 
 impl TimeOrder {
     pub(super) fn rules_out_a_step(&self, turn: &Turn) -> bool {
-        let Joining { supporters, deaf_at, served_line, .. } = &self.joining;
+        let Joining { supporters, deaf_at, .. } = &self.joining;
         self.has_kept_line() && supporters.have_agreed_since(*deaf_at)
-            || served_line.is_some_and(|it| self.is_present_line(turn, it))
+            || self.is_on_served_line(turn)
+    }
+
+    pub(super) fn is_on_served_line(&self, turn: &Turn) -> bool {
+        self.joining.served_line.is_some_and(|it| self.is_present_line(turn, it))
     }
 
     /// A cluster file in between may have named other sources.

@@ -53,6 +53,7 @@ struct Pages {
     saved: Option<Arc<Checkpoint>>,
     reads: u64,
     is_resident: bool,
+    reads_hang: bool,
     /// Damage that nobody has met yet, and in how many ticks the scrubber will.
     rot: Option<(Damage, u32)>,
     /// A failed read leaves it to the scrubber to report the damage.
@@ -210,6 +211,10 @@ impl MemoryBook {
         self.0.lock().is_resident = true;
     }
 
+    pub fn hang_reads(&self) {
+        self.0.lock().reads_hang = true;
+    }
+
     pub fn note_copied(&self) {
         self.0.lock().is_copied = true;
     }
@@ -254,8 +259,9 @@ impl Book for MemoryBook {
     fn page_in(&self, _: Read) -> Option<PagingIn> {
         let mut pages = self.0.lock();
         pages.reads += 1;
-        let mut turns = scatter(pages.reads) % 64;
-        (pages.saved.is_some() && !pages.is_resident && turns < 8).then(|| -> PagingIn {
+        let mut turns = if pages.reads_hang { u64::MAX } else { scatter(pages.reads) % 64 };
+        let is_on_disk = pages.reads_hang || !pages.is_resident && turns < 8;
+        (pages.saved.is_some() && is_on_disk).then(|| -> PagingIn {
             Box::new(move || turns.checked_sub(1).map(|left| turns = left).is_none())
         })
     }

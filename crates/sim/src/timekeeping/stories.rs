@@ -310,6 +310,22 @@ fn a_clone_of_a_reference_makes_a_second_line_if_restores_never_is_false() {
     tell(1, |run| clone_behind_a_partition(run, [0, 1, 2], false));
 }
 
+/// The original of the one that has rebooted could be running beside the silent one, as in the stories above.
+#[test]
+#[should_panic(expected = "no reference is active")]
+fn known_bug_a_reference_that_reboots_long_after_another_died_stops_the_time() {
+    tell(1, |run| {
+        let [_, rebooted, dead] = run.cast();
+        run.hosts.crash(dead);
+        run.run_for(secs(60))?;
+        run.hosts.reboot(rebooted);
+        run.hosts.start(rebooted);
+        run.run_for(secs(60))?;
+        assert!(!run.hosts.active().is_empty(), "no reference is active");
+        Ok(())
+    });
+}
+
 /// The machine was the active one at the snapshot, and has given that up since.
 #[test]
 fn a_restored_reference_does_not_take_up_its_old_pledge_or_its_old_time() {

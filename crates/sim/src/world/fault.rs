@@ -152,6 +152,11 @@ pub enum Fault {
         node: NodeId,
         length: Span,
     },
+    /// No read of this replica's saved history ever ends. Writes go on.
+    HungReads {
+        node: NodeId,
+        group: GroupId,
+    },
     /// Each write of the log takes so much longer.
     SlowSyncs {
         node: NodeId,
@@ -426,11 +431,16 @@ impl World {
             Fault::Rot { node, group, damage, ticks } => {
                 self.nodes[usize::from(node)].disk.rot(group, damage, ticks);
             }
-            Fault::LateDamageReport { .. } | Fault::Corrupt { .. } if self.shape.real_store => {
+            Fault::LateDamageReport { .. } | Fault::Corrupt { .. } | Fault::HungReads { .. }
+                if self.shape.real_store =>
+            {
                 panic!("only the disk in memory can have this fault")
             }
             Fault::LateDamageReport { node, group } => {
                 self.disk(node).book(group).inspect(|book| book.report_damage_late());
+            }
+            Fault::HungReads { node, group } => {
+                self.disk(node).book(group).inspect(|book| book.hang_reads());
             }
             Fault::Corrupt { node, group, what } => self.disk(node).corrupt(group, what),
             Fault::Resume { node, group } => {

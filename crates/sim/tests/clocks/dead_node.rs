@@ -120,6 +120,17 @@ fn an_old_disk_beside_a_dead_node_serves_only_if_the_line_has_kept_its_id() -> E
     Ok(())
 }
 
+/// Only A's disk shows that C is excluded.
+#[test]
+#[should_panic(expected = "the clocks wait")]
+fn known_bug_under_real_servers_an_empty_disk_beside_a_dead_node_stops_the_clocks() {
+    let mut bank = three(true).unwrap();
+    bank.kill([C]);
+    bank.world.run_for(ms(60_000)).unwrap();
+    reboot(&mut bank, B, Loss::Everything, ms(1)).unwrap();
+    assert!(time_within(&mut bank, 70_000, A).is_some(), "the clocks wait");
+}
+
 /// A is frozen for as long as the sources step back, so it sees no step and stays joined under the new id.
 #[test]
 fn a_node_that_was_frozen_through_a_step_does_not_pass_on_the_new_id() -> Ending {

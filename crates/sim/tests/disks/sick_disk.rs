@@ -200,6 +200,32 @@ fn a_removed_replica_is_kept_until_its_removal_is_on_every_voters_disk() -> Resu
     Ok(())
 }
 
+/// Only a late write makes a leader hand over, and this disk has none.
+#[test]
+#[should_panic(expected = "the lookup waits")]
+fn known_bug_a_leader_whose_disk_hangs_only_on_reads_keeps_its_groups() {
+    let limits = Limits { unsaved_bytes: 100_000, ..Limits::default() };
+    let shape = Shape { nodes: 3, groups: 1, limits, real_store: false, ..quick() };
+    let mut stage = Stage::new(shape, 1).unwrap();
+    stage.load(1, SECOND * 4).unwrap();
+    let leader = stage.0.leader_of(0).unwrap();
+    assert!(stage.finds_the_first_transfer(leader, SECOND).unwrap());
+    stage.0.inject(Fault::HungReads { node: leader, group: 0 });
+    assert!(stage.finds_the_first_transfer(leader, SECOND * 4).unwrap(), "the lookup waits");
+}
+
+impl Stage {
+    fn finds_the_first_transfer(&mut self, leader: NodeId, limit: Span) -> Result<bool, Violation> {
+        let old = self.0.calls().iter().find_map(|call| match &call.request {
+            Request::Transfer(transfer) => Some(transfer.identity),
+            _ => None,
+        });
+        self.0.ask(Endpoint { node: (leader + 1) % 3, lane: 0 }, Request::Lookup(old.unwrap()));
+        self.0.run_for(limit)?;
+        Ok(matches!(self.0.calls().last().unwrap().reply(), Some(Reply::Lookup(Found::Final(_)))))
+    }
+}
+
 /// Nothing is written meanwhile, so the lane has no late write to tell it of the fault.
 #[test]
 fn a_quiet_leader_whose_disk_hangs_hands_over_for_a_read_of_old_history() -> Result<(), Violation> {
@@ -212,15 +238,8 @@ fn a_quiet_leader_whose_disk_hangs_hands_over_for_a_read_of_old_history() -> Res
     assert_eq!(stage.0.leader_of(0), Some(leader));
 
     stage.0.inject(hung(leader, 5));
-    let old = stage.0.calls().iter().find_map(|call| match &call.request {
-        Request::Transfer(transfer) => Some(transfer.identity),
-        _ => None,
-    });
-    let (front, paged_in) = (Endpoint { node: (leader + 1) % 3, lane: 0 }, stage.count("paged_in"));
-    stage.0.ask(front, Request::Lookup(old.unwrap()));
-    stage.0.run_for(SECOND)?;
+    let paged_in = stage.count("paged_in");
+    assert!(stage.finds_the_first_transfer(leader, SECOND)?);
     assert!(stage.count("paged_in") > paged_in, "the lookup must need the disk");
-    let reply = stage.0.calls().last().unwrap().reply();
-    assert!(matches!(reply, Some(Reply::Lookup(Found::Final(_)))), "{reply:?}");
     stage.judge()
 }

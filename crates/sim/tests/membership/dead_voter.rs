@@ -124,10 +124,11 @@ fn a_disk_from_before_two_replacements_serves_within_three_seconds_beside_a_dead
             };
             let second = if is_added { replace(&mut story, 0)? } else { 0 };
             story.then(Fault::BackUp { node: second });
+            let (dead, third) = (replace(&mut story, 1)?, replace(&mut story, 2)?);
             if has_stepped {
                 story.then(Fault::StepSources { offset: secs(1), within: Span::ZERO });
+                story.wait(secs(3))?;
             }
-            let (dead, third) = (replace(&mut story, 1)?, replace(&mut story, 2)?);
             story.stop(dead);
             story.wait(secs(1))?;
             story.shut_down(second)?;
