@@ -23,6 +23,8 @@ pub struct Unsynced {
     took: Span,
     /// The groups whose books have been swapped or put in quarantine, each with the batch that makes that durable.
     books: VecDeque<(u64, GroupId)>,
+    /// When the oldest small read began, and since when it has been the oldest.
+    first_read: Option<(Monotonic, Monotonic)>,
 }
 
 impl Unsynced {
@@ -49,14 +51,23 @@ impl Unsynced {
 }
 
 impl Replication {
-    /// The age of the oldest write that is not yet durable.
+    /// The age of the oldest write that is not yet durable, or how long the reads have been stuck.
     #[inline]
     pub fn disk_wait(&self, turn: &Turn) -> Span {
-        self.unsynced.batches.front().map_or(Span::ZERO, |&(_, at, _)| turn.now - at)
+        let write = self.unsynced.batches.front().map(|&(_, at, _)| turn.now - at);
+        let read = self.unsynced.first_read.map(|(_, since)| turn.now - since);
+        write.max(read.filter(|&it| it > timing::DISK_STALLED)).unwrap_or(Span::ZERO)
     }
 
-    /// For a read of `group` that has waited for the disk `since` then. Only a late write shows that a disk
-    /// hangs, so a lane that has nothing to write makes one that changes nothing.
+    /// At each tick: when the oldest small read `began`. A queue that is long but moves shows no fault.
+    pub fn watch_reads(&mut self, turn: &Turn, began: Option<Monotonic>) {
+        if began != self.unsynced.first_read.map(|it| it.0) {
+            self.unsynced.first_read = began.map(|it| (it, turn.now));
+        }
+    }
+
+    /// For a read of `group` that has waited for the disk `since` then. A page may take long on a good disk,
+    /// so a lane that has nothing to write makes a write that changes nothing.
     pub fn probe_disk(&self, turn: &mut Turn, since: Monotonic, group: GroupId) {
         if turn.now - since > timing::TICK && self.unsynced.batches.is_empty() {
             turn.sync_for(group);

@@ -200,18 +200,20 @@ fn a_removed_replica_is_kept_until_its_removal_is_on_every_voters_disk() -> Resu
     Ok(())
 }
 
-/// Only a late write makes a leader hand over, and this disk has none.
+/// Otherwise the reads that wait would fill the lane's queue, and it would refuse every transfer.
 #[test]
-#[should_panic(expected = "the lookup waits")]
-fn known_bug_a_leader_whose_disk_hangs_only_on_reads_keeps_its_groups() {
+fn a_leader_whose_disk_hangs_only_on_reads_hands_over() -> Result<(), Violation> {
     let limits = Limits { unsaved_bytes: 100_000, ..Limits::default() };
     let shape = Shape { nodes: 3, groups: 1, limits, real_store: false, ..quick() };
-    let mut stage = Stage::new(shape, 1).unwrap();
-    stage.load(1, SECOND * 4).unwrap();
+    let mut stage = Stage::new(shape, 1)?;
+    stage.load(1, SECOND * 4)?;
     let leader = stage.0.leader_of(0).unwrap();
-    assert!(stage.finds_the_first_transfer(leader, SECOND).unwrap());
     stage.0.inject(Fault::HungReads { node: leader, group: 0 });
-    assert!(stage.finds_the_first_transfer(leader, SECOND * 4).unwrap(), "the lookup waits");
+    for _ in 0..30 {
+        assert!(stage.finds_the_first_transfer(leader, SECOND)?, "the lookup waits");
+        assert_ne!(stage.0.leader_of(0), Some(leader));
+    }
+    Ok(())
 }
 
 impl Stage {
