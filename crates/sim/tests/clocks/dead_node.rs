@@ -338,3 +338,80 @@ fn larger_mixture(rng: &mut SmallRng) -> Ending {
     ask_all_for(&mut bank, 10_000)?;
     bank.world.judge_timing()
 }
+
+fn set_offset(bank: &mut Bank, nodes: impl IntoIterator<Item = NodeId>, offset: Span) {
+    nodes.into_iter().for_each(|node| bank.world.inject(Fault::TimeOffset { node, offset }));
+}
+
+/// Node 0 was down while an offset was in use, so it still knows the first id as served. The offset is
+/// taken back while 4 and 5 are cut off.
+#[test]
+fn an_id_that_returns_with_an_offset_does_not_shorten_the_wait_for_two_cut_off_nodes() -> Ending {
+    let mut bank = Bank::open(Shape { nodes: 6, groups: 1, ..Shape::default() }, None)?;
+    bank.world.run_for(ms(2_000))?;
+    bank.world.inject(Fault::Kill { node: 0, loss: Loss::Unsynced, length: ms(10_000) });
+    set_offset(&mut bank, 1..6, ms(1_000));
+    bank.world.run_for(ms(9_900))?;
+    assert!(time_within(&mut bank, 1, 4).is_some());
+    bank.part(&[0, 1, 2, 3], &[4, 5], ms(60_000));
+    set_offset(&mut bank, 1..4, Span::ZERO);
+    for _ in 0..40 {
+        bank.world.run_for(ms(500))?;
+        let (said, told) = (time_within(&mut bank, 1, 4), time_within(&mut bank, 1, 1));
+        assert!(told.is_none() || told > said, "{} below", said.unwrap() - told.unwrap());
+    }
+    Ok(())
+}
+
+/// A was down while B and C used an offset. Then C dies, and B returns without the offset.
+fn lose_the_offset(loss: Loss) -> Ending {
+    let mut bank = three(false)?;
+    bank.world.run_for(ms(2_000))?;
+    bank.world.inject(Fault::BackUp { node: B });
+    bank.world.inject(Fault::Kill { node: A, loss: Loss::Unsynced, length: ms(10_000) });
+    set_offset(&mut bank, [B, C], ms(3_600_000));
+    let said = time_within(&mut bank, 9_000, B).expect("two machines serve");
+    bank.kill([C]);
+    bank.world.inject(Fault::Crash { node: B, loss, length: ms(10) });
+    set_offset(&mut bank, [B], Span::ZERO);
+    bank.world.run_for(ms(11))?;
+    let told = time_within(&mut bank, 30_000, B);
+    assert_eq!(told.map(|it| said - it), None);
+    Ok(())
+}
+
+#[test]
+fn an_id_that_returns_with_an_offset_rules_out_no_step_for_an_empty_disk() -> Ending {
+    lose_the_offset(Loss::Everything)
+}
+
+#[test]
+fn an_id_that_returns_with_an_offset_rules_out_no_step_for_an_old_disk() -> Ending {
+    lose_the_offset(Loss::SinceBackup)
+}
+
+/// Node 0 is frozen through a step that hides in the round trip to region 2, whose nodes hear no more from their masters.
+#[test]
+fn an_id_that_hides_a_step_in_slow_answers_is_not_served() -> Ending {
+    for after in [150, 300, 600] {
+        let (mut bank, far) = (twelve(false)?, [2, 5, 8, 11]);
+        bank.world.run_for(ms(8_000))?;
+        for node in far {
+            bank.world.inject(Fault::SlowTime { node, lag: ms(5_000), length: ms(30_000) });
+        }
+        bank.world.inject(Fault::Freeze { node: 0, length: ms(25) });
+        bank.step(ms(-25));
+        bank.world.run_for(ms(after))?;
+        bank.part(&[0, 1, 3, 4, 6, 7, 9, 10], &far, ms(60_000));
+        for _ in 0..30 {
+            bank.world.run_for(ms(500))?;
+            let (said, told) = (time_within(&mut bank, 1, 2), time_within(&mut bank, 1, 1));
+            assert!(
+                told.is_none() || told > said,
+                "{after}: {} below",
+                said.unwrap() - told.unwrap()
+            );
+        }
+    }
+    Ok(())
+}
