@@ -13,7 +13,6 @@
 //!    each earlier answer, so one of them has agreed, from above its minimum timestamp.
 //! 3. A quorum agrees, each from a run in which it has been above its minimum timestamp for so long that no other
 //!    line still has support. One of them had saved a time not far below each answer of such a line.
-//!    If our line is known to have been [served](served_line), no other has had support since.
 //! 4. It has only lost its support, and two machines agree that are support and have kept their line since
 //!    they joined. Any other line would have taken one of them away.
 //!

@@ -107,15 +107,9 @@ fn first_part_of_an_audit_ahead() -> (i64, i64, i64) {
 
 #[test]
 fn no_part_names_a_timestamp_that_has_not_passed() {
-    let (_, named, latest) = first_part_of_an_audit_ahead();
+    let (ahead, named, latest) = first_part_of_an_audit_ahead();
+    assert_eq!(named, ahead);
     assert!(named <= latest, "it is {} ns ahead", named - latest);
-}
-
-#[test]
-#[should_panic(expected = "no part came before the timestamp")]
-fn known_bug_a_long_answer_shows_life_while_it_waits_for_its_timestamp() {
-    let (ahead, _, latest) = first_part_of_an_audit_ahead();
-    assert!(latest < ahead, "no part came before the timestamp");
 }
 
 /// A short read that came first is the clock: the node must still be waiting with that one.

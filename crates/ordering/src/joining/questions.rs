@@ -230,10 +230,8 @@ impl TimeOrder {
         if has_newer_file {
             self.close_files(turn);
         }
-        let hidden = self.hidden_by(turn, own, answer);
-        let serve = self.joining.has_joined && answer.has_joined && turn.is_other_machine(from);
-        if serve && hidden.is_some() {
-            self.note_line_borne_out(turn, asked_at);
+        if self.has_new_line_id() && turn.is_other_machine(from) {
+            self.check_new_line_id(turn, own, answer);
         }
         let is_overtaken = self.joining.heard.get(&from).is_some_and(|it| it.asked_at > asked_at);
         if self.joining.is_sure() || is_overtaken || from == turn.config.me.node {
@@ -241,7 +239,7 @@ impl TimeOrder {
         }
         let heard = Heard {
             asked_at,
-            hidden,
+            hidden: self.hidden_by(turn, own, answer),
             has_joined: answer.has_joined,
             has_kept_line: answer.has_kept_line,
             memory: answer.memory,

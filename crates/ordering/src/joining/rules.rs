@@ -191,15 +191,9 @@ impl TimeOrder {
 
     /// Each counts its own wait, since one that is deaf to a return of the sources to the old line
     /// cannot know whom the others supported meanwhile.
-    ///
-    /// A line that has been served outlasted all others when it began, so on that the quorum waits only to have no doubt.
     fn has_quorum_outlasted_others(&self, turn: &Turn) -> bool {
         let Run { holdover, apart, .. } = self.joining.run;
-        let is_served = self.settled_for(turn) >= apart
-            && self.is_on_served_line(turn)
-            && !self.needs_memory(turn, &self.joining.agreed(timing::ANSWERS_KEPT, turn.counter()));
-        let wait =
-            if is_served { apart } else { (holdover + apart).max(timing::SUPPORT_OUTLASTED) };
+        let wait = (holdover + apart).max(timing::SUPPORT_OUTLASTED);
         if self.settled_for(turn).min(turn.now - self.joining.opposed_at) < wait
             || !self.is_fresh(turn)
         {

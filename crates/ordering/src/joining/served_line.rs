@@ -6,12 +6,15 @@
 //!
 //! A clock that was frozen through a step stays joined. So it calls a new id served only once it has been borne out
 //! by answers to questions that it asked under that id. `models/served_line.pml` has these rules.
+//!
+//! Known gap: an id returns if an operator takes back `time_offset_s`. So it must never shorten the wait for clocks that
+//! may still be serving.
 
 use meridian_links::Peers;
 use meridian_model::{Endpoint, Format};
-use meridian_protocol::Turn;
-use meridian_protocol::wire::Message;
-use meridian_time::{LineId, Monotonic};
+use meridian_protocol::wire::{ClockAnswer, Message};
+use meridian_protocol::{Turn, timing};
+use meridian_time::{Interval, LineId, Monotonic, Span};
 
 use super::Joining;
 use crate::TimeOrder;
@@ -21,13 +24,9 @@ const FIRST_FORMAT: Format = 26;
 
 impl TimeOrder {
     pub(super) fn rules_out_a_step(&self, turn: &Turn) -> bool {
-        let Joining { supporters, deaf_at, .. } = &self.joining;
+        let Joining { supporters, deaf_at, served_line, .. } = &self.joining;
         self.has_kept_line() && supporters.have_agreed_since(*deaf_at)
-            || self.is_on_served_line(turn)
-    }
-
-    pub(super) fn is_on_served_line(&self, turn: &Turn) -> bool {
-        self.joining.served_line.is_some_and(|it| self.is_present_line(turn, it))
+            || served_line.is_some_and(|it| self.is_present_line(turn, it))
     }
 
     /// A cluster file in between may have named other sources.
@@ -58,6 +57,17 @@ impl TimeOrder {
     pub(super) fn note_line_borne_out(&mut self, turn: &Turn, asked_at: Monotonic) {
         if asked_at >= self.joining.line_named_at {
             self.note_line_served(turn);
+        }
+    }
+
+    /// A slow answer may be from the line before, until its sender must have heard of the new id too.
+    pub(super) fn check_new_line_id(&mut self, turn: &Turn, own: Interval, answer: &ClockAnswer) {
+        let asked_at = answer.question.asked_at;
+        let is_quick = turn.counter() - asked_at <= timing::QUICK_ANSWER;
+        let have_joined = self.joining.has_joined && answer.has_joined;
+        if have_joined && self.hidden_by(turn, own, answer).is_some() {
+            let lag = if is_quick { Span::ZERO } else { self.joining.run.apart };
+            self.note_line_borne_out(turn, asked_at - lag);
         }
     }
 

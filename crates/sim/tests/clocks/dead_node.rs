@@ -131,6 +131,17 @@ fn known_bug_under_real_servers_an_empty_disk_beside_a_dead_node_stops_the_clock
     assert!(time_within(&mut bank, 70_000, A).is_some(), "the clocks wait");
 }
 
+#[test]
+#[should_panic(expected = "the clocks wait")]
+fn known_bug_under_real_servers_a_large_cluster_excludes_no_dead_node() {
+    let shape = Shape { nodes: 66, groups: 1, stock_masters: true, ..Shape::default() };
+    let mut bank = Bank::open(Shape { real_store: false, ..shape }, None).unwrap();
+    bank.kill([65]);
+    bank.world.run_for(ms(30_000)).unwrap();
+    bank.restart(0..65).unwrap();
+    assert!(time_within(&mut bank, 10_000, A).is_some(), "the clocks wait");
+}
+
 /// A is frozen for as long as the sources step back, so it sees no step and stays joined under the new id.
 #[test]
 fn a_node_that_was_frozen_through_a_step_does_not_pass_on_the_new_id() -> Ending {
@@ -363,8 +374,9 @@ fn an_id_that_returns_with_an_offset_does_not_shorten_the_wait_for_two_cut_off_n
     Ok(())
 }
 
-/// A was down while B and C used an offset. Then C dies, and B returns without the offset.
-fn lose_the_offset(loss: Loss) -> Ending {
+/// A was down while B and C used an offset. Then C dies, and B returns without the offset, which the operator
+/// is assumed not to do. Returns how far the time goes back.
+fn lose_the_offset(loss: Loss) -> Result<Option<Span>, Violation> {
     let mut bank = three(false)?;
     bank.world.run_for(ms(2_000))?;
     bank.world.inject(Fault::BackUp { node: B });
@@ -376,18 +388,16 @@ fn lose_the_offset(loss: Loss) -> Ending {
     set_offset(&mut bank, [B], Span::ZERO);
     bank.world.run_for(ms(11))?;
     let told = time_within(&mut bank, 30_000, B);
-    assert_eq!(told.map(|it| said - it), None);
+    Ok(told.map(|it| said - it))
+}
+
+#[test]
+fn limit_an_offset_that_is_lost_with_a_disk_beside_a_dead_node_lets_time_go_back() -> Ending {
+    assert_eq!(lose_the_offset(Loss::Unsynced)?, None);
+    for loss in [Loss::SinceBackup, Loss::Everything] {
+        assert!(lose_the_offset(loss)? > Some(ms(3_500_000)));
+    }
     Ok(())
-}
-
-#[test]
-fn an_id_that_returns_with_an_offset_rules_out_no_step_for_an_empty_disk() -> Ending {
-    lose_the_offset(Loss::Everything)
-}
-
-#[test]
-fn an_id_that_returns_with_an_offset_rules_out_no_step_for_an_old_disk() -> Ending {
-    lose_the_offset(Loss::SinceBackup)
 }
 
 /// Node 0 is frozen through a step that hides in the round trip to region 2, whose nodes hear no more from their masters.
