@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use meridian_cluster::{Change, LOOPBACK};
-use meridian_model::NodeId;
+use meridian_model::{GroupId, NodeId};
 use meridian_timekeeper::Fault;
 use meridian_timekeeper::cluster::{ask_references, inject};
 use rand::rngs::SmallRng;
@@ -102,7 +102,6 @@ impl Chaos<'_> {
         }
 
         let ended = Instant::now();
-        let surveyor = Surveyor::new(self.fleet.cluster())?;
         let rotten = self.rotten.take();
         // Damage that it has not met yet would make the next round's loss a second one.
         while rotten.as_ref().is_some_and(|run| run.exists()) {
@@ -110,7 +109,7 @@ impl Chaos<'_> {
             ensure!(ended.elapsed() < PATIENCE, "the damaged run is still in use");
             sleep(Duration::from_millis(100));
         }
-        surveyor.wait_for(Goal::Whole, PATIENCE, |_| self.check_all_running())?;
+        self.wait_until_whole()?;
         let recovery = ended.elapsed();
         for trouble in &round {
             match trouble {
@@ -129,6 +128,31 @@ impl Chaos<'_> {
         }
         self.linger(0..500);
         self.check_all_running().map(|()| recovery)
+    }
+
+    /// A group looks whole while the drop of a node that was silent is only proposed. The next fault would then
+    /// take one of its two voters, so this also waits until all that the leaders have logged is decided.
+    fn wait_until_whole(&self) -> Result<()> {
+        let surveyor = Surveyor::new(self.fleet.cluster())?;
+        surveyor.wait_for(Goal::Whole, PATIENCE, |_| self.check_all_running())?;
+        let (before, began) = (surveyor.survey(), Instant::now());
+        loop {
+            let survey = surveyor.survey();
+            let is_decided = |&group: &GroupId| {
+                let logged = before.replicas(group).map(|(_, it)| (it.last_term, it.last_index));
+                survey.leader(group).map(|(_, it)| (it.applied_term, it.applied_index))
+                    >= logged.max()
+            };
+            let Some(group) = (0..survey.cluster.groups).find(|it| !is_decided(it)) else {
+                return surveyor.wait_for(Goal::Whole, PATIENCE, |_| self.check_all_running());
+            };
+            ensure!(
+                began.elapsed() < PATIENCE,
+                "entries stay undecided in {}",
+                survey.describe(group)
+            );
+            sleep(Duration::from_millis(20));
+        }
     }
 
     fn check_all_running(&self) -> Result<()> {
@@ -233,6 +257,8 @@ impl Chaos<'_> {
         if is_rewound {
             self.keep_copy(node)?;
         }
+        // The pause for the copy may have been long enough for a drop.
+        self.wait_until_whole()?;
         self.fleet.kill(dead)?;
         self.fleet.wait_for(Goal::Led)?;
         self.linger(0..3_000);

@@ -1,6 +1,7 @@
 //! A payer's group stops for good, and leaves a Prepare open on a healthy merchant.
 
 use meridian_model::*;
+use meridian_sim::Fault;
 use meridian_time::Span;
 
 use crate::story::*;
@@ -31,6 +32,30 @@ fn a_settled_read_gives_the_amounts_that_block_a_strong_one() -> Ending {
     let wide = story.ask(1, Request::Settled { wallets: [merchant; 17].into_iter().collect() });
     assert_eq!(story.reply(wide), Reply::Failed(Invalid::Oversized.into()));
     Ok(())
+}
+
+/// No peer can take the group over, and the merchant cannot take its vote back.
+#[test]
+#[should_panic(expected = "the merchant's read waits")]
+fn known_bug_a_starved_payers_group_blocks_the_reads_of_a_healthy_merchant() {
+    let mut story = Story::begin(1).unwrap();
+    let ([payer], [merchant]) = (story.open(0, [100]), story.open(1, [50]));
+    let transfer = story.send(&[(payer, -7), (merchant, 7)]);
+    while story.status(1).open_prepares == 0 {
+        story.wait(Span::from_micros(5)).unwrap();
+    }
+    for node in story.nodes(0) {
+        story.world.inject(Fault::Starve { node, per_byte: MOMENT, length: SECOND * 4 });
+    }
+    let began = story.world.now();
+    let read =
+        story.ask(1, Request::Balances { wallets: Few::from_iter([merchant]), at: ReadAt::Strong });
+    story.reply(read);
+    let took = story.world.now() - began;
+    story.wait(SECOND * 15).unwrap();
+    assert!(matches!(story.repeat(transfer), Reply::Transfer(_)));
+    assert_eq!(story.balances(&[merchant]), [57]);
+    assert!(took < SECOND, "the merchant's read waits for {took}");
 }
 
 #[test]
