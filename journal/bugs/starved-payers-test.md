@@ -35,3 +35,5 @@ Seeds 14 and 16 still serve 67 and 37%. They have more abandoned handovers, prob
 **The shorter header** no longer names the receiver's boot. It already named the newest frame that the sender had heard from the receiver, and each boot numbers its frames from a random start.
 So that number names the boot, and one flag says whether the sender believes that boot. After a late frame from a peer's earlier boot, that peer ignores our replicas until we have heard it again, and greets us.
 `a_frame_counts_only_for_the_boot_that_its_sender_believes` in `crates/engine/src/lane/links.rs` shows that a frame still counts for one boot only.
+
+**What is left has a scripted test,** `known_bug_a_starved_payers_group_blocks_the_reads_of_a_healthy_merchant`. All three replicas of a payer are starved for 4 s just after the merchant has voted, and its read waits for 4.6 s.
