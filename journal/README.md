@@ -2,6 +2,7 @@
 
 Each entry has a problem, the options that were tried, their figures and the wrong guesses.
 Entries tell how things stood when they were written. [`docs/`](../docs) tells how they stand now.
+Every reviewer or outsider that an entry mentions was a language model that had not written the code.
 
 [`bugs/`](bugs/README.md) has an entry for each single bug. [open-faults](open-faults.md) lists what is suspected or unproved, and [going-back](going-back.md) says why some of this work was once set aside.
 
