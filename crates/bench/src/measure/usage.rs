@@ -128,6 +128,12 @@ fn sample_times(
     (0..).map(move |step| from + period * step).take_while(move |&at| at < to).chain([to])
 }
 
+/// Like [`sample_times`], without those in between that are already past. On a busy host a sample can
+/// take longer than the period. To make up for that after the load would count idle time in its cores.
+fn timely_samples(window: (Monotonic, Monotonic), period: Span) -> impl Iterator<Item = Monotonic> {
+    sample_times(window, period).filter(move |&at| at == window.0 || at == window.1 || at > now())
+}
+
 async fn sleep_until(at: Monotonic) {
     tokio::time::sleep((at - now()).to_duration()).await;
 }
@@ -159,7 +165,7 @@ async fn watch_host(
     window: (Monotonic, Monotonic),
 ) -> (BTreeMap<String, Track>, f64, f64) {
     let (mut tracks, mut own) = (BTreeMap::<String, Track>::new(), Track::default());
-    for at in sample_times(window, PROC_PERIOD) {
+    for at in timely_samples(window, PROC_PERIOD) {
         sleep_until(at).await;
         for (name, Process { pid, .. }) in running(&cluster.path) {
             let Some((cpu, resident)) = read_stat(pid) else { continue };
@@ -198,5 +204,12 @@ mod tests {
             growth.observe(pid, total);
         }
         assert_eq!(growth.sum, 8.0);
+    }
+
+    #[test]
+    fn a_sampler_that_is_late_takes_only_the_first_and_the_last_sample() {
+        let to = now();
+        let from = to - Span::from_secs(1);
+        assert!(timely_samples((from, to), PROC_PERIOD).eq([from, to]));
     }
 }
