@@ -374,6 +374,9 @@ impl<D: Disk> Engine<D> {
             Message::ClockAnswer(ref answer) => {
                 lane.order.hear_clock_answer(&mut lane.turn, &lane.peers, from.node, answer)
             }
+            Message::ServedLine { id, epoch } => {
+                lane.order.hear_served_line(&lane.turn, from, (id, epoch))
+            }
             Message::Census => {
                 let groups = self.groups.iter().map(|it| it.replica.group).collect();
                 lane.peers.send(
@@ -463,6 +466,7 @@ impl<D: Disk> Engine<D> {
         let ticks = lane.turn.now >= lane.turn.tick_at;
         if ticks {
             lane.turn.tick_at = lane.turn.now + timing::TICK;
+            lane.replication.watch_reads(&lane.turn, self.paging.oldest().map(|it| it.0));
             self.groups.tick(lane);
             for peer in std::mem::take(&mut lane.peers.links.peers_missing_frames) {
                 self.groups.iter().for_each(|group| group.announce_again(lane, peer));
