@@ -60,6 +60,13 @@ groups:
           summary: "The disk of {{ $labels.instance }} is down to its reserve. Its shards are one failure from refusing transfers."
           action: "Free space or add nodes. See 'A disk is filling' in the runbook."
 
+      - alert: MeridianArchiveFailing
+        expr: increase(meridian_archive_failures_total[10m]) > 3
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} cannot write or read the archive, so its disk may grow and old history may be unavailable."
+          action: "The node's log names the object and the cause. See 'When the store fails' in docs/archive.md."
+
       - alert: MeridianDiskFilling
         expr: >
           meridian_disk_free_bytes - meridian_disk_reserve_bytes < meridian_disk_bytes / 10

@@ -37,7 +37,8 @@ peak=("$MERIDIAN" bench --workload peak --wallets "$WALLETS" --rising-ids --json
 # One value for each node.
 metric() {
     for address in $(sed -n 's/^http = "\(.*\)"/\1/p' "$MERIDIAN_CLUSTER"); do
-        curl -sS --cacert "$dir/cluster/secrets/ca.pem" --oauth2-bearer "$(<"$dir/cluster/secrets/auditor.token")" "https://$address/metrics" |
+        curl -sS --cacert "$dir/cluster/secrets/ca.pem" --oauth2-bearer "$(<"$dir/cluster/secrets/auditor.token")" \
+            --connect-to "::$address" https://api.meridian/metrics |
             awk -v name="meridian_$1_total" '$1 == name { print $2 }'
     done | jq -sc .
 }

@@ -81,12 +81,12 @@ impl<B: Book> Leader<'_, B> {
                 continue;
             }
             let from = read.map_or(Position::end_of(after), |it| it.max(Position::end_of(after)));
-            let lines = book.statement(slot, from, Timestamp::MAX, ROWS_AT_ONCE)?;
-            *budget = budget.saturating_sub(CHANGED_WALLET + POSTING * lines.len());
-            if let Some(last) = lines.get(ROWS_AT_ONCE - 1) {
-                cursor = (slot, Some(last.position));
+            let positions = book.positions(slot, from, ROWS_AT_ONCE)?;
+            *budget = budget.saturating_sub(CHANGED_WALLET + POSTING * positions.len());
+            if let Some(&last) = positions.get(ROWS_AT_ONCE - 1) {
+                cursor = (slot, Some(last));
             }
-            for position in lines.iter().map(|line| line.position) {
+            for position in positions {
                 let owner = self.ledger.sharding.group_of(position.identity.owner);
                 if let Some((_, asked, found)) = pages.get_mut(&owner)
                     && position.timestamp > asked.after

@@ -252,6 +252,17 @@ pub trait Book {
         until: Timestamp,
         limit: usize,
     ) -> Result<Vec<StatementLine>, Unreadable>;
+    /// The positions of the first `limit` postings above `after`, in order. It may pass over those of
+    /// transfers that the wallet itself owns.
+    fn positions(
+        &self,
+        slot: Slot,
+        after: Position,
+        limit: usize,
+    ) -> Result<Vec<Position>, Unreadable> {
+        let lines = self.statement(slot, after, Timestamp::MAX, limit)?;
+        Ok(lines.iter().map(|line| line.position).collect())
+    }
     /// The last `limit` postings below `before` and at or below `until`, newest first.
     fn statement_before(
         &self,

@@ -150,6 +150,27 @@ impl Book for NodeBook {
         self.read("the statement", |it| it.statement(slot, after, until, limit))
     }
 
+    /// The store may pass over the wallet's own, and so get further than the model.
+    fn positions(
+        &self,
+        slot: Slot,
+        after: Position,
+        limit: usize,
+    ) -> Result<Vec<Position>, Unreadable> {
+        let Some(RealBook { book, group, store }) = self.real() else {
+            return self.model.positions(slot, after, limit);
+        };
+        let (found, wallet) =
+            (book.positions(slot, after, limit)?, self.model.account(slot).wallet);
+        let mut due = self.model.positions(slot, after, usize::MAX)?;
+        due.retain(|it| found.get(limit - 1).is_none_or(|last| it <= last));
+        due.retain(|it| it.identity.owner != wallet || found.contains(it));
+        if found != due {
+            store.complain(format!("group {group} has the positions {found:?}, and not {due:?}"));
+        }
+        Ok(found)
+    }
+
     fn statement_before(
         &self,
         slot: Slot,

@@ -17,6 +17,8 @@ use crate::memory::Visitor;
 pub struct Firsts<T> {
     pub after: Position,
     until: Position,
+    /// Whether a stub leaves out its nameless postings, each of which would cost a fetch.
+    pub skips_nameless: bool,
     /// Set if it keeps the highest, which are all below this.
     before: Option<Position>,
     limit: usize,
@@ -28,7 +30,15 @@ pub struct Firsts<T> {
 impl<T> Firsts<T> {
     pub fn new(after: Position, until: Timestamp, limit: usize) -> Self {
         let until = if limit == 0 { after } else { Position::end_of(until) };
-        Self { after, until, before: None, limit, rows: BTreeMap::new(), count: 0 }
+        Self {
+            after,
+            until,
+            skips_nameless: false,
+            before: None,
+            limit,
+            rows: BTreeMap::new(),
+            count: 0,
+        }
     }
 
     pub fn newest(before: Position, until: Timestamp, limit: usize) -> Self {

@@ -281,6 +281,21 @@ impl meridian_engine::Book for Book {
         Ok(firsts.into_rows().map(line).collect())
     }
 
+    fn positions(
+        &self,
+        slot: Slot,
+        after: Position,
+        limit: usize,
+    ) -> Result<Vec<Position>, Unreadable> {
+        let mut firsts = Firsts::new(after, Timestamp::MAX, limit);
+        firsts.skips_nameless = true;
+        let wallet = self.wallets.get(slot).id;
+        let saved = self.past.borrow().edition.archive.statement(slot, wallet, &mut firsts);
+        self.shelf.check(saved)?;
+        self.visit_memtables(slot, after.timestamp, &mut firsts);
+        Ok(firsts.into_rows().map(|(position, _)| position).collect())
+    }
+
     fn statement_before(
         &self,
         slot: Slot,

@@ -288,6 +288,8 @@ impl Run {
                 postings.advance(self.rows(Patience::ReadAhead))?;
                 let rest = PostingRow::remaining(postings.numbers(), row.slot());
                 firsts.offer(row.position(), sum.wrapping_sub(rest), 1);
+            } else if firsts.skips_nameless && self.stub.is_some() {
+                postings.advance(self.rows(Patience::ReadAhead))?;
             } else {
                 let offer = |position, change| firsts.offer(position, change, 1);
                 self.name(&mut postings, &mut decisions, wallet, offer)?;

@@ -146,6 +146,11 @@ impl Model {
         assert_eq!(book.balance_at(slot as Slot, at)?, balance, "slot {slot} at {at}");
         let page: Vec<_> = lines().filter(|line| line.position > after).take(limit).collect();
         assert_eq!(book.statement(slot as Slot, after, at, limit)?, page);
+        let of_others = |it: &Position| it.identity.owner != account.wallet && *it > after;
+        let positions = book.positions(slot as Slot, after, limit)?;
+        let due = self.accounts[slot].1.keys().copied().filter(of_others);
+        let due = due.take_while(|it| positions.len() < limit || Some(it) <= positions.last());
+        assert!(due.eq(positions.iter().copied().filter(of_others)));
         for before in [after, Position::end_of(Timestamp::MAX)] {
             let older = &all[..all.partition_point(|line| line.position < before)];
             let page: Vec<_> = older.iter().copied().rev().take(limit).collect();
