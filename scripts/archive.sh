@@ -84,7 +84,8 @@ done
 answers | diff "$dir/answers" -
 
 for disk in "${disks[@]}"; do
-    down
+    pid=$("$MERIDIAN" status --wait whole --json | jq ".nodes[] | select(.name == \"${disk##*/}\") | .pid")
+    kill -9 "$pid" && tail --pid "$pid" -f /dev/null
     find "$disk" -mindepth 1 -delete
     up
     jq -nc "{rebuilt: \"${disk##*/}\", copied_bytes: $(metric copy_received_bytes)}"

@@ -47,7 +47,7 @@ impl Archive {
         for (number, chunk) in bytes.chunks(self.chunk_bytes as usize).enumerate() {
             object.extend(seal::seal(self.key.as_ref(), &format!("{name}#{number}"), [chunk, &[]]));
         }
-        self.location.make_private(&self.folder)?;
+        self.wait(0, self.location.make_private(&self.folder))?;
         self.wait(bytes.len() as u64, self.location.put(name, object))
     }
 

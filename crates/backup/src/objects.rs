@@ -35,14 +35,27 @@ impl Location {
     /// Takes a folder, `file:///FOLDER` or `s3://BUCKET/PREFIX`. `variable` looks one up in the
     /// environment. Nothing is sent or written yet.
     pub fn parse(text: &str, variable: impl Fn(&str) -> Option<String>) -> Result<Self> {
+        Self::parse_with(text, variable, std::path::Path::exists)
+    }
+
+    /// The same without looking at a folder, whose mount may hang.
+    pub fn parse_unseen(text: &str, variable: impl Fn(&str) -> Option<String>) -> Result<Self> {
+        Self::parse_with(text, variable, |folder| folder.parent().is_none())
+    }
+
+    fn parse_with(
+        text: &str,
+        variable: impl Fn(&str) -> Option<String>,
+        exists: fn(&std::path::Path) -> bool,
+    ) -> Result<Self> {
         let unknown =
             || Error::Setup(format!("`{text}` is neither a folder nor s3://BUCKET/PREFIX"));
         if !text.contains("://") {
-            return Self::folder(text.as_ref());
+            return Self::folder(text.as_ref(), exists);
         }
         let url = Url::parse(text).map_err(|_| unknown())?;
         match (url.scheme(), url.host_str()) {
-            ("file", _) => Self::folder(&url.to_file_path().map_err(|()| unknown())?),
+            ("file", _) => Self::folder(&url.to_file_path().map_err(|()| unknown())?, exists),
             ("s3", Some(bucket)) if url.authority() == bucket => {
                 let prefix = Path::from_url_path(url.path()).map_err(setup)?;
                 Ok(Self(PrefixStore::new(s3(bucket, variable)?, prefix), None))
@@ -52,9 +65,9 @@ impl Location {
     }
 
     /// It need not exist: the first write makes it.
-    fn folder(path: &std::path::Path) -> Result<Self> {
+    fn folder(path: &std::path::Path, exists: fn(&std::path::Path) -> bool) -> Result<Self> {
         let path = std::path::absolute(path).map_err(setup)?;
-        let root = path.ancestors().find(|it| it.exists()).expect("the root exists");
+        let root = path.ancestors().find(|it| exists(it)).expect("the root exists");
         if !root.is_dir() {
             return Err(Error::Setup(format!("{} is not a folder", root.display())));
         }
@@ -64,15 +77,17 @@ impl Location {
     }
 
     /// Makes a folder that only this user can enter, whatever the umask. A bucket has its own rules.
-    pub(crate) fn make_private(&self, folder: &str) -> Result<()> {
+    pub(crate) async fn make_private(&self, folder: &str) -> Result<()> {
         let Some(path) = self.1.as_ref().map(|it| it.join(folder)) else { return Ok(()) };
-        let make = || {
+        let shown = path.display().to_string();
+        let make = move || {
             let missing = path.ancestors().take_while(|it| !it.exists()).count();
             std::fs::DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
             let mut changed = path.ancestors().skip(1).take(missing);
             changed.try_for_each(|it| std::fs::File::open(it)?.sync_all())
         };
-        make().map_err(|error| Error::Store(format!("cannot make {}: {error}", path.display())))
+        let made = tokio::task::spawn_blocking(make).await.unwrap_or_else(|it| Err(it.into()));
+        made.map_err(|error| Error::Store(format!("cannot make {shown}: {error}")))
     }
 
     pub(crate) async fn get_range(&self, name: &str, range: Range<u64>) -> Result<Vec<u8>> {

@@ -3,11 +3,11 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
+use meridian_backup::Location;
 use meridian_node::{ArchiveOptions, LogOutput, Options};
-use meridian_time::Span;
 
 use crate::backup::KeyArg;
-use crate::common::{ClusterArg, duration};
+use crate::common::{ClusterArg, Usage, duration};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -61,10 +61,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         direct_peers: args.direct_peers,
         filter_bytes: u64::from(args.filter_mib) << 20,
     };
-    let key = KeyArg { key_file: args.archive_key_file };
-    let nanos = args.archive_after.map(|age| age.as_nanos().try_into().unwrap_or(i64::MAX));
-    let archive = (args.archive.map(|url| key.locate(&url)).transpose()?)
-        .map(|(location, key)| ArchiveOptions { location, key, age: nanos.map(Span::from_nanos) });
+    let key = KeyArg { key_file: args.archive_key_file }.read()?;
+    let location =
+        args.archive.map(|url| Location::parse_unseen(&url, |it| std::env::var(it).ok()));
+    let location = location.transpose().map_err(|error| Usage(error.to_string()))?;
+    let age = args.archive_after.map(Into::into);
+    let archive = location.map(|location| ArchiveOptions { location, key, age });
     crate::heap::warm_up(cluster.node(&args.name)?.1.lanes);
     crate::heap::watch_growth()?;
     LogOutput::start_queue()?;

@@ -32,6 +32,8 @@ pub struct Fleet {
     /// Kept so that they are reaped.
     children: Vec<Child>,
     _ports: Option<Ports>,
+    /// For every node that it starts from now on.
+    pub node_flags: Vec<String>,
 }
 
 impl Fleet {
@@ -88,7 +90,14 @@ impl Fleet {
 
     /// Takes charge of an existing cluster, whether or not its processes are running.
     pub fn of(binary: &Path, cluster: ClusterFile, lifetime: Lifetime) -> Self {
-        Self { binary: binary.to_owned(), cluster, lifetime, children: Vec::new(), _ports: None }
+        Self {
+            binary: binary.to_owned(),
+            cluster,
+            lifetime,
+            children: Vec::new(),
+            _ports: None,
+            node_flags: Vec::new(),
+        }
     }
 
     /// Keeps the claim on its ports for as long as it lasts.
@@ -199,6 +208,7 @@ impl Fleet {
             _ => self.cluster.node(name).map(|_| self.command("node"))?,
         };
         command.args(["--name", name]);
+        command.args(self.node_flags.iter().filter(|_| self.cluster.node(name).is_ok()));
         std::fs::create_dir_all(self.cluster.folder().join("logs"))?;
         let log = File::options().create(true).append(true).open(self.log_path(name))?;
         command.stdout(log.try_clone()?).stderr(log);

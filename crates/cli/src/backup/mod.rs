@@ -94,19 +94,18 @@ pub struct KeyArg {
 
 impl KeyArg {
     fn open(&self, url: &str) -> Result<Repository> {
-        self.locate(url).map(|(location, key)| Repository::new(Arc::new(location), key))
+        let (key, location) = (self.read()?, Location::parse(url, |name| std::env::var(name).ok()));
+        Ok(Repository::new(Arc::new(location.map_err(|error| Usage(error.to_string()))?), key))
     }
 
-    pub fn locate(&self, url: &str) -> Result<(Location, Option<Key>)> {
+    pub fn read(&self) -> Result<Option<Key>> {
         let read = |path: &PathBuf| {
             let key = std::fs::read_to_string(path)
                 .map_err(anyhow::Error::from)
                 .and_then(|it| Ok(it.parse()?));
             key.map_err(|error| Usage(format!("cannot use the key in {}: {error}", path.display())))
         };
-        let key = self.key_file.as_ref().map(read).transpose()?;
-        let location = Location::parse(url, |name| std::env::var(name).ok());
-        Ok((location.map_err(|error| Usage(error.to_string()))?, key))
+        Ok(self.key_file.as_ref().map(read).transpose()?)
     }
 }
 

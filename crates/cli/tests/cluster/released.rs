@@ -10,7 +10,7 @@ use meridian_fleet::{Fleet, Goal, Lifetime, Ports};
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::harness::{BINARY, Ran, meridian};
+use crate::harness::{BINARY, Ran, eventually, meridian};
 
 /// A local cluster that was killed under load, moved to free ports.
 struct Released {
@@ -162,4 +162,29 @@ fn a_migrated_cluster_that_is_backed_up_and_restored_gives_the_release_s_answers
     let file = ClusterFile::load(dir.join(FILE_NAME)).unwrap();
     old.fleet = Fleet::of(BINARY.as_ref(), file, Lifetime::Tied).on_ports(ports);
     old.assert_whole();
+}
+
+#[test]
+fn a_migrated_cluster_gives_the_release_s_answers_from_the_archive() {
+    let mut released = Released::unpack(24);
+    meridian(&format!("migrate --dir {}", released.dir().display())).succeeds();
+    let books =
+        ["node0", "node3", "node4"].map(|it| released.fleet.data_dir(it).unwrap().join("books"));
+    let files = books.iter().flat_map(|it| std::fs::read_dir(it).unwrap());
+    let mut runs: Vec<_> = files.map(|it| it.unwrap().path()).collect();
+    runs.retain(|it| it.extension().is_some_and(|ending| ending == "run"));
+    let [store, key] = ["store", "key"].map(|it| released.folder.path().join(it));
+    std::fs::write(&key, "5c".repeat(32)).unwrap();
+    released.fleet.node_flags = vec![
+        format!("--archive={}", store.display()),
+        format!("--archive-key-file={}", key.display()),
+        "--archive-after=1s".into(),
+    ];
+    released.fleet.reload().and_then(|()| released.fleet.up()).unwrap();
+    released.fleet.wait_for(Goal::Whole).unwrap();
+    assert!(!store.exists());
+    released.run("upgrade finalize").succeeds();
+    eventually("the release's runs have left", || !runs.iter().any(|run| run.exists()));
+    released.assert_whole();
+    assert!(store.exists());
 }

@@ -177,7 +177,7 @@ impl Book {
                 Some(Missing::Totals(
                     from..self.wallets.len().min(from.saturating_add(limit)),
                     at,
-                    self.missing_page(scan, at, limit, newest).map(Box::new),
+                    self.missing_page(scan, at, limit, (runs, newest)).map(Box::new),
                 ))
             }
             Read::Balances(_, at) if newest <= at => None,
@@ -192,7 +192,7 @@ impl Book {
                 Some(Missing::Balances([first].into_iter().chain(changed).collect(), at))
             }
             Read::Page(scan, at, limit) => {
-                let missing = self.missing_page(scan, at, limit, newest)?;
+                let missing = self.missing_page(scan, at, limit, (runs, newest))?;
                 // An audit comes once in a while, and reads nothing twice.
                 if !matches!(missing, Missing::Balances(..) | Missing::Statements(..)) {
                     runs.note_interest();
@@ -207,13 +207,15 @@ impl Book {
         scan: Scan,
         at: Timestamp,
         limit: u32,
-        newest: Timestamp,
+        (runs, newest): (&RunArchive, Timestamp),
     ) -> Option<Missing> {
         match scan {
             Scan::Balances { from } | Scan::Totals { from } if at < newest => {
                 let slots = from..self.wallets.len().min(from.saturating_add(limit));
                 let changed = slots.filter(|slot| self.wallets.get(*slot).ceiling() > at);
-                let changed: Vec<_> = changed.take(PAGE_ROWS_MAX as usize).collect();
+                // A lane may get further. It can then wait for the disk, but not for the archive.
+                let most = if runs.has_stubs() { usize::MAX } else { PAGE_ROWS_MAX as usize };
+                let changed: Vec<_> = changed.take(most).collect();
                 (!changed.is_empty()).then_some(Missing::Balances(changed, at))
             }
             Scan::Journal { after } | Scan::Feed { after } if after.timestamp <= newest => {
