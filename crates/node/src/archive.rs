@@ -13,6 +13,8 @@ use meridian_time::{Span, Timestamp};
 use crate::Node;
 
 const PERIOD: Duration = Duration::from_secs(1);
+/// Each try reads and seals a part of every book that is due.
+const PERIOD_AFTER_FAILURE: Duration = Duration::from_secs(10);
 /// Earlier formats have no stubs.
 const FIRST_FORMAT: Format = 26;
 
@@ -52,9 +54,13 @@ pub(crate) fn start(node: &Arc<Node>, options: ArchiveOptions) -> io::Result<()>
     }
     let keep_archiving = move || {
         loop {
-            std::thread::sleep(PERIOD);
+            let failures = node.store.stats().archive_failures;
             let (format, past) = (node.cluster.load().format(), node.lanes.proved_past().time);
             archived_until(format, past, age).inspect(|&until| node.store.archive_until(until));
+            std::thread::sleep(PERIOD);
+            if node.store.stats().archive_failures > failures {
+                std::thread::sleep(PERIOD_AFTER_FAILURE - PERIOD);
+            }
         }
     };
     std::thread::Builder::new().name("archive".into()).spawn(keep_archiving).map(drop)

@@ -1,7 +1,8 @@
 //! Two of the owner's three disks are lost, and with them all that its group knew of some transfers.
 
+use meridian_engine::Limits;
 use meridian_model::{Failure, Found, Reply, Verdict, WalletId};
-use meridian_sim::{CallId, Violation};
+use meridian_sim::{ArchiveFault, CallId, Violation};
 
 use crate::story::{Ending, MOMENT, SECOND, Story};
 
@@ -14,7 +15,10 @@ struct Loss {
 
 /// Alice pays Bob 1 so many times while her third replica is down. The other two are then lost.
 fn lose_payments(count: usize) -> Result<Loss, Violation> {
-    let mut story = Story::begin(1)?;
+    lose_payments_in(Story::begin(1)?, count)
+}
+
+fn lose_payments_in(mut story: Story, count: usize) -> Result<Loss, Violation> {
     let ([alice, ada], [bob], [carol]) =
         (story.open(0, [10_000, 0]), story.open(1, [0]), story.open(2, [0]));
     let [a1, a2, a3] = story.nodes(0);
@@ -66,6 +70,24 @@ fn the_search_for_lost_transfers_outlives_both_leaders() -> Ending {
         assert_eq!(story.repeat(payment), story.half_applied(payment));
     }
     assert_eq!(story.balances(&[alice, bob]), [10_000, 3_000]);
+    Ok(())
+}
+
+#[test]
+fn the_search_for_lost_transfers_waits_for_the_archive_that_has_their_legs() -> Ending {
+    let mut story = Story::begin_within(Limits { unsaved_bytes: 2_000, ..Limits::default() }, 1)?;
+    story.world.turn_on_archive(Default::default(), MOMENT, MOMENT);
+    let Loss { mut story, payments, .. } = lose_payments_in(story, 1_000)?;
+    let [a1, a2, _] = story.nodes(0);
+    story.world.fail_archive(ArchiveFault::Down, SECOND * 1_000);
+    story.begin_write_off(&[a1, a2], "write_offs")?;
+    story.wait(SECOND * 10)?;
+    assert!(story.status(0).reconciling.is_some());
+    story.world.fail_archive(ArchiveFault::Lying, SECOND * 1_000);
+    story.write_off(&[a1, a2])?;
+    story.wait(SECOND * 10)?;
+    assert_eq!((story.status(0).half_applied, story.world.unsettled()), (1_000, None));
+    assert_eq!(story.repeat(payments[0]), story.half_applied(payments[0]));
     Ok(())
 }
 

@@ -1,6 +1,6 @@
 //! What the stories share.
 
-use meridian_engine::GroupStatus;
+use meridian_engine::{GroupStatus, Limits};
 use meridian_model::*;
 use meridian_sim::{CallId, Cut, Fault, Loss, Options, Shape, Violation, World, play_the_operator};
 use meridian_time::Span;
@@ -17,7 +17,11 @@ pub struct Story {
 
 impl Story {
     pub fn begin(seed: u64) -> Result<Self, Violation> {
-        let shape = Shape { nodes: 9, groups: 3, ..Shape::default() };
+        Self::begin_within(Limits::default(), seed)
+    }
+
+    pub fn begin_within(limits: Limits, seed: u64) -> Result<Self, Violation> {
+        let shape = Shape { nodes: 9, groups: 3, limits, ..Shape::default() };
         let mut story = Self { world: World::new(shape, seed, Options::default()), transfers: 0 };
         story.wait(SECOND * 5)?;
         Ok(story)
