@@ -66,11 +66,15 @@ CASES = [
 ]
 
 
-def free_ports(count: int) -> int:
-    """The first of so many consecutive ports, below those that Linux gives to callers."""
-    lowest = int(os.environ.get("PORT", 10_000))
+def free_ports(case: Case, count: int) -> int:
+    """The first of so many consecutive ports, below those that Linux gives to callers.
+
+    Cases run at once and bind their ports only later, so each chooses from a share of its own.
+    """
+    share = 1_000 // len(CASES)
+    lowest = int(os.environ.get("PORT", 10_000)) + share * CASES.index(case)
     while True:
-        first = lowest + random.randrange(1_000 - count)
+        first = lowest + random.randrange(share - count)
         try:
             for port in range(first, first + count):
                 for kind in socket.SOCK_STREAM, socket.SOCK_DGRAM:
@@ -126,7 +130,7 @@ class Story:
 
     def found_cluster(self) -> range:
         """Returns B's ports."""
-        first = free_ports(PORTS_EACH * len(PROCESSES))
+        first = free_ports(self.case, PORTS_EACH * len(PROCESSES))
         ports = {name: first + PORTS_EACH * place for place, (_, name) in enumerate(PROCESSES)}
         hosts = [f"{kind} 127.0.0.1 machine={it} port={ports[it]}" for kind, it in PROCESSES]
         flags = "--hosts - --shards 1 --allow-faults --restores never".split()

@@ -176,7 +176,17 @@ func (f *fleet) whileStopped(m *member, meanwhile func()) {
 	f.signal(m, syscall.SIGSTOP)
 	defer f.signal(m, syscall.SIGCONT)
 	time.Sleep(100 * time.Millisecond)
+	await(unaidedPatience, m.Name+" to stand still", m.standsStill)
 	meanwhile()
+}
+
+// standsStill is false while a thread is in the kernel, where it may yet rename or remove a file.
+func (m *member) standsStill() bool {
+	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", m.Pid))
+	return !slices.ContainsFunc(threads, func(path string) bool {
+		stat, err := os.ReadFile(path)
+		return err == nil && !strings.Contains(string(stat), ") T ")
+	})
 }
 
 // forget gives a dead node its backup, or an empty disk if it has none.

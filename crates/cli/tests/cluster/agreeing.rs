@@ -195,7 +195,8 @@ fn two_nodes_with_one_number_are_never_taken_for_each_other() {
     });
     hosts.pay(1);
     assert_eq!(other_side.survey().nodes[3].as_ref().unwrap().groups, []);
-    hosts.run(OPERATOR, "add-node").fails(1, "node0's cluster file has parted");
+    eventually("node0 answers", || epoch_of(&hosts, 0).is_ok());
+    hosts.run(OPERATOR, "add-node --no-wait").fails(1, "node0's cluster file has parted");
 
     // As the runbook says. The twin's keys and folder are of no use for the chosen file's node.
     hosts.host("twin").kill("node3").unwrap();

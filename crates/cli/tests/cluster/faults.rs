@@ -352,9 +352,10 @@ fn rewinding_every_disk_is_beyond_the_promises_and_is_noticed() {
     let surveyor = cluster.surveyor();
     eventually("more is confirmed", || surveyor.survey().total("confirmed") > 100);
     cluster.fleet.kill_all().unwrap();
+    // Its closing reads wait for the nodes, however long those take to come back.
+    assert!(!traffic.remaining().is_zero(), "the load ended too soon to notice the rewind");
     disk::copy(&old, &data).unwrap();
     cluster.fleet.up().unwrap();
-    assert!(!traffic.remaining().is_zero(), "the load ended too soon to notice the rewind");
     let findings = traffic.finish().unwrap();
     assert!(findings.measured.violations > 0 && !findings.check_passed, "{findings}");
     findings.verdict().unwrap_err();
