@@ -320,6 +320,10 @@ impl Store {
         if host.has_threads() { background.start_archive() } else { Ok(()) }
     }
 
+    pub fn has_archive(&self) -> bool {
+        self.0.services.runs.bucket.objects.get().is_some()
+    }
+
     /// Starts moving the runs that have nothing above `until` to the archive. Only for a folder of format
     /// 26 or later. It is to be called again and again, which also retries what has failed.
     pub fn archive_until(&self, until: Timestamp) {

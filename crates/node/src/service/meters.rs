@@ -15,7 +15,7 @@ use meridian_model::{Failure, Refusal, Reply, Request};
 use meridian_time::{Interval, Timestamp};
 use meridian_timekeeper::Clock;
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use super::access::Permit;
 use super::deadline::Deadline;
@@ -25,6 +25,9 @@ use crate::port::Place;
 const KINDS: usize = Metered::ALL.len();
 /// What the task takes in which a submission waits.
 const TASK_BYTES: usize = 1 << 10;
+/// With an archive, a page counts as under way for only this long. Otherwise two audits that wait for the
+/// object store would stop the feed. The limit on long reads still bounds them.
+const PAGE_TIME_MAX: Duration = Duration::from_millis(100);
 
 fn time_for(weight: usize, per_second: usize) -> Duration {
     Duration::from_nanos(weight as u64 * 1_000_000_000 / per_second as u64)
@@ -133,19 +136,20 @@ pub struct Queues([(tokio::sync::Mutex<()>, AtomicUsize); KINDS]);
 pub struct Meters {
     pub lanes: Arc<Lanes>,
     clock: Clock,
+    has_archive: bool,
     /// Indexed by role and by kind.
     allowances: [[Allowance; KINDS]; Role::MAIN.len()],
     rows: [RowRate; Role::MAIN.len()],
 }
 
 impl Meters {
-    pub fn new(lanes: Arc<Lanes>, clock: Clock, pages_at_once: usize) -> Self {
+    pub fn new(lanes: Arc<Lanes>, clock: Clock, pages_at_once: usize, has_archive: bool) -> Self {
         let allowance = |kind: Metered| {
             let most = if kind == Metered::Page { pages_at_once * limits::PAGE_WEIGHT } else { !0 };
             Allowance::new(Meter { under_way: kind.limit().under_way.min(most), ..kind.limit() })
         };
         let allowances = Role::MAIN.map(|_| Metered::ALL.map(allowance));
-        Self { lanes, clock, allowances, rows: Role::MAIN.map(|_| RowRate::new()) }
+        Self { lanes, clock, has_archive, allowances, rows: Role::MAIN.map(|_| RowRate::new()) }
     }
 }
 
@@ -212,10 +216,32 @@ impl Caller {
             return Reply::Failed(Refusal::Expired.into());
         };
         match kind {
+            Some(Metered::Page) if self.meters.has_archive => {
+                let asked = tokio::spawn(self.clone().ask_for_page(lane, submission, reply));
+                return asked.await.expect("it does not panic");
+            }
             Some(kind) => drop(self.submit(kind, lane, submission)),
             None => self.meters.lanes.submit(lane, submission),
         }
         reply.await.expect("every request is answered")
+    }
+
+    async fn ask_for_page(
+        self,
+        lane: usize,
+        submission: Submission,
+        mut reply: oneshot::Receiver<Reply>,
+    ) -> Reply {
+        let (kind, weight) = (Metered::Page, submission.weight);
+        let line = &self.queues.0[kind as usize].0;
+        let permit = self.allowance(kind).take(line, weight, Duration::ZERO).await;
+        match permit {
+            Some(_) => self.meters.lanes.submit(lane, submission),
+            None => self.refuse(kind.limit().name, submission),
+        }
+        let prompt = tokio::time::timeout(PAGE_TIME_MAX, &mut reply).await;
+        drop(permit);
+        if let Ok(reply) = prompt { reply } else { reply.await }.expect("every request is answered")
     }
 
     /// Every request gets a reply. What is under way counts until then, even if the caller has gone.

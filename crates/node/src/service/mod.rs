@@ -91,7 +91,12 @@ pub fn start(node: &Arc<Node>, listener: std::net::TcpListener) -> anyhow::Resul
     let long_reads =
         long::LongReads::new(node.lanes.clone(), &node.cluster.load(), auditors.clone());
     // Twice what one long read asks for, so that a second does not slow the first.
-    let meters = Meters::new(node.lanes.clone(), node.clock.clone(), 2 * long_reads.pages_at_once);
+    let meters = Meters::new(
+        node.lanes.clone(),
+        node.clock.clone(),
+        2 * long_reads.pages_at_once,
+        node.store.has_archive(),
+    );
     let ledger = LedgerServer::new(ledger::Ledger::new(node.clone(), long_reads));
     let routes = Routes::new(ledger.max_decoding_message_size(MESSAGE_BYTES_MAX))
         .add_service(AdminServer::new(admin::Admin(

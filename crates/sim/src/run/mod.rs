@@ -125,8 +125,8 @@ fn run_ledger(begin: impl Fn(u64, Options) -> Run, seed: u64, options: Options) 
     run.world.rehearsal = Rehearsal::UnderWay;
     let mut violation = run.play().err();
     if let Rehearsal::EndedAt(node) = run.world.rehearsal {
-        let rehearsed = std::mem::replace(&mut run, begin(seed, options)).world;
-        let twin = rehearsed.give_up(node);
+        let twin = run.world.give_up(node);
+        run = begin(seed, options);
         run.world.rehearsal = twin.map_or(Rehearsal::None, |it| Rehearsal::Gave(it.into()));
         run.world.narrate(format_args!(
             "that was to copy the process of node {node}; the story begins again"

@@ -73,7 +73,7 @@ pub struct Bookmarks {
     /// The same in their tallies, by run and by the kind of tally.
     tallies: BTreeMap<(usize, u64), Cursor<7>>,
     /// The same in the totals of the base and the stubs.
-    totals: BTreeMap<usize, Cursor<1>>,
+    totals: BTreeMap<usize, stub::TotalsMark>,
     pub sifter: Sifter,
 }
 

@@ -164,10 +164,24 @@ impl RunArchive {
             Some(stub) => (stub.head.totals, &stub.totals),
             None => (run.summary.roots[TOTALS.0], &run.file),
         };
-        let cursor = marks.totals.entry(number).or_insert_with(|| Cursor::new(root));
-        cursor.seek_below(file.source(patience), &[u64::from(slot) + 1])?;
-        let mut totals = cursor.row().into_iter().flat_map(totals_of);
-        let reached = totals.find(|it| !matches!(it, Ok((earlier, _)) if *earlier < slot));
-        Ok(reached.transpose()?.filter(|it| it.0 == slot).map_or(0, |it| it.1))
+        let TotalsMark { cursor, row } = marks
+            .totals
+            .entry(number)
+            .or_insert(TotalsMark { cursor: Cursor::new(root), row: vec![] });
+        if !row
+            .first()
+            .zip(row.last())
+            .is_some_and(|(first, last)| (first.0..=last.0).contains(&slot))
+        {
+            cursor.seek_below(file.source(patience), &[u64::from(slot) + 1])?;
+            *row = cursor.row().into_iter().flat_map(totals_of).collect::<io::Result<_>>()?;
+        }
+        Ok(row.binary_search_by_key(&slot, |it| it.0).map_or(0, |at| row[at].1))
     }
+}
+
+/// A reader's place in a table of totals, with the row that it last decoded.
+pub struct TotalsMark {
+    cursor: Cursor<1>,
+    row: Vec<(Slot, i64)>,
 }
