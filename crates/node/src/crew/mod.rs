@@ -156,7 +156,7 @@ impl Crew {
         let mut ours: Vec<_> = locked.filter(|(seat, _)| is_ours(seat)).collect();
         let began = Instant::now();
         let mut now = began;
-        for _ in 0..PASSES {
+        for _ in 0..meridian_engine::knob!("passes", PASSES as i64) {
             for (seat, occupant) in &mut ours {
                 let Some(Occupant { work, due }) = occupant.as_mut() else { continue };
                 if seat.summoned.swap(false, SeqCst) || *due <= now {
@@ -165,7 +165,7 @@ impl Crew {
                     seat.busy_nanos.fetch_add((now - turn_began).as_nanos() as u64, Relaxed);
                 }
             }
-            if now - began > PASS_MAX {
+            if (now - began).as_micros() as i64 > meridian_engine::knob!("passmax", PASS_MAX.as_micros() as i64) {
                 break;
             }
         }
@@ -253,6 +253,10 @@ impl Crew {
     }
 
     fn follow(&self, plan: &[Worker]) {
+        if let Ok(hands) = usize::try_from(meridian_engine::knob!("hands", -1)) {
+            let worker = |lane: usize| lane.checked_rem(hands).map_or(SOCKETS, |it| it + meridian_engine::knob!("first", 1) as usize);
+            return self.seats.iter().zip(0..).for_each(|(seat, lane)| self.assign(seat, worker(lane)));
+        }
         self.seats.iter().zip(plan).for_each(|(seat, &worker)| self.assign(seat, worker));
     }
 

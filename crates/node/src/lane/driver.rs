@@ -52,6 +52,7 @@ pub struct Driver {
     caught_up: Option<CaughtUp>,
     saved_past: ProvedPast,
     turns: u64,
+    trace: String,
     busy: Duration,
 }
 
@@ -78,6 +79,7 @@ impl Work for Driver {
             run: clock.run,
             load,
         };
+        let came = (self.mail.inputs.len(), self.mail.frames.index.len(), self.mail.submissions.iter().map(|it| it.requests()).sum::<usize>(), self.engine.room_in_batch());
         let requests =
             self.mail.submissions.drain(..).map(|it| Input::Requests(self.callers.admit(it, now)));
         let mut effects = std::mem::take(&mut self.effects);
@@ -106,6 +108,14 @@ impl Work for Driver {
         }
 
         let turned = Instant::now();
+        if meridian_engine::knob!("trace", 0) == 1 && let Ok(at) = clock.interval && let at = (at.earliest + at.error_bound()).as_nanos() / 1000 && at % 1_000_000 < 60_000 {
+            let count = |is: fn(&Effect) -> bool| effects.iter().filter(|it| is(it)).count();
+            use std::fmt::Write;
+            let _ = writeln!(self.trace, "TURN {at} n{} l{} {} took {} synced {} frames {} requests {} room {} -> frames {} log {} transfers {} reads {}", self.me.node, self.me.lane, std::thread::current().name().unwrap(), (turned - began).as_micros(), came.0, came.1, came.2, came.3,
+              count(|it| matches!(it, Effect::Send{..})), count(|it| matches!(it, Effect::Persist(_))), count(|it| matches!(it, Effect::Reply{reply: meridian_model::Reply::Transfer(_), ..})), count(|it| matches!(it, Effect::Reply{reply: meridian_model::Reply::Balances{..}, ..})));
+        } else if !self.trace.is_empty() {
+            eprint!("{}", std::mem::take(&mut self.trace));
+        }
         for effect in &effects {
             if let Effect::Reply { ticket, .. } = effect {
                 self.callers.prefetch(*ticket);
@@ -168,6 +178,7 @@ impl Driver {
             caught_up: None,
             saved_past: ProvedPast::default(),
             turns: 0,
+            trace: String::new(),
             busy: Duration::ZERO,
         }
     }

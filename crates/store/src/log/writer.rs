@@ -33,7 +33,7 @@ type Errand = Box<dyn FnOnce(&mut Tail) -> io::Result<()> + Send>;
 
 enum Job {
     /// With how long it may wait for others to share its sync.
-    Batch(LogBatch, Duration, Persisted),
+    Batch(LogBatch, (Duration, std::time::Instant), Persisted),
     Manifest {
         group: GroupId,
         manifest: Vec<u8>,
@@ -149,11 +149,12 @@ impl Scribe {
     fn write_frame(&mut self, first: Job) -> io::Result<()> {
         let Self { tail, queue, put_off, is_behind, lanes, waiting } = self;
         tail.turn_over_if_due()?;
-        if let Job::Batch(_, patience, _) = first
+        if let Job::Batch(_, (patience, at), _) = first
             && !*is_behind
             && tail.log.host.has_threads()
         {
-            thread::sleep(patience);
+            static SINCE: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("MERIDIAN_TRY").is_ok_and(|it| it.contains("since=1")));
+            thread::sleep(if *SINCE { patience.saturating_sub(at.elapsed()) } else { patience });
         }
         for (place, job) in std::iter::once(first).chain(queue.try_iter()).enumerate() {
             match job {
@@ -250,7 +251,7 @@ impl Writer {
     }
 
     pub fn persist(&self, batch: LogBatch, patience: Duration, persisted: Persisted) {
-        self.send(Job::Batch(batch, patience, persisted));
+        self.send(Job::Batch(batch, (patience, std::time::Instant::now()), persisted));
     }
 
     /// Queues the errand and returns. If it fails, the process stops.
