@@ -1,15 +1,13 @@
 #!/usr/bin/env bash
 # Runs the next set of trials with the binary $1.
 binary=$1; echo >>/tmp/trials
-t() { scripts/threads.py "$binary" "$@" 2>&1 | tail -n 20; }
-top() { perf report -i "/tmp/$1.perf" --no-children -g none --sort sym --stdio "${@:3}" 2>/dev/null | grep '%' | grep -v '^#' | sed -E 's/^ +//; s/% +\[.\]//; s/ .*::([^:]+::[^:]+)$/ \1/' | cut -c1-34 | head -n "$2" | paste -sd' '; }
-four="--lanes 4 --groups 12" three="--lanes 3 --groups 9"
-quick=period=1500,step=16,linger=8,decl=0,since=1,hands=0
+t() { scripts/live.py "$binary" "$@" 2>&1 | tail -n 40; }
+four="--lanes 4 --groups 12" good=since=1,defer=150,passmax=100,decl=0
 case $(wc -l </tmp/trials) in
-1) WALLETS=40000000 t 120000 120000:hands=0,trace=1 "120000::$four" "120000::$three"; scripts/phases.py /tmp/120000.trace 3000 ;;
-2) WALLETS=40000000 PERF="-F 3000" t 120000:hands=0; top 120000 70 ;;
-3) t 120000:hands=0{,\,since=1,\,defer=150,\,rr=1,\,sync=0,\,pace=0,\,cpace=1,\,linger=4,\,step=4,\,passmax=100} 120000:hands=2{,\,first=0} ;;
-4) t "120000:hands=0"{,\,since=1\,defer=150}":$four" "120000:$quick:"{,"$three"} "120000:$quick,"{defer=100,sync=0,pace=0,linger=5,trace=1}":$four"; scripts/phases.py /tmp/120000.trace 1500 10 ;;
-5) t 5000 "5000::$four" 5000:period={750,1500,3000},idle=0,step=16,decl=0,linger=6 c{1,64,1000}::{,"$four"} "c1000:$quick:$four" ;;
-6) PERF="-F 3000" t 5000; top 5000 45 --comms peers; top 5000 18 --comms api-0; top 5000 8 --comms store-log ;;
+1) WALLETS=40000000 t 120000 "" 1 hands=0 a a a heap=1 a a text=1 a a heap=2 a a $good{,\,step=4,\,step=2,\,step=4\,linger=4,\,period=2000,\,period=2000\,step=4} ;;
+2) WALLETS=40000000 t 120000 "$four" 2 hands=0,heap=1 a since=1 defer=150 passmax=100 passes=1 step=4 step=2 cpace=1 cpace=4 doze=300 adv=4 pace=0 pace=2 sync=1 slack=1 rr=1 ;;
+3) WALLETS=40000000 t 120000 "$four" 2 hands=0,heap=1,$good a step=4 step=4,linger={2,4} step=2,linger=3,sync=1 between=8,linger=4,sync=1{,\,step=4} between=4,linger=2,sync=1,step={4,8} period=2000{,\,step=4,\,doze=300} period=1500 period=0 period=1500,hands=2{,\,first=0} period=750,hands=2,first=0 ;;
+4) WALLETS=4000000 t 120000 "--groups 2000" 1 a a a heap=1 a text=1 a heap=2 a step=16 step=4 period=3000 period=12000,step=16; WALLETS=4000000 t 120000 "--groups 2000 --lanes 4" 1 heap=2 a a ;;
+5) t 5000 "$four" 1 a a a heap=1 text=1 a passes=1 passmax=100; t c1 "$four" 1 a a a heap=1 text=1 a passes=1; t c64 "$four" 1 heap=1 a hands=0 hands=2,first=0 period=750 text=1 ;;
+6) t c1000 "$four" 1 heap=1,$good a step=4 period={1500,750,0} period=1500,cpace=0 period=0,hands=0; WALLETS=8000000 t 500000 "$four" 1 a a a heap=1 a step=4 since=1 defer=150 passes=1 $good,step=4 text=1 a ;;
 esac

@@ -41,13 +41,21 @@ const DECLINE_WAIT: Span = Span::from_millis(1);
 #[macro_export]
 macro_rules! knob {
     ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<Option<i64>> = std::sync::LazyLock::new(|| {
-            let all = std::env::var("MERIDIAN_TRY").ok()?;
-            all.split(',').find_map(|it| it.strip_prefix(concat!($name, "="))?.parse().ok())
-        });
-        VALUE.unwrap_or($default)
+        use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+        static SEEN: AtomicI64 = AtomicI64::new(0);
+        static VALUE: AtomicI64 = AtomicI64::new(i64::MIN);
+        if SEEN.load(Relaxed) != $crate::batching::TRIAL.load(Relaxed) {
+            let all = $crate::batching::SWITCHES.lock().unwrap();
+            let value = all.rsplit(',').find_map(|it| it.strip_prefix(concat!($name, "="))?.parse().ok());
+            VALUE.store(value.unwrap_or(i64::MIN), Relaxed);
+            SEEN.store($crate::batching::TRIAL.load(Relaxed), Relaxed);
+        }
+        Some(VALUE.load(Relaxed)).filter(|&it| it != i64::MIN).unwrap_or($default)
     }};
 }
+
+pub static TRIAL: std::sync::atomic::AtomicI64 = std::sync::atomic::AtomicI64::new(0);
+pub static SWITCHES: std::sync::Mutex<String> = std::sync::Mutex::new(String::new());
 
 /// How often batches start. At zero nothing waits.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]

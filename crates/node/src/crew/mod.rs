@@ -226,7 +226,7 @@ impl Crew {
                 self.weigh(&mut planner, now - weighed_at, in_sockets);
                 (weighed_at, weighed_cpu, in_lanes) = (now, cpu, Duration::ZERO);
             }
-            if planner.uses_hands() {
+            if planner.uses_hands() || meridian_engine::knob!("hands", 0) > 0 {
                 due = due.min(weighed_at + WEIGHING);
             }
             if due <= now || self.is_summoned(SOCKETS) {

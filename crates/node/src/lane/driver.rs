@@ -107,6 +107,10 @@ impl Work for Driver {
             lanes.saved_past.hurry_if_behind(proof.time);
         }
 
+        if meridian_engine::knob!("doze", 0) > 0 && self.turns % 64 == 0 && let Ok(at) = clock.interval {
+            crate::pace::PHASE[0].store((at.earliest + at.error_bound()).as_nanos() - (now.0 - *crate::pace::BEGAN).as_nanos() as i64, Relaxed);
+            crate::pace::PHASE[1].store(self.engine.period().0.as_nanos() * meridian_engine::knob!("between", 16) / 16, Relaxed);
+        }
         let turned = Instant::now();
         if meridian_engine::knob!("trace", 0) == 1 && let Ok(at) = clock.interval && let at = (at.earliest + at.error_bound()).as_nanos() / 1000 && at % 1_000_000 < 60_000 {
             let count = |is: fn(&Effect) -> bool| effects.iter().filter(|it| is(it)).count();
@@ -149,6 +153,9 @@ impl Work for Driver {
         self.batches.drain(..).for_each(|batch| self.log.persist_in_company(batch, patience));
         if std::mem::take(&mut self.has_replied) {
             self.callers.end_turn();
+            if meridian_engine::knob!("doze", 0) > 0 {
+                crate::pace::DOZERS.lock().iter().for_each(|it| it.unpark());
+            }
         }
     }
 }

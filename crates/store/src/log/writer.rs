@@ -153,8 +153,8 @@ impl Scribe {
             && !*is_behind
             && tail.log.host.has_threads()
         {
-            static SINCE: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("MERIDIAN_TRY").is_ok_and(|it| it.contains("since=1")));
-            thread::sleep(if *SINCE { patience.saturating_sub(at.elapsed()) } else { patience });
+            unsafe { libc::prctl(libc::PR_SET_TIMERSLACK, meridian_engine::knob!("slack", 50_000), 0, 0, 0) };
+            thread::sleep(if meridian_engine::knob!("since", 0) == 1 { patience.saturating_sub(at.elapsed()) } else { patience });
         }
         for (place, job) in std::iter::once(first).chain(queue.try_iter()).enumerate() {
             match job {
