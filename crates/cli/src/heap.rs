@@ -38,7 +38,6 @@ pub fn watch_growth() -> std::io::Result<()> {
     let watch = move || {
         loop {
             std::thread::sleep(WATCH_PERIOD);
-            follow_trial();
             if resident_bytes() > ceiling {
                 // SAFETY: any thread may call it, and it touches only memory that is free.
                 unsafe { sys::mi_arenas_purge() };
@@ -59,48 +58,8 @@ pub fn warm_up(lanes: u16) {
     let Some(pages) = block.get_mut(skipped..) else { return };
     // SAFETY: the range is inside our own allocation, and this advice leaves its contents alone.
     let advised = unsafe { madvise(pages.as_mut_ptr().cast(), pages.len(), Advice::LinuxHugepage) };
-    _ = WARM.set((pages.as_ptr() as usize, pages.len()));
     if advised.is_ok() {
         pages.iter_mut().step_by(PAGE_BYTES).for_each(|byte| _ = byte.write(1));
         std::hint::black_box(pages);
-    }
-}
-
-static WARM: std::sync::OnceLock<(usize, usize)> = std::sync::OnceLock::new();
-
-fn follow_trial() {
-    use meridian_engine::{SWITCHES, TRIAL, knob};
-    let Some(new) = std::env::var("MERIDIAN_TRY").ok().and_then(|it| std::fs::read_to_string(it).ok()) else { return };
-    if std::mem::replace(&mut *SWITCHES.lock().unwrap(), new.clone()) == new {
-        return;
-    }
-    TRIAL.fetch_add(1, std::sync::atomic::Ordering::SeqCst);
-    let collapse = |start: usize, end: usize| {
-        for at in (start.next_multiple_of(HUGE_PAGE_BYTES)..end - HUGE_PAGE_BYTES).step_by(HUGE_PAGE_BYTES) {
-            unsafe { libc::madvise(at as *mut _, HUGE_PAGE_BYTES, 25) };
-        }
-    };
-    if knob!("heap", 0) == 1 {
-        let (start, length) = *WARM.get().unwrap();
-        collapse(start, start + length);
-    }
-    for line in std::fs::read_to_string("/proc/self/maps").unwrap().lines() {
-        let words: Vec<_> = line.split([' ', '-']).collect();
-        let [start, end] = [0, 1].map(|at| usize::from_str_radix(words[at], 16).unwrap());
-        if knob!("heap", 0) == 2 && line.contains("rw-p") && end - start > 32 << 20 {
-            collapse(start, end);
-        }
-        if knob!("text", 0) == 1 && (start..end).contains(&(follow_trial as *const () as usize)) && line.contains('/') {
-            let (start, end) = (start.next_multiple_of(HUGE_PAGE_BYTES), end / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES);
-            let length = end - start;
-            unsafe {
-                let new = libc::mmap(std::ptr::null_mut(), length + HUGE_PAGE_BYTES, 3, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS, -1, 0);
-                let new = (new as usize).next_multiple_of(HUGE_PAGE_BYTES) as *mut libc::c_void;
-                libc::madvise(new, length, libc::MADV_HUGEPAGE);
-                libc::memcpy(new, start as *const _, length);
-                libc::mprotect(new, length, 5);
-                libc::mremap(new, length, length, libc::MREMAP_MAYMOVE | libc::MREMAP_FIXED, start);
-            }
-        }
     }
 }

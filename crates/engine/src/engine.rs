@@ -510,12 +510,6 @@ impl<D: Disk> Engine<D> {
         if lane.turn.batching.declines() {
             self.groups.each(|group| group.flush_deferred_declines(lane));
         }
-        if lane.turn.batching.applies() {
-            self.groups.each(|group| group.replica.take_up_commit());
-        }
-        if meridian_protocol::knob!("rr", 0) == 1 {
-            self.groups.each_dirty(|group| group.ask_for_reads(lane));
-        }
         let proposes = lane.turn.batching.proposes();
         if proposes {
             self.groups.mark_lingering_dirty();

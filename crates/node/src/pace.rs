@@ -16,10 +16,6 @@ use meridian_timekeeper::precise::tighten_timers;
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle};
 
-pub static BEGAN: LazyLock<Instant> = LazyLock::new(Instant::now);
-pub static PHASE: [AtomicI64; 2] = [const { AtomicI64::new(0) }; 2];
-pub static DOZERS: Mutex<Vec<std::thread::Thread>> = Mutex::new(Vec::new());
-
 /// Turns that a rested thread takes without waiting.
 const BURST: u32 = 16;
 
@@ -65,20 +61,11 @@ pub fn spawn_runtime(
     pace: impl Fn() -> Span + Send + Sync + 'static,
 ) -> std::io::Result<Handle> {
     let pacer = Mutex::new(Pacer::default());
-    let dozes = name.len() == 5 && name.starts_with("api-");
-    let rest = move || {
-        pacer.lock().rest(pace().to_duration());
-        let (lead, period) = (meridian_engine::knob!("doze", 0) * 1000, PHASE[1].load(Relaxed));
-        if dozes && lead > 0 && period > 0 {
-            let past = (BEGAN.elapsed().as_nanos() as i64 + PHASE[0].load(Relaxed) + lead) % period;
-            std::thread::park_timeout(Duration::from_nanos((period - past) as u64));
-        }
-    };
+    let rest = move || pacer.lock().rest(pace().to_duration());
     let runtime = Builder::new_current_thread().enable_all().on_thread_park(rest).build()?;
     let handle = runtime.handle().clone();
     std::thread::Builder::new().name(name).spawn(move || {
         tighten_timers();
-        DOZERS.lock().extend(dozes.then(std::thread::current));
         runtime.block_on(std::future::pending::<()>());
     })?;
     Ok(handle)

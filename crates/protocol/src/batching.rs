@@ -37,26 +37,6 @@ const WITHHELD_STEP: i64 = 10;
 /// The least time for which a payment waits for money that may be a hop behind it.
 const DECLINE_WAIT: Span = Span::from_millis(1);
 
-/// A switch of `MERIDIAN_TRY`, for trials.
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
-        static SEEN: AtomicI64 = AtomicI64::new(0);
-        static VALUE: AtomicI64 = AtomicI64::new(i64::MIN);
-        if SEEN.load(Relaxed) != $crate::batching::TRIAL.load(Relaxed) {
-            let all = $crate::batching::SWITCHES.lock().unwrap();
-            let value = all.rsplit(',').find_map(|it| it.strip_prefix(concat!($name, "="))?.parse().ok());
-            VALUE.store(value.unwrap_or(i64::MIN), Relaxed);
-            SEEN.store($crate::batching::TRIAL.load(Relaxed), Relaxed);
-        }
-        Some(VALUE.load(Relaxed)).filter(|&it| it != i64::MIN).unwrap_or($default)
-    }};
-}
-
-pub static TRIAL: std::sync::atomic::AtomicI64 = std::sync::atomic::AtomicI64::new(0);
-pub static SWITCHES: std::sync::Mutex<String> = std::sync::Mutex::new(String::new());
-
 /// How often batches start. At zero nothing waits.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Period(pub Span);
@@ -69,9 +49,6 @@ impl Period {
     }
 
     pub fn of(load: Load) -> Self {
-        if knob!("period", -1) >= 0 {
- return Self(Span::from_micros(knob!("period", 0)));
-}
         let counted = if load.node > HEAVY { LOAD_MAX } else { load.node.min(100) };
         let worth = PERIOD_PER_CORE.as_micros() * i64::from(counted) / 100;
         let rate = i64::from(load.requests_per_s);
@@ -88,32 +65,32 @@ impl Period {
     /// a second batch adds only frames, which ample batches can afford.
     fn between_batches(self, load: Load) -> Span {
         let requests = self.0.as_micros() * i64::from(load.requests_per_s) / 1_000_000;
-        self.sixteenths(if load.node > HEAVY && requests > BATCH_AMPLE { 8 } else { knob!("between", 16) })
+        self.sixteenths(if load.node > HEAVY && requests > BATCH_AMPLE { 8 } else { 16 })
     }
 
     /// How long a batch's records take to reach their groups, which then propose them.
     pub fn linger(self) -> Span {
-        self.sixteenths(knob!("linger", 6))
+        self.sixteenths(6)
     }
 
     /// How long the log waits for other nodes' entries before it syncs.
     pub fn sync_wait(self) -> Span {
-        self.sixteenths(knob!("sync", 2))
+        self.sixteenths(2)
     }
 
     /// The mean time between the wake-ups of the busy thread that serves peers.
     pub fn pace(self) -> Span {
-        self.sixteenths(knob!("pace", 1))
+        self.sixteenths(1)
     }
 
     /// The same for a hand. It costs most, since each of its turns sends frames to every other lane.
     pub fn hand_pace(self) -> Span {
-        self.sixteenths(knob!("hpace", 2))
+        self.sixteenths(2)
     }
 
     /// The same for a thread that serves clients.
     pub fn client_pace(self) -> Span {
-        self.sixteenths(knob!("cpace", 2))
+        self.sixteenths(2)
     }
 
     /// The least time between two packets to a peer that is neither a replica nor a witness of ours.
@@ -138,7 +115,6 @@ pub struct Batching {
     start_at: Option<Monotonic>,
     propose_at: Option<Monotonic>,
     decline_at: Option<Monotonic>,
-    apply_at: Option<Monotonic>,
     busy_until: Monotonic,
 }
 
@@ -161,7 +137,7 @@ impl Batching {
         if is_due && waiting >= BATCH_BUSY {
             self.busy_until = self.now + self.period.0;
         }
-        let is_idle = knob!("idle", 1) == 1 && under_way == 0 && self.now >= self.busy_until;
+        let is_idle = under_way == 0 && self.now >= self.busy_until;
         is_due || self.start_at.is_none() && (is_idle || self.period.0 == Span::ZERO)
     }
 
@@ -188,7 +164,7 @@ impl Batching {
 
     /// Records that miss their batch's entry, and those that it gives rise to, wait half a period more.
     pub fn records_wait(&mut self) -> Monotonic {
-        let at = self.next(self.period.sixteenths(knob!("step", 8)), self.period.linger());
+        let at = self.next(self.period.sixteenths(8), self.period.linger());
         *self.propose_at.get_or_insert(at)
     }
 
@@ -196,7 +172,7 @@ impl Batching {
     /// would cost the whole node another round. A short period leaves too little time for a hop.
     pub fn decline_waits(&mut self) {
         let at = match self.period.linger() {
-            linger if linger < Span::from_micros(knob!("decl", 1000)) => self.now + DECLINE_WAIT,
+            linger if linger < DECLINE_WAIT => self.now + DECLINE_WAIT,
             _ => self.records_wait(),
         };
         self.decline_at.get_or_insert(at);
@@ -205,18 +181,6 @@ impl Batching {
     /// Whether the payments that still lack their money are declined in this turn.
     pub fn declines(&mut self) -> bool {
         take_due(&mut self.decline_at, self.now)
-    }
-
-    pub fn applying_waits(&mut self) -> bool {
-        let waits = self.period.0 > Span::ZERO;
-        if waits {
-            self.apply_at.get_or_insert(self.now + Span::from_micros(knob!("defer", 0)));
-        }
-        waits
-    }
-
-    pub fn applies(&mut self) -> bool {
-        take_due(&mut self.apply_at, self.now)
     }
 
     /// Sweeps log the Commits that found no entry to ride on. All lanes and nodes sweep together, so
@@ -228,7 +192,7 @@ impl Batching {
     }
 
     pub fn wait(&self) -> Span {
-        let times = [self.start_at, self.propose_at, self.decline_at, self.apply_at];
+        let times = [self.start_at, self.propose_at, self.decline_at];
         times.into_iter().flatten().min().map_or(Span::MAX, |at| at - self.now)
     }
 

@@ -40,7 +40,7 @@ impl Advance {
         else {
             return Span::ZERO;
         };
-        let advance = Span::from_nanos(self.commit.as_nanos() / meridian_protocol::knob!("adv", 2) - own.width().as_nanos());
+        let advance = Span::from_nanos(self.commit.as_nanos() / 2 - own.width().as_nanos());
         advance.clamp(Span::ZERO, timing::ADVANCE_MAX)
     }
 }

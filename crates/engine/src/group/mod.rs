@@ -433,17 +433,13 @@ impl<B: Book> Group<B> {
     }
 
     /// The question for strong reads shares its frame with the entry, if there is one.
-    pub fn ask_for_reads(&mut self, lane: &mut Lane) {
+    pub fn propose(&mut self, lane: &mut Lane) {
         if let Some(leadership) = &mut self.leadership
             && leadership.unconfirmed.needs_round
         {
             leadership.unconfirmed.needs_round =
                 !self.replica.begin_read_round(&mut lane.for_replica());
         }
-    }
-
-    pub fn propose(&mut self, lane: &mut Lane) {
-        self.ask_for_reads(lane);
         while let Some(entry) = self.leadership.as_mut().and_then(|it| it.take_batch(lane.turn.now))
         {
             self.replica.propose(&mut lane.for_replica(), entry);

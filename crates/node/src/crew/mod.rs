@@ -156,7 +156,7 @@ impl Crew {
         let mut ours: Vec<_> = locked.filter(|(seat, _)| is_ours(seat)).collect();
         let began = Instant::now();
         let mut now = began;
-        for _ in 0..meridian_engine::knob!("passes", PASSES as i64) {
+        for _ in 0..PASSES {
             for (seat, occupant) in &mut ours {
                 let Some(Occupant { work, due }) = occupant.as_mut() else { continue };
                 if seat.summoned.swap(false, SeqCst) || *due <= now {
@@ -165,7 +165,7 @@ impl Crew {
                     seat.busy_nanos.fetch_add((now - turn_began).as_nanos() as u64, Relaxed);
                 }
             }
-            if (now - began).as_micros() as i64 > meridian_engine::knob!("passmax", PASS_MAX.as_micros() as i64) {
+            if now - began > PASS_MAX {
                 break;
             }
         }
@@ -226,7 +226,7 @@ impl Crew {
                 self.weigh(&mut planner, now - weighed_at, in_sockets);
                 (weighed_at, weighed_cpu, in_lanes) = (now, cpu, Duration::ZERO);
             }
-            if planner.uses_hands() || meridian_engine::knob!("hands", 0) > 0 {
+            if planner.uses_hands() {
                 due = due.min(weighed_at + WEIGHING);
             }
             if due <= now || self.is_summoned(SOCKETS) {
@@ -253,10 +253,6 @@ impl Crew {
     }
 
     fn follow(&self, plan: &[Worker]) {
-        if let Ok(hands) = usize::try_from(meridian_engine::knob!("hands", -1)) {
-            let worker = |lane: usize| lane.checked_rem(hands).map_or(SOCKETS, |it| it + meridian_engine::knob!("first", 1) as usize);
-            return self.seats.iter().zip(0..).for_each(|(seat, lane)| self.assign(seat, worker(lane)));
-        }
         self.seats.iter().zip(plan).for_each(|(seat, &worker)| self.assign(seat, worker));
     }
 

@@ -52,7 +52,6 @@ pub struct Driver {
     caught_up: Option<CaughtUp>,
     saved_past: ProvedPast,
     turns: u64,
-    trace: String,
     busy: Duration,
 }
 
@@ -79,7 +78,6 @@ impl Work for Driver {
             run: clock.run,
             load,
         };
-        let came = (self.mail.inputs.len(), self.mail.frames.index.len(), self.mail.submissions.iter().map(|it| it.requests()).sum::<usize>(), self.engine.room_in_batch());
         let requests =
             self.mail.submissions.drain(..).map(|it| Input::Requests(self.callers.admit(it, now)));
         let mut effects = std::mem::take(&mut self.effects);
@@ -107,19 +105,7 @@ impl Work for Driver {
             lanes.saved_past.hurry_if_behind(proof.time);
         }
 
-        if meridian_engine::knob!("doze", 0) > 0 && self.turns % 64 == 0 && let Ok(at) = clock.interval {
-            crate::pace::PHASE[0].store((at.earliest + at.error_bound()).as_nanos() - (now.0 - *crate::pace::BEGAN).as_nanos() as i64, Relaxed);
-            crate::pace::PHASE[1].store(self.engine.period().0.as_nanos() * meridian_engine::knob!("between", 16) / 16, Relaxed);
-        }
         let turned = Instant::now();
-        if meridian_engine::knob!("trace", 0) == 1 && let Ok(at) = clock.interval && let at = (at.earliest + at.error_bound()).as_nanos() / 1000 && at % 1_000_000 < 60_000 {
-            let count = |is: fn(&Effect) -> bool| effects.iter().filter(|it| is(it)).count();
-            use std::fmt::Write;
-            let _ = writeln!(self.trace, "TURN {at} n{} l{} {} took {} synced {} frames {} requests {} room {} -> frames {} log {} transfers {} reads {}", self.me.node, self.me.lane, std::thread::current().name().unwrap(), (turned - began).as_micros(), came.0, came.1, came.2, came.3,
-              count(|it| matches!(it, Effect::Send{..})), count(|it| matches!(it, Effect::Persist(_))), count(|it| matches!(it, Effect::Reply{reply: meridian_model::Reply::Transfer(_), ..})), count(|it| matches!(it, Effect::Reply{reply: meridian_model::Reply::Balances{..}, ..})));
-        } else if !self.trace.is_empty() {
-            eprint!("{}", std::mem::take(&mut self.trace));
-        }
         for effect in &effects {
             if let Effect::Reply { ticket, .. } = effect {
                 self.callers.prefetch(*ticket);
@@ -153,9 +139,6 @@ impl Work for Driver {
         self.batches.drain(..).for_each(|batch| self.log.persist_in_company(batch, patience));
         if std::mem::take(&mut self.has_replied) {
             self.callers.end_turn();
-            if meridian_engine::knob!("doze", 0) > 0 {
-                crate::pace::DOZERS.lock().iter().for_each(|it| it.unpark());
-            }
         }
     }
 }
@@ -185,7 +168,6 @@ impl Driver {
             caught_up: None,
             saved_past: ProvedPast::default(),
             turns: 0,
-            trace: String::new(),
             busy: Duration::ZERO,
         }
     }

@@ -38,7 +38,7 @@ struct State<B> {
 pub struct Frames {
     bytes: BytesMut,
     /// The sender and the length of each.
-    pub index: Vec<(Endpoint, u32)>,
+    index: Vec<(Endpoint, u32)>,
 }
 
 impl Frames {

@@ -21,30 +21,9 @@ pub struct EarlyCommit {
     /// As follower: what the leader has on disk, and the newest entry that we so knew committed.
     leader_saved: LogEnd,
     committed: u64,
-    put_off: Option<LogEnd>,
 }
 
 impl Replica {
-    pub(super) fn put_off_commit(&mut self, lane: &mut Context, message: &mut raft::eraftpb::Message) {
-        let log = &self.raft.raft.raft_log;
-        if meridian_protocol::knob!("defer", 0) > 0
-            && message.msg_type == raft::eraftpb::MessageType::MsgAppend
-            && !message.entries.is_empty()
-            && message.commit > log.committed
-            && log.match_term(message.commit, message.term)
-            && self.has_rejoined()
-            && lane.turn.batching.applying_waits()
-        {
-            self.early_commit.put_off = Some(LogEnd { term: message.term, index: message.commit });
-            message.commit = log.committed;
-        }
-    }
-
-    pub fn take_up_commit(&mut self) -> bool {
-        let log = &mut self.raft.raft.raft_log;
-        self.early_commit.put_off.take().is_some_and(|it| log.maybe_commit(it.index, it.term))
-    }
-
     /// The followers will be told when the entry just proposed is on our disk.
     pub fn announce_when_saved(&mut self) {
         self.early_commit.awaited = self.log_end().index;

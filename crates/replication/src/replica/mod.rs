@@ -392,7 +392,6 @@ impl Replica {
         let (kind, term) = (message.msg_type, message.term);
         let (own_term, led) = (self.term(), self.leads());
         let stands_again = self.is_from_outrun_handover_target(&message);
-        self.put_off_commit(lane, &mut message);
         // It fails only for messages that are to be ignored, such as a removed peer's answer.
         let _ = self.raft.step(message);
         if self.term() > own_term {

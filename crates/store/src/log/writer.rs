@@ -33,7 +33,7 @@ type Errand = Box<dyn FnOnce(&mut Tail) -> io::Result<()> + Send>;
 
 enum Job {
     /// With how long it may wait for others to share its sync.
-    Batch(LogBatch, (Duration, std::time::Instant), Persisted),
+    Batch(LogBatch, Duration, Persisted),
     Manifest {
         group: GroupId,
         manifest: Vec<u8>,
@@ -149,12 +149,11 @@ impl Scribe {
     fn write_frame(&mut self, first: Job) -> io::Result<()> {
         let Self { tail, queue, put_off, is_behind, lanes, waiting } = self;
         tail.turn_over_if_due()?;
-        if let Job::Batch(_, (patience, at), _) = first
+        if let Job::Batch(_, patience, _) = first
             && !*is_behind
             && tail.log.host.has_threads()
         {
-            unsafe { libc::prctl(libc::PR_SET_TIMERSLACK, meridian_engine::knob!("slack", 50_000), 0, 0, 0) };
-            thread::sleep(if meridian_engine::knob!("since", 0) == 1 { patience.saturating_sub(at.elapsed()) } else { patience });
+            thread::sleep(patience);
         }
         for (place, job) in std::iter::once(first).chain(queue.try_iter()).enumerate() {
             match job {
@@ -251,7 +250,7 @@ impl Writer {
     }
 
     pub fn persist(&self, batch: LogBatch, patience: Duration, persisted: Persisted) {
-        self.send(Job::Batch(batch, (patience, std::time::Instant::now()), persisted));
+        self.send(Job::Batch(batch, patience, persisted));
     }
 
     /// Queues the errand and returns. If it fails, the process stops.
