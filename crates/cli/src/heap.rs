@@ -56,6 +56,9 @@ pub fn warm_up(lanes: u16) {
     let block = block.spare_capacity_mut();
     let skipped = block.as_ptr().align_offset(HUGE_PAGE_BYTES);
     let Some(pages) = block.get_mut(skipped..) else { return };
+    // The allocator turns huge pages off for the whole process, and not only for itself.
+    // SAFETY: no memory is involved.
+    unsafe { libc::prctl(libc::PR_SET_THP_DISABLE, 0, 0, 0, 0) };
     // SAFETY: the range is inside our own allocation, and this advice leaves its contents alone.
     let advised = unsafe { madvise(pages.as_mut_ptr().cast(), pages.len(), Advice::LinuxHugepage) };
     if advised.is_ok() {

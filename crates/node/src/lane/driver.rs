@@ -136,7 +136,9 @@ impl Work for Driver {
     /// the round's work together, which then shares a sync and a packet.
     fn flush(&mut self) {
         let patience = self.engine.period().sync_wait().to_duration();
-        self.batches.drain(..).for_each(|batch| self.log.persist_in_company(batch, patience));
+        for batch in self.batches.drain(..) {
+            self.log.persist_in_company(batch, Instant::now() + patience);
+        }
         if std::mem::take(&mut self.has_replied) {
             self.callers.end_turn();
         }
