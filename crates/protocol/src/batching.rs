@@ -164,7 +164,7 @@ impl Batching {
 
     /// Records that miss their batch's entry, and those that it gives rise to, wait half a period more.
     pub fn records_wait(&mut self) -> Monotonic {
-        let at = self.next(self.period.sixteenths(4), self.period.linger());
+        let at = self.next(self.period.sixteenths(8), self.period.linger());
         *self.propose_at.get_or_insert(at)
     }
 

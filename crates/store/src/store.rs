@@ -5,7 +5,7 @@ use std::io::{self, Read, Write};
 use std::path::Path;
 use std::sync::Arc;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use borsh::BorshSerialize;
 use meridian_engine::{
@@ -436,12 +436,12 @@ pub struct Log {
 impl Log {
     /// Queues the batch and returns.
     pub fn persist(&self, batch: LogBatch) {
-        self.open.services.log.persist(batch, None, self.persisted.clone());
+        self.persist_in_company(batch, Duration::ZERO);
     }
 
-    /// If the batch is the first of a write, the log waits `until` then for others to join it.
-    pub fn persist_in_company(&self, batch: LogBatch, until: Instant) {
-        self.open.services.log.persist(batch, Some(until), self.persisted.clone());
+    /// If the batch is the first of a write, the log waits this long for others to join it.
+    pub fn persist_in_company(&self, batch: LogBatch, patience: Duration) {
+        self.open.services.log.persist(batch, patience, self.persisted.clone());
     }
 }
 

@@ -37,7 +37,7 @@ pub const WEIGHING: Duration = Duration::from_millis(20);
 /// The second pass takes what the first one's lanes sent each other, before any packet leaves.
 pub const PASSES: usize = 2;
 /// After a longer pass than this, the log and the sockets have waited enough.
-pub const PASS_MAX: Duration = Duration::from_micros(100);
+pub const PASS_MAX: Duration = Duration::from_micros(500);
 /// A round takes all that has come, so it is this long only if work has queued for the thread.
 pub const LONG_ROUND: Duration = Duration::from_millis(1);
 /// For a worker with no lane.

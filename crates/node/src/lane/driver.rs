@@ -136,9 +136,7 @@ impl Work for Driver {
     /// the round's work together, which then shares a sync and a packet.
     fn flush(&mut self) {
         let patience = self.engine.period().sync_wait().to_duration();
-        for batch in self.batches.drain(..) {
-            self.log.persist_in_company(batch, Instant::now() + patience);
-        }
+        self.batches.drain(..).for_each(|batch| self.log.persist_in_company(batch, patience));
         if std::mem::take(&mut self.has_replied) {
             self.callers.end_turn();
         }

@@ -96,7 +96,7 @@ impl Life {
         ];
         let batch = LogBatch { number: 0, writes: writes.map(|it| (group, it)).into(), sync: true };
         let (written, wait) = channel();
-        self.writer.persist(batch, None, Arc::new(move |_| written.send(()).unwrap()));
+        self.writer.persist(batch, Duration::ZERO, Arc::new(move |_| written.send(()).unwrap()));
         wait.recv().unwrap();
     }
 }
@@ -176,7 +176,7 @@ fn an_older_file_that_lost_its_last_frame_is_not_taken_for_a_torn_one() {
     let folder = formatted();
     let life = Life::start(folder.path());
     let vote = LogWrite::State(ReplicaState { term: 1, vote: 1, ..ReplicaState::default() });
-    life.writer.persist(batch(vote), None, Arc::new(drop));
+    life.writer.persist(batch(vote), Duration::ZERO, Arc::new(drop));
     life.writer.close();
     let (file, offset) = life.log.index.lock().newest;
     Life::start(folder.path()).writer.close();
@@ -196,13 +196,13 @@ fn an_entry_that_is_replaced_while_it_waits_to_be_carried_stays_replaced() {
     let held = meeting.clone();
     writer.persist(
         append(1),
-        None,
+        Duration::ZERO,
         Arc::new(move |_| (0..2).for_each(|_| _ = held.wait())),
     );
     meeting.wait();
     let (file, _) = log.index.lock().locate(0, 1).unwrap();
     let carry = log.next_carry(&file, &no_damage).unwrap();
-    writer.persist(append(2), None, Arc::new(drop));
+    writer.persist(append(2), Duration::ZERO, Arc::new(drop));
     std::thread::scope(|scope| {
         scope.spawn(|| writer.carry(carry).unwrap());
         std::thread::sleep(Duration::from_millis(100));

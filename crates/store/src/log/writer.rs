@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, Sender, SyncSender, channel, sync_channel};
 use std::thread::{self, JoinHandle};
-use std::time::Instant;
+use std::time::Duration;
 
 use meridian_engine::{LogBatch, LogWrite};
 use meridian_model::GroupId;
@@ -32,8 +32,8 @@ pub type Persisted = Arc<dyn Fn(u64) + Send + Sync>;
 type Errand = Box<dyn FnOnce(&mut Tail) -> io::Result<()> + Send>;
 
 enum Job {
-    /// With the time until which it may wait for others to share its sync.
-    Batch(LogBatch, Option<Instant>, Persisted),
+    /// With how long it may wait for others to share its sync.
+    Batch(LogBatch, Duration, Persisted),
     Manifest {
         group: GroupId,
         manifest: Vec<u8>,
@@ -149,10 +149,11 @@ impl Scribe {
     fn write_frame(&mut self, first: Job) -> io::Result<()> {
         let Self { tail, queue, put_off, is_behind, lanes, waiting } = self;
         tail.turn_over_if_due()?;
-        if let Job::Batch(_, Some(until), _) = first
+        if let Job::Batch(_, patience, _) = first
             && !*is_behind
+            && tail.log.host.has_threads()
         {
-            thread::sleep(until.saturating_duration_since(Instant::now()));
+            thread::sleep(patience);
         }
         for (place, job) in std::iter::once(first).chain(queue.try_iter()).enumerate() {
             match job {
@@ -248,8 +249,8 @@ impl Writer {
         assert!(is_sent || matches!(self.drive, Drive::Steps(_)), "the writer outlives its users");
     }
 
-    pub fn persist(&self, batch: LogBatch, until: Option<Instant>, persisted: Persisted) {
-        self.send(Job::Batch(batch, until, persisted));
+    pub fn persist(&self, batch: LogBatch, patience: Duration, persisted: Persisted) {
+        self.send(Job::Batch(batch, patience, persisted));
     }
 
     /// Queues the errand and returns. If it fails, the process stops.

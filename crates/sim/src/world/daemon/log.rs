@@ -4,7 +4,7 @@
 
 use meridian_engine::{LogBatch, LogWrite};
 use meridian_model::NodeId;
-use meridian_time::{Span, Timestamp};
+use meridian_time::Span;
 
 use super::hardware::for_bytes;
 use super::{Inside, Thread};
@@ -25,8 +25,6 @@ pub struct Write {
 #[derive(Default)]
 pub struct Log {
     waiting: Vec<Write>,
-    /// When the first of those has waited long enough for company.
-    due: Timestamp,
     is_syncing: bool,
     /// The lanes hear of these once the thread has a core again.
     synced: Vec<Write>,
@@ -60,17 +58,13 @@ impl Log {
 
 impl World {
     pub(in crate::world) fn hand_to_log(&mut self, node: NodeId, write: Write) {
-        let (due, log) = (self.now + self.period(node).sync_wait(), &mut self.daemon(node).log);
-        if log.waiting.is_empty() {
-            log.due = due;
-        }
-        log.waiting.push(write);
+        self.daemon(node).log.waiting.push(write);
     }
 
     /// How long the thread sleeps before it writes, so that other nodes' entries share the sync.
     pub(super) fn log_patience(&mut self, node: NodeId) -> Span {
         if self.daemon(node).log.synced.is_empty() {
-            (self.daemon(node).log.due - self.now).max(Span::ZERO)
+            self.period(node).sync_wait()
         } else {
             Span::ZERO
         }
