@@ -142,7 +142,7 @@ impl Args {
             return Err(Usage("each region needs a node".into()));
         }
         let costs = self.costs()?;
-        let usual = meridian_cluster::default_groups(2_000, (*nodes).into(), regions.into());
+        let usual = meridian_cluster::default_groups(2_000, (*nodes).into(), lanes, regions.into());
         // Each of these takes between its figure and twice that.
         let with_mean = |micros: f64| span_of(micros / 1.5e6);
         Ok(Shape {

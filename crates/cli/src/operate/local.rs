@@ -103,7 +103,7 @@ impl LayoutArgs {
         let needed = u16::try_from(shape.regions.max(shape.replicas)).unwrap_or(default.nodes);
         let nodes = self.nodes.unwrap_or(default.nodes.max(needed));
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let lanes = self.lanes.unwrap_or(default_lanes(cores, nodes.into()));
+        let lanes = self.lanes.unwrap_or(default_lanes(cores, nodes.into(), shape.groups));
         LocalLayout { shape, nodes, masters, lanes }
     }
 }

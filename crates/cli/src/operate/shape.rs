@@ -10,7 +10,7 @@ pub struct ShapeArgs {
     #[arg(long)]
     shards: Option<u32>,
     /// Raft groups, each of which holds some shards. A multiple of the regions, or as many as the shards.
-    /// [default: for each node, 6 with `up` and 12 with `init`]
+    /// [default: for each node, 4 to 6 with `up`, by its lanes, and 12 with `init`]
     #[arg(long)]
     groups: Option<u32>,
     /// Copies of each group: 1, 3, 5 or 7. [default: 3]
