@@ -125,7 +125,7 @@ fn assert_charged_as_short(begin_together: bool) {
 
     unread.truncate(CALLS / 2);
     let read = runtime.block_on(join_all(unread.into_iter().map(finish)));
-    assert!(read.iter().all(|answer| answer.0 == Code::Ok));
+    assert_eq!(read.iter().find(|answer| answer.0 != Code::Ok), None);
     // A connection that has been closed is charged nothing.
     let open_and_idle = 1..CALLS * SHORT_CALL_BYTES / 4;
     eventually("the memory is given back", || open_and_idle.contains(&charged(&cluster)));

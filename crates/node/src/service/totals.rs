@@ -7,8 +7,8 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared};
+use futures_util::{FutureExt, TryStreamExt};
 use meridian_api::{pb, status_of};
 use meridian_model::{ReadAt, Refusal, Total};
 use meridian_time::Timestamp;
@@ -83,8 +83,8 @@ impl Totals {
         let began = tokio::time::Instant::now();
         let next = self.gathering.lock().get_or_insert_with(|| share(self.clone().scan())).clone();
         let (at, totals) = in_time(began + TIMESTAMP_WAIT, next).await?;
-        let this = self.clone();
-        Ok(stream_parts(
+        let (this, scanned) = (self.clone(), totals.clone());
+        let parts = stream_parts(
             thread,
             (place, None),
             (at, began),
@@ -94,11 +94,23 @@ impl Totals {
                 // All who shared the scan wake together.
                 let turn = this.answering.turn(role).await;
                 out.make_room_for(&totals)?;
-                let part = last_audit_part(at, totals.to_vec(), 0);
                 drop(turn);
-                out.send(part).await
+                out.send(last_audit_part(at, Vec::new(), 0)).await
             },
-        ))
+        );
+        // The part may wait long behind a sign of life, and is much larger before it is encoded.
+        // So it gets its totals only when the connection takes it.
+        let fill = move |part: pb::AuditPart| {
+            let totals = scanned.clone();
+            async move {
+                Ok(if part.end.is_some() {
+                    last_audit_part(at, totals.await?.to_vec(), 0)
+                } else {
+                    part
+                })
+            }
+        };
+        Ok(Box::pin(parts.and_then(fill)))
     }
 
     async fn scan(self: Arc<Self>) -> Result<Scan, Status> {
