@@ -19,7 +19,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use super::Peer;
 use super::wire::{HELLO_BYTES, Hello, Purpose, WELCOME};
-use crate::port::{Connection, Socket, buffered};
+use crate::port::{Connection, Socket, buffered, congestion};
 
 /// Shorter than TCP's second retry, so that a healed partition is noticed within about a second.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1_200);
@@ -47,8 +47,7 @@ impl Peer {
 pub async fn connect(peer: &Peer) -> io::Result<TcpStream> {
     peer.check_not_revoked()?;
     let addresses = peer.lookup.find(&peer.address).await?;
-    let socket =
-        tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(&addresses[..])).await??;
+    let socket = tokio::time::timeout(CONNECT_TIMEOUT, congestion::connect(&addresses)).await??;
     socket.set_nodelay(true)?;
     Ok(socket)
 }

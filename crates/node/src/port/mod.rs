@@ -6,6 +6,7 @@
 //!
 //! The numbers are in [`meridian_model::limits`], and the rules in [`places`], [`turns`], [`screen`] and [`usage`].
 
+pub mod congestion;
 mod places;
 mod refusals;
 mod screen;

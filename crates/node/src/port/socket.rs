@@ -49,6 +49,7 @@ pub async fn secure(
 
 /// Must be called within the runtime that is to accept.
 pub fn adopt(listener: std::net::TcpListener) -> io::Result<TcpListener> {
+    super::congestion::avoid_bbr(&listener, listener.local_addr()?);
     listener.set_nonblocking(true)?;
     TcpListener::from_std(listener)
 }
