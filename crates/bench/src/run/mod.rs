@@ -92,6 +92,8 @@ pub struct Config {
     pub start_at: Option<StartAt>,
     /// Sending threads. By default, as many as the rate needs. All parts must use the same number.
     pub senders: Option<u32>,
+    /// See [`Options::linger`]. The senders keep a short time between batches by themselves.
+    pub linger: Duration,
     /// Send unary calls over a connection for each of these, and not batches. Each part has them all.
     pub callers: Option<Callers>,
     /// See [`meridian_history::Setup::drift_ppm`].
@@ -113,6 +115,7 @@ impl Config {
             region: None,
             start_at: None,
             senders: None,
+            linger: Duration::ZERO,
             callers: None,
             drift_ppm: None,
             open_holds: 0,
@@ -142,8 +145,7 @@ impl Config {
             region: self.region,
             deadline: self.deadline,
             backlog: backlog.clamp(BACKLOG_MIN, BACKLOG_MAX),
-            // The senders keep their own time between batches.
-            linger: Duration::ZERO,
+            linger: self.linger,
             eager: true,
             // It stands for many callers, and would hide a misorder among them from the check.
             seen: None,

@@ -62,6 +62,9 @@ pub struct Args {
     /// Sending threads [default: one for each 300,000 requests, or 10,000 unary calls, a second].
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=256))]
     senders: Option<u32>,
+    /// The least time between a sender's batches to one busy node. It counts in the latency, and saves packets.
+    #[arg(long, value_name = "MS", default_value_t = 0, value_parser = clap::value_parser!(u64).range(..=50))]
+    linger_ms: u64,
     /// Trust this host's counter to drift no more than this from the reference, and so also check
     /// timestamps against the time that passed between them.
     #[arg(long, value_name = "PPM")]
@@ -174,6 +177,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         region,
         start_at,
         senders,
+        linger: Duration::from_millis(args.linger_ms),
         callers,
         drift_ppm,
     };
