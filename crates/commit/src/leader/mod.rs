@@ -704,11 +704,12 @@ impl<B: Book> Leader<'_, B> {
 
     fn is_beyond(&mut self, times_the_limit: u64, unsaved_bytes: u64) -> bool {
         let (leadership, limits) = (&self.leadership, self.lane.turn.config.limits);
-        let uncommitted =
-            (leadership.next_prepare - leadership.next_applied) as usize + leadership.then.len();
-        let underway = leadership.transfers.len() + leadership.remote_attempts.len() + uncommitted;
+        // Nearly every Prepare that is not yet applied is among the open ones too.
+        let open = leadership.transfers.len() + leadership.remote_attempts.len();
+        let unapplied = (leadership.next_prepare - leadership.next_applied) as usize;
+        let underway = open.max(unapplied) + leadership.then.len();
         let full = unsaved_bytes > times_the_limit * 3 * limits.unsaved_bytes
-            || underway as u64 >= times_the_limit * 2 * limits.requests as u64;
+            || underway as u64 >= (2 + times_the_limit) * limits.requests as u64;
         self.lane.turn.counters.congested += u64::from(full);
         full || self.ledger.state.breach.is_some()
             || self.is_read_only()

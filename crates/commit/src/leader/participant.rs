@@ -476,10 +476,11 @@ impl<B: Book> Leader<'_, B> {
     /// Asks after the results that are overdue.
     pub(super) fn sweep_remote_attempts(&mut self) {
         let (participant, lane) = (self.group(), &mut self.lane);
-        let old = self
-            .leadership
-            .remote_attempts
-            .old(lane.turn.now, self.ledger.state.prepared.next_number());
+        let old = self.leadership.remote_attempts.old(
+            lane.turn.now,
+            lane.peers.links.patience(),
+            self.ledger.state.prepared.next_number(),
+        );
         for (prepare, RemoteAttempt { attempt, asked, inquiries, .. }) in old {
             let patience = timing::INQUIRY * (1 << *inquiries);
             if lane.peers.should_resend(lane.turn, attempt.owner, *asked, patience) {

@@ -246,7 +246,7 @@ impl<B: Book> Leader<'_, B> {
         match result {
             Ok((after, answer)) => self.answer_read(caller, read, after, answer),
             Err(Obstacle::Bulk) => self.read_later(caller, at, query),
-            Err(_) if self.leadership.reads.len() >= self.lane.turn.config.limits.requests => {
+            Err(_) if self.leadership.reads.len() >= self.waiting_reads_max() => {
                 self.answer(caller, at, Answer::Again);
             }
             Err(obstacle) => {
@@ -256,6 +256,13 @@ impl<B: Book> Leader<'_, B> {
                 self.lane.turn.counters.reads_blocked += u64::from(is_new);
             }
         }
+    }
+
+    /// As many as there may be open Prepares, since all the cluster's lanes read a popular wallet. A read
+    /// that is turned away comes again, and then shares its question with no other.
+    #[inline]
+    pub(super) fn waiting_reads_max(&self) -> usize {
+        4 * self.lane.turn.config.limits.requests
     }
 
     /// A lease keeps successors from stamping below it, but not from deciding there: they finish our

@@ -6,9 +6,8 @@
 use meridian_links::Sent;
 use meridian_model::{Endpoint, Few, GroupId};
 use meridian_protocol::ports::Serial;
-use meridian_protocol::timing;
 use meridian_protocol::wire::{AttemptId, Prepare, PrepareHead};
-use meridian_time::{Monotonic, Timestamp};
+use meridian_time::{Monotonic, Span, Timestamp};
 use rustc_hash::FxHashMap;
 
 use super::escrow::Place;
@@ -62,7 +61,7 @@ pub struct RemoteAttempts {
     pub unprepared: FxHashMap<AttemptId, Unprepared>,
     /// For each owner, a serial that none of its attempts here is above, unless the ledger has it too.
     newest: FxHashMap<GroupId, Serial>,
-    /// Those below this have been in the ledger for [`timing::YOUNG`], or up to twice that.
+    /// Those below this have been in the ledger for as long as [`Self::old`] was told, or up to twice that.
     old_below: PrepareNumber,
     /// The number of the ledger's next Prepare, a while ago.
     mark: (Monotonic, PrepareNumber),
@@ -173,9 +172,10 @@ impl RemoteAttempts {
     pub fn old(
         &mut self,
         now: Monotonic,
+        age: Span,
         next_in_ledger: PrepareNumber,
     ) -> impl Iterator<Item = (PrepareNumber, &mut RemoteAttempt)> {
-        if now - self.mark.0 >= timing::YOUNG {
+        if now - self.mark.0 >= age {
             self.old_below = std::mem::replace(&mut self.mark, (now, next_in_ledger)).1;
         }
         self.proposed.iter_mut().take_while(|it| it.0 < self.old_below)

@@ -238,10 +238,10 @@ impl<B: Book> Leader<'_, B> {
         after: Timestamp,
         answer: Answer,
     ) {
-        let unconfirmed = &mut self.leadership.unconfirmed;
+        let (most, unconfirmed) = (self.waiting_reads_max(), &mut self.leadership.unconfirmed);
         if round <= unconfirmed.confirmed {
             self.answer(caller, after, answer);
-        } else if unconfirmed.len >= self.lane.turn.config.limits.requests {
+        } else if unconfirmed.len >= most {
             self.answer(caller, after, Answer::Again);
         } else {
             unconfirmed.len += 1;
