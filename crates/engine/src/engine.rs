@@ -217,12 +217,16 @@ impl<D: Disk> Engine<D> {
         self.lane.peers.health.sickness.is_some()
     }
 
-    /// Whether callers had better ask another node: the lane is cut off, or it has given up its leads because it is
-    /// sick or some peer does not know it.
-    pub fn is_best_avoided(&self) -> bool {
-        self.lane.peers.health.is_cut_off
-            || (self.is_sick() || self.lane.replication.is_unknown_to_a_peer(&self.lane.turn))
-                && !self.groups.leads_any()
+    pub fn standing(&self) -> Standing {
+        if self.lane.peers.health.is_cut_off {
+            Standing::CutOff
+        } else if self.groups.leads_any() {
+            Standing::Leading
+        } else if self.is_sick() || self.lane.replication.is_unknown_to_a_peer(&self.lane.turn) {
+            Standing::Unfit
+        } else {
+            Standing::Following
+        }
     }
 
     /// Until this many more requests have come, a driver need not wake the lane for them: they would

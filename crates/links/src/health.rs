@@ -256,6 +256,8 @@ pub struct Health {
     is_overloaded: bool,
     pub has_lent: bool,
     load_when_late: u8,
+    /// The most of a core that it has lately had, without its waits for one. It halves in about 3 s, so a stall does not hide it.
+    work: Percent,
     sick_until: Option<Monotonic>,
     probation: Span,
     /// By node: until when to go by its word that a lane there is sick.
@@ -305,17 +307,16 @@ impl Health {
     }
 
     /// The same for a peer in another region, `distance` away. That handover stops the group for several round trips,
-    /// and after the loss of a region there is only one peer to take them all. So mild lateness moves nothing, unless
-    /// the lane is full and the peer is not. Groups then go one by one, and none that `is_new` to this lane.
+    /// and after the loss of a region there is only one peer to take them all. So that peer must do better than this lane
+    /// even with its load doubled, and a lane that gets much done is not starved, and would only pass its load on.
+    /// Mild lateness moves nothing unless the lane is full. Groups then go one by one, and none that `is_new` to this lane.
     pub fn would_lend_afar(&self, peer: HealthReport, distance: Span, is_new: bool) -> bool {
         let [own, theirs] = [self.health_report, peer].map(|it| Percent::from(it.load));
-        if Span::from(self.health_report.sick_by) > distance {
-            return theirs < FULL || self.finds_room_at(peer);
-        }
-        (own >= FULL || self.is_sick_by_load())
-            && self.finds_room_at(peer)
-            && !self.has_lent
-            && !is_new
+        let is_full = own >= FULL || self.is_sick_by_load();
+        2 * theirs < own.max(FULL)
+            && (self.work <= BUSY || self.is_sick_by_load())
+            && (Span::from(self.health_report.sick_by) > distance
+                || is_full && !self.has_lent && !is_new)
     }
 
     fn is_sick_by_load(&self) -> bool {
@@ -420,6 +421,9 @@ impl Peers {
         health.flat_out = health.flat_out << 1 | u32::from(ticks.flat_out * 2 > ticks.count);
         health.excused = health.excused << 1 | health.flat_out & 1;
         health.health_report.load = (ticks.wanted / ticks.count.max(1)).min(u8::MAX.into()) as u8;
+        let had = 100 - ticks.withheld / ticks.count.max(1);
+        let work = i64::from(health.health_report.load) * had / 100;
+        health.work = (health.work * 15 / 16).max(work as Percent);
         health.turns.rotate_right(1);
         health.turns[0] = wait_for_a_core(ticks.withheld, ticks.count);
         let turns = health.turns.into_iter().chain(health.stood_still);
@@ -581,7 +585,18 @@ fn a_group_goes_to_another_region_only_for_a_gain_and_to_a_peer_with_room() {
         let peer = HealthReport { load: peers_load, ..HealthReport::default() };
         health.would_lend_afar(peer, Span::from_millis(60), is_new)
     };
-    assert!(!lends(20, 80, 30, false) && lends(90, 80, 80, false));
+    assert!(!lends(20, 80, 30, false) && lends(90, 80, 40, false) && !lends(90, 80, 80, false));
     assert!(lends(20, 150, 60, false) && !lends(20, 150, 60, true));
     assert!(!lends(20, 150, 120, false) && !lends(90, 150, 120, false));
+}
+
+#[test]
+fn a_lane_that_gets_much_done_keeps_its_groups_in_their_region() {
+    let lends = |work| {
+        let (mut health, by) = (Health { work, ..Health::default() }, Span::from_millis(180));
+        let found = Sickness { symptom: Symptom::Answers, by, peers: Span::ZERO };
+        health.judge(Some(found), Monotonic::ZERO);
+        health.would_lend_afar(HealthReport::default(), Span::from_millis(60), false)
+    };
+    assert!(lends(15) && !lends(60));
 }

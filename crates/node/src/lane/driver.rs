@@ -93,7 +93,7 @@ impl Work for Driver {
         }
         lane.room_in_batch.store(self.engine.room_in_batch() as isize, SeqCst);
         lane.is_sick.store(self.engine.is_sick(), Relaxed);
-        lane.is_best_avoided.store(self.engine.is_best_avoided(), Relaxed);
+        lane.standing.store(self.engine.standing() as u8, Relaxed);
         lanes.period.set(self.engine.period());
         let caught_up = self.engine.caught_up();
         if std::mem::replace(&mut self.caught_up, caught_up) != caught_up {

@@ -12,10 +12,10 @@ mod payments;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicIsize, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicIsize, AtomicU8, AtomicU64, AtomicUsize};
 use std::time::{Duration, Instant};
 
-use meridian_engine::{CaughtUp, Input, ProvedPast, Status};
+use meridian_engine::{CaughtUp, Input, ProvedPast, Standing, Status};
 use meridian_model::{Endpoint, GroupId, NodeId, Overload, Refusal, Reply, Request, Topology};
 use meridian_store::Book;
 use parking_lot::Mutex;
@@ -55,7 +55,7 @@ struct Lane {
     room_in_batch: AtomicIsize,
     /// As its engine last said.
     is_sick: AtomicBool,
-    is_best_avoided: AtomicBool,
+    standing: AtomicU8,
     /// Absent until the engine has replayed its log.
     report: watch::Sender<Option<Arc<Report>>>,
     proved_past: Mutex<ProvedPast>,
@@ -115,7 +115,8 @@ impl Lanes {
     }
 
     pub fn are_best_avoided(&self) -> bool {
-        self.lanes.iter().any(|lane| lane.is_best_avoided.load(Relaxed))
+        let indexes = self.lanes.iter().map(|lane| usize::from(lane.standing.load(Relaxed)));
+        Standing::is_best_avoided(indexes.map(|it| Standing::ALL[it]))
     }
 
     pub fn have_started(&self) -> bool {

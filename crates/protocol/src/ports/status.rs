@@ -244,3 +244,31 @@ pub struct Note {
     pub term: u64,
     pub what: &'static str,
 }
+
+/// What a lane tells of whether callers should use its node. Among a node's lanes, the last of these decides.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Standing {
+    Following,
+    /// It leads nothing because it is sick, or because some peer does not know it.
+    Unfit,
+    /// Any other node would only pass its groups' requests on to it.
+    Leading,
+    CutOff,
+}
+
+impl Standing {
+    /// In order, so `standing as usize` is each one's index.
+    pub const ALL: [Self; 4] = [Self::Following, Self::Unfit, Self::Leading, Self::CutOff];
+
+    /// Whether callers had better ask another node than the one with these lanes.
+    pub fn is_best_avoided(lanes: impl IntoIterator<Item = Self>) -> bool {
+        matches!(lanes.into_iter().max(), Some(Self::Unfit | Self::CutOff))
+    }
+}
+
+#[test]
+fn a_node_that_still_leads_is_avoided_only_if_it_is_cut_off() {
+    use Standing::*;
+    let nodes = [[Following, Following], [Unfit, Following], [Unfit, Leading], [CutOff, Leading]];
+    assert_eq!(nodes.map(Standing::is_best_avoided), [false, true, false, true]);
+}

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_api::{AnswersBuilder, Transit, pb};
 use meridian_client::{Cause, Event};
-use meridian_engine::RequestTime;
+use meridian_engine::{RequestTime, Standing};
 use meridian_model::{NodeId, NodeInfo, Reply, Request};
 use meridian_node::policy;
 use meridian_time::Span;
@@ -201,7 +201,7 @@ impl World {
 
     fn is_best_avoided(&self, node: NodeId) -> bool {
         let process = self.nodes[usize::from(node)].process.iter();
-        process.flat_map(|it| &it.lanes).any(|lane| lane.engine.is_best_avoided())
+        Standing::is_best_avoided(process.flat_map(|it| &it.lanes).map(|it| it.engine.standing()))
     }
 
     fn send_to_client(&mut self, stream: Stream, event: Event, after: Span) {
