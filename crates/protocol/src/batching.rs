@@ -22,6 +22,9 @@ const PERIOD_PER_CORE: Span = Span::from_millis(5);
 /// counts only under a heavy load, and then as this much.
 const LOAD_MAX: Percent = 150;
 const HEAVY: Percent = 210;
+/// The least period under a heavy load across regions. A batch is split among many more lanes there, and a commit
+/// takes five times as long anyway. It lasts until the load has halved, since it saves a good part of that itself.
+const PERIOD_ACROSS_REGIONS: Period = Period(Span::from_millis(12));
 /// A batch of fewer requests saves less, and is waited for that much less.
 const BATCH_WORTHWHILE: i64 = 24;
 /// A lane that has started a batch of this many expects another.
@@ -107,6 +110,7 @@ impl Period {
 #[derive(Default)]
 pub struct Batching {
     pub period: Period,
+    is_across_regions: bool,
     load: Load,
     now: Monotonic,
     /// True time, as near as the lane can tell. Without a clock, any steady count will do.
@@ -119,6 +123,10 @@ pub struct Batching {
 }
 
 impl Batching {
+    pub fn new(regions: u32) -> Self {
+        Self { is_across_regions: regions > 1, ..Self::default() }
+    }
+
     pub fn begin_turn(
         &mut self,
         now: Monotonic,
@@ -126,7 +134,11 @@ impl Batching {
         load: Load,
     ) {
         let middle = |it: Interval| Span::from_nanos((it.earliest + it.error_bound()).as_nanos());
+        let heavy = if self.period >= PERIOD_ACROSS_REGIONS { HEAVY / 2 } else { HEAVY };
         (self.period, self.load, self.now) = (self.period.next(load), load, now);
+        if self.is_across_regions && load.node > heavy {
+            self.period = self.period.max(PERIOD_ACROSS_REGIONS);
+        }
         self.time = clock.map_or(now - Monotonic::ZERO, middle);
     }
 
@@ -143,7 +155,10 @@ impl Batching {
 
     /// So many requests wait. Returns false if they are to start now after all.
     pub fn requests_wait(&mut self, count: usize) -> bool {
-        let step = self.period.between_batches(self.load);
+        let step = match self.is_across_regions {
+            true => self.period.0,
+            false => self.period.between_batches(self.load),
+        };
         let at = self.start_at.unwrap_or_else(|| self.next(step, Span::ZERO));
         self.start_at = (count < BATCH_FULL).then_some(at);
         self.start_at.is_some()
@@ -259,6 +274,19 @@ mod tests {
             periods[4]
         };
         assert_eq!([55, 170, 230, 170, 35].map(&mut settled), [3_000, 3_000, 6_000, 3_000, 1_500]);
+    }
+
+    #[test]
+    fn across_regions_a_heavy_load_has_a_longer_period_until_it_has_halved() {
+        let micros = |regions| {
+            let batching = &mut Batching::new(regions);
+            [150, 250, 150, 60].map(|node| {
+                turn(batching, 0, Load { node, ..BUSY });
+                batching.period.0.as_micros()
+            })
+        };
+        assert_eq!(micros(1), [3_000, 6_000, 6_000, 3_000]);
+        assert_eq!(micros(3), [3_000, 12_000, 12_000, 3_000]);
     }
 
     #[test]

@@ -59,7 +59,7 @@ impl Turn {
             rollback_evidence: RollbackEvidence::default(),
             tick_at: Monotonic::ZERO,
             is_forked: false,
-            batching: Batching::default(),
+            batching: Batching::new(config.topology.sharding.regions),
             load: Load::default(),
             batch: LogBatch { number: 1, writes: vec![], sync: false },
             effects: vec![],
