@@ -139,15 +139,17 @@ impl Routes {
         self.active.binary_search(&node).is_ok()
     }
 
-    /// Groups and nodes that this client has not heard of are ignored.
-    pub fn learn(&mut self, hints: &pb::RoutesReply) {
-        let nodes = self.nodes();
+    /// Groups and nodes that this client has not heard of are ignored. Returns how many leaders that
+    /// it had been told of have been replaced.
+    pub fn learn(&mut self, hints: &pb::RoutesReply) -> usize {
+        let (nodes, mut replaced) = (self.nodes(), 0);
         for ((&group, &leader), &term) in hints.groups.iter().zip(&hints.leaders).zip(&hints.terms)
         {
             if let Some(known) = self.leaders.get_mut(group as usize)
                 && (leader as usize) < nodes
                 && term >= known.1
             {
+                replaced += usize::from(known.1 > 0 && known.0 != leader as NodeId);
                 *known = (leader as NodeId, term);
             }
         }
@@ -155,6 +157,7 @@ impl Routes {
         let ours = groups.filter(|(group, _)| self.is_local(group.wanted[0]));
         let away = ours.map(|(_, &(leader, _))| if self.is_local(leader) { -1 } else { 1 });
         self.is_region_lost = away.sum::<i32>() > 0;
+        replaced
     }
 
     fn is_local(&self, node: NodeId) -> bool {

@@ -13,10 +13,16 @@ const AFTERMATH: Span = Span::from_secs(2);
 /// A leader that is only busy decides some transfer in this time.
 const STANDSTILL: Span = Span::from_millis(200);
 
+/// If over one in so many groups have new leaders at once, the cluster has lost a good part of its machines.
+const FAILOVER_SHARE: usize = 8;
+
+/// The same as [`AFTERMATH`] for such a loss, which leaves less room for the backlog.
+const FAILOVER_AFTERMATH: Span = Span::from_secs(6);
+
 pub struct Outage {
     /// What began as a fault has by then become the cluster's capacity. An item's deadline.
     length_max: Span,
-    /// The first sign and the last.
+    /// Its first sign, and its end.
     signs: Option<(Monotonic, Monotonic)>,
     /// By group: when a transfer that it owns last had an outcome.
     decided_at: Vec<Monotonic>,
@@ -42,13 +48,34 @@ impl Outage {
 
     /// A node that was in use is gone, or a group stands still.
     pub fn note_sign(&mut self, now: Monotonic) {
-        let going_on = self.signs.filter(|&(_, last)| now - last < AFTERMATH);
-        self.signs = Some((going_on.map_or(now, |(first, _)| first), now));
+        self.last_for(now, AFTERMATH);
+    }
+
+    /// A caller that used no node of a lost region may see no other sign of it.
+    pub fn note_new_leaders(&mut self, now: Monotonic, count: usize) {
+        if count > 1 && count * FAILOVER_SHARE > self.decided_at.len() {
+            self.last_for(now, FAILOVER_AFTERMATH);
+        }
+    }
+
+    fn last_for(&mut self, now: Monotonic, length: Span) {
+        let (first, end) = self.signs.filter(|&(_, end)| now < end).unwrap_or((now, now));
+        self.signs = Some((first, end.max(now + length)));
     }
 
     #[inline]
     pub fn is_on(&self, now: Monotonic) -> bool {
-        self.signs
-            .is_some_and(|(first, last)| now - last < AFTERMATH && now - first < self.length_max)
+        self.signs.is_some_and(|(first, end)| now < end && now - first < self.length_max)
     }
+}
+
+#[test]
+fn many_new_leaders_at_once_are_an_outage_with_a_long_aftermath() {
+    let at = |seconds| Monotonic::ZERO + Span::from_secs(seconds);
+    let mut outage = Outage::new(108, Span::from_secs(10));
+    outage.note_new_leaders(at(1), 6);
+    assert!(!outage.is_on(at(1)));
+    outage.note_new_leaders(at(2), 36);
+    outage.note_sign(at(3));
+    assert_eq!([7, 8].map(|it| outage.is_on(at(it))), [true, false]);
 }

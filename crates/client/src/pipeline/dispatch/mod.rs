@@ -356,7 +356,7 @@ impl<T> Dispatcher<T> {
             Event::Routes(hints) => {
                 self.link(node).is_sick = hints.sick;
                 hints.members.iter().for_each(|members| self.follow(members));
-                self.routes.learn(&hints);
+                self.outage.note_new_leaders(now, self.routes.learn(&hints));
                 self.has_had_routes = true;
             }
             Event::Broke(cause) => self.disconnect(node, cause, wires),
