@@ -61,6 +61,8 @@ pub struct Routes {
     terms: Vec<u64>,
     /// A leader was found since the last sweep.
     pub found: bool,
+    /// How many of those were not merely heard from again, since admission last looked.
+    pub new_leaders: usize,
 }
 
 /// When, and by which route, a question was last sent.
@@ -84,7 +86,7 @@ impl Routes {
         };
         let routes = (0..topology.sharding.groups).map(route).collect();
         let announced = vec![None; topology.sharding.groups as usize];
-        Self { routes, terms: vec![0; announced.len()], announced, found: false }
+        Self { routes, terms: vec![0; announced.len()], announced, found: false, new_leaders: 0 }
     }
 
     pub fn term(&self, group: GroupId) -> u64 {
@@ -109,6 +111,7 @@ impl Routes {
         let route = &mut self.routes[group as usize];
         if route.leader != Some(leader) {
             let version = route.version.wrapping_add(u32::from(route.silent != Some(leader)));
+            self.new_leaders += usize::from(version != route.version);
             *route = Route::to(leader, version);
             self.found = true;
         }

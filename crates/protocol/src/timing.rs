@@ -23,6 +23,9 @@ pub struct Profile {
     /// The latency that admission aims for. It is well above a healthy commit, so that the window
     /// grows whenever there is room, and well below every timeout.
     pub admitted_latency: Span,
+    /// Sweeps pass over a slow request for this long after each look at it. Across regions a busy lane has
+    /// thousands, and to look at them all in every sweep would make them slower still.
+    pub between_looks: Span,
     /// Once a leader's lane is silent, each replica in line stands this long after the one before.
     pub stagger: Span,
     /// A successor waits out the old lease, so a longer one than an election would slow failover.
@@ -36,6 +39,7 @@ impl Profile {
         silence: SILENCE,
         starving: ms(12),
         admitted_latency: ms(40),
+        between_looks: Span::ZERO,
         stagger: ms(25),
         lease: ms(150),
         lease_renewal: ms(90),
@@ -44,7 +48,8 @@ impl Profile {
     pub const ACROSS_REGIONS: Self = Self {
         silence: ms(400),
         starving: ms(300),
-        admitted_latency: ms(250),
+        admitted_latency: ms(400),
+        between_looks: TICK,
         stagger: ELECTION_STAGGER,
         lease: ms(350),
         lease_renewal: ms(230),

@@ -347,13 +347,19 @@ impl Calls {
         self.first_look_at = Monotonic::ZERO;
     }
 
-    pub fn due_by(&mut self, time: Monotonic) -> impl Iterator<Item = &mut Call> {
+    /// Those that are not [watched](Self::watch) are then left alone until `next`.
+    pub fn due_by(&mut self, time: Monotonic, next: Monotonic) -> impl Iterator<Item = &mut Call> {
         if self.first_look_at <= time {
             self.first_look_at = self.look_at.iter().copied().min().unwrap_or(Monotonic::MAX);
         }
-        let look_at = if self.first_look_at <= time { &self.look_at[..] } else { &[] };
+        let look_at = if self.first_look_at <= time { &mut self.look_at[..] } else { &mut [] };
         let slots = self.slots.iter_mut().zip(look_at);
-        slots.filter(move |&(_, &look_at)| look_at <= time).filter_map(|(slot, _)| slot.as_mut())
+        slots.filter(move |(_, look_at)| **look_at <= time).filter_map(move |(slot, look_at)| {
+            if *look_at > Monotonic::ZERO {
+                *look_at = next.max(*look_at);
+            }
+            slot.as_mut()
+        })
     }
 
     /// After a burst, gathers the calls to come at the front, so that sweeps become short again.

@@ -207,7 +207,7 @@ impl Front {
             highest: None,
             stage,
         };
-        let id = self.calls.insert(arrived + timing::YOUNG, call);
+        let id = self.calls.insert(arrived + lane.peers.links.patience(), call);
         lane.turn.counters.hasty += u64::from(is_hasty);
         if let Some(at) = past {
             self.start(lane, id, at);
@@ -564,11 +564,14 @@ impl Front {
         let groups = lane.turn.config.topology.sharding.groups;
         let is_leaderless = |group| group < groups && lane.peers.routes.leader(group).is_none();
         self.admission.expect_backlog(lane.turn.now, is_leaderless);
+        let new_leaders = std::mem::take(&mut lane.peers.routes.new_leaders);
+        self.admission.count_new_leaders(lane.turn.now, new_leaders);
         self.admission
             .sweep(lane.turn.now, |arrival, cause| refuse(lane, arrival.ticket, cause.refusal()));
         let (mut failed, mut moved, mut resent) = (vec![], vec![], 0);
         let concerns_all = is_rerouted || self.has_more_to_resend || lane.order.clock.is_err();
-        for call in self.calls.due_by(if concerns_all { Monotonic::MAX } else { lane.turn.now }) {
+        let time = if concerns_all { Monotonic::MAX } else { lane.turn.now };
+        for call in self.calls.due_by(time, lane.turn.now + lane.turn.profile.between_looks) {
             if let Some(failure) = overdue(lane, call) {
                 failed.push((call.id, failure));
             } else if let Some(oldest) = stale::move_back(lane, call) {

@@ -62,6 +62,8 @@ pub struct Admission<T> {
     swept_at: Monotonic,
     /// Until then its queues are the backlog of an outage.
     excused_until: Monotonic,
+    /// How many groups have had new leaders in quick succession, and when the last did.
+    new_leaders: (usize, Monotonic),
 }
 
 impl<T> Admission<T> {
@@ -79,6 +81,7 @@ impl<T> Admission<T> {
             strain: Span::ZERO,
             swept_at: Monotonic::ZERO,
             excused_until: Monotonic::ZERO,
+            new_leaders: (0, Monotonic::ZERO),
         }
     }
 
@@ -148,6 +151,19 @@ impl<T> Admission<T> {
     pub fn expect_backlog(&mut self, now: Monotonic, is_leaderless: impl Fn(GroupId) -> bool) {
         if self.is_outage_of(is_leaderless) {
             self.excused_until = now + AFTERMATH;
+        }
+    }
+
+    /// A lost region's groups can have new leaders before any queue has formed for the old ones. Its callers'
+    /// backlog comes all the same.
+    pub fn count_new_leaders(&mut self, now: Monotonic, count: usize) {
+        if count == 0 {
+            return;
+        }
+        let (earlier, at) = self.new_leaders;
+        self.new_leaders = (count + if now - at < WAIT_MAX { earlier } else { 0 }, now);
+        if self.new_leaders.0 * OUTAGE_SHARE > self.windows.len() {
+            (self.excused_until, self.new_leaders.0) = (now + AFTERMATH, 0);
         }
     }
 

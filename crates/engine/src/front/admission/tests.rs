@@ -182,3 +182,19 @@ fn nothing_is_refused_for_a_failover() {
     scene.run(2_000, [20; 2]);
     assert_eq!((scene.refused.len(), scene.admission.queued()), (0, 0));
 }
+
+#[test]
+fn a_queue_is_no_overload_just_after_a_third_of_the_groups_have_changed_leader() {
+    let is_overloaded_after = |new_leaders: [usize; 2]| {
+        let at = |millis: i64| Monotonic::ZERO + Span::from_millis(millis);
+        let mut admission = Admission::new(Profile::ACROSS_REGIONS, 1_000, 55, 1);
+        admission.count_new_leaders(at(0), new_leaders[0]);
+        admission.count_new_leaders(at(10), new_leaders[1]);
+        for now in (10..1_500).step_by(10).map(at) {
+            admission.queue(now, 0, Span::ZERO, ());
+            admission.sweep(now, |(), _| {});
+        }
+        admission.is_overloaded()
+    };
+    assert!(is_overloaded_after([9, 0]) && !is_overloaded_after([9, 9]));
+}
