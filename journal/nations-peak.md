@@ -19,6 +19,14 @@ The second rehearsal asks the same nine machines whether the mended code holds t
 
 Nine machines held their share with six lanes. That leaves a question for 18: does the merchant's lane, whose load doubles, then cap the cluster?
 
+That run was swamped, so 18 machines are asked again, at the full rate, with each thread, connection and pause sampled:
+
+5. What stalls the links for 150 to 230 ms: lost packets, congestion control, the host or a long turn?
+6. Is the merchant's lane full at 1,200,000/s? Nine machines cannot carry enough to show it.
+7. Where does a request wait for 4 s after the cut?
+
+Those runs showed limits that bind before any thread is full. The next ask what each remedy gains there: wider windows, longer periods, fewer lanes and fewer handovers.
+
 ## The runs on several machines
 The VMs had 8 cores. Each generator sent 200,000/s from its own region, and those of the lost region could reach both sides. The references ran on a small host with no delay to any region. All this took 41 core-hours.
 
