@@ -173,6 +173,8 @@ def load(args: argparse.Namespace) -> None:
         meridian(*words, "--open-only")
         return
     words += ["--part", f"{args.part}/{args.parts}", "--region", args.part % REGIONS, "--json"]
+    # With many nodes, most of a node's packets would otherwise be its clients' tiny batches.
+    words += ["--linger-ms", 4]
     history = args.dir / f"part{args.part}.packed"
     words += ["--start-at", args.start_at, "--history", history]
     with open(args.dir / f"part{args.part}.json", "w") as report:
