@@ -212,6 +212,7 @@ struct Ticks {
     count: i64,
     flat_out: i64,
     wanted: i64,
+    node: i64,
     withheld: i64,
 }
 
@@ -256,7 +257,7 @@ pub struct Health {
     is_overloaded: bool,
     pub has_lent: bool,
     load_when_late: u8,
-    /// The most of a core that it has lately had, without its waits for one. It halves in about 3 s, so a stall does not hide it.
+    /// The most CPU that the node's lanes have lately had, without their waits for it. It halves in about 3 s, so a stall does not hide it.
     work: Percent,
     sick_until: Option<Monotonic>,
     probation: Span,
@@ -307,16 +308,21 @@ impl Health {
     }
 
     /// The same for a peer in another region, `distance` away. That handover stops the group for several round trips,
-    /// and after the loss of a region there is only one peer to take them all. So that peer must do better than this lane
-    /// even with its load doubled, and a lane that gets much done is not starved, and would only pass its load on.
-    /// Mild lateness moves nothing unless the lane is full. Groups then go one by one, and none that `is_new` to this lane.
+    /// and after the loss of a region there is only one peer to take them all. So mild lateness moves nothing, unless
+    /// the lane is full and the peer is not. Groups then go one by one, and none that `is_new` to this lane.
     pub fn would_lend_afar(&self, peer: HealthReport, distance: Span, is_new: bool) -> bool {
         let [own, theirs] = [self.health_report, peer].map(|it| Percent::from(it.load));
-        let is_full = own >= FULL || self.is_sick_by_load();
-        2 * theirs < own.max(FULL)
-            && (self.work <= BUSY || self.is_sick_by_load())
-            && (Span::from(self.health_report.sick_by) > distance
-                || is_full && !self.has_lent && !is_new)
+        // A lighter load is mostly wake-ups, which the peer has anyway. This one would be added to its own.
+        if self.work > FULL && own < 3 * theirs.max(FULL / 2) && !self.is_sick_by_load() {
+            return false;
+        }
+        if Span::from(self.health_report.sick_by) > distance {
+            return theirs < FULL || self.finds_room_at(peer);
+        }
+        (own >= FULL || self.is_sick_by_load())
+            && self.finds_room_at(peer)
+            && !self.has_lent
+            && !is_new
     }
 
     fn is_sick_by_load(&self) -> bool {
@@ -422,8 +428,8 @@ impl Peers {
         health.excused = health.excused << 1 | health.flat_out & 1;
         health.health_report.load = (ticks.wanted / ticks.count.max(1)).min(u8::MAX.into()) as u8;
         let had = 100 - ticks.withheld / ticks.count.max(1);
-        let work = i64::from(health.health_report.load) * had / 100;
-        health.work = (health.work * 15 / 16).max(work as Percent);
+        let work = ticks.node / ticks.count.max(1) * had / 100;
+        health.work = (health.work - health.work / 16).max(work as Percent);
         health.turns.rotate_right(1);
         health.turns[0] = wait_for_a_core(ticks.withheld, ticks.count);
         let turns = health.turns.into_iter().chain(health.stood_still);
@@ -503,6 +509,7 @@ impl Peers {
         health.ticks.count += 1;
         health.ticks.flat_out += i64::from(turn.load.is_flat_out);
         health.ticks.wanted += i64::from(turn.load.wanted);
+        health.ticks.node += i64::from(turn.load.node);
         health.ticks.withheld += i64::from(turn.load.withheld);
         // It fades, since a disk that is as slow as ours may just have finished a write.
         let faded = Span::from(health.health_report.writes) - timing::TICK;
@@ -585,18 +592,20 @@ fn a_group_goes_to_another_region_only_for_a_gain_and_to_a_peer_with_room() {
         let peer = HealthReport { load: peers_load, ..HealthReport::default() };
         health.would_lend_afar(peer, Span::from_millis(60), is_new)
     };
-    assert!(!lends(20, 80, 30, false) && lends(90, 80, 40, false) && !lends(90, 80, 80, false));
+    assert!(!lends(20, 80, 30, false) && lends(90, 80, 80, false));
     assert!(lends(20, 150, 60, false) && !lends(20, 150, 60, true));
     assert!(!lends(20, 150, 120, false) && !lends(90, 150, 120, false));
 }
 
 #[test]
-fn a_lane_that_gets_much_done_keeps_its_groups_in_their_region() {
-    let lends = |work| {
+fn a_node_that_gets_much_done_lends_to_another_region_only_if_it_is_far_fuller() {
+    let lends = |work, load| {
         let (mut health, by) = (Health { work, ..Health::default() }, Span::from_millis(180));
         let found = Sickness { symptom: Symptom::Answers, by, peers: Span::ZERO };
         health.judge(Some(found), Monotonic::ZERO);
-        health.would_lend_afar(HealthReport::default(), Span::from_millis(60), false)
+        health.health_report.load = load;
+        let peer = HealthReport { load: 60, ..HealthReport::default() };
+        health.would_lend_afar(peer, Span::from_millis(60), false)
     };
-    assert!(lends(15) && !lends(60));
+    assert!(lends(70, 120) && !lends(250, 120) && lends(250, 200));
 }
