@@ -41,6 +41,9 @@ pub struct Args {
     /// The archive is encrypted with the 64 hexadecimal digits in this file. All nodes need the same.
     #[arg(long, env = "MERIDIAN_ARCHIVE_KEY_FILE", value_name = "FILE", requires = "archive")]
     archive_key_file: Option<PathBuf>,
+    /// Have the console show how far the backup at this URL is behind. The node only lists it, and needs no key.
+    #[arg(long, env = "MERIDIAN_SHOW_BACKUP", value_name = "URL")]
+    show_backup: Option<String>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -62,15 +65,17 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         filter_bytes: u64::from(args.filter_mib) << 20,
     };
     let key = KeyArg { key_file: args.archive_key_file }.read()?;
-    let location =
-        args.archive.map(|url| Location::parse_unseen(&url, |it| std::env::var(it).ok()));
-    let location = location.transpose().map_err(|error| Usage(error.to_string()))?;
+    let locate = |url: Option<String>| {
+        let location = url.map(|url| Location::parse_unseen(&url, |it| std::env::var(it).ok()));
+        location.transpose().map_err(|error| Usage(error.to_string()))
+    };
+    let (location, backup) = (locate(args.archive)?, locate(args.show_backup)?);
     let age = args.archive_after.map(Into::into);
     let archive = location.map(|location| ArchiveOptions { location, key, age });
     crate::heap::warm_up(cluster.node(&args.name)?.1.lanes);
     crate::heap::watch_growth()?;
     LogOutput::start_queue()?;
-    let Err(error) = meridian_node::run(cluster, &args.name, options, archive);
+    let Err(error) = meridian_node::run(cluster, &args.name, options, archive, backup);
     LogOutput::drain();
     Err(error)
 }

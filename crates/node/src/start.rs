@@ -8,6 +8,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use arc_swap::ArcSwap;
 use bytes::Bytes;
+use meridian_backup::Location;
 use meridian_cluster::{Address, ClusterFile};
 use meridian_engine::{Config, Engine, Limits, Stored};
 use meridian_model::{Endpoint, GroupId, Topology, limits};
@@ -53,12 +54,13 @@ pub fn create(cluster: &ClusterFile, name: &str) -> anyhow::Result<()> {
     Ok(cluster.remember_in(&folder)?)
 }
 
-/// Returns only if the node cannot start.
+/// Returns only if the node cannot start. `backup` is for the console to show.
 pub fn run(
     cluster: ClusterFile,
     name: &str,
     options: Options,
     archive: Option<ArchiveOptions>,
+    backup: Option<Location>,
 ) -> anyhow::Result<Infallible> {
     let descriptors = raise_file_limit();
     let (id, entry) = cluster.node(name)?;
@@ -155,7 +157,7 @@ pub fn run(
     node.expire_tokens();
     service::start(&node, api)?;
     let _context = side.enter();
-    tokio::spawn(observe::http::listen(node.clone(), port::adopt(http)?));
+    tokio::spawn(observe::http::listen(node.clone(), port::adopt(http)?, backup));
     tokio::spawn(node.clone().keep_expiring_tokens());
     let follower = node.clone();
     std::thread::Builder::new().name("keys".into()).spawn(move || follower.follow_keys())?;

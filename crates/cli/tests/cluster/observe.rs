@@ -135,6 +135,20 @@ fn the_console_shows_a_lying_master_and_a_dead_node() {
 }
 
 #[test]
+fn the_console_shows_whether_there_is_a_backup() {
+    let mut cluster = Cluster::create(&crate::harness::small());
+    let place = cluster.folder().join("backup");
+    cluster.fleet.node_flags = vec![format!("--show-backup={}", place.display())];
+    cluster.fleet.up().unwrap();
+    let bearer = ["--oauth2-bearer", &token(&cluster, Role::Auditor)];
+    let overview = || curl(&cluster, "https", "/overview.json", &bearer).1;
+    once_it_shows(&["there is no complete backup"], overview);
+    cluster.open(2, 5);
+    cluster.run(&format!("backup --to {}", place.display())).succeeds();
+    once_it_shows(&["behind_us"], overview);
+}
+
+#[test]
 fn systemd_never_gives_up_restarting_a_part() {
     let files = std::path::Path::new(ALERTS).parent().unwrap().read_dir().unwrap();
     let paths = files.map(|file| file.unwrap().path());

@@ -16,6 +16,7 @@ use hyper::body::Incoming;
 use hyper::header::{self, HeaderValue};
 use hyper::{Method, Request, StatusCode};
 use hyper_util::rt::{TokioIo, TokioTimer};
+use meridian_backup::Location;
 use tokio::net::TcpListener;
 
 use super::console::{self, Console};
@@ -36,9 +37,9 @@ struct Site {
     console: Console,
 }
 
-pub async fn listen(node: Arc<Node>, listener: TcpListener) {
+pub async fn listen(node: Arc<Node>, listener: TcpListener, backup: Option<Location>) {
     let port = node.ports.http.clone();
-    let site = Arc::new(Site { node, console: Console::default() });
+    let site = Arc::new(Site { node, console: Console::new(backup) });
     let serve = move |socket, accepted: Accepted| {
         let site = site.clone();
         async move {

@@ -122,6 +122,8 @@ function drawFigures(overview, rates) {
     ["transfer p99", time(rates?.transferP99)], ["read p99", time(rates?.readP99)],
     ["of a transfer is commit-wait", share], ["largest error bound", bounds.length ? time(Math.max(...bounds)) : "–"],
   ];
+  const { backup } = overview;
+  if (backup) figures.push(backup.trouble ? [backup.trouble, "backup fails"] : ["that the backup is behind", time(backup.behind_us)]);
   show("figures", figures.map(([label, value]) => html("div", { class: "figure" }, html("b", {}, value), html("span", { class: "note" }, label))));
 }
 

@@ -3,11 +3,14 @@
 //! Any node serves it. It asks the others for their status only while a browser is looking, and
 //! sends running totals: the page keeps the history and works out the rates.
 
+mod backup;
+
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::future::join_all;
 use meridian_api::pb::{self, group_status::Role};
+use meridian_backup::Location;
 use meridian_client::Client;
 use meridian_cluster::ClusterFile;
 use meridian_model::{NodeId, Topology};
@@ -18,6 +21,7 @@ use tokio::sync::Mutex;
 
 use crate::Node;
 use crate::lane::BOUNDS_MICROS;
+use backup::BackupWatch;
 
 pub const PAGE: &str = include_str!("index.html");
 pub const STYLE: &str = include_str!("console.css");
@@ -28,8 +32,10 @@ const FRESH: Duration = Duration::from_millis(500);
 /// A node that takes longer is shown as not answering.
 const PATIENCE: Duration = Duration::from_millis(900);
 
-#[derive(Default)]
-pub struct Console(Mutex<Option<Watch>>);
+pub struct Console {
+    watch: Mutex<Option<Watch>>,
+    backup: Option<BackupWatch>,
+}
 
 struct Watch {
     cluster: ClusterFile,
@@ -53,9 +59,13 @@ enum Health {
 }
 
 impl Console {
+    pub fn new(backup: Option<Location>) -> Self {
+        Self { watch: Mutex::default(), backup: backup.map(BackupWatch::new) }
+    }
+
     pub async fn overview(&self, node: &Node) -> anyhow::Result<Bytes> {
         let cluster = node.cluster.load_full();
-        let mut watch = self.0.lock().await;
+        let mut watch = self.watch.lock().await;
         let watch = match &mut *watch {
             Some(watch) if watch.cluster == *cluster => watch,
             stale => stale.insert(Watch::new(&cluster, node.id)?),
@@ -63,7 +73,9 @@ impl Console {
         if let Some((_, overview)) = watch.last.as_ref().filter(|(at, _)| at.elapsed() < FRESH) {
             return Ok(overview.clone());
         }
-        let overview = Bytes::from(watch.overview(node.id).await.to_string());
+        let (mut overview, now) = (watch.overview(node.id).await, node.lanes.proved_past().time);
+        overview["backup"] = self.backup.as_ref().map(|it| it.view(&cluster.id, now)).into();
+        let overview = Bytes::from(overview.to_string());
         watch.last = Some((Instant::now(), overview.clone()));
         Ok(overview)
     }
