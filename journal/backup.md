@@ -86,5 +86,5 @@ Its restores, and the runs below, are from `f3e40a8c`.
 - After years, replay will take too long. Archived runs would let a restore of the same layout start from them.
 - The search for half-applied transfers reads every posting. The groups already know most of them, from reconciling.
 - A restore on real hosts cannot compare the whole fingerprint unless a node has every group.
-- No metric or console panel shows the backup's age. `backup status --max-age` is the probe.
+- No metric shows the backup's age, and the console only with `--show-backup`. `backup status --max-age` is the probe.
 - The simulator does not found groups on restored books. Only the tests on real processes do.

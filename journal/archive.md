@@ -1,0 +1,60 @@
+# The archive
+
+## The problem
+
+At 120,000 transfers a second each replica grew by 293 TB a year, and nothing could leave its disk. Issue 41 asks that old history move to an object store with no change of answers, that a rebuilt replica not copy it,
+and that a failing store hold up only the requests that need it.
+
+Runs never change, and each block's checksum is in the pointer to it. So reading a run by ranges from elsewhere is easy. The work was in what must stay, and in who may wait.
+
+## What stays on the disk
+
+These options were weighed on paper. Only the chosen ones were built.
+
+| option | outcome |
+|---|---|
+| Nothing but the object's name | No. A start adds up every run's openings and totals, so a node could not start while the store is down. |
+| Each run's own openings and totals | No. With many wallets most postings are their wallet's only one in a run, so roughly a tenth of the bytes would stay. |
+| **One base a book, with the openings, totals and tallies of all archived runs** | Chosen. It is written again for each run that leaves, and grows with wallets and holds, not with plain transfers. |
+| The identities always stay | No: about 10 of a transfer's 85 bytes, so ten disks of history would fill the disk. |
+| The identities always leave | No: with random ids every new transfer would need the store. |
+| **They leave if the run shows that ids rise** | Chosen. The evidence is that its last eighth of ids lies in the upper half of its range, or that the book's newest run lies wholly above it. |
+
+The base and the stubs are ordinary runs with the levels 255 and 254. So the manifest, the copy protocol, the scrubber and quarantine did not change, and a rebuilt replica gets only the small files.
+
+**A past balance** is the present one less the later postings, which would take three fetches in every later run. So the base's totals are uploaded with each run, and all later stubs together cost a difference of two totals.
+
+**Each replica uploads its own runs,** under random names. One copy for all would save two thirds of the store, but replicas cut their runs at different points, so it needs a protocol. Names made from the content were rejected too:
+a replica that was copied from another could then write over a verified object with a faulty put. The price is that a crash during an upload leaves an object that nothing names.
+
+## Who may wait
+
+A lane used to wait for the disk if paging had missed something. For the object store that would stop payments. Now only the `store-fetch` threads may wait.
+Any other read that misses the cache fails, starts the fetch, and is answered "again". That also covers the reads after a write-off, which are never paged in.
+
+A bad object is no damage to the replica. If it were, one bad bucket would put every replica in quarantine at once.
+
+The engine has to tell a wait for the archive from a wait for the disk. Otherwise a slow store would fill the queue of reads that new transfers share, and make the node look sick. So `PagingIn` has four states where it had two.
+
+## What went wrong
+
+- **Audits that waited for a paused MinIO stopped the feed for 5.9 s.** I had freed every queue in the engine, and overlooked the node's limit of 18 pages under way for all auditors. With an archive, a page now gives up its place after 100 ms.
+  The longest gap was then 0.58 s. Each is one run, at 20,000/s on a crowded host. Small past reads keep their places, since that limit is what protects the lanes.
+- **An audit of 200,000 archived wallets took 2.4 to 5 s, against 0.2 s from memory.** Paging covered 4,096 wallets of a page, the lane went further, and each miss cost a backoff. Each wallet also parsed a row of totals anew. Both are mended; they were not timed apart.
+- **After a write-off, listing a wallet's legs would have fetched one decision for each nameless posting,** a tick apart. Those are the wallet's own transfers, which the list never wants, so `Book::positions` passes over them. Found by reading.
+- **Five of the first 1,200 seeds failed, by the simulator's fault.** A seed with a machine's snapshot is played twice. The first play ran on after the shared bucket had been emptied for the second, so the two differed.
+
+## How it was checked
+
+One seed in twelve runs a second cluster whose history leaves after 0.1 to 20 s. Its store hangs, is down, fails after a write has taken effect, or lies, amid all the other faults. Each answer of the real store is compared with a model's.
+`tests/disks/archive.rs` shows payments and recent pages within 50 ms beside a hung store, and every node rebuilt while it is down. Another story reconciles a write-off from a lying store. Format 24's recorded cluster gives its old answers from an archive.
+
+A second person attacked it on real processes, with power cuts, spoilt objects, a paused MinIO, rebuilds and a write-off, and found no wrong answer in 2.6M tries. There is no model in `models/`: no message or rule of agreement changed.
+
+## Not done
+
+- Archived objects are not scrubbed, merged or deleted, and a bad one is not mended from another replica's.
+- Nothing checks that all nodes reach the same place with the same key.
+- The tallies of holds and refunds stay, so under `cards` a disk grows, only more slowly.
+- A read's fetches come one after another. Only a folder and MinIO on loopback were tried, so no figure has a real network's delay.
+- Each stub takes a block of the disk, and about 230 bytes in every manifest of its book.
