@@ -2,7 +2,7 @@
 
 mod frames;
 
-use meridian_model::{Endpoint, GroupId, NodeId, Topology, prefetch_all};
+use meridian_model::{Endpoint, GroupId, NodeId, Topology, prefetch_all, prefetch_together};
 use meridian_protocol::batching::Period;
 use meridian_protocol::ports::*;
 use meridian_protocol::wire::{Answer, LedgerMessage, Message, ReplicaId};
@@ -543,7 +543,7 @@ impl<D: Disk> Engine<D> {
                 self.lane.turn.counters.messages += rows as u64;
                 let batch = rest.split_off_mut(..count).expect("they were counted");
                 for step in 0..3 {
-                    batch.iter().for_each(|(_, message)| self.prefetch(message, step));
+                    prefetch_together(|| batch.iter().for_each(|it| self.prefetch(&it.1, step)));
                 }
                 batch.iter_mut().for_each(|(from, message)| self.deliver(*from, message));
             }

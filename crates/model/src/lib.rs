@@ -24,7 +24,8 @@ pub use format::*;
 pub use operation::*;
 pub use plan::*;
 pub use prefetch::{
-    fill_vacant, prefetch, prefetch_all, prefetch_beyond, prefetch_end, prefetch_whole,
+    fill_vacant, prefetch, prefetch_all, prefetch_beyond, prefetch_end, prefetch_together,
+    prefetch_whole,
 };
 pub use request::*;
 pub use settings::*;

@@ -1,8 +1,59 @@
 //! Hints to the processor's cache. They change nothing but speed.
 
+use std::cell::Cell;
+
+const GATHERED_MAX: usize = 256;
+
+/// The addresses that [`prefetch_together`] has yet to ask for.
+struct Gathered {
+    addresses: [Cell<*const u8>; GATHERED_MAX],
+    /// There is no room while nothing gathers.
+    count: Cell<usize>,
+}
+
+thread_local! {
+    static GATHERED: Gathered = const {
+        let addresses = [const { Cell::new(std::ptr::null()) }; _];
+        Gathered { addresses, count: Cell::new(usize::MAX) }
+    };
+}
+
+impl Gathered {
+    #[inline(never)]
+    fn fetch(&self, next: usize) {
+        let gathered = self.addresses.get(..self.count.replace(next)).unwrap_or_default();
+        gathered.iter().for_each(|address| fetch(address.get()));
+    }
+}
+
+/// Puts off each [`prefetch`] of `hints`, and makes them all in one short loop.
+///
+/// A prefetch holds its place in the processor until its page has been looked up, which among millions of wallets
+/// takes as long as the miss itself. Only those within a few hundred instructions of each other overlap.
+#[inline]
+pub fn prefetch_together(hints: impl FnOnce()) {
+    GATHERED.with(|gathered| gathered.count.set(0));
+    hints();
+    GATHERED.with(|gathered| gathered.fetch(usize::MAX));
+}
+
+#[inline(always)]
+fn gather<T>(value: &T, bytes: usize) {
+    let address = std::ptr::from_ref(value).cast::<u8>().wrapping_add(bytes);
+    GATHERED.with(|gathered| {
+        let count = gathered.count.get();
+        let Some(place) = gathered.addresses.get(count) else { return fetch(address) };
+        place.set(address);
+        gathered.count.set(count + 1);
+        if count + 1 == GATHERED_MAX {
+            gathered.fetch(0);
+        }
+    });
+}
+
 #[inline]
 pub fn prefetch<T>(value: &T) {
-    prefetch_beyond(value, 0);
+    gather(value, 0);
 }
 
 /// For a value of several cache lines.
@@ -47,7 +98,11 @@ pub fn prefetch_end<T>(list: &[T]) {
 /// copy that follows it, and a node appends in more places than the processor can keep track of.
 #[inline]
 pub fn prefetch_beyond<T>(value: &T, bytes: usize) {
-    let address = std::ptr::from_ref(value).wrapping_byte_add(bytes);
+    fetch(std::ptr::from_ref(value).cast::<u8>().wrapping_add(bytes));
+}
+
+#[inline(always)]
+fn fetch(address: *const u8) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: every x86-64 has SSE, and a prefetch neither reads nor faults, at any address.
     unsafe {

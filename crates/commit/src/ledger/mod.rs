@@ -26,7 +26,7 @@ mod ring;
 mod tallies;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridian_model::{GroupId, Sharding};
+use meridian_model::{GroupId, Sharding, prefetch_together};
 use meridian_protocol::ports::{Book, Breach, Decision, Serial};
 use meridian_protocol::wire::AttemptId;
 use meridian_time::{Span, Timestamp};
@@ -181,11 +181,13 @@ impl<B: Book> Ledger<B> {
     #[inline(never)]
     fn commit(&mut self, commits: &[(PrepareNumber, Timestamp)]) -> Result<(), Flaw> {
         commits.iter().for_each(|&(prepare, _)| self.state.prepared.prefetch(prepare));
-        for &(prepare, _) in commits {
-            if let Some(Prepared { body, committed: None, .. }) = self.state.prepared.get(prepare) {
-                body.for_each_posting(|posting| self.book.prefetch(posting.slot));
+        prefetch_together(|| {
+            for prepared in commits.iter().filter_map(|it| self.state.prepared.get(it.0)) {
+                if prepared.committed.is_none() {
+                    prepared.body.for_each_posting(|posting| self.book.prefetch(posting.slot));
+                }
             }
-        }
+        });
         for &(prepare, timestamp) in commits {
             self.try_post::<true>(prepare, timestamp)?;
         }
