@@ -180,6 +180,7 @@ fn limits(lanes: u16, log_bytes_max: u64) -> Limits {
     let (lanes, most) = (u64::from(lanes), Limits::default());
     Limits {
         retained_bytes: most.retained_bytes.min(RETAINED_BYTES.min(log_bytes_max / 5 * 4) / lanes),
+        retained_bytes_in_step: most.retained_bytes_in_step / lanes,
         unsaved_bytes: most.unsaved_bytes.min(UNSAVED_BYTES.min(log_bytes_max / 5) / lanes),
         ..most
     }

@@ -460,7 +460,9 @@ impl<D: Disk> Groups<D> {
     /// Every log gives up the same share, so each reaches about equally far back in time.
     fn compact(&mut self, lane: &mut Lane) {
         let bytes: u64 = self.iter().map(|group| group.replica.log().bytes).sum();
-        if bytes > lane.turn.config.limits.retained_bytes {
+        let limits = lane.turn.config.limits;
+        let are_in_step = || self.iter().all(|group| group.replica.are_all_in_step(lane.view()));
+        if bytes > limits.retained_bytes || bytes > limits.retained_bytes_in_step && are_in_step() {
             self.each(|group| {
                 group.compact(lane, group.replica.log().bytes.div_ceil(64));
                 false

@@ -141,6 +141,8 @@ pub struct Limits {
     pub unsaved_bytes: u64,
     /// Log bytes, over all the lane's groups, kept so that a replica can catch up without a copy.
     pub retained_bytes: u64,
+    /// The most of that which is kept while no replica is absent or behind. It must last until one is missed.
+    pub retained_bytes_in_step: u64,
     /// The wallets that the whole node has memory for. Leaders open no more than any replica has.
     pub wallets: u64,
     /// A member that is silent for longer is dropped, and so is one that is due for a stand-in.
@@ -161,6 +163,7 @@ impl Default for Limits {
             requests: crate::sizes::REQUESTS_MAX,
             unsaved_bytes: 128 << 20,
             retained_bytes: 1 << 30,
+            retained_bytes_in_step: 256 << 20,
             wallets: u64::MAX,
             drop_after: Span::from_secs(20),
             heal_after: Some(Span::from_secs(300)),

@@ -10,6 +10,7 @@
 
 use meridian_model::{GroupPlacement, NodeId};
 use meridian_protocol::ports::Safeguard;
+use meridian_protocol::timing;
 use meridian_protocol::wire::{
     Cutoff, LogEnd, Members, ReplicaId, ReplicaMessage, Report, StandIn,
 };
@@ -163,6 +164,20 @@ impl Replica {
                 || p.state == ProgressState::Replicate && p.matched + LAG_MAX >= committed
         };
         self.is_live(lane, replica) && self.raft.raft.prs().get(replica.0).is_some_and(keeps_up)
+    }
+
+    /// Whether no replica seems to need old entries. A follower, which may lead next, goes by what its peers say
+    /// of themselves. A wrong guess costs a copy.
+    pub fn are_all_in_step(&self, lane: View) -> bool {
+        let is_fit = |peer| lane.peers.links.fitness(peer, lane.turn.now).1 >= timing::STEADY;
+        let is_in_step = |it: ReplicaId| match self.leads() {
+            true => self.is_caught_up(lane, it),
+            false => lane.turn.endpoint(it.node(), self.group).is_some_and(is_fit),
+        };
+        self.has_rejoined()
+            && self.missing_nodes(lane).next().is_none()
+            && self.members.all().all(|it| self.members.voters.contains(&it))
+            && self.members.all().filter(|&it| it != self.id).all(is_in_step)
     }
 
     /// The next step towards the wanted placement, if there is one and it can be taken now.

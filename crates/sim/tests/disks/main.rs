@@ -3,6 +3,7 @@
 mod archive;
 mod damage;
 mod divergence;
+mod retention;
 mod sick_disk;
 mod slow_copies;
 mod slow_disks;

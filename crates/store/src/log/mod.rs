@@ -40,6 +40,9 @@ use writer::Tail;
 pub use writer::{Persisted, Writer};
 
 const FILE_BYTES_MAX: u64 = 64 << 20;
+/// The files grow beyond this only as far as the groups hold entries. A short log needs few zeros and is soon read
+/// at a start, and a disk with a write cache takes the same blocks again more quickly than new ones.
+const USUAL_BYTES_MAX: u64 = 512 << 20;
 
 #[derive(Clone, Copy, Default)]
 pub struct LogSize {
@@ -74,7 +77,7 @@ pub struct LogFiles {
     forgotten: Mutex<Option<(FileNumber, u32)>>,
     /// The writes to the newest file, if it began empty.
     growing_writes: AtomicU32,
-    wanted_bytes: u64,
+    usual_bytes: u64,
     /// A file is left once it has this much.
     file_bytes: u64,
     counters: Arc<Counters>,
@@ -94,7 +97,7 @@ impl LogFiles {
             condemned_below: AtomicU32::new(0),
             forgotten: Mutex::default(),
             growing_writes: AtomicU32::new(0),
-            wanted_bytes: size.wanted_bytes,
+            usual_bytes: size.wanted_bytes.min(USUAL_BYTES_MAX),
             file_bytes: (size.wanted_bytes / 8)
                 .max(size.file_bytes_min)
                 .clamp(PAGE_BYTES as u64, FILE_BYTES_MAX),

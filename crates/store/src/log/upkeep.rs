@@ -130,11 +130,11 @@ impl LogFiles {
         }
     }
 
-    /// Groups that cannot save their books hold more than they should, and carrying that around
+    /// Groups hold more while a replica is behind or they cannot save their books, and carrying that around
     /// would gain nothing. So the log may always be half as large again as what is held.
     pub(super) fn excess_files(&self) -> u64 {
         let index = self.index.lock();
-        let allowed = self.wanted_bytes.max(index.live_bytes() * 3 / 2).div_ceil(self.file_bytes);
+        let allowed = self.usual_bytes.max(index.live_bytes() * 3 / 2).div_ceil(self.file_bytes);
         (index.files.len() as u64).saturating_sub(allowed.max(1))
     }
 
