@@ -141,6 +141,11 @@ impl Batching {
         is_due || self.start_at.is_none() && (is_idle || self.period.0 == Span::ZERO)
     }
 
+    #[inline]
+    pub fn starts_twice_a_period(&self) -> bool {
+        self.period.between_batches(self.load) < self.period.0
+    }
+
     /// So many requests wait. Returns false if they are to start now after all.
     pub fn requests_wait(&mut self, count: usize) -> bool {
         let step = self.period.between_batches(self.load);

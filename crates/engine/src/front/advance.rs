@@ -13,9 +13,9 @@ use crate::lane::Lane;
 /// A commit counts as taking at most this many times the lane's linger. It is the spread of one
 /// batch's stamps that must be cleared, and a failure does not widen that.
 const LINGERS_MAX: i64 = 10;
-/// Across regions every commit is longer than that. A stamp over a period ahead would be above the reads of the next
-/// batch too, and those of a busy wallet would all have to move up to it.
-const LINGERS_ACROSS_REGIONS: i64 = 3;
+/// Across regions, and under a heavy load, every commit spans several batches. A stamp far ahead would be above the
+/// reads of the next batch too, and those of a busy wallet would all have to move up to it.
+const LINGERS_IF_BATCHES_OVERLAP: i64 = 3;
 /// In commits.
 const MEMORY: i64 = 256;
 
@@ -27,8 +27,9 @@ pub struct Advance {
 impl Advance {
     #[inline]
     pub fn commit_took(&mut self, lane: &Lane, took: Span) {
-        let regions = lane.turn.config.topology.sharding.regions;
-        let lingers = if regions > 1 { LINGERS_ACROSS_REGIONS } else { LINGERS_MAX };
+        let batches_overlap = lane.turn.config.topology.sharding.regions > 1
+            || lane.turn.batching.starts_twice_a_period();
+        let lingers = if batches_overlap { LINGERS_IF_BATCHES_OVERLAP } else { LINGERS_MAX };
         let (old, new) = (self.commit, took.min(lane.turn.batching.period.linger() * lingers));
         self.commit = Span::from_nanos(old.as_nanos() + (new.as_nanos() - old.as_nanos()) / MEMORY);
     }
