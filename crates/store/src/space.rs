@@ -1,7 +1,7 @@
 //! Keeps the disk from filling, since a write that fails ends the node.
 //!
 //! The *floor* is room for the writes that cannot be put off: a checkpoint of all that is unsaved, and the
-//! log's next files. The *reserve* is twice that, and whatever the log has yet to grow by. A node that is
+//! log's next files. The *reserve* is twice that, and whatever the log may yet grow by. A node that is
 //! down to its reserve can serve reads for ever, because they write only to the log, which is recycled.
 
 use std::path::Path;
