@@ -34,8 +34,10 @@ use crate::stats::Counters;
 const UNION_DEBT_DIVISOR: u64 = 8;
 const UNION_DEBT_MIN: u64 = 256;
 const UNION_BYTES_PER_DECISION: u64 = 3;
-/// A checkpoint or a merge is spread over this part of the time until the next is due.
-const PERIOD_DIVISOR: u32 = 4;
+/// A checkpoint is spread over this part of the time until the next is due.
+const SAVING_DIVISOR: u32 = 4;
+/// The same for a merge. Slower ones are more even, but leave more runs for each new transfer to ask.
+const MERGING_DIVISOR: u32 = 2;
 /// Well below the time from which the engine takes a checkpoint for a sign of a slow disk.
 const SAVING_MAX: Duration = Duration::from_millis(250);
 
@@ -261,7 +263,7 @@ impl Shelf {
         let period = now.saturating_sub(std::mem::replace(&mut self.frozen_at.lock(), now));
         let workers = &self.services.background.checkpoints;
         let booking =
-            workers.budget.book(memtable.packed_bytes(), SAVING_MAX.min(period / PERIOD_DIVISOR));
+            workers.budget.book(memtable.packed_bytes(), SAVING_MAX.min(period / SAVING_DIVISOR));
         workers.run(move || shelf.finish(shelf.save_now(&memtable, state, booking)));
     }
 
@@ -341,7 +343,7 @@ impl Shelf {
             let workers =
                 if merge.is_long() { &background.long_merges } else { &background.short_merges };
             let shelf = self.clone();
-            let booking = workers.budget.book(merge.bytes(), merge.period() / PERIOD_DIVISOR);
+            let booking = workers.budget.book(merge.bytes(), merge.period() / MERGING_DIVISOR);
             workers.run(move || {
                 let Some(merged) =
                     shelf.services.if_room_for(merge.bytes(), || merge.write(booking))
