@@ -570,7 +570,7 @@ fn middle<T: Copy + Ord>(mut all: Vec<T>, is_upper: bool) -> Option<T> {
     all.get((all.len() + usize::from(is_upper)).checked_sub(1)? / 2).copied()
 }
 
-/// Seed 77157: two idle nodes on one core, whose ticks fall together.
+/// Two idle nodes on one core, whose ticks fall together.
 #[test]
 fn an_idle_neighbour_does_not_keep_a_lane_sick() {
     let (mut health, ms) = (Health::default(), Span::from_millis);

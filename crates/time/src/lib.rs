@@ -210,7 +210,7 @@ pub enum ClockRefusal {
     TooUncertain { bound: Span },
     #[error("the clock must go on for {by} more, to pass a time that has already been used")]
     Behind { by: Span },
-    #[error("too few other machines have borne out the clock since it started or stepped")]
+    #[error("too few other machines have agreed with the clock since it started or stepped")]
     NotJoined,
 }
 
