@@ -77,6 +77,7 @@ Every reviewer or outsider that an entry mentions was a language model that had 
 - [third-clock](third-clock.md): two frozen machines misordered a transfer.
 - [seen](seen.md): a caller keeps its own order against any number of wrong clocks.
 - [clock-beside-a-dead-node](clock-beside-a-dead-node.md): the id of the references' line, and excluding a silent machine under stock servers.
+- [served-line](served-line.md): a node on an old disk learns its time line's id from a peer.
 
 **Replication and recovery**
 - [crash-vectors](crash-vectors.md): eight ways to lose confirmed money in a restart or a move, and the one design that ended them.
@@ -107,6 +108,7 @@ Every reviewer or outsider that an entry mentions was a language model that had 
 - [sick-disk](sick-disk.md): committing on any two disks, what else had waited for the third, and a status that said all was well.
 - [disks-that-fill](disks-that-fill.md): all nodes exited together when their disks were full.
 - [backup](backup.md): why a backup copies events and not files, and the bugs that its seeds found.
+- [archive](archive.md): moving old runs to an object store, and what must stay on the disk.
 
 **The node**
 - [engine-in-parts](engine-in-parts.md): the engine as six crates, and what each may borrow of a lane.

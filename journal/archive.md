@@ -2,7 +2,7 @@
 
 ## The problem
 
-At 120,000 transfers a second each replica grew by 293 TB a year, and nothing could leave its disk. Issue 41 asks that old history move to an object store with no change of answers, that a rebuilt replica not copy it,
+At 120,000 transfers a second each replica grew by 293 TB a year, and nothing could leave its disk. The aims are that old history move to an object store with no change of answers, that a rebuilt replica not copy it,
 and that a failing store hold up only the requests that need it.
 
 Runs never change, and each block's checksum is in the pointer to it. So reading a run by ranges from elsewhere is easy. The work was in what must stay, and in who may wait.

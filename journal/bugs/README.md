@@ -319,3 +319,4 @@ For the rules as they stand, see [api.md](../../docs/api.md#limits).
 - [audit-met-new-waits](audit-met-new-waits.md): two steps of the audit did not allow for new waits.
 - [pages-from-a-starved-node](pages-from-a-starved-node.md) †: a seed's own client kept asking a starved node.
 - [check-and-a-deposed-leader](check-and-a-deposed-leader.md) †: the check of write-offs objected to a deposed leader.
+- [chaos-struck-during-a-drop](chaos-struck-during-a-drop.md): `chaos` killed one of two voters.
