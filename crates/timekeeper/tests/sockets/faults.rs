@@ -148,10 +148,15 @@ fn junk_on_the_wire_is_counted_and_changes_nothing() {
         front.send_to(&answer, client).unwrap();
         front.send_to(&answer, client).unwrap();
 
-        assert!(checked(&clock, &local.line).is_none_or(|(_, true_time)| true_time));
+        let reading = checked(&clock, &local.line);
+        assert!(reading.is_none_or(|(_, true_time)| true_time));
         let (ours, its) = (clock.diagnostics().dropped, master.dropped());
         let counts = [ours, its].map(|it| [it.short, it.malformed, it.wrong_key, it.unsolicited]);
-        counts.as_flattened().iter().all(|count| *count >= 10) && ours.replayed >= 10
+        // No answer is passed on after this, and those so far may all have been too late.
+        let is_synchronised = reading.is_some_and(|(now, _)| now.width() < Span::from_millis(10));
+        is_synchronised
+            && counts.as_flattened().iter().all(|count| *count >= 10)
+            && ours.replayed >= 10
     });
     stays_true(&clock, &local.line, Duration::ZERO);
     assert_eq!(clock.diagnostics().resyncs, 0);
