@@ -332,8 +332,9 @@ impl Fleet {
     /// Until it is restarted, the node cannot write past the start of any file. Room is left for it
     /// to say so in its log.
     pub fn fill_disk(&self, name: &str) -> Result<()> {
-        let room = self.log_path(name).metadata()?.len() + 4096;
-        Ok(self.live_process(name)?.limit_file_size(room)?)
+        // The search can take seconds on a busy host, and the log grows meanwhile.
+        let process = self.live_process(name)?;
+        Ok(process.limit_file_size(self.log_path(name).metadata()?.len() + 4096)?)
     }
 
     fn end(&mut self, processes: Vec<Process>, grace: Duration) -> Result<()> {
