@@ -103,6 +103,7 @@ Every reviewer or outsider that an entry mentions was a language model that had 
 - [aged-ledger](aged-ledger.md): one read for a new id, off the lane, when the filters are far beyond memory.
 - [fewer-bytes](fewer-bytes.md): every byte of a transfer on disk, an id that was kept twice, and books that all merged at once.
 - [bulk-budget](bulk-budget.md): the bad seconds of a long run, and pacing checkpoints, merges and zeros.
+- [sustained-rate](sustained-rate.md): the slow spells of a long run, and a log that is short while all replicas are in step.
 - [resumable-copies](resumable-copies.md): a rebuild that never ended, and how fast a copy must be to outrun the merges.
 - [damage](damage.md): why a flipped bit costs one replica and not a node, and a label that was never synced.
 - [sick-disk](sick-disk.md): committing on any two disks, what else had waited for the third, and a status that said all was well.

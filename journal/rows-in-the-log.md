@@ -93,7 +93,7 @@ All the runs above end before the first merges. `e53173a8` then ran `peak` at 75
 | 3 | 13.6M | 24 | 16.8 | 129 | 43 to 56, 76 to 93, 111 on |
 
 In the two quieter runs most of the first 17 s had a p99 of 18 to 21 ms, and the time between spells 22 to 45. A core-second confirmed 39,000, against 50,000 in short runs with 8M wallets.
-The spells came in the quietest run too, and at like times in two runs. **We suspect that all books merge at once, but did not trace it.** That is the first thing to do next.
+The spells came in the quietest run too, and at like times in two runs. **We suspect that all books merge at once, but did not trace it.** [It was the disk](sustained-rate.md).
 A run took 190 to 198 s in all. So a short time limit may be why earlier runs at 1,200,000/s gave no report. Every run here gave one.
 
 `hot-credit` at 1,000,000/s for 20 s missed nothing, but had a p99 of 46, 33 and 44 ms, where runs of 3 s had about 20.
