@@ -27,6 +27,8 @@ That run was swamped, so 18 machines are asked again, at the full rate, with eac
 
 Those runs showed limits that bind before any thread is full. The next ask what each remedy gains there: wider windows, longer periods, fewer lanes and fewer handovers.
 The last ask whether the target holds at its full size and length, with four lanes or six, and whether half of it holds through further faults.
+One quiet machine of 32 cores is asked how long 600 processes take to start, and whether nine nodes hold 600,000/s with the default lanes. Our own was too busy to say.
+The 18 are then asked whether 600 processes take 120,000/s through the cut, which one machine cannot carry.
 
 ## The runs on several machines
 The VMs had 8 cores. Each generator sent 200,000/s from its own region, and those of the lost region could reach both sides. The references ran on a small host with no delay to any region. All this took 41 core-hours.
