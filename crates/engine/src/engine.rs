@@ -2,7 +2,7 @@
 
 mod frames;
 
-use meridian_model::{Endpoint, GroupId, NodeId, Topology, prefetch_all};
+use meridian_model::{Endpoint, GroupId, NodeId, Topology, prefetch_all, prefetch_together};
 use meridian_protocol::batching::Period;
 use meridian_protocol::ports::*;
 use meridian_protocol::wire::{Answer, LedgerMessage, Message, ReplicaId};
@@ -217,12 +217,16 @@ impl<D: Disk> Engine<D> {
         self.lane.peers.health.sickness.is_some()
     }
 
-    /// Whether callers had better ask another node: the lane is cut off, or it has given up its leads because it is
-    /// sick or some peer does not know it.
-    pub fn is_best_avoided(&self) -> bool {
-        self.lane.peers.health.is_cut_off
-            || (self.is_sick() || self.lane.replication.is_unknown_to_a_peer(&self.lane.turn))
-                && !self.groups.leads_any()
+    pub fn standing(&self) -> Standing {
+        if self.lane.peers.health.is_cut_off {
+            Standing::CutOff
+        } else if self.groups.leads_any() {
+            Standing::Leading
+        } else if self.is_sick() || self.lane.replication.is_unknown_to_a_peer(&self.lane.turn) {
+            Standing::Unfit
+        } else {
+            Standing::Following
+        }
     }
 
     /// Until this many more requests have come, a driver need not wake the lane for them: they would
@@ -547,7 +551,7 @@ impl<D: Disk> Engine<D> {
                 self.lane.turn.counters.messages += rows as u64;
                 let batch = rest.split_off_mut(..count).expect("they were counted");
                 for step in 0..3 {
-                    batch.iter().for_each(|(_, message)| self.prefetch(message, step));
+                    prefetch_together(|| batch.iter().for_each(|it| self.prefetch(&it.1, step)));
                 }
                 batch.iter_mut().for_each(|(from, message)| self.deliver(*from, message));
             }

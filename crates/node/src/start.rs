@@ -8,6 +8,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use arc_swap::ArcSwap;
 use bytes::Bytes;
+use meridian_backup::Location;
 use meridian_cluster::{Address, ClusterFile};
 use meridian_engine::{Config, Engine, Limits, Stored};
 use meridian_model::{Endpoint, GroupId, Topology, limits};
@@ -53,12 +54,13 @@ pub fn create(cluster: &ClusterFile, name: &str) -> anyhow::Result<()> {
     Ok(cluster.remember_in(&folder)?)
 }
 
-/// Returns only if the node cannot start.
+/// Returns only if the node cannot start. `backup` is for the console to show.
 pub fn run(
     cluster: ClusterFile,
     name: &str,
     options: Options,
     archive: Option<ArchiveOptions>,
+    backup: Option<Location>,
 ) -> anyhow::Result<Infallible> {
     let descriptors = raise_file_limit();
     let (id, entry) = cluster.node(name)?;
@@ -155,7 +157,7 @@ pub fn run(
     node.expire_tokens();
     service::start(&node, api)?;
     let _context = side.enter();
-    tokio::spawn(observe::http::listen(node.clone(), port::adopt(http)?));
+    tokio::spawn(observe::http::listen(node.clone(), port::adopt(http)?, backup));
     tokio::spawn(node.clone().keep_expiring_tokens());
     let follower = node.clone();
     std::thread::Builder::new().name("keys".into()).spawn(move || follower.follow_keys())?;
@@ -180,6 +182,7 @@ fn limits(lanes: u16, log_bytes_max: u64) -> Limits {
     let (lanes, most) = (u64::from(lanes), Limits::default());
     Limits {
         retained_bytes: most.retained_bytes.min(RETAINED_BYTES.min(log_bytes_max / 5 * 4) / lanes),
+        retained_bytes_in_step: most.retained_bytes_in_step / lanes,
         unsaved_bytes: most.unsaved_bytes.min(UNSAVED_BYTES.min(log_bytes_max / 5) / lanes),
         ..most
     }
