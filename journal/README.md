@@ -118,6 +118,7 @@ Every reviewer or outsider that an entry mentions was a language model that had 
 - [batching](batching.md): one period in place of a dozen mechanisms, and four designs that lost.
 - [rounds](rounds.md): what a round between nodes costs, why lanes keep their own frames, and which waits pay.
 - [cheaper-rounds](cheaper-rounds.md): fewer hops for a forwarded transfer, the designs that lost, and what bounds a light load.
+- [fewer-lanes](fewer-lanes.md): four lanes by default, and what shorter waits cost in CPU.
 - [lean-http2](lean-http2.md): `h2`, an HTTP/2 of our own and nghttp2 on the API port, and what a call costs with each.
 - [unary-calls](unary-calls.md): what one call at a time costs, a short way past tonic, and why a few callers must not wait for company.
 - [light-loads](light-loads.md): spending spare latency on CPU.

@@ -83,6 +83,13 @@ At 5,000/s the nodes' threads sleep 39,000 times a second, write 45,000 packets 
 **One frame for each peer was not built:** frames already share their packets, and [one lane bounds its gain](rounds.md#one-lane-bounds-what-shared-frames-can-gain).
 **Nor were quiet idle groups.** At 120,000/s none of 2,000 groups is idle, and at 60,000/s their ticks had under 1% of the profile. The cost is 1.85 entries for each transfer, each in memory that has left the cache.
 
+## The result
+`52a7e510` and 0.1.0 took turns, three runs each, and [performance](../docs/performance.md) has the figures. Nothing was missed or wrong. **Every target for these loads is still missed.**
+
+- At 120,000/s the median is now 8% below 0.1.0's and the p99 14%, and a core confirms a quarter more. The new build won each pair, but its worst p99, 9.8 ms, is above the old one's best, 9.7.
+- **With 2,000 groups it is worse than 0.1.0:** 16.6 to 17.5 cores against 14.0 to 16.0, and one p99 of 49 ms. That case keeps six lanes. We did not find which change since 0.1.0 costs the tenth.
+- **A node killed at 400,000/s once held a transfer for 279 ms,** where 250 are promised. 0.1.0 passed that limit in two runs of three. It was not traced.
+
 ## What we had wrong
 - *The fixed waits are the latency.* They are 3 of its 5 ms, but a shorter one only makes more entries and syncs, and those fill the thread.
 - *Followers' applying delays the sync.* Putting it off touches each group twice, and cost more than it saved.
