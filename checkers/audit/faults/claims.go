@@ -21,6 +21,8 @@ var claims = []episode{
 		s.jumps()
 	}},
 	{"seen-three-frozen", (*scene).seenThreeFrozen},
+	// Under real servers the clocks exclude a dead node only 2 s after its drop. A crash in between is a known issue.
+	{"excluded-and-crash", func(s *scene) { s.dropA(); s.pause(4, 4); s.kill(s.b); s.boot(s.b); s.paysAgain(); s.start(s.a) }},
 	{"clockbound", (*scene).clockbound},
 }
 
@@ -94,8 +96,10 @@ func (s *scene) clockbound() {
 			}
 			known++
 			bound := time.Duration(it.Bound + (now.Nano()-it.AsOf.Nano())*int64(it.DriftPPB)/1e9)
-			if bound < step || bound > 2*step {
-				s.cluster.Broken("", "clockbound gave %v for a system clock that is %v off", bound, step)
+			// The references' line need not be the system clock's.
+			before, sources, after := time.Now(), time.Unix(0, s.cluster.Now()).Add(step), time.Now()
+			if least, most := sources.Sub(after), sources.Sub(before); bound < max(least, -most) || bound > max(most, -least)+step {
+				s.cluster.Broken("", "clockbound gave %v for a system clock that is %v off", bound, least)
 			}
 		}
 		s.cluster.NoteReached("bounds read from clockbound", known)
