@@ -46,15 +46,34 @@ The engine has to tell a wait for the archive from a wait for the disk. Otherwis
 
 ## How it was checked
 
-One seed in twelve runs a second cluster whose history leaves after 0.1 to 20 s. Its store hangs, is down, fails after a write has taken effect, or lies, amid all the other faults. Each answer of the real store is compared with a model's.
+One seed in twelve runs a second cluster whose history leaves after 0.1 to 20 s. Its store hangs, is down, fails after a write has taken effect, or lies, amid all the other faults. Each answer of the real store is compared with a model's. 2,416 such clusters passed after the last mend.
 `tests/disks/archive.rs` shows payments and recent pages within 50 ms beside a hung store, and every node rebuilt while it is down. Another story reconciles a write-off from a lying store. Format 24's recorded cluster gives its old answers from an archive.
 
 A second person attacked it on real processes, with power cuts, spoilt objects, a paused MinIO, rebuilds and a write-off, and found no wrong answer in 2.6M tries. There is no model in `models/`: no message or rule of agreement changed.
+
+## Figures
+
+These are from `scripts/archive.sh` at `52a7e510`, with three nodes on disks of 400 MB, 1M wallets, rising ids and an encrypted folder. The log takes about 100 MB of each disk.
+
+**At 30,000/s with an age of 20 s, on a shared host.** Each column is 160 s. Other work raised the host's load from 100 to over 450 during the second half.
+
+| archived by each node, GB | 0.4 | 0.9 | 1.4 | 1.9 | 2.5 | 3.0 | 3.5 | 4.0 |
+|---|---|---|---|---|---|---|---|---|
+| fullest disk, MB | 199 | 202 | 200 | 208 | 228 | 220 | 229 | 243 |
+| p99, ms | 50 | 46 | 45 | 74 | none | 232 | 1,045 | 4,547 |
+| requests missed | 0 | 0 | 0 | 0 | 226,558 | 0 | 0 | 1 |
+
+No answer was wrong. The misses were not traced, and no run without the archive stood beside this one. Nine questions about the first transfers got the answers that they had had before the archive, and again after every node had been rebuilt. A rebuild copied 7.6 to 7.8 MB.
+An old audit took 23 to 29 s on that host, against 0.07 s earlier from memory, and `audit --transfers` 78 to 86 s against 3.2 s.
+
+**Through MinIO with 20 ms added to each request,** with 200,000 wallets and 0.1 GB archived, an old audit took 0.35 to 0.46 s against 0.06 s. That history fits the cache, so it says little of a large one.
+
+**An earlier build at 120,000/s got 2 cores from that host, and missed over a third of its requests.** Its disks grew from 219 to 243 MB within 1.2 GB. A fifth of the runs had kept their identities, probably because ids came up to 10 s late into runs of a second or two.
 
 ## Not done
 
 - Archived objects are not scrubbed, merged or deleted, and a bad one is not mended from another replica's.
 - Nothing checks that all nodes reach the same place with the same key.
 - The tallies of holds and refunds stay, so under `cards` a disk grows, only more slowly.
-- A read's fetches come one after another. Only a folder and MinIO on loopback were tried, so no figure has a real network's delay.
+- A read's fetches come one after another. Only a folder and MinIO on loopback were tried.
 - Each stub takes a block of the disk, and about 230 bytes in every manifest of its book.
