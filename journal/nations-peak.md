@@ -1,6 +1,6 @@
 # A nation's peak, through the loss of a region
 
-The target is a billion wallets and 1,200,000 transfers a second on 18 machines, with the merchant's region cut off. **It is missed:** nine machines held their half of the rate once, and 18 did not hold 1,000,000/s.
+The target is a billion wallets and 1,200,000 transfers a second on 18 machines, with the merchant's region cut off. At first 18 machines did not hold 1,000,000/s. After [the changes at the end of this page](#limits-that-bound-before-any-thread-was-full), **they held the target's rate in two runs of three.** The medians miss their target.
 [scale.md](../docs/scale.md) has the present figures and the commands. Every figure here is from one run, and none was alternated with an older version.
 
 ## The question for several machines
@@ -54,7 +54,7 @@ Only the fourth and fifth runs had their histories checked together. No check fo
 | A mildly sick lane lends a group to another region only if it is full and the peer is not | With 30% stolen, turns are 20 ms late. Inherited groups then moved for nothing, and one such move took the p99 from 180 to 500 ms. | Not separated, and not enough: see below. |
 | `init` makes 12 groups a node | Room to grow tenfold | Three nodes, 36 groups against 18, two runs each: the same CPU. The median was 4.2 ms against 3.4 at 30,000/s, and 11.5 against 9.7 at 400,000/s. So `up` keeps 6. |
 
-## What gives way
+## What gave way at first
 - **Lanes, and not machines.** No node averaged over 4.5 of its 8 cores, and the network's tunnel took over one of those. A lane that runs half the time and has a third of that stolen is nearly full. Six lanes held where four had not, but that run also had fewer wallets and less stolen. On one host three lanes held and two did not.
 - **A transfer costs about 32 µs across regions,** against 18 on three nodes in one. The profile is flat. Waking threads, first touches of memory and `Front::sweep` lead it.
 - **The median.** It was about 90 ms before the cut. In the first run the stamp took 10 ms on average, since it waits for two witnesses, and the period was 6 ms. We think that the rest is the two dozen wake-ups on a transfer's way. After the cut a third of the clients are 60 ms further off.
@@ -87,3 +87,66 @@ and each new leader compares sums with 64 groups at once and then 8 a second. We
 - *BBR's probing makes the tail.* CUBIC gave the same median and the same longest wait.
 - *The simulator's median of 94 ms is the cut.* It was the first six seconds of the clocks, in which each stamp waits out a doubt. After that it is 64.
 - *The hot wallets' leaders are full first.* In each run that we could read, it was a node from which much was stolen, or one that had been lent groups.
+
+## Limits that bound before any thread was full
+We sampled each thread's CPU, each connection and each pause of the host on 18 machines. Lanes ran 30 to 45% of the time while the cluster refused a tenth of its load. So it was short of permission more than of CPU.
+Most limits had been sized for a commit of 10 ms. At 150 ms, the same rate keeps fifteen times as much under way.
+
+These runs offered 1,200,000/s on 100M wallets for 28 or 40 s, with the cut near the middle. Only the first had its histories checked together. The three sets of VMs differed, and so did the stolen time from one run to the next, **so small differences mean nothing.**
+
+| VMs | what changed | confirmed/s | missed | nodes' cores |
+|---|---|---|---|---|
+| 1 | `e9f755ac` | 840,000 | 24.7M | 42 |
+| 1 | CUBIC on every machine, and from second 12 a core for each lane's thread | 934,000 | 16.6M | 47 |
+| 2 | A: BBR again, with changes 1, 2 and 3 and a first form of 4 | 1,037,000 | 3.8M | 49 |
+| 2 | A, with windows of 500 ms and twice the free places | 751,000 | 21.7M | 46 |
+| 2 | the same, and a period of 12 ms | 964,000 | 8.6M | 48 |
+| 2 | the same, and one of 24 ms | 905,000 | 12.1M | 43 |
+| 2 | A, with windows of 300 ms, a period of 12 ms and no lending to other regions | 1,025,000 | 4.9M | 46 |
+| 3 | B: changes 1 to 8 | 1,127,000 | 67,000 | 40 |
+| 3 | B, with one batch every 12 ms and half as much rest again between turns | 1,128,000 | 0 | 32 |
+| 3 | B at 1,000,000/s; one node lost 3.2 cores | 906,000 | 2.1M | 35 |
+| 3 | B at 1,000,000/s, with four lanes and 72 groups | 940,000 | 0 | 32 |
+
+| | change | how we knew | what it gained by itself |
+|---|---|---|---|
+| 1 | A leader counts an open Prepare once, and takes its own transfers up to 98,304 under way | `congested` rose by thousands in nearly every second | That counter stayed at zero in all nine later runs above. |
+| 2 | Callers avoid a node only if none of its lanes leads | One sick lane sent all the node's callers to another region. Such nodes used 1 core while their peers used 4. | Not separated. |
+| 3 | Generators wait 3 or 4 ms between batches to a node (`--linger-ms`) | By arithmetic, clients sent most of a node's packets | Not separated. The wait counts in the latency, and it is a change to the load, not to the nodes. |
+| 4 | A node that gets over a core's work done lends to another region only if it is three times as full | Each handover cost thousands of resends, and a hot group's half a million. The peer then filled. | 0 to 8 handovers in a full run, where there had been 148. That includes the gain of 5. |
+| 5 | No BBR between machines | See below | No sampled link was stopped under CUBIC. |
+| 6 | Across regions, a sweep first looks at a request after 200 ms, and then every 50 | `Front::sweep` was 9 to 11% of a node's CPU. It looked at every request over 100 ms old every 10 ms, so slowness fed itself. | Under 1% in the next profile. |
+| 7 | 131,072 reads may wait at a leader, not 32,768 | With wider windows, 300,000 to 500,000 questions a second were sent again, and that did not pass | No such lasting storm since. We inferred the cause from the code. |
+| 8 | Windows aim at 400 ms across regions, not 250 | The median read took over 220 ms, so windows could hardly grow | Without 7, wider windows made it worse. |
+| 9 | A period of 12 ms under a heavy load across regions, with one batch in each | 108 lanes sent 1.9M frames a second | A fifth of the CPU, for 5 to 10 ms on the median before the cut. That trial also rested longer between turns, which we left out. |
+| 10 | Nodes (`0d30c4ff` again) and the Rust client take many new leaders for an outage | 1.5 s after the cut, nodes refused its backlog as `lasting`, and clients then sent it last | The longest wait went from about 6 s to between 1.2 and 2.6. The two halves were not separated. |
+
+**The stalls were BBR.** Hardly a packet was sent again before the cut, and no host paused for more than about 80 ms. But 9 of 1,296 samples of links between regions had a window of four packets, with up to 683 KB unsent. Under CUBIC none of 432 had.
+That is BBR's probe of the round trip, which lasts 200 ms. We had acquitted BBR twice by the median and the longest wait, and it shows in neither. We should have looked at the connections.
+
+**What failed.**
+- *A core for each lane's thread* moved the wait for a core to the other threads.
+- *Lend only to a peer that is under half full.* Two simulated tests of sick nodes failed. A lightly loaded lane shows 75%, nearly all of it wake-ups, so its load says little about its room. The rule now applies only to a heavy load.
+- *Four lanes* looked best in one short run at 1,000,000/s. The one full run with them had slower processors, so four against six is not settled.
+
+## The full runs
+[scale.md](../docs/scale.md) has those of `52a7e510`, on one set of Zen 4 machines. These are the others:
+
+- **A rehearsal** shortly before `eaa194d4` had Zen 3 machines and four lanes. It missed 19.1M, and refused some even before the cut. The survivors confirmed 800,000 to 1,170,000 a second, and lost up to 2.3 cores each. Each history was checked by itself, and we ended the joint check early.
+- **The first run with further faults missed 3.6M, by our mistake.** We had not synced the cluster file, so the power loss emptied it and that node stayed down. Our steps then restarted a second region without the cluster being whole, and some groups had no majority. The check found no violation.
+- **600 processes on the 18 machines,** with 600 groups, had not settled after 120 s. The first node's error bound was then 108 ms. We think that the start's traffic delayed the time packets in the tunnels, but we did not look.
+
+In the third run at the target's rate, a node lost two to three cores and handed over four groups. Lanes refused 28,000 requests as `lasting` within three seconds, and half as many were missed. We did not trace the four misses of `cards`.
+
+One quiet Zen 5 machine of 32 cores ran `eaa194d4`:
+
+| | runs |
+|---|---|
+| Nine nodes at 600,000/s, two lanes: longest wait | 2.9, 1.6 and 2.2 s, and nothing missed. With three lanes, 1.7 s. |
+| 600 processes start | Served after 79 s and settled after 85, and then took 16.6 cores idle. In a second run, with two more `status` calls, they did not serve in 130 s. |
+| `hot-credit` at 120,000/s: median and p99 in ms | 2.8, 3.8; 6.3, 15.2 with 1.3 cores stolen; 3.2, 6.2 |
+| the same while a master has lost its reference | 3.2, 5.9; 3.3, 6.0; 3.0, 5.6 |
+| the same with 1,000 more clock clients | 10.9, 25.9 with stolen time not measured; 3.1, 5.9; 3.9, 7.6 |
+| `peak` with a node paused for 3 s | Nothing missed, and a longest wait of 196 ms. |
+
+**Not built:** placing hot groups apart by themselves, quiet idle groups, and fewer frames in `sim --large`.
