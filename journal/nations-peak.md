@@ -110,10 +110,10 @@ These runs offered 1,200,000/s on 100M wallets for 28 or 40 s, with the cut near
 
 | | change | how we knew | what it gained by itself |
 |---|---|---|---|
-| 1 | A leader counts an open Prepare once, and takes its own transfers up to 98,304 under way | `congested` rose by thousands in nearly every second | That counter stayed at zero in all nine later runs above. |
+| 1 | A leader counts an open Prepare once, and takes its own transfers up to 98,304 under way | `congested` rose by thousands in nearly every second | That counter stayed at zero in the eight later runs above whose counters we read. |
 | 2 | Callers avoid a node only if none of its lanes leads | One sick lane sent all the node's callers to another region. Such nodes used 1 core while their peers used 4. | Not separated. |
 | 3 | Generators wait 3 or 4 ms between batches to a node (`--linger-ms`) | By arithmetic, clients sent most of a node's packets | Not separated. The wait counts in the latency, and it is a change to the load, not to the nodes. |
-| 4 | A node that gets over a core's work done lends to another region only if it is three times as full | Each handover cost thousands of resends, and a hot group's half a million. The peer then filled. | 0 to 8 handovers in a full run, where there had been 148. That includes the gain of 5. |
+| 4 | A node that gets over a core's work done lends to another region only if it is three times as full | Each handover cost thousands of resends, and a hot group's half a million. The peer then filled. | 0 to 31 handovers in a full run of `peak` with only the cut, where there had been 148. That includes the gain of 5. |
 | 5 | No BBR between machines | See below | No sampled link was stopped under CUBIC. |
 | 6 | Across regions, a sweep first looks at a request after 200 ms, and then every 50 | `Front::sweep` was 9 to 11% of a node's CPU. It looked at every request over 100 ms old every 10 ms, so slowness fed itself. | Under 1% in the next profile. |
 | 7 | 131,072 reads may wait at a leader, not 32,768 | With wider windows, 300,000 to 500,000 questions a second were sent again, and that did not pass | No such lasting storm since. We inferred the cause from the code. |
@@ -134,9 +134,11 @@ That is BBR's probe of the round trip, which lasts 200 ms. We had acquitted BBR 
 
 - **A rehearsal** shortly before `eaa194d4` had Zen 3 machines and four lanes. It missed 19.1M, and refused some even before the cut. The survivors confirmed 800,000 to 1,170,000 a second, and lost up to 2.3 cores each. Each history was checked by itself, and we ended the joint check early.
 - **The first run with further faults missed 3.6M, by our mistake.** We had not synced the cluster file, so the power loss emptied it and that node stayed down. Our steps then restarted a second region without the cluster being whole, and some groups had no majority. The check found no violation.
-- **600 processes on the 18 machines,** with 600 groups, had not settled after 120 s. The first node's error bound was then 108 ms. We think that the start's traffic delayed the time packets in the tunnels, but we did not look.
+- **600 processes on the 18 machines,** with 600 groups, had not settled after 120 s. The first node's error bound was then 108 ms. Its machine's 34 nodes had logged over 120,000 lost connections and 60,000 changes of detours. We think that reconnecting fed itself, and delayed the time packets too. **That is not mended.**
 
 In the third run at the target's rate, a node lost two to three cores and handed over four groups. Lanes refused 28,000 requests as `lasting` within three seconds, and half as many were missed. We did not trace the four misses of `cards`.
+A rate 8% lower did not help. Its third run had the most stolen, up to 5.9 cores of one node, and 31 handovers. So no rate that we tried three times held in all three.
+The power loss dropped the node's unsynced writes, and we deleted its marks in memory, as a reboot would. All this took 321 core-hours.
 
 One quiet Zen 5 machine of 32 cores ran `eaa194d4`:
 
