@@ -186,3 +186,4 @@ Every reviewer or outsider that an entry mentions was a language model that had 
 - [check-of-0.1.0](check-of-0.1.0.md): a verdict for each of the 49 promises of the first release.
 - [check-of-0.3.0](check-of-0.3.0.md): the audit of operations, the feed and everyday faults, and what it could not judge.
 - [last-check-of-0.3.0](last-check-of-0.3.0.md): real power cuts, a write-off that loses transfers, the archive, and the checks that failed.
+- [long-runs-of-faults](long-runs-of-faults.md): what long runs of `chaos` and of fresh seeds found.

@@ -284,6 +284,7 @@ For the rules as they stand, see [policy.md](../../docs/policy.md#a-sick-node).
 - [quiet-window](quiet-window.md): one quiet window made a lane with a hot group lend its others.
 - [distance-taken-for-delay](distance-taken-for-delay.md): far regions were taken for an overload.
 - [overload-taken-for-distance](overload-taken-for-distance.md): an overload was taken for distance.
+- [starved-leader-drops](starved-leader-drops.md) †: a badly starved leader dropped a healthy voter.
 
 ## Callers
 For the rules as they stand, see [api.md](../../docs/api.md#limits).
