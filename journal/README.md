@@ -119,6 +119,7 @@ Every reviewer or outsider that an entry mentions was a language model that had 
 - [batching](batching.md): one period in place of a dozen mechanisms, and four designs that lost.
 - [rounds](rounds.md): what a round between nodes costs, why lanes keep their own frames, and which waits pay.
 - [cheaper-rounds](cheaper-rounds.md): fewer hops for a forwarded transfer, the designs that lost, and what bounds a light load.
+- [fewer-lanes](fewer-lanes.md): four lanes by default, and what shorter waits cost in CPU.
 - [lean-http2](lean-http2.md): `h2`, an HTTP/2 of our own and nghttp2 on the API port, and what a call costs with each.
 - [unary-calls](unary-calls.md): what one call at a time costs, a short way past tonic, and why a few callers must not wait for company.
 - [light-loads](light-loads.md): spending spare latency on CPU.
@@ -185,3 +186,5 @@ Every reviewer or outsider that an entry mentions was a language model that had 
 - [restore-tests](restore-tests.md): each test that went with the detection of restores from timing, and what takes its place.
 - [check-of-0.1.0](check-of-0.1.0.md): a verdict for each of the 49 promises of the first release.
 - [check-of-0.3.0](check-of-0.3.0.md): the audit of operations, the feed and everyday faults, and what it could not judge.
+- [last-check-of-0.3.0](last-check-of-0.3.0.md): real power cuts, a write-off that loses transfers, the archive, and the checks that failed.
+- [long-runs-of-faults](long-runs-of-faults.md): what long runs of `chaos` and of fresh seeds found.
