@@ -73,6 +73,23 @@ In six pairs of `lane_cost` on a shared core that saved 2.2 to 3.8%, where we ha
 **Merges now take half of their period,** and not a quarter. At 700,000/s they took between 0 and 3 cores from one second to the next. Seconds without them had a p99 of 15 ms, and those with most 20 to 25.
 That run had a p99 of 23.7 ms over 90 s. We did not measure this change alone.
 
+## The result
+`peak` at 650,000/s for 120 s with 40M wallets, in the order of the runs. No answer was wrong. **The host was very busy, and no run held.** There was no time for another set.
+
+| build | requests missed, of 156M | p99, ms | cores stolen | spells in which the mean flush took 3 ms or more |
+|---|---|---|---|---|
+| `b8292828` | 27.3M | | 6.3 | 6 s |
+| `52a7e510` | 0.7M | 74 | 1.7 | none |
+| `b8292828` | 11.6M | | 2.4 | 24 and 16 s |
+| `52a7e510` | 0.2M | 72 | 4.0 | none |
+| `b8292828` | 2.5M | | 1.0 | 5 and 9 s, with nothing stolen |
+| `52a7e510` | 16.4M | | 5.8 | scattered seconds from 75 to 101, with 5 to 9 cores stolen |
+
+In the new build's first run nothing much was stolen for 77 s, and nearly all of those had a p99 of 15 to 20 ms. Its misses came once 5 cores or more were stolen. The third run was the same for its 15 quiet seconds.
+We cannot tell whether that run's slow flushes came from the theft or from a spell.
+
+`accountants` was slower than on `b8292828` in six pairs of six, and its audits took 184 to 234 ms against 119 to 131. With six lanes its p99 was 10.6 to 11.4 ms, against 10.9 to 14.3 with four. We did not trace the rest.
+
 ## What two minutes do not show
 They end before the second level of merges, which writes every run once more, to new blocks. By the microbenchmark the spells would then return from about 700,000/s. Each later level lowers that again.
 
