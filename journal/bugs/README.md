@@ -315,6 +315,7 @@ For the rules as they stand, see [api.md](../../docs/api.md#limits).
 - [large-run-of-lookups](large-run-of-lookups.md): the simulation of 600 nodes did not end.
 - [lossy-alike-test](lossy-alike-test.md): a test demanded that lost packets never cause an election.
 - [two-tests-on-a-busy-machine](two-tests-on-a-busy-machine.md): two cluster tests that failed on a busy machine.
+- [tests-that-failed-by-chance](tests-that-failed-by-chance.md) †: ports, memory, a nearly full disk and other causes of rare failures.
 - [chaos-met-a-wait](chaos-met-a-wait.md) †: a long run of `chaos` ended at a wait for an operator.
 - [start-beside-a-dying-process](start-beside-a-dying-process.md): a start just after a kill could not bind the fault port.
 - [audit-met-new-waits](audit-met-new-waits.md): two steps of the audit did not allow for new waits.
