@@ -66,6 +66,15 @@ These are from `scripts/archive.sh` at `52a7e510`, with three nodes on disks of 
 No answer was wrong. The misses were not traced, and no run without the archive stood beside this one. Nine questions about the first transfers got the answers that they had had before the archive, and again after every node had been rebuilt. A rebuild copied 7.6 to 7.8 MB.
 An old audit took 23 to 29 s on that host, against 0.07 s earlier from memory, and `audit --transfers` 78 to 86 s against 3.2 s.
 
+**At 120,000/s with an age of 5 s, on a host with cores to spare,** and the store in memory. Each column is 55 s. A time limit ended the run at eight disks, before the old answers were compared. Nothing was missed or wrong.
+
+| archived by each node, GB | 0.6 | 1.3 | 1.9 | 2.6 | 3.3 |
+|---|---|---|---|---|---|
+| fullest disk, MB | 207 | 209 | 214 | 218 | 229 |
+| p99, ms | 17.1 | 12.4 | 11.6 | 11.1 | 9.3 |
+
+So the disk is not quite flat: it keeps about 1% of what is written. That fits a block of 4 KiB for each stub, since these disks make runs of about 0.5 MB. Larger runs should leave far less, which was not measured.
+
 **Through MinIO with 20 ms added to each request,** with 200,000 wallets and 0.1 GB archived, an old audit took 0.35 to 0.46 s against 0.06 s. That history fits the cache, so it says little of a large one.
 
 **An earlier build at 120,000/s got 2 cores from that host, and missed over a third of its requests.** Its disks grew from 219 to 243 MB within 1.2 GB. A fifth of the runs had kept their identities, probably because ids came up to 10 s late into runs of a second or two.

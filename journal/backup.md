@@ -69,8 +69,8 @@ A second reader found no fault in this.
 
 ## Figures
 
-[The manual](../docs/backup.md#what-it-costs) has the runs of `scripts/backup.sh cost` at `e53173a8`. Their pairs differ in CPU by +4%, -13% and +8%, which is within the noise.
-Its restores, and the runs below, are from `f3e40a8c`.
+[The manual](../docs/backup.md#what-it-costs) has the runs of `scripts/backup.sh` at `52a7e510`. With the backup's own process, their two pairs differ in CPU by +9% and +5%. Its restore shared the host with a second cluster under load.
+Three pairs at `e53173a8` differed by +4%, -13% and +8%, which is within the noise. The runs below are from `f3e40a8c`, where restores served after 60, 64 and 66 s.
 
 - **CPU is not settled by them.** With the backup's own process, the three pairs differ by -5%, 0% and +28%, and their means by 6%. Runs without a backup differ by half among themselves.
   Copying 2.4M events from an idle cluster cost its nodes 2.0 to 2.1 µs each, from disk, with assertions on and on a busy host. At 120,000/s that and the process are 0.31 cores, or 5 to 7%.
