@@ -1,6 +1,6 @@
 //! The one number that versions a cluster's data folders and its frames.
 //!
-//! A release serves in its own format and in that of the release before it. The cluster file says
+//! A release serves in its own format and in those back to [`FORMAT_MIN`]. The cluster file says
 //! which, and `meridian upgrade finalize` raises it. `models/upgrade.pml` shows why each rule is needed:
 //!
 //! 1. A node relabels its folder before its engine follows a new format.
@@ -14,7 +14,7 @@ use crate::{Amendment, Kind, Request, WalletStatus};
 pub type Format = u32;
 
 /// Rises once in each release that adds to what nodes store or send each other.
-pub const FORMAT: Format = 26;
+pub const FORMAT: Format = 27;
 /// The oldest in which this release serves.
 pub const FORMAT_MIN: Format = 25;
 

@@ -6,12 +6,11 @@ use std::process::Command;
 use meridian_client::{Client, Options};
 use meridian_cluster::{Change, ClusterFile, FILE_NAME, LOOPBACK};
 use meridian_fleet::{Fleet, Goal, Lifetime, Load, Ports, Traffic, Workload};
-use meridian_model::{FORMAT, FORMAT_MIN, RELEASE};
+use meridian_model::{FORMAT, Format, RELEASE};
 
 use crate::harness::{BINARY, Cluster, Ran, eventually};
 
-/// Its wallet is beyond those of the load.
-const NEW_FEATURE: &str = "wallet set 5000000 --freeze credits --id 1";
+const PREVIOUS_FORMAT: Format = 26;
 
 /// A cluster whose processes start through a link, as if from one place where releases are installed.
 struct Hosts {
@@ -71,13 +70,12 @@ fn nodes_upgrade_and_go_back_under_load_until_it_is_final() {
             hosts.restart_on(binary, name);
         }
         hosts.cluster.run("upgrade finalize").fails(1, &format!("install {RELEASE} on node0"));
-        hosts.cluster.run(&format!("{NEW_FEATURE} --timeout 3s")).fails(1, "upgrade finalize");
         for name in ["node0", "master0", "reference0"] {
             hosts.restart_on(new, name);
         }
     });
     let status = hosts.cluster.run("upgrade status --json").json();
-    assert_eq!(status["format"], FORMAT_MIN);
+    assert_eq!(status["format"], PREVIOUS_FORMAT);
     assert!(status["next_step"].as_str().unwrap().contains("upgrade finalize"));
 
     let unfinalized = hosts.cluster.fleet.cluster().folder().join("unfinalized.toml");
@@ -89,9 +87,6 @@ fn nodes_upgrade_and_go_back_under_load_until_it_is_final() {
         status["nodes"].as_array().unwrap().iter().all(|it| it["format"] == FORMAT)
     });
     assert_eq!(cluster.run("upgrade finalize --json").json()["epoch"], 1);
-    cluster.run("open 5000000-5000001 --currency EUR --balance 10").succeeds();
-    cluster.run(NEW_FEATURE).succeeds();
-    cluster.run("transfer --id 2 5000000:1 5000001:-1").fails(1, "frozen");
 
     cluster.fleet.stop("node0").unwrap();
     for (binary, file, advice) in [
