@@ -188,3 +188,16 @@ fn a_migrated_cluster_gives_the_release_s_answers_from_the_archive() {
     released.assert_whole();
     assert!(store.exists());
 }
+
+#[test]
+fn a_newer_request_is_refused_until_the_upgrade_is_final() {
+    let mut released = Released::unpack(24);
+    meridian(&format!("migrate --dir {}", released.dir().display())).succeeds();
+    released.fleet.reload().and_then(|()| released.fleet.up()).unwrap();
+    let freeze = "wallet set 5000000 --freeze credits --id 1";
+    released.run("open 5000000-5000001 --currency EUR --balance 10").succeeds();
+    released.run(&format!("{freeze} --timeout 3s")).fails(1, "upgrade finalize");
+    released.run("upgrade finalize").succeeds();
+    released.run(freeze).succeeds();
+    released.run("transfer --id 2 5000000:1 5000001:-1").fails(1, "frozen");
+}
