@@ -28,9 +28,10 @@
 //! or those name a line that is known to have been [served](served_line). The first is waived if all have [excluded](super::exclusion) the missing machine.
 //! An operator's release makes a memory sound, unless the masters know better. A write-off gives up what the lost remember.
 //!
-//! Soon after a run begins the sources may still be apart, by a step that hides in a slow answer. A lane
-//! that joins on such answers has a *doubt*, which is how far the other lines may be from its own. It waits
-//! that much longer before each stamp and each reply, until it would also join on answers that hide nothing.
+//! Soon after a run begins the sources may still be apart, by a step that hides in an answer, and the clock's cover
+//! does not yet reach back to when they were together. So a lane that joins has a *doubt*, which is how far the
+//! others' intervals may reach beyond its own. It widens its interval by a small doubt, and waits out the rest before
+//! each stamp and each reply, until it would also join on answers that hide nothing.
 //!
 //! The second rule needs both machines to remember an answer after a restart. So a lane stamps and
 //! witnesses only what its node's saved proof covers, or those of two other machines if its disk lags.
@@ -60,6 +61,8 @@ use super::support::{Epochs, Supporters};
 
 /// In a large cluster only so many nodes ask all others. The rest join by two that have joined.
 const ANCHORS: usize = 6;
+/// So much of a doubt goes into the interval, where replication overlaps its cost. It is enough within a region.
+const WIDENING_MAX: Span = Span::from_millis(3);
 
 /// A node's answer to the newest of our questions that it has answered.
 struct Heard {
@@ -161,6 +164,10 @@ impl Joining {
         self.has_joined && self.doubt == Span::ZERO
     }
 
+    fn widen(&self, own: Interval) -> Interval {
+        own.widened(self.doubt.min(WIDENING_MAX))
+    }
+
     fn leave(&mut self) {
         (self.has_joined, self.doubt, self.asking_since) = (false, Span::ZERO, None);
         self.heard.clear();
@@ -221,6 +228,7 @@ impl TimeOrder {
         {
             self.note_line_served(turn);
         }
+        self.clock = self.clock.map(|own| self.joining.widen(own));
         if !self.has_joined(turn) {
             self.clock = self.clock.and(Err(ClockRefusal::NotJoined));
         } else if !self.needs_joining(turn) {
@@ -259,7 +267,7 @@ impl TimeOrder {
     /// How much longer each stamp and each reply must wait. It is zero but for some seconds after joining.
     #[inline]
     pub fn clock_doubt(&self) -> Span {
-        self.joining.doubt
+        (self.joining.doubt - WIDENING_MAX).max(Span::ZERO)
     }
 
     fn is_fresh(&self, turn: &Turn) -> bool {

@@ -25,8 +25,11 @@ use third_clock::ThirdClockRule;
 
 /// A lane's clock, judged against what other machines have said of theirs.
 pub struct TimeOrder {
-    /// This turn's reading. It is replaced at every turn, so no verdict outlives a wait.
+    /// This turn's reading, widened to the lines that other clocks may be on. It is replaced at
+    /// every turn, so no verdict outlives a wait.
     pub clock: Result<Interval, ClockRefusal>,
+    /// Its upper end before it was widened.
+    pub true_latest: Timestamp,
     may_witness: bool,
     pub clock_well_at: Monotonic,
     haste_after: Monotonic,
@@ -47,6 +50,7 @@ impl Default for TimeOrder {
     fn default() -> Self {
         Self {
             clock: Err(ClockRefusal::Unsynchronised),
+            true_latest: Timestamp::ZERO,
             may_witness: false,
             clock_well_at: Monotonic::ZERO,
             haste_after: Monotonic::ZERO,
@@ -64,7 +68,12 @@ impl Default for TimeOrder {
 
 impl TimeOrder {
     /// Judges this turn's reading, and so sets [`Self::clock`].
-    pub fn begin_turn(&mut self, turn: &mut Turn, peers: &Peers, reading: Reading) {
+    pub fn begin_turn(&mut self, turn: &mut Turn, peers: &Peers, mut reading: Reading) {
+        if let Ok(own) = &mut reading.interval {
+            assert!(own.error_bound() <= meridian_time::ERROR_BOUND_MAX, "P4: {own:?}");
+            self.true_latest = own.latest;
+            *own = own.hull(reading.cover.unwrap_or(*own));
+        }
         self.third_clock.watch(reading);
         self.past.watch(reading, peers.links.next_sequence());
         (self.clock, self.may_witness) = (reading.interval, reading.may_witness);
@@ -78,8 +87,7 @@ impl TimeOrder {
         let is_behind = reading.interval.is_ok_and(|own| own.latest < self.past.proved());
         turn.counters.clock_behind += u64::from(is_behind && !self.is_behind);
         self.is_behind = is_behind;
-        if let Ok(interval) = self.clock {
-            assert!(interval.error_bound() <= meridian_time::ERROR_BOUND_MAX, "P4: {interval:?}");
+        if self.clock.is_ok() {
             self.clock_well_at = turn.now;
         }
     }

@@ -35,7 +35,7 @@ use meridian_protocol::wire::Sequence;
 use meridian_time::{ClockRefusal, ERROR_BOUND_MAX, Interval, Monotonic, Span, Timestamp};
 
 /// How far a right counter can be off over this span.
-fn drift(counted: Span) -> Span {
+pub(crate) fn drift(counted: Span) -> Span {
     Span::from_nanos(counted.as_nanos() / 1_000 + 1)
 }
 
@@ -323,7 +323,7 @@ fn a_jump_that_was_taken_for_a_pause_does_not_keep_the_min_timestamp_ahead_for_g
     for now in (0..3_000).step_by(50) {
         let counter = Monotonic::ZERO + ms(now + if now > 100 { 800 } else { 0 });
         let interval = Ok(Interval { earliest: at(now), latest: at(now + 1) });
-        past.watch(Reading { counter, interval, may_witness: true, run, load }, 1);
+        past.watch(Reading { counter, interval, cover: None, may_witness: true, run, load }, 1);
         if now == 50 {
             past.hear(1, 1, at(now));
         }
@@ -342,7 +342,7 @@ fn votes_still_count_after_a_pause_that_votes_cut_short() {
         let counter = Monotonic::ZERO + ms(now + if now > 100 { 1_000 } else { 0 });
         let interval = Ok(Interval { earliest: at(now), latest: at(now + 1) });
         let may_witness = !(150..550).contains(&now);
-        past.watch(Reading { counter, interval, may_witness, run, load }, 1);
+        past.watch(Reading { counter, interval, cover: None, may_witness, run, load }, 1);
         [1, 2].into_iter().for_each(|machine| past.hear(machine, 1, at(now)));
         past.raise(at(if now == 2_000 { now + 10 } else { now }));
         assert!(now < 5_000 || past.min_timestamp() <= at(now + 1), "after {now} ms");

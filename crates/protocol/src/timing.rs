@@ -142,11 +142,12 @@ const _: () =
 const _: () = assert!(LEADER_STICKINESS.as_nanos() + TICK.as_nanos() < ELECTION.as_nanos());
 
 /// How far one wrong clock can put a stamp ahead of true time: its interval must touch a right one.
-pub const WITNESSED_AHEAD_MAX: Span = Span::from_nanos(4 * ERROR_BOUND_MAX.as_nanos());
+/// Each covers what its clock has lately read, which can double its width and add some drift.
+pub const WITNESSED_AHEAD_MAX: Span = Span::from_nanos(8 * ERROR_BOUND_MAX.as_nanos());
 /// The most that a busy front adds to that.
 pub const ADVANCE_MAX: Span = ms(30);
 /// No front's stamp is further ahead of true time. A hasty participant's own may be by 5 ms more.
-pub const STAMP_AHEAD_MAX: Span = ms(70);
+pub const STAMP_AHEAD_MAX: Span = ms(110);
 const _: () =
     assert!(WITNESSED_AHEAD_MAX.as_nanos() + ADVANCE_MAX.as_nanos() <= STAMP_AHEAD_MAX.as_nanos());
 
@@ -193,7 +194,7 @@ pub const UNSUPPORTED_MAX: Span = ms(13_000);
 /// It asks them again after this long.
 pub const SUPPORT_RENEWAL: Span = ms(4_000);
 /// A quorum that has supported no other line for this long may begin its own. Its answers may be old.
-pub const SUPPORT_OUTLASTED: Span = ms(16_000);
+pub const SUPPORT_OUTLASTED: Span = ms(16_100);
 const _: () = assert!(
     UNSUPPORTED_MAX.as_nanos() + ANSWERS_KEPT.as_nanos() + 2 * STAMP_AHEAD_MAX.as_nanos()
         < SUPPORT_OUTLASTED.as_nanos()

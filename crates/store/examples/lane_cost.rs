@@ -159,7 +159,7 @@ impl Cluster {
         let earliest = Timestamp::from_nanos(1 << 60) + self.elapsed;
         let interval = Ok(Interval { earliest, latest: earliest + Span::from_micros(200) });
         let (counter, run) = (Monotonic::ZERO + self.elapsed, Default::default());
-        let reading = Reading { counter, interval, may_witness: true, run, load };
+        let reading = Reading { counter, interval, cover: None, may_witness: true, run, load };
         for me in 0..self.engines.len() {
             let from = Endpoint { node: me as u16 / self.lanes, lane: me as u16 % self.lanes };
             let saved = meridian_engine::ProvedPast { time: earliest, ..Default::default() };

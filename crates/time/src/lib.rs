@@ -161,6 +161,17 @@ impl Interval {
     pub fn contains(self, time: Timestamp) -> bool {
         self.earliest <= time && time <= self.latest
     }
+
+    /// The least interval that holds both.
+    #[must_use]
+    pub fn hull(self, other: Self) -> Self {
+        Self { earliest: self.earliest.min(other.earliest), latest: self.latest.max(other.latest) }
+    }
+
+    #[must_use]
+    pub fn widened(self, each_end: Span) -> Self {
+        Self { earliest: self.earliest - each_end, latest: self.latest + each_end }
+    }
 }
 
 /// Names the references' time line. Time never goes back under one id, and an id that has ended never returns.

@@ -12,7 +12,8 @@
 //! A step of all sources together cannot be outvoted, and can look like a jump of the counter. So
 //! the clock remembers its line, and when an agreement leaves that line it can pause
 //! until every other clock that hears its masters has left it too. It also begins a new [`Run`],
-//! which the ledger serves only once other machines bear it out.
+//! which the ledger serves only once other machines bear it out. A step that is too small to leave
+//! the line is left to the [`cover`].
 //!
 //! Why a node that hears `liars + 1` masters after a step leaves the old line:
 //! 1. One of them is honest, and its answer leaves that line. All samples that were asked for before
@@ -27,6 +28,7 @@
 //! Known gap: a counter that breaks is trusted until the next round of answers, and for as long as
 //! it stands still. The ledger's second clock covers that.
 
+mod cover;
 mod diagnostics;
 mod kiss;
 mod line_id;
@@ -44,6 +46,7 @@ use crate::agreement::{Agreement, SOURCES_MAX, agree};
 use crate::estimate::{gap, overlap};
 use crate::ntp::{Datagram, Dropped, Key, Reject};
 use crate::{Drift, Estimate};
+use cover::Cover;
 pub use diagnostics::{Diagnostics, Doubt, SourceDiagnostics};
 use runs::Runs;
 use source::Source;
@@ -174,6 +177,8 @@ pub struct Client {
     /// sources step one by one, it can widen to cover both lines and then narrow to the new one.
     line: Option<Estimate>,
     runs: Runs,
+    /// Of this run.
+    cover: Cover,
     /// See [`Run::checked_at`].
     checked_at: Monotonic,
     line_id: Option<LineId>,
@@ -215,6 +220,7 @@ impl Client {
             estimate: None,
             line: None,
             runs: Runs::default(),
+            cover: Cover::default(),
             checked_at: NEVER,
             line_id: None,
             line_left_at: None,
@@ -262,6 +268,11 @@ impl Client {
     /// The newest agreement, however wide: all that a reader on another thread needs.
     pub fn estimate(&self) -> Option<Estimate> {
         self.estimate.filter(|_| self.pause_ends.is_none())
+    }
+
+    /// It holds every line that this run has lately been on, and so overlaps every other node's.
+    pub fn cover(&self) -> Option<Estimate> {
+        self.cover.whole
     }
 
     /// Whether its readings may be another machine's second clock. A process that was stopped while
@@ -524,6 +535,11 @@ impl Client {
         if step.is_some() || has_aged || self.line.is_none() {
             self.runs.leave(self.line, agreed.at, self.apart());
             self.runs.begin(agreed);
+            self.cover = Cover::default();
+        }
+        if !is_wide(agreed.interval) {
+            // The agreements of the common line may come a window after the sources have met on it.
+            self.cover.add(agreed, self.apart() + self.options.window());
         }
         if let Some(by) = step.filter(|&by| !self.explains(leap, by)) {
             (self.steps, self.last_step) = (self.steps + 1, Some(by));

@@ -510,7 +510,7 @@ impl Front {
         for (id, earliest) in
             lane.order.gate.release(passed, lane.order.needs_second_clock(&lane.turn))
         {
-            self.leave(lane, id, Interval { earliest, ..own });
+            self.leave(lane, id, Interval { earliest, latest: lane.order.true_latest });
         }
     }
 

@@ -74,6 +74,7 @@ impl Work for Driver {
         let reading = Reading {
             counter: clock.counter,
             interval: clock.interval,
+            cover: clock.cover,
             may_witness: clock.may_witness,
             run: clock.run,
             load,

@@ -266,7 +266,7 @@ impl TimeOrder {
             self.joining.was_deaf_since_joining = false;
             (self.joining.asking_since, self.joining.joined_in) = (None, turn.config.mark_id);
             self.past.end_wait();
-            (self.clock, self.clock_well_at) = (Ok(own), turn.now);
+            (self.clock, self.clock_well_at) = (Ok(self.joining.widen(own)), turn.now);
             let recent = self.joining.within(timing::ANSWERS_KEPT, turn.counter());
             self.note_line_borne_out(turn, recent.map(|it| it.1.asked_at).fold(asked_at, Ord::min));
             let agreed = self.joining.agreed(timing::ANSWERS_KEPT, turn.counter());

@@ -11,6 +11,7 @@ use meridian_time::{ClockRefusal, Interval, Run, Span};
 use super::Heard;
 use crate::TimeOrder;
 use crate::exclusion::is_excluded_by_all;
+use crate::past::drift;
 use crate::support::{are_two_machines, is_quorum, is_support, was_support};
 
 impl TimeOrder {
@@ -18,7 +19,7 @@ impl TimeOrder {
     /// such a step, it counts only when its sender, if it hears its masters, must have followed that step too.
     /// Until then it leaves a doubt in any case, since we may have been down during one.
     ///
-    /// A quick answer always counts. It leaves no doubt if it took less than the width of our interval.
+    /// A quick answer always counts, but a step can hide in that too.
     /// To share our masters is not enough: the sender may still go by their answers from before the step.
     pub(super) fn hidden_by(
         &self,
@@ -32,12 +33,14 @@ impl TimeOrder {
         let are_fresh = answer.is_fresh && self.is_fresh(turn);
         let has_lasted = turn.now - took - self.joining.run_began >= run.apart;
         let is_quick = took <= timing::QUICK_ANSWER;
-        if is_quick && took <= own.width() || are_fresh && has_lasted {
+        if has_lasted && (are_fresh || is_quick && took <= own.width()) {
             return Some(Span::ZERO);
         }
         let could_hide = (own.latest - asked.earliest) + theirs.width();
         let step = if run.step == Span::MAX { timing::JOINING_ROUND } else { run.step };
-        let hidden = (theirs.latest - asked.earliest).max(own.latest - theirs.earliest);
+        // They read their clock at some moment of the round trip.
+        let above = theirs.latest + took + drift(took) - own.latest;
+        let hidden = above.max(own.earliest - theirs.earliest).max(Span::ZERO);
         (is_quick || are_fresh && could_hide < step).then_some(hidden)
     }
 

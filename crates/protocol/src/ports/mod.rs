@@ -47,6 +47,8 @@ pub struct Reading {
     /// Drives timeouts only. It may jump or stall without harm to any promise.
     pub counter: Monotonic,
     pub interval: Result<Interval, ClockRefusal>,
+    /// Where the lines that the clock has lately been on would be now. Other clocks may still be on those.
+    pub cover: Option<Interval>,
     /// False while the clock gives readings in the pause of a new run, for which it blames no source.
     pub may_witness: bool,
     pub run: Run,

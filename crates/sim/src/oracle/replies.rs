@@ -55,7 +55,7 @@ impl<'a> FirstSent<'a> {
 /// Once all sources have stepped every clock is wrong, which excuses all checks against true time.
 /// But still no fresh timestamp may be below one whose reply came before its request.
 fn check_order(world: &World, first_sent: &FirstSent) -> Judgement {
-    let Some((stepped, unseen)) = world.stepped else { return Ok(()) };
+    let Some(stepped) = world.stepped else { return Ok(()) };
     let fresh = world.calls().iter().filter_map(|call| {
         let (start, &(end, ref reply)) = (first_sent.get(call), call.end.as_ref()?);
         let timestamp = match (&call.request, reply) {
@@ -73,7 +73,7 @@ fn check_order(world: &World, first_sent: &FirstSent) -> Judgement {
     });
     let fresh: Vec<_> = fresh.collect();
     for &(start, _, timestamp, call) in fresh.iter().filter(|it| it.1 >= stepped) {
-        let earlier = fresh.iter().find(|it| it.1 < start && it.2 > timestamp + unseen);
+        let earlier = fresh.iter().find(|it| it.1 < start && it.2 > timestamp);
         if let Some(&(.., said, earlier)) = earlier {
             let what = format!("{call:?} is {} below the earlier {earlier:?}", said - timestamp);
             return Err(Violation { check: Check::Ordered, what });

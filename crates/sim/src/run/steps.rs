@@ -14,6 +14,7 @@ use super::Run;
 use crate::dice::{Dice, micros, millis, secs};
 use crate::{Check, Cut, Fault, Loss, Shape, Violation, Weather};
 
+const STEP_MIN: Span = micros(10);
 /// A step may cost this much beyond its own size, if it is a step back.
 const PAUSE_MAX: Span = secs(1);
 /// It costs this much more if it hides in the round trip between regions.
@@ -39,7 +40,7 @@ impl Run {
         self.world.count("fault: all sources step");
         // What the storm left in the clocks' windows runs out.
         self.clients.run_for(&mut self.world, secs(2))?;
-        let least = dice.pick(&[micros(100), millis(50)]);
+        let least = dice.pick(&[STEP_MIN, millis(50)]);
         let size = dice.scaled(least, secs(8));
         let by = dice.either_way(size);
         for (by, offset) in [(by, by), (by * -1, Span::ZERO)] {
@@ -55,9 +56,42 @@ impl Run {
         self.step_in_disorder(&mut dice)?;
         self.calm(self.world.now(), true)?;
         self.world.judge_timing()?;
+        self.step_regions_apart(&mut dice)?;
+        self.calm(self.world.now(), true)?;
+        self.world.judge_timing()?;
         self.step_with_a_node_down(&mut dice)?;
         self.calm(self.world.now(), true)?;
         self.world.judge_timing()
+    }
+
+    /// A few small steps, which clocks may not see, reach each region after a delay of its own.
+    fn step_regions_apart(&mut self, dice: &mut Dice) -> Result<(), Violation> {
+        self.world.count("fault: the regions' sources step apart");
+        let nodes: Vec<_> = self.world.node_ids().filter(|&node| self.world.is_up(node)).collect();
+        let width = self.world.shape.clock_width.max(STEP_MIN);
+        let sizes = [dice.scaled(STEP_MIN, millis(400)), dice.up_to(width * 2)];
+        let size = dice.pick(&sizes);
+        let (by, stairs, gap) = (dice.either_way(size), dice.pick(&[1, 1, 5]), dice.up_to(NOTICED));
+        for region in 0..usize::from(self.world.shape.regions) {
+            let delay = dice.up_to(DISORDER_MAX);
+            for stair in 1..=stairs {
+                let masters = (0..2 * self.world.shape.liars + 1).collect();
+                let fault = Box::new(Fault::StepMasters { region, masters, offset: by * stair });
+                self.world.inject(Fault::Later { after: delay + gap * stair, fault });
+            }
+        }
+        let (began, whole) = (self.world.now(), DISORDER_MAX + gap * stairs + secs(2));
+        // Only a request that begins within a step's length of another's reply can show it.
+        for _ in 0..50 {
+            let at = began + dice.up_to(whole);
+            for _ in 0..8 {
+                let at = at + dice.up_to((width + size) * 2 + millis(4));
+                self.clients.submit(at, Request::Now, Some(dice.pick(&nodes)), false);
+            }
+        }
+        self.clients.run_for(&mut self.world, whole)?;
+        self.world.inject(Fault::StepSources { offset: Span::ZERO, within: Span::ZERO });
+        self.clients.run_for(&mut self.world, size * stairs + secs(3))
     }
 
     /// Every group must go on without that node and without an operator, also if another process restarts.
@@ -114,7 +148,6 @@ impl Run {
     /// Meanwhile sets of nodes sleep and wake together, restart, are cut off, or hear no master.
     fn step_in_disorder(&mut self, dice: &mut Dice) -> Result<(), Violation> {
         let nodes: Vec<_> = self.world.node_ids().filter(|&node| self.world.is_up(node)).collect();
-        // A node that restarts cannot see a step that hides in a round trip.
         let size = dice.scaled(millis(400), secs(4));
         let (lines, length) =
             ([Span::ZERO, size, size * -1], dice.scaled(millis(300), DISORDER_MAX));

@@ -230,15 +230,11 @@ impl World {
         offset: Span,
         within: Span,
     ) {
-        let (first, mut unseen) = self.stepped.unwrap_or((self.now, Span::ZERO));
+        self.stepped.get_or_insert(self.now);
         for (region, place) in masters {
             let before = self.masters[region][place].step.2;
-            if !self.sees_step(offset - before) {
-                unseen = unseen.max(offset - before).max(before - offset);
-            }
             self.masters[region][place].step = (before, self.now + self.dice.up_to(within), offset);
         }
-        self.stepped = Some((first, unseen));
         let steps = || self.masters.iter().flatten().map(|it| it.step);
         let last = steps().map(|it| it.1).max().filter(|_| steps().all(|it| it.2 == offset));
         self.masters
@@ -297,11 +293,14 @@ impl World {
 
     /// What `node`'s clock says, if it is up.
     fn interval(&self, node: NodeId) -> Option<Result<Interval, ClockRefusal>> {
+        let clock = &self.nodes[usize::from(node)].process.as_ref()?.clock;
+        Some(clock.client.read(self.counter(node)).map(|it| self.deluded(node, it)))
+    }
+
+    fn deluded(&self, node: NodeId, it: Interval) -> Interval {
         let (delusion, until) = self.machines[self.machine_of(node)].delusion;
         let by = if self.now < until { delusion } else { Span::ZERO };
-        let shift = |it: Interval| Interval { earliest: it.earliest + by, latest: it.latest + by };
-        let clock = &self.nodes[usize::from(node)].process.as_ref()?.clock;
-        Some(clock.client.read(self.counter(node)).map(shift))
+        Interval { earliest: it.earliest + by, latest: it.latest + by }
     }
 
     pub(super) fn read_clock(&mut self, node: NodeId, load: Load) -> Reading {
@@ -322,8 +321,17 @@ impl World {
             }
             Err(_) => self.count("turns with a refusing clock"),
         }
-        let client = &self.process(node).clock.client;
-        Reading { counter, interval, may_witness: client.may_witness(), run: client.run(), load }
+        let client =
+            &self.nodes[usize::from(node)].process.as_ref().expect("it is up").clock.client;
+        let cover = client.cover().map(|it| self.deluded(node, it.project(counter)));
+        Reading {
+            counter,
+            interval,
+            cover,
+            may_witness: client.may_witness(),
+            run: client.run(),
+            load,
+        }
     }
 
     /// Zero if the node's disk has no proof.

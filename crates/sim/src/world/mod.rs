@@ -165,8 +165,8 @@ pub struct World {
     machines: Vec<Machine>,
     /// When a reading missed true time, and on which machine. In order.
     wrong_readings: Vec<(Timestamp, usize)>,
-    /// When all sources first stepped, and the greatest of their steps that clocks may not have seen.
-    pub(crate) stepped: Option<(Timestamp, Span)>,
+    /// When all sources first stepped.
+    pub(crate) stepped: Option<Timestamp>,
     /// By region.
     masters: Vec<Vec<TimeMaster>>,
     network: Network,

@@ -1,4 +1,4 @@
-//! A step that is smaller than the round trip between regions, for nodes that have no old line to measure it by.
+//! Steps that are smaller than an interval, or than the round trip between regions.
 
 use meridian_model::*;
 use meridian_sim::{Cut, Fault, Shape, Violation};
@@ -74,6 +74,52 @@ fn near_regions_keep_order_across_a_step_that_hides_in_a_quick_answer() -> Resul
         bank.insist(0, &bank.payment(1, 2))?;
     }
     assert_eq!(misordered, [], "two lines are served");
+    Ok(())
+}
+
+/// Region 0's masters take these offsets, 170 ms apart, and the others' do 4.5 s later.
+/// Returns whether the two regions' answers stay in order.
+fn keeps_order(shape: Shape, offsets: &[Span]) -> Result<bool, Violation> {
+    let mut bank = Bank::open(Shape { regions: 3, nodes: 9, ..shape }, None)?;
+    bank.world.run_for(ms(3_000))?;
+    for (place, &offset) in (0..).zip(offsets) {
+        bank.step_regions(&[0], offset, ms(170) * place);
+        bank.step_regions(&[1, 2], offset, ms(170) * place + ms(4_500));
+    }
+    let (end, mut said, mut answers) = (bank.world.now() + ms(12_000), None, 0);
+    while bank.world.now() < end {
+        for node in [1, 0, 2, 0, 1] {
+            let told = bank.try_for(ms(1), node, &Request::Now)?;
+            if told.is_some() && told <= said {
+                return Ok(false);
+            }
+            (said, answers) = (said.max(told), answers + u32::from(told.is_some()));
+        }
+        bank.world.run_for(ms(20))?;
+    }
+    assert!(answers > 50, "only {answers} answers");
+    Ok(true)
+}
+
+fn misordering_steps(shape: &Shape, steps: &[i64]) -> Vec<i64> {
+    let either_way = steps.iter().flat_map(|&it| [it, -it]);
+    either_way.filter(|&by| !keeps_order(shape.clone(), &[ms(by)]).unwrap()).collect()
+}
+
+#[test]
+fn near_regions_keep_order_across_a_step_just_wider_than_their_intervals() {
+    let shape = Shape { wan_delay: ms(3), clock_width: ms(10), ..Shape::default() };
+    assert_eq!(misordering_steps(&shape, &[5, 9, 11, 12, 15, 21]), [0; 0]);
+}
+
+/// Each stair is too small for any clock to see.
+#[test]
+fn far_regions_keep_order_across_steps_that_no_clock_sees() -> Result<(), Violation> {
+    let shape = Shape { clock_width: Span::from_micros(250), ..Shape::default() };
+    for stair in [-50, -30, 30, 50].map(Span::from_micros) {
+        let offsets = Vec::from_iter((1..=30).map(|it| stair * it));
+        assert!(keeps_order(shape.clone(), &offsets)?, "stairs of {stair}");
+    }
     Ok(())
 }
 

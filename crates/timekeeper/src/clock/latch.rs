@@ -10,7 +10,7 @@ use meridian_time::{Interval, LineId, Monotonic, Run, Span, Timestamp};
 
 use crate::os::counter::raw_counter;
 
-const WORDS: usize = 15;
+const WORDS: usize = 19;
 
 #[derive(Default)]
 #[repr(align(64))]
@@ -33,6 +33,7 @@ pub struct View {
 pub struct SyncState {
     pub may_witness: bool,
     pub run: Run,
+    pub cover: Option<Estimate>,
 }
 
 impl Latch {
@@ -50,17 +51,13 @@ impl Latch {
         let line_id = line_id.map_or(0, |it| it.0.as_nanos());
         let [fresh_until, checked_at] = [fresh_until, checked_at].map(Monotonic::as_nanos);
         let run = [number as i64, fresh_until, checked_at, line_id, step, apart, holdover];
-        let words = match estimate {
-            Some(Estimate { at, interval: Interval { earliest, latest }, drift }) => {
-                [a, b, c, d, drift.to_word(), at.as_nanos(), earliest.as_nanos(), latest.as_nanos()]
-            }
-            None => [a, b, c, d, 0, 0, 0, 0],
-        };
+        let words = [[a, b, c, d], to_words(estimate), to_words(sync_state.cover)];
         let next = self.version.load(Ordering::Relaxed) + 1;
         // A slow reader may still be in this copy. If it sees a new word, it must see that the
         // version has moved on.
         fence(Ordering::Release);
-        for (slot, word) in self.copies[next as usize % 2].iter().zip(words.into_iter().chain(run))
+        for (slot, word) in
+            self.copies[next as usize % 2].iter().zip(words.into_iter().flatten().chain(run))
         {
             slot.store(word, Ordering::Relaxed);
         }
@@ -74,16 +71,14 @@ impl Latch {
         loop {
             let version = self.version.load(Ordering::Acquire);
             let copy = &self.copies[version as usize % 2];
-            let [a, b, c, may_witness, drift, at, earliest, latest, number, fresh, rest @ ..] =
+            let [a, b, c, may_witness, e0, e1, e2, e3, c0, c1, c2, c3, number, fresh, rest @ ..] =
                 std::array::from_fn::<_, WORDS, _>(|word| copy[word].load(Ordering::Relaxed));
             let raw = raw_counter();
             fence(Ordering::Acquire);
             if self.version.load(Ordering::Relaxed) != version {
                 continue;
             }
-            let [earliest, latest] = [earliest, latest].map(Timestamp::from_nanos);
-            let (at, interval) = (Monotonic::from_nanos(at), Interval { earliest, latest });
-            let estimate = Drift::from_word(drift).map(|drift| Estimate { at, interval, drift });
+            let [estimate, cover] = [[e0, e1, e2, e3], [c0, c1, c2, c3]].map(from_words);
             let oscillator = Oscillator::from_words([a, b, c]);
             let [checked_at, line_id, spans @ ..] = rest;
             let line_id = (line_id != 0).then_some(LineId(Timestamp::from_nanos(line_id)));
@@ -91,10 +86,23 @@ impl Latch {
             let checked_at = Monotonic::from_nanos(checked_at);
             let (number, fresh_until) = (number as u64, Monotonic::from_nanos(fresh));
             let run = Run { number, step, fresh_until, checked_at, apart, holdover, line_id };
-            let sync_state = SyncState { may_witness: may_witness != 0, run };
+            let sync_state = SyncState { may_witness: may_witness != 0, run, cover };
             return View { raw, oscillator, estimate, sync_state };
         }
     }
+}
+
+fn to_words(estimate: Option<Estimate>) -> [i64; 4] {
+    estimate.map_or([0; 4], |Estimate { at, interval, drift }| {
+        [drift.to_word(), at.as_nanos(), interval.earliest.as_nanos(), interval.latest.as_nanos()]
+    })
+}
+
+#[inline]
+fn from_words([drift, at, earliest, latest]: [i64; 4]) -> Option<Estimate> {
+    let [earliest, latest] = [earliest, latest].map(Timestamp::from_nanos);
+    let (at, interval) = (Monotonic::from_nanos(at), Interval { earliest, latest });
+    Drift::from_word(drift).map(|drift| Estimate { at, interval, drift })
 }
 
 #[cfg(test)]

@@ -55,6 +55,8 @@ pub struct Reading {
     /// The simulated oscillator's counter, which jumps and stalls with the clock's faults.
     pub counter: Monotonic,
     pub interval: Result<Interval, ClockRefusal>,
+    /// See [`Client::cover`].
+    pub cover: Option<Interval>,
     /// See [`Client::may_witness`].
     pub may_witness: bool,
     pub run: Run,
@@ -195,7 +197,8 @@ impl Clock {
         let View { raw, oscillator, estimate, sync_state } = self.view();
         let counter = oscillator.read(raw);
         let interval = estimate.ok_or(ClockRefusal::Unsynchronised).and_then(|it| it.read(counter));
-        Reading { counter, interval, may_witness: sync_state.may_witness, run: sync_state.run }
+        let SyncState { may_witness, run, cover } = sync_state;
+        Reading { counter, interval, cover: cover.map(|it| it.project(counter)), may_witness, run }
     }
 
     /// See [`Client::hurry`].
@@ -317,7 +320,11 @@ impl Shared {
 
 impl State {
     fn sync_state(&self) -> SyncState {
-        SyncState { may_witness: self.client.may_witness(), run: self.client.run() }
+        SyncState {
+            may_witness: self.client.may_witness(),
+            run: self.client.run(),
+            cover: self.client.cover(),
+        }
     }
 
     /// Read under the lock, so the client sees it go back only if the oscillator did.

@@ -75,6 +75,7 @@ impl Scene {
         lane.begin_turn(meridian_protocol::ports::Reading {
             counter: lane.turn.now,
             interval: Ok(meridian_time::Interval { earliest: zero, latest: zero }),
+            cover: None,
             may_witness: true,
             run: Default::default(),
             load: Default::default(),

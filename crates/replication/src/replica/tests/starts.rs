@@ -204,6 +204,7 @@ fn one_snapshot_that_is_restored_twice_takes_two_incarnations() {
         lane.begin_turn(meridian_protocol::ports::Reading {
             counter: Monotonic::from_nanos(nanos),
             interval: Err(meridian_time::ClockRefusal::Unsynchronised),
+            cover: None,
             may_witness: true,
             run: Default::default(),
             load: Default::default(),

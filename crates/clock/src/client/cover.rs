@@ -1,0 +1,66 @@
+//! All that a clock has lately taken the time to be. The ledger orders by this, so a step need not be seen.
+//!
+//! A step that is smaller than an interval leaves no trace in one clock, and reaches another seconds later.
+//! But sources are never apart for long, so every clock has lately had an agreement on one same line.
+//! Each carries its agreements on, aged by its counter's drift, so all covers hold that line, and any two overlap.
+//! `models/cover.pml` has the rule.
+
+use std::collections::VecDeque;
+
+use meridian_time::{Monotonic, Span};
+
+use crate::{Drift, Estimate};
+
+/// Agreements are merged for so long, which bounds their number however often the clock is hurried.
+const SLICE: Span = Span::from_millis(100);
+
+#[derive(Debug, Default)]
+pub(super) struct Cover {
+    /// Oldest first, each with when it began.
+    slices: VecDeque<(Monotonic, Estimate)>,
+    last: Option<Estimate>,
+    pub whole: Option<Estimate>,
+}
+
+impl Cover {
+    /// Adds an agreement that is narrow enough to serve, and forgets those that were replaced over `kept` ago.
+    pub fn add(&mut self, agreed: Estimate, kept: Span) {
+        let now = agreed.at;
+        let given = hull(self.last.replace(agreed).unwrap_or(agreed), agreed);
+        match self.slices.back_mut() {
+            Some((began, slice)) if now - *began < SLICE => {
+                *slice = hull(*slice, given);
+                self.whole = self.whole.map(|whole| hull(whole, given));
+            }
+            _ => {
+                self.slices.retain(|(_, slice)| now - slice.at <= kept);
+                self.slices.push_back((now, given));
+                self.whole = self.slices.iter().map(|&(_, slice)| slice).reduce(hull);
+            }
+        }
+    }
+}
+
+/// The common line is carried on at a perfect clock's rate, so the sources' own rate does not count.
+fn hull(old: Estimate, new: Estimate) -> Estimate {
+    let interval = old.project(new.at).hull(new.interval);
+    Estimate { at: new.at, interval, drift: Drift::UNDER_SERVERS }
+}
+
+#[test]
+fn a_line_is_covered_until_it_was_left_long_enough_ago() {
+    use meridian_time::{Interval, Timestamp};
+    let (ms, mut cover) = (Span::from_millis, Cover::default());
+    for now in (0..9_000).step_by(30) {
+        let old_line = Timestamp::ZERO + ms(10_000 + now);
+        let time = if now < 1_000 { old_line } else { old_line - ms(14) };
+        // The counter is as slow as it may be.
+        let at = Monotonic::ZERO + ms(now) - Span::from_nanos(now * 200);
+        let interval = Interval { earliest: time, latest: time };
+        cover.add(Estimate { at, interval, drift: Drift::UNDER_REFERENCES }, ms(6_000));
+        let whole = cover.whole.unwrap().project(at);
+        assert!(whole.contains(time));
+        assert!(now > 7_000 || whole.contains(old_line), "after {now} ms");
+        assert!(now < 7_300 || whole.width() < ms(3), "after {now} ms");
+    }
+}
