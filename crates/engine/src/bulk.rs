@@ -33,31 +33,37 @@ struct Job {
     caller: Caller,
     group: GroupId,
     at: Timestamp,
+    /// As it was asked, since its group may have to serve it from the start.
     query: Query,
     since: Monotonic,
     /// Those that earlier steps have read.
     balances: Few<i64>,
     events: Vec<Event>,
+    /// What they have left of a page of the feed, and how many rows.
+    rest: Option<(Scan, u32)>,
     /// The next step does not wait for the disk again, so it gets through however little is cached.
     is_paged_in: bool,
 }
 
 impl Job {
+    fn unread(&self) -> Option<(Scan, u32)> {
+        let Query::Scan { scan, limit } = self.query else { return None };
+        self.rest.or(Some((scan, scan.rows(limit))))
+    }
+
     /// Keeps a step's events for later, or else makes `page` the whole answer.
     fn goes_on_after(&mut self, page: &mut Page) -> bool {
-        let (Query::Scan { scan, limit }, Rows::Feed(rows)) = (&mut self.query, &mut page.rows)
-        else {
+        let (Some((_, limit)), Rows::Feed(rows)) = (self.unread(), &mut page.rows) else {
             return false;
         };
         let read: usize = rows.events.iter().map(Event::rows).sum();
-        *limit = scan.rows(*limit).saturating_sub(read as u32);
+        let left = limit.saturating_sub(read as u32);
         self.events.append(&mut rows.events);
-        let rest = page.next.filter(|_| *limit > 0);
-        match rest {
-            Some(rest) => *scan = rest,
-            None => rows.events = std::mem::take(&mut self.events),
+        self.rest = page.next.filter(|_| left > 0).map(|scan| (scan, left));
+        if self.rest.is_none() {
+            rows.events = std::mem::take(&mut self.events);
         }
-        rest.is_some()
+        self.rest.is_some()
     }
 }
 
@@ -142,6 +148,7 @@ impl BulkReads {
                 since,
                 balances,
                 events: vec![],
+                rest: None,
                 is_paged_in: false,
             };
             self.queues[queue].push_back(job);
@@ -171,16 +178,17 @@ impl BulkReads {
         let Some(ledger) = ledger else { return self.finish(job, None) };
         let how = if let Query::Balances { how, .. } = job.query { how } else { ReadMode::Waiting };
         let done = job.balances.len() / how.width();
-        let read = |most: usize| match job.query {
-            Query::Balances { ref wallets, .. } => {
+        let unread = job.unread();
+        let read = |most: usize| match (&job.query, unread) {
+            (Query::Balances { wallets, .. }, _) => {
                 let rest = &wallets[done..];
                 let read = if how == ReadMode::States { Read::States } else { Read::Balances };
                 read(&rest[..rest.len().min(most)], job.at)
             }
-            Query::Scan { scan: scan @ Scan::Feed { .. }, limit } => {
-                Read::Page(scan, job.at, scan.rows(limit).min(STEP_EVENTS))
+            (_, Some((scan @ Scan::Feed { .. }, limit))) => {
+                Read::Page(scan, job.at, limit.min(STEP_EVENTS))
             }
-            Query::Scan { scan, limit } => Read::Page(scan, job.at, scan.rows(limit)),
+            (_, Some((scan, limit))) => Read::Page(scan, job.at, limit),
             _ => unreachable!("no other question is taken"),
         };
         if !std::mem::take(&mut job.is_paged_in)

@@ -5,6 +5,7 @@ mod dependency_cycles;
 mod disagreements;
 mod far_participant;
 mod far_reads;
+mod feed_pages;
 mod full_disks;
 mod half_applied;
 mod invalid;
