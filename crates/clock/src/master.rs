@@ -26,6 +26,8 @@ pub struct Moment {
     pub estimate: Option<Estimate>,
     /// It travels as NTP's reference timestamp.
     pub line_id: Option<LineId>,
+    /// See [`Client::leap_warning`](crate::Client::leap_warning).
+    pub leap: u8,
 }
 
 #[derive(Debug, Default)]
@@ -149,7 +151,7 @@ impl Master {
 
     /// Fills in the times, or gives `None` if the master cannot bound its error.
     fn stamp(&mut self, blank: Packet, client: u64, moment: Moment) -> Option<Packet> {
-        let Moment { received, now, estimate, line_id } = moment;
+        let Moment { received, now, estimate, line_id, leap } = moment;
         let (estimate, admitted) = match &mut self.faults.lost_reference {
             Some((error, held)) => {
                 *held = held.or(estimate);
@@ -180,7 +182,7 @@ impl Master {
         };
         let source = if holdover { ntp::REFERENCE_HOLDOVER } else { *b"GPS\0" };
         Some(Packet {
-            leap: 0,
+            leap,
             stratum: if holdover { 2 } else { 1 },
             root_dispersion: WireSpan::covering(bound)?,
             reference_id: self.reference_id.unwrap_or(source),

@@ -253,6 +253,7 @@ impl<D: Disk> Engine<D> {
             requests_under_way: self.front.under_way() + self.waiting,
             load: self.lane.turn.load.wanted,
             sickness: self.lane.peers.health.sickness,
+            clock_leap: self.lane.order.leap.size,
             clock_waits_for: self.lane.order.clock_waits_for(&self.lane.turn),
             rollback_evidence: self.lane.turn.rollback_evidence,
             memory: self.lane.order.memory(&self.lane.turn),

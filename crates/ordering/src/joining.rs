@@ -164,6 +164,11 @@ impl Joining {
         self.has_joined && self.doubt == Span::ZERO
     }
 
+    /// A doubt that outlasts the sources' parting only waits for answers, which a cut may keep from it for good.
+    fn is_on_the_line(&self, turn: &Turn) -> bool {
+        self.is_sure() || self.has_joined && turn.now - self.run_began >= self.run.apart
+    }
+
     fn widen(&self, own: Interval) -> Interval {
         own.widened(self.doubt.min(WIDENING_MAX))
     }
@@ -200,6 +205,7 @@ impl TimeOrder {
             joining.line_named_at = reading.counter;
         }
         joining.run = reading.run;
+        self.leap.watch(reading, self.has_joined(turn));
         // The others do not wait for a retired node, so it must notice a step within their pause.
         let may_have_missed_a_line = self.may_have_missed_a_line(turn);
         if may_have_missed_a_line && (was_deaf || self.joining.has_joined) {
@@ -217,7 +223,7 @@ impl TimeOrder {
         let has_support = self.joining.supporters.keep_joined(reading.counter);
         if self.joining.has_joined && (may_have_missed_a_line || !has_support) {
             turn.counters.support_lost += 1;
-            if self.joining.is_sure() {
+            if self.joining.is_on_the_line(turn) {
                 self.joining.lapsed_in = Some(self.joining.epochs.established());
             }
             self.joining.leave();
@@ -274,7 +280,7 @@ impl TimeOrder {
         turn.counter() < self.joining.run.fresh_until
     }
 
-    fn has_kept_line(&self) -> bool {
-        self.joining.is_sure() || self.joining.lapsed_in.is_some()
+    fn has_kept_line(&self, turn: &Turn) -> bool {
+        self.joining.is_on_the_line(turn) || self.joining.lapsed_in.is_some()
     }
 }

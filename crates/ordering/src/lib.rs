@@ -5,6 +5,7 @@ mod exclusion;
 mod gate;
 mod haste;
 mod joining;
+mod leap;
 mod newcomers;
 mod past;
 mod support;
@@ -20,6 +21,7 @@ use meridian_time::{ClockRefusal, Interval, Monotonic, Timestamp};
 use exclusion::Excluding;
 use gate::Gate;
 use joining::Joining;
+use leap::Leap;
 use past::Past;
 use third_clock::ThirdClockRule;
 
@@ -36,6 +38,7 @@ pub struct TimeOrder {
     pub gate: Gate,
     pub past: Past,
     pub joining: Joining,
+    pub leap: Leap,
     excluding: Excluding,
     /// Whether the last reading was below the time that is proved past.
     is_behind: bool,
@@ -57,6 +60,7 @@ impl Default for TimeOrder {
             gate: Gate::default(),
             past: Past::default(),
             joining: Joining::default(),
+            leap: Leap::default(),
             excluding: Excluding::default(),
             is_behind: false,
             has_other_machines: true,
@@ -127,7 +131,9 @@ impl TimeOrder {
         if self.clock.is_ok() {
             self.gate.hear(heard, earliest);
         }
-        self.past.hear(machine, heard, earliest);
+        if self.leap.size.is_none() {
+            self.past.hear(machine, heard, earliest);
+        }
     }
 
     /// Rule 2 for a request that arrived before frame `since` left: all below this has truly passed.

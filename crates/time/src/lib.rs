@@ -16,6 +16,8 @@ pub use generation::Generation;
 
 /// Promise P4: a clock that is less sure than this refuses to tell the time.
 pub const ERROR_BOUND_MAX: Span = Span::from_millis(10);
+/// A running cluster follows no greater step forward of its sources.
+pub const STEP_MAX: Span = Span::from_secs(86_400);
 
 macro_rules! nanoseconds {
     ($(#[$doc:meta])* $name:ident) => {
@@ -210,6 +212,8 @@ pub struct Run {
     pub holdover: Span,
     /// What an honest master has lately called its line. Stock servers name none.
     pub line_id: Option<LineId>,
+    /// What the operator has the clock add to its sources' time.
+    pub offset: Span,
 }
 
 /// Why a clock will not tell the time. A refusal carries no interval, so none can be used by mistake.

@@ -28,7 +28,7 @@ const COARSE: ClockId = ClockId::CLOCK_MONOTONIC_COARSE;
 
 /// `slew_ppm` is the most by which a time daemon changes the system clock's rate.
 pub fn publish(options: ClockOptions, path: &Path, slew_ppm: u32) -> Result<Infallible> {
-    let drift_ppb = drift_ppb(options.drift) + slew_ppm * 1_000;
+    let drift_ppb = drift_ppb(options.drift, slew_ppm);
     let cannot = || format!("cannot publish in {}", path.display());
     path.parent().map_or(Ok(()), std::fs::create_dir_all).with_context(cannot)?;
     let lock = File::options().create(true).append(true).open(path).with_context(cannot)?;
@@ -58,6 +58,16 @@ pub fn publish(options: ClockOptions, path: &Path, slew_ppm: u32) -> Result<Infa
     }
 }
 
-fn drift_ppb(drift: Drift) -> u32 {
-    1_000_000_000_u32.div_ceil(drift.to_word() as u32)
+/// Readers count a bound's age by a clock that is slewed too, and may count too little.
+fn drift_ppb(drift: Drift, slew_ppm: u32) -> u32 {
+    let counter = 1_000_000_000_u64.div_ceil(drift.to_word() as u64);
+    let slew = u64::from(slew_ppm);
+    // Readers reject more, and Linux cannot slew nearly so fast.
+    ((counter + slew * 1_000) * 1_000_000).div_ceil(1_000_000 - slew).min(999_999_999) as u32
+}
+
+#[test]
+fn the_bound_grows_as_fast_as_the_error_of_a_system_clock_that_is_slewed_back() {
+    let (counted_ms, lost_nanos) = (900, 100_000_000);
+    assert!(u64::from(drift_ppb(Drift::UNDER_SERVERS, 100_000)) * counted_ms / 1_000 > lost_nanos);
 }

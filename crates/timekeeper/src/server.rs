@@ -69,7 +69,13 @@ impl MasterServer {
         let responder = Responder::start(socket, master, memory, move |arrival| {
             let View { raw, oscillator, estimate, sync_state } = theirs.view();
             let [received, now] = [arrival, raw].map(|it| oscillator.read(it));
-            Moment { received, now, estimate, line_id: sync_state.run.line_id }
+            Moment {
+                received,
+                now,
+                estimate,
+                line_id: sync_state.run.line_id,
+                leap: sync_state.leap,
+            }
         })?;
         Ok(Self { clock, responder: Arc::new(responder), _device })
     }
@@ -104,7 +110,13 @@ fn follow(upstream: Upstream) -> io::Result<(Clock, Option<Arc<Responder>>)> {
             let socket = StampedSocket::bind(([127, 0, 0, 1], 0).into())?;
             let moment = move |received| {
                 let estimate = device.estimate().ok();
-                Moment { received, now: raw_counter(), estimate, line_id: None }
+                Moment {
+                    received,
+                    now: raw_counter(),
+                    estimate,
+                    line_id: None,
+                    leap: meridian_clock::ntp::LEAP_NONE,
+                }
             };
             let server =
                 Responder::start(socket, Master::new(key.clone()), Memory::default(), moment)?;
@@ -250,7 +262,13 @@ fn a_master_takes_the_counts_over_from_its_last_process() {
         let mut master = Master::new(None);
         let memory = Memory::recall(&mut master, MasterFiles { counts, epoch });
         let socket = StampedSocket::bind(([127, 0, 0, 1], 0).into()).unwrap();
-        let moment = |now| Moment { received: now, now, estimate: None, line_id: None };
+        let moment = |now| Moment {
+            received: now,
+            now,
+            estimate: None,
+            line_id: None,
+            leap: meridian_clock::ntp::LEAP_NONE,
+        };
         let responder = Responder::start(socket, master, memory, moment).unwrap();
         let (question, mut bytes) = (Reminder { id, count, round: 1 }, [0; 128]);
         let asker = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();

@@ -22,6 +22,14 @@ fn the_offset_that_status_names_lets_payments_resume_above_all_that_was_said() {
     });
     let far = said.map(|it| it + meridian_time::Span::from_secs(86_400));
     give_masters(&cluster, "lie 31536000s");
+    eventually("every node names the leap", || {
+        let status = String::from_utf8(cluster.run("status --json").0.stdout).unwrap();
+        status.matches("hours ahead").count() >= 3
+    });
+    for node in ["node0", "node1", "node2"] {
+        cluster.fleet.stop(node).unwrap();
+        cluster.fleet.start(node).unwrap();
+    }
     eventually("it tells a time far ahead", || {
         said = now(&cluster);
         said > far

@@ -31,13 +31,14 @@
 mod cover;
 mod diagnostics;
 mod kiss;
+mod leap_second;
 mod line_id;
 mod runs;
 mod source;
 mod together;
 
 use meridian_time::{
-    ClockRefusal, ERROR_BOUND_MAX, Interval, LineId, Monotonic, Run, Span, Timestamp,
+    ClockRefusal, ERROR_BOUND_MAX, Interval, LineId, Monotonic, Run, STEP_MAX, Span, Timestamp,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -293,6 +294,7 @@ impl Client {
             apart: self.apart(),
             holdover: self.options.drift.holdover(),
             line_id: self.line_id,
+            offset: self.options.offset,
         }
     }
 
@@ -393,6 +395,8 @@ impl Client {
             // Otherwise the last step forward would stay recent until the counter had caught up.
             self.rise.1 = self.rise.1 - (self.counter - now);
             self.resync(now);
+        } else if self.has_passed_leap_second(now) {
+            self.drop_samples(now);
         }
         self.leap = self.leap.max(now - self.counter);
         self.pause_ends.take_if(|end| *end <= now);
@@ -568,7 +572,12 @@ impl Client {
         let (rise, at) = self.rise;
         let rise = if now - at <= UNPROVED_RISE { rise } else { Span::ZERO };
         let undone = (Span::ZERO - step).clamp(Span::ZERO, rise);
-        self.rise = if step > Span::ZERO { (rise + step, now) } else { (rise - undone, at) };
+        // A greater step is not served so soon.
+        self.rise = if step > Span::ZERO && step <= STEP_MAX {
+            (rise + step, now)
+        } else {
+            (rise - undone, at)
+        };
         undone
     }
 

@@ -12,6 +12,7 @@ use meridian_time::{Interval, LineId, Monotonic, Span, Timestamp};
 
 use super::SourceOptions;
 use super::kiss::Restraint;
+use super::leap_second::Warning;
 use crate::estimate::gap;
 use crate::ntp::{self, Datagram, Mode, Packet, Reject};
 use crate::{Drift, Estimate};
@@ -44,6 +45,8 @@ pub(super) struct Source {
     pub has_left_line: bool,
     /// In its last answer. It means nothing from a stock server.
     pub line_id: Option<LineId>,
+    /// In its last answer that told the time.
+    pub warning: Option<Warning>,
     /// If a request is wanted before the next round.
     pub wanted_from: Option<Monotonic>,
     pub last_answer: Option<(Monotonic, Claim)>,
@@ -69,6 +72,7 @@ impl Source {
             named: Default::default(),
             has_left_line: false,
             line_id: None,
+            warning: None,
             wanted_from: None,
             last_answer: None,
             contradicted_itself_at: None,
@@ -108,6 +112,11 @@ impl Source {
             self.last_answer = Some((received, Claim::Unsynchronised));
             return Ok(());
         };
+        // It stands for an unknown time, and would be read as a moment in 2036.
+        if packet.receive.0 == 0 || packet.transmit.0 == 0 {
+            self.contradicted_itself_at = Some(received);
+            return Err(Reject::Implausible);
+        }
         let [arrived, left] =
             [packet.receive, packet.transmit].map(|it| it.to_timestamp() + self.offset);
         let at_sending = Interval { earliest: Timestamp::ZERO, latest: arrived + bound };
@@ -135,6 +144,7 @@ impl Source {
             .then(|| LineId(packet.reference.to_timestamp() + self.offset));
         let holdover = packet.reference_id == ntp::REFERENCE_HOLDOVER;
         self.last_answer = Some((received, if holdover { Claim::Holdover } else { Claim::Locked }));
+        self.warning = Warning::in_packet(&packet, self.offset);
         self.stated_bound = Some(bound);
         self.round_trip = Some((received - sent) - (left - arrived));
         Ok(())
@@ -210,7 +220,7 @@ impl Source {
     pub fn forget(&mut self) {
         self.open.clear();
         self.samples.clear();
-        self.last_answer = None;
+        (self.last_answer, self.warning) = (None, None);
         self.contradicted_itself_at = None;
         self.wrong_key_at = None;
     }
@@ -243,6 +253,7 @@ fn a_late_answer_is_taken_for_a_few_rounds_even_if_all_later_ones_have_come() {
                 now,
                 estimate: Some(Estimate { at: now, interval, drift }),
                 line_id: None,
+                leap: crate::ntp::LEAP_NONE,
             };
             Master::new(None).answer(&source.request(round as u64 + 1, now), 0, moment).unwrap()
         };

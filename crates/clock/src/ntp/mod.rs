@@ -19,6 +19,9 @@ pub(crate) const HEADER_LEN: usize = 48;
 /// The header, a key id and a 16-byte tag.
 pub const DATAGRAM_LEN_MAX: usize = HEADER_LEN + key::TRAILER_LEN;
 
+pub const LEAP_NONE: u8 = 0;
+pub const LEAP_INSERTED: u8 = 1;
+pub const LEAP_DELETED: u8 = 2;
 pub const LEAP_UNSYNCHRONISED: u8 = 3;
 /// The reference id of a master that has lost its reference and is running on its own counter.
 pub const REFERENCE_HOLDOVER: [u8; 4] = *b"HOLD";
@@ -93,7 +96,7 @@ pub enum Reject {
     Replayed,
     /// It answers no open request. Older replays count here too.
     Unsolicited,
-    /// Its times cannot be true: the answer took longer than the round trip.
+    /// Its times cannot be true: one is zero, or the answer took longer than the round trip.
     Implausible,
 }
 

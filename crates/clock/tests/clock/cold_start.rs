@@ -39,8 +39,13 @@ fn one_counter_that_jumps_does_not_begin_time_far_ahead() {
                     Destination::Master(place) if !is_late => {
                         let interval = Interval { earliest: time, latest: time + HOP };
                         let estimate = Estimate { at: now, interval, drift: Drift::UNDER_SERVERS };
-                        let moment =
-                            Moment { received: now, now, estimate: Some(estimate), line_id: None };
+                        let moment = Moment {
+                            received: now,
+                            now,
+                            estimate: Some(estimate),
+                            line_id: None,
+                            leap: meridian_clock::ntp::LEAP_NONE,
+                        };
                         let answer = Master::new(None).answer(&question, 0, moment);
                         (Some(place), answer.unwrap().to_vec())
                     }

@@ -4,4 +4,5 @@ mod cold_start;
 mod hostile;
 mod jumps;
 mod promises;
+mod stock_servers;
 mod world;

@@ -187,7 +187,13 @@ impl World {
         let earliest = self.true_time() - width * i64::from(self.rng.random::<bool>());
         let interval = Interval { earliest, latest: earliest + width };
         let estimate = Some(Estimate { at: self.now, interval, drift: Drift::UNDER_SERVERS });
-        let moment = Moment { received, now: self.now, estimate, line_id: None };
+        let moment = Moment {
+            received,
+            now: self.now,
+            estimate,
+            line_id: None,
+            leap: meridian_clock::ntp::LEAP_NONE,
+        };
         self.remotes[master].master.answer(request, self.rng.random_range(0..4), moment)
     }
 

@@ -247,6 +247,8 @@ impl Node {
         let (cluster, clock) = (self.cluster.load(), self.clock.diagnostics());
         let node = &cluster.nodes[usize::from(self.id)];
         let serving = survey.clock_waits_for().map_or(serving, |it| Err(not_joined(&cluster, it)));
+        let leap = survey.lanes().find_map(|lane| lane.status.clock_leap);
+        let serving = leap.map_or(serving, |by| Err(leapt(by)));
         let awaited = survey.clock_waits_for().unwrap_or_default();
         let (led, disk) = (|| survey.led(), self.disk_health(&survey));
         let counters = self.totals(&survey).into_iter().map(|it| (it.name.to_owned(), it.count));
@@ -314,6 +316,14 @@ fn behind(by: Span, offset_s: u32) -> String {
     }
     let needed = i64::from(offset_s) + by.as_micros() / 1_000_000 + 3;
     format!("{refusal}; if the time is right, see the runbook on `time_offset_s = {needed}`")
+}
+
+fn leapt(by: Span) -> String {
+    let hours = by.to_duration().as_secs() / 3_600;
+    format!(
+        "the time sources have leapt {hours} hours ahead; put them right, or restart every node if \
+         they are right now"
+    )
 }
 
 fn not_joined(cluster: &ClusterFile, missing: &[NodeId]) -> String {

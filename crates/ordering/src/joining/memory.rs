@@ -119,7 +119,7 @@ impl TimeOrder {
     pub(crate) fn is_under_stock_servers(&self, turn: &Turn) -> bool {
         self.needs_joining(turn)
             && self.joining.run.line_id.is_none()
-            && (self.joining.has_joined || self.has_kept_line())
+            && (self.joining.has_joined || self.has_kept_line(turn))
     }
 
     fn release_memory(&mut self, turn: &Turn) {

@@ -163,7 +163,7 @@ impl TimeOrder {
         from: Endpoint,
         question: ClockQuestion,
     ) {
-        let reading = self.settled_reading(turn);
+        let reading = self.settled_reading(turn).filter(|_| self.leap.size.is_none());
         self.joining.written_off.remove(&from.node);
         self.joining.given_up.remove(&from.node);
         self.excluding.hear_proposal(question.excludes);
@@ -176,7 +176,7 @@ impl TimeOrder {
             question,
             reading,
             has_joined: self.has_joined(turn) && reading.is_some(),
-            has_kept_line: self.has_kept_line(),
+            has_kept_line: self.has_kept_line(turn),
             memory: self.memory(turn),
             is_sponsor: self.is_sponsor(turn),
             rules_out_a_step: self.rules_out_a_step(turn),
@@ -226,6 +226,16 @@ impl TimeOrder {
         }
         let is_outdated = self.may_have_missed_a_line(turn) && asked_at < self.joining.deaf_at;
         let Some(own) = self.settled_reading(turn).filter(|_| !is_outdated) else { return };
+        if self.leap.size.is_some() {
+            let has_served = answer.has_joined || answer.has_kept_line;
+            if !(has_served
+                && turn.is_other_machine(from)
+                && answer.reading_if_alike(own).is_some())
+            {
+                return;
+            }
+            self.leap.accept();
+        }
         self.hear_support(turn, from, own, answer);
         if has_newer_file {
             self.close_files(turn);

@@ -231,6 +231,9 @@ impl TimeOrder {
 
     /// While only joining keeps the clock from serving: the nodes that have not lately agreed.
     pub fn clock_waits_for(&self, turn: &Turn) -> Option<Vec<NodeId>> {
+        if self.leap.size.is_some() {
+            return Some(vec![]);
+        }
         let thirds = self.nodes_that_can_end_exclusion(turn);
         if !thirds.is_empty() && self.clock.is_ok_and(|own| !self.is_remembered(turn, own)) {
             return Some(thirds);

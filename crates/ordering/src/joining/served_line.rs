@@ -25,7 +25,7 @@ const FIRST_FORMAT: Format = 26;
 impl TimeOrder {
     pub(super) fn rules_out_a_step(&self, turn: &Turn) -> bool {
         let Joining { supporters, deaf_at, served_line, .. } = &self.joining;
-        self.has_kept_line() && supporters.have_agreed_since(*deaf_at)
+        self.has_kept_line(turn) && supporters.have_agreed_since(*deaf_at)
             || served_line.is_some_and(|it| self.is_present_line(turn, it))
     }
 

@@ -223,6 +223,9 @@ pub struct Status {
     pub sickness: Option<Sickness>,
     /// If its clock has yet to be borne out: the nodes that have not lately agreed with it.
     pub clock_waits_for: Option<Vec<NodeId>>,
+    /// A step forward that is too great for it to follow.
+    #[serde(skip)]
+    pub clock_leap: Option<meridian_time::Span>,
     #[serde(skip)]
     pub memory: super::SavedTimeTrust,
     #[serde(skip)]

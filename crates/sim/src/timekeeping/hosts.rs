@@ -456,7 +456,13 @@ impl Processes {
             Port::Master => {
                 let (clock, master) = self.master.as_mut()?;
                 let (estimate, line_id) = (clock.estimate(), clock.run().line_id);
-                let moment = Moment { received: now, now, estimate, line_id };
+                let moment = Moment {
+                    received: now,
+                    now,
+                    estimate,
+                    line_id,
+                    leap: meridian_clock::ntp::LEAP_NONE,
+                };
                 return master.answer(bytes, from as u64, moment).map(|answer| answer.to_vec());
             }
             Port::MastersClock => &mut self.master.as_mut()?.0,

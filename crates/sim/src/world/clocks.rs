@@ -129,6 +129,7 @@ impl TimeMaster {
             now,
             estimate: Some(Estimate { at: now, interval, drift: Drift::UNDER_SERVERS }),
             line_id: self.on_one_line_from.filter(|&it| it <= arrival).map(LineId),
+            leap: meridian_clock::ntp::LEAP_NONE,
         };
         let answer =
             if self.dead { None } else { self.logic.answer(request, client.into(), moment) };

@@ -1,4 +1,4 @@
-//! A ledger that has used a time far ahead waits for it, unless an operator gives the nodes an offset.
+//! A running ledger follows no leap of years. One that has used a time far ahead waits for it, unless an operator gives the nodes an offset.
 
 use meridian_model::*;
 use meridian_sim::{Fault, Shape, Violation};
@@ -7,8 +7,36 @@ use meridian_time::Span;
 use crate::bank::{Bank, ms, read};
 
 const YEAR: Span = Span::from_secs(365 * 86_400);
+const HOURS: Span = Span::from_secs(23 * 3_600);
 
-/// All sources are a year ahead for a moment. The operator takes 20 s for each host, gives too little at
+#[test]
+fn sources_that_are_years_ahead_for_a_while_cost_only_that_while() -> Result<(), Violation> {
+    for (length, restarted) in [(300, 0), (1_000, 0), (3_000, 1), (70_000, 0), (70_000, 1)] {
+        let mut bank = Bank::open(Shape::default(), None)?;
+        bank.step(YEAR);
+        bank.world.run_for(ms(200))?;
+        bank.restart(0..restarted)?;
+        assert_eq!(bank.try_for(ms(length), 1, &bank.payment(1, 2))?, None);
+        bank.step(Span::ZERO);
+        let paid = bank.try_for(ms(4_000), 0, &bank.payment(1, 2))?;
+        assert!(paid.is_some_and(|it| it < bank.world.now()), "{length} ms, {restarted} restarted");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_node_follows_a_leap_that_other_machines_serve() -> Result<(), Violation> {
+    let mut bank = Bank::open(Shape::default(), None)?;
+    bank.step(YEAR);
+    bank.world.run_for(ms(200))?;
+    assert_eq!(bank.try_for(ms(3_000), 2, &Request::Now)?, None);
+    bank.restart_processes_in_turn(0..2)?;
+    let far = bank.world.now() + YEAR;
+    assert!(bank.try_for(ms(3_000), 2, &bank.payment(1, 2))? > Some(far));
+    Ok(())
+}
+
+/// All sources are hours ahead for a moment. The operator takes 20 s for each host, gives too little at
 /// first, makes a slip on one host, and later takes the offset away again.
 #[test]
 fn an_offset_ends_the_wait_after_a_step_far_forward_and_back() -> Result<(), Violation> {
@@ -18,22 +46,22 @@ fn an_offset_ends_the_wait_after_a_step_far_forward_and_back() -> Result<(), Vio
 
 fn step_far_forward_and_back(length: Span) -> Result<(), Violation> {
     let mut bank = Bank::open(Shape::default(), None)?;
-    bank.step(YEAR);
+    bank.step(HOURS);
     bank.world.run_for(length)?;
     let said = bank.insist(0, &bank.payment(1, 2))?;
     bank.step(Span::ZERO);
     bank.world.run_for(ms(1_000))?;
-    let (too_little, slip) = (YEAR - ms(3_600_000), YEAR + ms(1_000));
-    for (node, offset) in [(0, too_little), (1, too_little), (2, too_little), (2, slip), (0, YEAR)]
+    let (too_little, slip) = (HOURS - ms(3_600_000), HOURS + ms(1_000));
+    for (node, offset) in [(0, too_little), (1, too_little), (2, too_little), (2, slip), (0, HOURS)]
     {
         bank.world.inject(Fault::TimeOffset { node, offset });
         assert_eq!(bank.try_for(ms(20_000), node, &Request::Now)?, None, "{node}, {offset}");
     }
-    bank.world.inject(Fault::TimeOffset { node: 1, offset: YEAR });
+    bank.world.inject(Fault::TimeOffset { node: 1, offset: HOURS });
     let told = bank.insist(1, &Request::Now)?;
     assert!(told > said && !bank.tells_the_time(2)?);
     bank.world.run_for(ms(20_000))?;
-    bank.world.inject(Fault::TimeOffset { node: 2, offset: YEAR });
+    bank.world.inject(Fault::TimeOffset { node: 2, offset: HOURS });
     let paid = bank.insist(2, &bank.payment(1, 2))?;
     bank.restart(0..3)?;
     assert!(paid > told && bank.insist(0, &bank.payment(1, 2))? > paid);

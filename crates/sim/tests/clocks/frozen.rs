@@ -201,6 +201,8 @@ fn rise_at_a_frozen_front(
     (length, deaf): (Span, Span),
 ) -> Result<Span, Violation> {
     let mut bank = Bank::open(Shape { nodes: 8, groups: 2, ..Shape::default() }, without)?;
+    // Until its doubt has ended, a node asks all others for the time, and their answers would warn it.
+    bank.world.run_for(ms(2_000))?;
     let pair = [front, (front + 1) % 8];
     let placement = &bank.world.topology().placement;
     assert!(placement.iter().all(|it| !it.wanted.contains(&front)));

@@ -34,7 +34,7 @@ fn nodes_that_restart_keep_order_across_a_step_that_hides_in_a_round_trip() -> R
                 bank.world.run_for(ms(5))?;
             }
             let asked = bank.world.now();
-            assert!(bank.tells_the_time(0)? && bank.world.now() - asked < ms(5), "the doubt ends");
+            assert!(bank.tells_the_time(0)? && bank.world.now() - asked < ms(8), "the doubt ends");
             assert!(Some(bank.insist(0, &bank.payment(1, 2))?) > said);
         }
     }

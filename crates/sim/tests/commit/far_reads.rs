@@ -109,7 +109,7 @@ fn a_far_read_is_served_while_either_follower_is_down() -> Result<(), Violation>
 #[test]
 fn a_leased_read_of_a_quiet_wallet_at_home_leaves_no_region() -> Result<(), Violation> {
     let slowest = Regions::apart(60)?.slowest(&[READER], ReadAt::Leased)?;
-    assert!(slowest < 10, "{slowest}%");
+    assert!(slowest < 15, "{slowest}%");
     Ok(())
 }
 

@@ -253,6 +253,11 @@ fn a_write_off_that_leaves_most_voters_does_not_pass_over_a_learner() -> Ending 
 /// The voter that is left restarts before it has the learner's log, and must stay frozen.
 #[test]
 fn a_frozen_voter_that_restarts_does_not_back_the_lost() -> Ending {
+    [false, true].into_iter().try_for_each(restart_a_frozen_voter_beside_the_lost)
+}
+
+/// If it reaches the learner, those two may go on as the new generation.
+fn restart_a_frozen_voter_beside_the_lost(reaches_learner: bool) -> Ending {
     let mut story = Story::begin(3, 3, Options::default())?;
     let [first, second, voter] = story.nodes();
     let gone = [first, second];
@@ -269,10 +274,15 @@ fn a_frozen_voter_that_restarts_does_not_back_the_lost() -> Ending {
     assert!(story.write_off(&gone)?);
 
     story.part(&[learner], &gone);
+    if !reaches_learner {
+        story.part(&[learner], &[voter]);
+    }
     story.kill_all(&[voter]);
     [voter, first, second].into_iter().for_each(|node| story.start(node));
     let is_led = |story: &Story| story.world.leader_of(0).is_some();
-    assert!(!story.wait_until(secs(10), is_led)?, "the old generation has gone on");
+    let is_misled =
+        |it: &Story| it.world.leader_of(0).is_some_and(|it| it != learner || !reaches_learner);
+    assert!(!story.wait_until(secs(10), is_misled)?, "the old generation has gone on");
     story.then(Fault::Mend);
     assert!(story.wait_until(secs(10), is_led)?);
     story.wait(secs(5))?;

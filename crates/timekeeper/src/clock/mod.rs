@@ -140,14 +140,17 @@ impl ClockOptions {
 
 /// A socket that can reach all of `sources`, and is itself reachable no more widely than it must be.
 pub(crate) fn socket_for(sources: &[Option<SocketAddr>]) -> io::Result<StampedSocket> {
-    let ip: IpAddr = if sources.iter().flatten().any(SocketAddr::is_ipv6) {
+    StampedSocket::bind(SocketAddr::new(local_ip_for(sources), 0))
+}
+
+fn local_ip_for(sources: &[Option<SocketAddr>]) -> IpAddr {
+    if sources.iter().flatten().any(SocketAddr::is_ipv6) {
         Ipv6Addr::UNSPECIFIED.into()
     } else if sources.iter().all(|source| source.is_some_and(|it| it.ip().is_loopback())) {
         Ipv4Addr::LOCALHOST.into()
     } else {
         Ipv4Addr::UNSPECIFIED.into()
-    };
-    StampedSocket::bind(SocketAddr::new(ip, 0))
+    }
 }
 
 impl Clock {
@@ -197,7 +200,7 @@ impl Clock {
         let View { raw, oscillator, estimate, sync_state } = self.view();
         let counter = oscillator.read(raw);
         let interval = estimate.ok_or(ClockRefusal::Unsynchronised).and_then(|it| it.read(counter));
-        let SyncState { may_witness, run, cover } = sync_state;
+        let SyncState { may_witness, run, cover, .. } = sync_state;
         Reading { counter, interval, cover: cover.map(|it| it.project(counter)), may_witness, run }
     }
 
@@ -319,11 +322,22 @@ impl Shared {
 }
 
 impl State {
+    fn move_source(&mut self, place: usize, address: SocketAddr) -> io::Result<()> {
+        let mut addresses = self.addresses.clone();
+        addresses[place] = Some(address);
+        if local_ip_for(&addresses) != local_ip_for(&self.addresses) {
+            self.next_socket = Some(socket_for(&addresses)?);
+        }
+        self.addresses = addresses;
+        Ok(())
+    }
+
     fn sync_state(&self) -> SyncState {
         SyncState {
             may_witness: self.client.may_witness(),
             run: self.client.run(),
             cover: self.client.cover(),
+            leap: self.client.leap_warning(),
         }
     }
 

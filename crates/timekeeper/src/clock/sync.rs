@@ -136,8 +136,10 @@ pub(super) fn resolve(shared: &Shared, bell: &Bell) {
             {
                 let mut state = shared.lock();
                 // The sources may have changed during the lookup.
-                if state.sources.get(place).is_some_and(|it| it.address == source.address) {
-                    state.addresses[place] = Some(address);
+                if state.sources.get(place).is_some_and(|it| it.address == source.address)
+                    && let Err(error) = state.move_source(place, address)
+                {
+                    tracing::warn!(%error, "no socket can reach time source {}", source.name);
                 }
             }
         }
@@ -168,6 +170,19 @@ mod tests {
     }
 
     #[test]
+    fn a_source_whose_name_comes_to_have_an_ipv6_address_is_asked_there() {
+        let old = UdpSocket::bind("127.0.0.1:0").unwrap();
+        let Ok(new) = UdpSocket::bind("[::1]:0") else {
+            return eprintln!("SKIPPED: this host has no IPv6");
+        };
+        let sources = vec![TimeSource::at("a", old.local_addr().unwrap(), None)];
+        let clock = Clock::start(ClockOptions::new(sources, 0, WAIT_MAX)).unwrap();
+        clock.shared.lock().sources[0] = TimeSource::at("a", new.local_addr().unwrap(), None);
+        new.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+        new.recv_from(&mut [0; 128]).expect("no request came");
+    }
+
+    #[test]
     fn an_answer_counts_only_for_the_master_that_was_asked() {
         let sockets = ["a", "b"].map(|name| (name, UdpSocket::bind("127.0.0.1:0").unwrap()));
         let sources =
@@ -182,6 +197,7 @@ mod tests {
             now: Monotonic::ZERO,
             estimate: None,
             line_id: None,
+            leap: meridian_clock::ntp::LEAP_NONE,
         };
         let (answer, node) = loop {
             let mut bytes = [0; 128];

@@ -1,0 +1,19 @@
+# Sources that were years ahead for a moment stopped the ledger for good
+
+**Who found it.** A review of the runbook, which gave it as a limit. A test asserted the wait as wanted.
+
+**How it showed.** All sources were a year ahead for a second. Nodes followed, and then waited for that year to pass.
+
+**The cause.** A step forward of any size was served after a pause of 400 ms.
+
+**The fix.** A lane whose clock is over a day ahead of the line that it last served bears nobody out, proves nothing past and does not join (`ordering/src/leap.rs`).
+Its own machine may have been frozen for that long, so it follows once another machine says that it has served the new time. A restart forgets the old line, and so is the operator's word.
+The rule only withholds answers, which every model of joining already lets the network lose. So it has no model of its own.
+
+**The cost.** If the sources really step forward by over a day, or all machines are frozen together for that long under real time servers, the nodes must be restarted.
+ntpd's limit of 1,000 s would also catch a wrong time zone, but would need an operator far more often.
+
+**What is left.** A leap of under a day is followed, and its undoing costs as long. So does a greater one during which all machines but one restart, or two machines' counters that jump ahead alike.
+
+**The tests** are `sources_that_are_years_ahead_for_a_while_cost_only_that_while` and the one after it, in `sim/tests/clocks/far_ahead.rs`.
+The two tests of `time_offset_s` need a ledger that has used such a time. One now steps by 23 hours, and the other restarts its nodes.
