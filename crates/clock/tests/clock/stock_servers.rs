@@ -50,7 +50,7 @@ fn a_timestamp_of_zero_is_no_time() {
     let mut scene = Scene::new();
     scene.run(1_000, |_, answer| Some(answer));
     let zeroed = |_, answer| Some(Packet { receive: WireTime(0), transmit: WireTime(0), ..answer });
-    assert!(matches!(scene.run(5_000, zeroed), [1.., 0, 0]));
+    assert!(matches!(scene.run(5_000, zeroed), [(1..), 0, 0]));
 }
 
 #[test]
@@ -63,7 +63,7 @@ fn servers_that_limit_the_rate_from_different_moments_are_asked_together() {
             scene.run(200, |place, it| Some(if place == kisser { kiss(it) } else { it }));
         }
         let counts = scene.run(300_000, |_, answer| Some(answer));
-        assert!(matches!(counts, [1.., 0, 0]), "{polls:?}: {counts:?}");
+        assert!(matches!(counts, [(1..), 0, 0]), "{polls:?}: {counts:?}");
     }
 }
 
@@ -75,7 +75,7 @@ fn a_holdover_ends_at_a_leap_second_unless_only_liars_have_warned_of_it() {
             let warn = |place, it| Some(if place < warning { Packet { leap, ..it } } else { it });
             scene.run(1_000, warn);
             assert_eq!(scene.client.leap_warning() == leap, warning == 3);
-            assert!(matches!(scene.run(until_due - 300, |_, _| None), [1.., 0, 0]));
+            assert!(matches!(scene.run(until_due - 300, |_, _| None), [(1..), 0, 0]));
             scene.run(400, |_, _| None);
             let [served, _, refused] = scene.run(5_000, |_, _| None);
             assert_eq!([served == 0, refused == 0], [warning == 3, warning == 2]);
