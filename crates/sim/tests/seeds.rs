@@ -64,6 +64,7 @@ const RARE_PATHS: &[&str] = &[
     "fault: restore that a commit depends on",
     "records of a restore cleared",
     "fault: all sources step with a node down",
+    "fault: the regions' sources step apart",
     "fault: most voters killed and written off",
     "store: merges",
     "store: runs archived",

@@ -103,7 +103,7 @@ fn keeps_order(shape: Shape, offsets: &[Span]) -> Result<bool, Violation> {
 
 fn misordering_steps(shape: &Shape, steps: &[i64]) -> Vec<i64> {
     let either_way = steps.iter().flat_map(|&it| [it, -it]);
-    either_way.filter(|&by| !keeps_order(shape.clone(), &[ms(by)]).unwrap()).collect()
+    either_way.filter(|&by| !keeps_order(*shape, &[ms(by)]).unwrap()).collect()
 }
 
 #[test]
@@ -118,7 +118,7 @@ fn far_regions_keep_order_across_steps_that_no_clock_sees() -> Result<(), Violat
     let shape = Shape { clock_width: Span::from_micros(250), ..Shape::default() };
     for stair in [-50, -30, 30, 50].map(Span::from_micros) {
         let offsets = Vec::from_iter((1..=30).map(|it| stair * it));
-        assert!(keeps_order(shape.clone(), &offsets)?, "stairs of {stair}");
+        assert!(keeps_order(shape, &offsets)?, "stairs of {stair}");
     }
     Ok(())
 }
