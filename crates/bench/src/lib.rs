@@ -6,6 +6,9 @@
 //!
 //! `load` says what to send and when, `run` sends it, and `measure` turns answers into a [`Report`].
 
+#[macro_use(eprintln)]
+extern crate meridian_stderr;
+
 mod load;
 mod measure;
 mod run;

@@ -1,5 +1,8 @@
 //! The `meridian` command. Each family of subcommands has a module; this file only dispatches.
 
+#[macro_use(eprintln)]
+extern crate meridian_stderr;
+
 mod backup;
 mod clock;
 mod common;

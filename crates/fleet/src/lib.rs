@@ -1,6 +1,9 @@
 //! A cluster seen from outside: starting and stopping its processes on one Linux host, asking its
 //! nodes how they are, and breaking it on purpose. Commands and tests share this code.
 
+#[macro_use(eprintln)]
+extern crate meridian_stderr;
+
 mod chaos;
 mod demo;
 pub mod disk;

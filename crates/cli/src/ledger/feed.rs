@@ -120,6 +120,7 @@ enum Details<'a> {
         reason: &'static str,
         /// What the payer was told. It can be below the event's place in the feed.
         declined_ts: Timestamp,
+        declined_time: String,
     },
     Open {
         #[serde(serialize_with = "all_exact")]
@@ -143,7 +144,13 @@ impl<'a> Details<'a> {
                 match (outcome.verdict, transfer.kind()) {
                     (Verdict::Declined { wallet }, _) => {
                         let reason = outcome.reason.map_or("", Reason::name);
-                        Self::Decline { content, wallet, reason, declined_ts: outcome.timestamp }
+                        Self::Decline {
+                            content,
+                            wallet,
+                            reason,
+                            declined_ts: outcome.timestamp,
+                            declined_time: super::times::date(outcome.timestamp),
+                        }
                     }
                     (_, Some(OperationKind::Hold { .. })) => Self::Hold(content),
                     (_, Some(OperationKind::Void { .. })) => Self::Void(content),

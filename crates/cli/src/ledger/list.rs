@@ -11,7 +11,7 @@ use anyhow::ensure;
 use indicatif::ProgressBar;
 use meridian_client::{Client, Cursor, Error, Lines, Period, Role};
 use meridian_model::{Commit, Position, StatementLine, WalletBalance, WalletId};
-use meridian_time::Timestamp;
+use meridian_time::{Span, Timestamp};
 use serde::Serialize;
 
 use super::content::Content;
@@ -102,9 +102,11 @@ impl Statement {
         let mut period = self.session.explain(self.period.resolve(&client).await)?;
         let newest_first = self.newest.is_some();
         let goes_on = newest_first && matches!(self.period.after, Some(Start::Cursor(_)));
+        let limit = self.newest.or(self.limit);
         let lines = Lines {
             newest_first,
-            limit: self.newest.or(self.limit),
+            // One more shows whether the limit has cut it short.
+            limit: limit.map(|it| it.saturating_add(1)),
             before: goes_on.then(|| std::mem::replace(&mut period.after, Period::all().after)),
             with_references: newest_first || self.references,
         };
@@ -114,9 +116,16 @@ impl Statement {
         let row = |row: (StatementLine, String)| {
             self.period.row(client.cursor(row.0.position), Posting::from(row))
         };
-        let each = |rows: Vec<_>| listing.add(rows.into_iter().map(row));
+        let mut left_out = None;
+        let each = |rows: Vec<(StatementLine, String)>| {
+            let room = limit.map_or(usize::MAX, |it| (it.get() - listing.rows) as usize);
+            left_out = left_out.or(rows.get(room).map(|it| it.0.position.timestamp));
+            listing.add(rows.into_iter().take(room).map(row));
+        };
         let until = client.statement_with(self.wallet, period, lines, each).await;
-        listing.finish(until.map(|ts| Complete { ts }))
+        let cut_at = left_out.filter(|_| !newest_first).map(|next| next - Span::NANOSECOND);
+        listing
+            .finish(until.map(|ts| Ending { ts: cut_at.unwrap_or(ts), more: left_out.is_some() }))
     }
 }
 
@@ -142,7 +151,7 @@ impl Journal {
             }));
         };
         let until = client.journal(period, each).await;
-        listing.finish(until.map(|ts| Complete { ts }))
+        listing.finish(until.map(|ts| Ending { ts, more: false }))
     }
 }
 
@@ -292,13 +301,20 @@ impl Listing {
 }
 
 #[derive(Serialize)]
-struct Complete {
+struct Ending {
     #[serde(flatten, serialize_with = "ts_and_time")]
     ts: Timestamp,
+    /// Whether a limit has left rows out.
+    more: bool,
 }
 
-impl fmt::Display for Complete {
+impl fmt::Display for Ending {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        if self.more {
+            return f.write_str(
+                "there are more: give --after the last row's cursor, which --cursors shows",
+            );
+        }
         write!(f, "complete up to {} ({})", date(self.ts), self.ts)
     }
 }

@@ -94,7 +94,7 @@ struct Session {
     #[arg(long, default_value = "10s", value_parser = crate::common::duration)]
     timeout: Duration,
     /// Order the request after this timestamp, which an earlier command printed, whichever clocks are wrong.
-    #[arg(long, value_name = "NANOSECONDS", value_parser = times::nanoseconds)]
+    #[arg(long, value_name = "TIME", value_parser = times::printed)]
     seen: Option<i64>,
     #[command(flatten)]
     output: Output,

@@ -56,11 +56,15 @@ impl Open {
         let opened = self.session.explain(opened)?;
         let report = Report { wallets, created: opened.created, ts: opened.timestamp };
         self.session.output.print(&report, |Report { wallets, created, ts }| {
-            format!(
-                "open as of {}: {wallets} {} wallets, {created} of them new",
-                date(*ts),
-                terms.currency
-            )
+            let (time, currency) = (date(*ts), terms.currency);
+            let counts = format!("{wallets} {currency} wallets, {created} of them new");
+            match created == wallets {
+                true => format!("open as of {time}: {counts}"),
+                false => format!(
+                    "present as of {time}: {counts}\n\
+                     The others are unchanged, so any that was frozen or closed still is."
+                ),
+            }
         })
     }
 }

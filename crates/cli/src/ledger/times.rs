@@ -78,11 +78,14 @@ impl Moment {
     }
 }
 
-/// A timestamp, or zero for none.
-pub fn nanoseconds(text: &str) -> anyhow::Result<i64> {
-    let nanos = text.parse()?;
+/// A timestamp in nanoseconds or as a date, or zero for none.
+pub fn printed(text: &str) -> anyhow::Result<i64> {
+    let Ok(Moment::At(timestamp)) = text.parse() else {
+        anyhow::bail!("give the nanoseconds or the date that an earlier command printed");
+    };
+    let nanos = timestamp.as_nanos();
     if nanos != 0 {
-        meridian_api::check_unit(ReadAt::Timestamp(Timestamp::from_nanos(nanos)))?;
+        meridian_api::check_unit(ReadAt::Timestamp(timestamp))?;
     }
     Ok(nanos)
 }

@@ -78,7 +78,7 @@ pub fn run(args: Args) -> Result<()> {
             false => moves,
         });
     }
-    eprint!("{moves}");
+    moves.lines().for_each(|line| eprintln!("{line}"));
     args.follow.carry_out(&unchanged(now.catch_up()?)?, Change { pin: pins, ..Change::default() })
 }
 
@@ -106,7 +106,7 @@ fn look_once(args: &Args, seconds: u32, earlier: &[Lead]) -> Result<Vec<Lead>> {
     if pins.is_empty() || !pins.iter().all(is_confirmed) {
         return Ok(pins);
     }
-    eprint!("{}", describe(&canvass.newest, &pins, &rates));
+    describe(&canvass.newest, &pins, &rates).lines().for_each(|line| eprintln!("{line}"));
     args.follow.carry_out(&canvass, Change { pin: pins, ..Change::default() })?;
     Ok(Vec::new())
 }

@@ -55,6 +55,7 @@ mod sources;
 mod spreading;
 mod strangers;
 mod tokens;
+mod truthful;
 mod unary;
 mod upgrade;
 mod write_off;

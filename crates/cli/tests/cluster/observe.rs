@@ -52,19 +52,23 @@ impl Cluster {
 
     /// The console's document, after its script has run.
     pub fn console(&self) -> String {
-        let profile = tempfile::tempdir().unwrap();
-        let mut chromium = Command::new("chromium");
-        chromium.args(["--headless", "--disable-gpu", "--disable-quic", "--no-first-run"]);
-        chromium.args(["--disable-background-networking", "--disable-component-update"]);
-        chromium.args(["--disable-sync", "--virtual-time-budget=3000", "--dump-dom"]);
-        chromium.arg(format!("--user-data-dir={}", profile.path().display()));
-        if rustix::process::geteuid().is_root() {
-            chromium.arg("--no-sandbox");
-        }
         let (token, address) = (token(self, Role::Auditor), &self.fleet.cluster().nodes[0].http);
-        let printed = output_of(chromium.arg(format!("http://auditor:{token}@{address}/")));
-        printed.split("</html>").next().unwrap().to_owned()
+        document_at(&format!("http://auditor:{token}@{address}/"), "--virtual-time-budget=3000")
     }
+}
+
+/// `wait` is the browser's flag for how long the page runs.
+pub fn document_at(url: &str, wait: &str) -> String {
+    let profile = tempfile::tempdir().unwrap();
+    let mut chromium = Command::new("chromium");
+    chromium.args(["--headless", "--disable-gpu", "--disable-quic", "--no-first-run"]);
+    chromium.args(["--disable-background-networking", "--disable-component-update"]);
+    chromium.args(["--disable-sync", wait, "--dump-dom"]);
+    chromium.arg(format!("--user-data-dir={}", profile.path().display()));
+    if rustix::process::geteuid().is_root() {
+        chromium.arg("--no-sandbox");
+    }
+    output_of(chromium.arg(url)).split("</html>").next().unwrap().to_owned()
 }
 
 #[test]

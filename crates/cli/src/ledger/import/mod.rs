@@ -3,10 +3,10 @@
 //! It keeps no record of its own. Each row has an id and one outcome, so a second run repeats what
 //! the first one did without effect, and then goes on.
 
+mod csv_records;
 mod order;
 mod rows;
 
-use std::collections::HashSet;
 use std::fmt;
 use std::path::PathBuf;
 
@@ -23,7 +23,6 @@ use crate::common::Usage;
 use order::Order;
 use rows::Row;
 
-const ROWS_UNDER_WAY: usize = 4_096;
 const PROBLEMS_SHOWN: usize = 20;
 /// So many commits in a row take about ten seconds.
 const SLOW_CHAIN: usize = 5_000;
@@ -113,10 +112,12 @@ impl Import {
     pub async fn run(self) -> anyhow::Result<()> {
         let faulty = |why| Usage(format!("{}: {why:#}\nNothing was sent.", self.file.display()));
         let rows = rows::read(&self.file).map_err(faulty)?;
+        let repeats = rows::count_repeats(&rows).map_err(faulty)?;
         let (client, _) = self.session.connect(Role::Payer)?;
+        let transfers = rows.iter().map(|row| &row.transfer);
         let mut order = match self.any_order {
-            true => Order::none(rows.len()),
-            false => Order::by_wallet(rows.iter().map(|row| &row.transfer)),
+            true => Order::none(transfers),
+            false => Order::by_wallet(transfers),
         };
         if let chain @ SLOW_CHAIN.. = order.longest_chain() {
             eprintln!(
@@ -124,8 +125,6 @@ impl Import {
                  If their order does not matter, interrupt this and add --any-order."
             );
         }
-        let repeats = rows.len()
-            - HashSet::<_>::from_iter(rows.iter().map(|row| row.transfer.identity)).len();
         let mut report =
             Report { rows: rows.len(), repeats, not_sent: rows.len(), ..Report::default() };
         let bar = progress("{bar:30} {human_pos} of {human_len} rows, {eta} left");
@@ -133,16 +132,14 @@ impl Import {
 
         let (mut under_way, mut is_stopping) = (FuturesUnordered::new(), false);
         loop {
-            while !is_stopping
-                && under_way.len() < ROWS_UNDER_WAY
-                && let Some(row) = order.take_ready()
-            {
+            while !is_stopping && let Some(row) = order.take_ready() {
                 under_way
                     .push(client.transfer(rows[row].transfer.clone()).map(move |it| (row, it)));
             }
             let Some((row, result)) = under_way.next().await else { break };
             report.note(&rows[row], &result);
             bar.inc(1);
+            order.ended(row);
             match result {
                 Ok(_) => order.decided(row),
                 // The rows that follow it on its wallets may need it, and a decline could not be undone.

@@ -1,20 +1,25 @@
-//! Which rows may be sent: those whose earlier rows on the same wallets all have their outcomes.
+//! Which rows may be sent: those whose earlier rows on the same wallets all have their outcomes, while there is room.
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, HashMap};
 
 use meridian_model::{Few, Transfer};
 
+/// Nodes limit wide transfers by their legs, so many more would wait there until their deadlines.
+const LEGS_UNDER_WAY: usize = 12_288;
+
 pub struct Order {
     /// For each row, how many rows it waits for, and the next row on each of its wallets.
     waits: Vec<u32>,
     successors: Vec<Few<usize>>,
     ready: BinaryHeap<Reverse<usize>>,
+    legs: Vec<usize>,
+    legs_under_way: usize,
 }
 
 impl Order {
-    pub fn by_wallet<'a>(transfers: impl ExactSizeIterator<Item = &'a Transfer>) -> Self {
-        let (mut order, mut last_on) = (Self::none(transfers.len()), HashMap::new());
+    pub fn by_wallet<'a>(transfers: impl Iterator<Item = &'a Transfer> + Clone) -> Self {
+        let (mut order, mut last_on) = (Self::none(transfers.clone()), HashMap::new());
         for (row, transfer) in transfers.enumerate() {
             for earlier in transfer.legs.iter().filter_map(|leg| last_on.insert(leg.wallet, row)) {
                 order.waits[row] += 1;
@@ -25,9 +30,17 @@ impl Order {
         order
     }
 
-    pub fn none(rows: usize) -> Self {
+    pub fn none<'a>(transfers: impl Iterator<Item = &'a Transfer>) -> Self {
+        let legs = Vec::from_iter(transfers.map(|it| it.legs.len()));
+        let rows = legs.len();
         let ready = (0..rows).map(Reverse).collect();
-        Self { waits: vec![0; rows], successors: vec![Few::default(); rows], ready }
+        Self {
+            waits: vec![0; rows],
+            successors: vec![Few::default(); rows],
+            ready,
+            legs,
+            legs_under_way: 0,
+        }
     }
 
     /// The most rows that must go one after another.
@@ -42,7 +55,17 @@ impl Order {
     }
 
     pub fn take_ready(&mut self) -> Option<usize> {
-        self.ready.pop().map(|Reverse(row)| row)
+        if self.legs_under_way >= LEGS_UNDER_WAY {
+            return None;
+        }
+        let Reverse(row) = self.ready.pop()?;
+        self.legs_under_way += self.legs[row];
+        Some(row)
+    }
+
+    /// With or without an outcome.
+    pub fn ended(&mut self, row: usize) {
+        self.legs_under_way -= self.legs[row];
     }
 
     /// Until this is called for a row, all that follow it on its wallets are held back.
@@ -65,5 +88,15 @@ fn a_chain_goes_through_every_shared_wallet() {
     };
     let rows = [(1, 2), (5, 6), (2, 3), (7, 8), (3, 5)].map(transfer);
     assert_eq!(Order::by_wallet(rows.iter()).longest_chain(), 3);
-    assert_eq!(Order::none(rows.len()).longest_chain(), 1);
+    assert_eq!(Order::none(rows.iter()).longest_chain(), 1);
+}
+
+#[test]
+fn few_wide_rows_are_under_way_at_once() {
+    let leg = |wallet| meridian_model::Leg { wallet, change: if wallet == 0 { -999 } else { 1 } };
+    let wide = Transfer::new(1, None, (0..1_000).map(leg).collect(), None, "".into()).unwrap();
+    let mut order = Order::none(std::iter::repeat_n(&wide, 100));
+    assert_eq!(std::iter::from_fn(|| order.take_ready()).count(), 13);
+    order.ended(0);
+    assert_eq!([order.take_ready(), order.take_ready()], [Some(13), None]);
 }

@@ -1,13 +1,16 @@
 //! Reads a file of transfers whole, so that nothing is sent if any row is faulty.
 
+use std::collections::HashMap;
 use std::path::Path;
 use std::str::FromStr;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use csv::StringRecord;
 use meridian_model::{AskedLeg, Kind, Transfer, WalletId};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
+use super::csv_records::{lines, records};
 use crate::ledger::json::Id;
 use crate::ledger::pay::parse_leg;
 
@@ -91,31 +94,48 @@ impl Cells<'_> {
 }
 
 fn from_csv(text: &str) -> Result<Vec<Row>> {
-    // The library miscounts lines that end in CRLF.
-    let text = text.replace("\r\n", "\n");
-    // No column's name has a separator in it, so the first one is the header's.
-    let delimiter = text.bytes().find(|byte| b",;\t".contains(byte)).unwrap_or(b',');
-    let mut reader =
-        csv::ReaderBuilder::new().delimiter(delimiter).flexible(true).from_reader(text.as_bytes());
-    let header: csv::StringRecord =
-        reader.headers()?.iter().map(|name| name.trim().to_ascii_lowercase()).collect();
-    ensure!(header.iter().any(|name| name == "id"), "line 1: {COLUMNS}");
+    let mut records = records(text);
+    let (line, names) = records.next().transpose()?.map(|it| (it.line, it.cells)).unzip();
+    let (line, names) = (line.unwrap_or(1), names.unwrap_or_default());
+    let header: StringRecord = names.iter().map(|name| name.trim().to_ascii_lowercase()).collect();
+    ensure!(header.iter().any(|name| name == "id"), "line {line}: {COLUMNS}");
     if let Err(error) = header.deserialize::<Cells>(Some(&header)) {
-        bail!("line 1: {COLUMNS} ({error})");
+        bail!("line {line}: {COLUMNS} ({error})");
     }
+    let transfer = |cells: &StringRecord| cells.deserialize::<Cells>(Some(&header))?.transfer();
     let mut rows = Vec::new();
-    for record in reader.records() {
+    for record in records {
         let record = record?;
-        let line = record.position().map_or(0, csv::Position::line);
         // A spreadsheet may leave rows of empty cells.
-        if !record.as_slice().trim().is_empty() {
-            let (cells, columns) = (record.len(), header.len());
-            ensure!(cells == columns, "line {line} has {cells} cells, and the header {columns}");
-            let transfer = record.deserialize::<Cells>(Some(&header))?.transfer();
-            rows.push(Row { line, transfer: transfer.with_context(|| format!("line {line}"))? });
+        if record.cells.as_slice().trim().is_empty() {
+            continue;
         }
+        let (line, cells, columns) = (record.line, record.cells.len(), header.len());
+        ensure!(cells == columns, "line {line} has {cells} cells, and the header {columns}");
+        let rows_within = || record.without_quoting().filter(|it| transfer(it).is_ok()).count();
+        ensure!(
+            !record.spans_lines() || rows_within() < 2,
+            "line {line}: a quote opens here, and takes in a later row. If that is meant, use JSON Lines"
+        );
+        let transfer = transfer(&record.cells).with_context(|| format!("line {line}"))?;
+        rows.push(Row { line, transfer });
     }
     Ok(rows)
+}
+
+/// How many rows repeat an earlier one. Two that differ under one id could not both be paid.
+pub fn count_repeats(rows: &[Row]) -> Result<usize> {
+    let mut firsts = HashMap::new();
+    for row in rows {
+        let first = *firsts.entry(row.transfer.identity).or_insert(row);
+        ensure!(
+            first.transfer == row.transfer,
+            "line {} has the owner and id of line {}, but is another transfer",
+            row.line,
+            first.line
+        );
+    }
+    Ok(rows.len() - firsts.len())
 }
 
 /// Numbers are kept as text, since an id must never pass through a float. Each may be in quotes.
@@ -152,7 +172,7 @@ fn json_transfer(line: &str) -> Result<Transfer> {
 }
 
 fn from_json_lines(text: &str) -> Result<Vec<Row>> {
-    let lines = (1..).zip(text.lines().map(str::trim)).filter(|(_, text)| !text.is_empty());
+    let lines = (1..).zip(lines(text).map(str::trim)).filter(|(_, text)| !text.is_empty());
     let row = |(line, text)| {
         Ok(Row { line, transfer: json_transfer(text).with_context(|| format!("line {line}"))? })
     };
@@ -187,9 +207,58 @@ mod tests {
         }
     }
 
+    fn why<T>(read: Result<T>) -> String {
+        format!("{:#}", read.err().expect("it is taken"))
+    }
+
+    fn with_references(references: &[&str]) -> Result<Vec<Row>> {
+        let row = |(id, reference)| format!("{id},1,2,5,{reference}\n");
+        let rows = String::from_iter(references.iter().enumerate().map(row));
+        from_csv(&format!("id,from,to,amount,reference\n{rows}"))
+    }
+
+    #[test]
+    fn a_stray_quote_swallows_no_row() {
+        for references in [
+            ["a", "\"Rent", "b", "c"],
+            ["a", "\"Rent", "\"b\"", "c"],
+            ["a", "\"Rent", "b", "a pipe of 5\""],
+            ["a", "\"", "\"", "c"],
+            ["a", "\"Rent\" for May", "b", "c"],
+        ] {
+            assert!(why(with_references(&references)).starts_with("line 3"), "{references:?}");
+        }
+    }
+
+    #[test]
+    fn a_reference_is_kept_as_written() {
+        let rows = with_references(&["\"a\r\nb\rc\"", "\"a \"\"b\"\"\"", "5\" wide", "\"\""]);
+        let read = transfers(rows);
+        let expected = ["a\r\nb\rc", "a \"b\"", "5\" wide", ""];
+        assert_eq!(Vec::from_iter(read.iter().map(|it| &*it.reference)), expected);
+    }
+
+    #[test]
+    fn lines_are_counted_however_they_end() {
+        let numbers =
+            |rows: Result<Vec<Row>>| Vec::from_iter(rows.unwrap().iter().map(|it| it.line));
+        let csv = ["id,legs,reference", "", "1,1:-5 2:5,\"a", "b\"", "", "", "2,1:-5 2:5,", ""];
+        let object = r#"{"id":1,"legs":[[1,-5],[2,5]]}"#;
+        for end in ["\n", "\r\n", "\r"] {
+            assert_eq!(numbers(from_csv(&csv.join(end))), [3, 7], "{end:?}");
+            assert_eq!(numbers(from_json_lines(&[object, "", object].join(end))), [1, 3]);
+        }
+    }
+
+    #[test]
+    fn one_id_has_one_content() {
+        let repeats = |rows| count_repeats(&from_csv(&format!("id,legs\n{rows}"))?);
+        assert_eq!(repeats("7,1:-5 2:5\n7,2:5 1:-5\n7,3:-5 2:5").unwrap(), 1);
+        assert!(why(repeats("7,1:-5 22:5\n7,1:-5 2:5")).starts_with("line 3"));
+    }
+
     #[test]
     fn a_row_that_could_be_misread_is_refused_with_its_line() {
-        let why = |rows: Result<Vec<Row>>| format!("{:#}", rows.err().unwrap());
         for row in
             ["2,1,2,5.00", "2,1,2,\"1,000\"", "2,1,2,-5", "1.7E+18,1,2,5", ",1,2,5", "2,1,1,5"]
         {

@@ -285,7 +285,7 @@ function take(overview) {
 async function poll() {
   try {
     // By origin, because fetch refuses a URL that inherits a password from the address bar.
-    const response = await fetch(`${location.origin}/overview.json`);
+    const response = await fetch(`${location.origin}/overview.json`, { signal: AbortSignal.timeout(4000) });
     if (!response.ok) throw new Error(await response.text());
     take(await response.json());
     document.body.classList.remove("stale");
