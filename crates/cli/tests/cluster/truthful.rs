@@ -67,19 +67,30 @@ fn a_command_that_cannot_write_to_stderr_ends_with_its_own_code() {
 #[test]
 fn the_console_says_when_its_own_node_hangs() {
     let cluster = Cluster::start();
-    let page =
-        curl(&cluster, "https", "/", &["--oauth2-bearer", &token(&cluster, Role::Auditor)]).1;
+    let token = token(&cluster, Role::Auditor);
+    let get = |path| curl(&cluster, "https", path, &["--oauth2-bearer", &token]).1;
     // The image never comes, so the browser waits out its timeout.
-    let page = format!("{page}<img src=/image>");
+    let files = [
+        ("GET / ", get("/") + "<img src=/image>"),
+        ("GET /console.js ", get("/console.js")),
+        ("GET /console.css ", String::new()),
+    ];
     let server = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}/", server.local_addr().unwrap());
     std::thread::spawn(move || {
         for mut caller in server.incoming().flatten() {
-            let answer = format!("HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n{page}", page.len());
+            let files = files.clone();
             std::thread::spawn(move || {
                 let lines = BufReader::new(caller.try_clone()?).lines().map_while(Result::ok);
-                let mut asked = lines.filter(|line| line.starts_with("GET / "));
-                asked.try_for_each(|_| caller.write_all(answer.as_bytes()))
+                let mut asked =
+                    lines.filter_map(|line| files.iter().find(|it| line.starts_with(it.0)));
+                asked.try_for_each(|(_, body)| {
+                    write!(
+                        caller,
+                        "HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n{body}",
+                        body.len()
+                    )
+                })
             });
         }
     });
