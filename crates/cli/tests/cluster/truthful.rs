@@ -94,5 +94,7 @@ fn the_console_says_when_its_own_node_hangs() {
             });
         }
     });
-    once_it_shows(&[">No news from this node"], || document_at(&url, "--timeout=8000"));
+    once_it_shows(&["No news from this node: signal timed out"], || {
+        document_at(&url, "--timeout=8000")
+    });
 }
