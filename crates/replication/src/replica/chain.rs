@@ -7,20 +7,19 @@
 //! Every message that Raft or a recovery counts on names one entry of its sender's log, with that checksum. A replica
 //! that has another entry there takes nothing from the message, and says so. Then:
 //!
-//! - the replica that led that term has been restored, unless it has seen its own entry committed. Its node starts
-//!   again, and forgets the entries that it logged as leader and has not seen committed;
+//! - the replica that led that term takes itself for restored, unless its own entry is committed. Its node starts
+//!   again, and it drops those of its entries that it then finds are not committed: see `own_tail`;
 //! - any other gives way only to a leader that has committed its own entry. It keeps its book, and is refilled.
 //!
 //! Entries of format 24 have no checksum, and are compared by term and index alone. A checksum starts anew in each
 //! term, so replicas agree on it wherever they stood at the migration. `models/chain.pml` has the argument.
 
-use meridian_protocol::ports::{EntryInfo, LogWrite, ReplicaState, Safeguard};
+use meridian_protocol::ports::Safeguard;
 use meridian_protocol::wire::{Checksum, LogEnd, ReplicaMessage};
-use raft::GetEntriesContext;
 use raft::eraftpb::{Entry, Message, MessageType};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Base, Replica};
+use super::Replica;
 use crate::Context;
 
 /// Stands for the checksum of an entry that has none.
@@ -51,20 +50,6 @@ pub fn are_intact(mut before: (u64, u64), entries: &[Entry]) -> bool {
         before = (entry.term, saved);
         found == saved || found == UNCHAINED || saved == UNCHAINED
     })
-}
-
-/// What a start keeps of its log after a fork. The rest may be second entries that no peer can contradict, such as a
-/// transfer below a read of the undone time. The node counts as an old disk, so it may lose them even if they are not.
-pub fn without_own_tail<'a>(
-    entries: &'a [EntryInfo],
-    state: &ReplicaState,
-    base: &Base,
-) -> &'a [EntryInfo] {
-    let committed = state.commit.max(base.applied.index);
-    let is_own = |it: &&EntryInfo| it.term == state.led && it.index > committed;
-    let is_alone = base.members.voters.len() == 1;
-    &entries
-        [..entries.len() - entries.iter().rev().take_while(|it| !is_alone && is_own(it)).count()]
 }
 
 /// What follows from comparing a message with our log.
@@ -174,34 +159,25 @@ impl Replica {
         }
         let log = &self.raft.raft.raft_log;
         let is_committed = index <= log.committed;
-        lane.turn.is_forked |= !is_committed && log.match_term(index, self.led);
         let is_decided = is_committed && self.leads();
+        // A sole voter commits whatever it saves.
+        let is_own = !is_committed && log.match_term(index, self.led) && !self.is_sole_voter();
+        let is_overruled = matches!(message, ReplicaMessage::Differs { is_decided: true, .. });
+        if is_own && self.doubts_own_tail(lane.view()) {
+            let is_from_successor = matches!(message, ReplicaMessage::Raft(raft)
+                if raft.0.term > self.led
+                    && matches!(raft.0.msg_type, MessageType::MsgAppend | MessageType::MsgSnapshot));
+            self.own_entry_differs(lane, node, index, is_overruled || is_from_successor);
+        } else {
+            lane.turn.is_forked |= is_own;
+        }
         match message {
-            ReplicaMessage::Differs { is_decided: true, .. }
-                if !self.leads() && !lane.turn.is_forked =>
-            {
+            _ if is_overruled && !is_own && !self.leads() && !lane.turn.is_forked => {
                 return LogMatch::Overruled;
             }
             ReplicaMessage::Differs { is_decided: theirs, .. } if *theirs || !is_decided => {}
             _ => self.tell(lane, node, ReplicaMessage::Differs { index, is_decided }),
         }
         LogMatch::Unlike
-    }
-
-    /// For a start that has left out its own tail. An entry that is written again replaces all those after it.
-    pub(super) fn erase_own_tail(&mut self, lane: &mut Context) {
-        let (log, context) = (&self.raft.raft.raft_log, GetEntriesContext::empty(false));
-        let last = log.entries(log.last_index(), None, context).unwrap_or_default();
-        if !last.is_empty() && !self.log().is_damaged.get() {
-            lane.turn.write(self.group, LogWrite::Append(last));
-        }
-        // Whatever a later leader sends of that term is no longer ours.
-        self.led = 0;
-        lane.turn.counters.tails_dropped += 1;
-        lane.turn.note(
-            self.group,
-            self.term(),
-            "dropping the last entries that it logged as leader",
-        );
     }
 }

@@ -33,8 +33,10 @@ impl Replica {
 
     pub(super) fn is_backed(&self, lane: View) -> bool {
         let voters = &self.known_members().voters;
-        let count = self.backers(lane).count() + usize::from(voters.contains(&self.id));
-        2 * count > voters.len() || !lane.turn.keeps(Safeguard::Backers)
+        let backers = self.backers(lane).count();
+        let count = backers + usize::from(voters.contains(&self.id));
+        // A sole voter is a majority by itself, and that shows nothing.
+        backers > 0 && 2 * count > voters.len() || !lane.turn.keeps(Safeguard::Backers)
     }
 
     /// Our answer may let the poller rejoin, so no write-off that was planned before its start may act.
@@ -55,12 +57,11 @@ impl Replica {
             && !self.has_rejoined()
             && (self.is_backed(lane.view()) || self.has_ruled_out_a_write_off(lane.view()))
             && !self.known_members().has_removed(self.id)
-            && self.knows_its_members()
         {
             // A backer may have the first entries of a new generation, and we must not outvote those.
             let recovery_target =
                 self.backers(lane.view()).map(|it| it.log).max().unwrap_or_default();
-            self.lower_recovery_target(lane, recovery_target);
+            self.recover_unaided(lane, recovery_target);
         }
     }
 }

@@ -60,7 +60,7 @@ impl Replica {
             && !lane.replication.is_disk_stalled(lane.turn)
             || orphaned;
         let log = &self.raft.raft.raft_log;
-        // A sole voter is elected at once, and Raft takes a new leader's log to be on its disk.
+        // Raft takes a new leader's log to be on its disk.
         // Nor could a request leave before an earlier vote is there.
         let is_saved = log.persisted == log.last_index() && self.unsaved_vote.is_none();
         let current = self.has_rejoined() && self.applied.index == log.committed && is_saved;
@@ -88,10 +88,26 @@ impl Replica {
         // A voter that was promised no sequel stays loyal for up to a heartbeat longer than we did.
         let insists = self.raft.raft.state == StateRole::PreCandidate
             && (lane.turn.now < self.insists_until || expects_voter);
-        if campaigns || insists {
+        if campaigns && self.is_sole_voter() {
+            // Raft would elect it at once. After a crash it could then lead the same term again.
+            self.raft.raft.become_candidate();
+        } else if campaigns || insists {
             self.raft.campaign().expect("campaigning has no errors");
         }
         polls || campaigns || insists
+    }
+
+    pub(super) fn stands_alone(&self) -> bool {
+        self.raft.raft.state == StateRole::Candidate && self.is_sole_voter()
+    }
+
+    /// Our vote is on the disk.
+    pub(super) fn lead_if_alone(&mut self, lane: View) {
+        if self.stands_alone() {
+            self.raft.raft.become_leader();
+            self.raft.raft.bcast_append();
+            self.led_since = lane.turn.now;
+        }
     }
 
     /// A voter that has just started ignores us until it has recovered, and does not say when that is.

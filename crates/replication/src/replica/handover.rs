@@ -249,6 +249,7 @@ impl Replica {
         let accepts = timeout_now.term == self.term()
             && !has_expired(lane, timeout_now)
             && self.has_rejoined()
+            && !self.is_sole_voter()
             && self.log_end() >= LogEnd { term: timeout_now.log_term, index: timeout_now.index };
         if accepts {
             self.stood_at = lane.turn.now;

@@ -40,6 +40,16 @@ impl Replica {
             && !self.is_given_up_by(&report.members)
     }
 
+    /// Whether most of these voters have a log of their generation. A write-off commits its log while only one has it.
+    fn most_have(&self, lane: View, members: &Members) -> bool {
+        let reports =
+            members.voters.iter().filter_map(|&it| self.answers.report_of(it, lane.turn.now));
+        let has_it = |it: &&Report| {
+            generation_of(it.members.changed_in) >= generation_of(members.changed_in)
+        };
+        2 * reports.filter(has_it).count() > members.voters.len()
+    }
+
     /// Whether a full set of voters have each said that they are well, and have outlived us.
     pub fn may_be_erased(&self, lane: View) -> bool {
         let (members, wanted) = (self.newest_members(lane), self.wanted_nodes(lane));
@@ -49,6 +59,10 @@ impl Replica {
         };
         let is_whole =
             || members.voters.len() >= wanted.len() && members.voters.iter().all(is_well);
+        if self.has_withdrawn() && self.is_left_behind_by(members) && !self.most_have(lane, members)
+        {
+            return false;
+        }
         // A damaged replica's files are kept in quarantine whatever becomes of it.
         // One of two voters has no leader to vouch for it, but then the other has every commit.
         let is_one_of_two = self.known_members().voters.len() == 2;

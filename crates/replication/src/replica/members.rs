@@ -53,6 +53,10 @@ impl Replica {
         self.members.voters.iter().copied()
     }
 
+    pub(super) fn is_sole_voter(&self) -> bool {
+        self.members.voters == [self.id]
+    }
+
     /// The changes in our log that are not applied.
     pub(super) fn changes_up_to(&self, index: u64) -> Vec<ConfChange> {
         self.changes_between(self.applied.index, index)

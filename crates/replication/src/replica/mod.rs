@@ -1,9 +1,9 @@
 //! One replica of a Raft group: the `raft` crate, with our own timers, log and rules for rejoining.
 //! It knows nothing of what the entries mean.
 //!
-//! Writing is asynchronous. A leader's messages leave at once, so that its followers write while it
-//! does. Anyone else's wait until all that it has written so far is durable. A commit is a fact whichever
-//! disks it is on, so it is applied without waiting for our own.
+//! Writing is asynchronous. A replica leads only a term that is on its disk. Its messages then leave at once, so that
+//! its followers write while it does. Anyone else's wait until all that it has written so far is durable.
+//! A commit is a fact whichever disks it is on, so it is applied without waiting for our own.
 
 mod chain;
 mod clean_restart;
@@ -18,6 +18,7 @@ mod healing;
 mod leaving;
 mod log;
 mod members;
+mod own_tail;
 mod polls;
 mod read_index;
 mod rejoin;
@@ -195,11 +196,7 @@ impl Replica {
     ) -> Self {
         let (id, incarnations) = (ReplicaId(state.replica), state.incarnations.clone());
         let (rejoined_in, led) = (state.rejoined_in, state.led);
-        let trusted = match lane.turn.config.has_forked {
-            true => chain::without_own_tail(entries, &state, &base),
-            false => entries,
-        };
-        let (raft, log_kept) = restore(group, reader, state, &base, trusted);
+        let (raft, log_kept) = restore(group, reader, state, &base, entries);
         // An earlier replica's rounds and views may still be named by what is on its way here.
         let first = lane.turn.rng.random::<u64>() >> 1;
         let mut replica = Self {
@@ -256,10 +253,7 @@ impl Replica {
                 replica.state = State::starting(Disk::Trusted { rejoined_in });
             }
         }
-        if trusted.len() < entries.len() {
-            replica.erase_own_tail(lane);
-        }
-        lane.turn.counters.checkpoints_ahead += u64::from(!log_kept && !trusted.is_empty());
+        lane.turn.counters.checkpoints_ahead += u64::from(!log_kept && !entries.is_empty());
         if replica.is_blank() || !log_kept && !entries.is_empty() {
             replica.rewrite(lane);
         }
@@ -294,7 +288,7 @@ impl Replica {
 
     fn saved_state(&self, lane: View) -> ReplicaState {
         let raft = &self.raft.raft;
-        // A write-off may leave a sole voter, which leads terms that it has not saved.
+        // A write-off may leave too few voters to back a start.
         let has_enough_voters = self.electorate().count() >= self.fewest_voters(lane);
         ReplicaState {
             replica: raft.id,
@@ -457,7 +451,7 @@ impl Replica {
         let votes = messages.iter().any(|it| match it.msg_type {
             MessageType::MsgRequestVoteResponse => !it.reject,
             kind => kind == MessageType::MsgRequestVote,
-        });
+        }) || self.stands_alone() && ready.hs().is_some();
         self.raft.advance_append_async(ready);
         if writes {
             let batch = lane.turn.write(self.group, LogWrite::State(self.saved_state(lane.view())));
@@ -494,6 +488,7 @@ impl Replica {
         self.crash_vector.saving.take_if(|saving| *saving <= batch);
         if let Some((_, at)) = self.unsaved_vote.take_if(|it| it.0 <= batch) {
             self.vote_saved(lane.view(), lane.turn.now - at);
+            self.lead_if_alone(lane.view());
         }
         self.answer_polls(lane);
         self.advance_early_commit(lane);

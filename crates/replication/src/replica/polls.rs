@@ -210,6 +210,7 @@ impl Replica {
     }
 
     fn act_on_poll_answers(&mut self, lane: &mut Context) {
+        self.weigh_own_tail(lane);
         self.rejoin_if_backed(lane);
         self.rejoin_if_reports_suffice(lane);
         self.rejoin_if_disk_is_trusted(lane);

@@ -13,6 +13,8 @@
 //!
 //! In each case those peers have saved its new incarnation, so `crash_vector` voids what was still under way.
 
+use std::collections::BTreeMap;
+
 use meridian_model::NodeId;
 use meridian_protocol::ports::{Incarnations, Safeguard};
 use meridian_protocol::timing;
@@ -35,6 +37,8 @@ pub struct Rejoin {
     /// As in a report of our own.
     own_pending: Vec<ReplicaId>,
     pub(super) search: Search,
+    /// The first index at which each node has been seen to have another entry than the one that we logged as leader.
+    pub(super) differing: BTreeMap<NodeId, u64>,
 }
 
 impl Rejoin {
@@ -156,7 +160,6 @@ impl Replica {
         self.has_heard_most_voters(lane)
             && !self.has_likely_moved(lane)
             && (self.has_ruled_out_a_write_off(lane) || !self.may_be_written_off(lane, rejoin))
-            && self.knows_its_members()
             && !self.waiting_for(lane).is_empty()
     }
 
@@ -180,9 +183,7 @@ impl Replica {
             let holders = members.all().map(ReplicaId::node).chain(members.left.iter().copied());
             silent.extend(holders.filter(|&it| it != self.id.node() && !has_answered(it)));
         }
-        // A sole voter is a majority by itself, and that shows nothing.
-        let is_backed = members.voters != [self.id] && self.is_backed(lane);
-        silent.iter().any(may_have_a_copy) && !is_backed
+        silent.iter().any(may_have_a_copy) && !self.is_backed(lane)
     }
 
     /// The voters that reported a log which we have yet to reach, and have since gone quiet.
@@ -253,6 +254,7 @@ impl Replica {
                 rejoin.steady_since = self.round;
             }
             rejoin.reports.retain(|earlier| earlier.from.node() != report.from.node());
+            rejoin.differing.remove(&report.from.node());
             rejoin.reports.push(report);
         }
     }
@@ -264,16 +266,21 @@ impl Replica {
         }
         if let Some(rejoin) = self.state.heard()
             && !rejoin.members(&self.members).voters.is_empty()
-            && !self.has_withdrawn()
-            && self.knows_its_members()
             && self.unheard(lane.view()).is_empty()
             && lane.turn.now - self.started_at >= self.time_for_a_newer_file(lane.view())
         {
             let best = rejoin.binding(&self.members).map(|report| report.log).max();
-            if self.skip_unsaved_terms(lane) {
-                self.lower_recovery_target(lane, best.unwrap_or_default());
-            }
+            self.recover_unaided(lane, best.unwrap_or_default());
         }
+    }
+
+    /// The one way to end a recovery on our own judgement, with no leader's word and no write-off. It has the guards
+    /// that hold whatever the evidence is. Returns as [`Replica::lower_recovery_target`] does.
+    pub(super) fn recover_unaided(&mut self, lane: &mut Context, recovery_target: LogEnd) -> bool {
+        !self.has_withdrawn()
+            && self.knows_its_members()
+            && self.skip_forgotten_terms(lane)
+            && self.lower_recovery_target(lane, recovery_target)
     }
 
     /// Ends the recovery. Every recovery target that we are given is enough by itself, so the lowest stands.

@@ -26,13 +26,12 @@ impl Replica {
             && self.disk() != Disk::MayBeOld
             && lane.turn.now - self.started_at >= timing::NEWER_FILE
             && self.has_heard_most_voters(lane.view())
-            && self.knows_its_members()
             && !self.known_members().has_removed(self.id)
             && !lane.replication.may_lack_the_newest_file(lane.turn)
             && lane.turn.rollback_evidence.reason_to_refuse_release().is_none()
         {
             let recovery_target = self.best_voters_log(self.answers.recent(lane.turn.now));
-            self.lower_recovery_target(lane, recovery_target);
+            self.recover_unaided(lane, recovery_target);
         }
     }
 
@@ -45,8 +44,7 @@ impl Replica {
             return false;
         }
         let recovery_target = self.best_voters_log(self.answers.recent(lane.turn.now));
-        let has_acted =
-            self.skip_unsaved_terms(lane) && self.lower_recovery_target(lane, recovery_target);
+        let has_acted = self.recover_unaided(lane, recovery_target);
         if has_acted {
             lane.turn.counters.releases += 1;
             lane.turn.note(self.group, self.term(), "released by an operator, without every voter");

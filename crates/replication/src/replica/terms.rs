@@ -17,9 +17,10 @@ impl Replica {
         self.await_leader(lane);
     }
 
-    /// Before a recovery ends. A sole voter needs no vote, so it may have led a term that it never saved.
+    /// Before a recovery ends. A sole voter needs no vote, so no peer need know of a term that it has led.
+    /// Its disk may be old, or from release 0.3.0, which led before it had saved the term.
     /// Returns false if it must first learn the time.
-    pub(super) fn skip_unsaved_terms(&mut self, lane: &mut Context) -> bool {
+    pub(super) fn skip_forgotten_terms(&mut self, lane: &mut Context) -> bool {
         let members = self.known_members();
         let has_peers = !members.learners.is_empty() || self.wanted_nodes(lane.view()).len() > 1;
         if self.is_recovering() && members.voters == [self.id] && has_peers {

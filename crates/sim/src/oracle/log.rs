@@ -212,7 +212,9 @@ impl GroupLog {
     /// `source` has begun a new generation. The commits above `index` are given up.
     pub fn go_on_from(&mut self, index: u64, source: &ReplicaView, configured: usize) -> Judgement {
         self.committed.truncate(index as usize + 1);
-        self.removed.retain(|_, at| *at <= index);
+        // A removal that an install has committed is dated by that install, which a crash may have undone.
+        self.removed.retain(|&replica, at| *at <= index || source.members.has_removed(replica));
+        self.removed.values_mut().for_each(|at| *at = source.log_end.index.min(*at));
         self.last_whole_at = self.last_whole_at.min(index);
         self.apply(&ReplicaView { applied: source.log_end, ..*source })?;
         (self.members.changed_at, self.is_regrowing) = (0, true);

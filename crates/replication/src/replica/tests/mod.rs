@@ -4,7 +4,9 @@
 mod chain;
 mod changes;
 mod lane;
+mod own_tail;
 mod read_index;
+mod sole_voter;
 mod starts;
 mod validation;
 mod write_off;

@@ -143,3 +143,19 @@ fn a_replica_that_was_left_behind_does_not_go_back_to_the_id_that_a_straggler_na
         assert_eq!(scene.replica.id, taken);
     }
 }
+
+/// An install is committed with no quorum, so at first only the learner that made it has our last entries too.
+#[test]
+fn a_damaged_replica_that_is_written_off_stays_until_most_voters_have_the_installed_log() {
+    for kept in [BASE, LogEnd { index: BASE.index - 1, ..BASE }] {
+        let mut scene = Scene::new(&[ME, B, C], &[LEARNER]);
+        scene.replica.withdraw(&mut scene.lane.for_replica());
+        let end = LogEnd { term: first_term_of(1), index: kept.index + 1 };
+        let written_off = vec![(ME, wire::Cutoff { kept, term: end.term })];
+        let members = Members { written_off, ..members_at(end, &[B, C, LEARNER], &[]) };
+        for (voter, may_go) in [(LEARNER, false), (B, true)] {
+            scene.hear(Report { members: members.clone(), ..scene.report(voter, end.term, end) });
+            assert_eq!(scene.replica.may_be_erased(scene.lane.view()), may_go);
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! What a start after a fork does with the entries that it logged as leader, and has not seen committed.
+//!
+//! They may be second entries, such as a transfer below a read of the undone time. But they may be committed: the
+//! saved commit index lags, a fork is recorded for the whole node, and a peer with bad memory can accuse a sound one.
+//! So an entry goes only on evidence that it is not committed. `models/own_tail.pml` has the argument.
+
+use meridian_model::NodeId;
+use meridian_protocol::ports::LogWrite;
+use raft::GetEntriesContext;
+
+use super::Replica;
+use crate::{Context, View};
+
+/// What another voter has said of the entries of our term.
+#[derive(Clone, Copy)]
+enum Witness {
+    Silent,
+    /// It has none above this index. Unless it has rejoined, it may have forgotten some.
+    Has {
+        last: u64,
+        has_rejoined: bool,
+    },
+    /// It has another entry at this index, so it has acknowledged none of ours from there on.
+    Differs {
+        index: u64,
+    },
+    /// It has the log of a later leader, with every commit of our term.
+    IsAhead,
+}
+
+/// The highest index that may be committed, or `None` if any may. A log that differs from ours shows that one of the
+/// two is bad. That leaves too few bad disks for all other holders of a commit to have forgotten it.
+fn last_possible_commit(others: &[Witness], is_contradicted: bool) -> Option<u64> {
+    let bounds = others.iter().map(|&it| match it {
+        Witness::Silent => None,
+        Witness::Has { last, has_rejoined } => (has_rejoined || is_contradicted).then_some(last),
+        Witness::Differs { index } => Some(index - 1),
+        Witness::IsAhead => {
+            others.iter().any(|it| matches!(it, Witness::Differs { .. })).then_some(0)
+        }
+    });
+    bounds.reduce(|all, next| Some(all?.max(next?))).flatten()
+}
+
+impl Replica {
+    /// Whether our node has started again for a fork, and we have yet to recover from that.
+    pub(super) fn doubts_own_tail(&self, lane: View) -> bool {
+        lane.turn.config.has_forked && !self.has_rejoined()
+    }
+
+    /// `node` has another entry of our term at `index`. If that is a later leader's or committed, it `is_decided`.
+    pub(super) fn own_entry_differs(
+        &mut self,
+        lane: &mut Context,
+        node: NodeId,
+        index: u64,
+        is_decided: bool,
+    ) {
+        if is_decided {
+            self.drop_own_tail(lane, index - 1);
+        } else if let Some(rejoin) = self.state.heard_mut() {
+            let first = rejoin.differing.entry(node).or_insert(index);
+            *first = index.min(*first);
+            self.weigh_own_tail(lane);
+        }
+    }
+
+    pub(super) fn weigh_own_tail(&mut self, lane: &mut Context) {
+        let rejoin = self.state.heard().filter(|_| self.doubts_own_tail(lane.view()));
+        let Some(rejoin) = rejoin.filter(|_| self.knows_its_members()) else { return };
+        let others = self.known_members().voters.iter().filter(|it| it.node() != self.id.node());
+        let others = Vec::from_iter(others.map(|&voter| {
+            let report = self.answers.report_of(voter, lane.turn.now);
+            match (rejoin.differing.get(&voter.node()), report) {
+                (Some(&index), _) => Witness::Differs { index },
+                (None, None) => Witness::Silent,
+                (None, Some(it)) if it.log.term > self.led => Witness::IsAhead,
+                (None, Some(it)) => Witness::Has {
+                    last: if it.log.term == self.led { it.log.index } else { 0 },
+                    has_rejoined: it.has_rejoined,
+                },
+            }
+        }));
+        let committed = self.raft.raft.raft_log.committed;
+        if let Some(last) = last_possible_commit(&others, !rejoin.differing.is_empty())
+            && last < self.log_end().index
+            // After a change of members, other voters would have decided.
+            && (last <= committed || self.changes_up_to(last).is_empty())
+        {
+            self.drop_own_tail(lane, last);
+        }
+    }
+
+    /// Drops our own uncommitted entries above `kept`.
+    fn drop_own_tail(&mut self, lane: &mut Context, kept: u64) {
+        let log = &mut self.raft.raft.raft_log;
+        let above = (kept.max(log.committed) + 1..=log.last_index()).rev();
+        let first = above.take_while(|&it| log.match_term(it, self.led)).last();
+        let Some(first) = first.filter(|_| log.unstable.entries.is_empty()) else { return };
+        (log.unstable.offset, log.persisted) = (first, log.persisted.min(first - 1));
+        self.log_mut().truncate(first);
+        // An entry that is written again replaces all those after it.
+        let context = GetEntriesContext::empty(false);
+        match self.raft.raft.raft_log.entries(first - 1, None, context).unwrap_or_default() {
+            _ if self.log().is_damaged.get() => {}
+            last if last.is_empty() => self.rewrite(lane),
+            last => _ = lane.turn.write(self.group, LogWrite::Append(last)),
+        }
+        lane.turn.counters.tails_dropped += 1;
+        let what = "dropping the last entries that it logged as leader";
+        lane.turn.note(self.group, self.term(), what);
+    }
+}
+
+/// Every way for three or five voters to hold a commit at index 2, with a minority of them bad.
+#[test]
+fn no_commit_is_above_the_bound_while_most_replicas_are_good() {
+    let has = |last, has_rejoined| Witness::Has { last, has_rejoined };
+    // Whether it has acknowledged the entry, whether it is bad, and what it says.
+    let kinds = [
+        (true, false, Witness::Silent),
+        (true, false, has(2, true)),
+        (true, false, has(2, false)),
+        (true, true, has(0, false)),
+        (false, false, Witness::Silent),
+        (false, false, has(1, true)),
+        (false, false, has(1, false)),
+        (false, true, Witness::Differs { index: 2 }),
+    ];
+    for others in [0, 2, 4] {
+        for case in 0..kinds.len().pow(others) {
+            let case = (0..others).map(|it| kinds[case / kinds.len().pow(it) % kinds.len()]);
+            let said = Vec::from_iter(case.clone().map(|it| it.2));
+            let is_contradicted = said.iter().any(|it| matches!(it, Witness::Differs { .. }));
+            let half = others as usize / 2;
+            if case.clone().filter(|it| it.0).count() >= half
+                && case.filter(|it| it.1).count() <= half
+            {
+                assert!(last_possible_commit(&said, is_contradicted).is_none_or(|it| it >= 2));
+            }
+        }
+    }
+}
