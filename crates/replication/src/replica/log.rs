@@ -49,6 +49,8 @@ pub struct Log {
     /// Each entry from there on.
     entries: VecDeque<Known>,
     pub bytes: u64,
+    /// Its last entries were dropped, and the disk may still have them: see `own_tail`.
+    pub is_longer_on_disk: bool,
     /// A suffix of the log.
     cache: VecDeque<Entry>,
     cache_bytes: u64,
@@ -100,6 +102,7 @@ impl Log {
             bytes: entries.iter().map(|entry| entry.cost).sum(),
             start_checksum: None.into(),
             entries,
+            is_longer_on_disk: false,
             cache: VecDeque::new(),
             cache_bytes: 0,
             allowance: Cell::new(0),

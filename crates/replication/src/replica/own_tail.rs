@@ -99,16 +99,24 @@ impl Replica {
         let Some(first) = first.filter(|_| log.unstable.entries.is_empty()) else { return };
         (log.unstable.offset, log.persisted) = (first, log.persisted.min(first - 1));
         self.log_mut().truncate(first);
-        // An entry that is written again replaces all those after it.
-        let context = GetEntriesContext::empty(false);
-        match self.raft.raft.raft_log.entries(first - 1, None, context).unwrap_or_default() {
+        self.log_mut().is_longer_on_disk = true;
+        lane.turn.counters.tails_dropped += 1;
+        let what = "dropping the last entries that it logged as leader";
+        lane.turn.note(self.group, self.term(), what);
+    }
+
+    /// As we rejoin, and so cease to doubt what is left. An entry that is written again replaces all those after it.
+    pub(super) fn erase_dropped_tail(&mut self, lane: &mut Context) {
+        let is_due = std::mem::take(&mut self.log_mut().is_longer_on_disk);
+        let (log, context) = (&self.raft.raft.raft_log, GetEntriesContext::empty(false));
+        if !is_due || !log.unstable.entries.is_empty() {
+            return;
+        }
+        match log.entries(log.last_index(), None, context).unwrap_or_default() {
             _ if self.log().is_damaged.get() => {}
             last if last.is_empty() => self.rewrite(lane),
             last => _ = lane.turn.write(self.group, LogWrite::Append(last)),
         }
-        lane.turn.counters.tails_dropped += 1;
-        let what = "dropping the last entries that it logged as leader";
-        lane.turn.note(self.group, self.term(), what);
     }
 }
 

@@ -350,6 +350,7 @@ impl Replica {
     pub(super) fn check_caught_up(&mut self, lane: &mut Context) {
         if self.state.target().is_some_and(|target| self.log_end() >= target) {
             self.state = State::Rejoined;
+            self.erase_dropped_tail(lane);
             // Saved now, or an idle group's next start would not know of it.
             self.crash_vector.is_changed = true;
             lane.turn.counters.rejoined += 1;

@@ -46,6 +46,10 @@ fn entries_go_only_once_every_other_voter_is_known_never_to_have_had_them() {
         assert_eq!(scene.replica.log_end(), after_base(3), "C may have them");
         scene.hear(Report { has_rejoined, ..scene.report(C, BASE.term, BASE) });
         assert_eq!(scene.replica.log_end(), after_base(kept));
+        let mut writes = scene.lane.turn.batch.writes.iter();
+        let is_erased = writes
+            .any(|it| matches!(&it.1, LogWrite::Append(last) if last[0].index == BASE.index + 1));
+        assert_eq!(is_erased, has_rejoined);
     }
 }
 
