@@ -2117,6 +2117,7 @@ type StatementPart struct {
 	Timestamp     int64            `protobuf:"fixed64,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	Lines         []*StatementLine `protobuf:"bytes,2,rep,name=lines,proto3" json:"lines,omitempty"`
 	End           *End             `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	Stalled       bool             `protobuf:"varint,15,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2170,6 +2171,13 @@ func (x *StatementPart) GetEnd() *End {
 		return x.End
 	}
 	return nil
+}
+
+func (x *StatementPart) GetStalled() bool {
+	if x != nil {
+		return x.Stalled
+	}
+	return false
 }
 
 type StatementLine struct {
@@ -2308,6 +2316,7 @@ type JournalPart struct {
 	Timestamp     int64     `protobuf:"fixed64,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	Commits       []*Commit `protobuf:"bytes,2,rep,name=commits,proto3" json:"commits,omitempty"`
 	End           *End      `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	Stalled       bool      `protobuf:"varint,15,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2361,6 +2370,13 @@ func (x *JournalPart) GetEnd() *End {
 		return x.End
 	}
 	return nil
+}
+
+func (x *JournalPart) GetStalled() bool {
+	if x != nil {
+		return x.Stalled
+	}
+	return false
 }
 
 // A confirmed transfer, with its owner set and its legs sorted by wallet.
@@ -2442,6 +2458,7 @@ type FeedPart struct {
 	// Only a feed with `until` ends.
 	End           *End   `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
 	Packed        []byte `protobuf:"bytes,4,opt,name=packed,proto3" json:"packed,omitempty"`
+	Stalled       bool   `protobuf:"varint,15,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2504,12 +2521,20 @@ func (x *FeedPart) GetPacked() []byte {
 	return nil
 }
 
+func (x *FeedPart) GetStalled() bool {
+	if x != nil {
+		return x.Stalled
+	}
+	return false
+}
+
 type PostingsPart struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The end of the period, the same in every part.
 	Timestamp     int64                   `protobuf:"fixed64,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	Postings      []*PostingsPart_Posting `protobuf:"bytes,2,rep,name=postings,proto3" json:"postings,omitempty"`
 	End           *End                    `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	Stalled       bool                    `protobuf:"varint,15,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2563,6 +2588,13 @@ func (x *PostingsPart) GetEnd() *End {
 		return x.End
 	}
 	return nil
+}
+
+func (x *PostingsPart) GetStalled() bool {
+	if x != nil {
+		return x.Stalled
+	}
+	return false
 }
 
 type AuditRequest struct {
@@ -2634,6 +2666,7 @@ type AuditPart struct {
 	// In the last part: one for each currency.
 	Totals        []*Total `protobuf:"bytes,3,rep,name=totals,proto3" json:"totals,omitempty"`
 	End           *End     `protobuf:"bytes,4,opt,name=end,proto3" json:"end,omitempty"`
+	Stalled       bool     `protobuf:"varint,15,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2694,6 +2727,13 @@ func (x *AuditPart) GetEnd() *End {
 		return x.End
 	}
 	return nil
+}
+
+func (x *AuditPart) GetStalled() bool {
+	if x != nil {
+		return x.Stalled
+	}
+	return false
 }
 
 // Wallets of one currency, in three columns.
@@ -3084,11 +3124,12 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\fnewest_first\x18\x04 \x01(\bR\vnewestFirst\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\x04R\x05limit\x12#\n" +
 	"\rbefore_cursor\x18\x06 \x01(\tR\fbeforeCursor\x12'\n" +
-	"\x0fwith_references\x18\a \x01(\bR\x0ewithReferences\"\x83\x01\n" +
+	"\x0fwith_references\x18\a \x01(\bR\x0ewithReferences\"\x9d\x01\n" +
 	"\rStatementPart\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\x120\n" +
 	"\x05lines\x18\x02 \x03(\v2\x1a.meridian.v1.StatementLineR\x05lines\x12\"\n" +
-	"\x03end\x18\x03 \x01(\v2\x10.meridian.v1.EndR\x03end\"\xb5\x01\n" +
+	"\x03end\x18\x03 \x01(\v2\x10.meridian.v1.EndR\x03end\x12\x18\n" +
+	"\astalled\x18\x0f \x01(\bR\astalled\"\xb5\x01\n" +
 	"\rStatementLine\x121\n" +
 	"\bposition\x18\x01 \x01(\v2\x15.meridian.v1.PositionR\bposition\x12\x16\n" +
 	"\x06change\x18\x02 \x01(\x10R\x06change\x12#\n" +
@@ -3097,25 +3138,28 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\treference\x18\x05 \x01(\tR\treference\"Q\n" +
 	"\x0eJournalRequest\x12+\n" +
 	"\x06period\x18\x01 \x01(\v2\x13.meridian.v1.PeriodR\x06period\x12\x12\n" +
-	"\x04seen\x18\x02 \x01(\x10R\x04seen\"~\n" +
+	"\x04seen\x18\x02 \x01(\x10R\x04seen\"\x98\x01\n" +
 	"\vJournalPart\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\x12-\n" +
 	"\acommits\x18\x02 \x03(\v2\x13.meridian.v1.CommitR\acommits\x12\"\n" +
-	"\x03end\x18\x03 \x01(\v2\x10.meridian.v1.EndR\x03end\"\xaf\x01\n" +
+	"\x03end\x18\x03 \x01(\v2\x10.meridian.v1.EndR\x03end\x12\x18\n" +
+	"\astalled\x18\x0f \x01(\bR\astalled\"\xaf\x01\n" +
 	"\x06Commit\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\x121\n" +
 	"\btransfer\x18\x02 \x01(\v2\x15.meridian.v1.TransferR\btransfer\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12<\n" +
-	"\toperation\x18\x04 \x01(\v2\x1e.meridian.v1.RecordedOperationR\toperation\"\x90\x01\n" +
+	"\toperation\x18\x04 \x01(\v2\x1e.meridian.v1.RecordedOperationR\toperation\"\xaa\x01\n" +
 	"\bFeedPart\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\x12*\n" +
 	"\x06events\x18\x02 \x03(\v2\x12.meridian.v1.EventR\x06events\x12\"\n" +
 	"\x03end\x18\x03 \x01(\v2\x10.meridian.v1.EndR\x03end\x12\x16\n" +
-	"\x06packed\x18\x04 \x01(\fR\x06packed\"\xfd\x01\n" +
+	"\x06packed\x18\x04 \x01(\fR\x06packed\x12\x18\n" +
+	"\astalled\x18\x0f \x01(\bR\astalled\"\x97\x02\n" +
 	"\fPostingsPart\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\x12=\n" +
 	"\bpostings\x18\x02 \x03(\v2!.meridian.v1.PostingsPart.PostingR\bpostings\x12\"\n" +
-	"\x03end\x18\x03 \x01(\v2\x10.meridian.v1.EndR\x03end\x1al\n" +
+	"\x03end\x18\x03 \x01(\v2\x10.meridian.v1.EndR\x03end\x12\x18\n" +
+	"\astalled\x18\x0f \x01(\bR\astalled\x1al\n" +
 	"\aPosting\x12\x16\n" +
 	"\x06wallet\x18\x01 \x01(\x06R\x06wallet\x121\n" +
 	"\bposition\x18\x02 \x01(\v2\x15.meridian.v1.PositionR\bposition\x12\x16\n" +
@@ -3123,12 +3167,13 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\fAuditRequest\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.meridian.v1.ReadAtR\x02at\x12#\n" +
 	"\revery_balance\x18\x02 \x01(\bR\feveryBalance\x12\x12\n" +
-	"\x04seen\x18\x03 \x01(\x10R\x04seen\"\xae\x01\n" +
+	"\x04seen\x18\x03 \x01(\x10R\x04seen\"\xc8\x01\n" +
 	"\tAuditPart\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\x123\n" +
 	"\bbalances\x18\x02 \x03(\v2\x17.meridian.v1.BalanceRunR\bbalances\x12*\n" +
 	"\x06totals\x18\x03 \x03(\v2\x12.meridian.v1.TotalR\x06totals\x12\"\n" +
-	"\x03end\x18\x04 \x01(\v2\x10.meridian.v1.EndR\x03end\"\x89\x01\n" +
+	"\x03end\x18\x04 \x01(\v2\x10.meridian.v1.EndR\x03end\x12\x18\n" +
+	"\astalled\x18\x0f \x01(\bR\astalled\"\x89\x01\n" +
 	"\n" +
 	"BalanceRun\x12\x1a\n" +
 	"\bcurrency\x18\x01 \x01(\tR\bcurrency\x12\x18\n" +

@@ -215,6 +215,8 @@ const (
 	// wallet
 	Invalid_KIND_LEG_NOT_ALLOWED Invalid_Kind = 45
 	Invalid_KIND_LEGS_NEEDED     Invalid_Kind = 46
+	// A field that is needed is missing, or has a value with no meaning.
+	Invalid_KIND_MALFORMED Invalid_Kind = 19
 )
 
 // Enum value maps for Invalid_Kind.
@@ -250,6 +252,7 @@ var (
 		44: "KIND_UNKNOWN_TRANSFER",
 		45: "KIND_LEG_NOT_ALLOWED",
 		46: "KIND_LEGS_NEEDED",
+		19: "KIND_MALFORMED",
 	}
 	Invalid_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":         0,
@@ -282,6 +285,7 @@ var (
 		"KIND_UNKNOWN_TRANSFER":    44,
 		"KIND_LEG_NOT_ALLOWED":     45,
 		"KIND_LEGS_NEEDED":         46,
+		"KIND_MALFORMED":           19,
 	}
 )
 
@@ -1267,7 +1271,7 @@ const file_meridian_v1_types_proto_rawDesc = "" +
 	"\fhalf_applied\x18\x05 \x01(\v2\x18.meridian.v1.HalfAppliedH\x00R\vhalfAppliedB\a\n" +
 	"\x05class\"+\n" +
 	"\vHalfApplied\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\"\x86\a\n" +
+	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\"\x9a\a\n" +
 	"\aInvalid\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.meridian.v1.Invalid.KindR\x04kind\x12\x16\n" +
 	"\x06wallet\x18\x02 \x01(\x06R\x06wallet\x12\x14\n" +
@@ -1275,7 +1279,7 @@ const file_meridian_v1_types_proto_rawDesc = "" +
 	"\x03sum\x18\x04 \x01(\tR\x03sum\x12\x14\n" +
 	"\x05holds\x18\x05 \x01(\tR\x05holds\x12\x1a\n" +
 	"\bexpected\x18\x06 \x01(\tR\bexpected\x12\x1c\n" +
-	"\ttimestamp\x18\a \x01(\x10R\ttimestamp\"\xbb\x05\n" +
+	"\ttimestamp\x18\a \x01(\x10R\ttimestamp\"\xcf\x05\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eKIND_LEG_COUNT\x10\x01\x12\x13\n" +
@@ -1308,7 +1312,8 @@ const file_meridian_v1_types_proto_rawDesc = "" +
 	"\x11KIND_UNKNOWN_HOLD\x10+\x12\x19\n" +
 	"\x15KIND_UNKNOWN_TRANSFER\x10,\x12\x18\n" +
 	"\x14KIND_LEG_NOT_ALLOWED\x10-\x12\x14\n" +
-	"\x10KIND_LEGS_NEEDED\x10.\"\x8a\x04\n" +
+	"\x10KIND_LEGS_NEEDED\x10.\x12\x12\n" +
+	"\x0eKIND_MALFORMED\x10\x13\"\x8a\x04\n" +
 	"\aRefused\x123\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1b.meridian.v1.Refused.ReasonR\x06reason\x12*\n" +
 	"\x11retry_after_nanos\x18\x02 \x01(\x03R\x0fretryAfterNanos\x12*\n" +

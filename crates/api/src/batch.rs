@@ -11,7 +11,7 @@ use meridian_model::{
 use meridian_time::{Span, Timestamp};
 
 use crate::calls::{self, optional_currency, read_request};
-use crate::{BadRequest, MESSAGE_BYTES_FULL, Malformed, pb};
+use crate::{MESSAGE_BYTES_FULL, Malformed, pb};
 
 /// Upper estimates of encoded sizes, without lists and text.
 const ITEM_BYTES: usize = 64;
@@ -184,9 +184,9 @@ impl pb::Batch {
         self.operations.iter().flat_map(|it| &it.operation)
     }
 
-    /// Whether it takes the right to transfer.
-    pub fn has_transfers(&self) -> bool {
-        self.transfers.as_ref().is_some_and(|columns| !columns.tags.is_empty())
+    /// Whether it has anything but reads.
+    pub fn has_writes(&self) -> bool {
+        self.counts().0 > 0 || !self.operations.is_empty()
     }
 
     /// Whether it should be sent before another item is added.
@@ -203,35 +203,30 @@ impl pb::Batch {
             || ITEM_BYTES * self.items() + transfers + reads + operations >= MESSAGE_BYTES_FULL
     }
 
+    /// Whether its columns agree, so that it can be cut into items.
+    pub fn check(&self) -> Result<(), Malformed> {
+        self.transfers.iter().try_for_each(pb::TransferColumns::check)?;
+        self.reads.iter().try_for_each(pb::ReadColumns::check)
+    }
+
     /// Gives each item to `each` with its tag: a [`Request::Transfer`], a [`Request::Balances`],
-    /// or why it is invalid, which is then its answer. On an error none was given.
+    /// or why it is invalid, which is then its answer. If [`Self::check`] fails, none is given.
     pub fn for_each_request(
         self,
         mut each: impl FnMut(u64, Result<Request, Invalid>),
     ) -> Result<(), Malformed> {
+        self.check()?;
         let (transfers, reads) =
             (self.transfers.unwrap_or_default(), self.reads.unwrap_or_default());
-        transfers.check()?;
-        let read_times = reads.checked_times()?;
-        let operations = self.operations.into_iter().map(pb::BatchedOperation::checked);
-        let operations = operations.collect::<Result<Vec<_>, _>>()?;
         transfers.for_each(|tag, transfer| each(tag, transfer.map(Request::Transfer)));
         for (index, wallets) in lists(&reads.wallet_counts, &reads.wallets).enumerate() {
-            let at = read_times.get(index).copied().unwrap_or(ReadAt::Strong);
-            each(reads.tags[index], read_request(wallets, at));
+            each(reads.tags[index], reads.at(index).and_then(|at| read_request(wallets, at)));
         }
-        operations.into_iter().for_each(|(tag, request)| each(tag, request));
+        for pb::BatchedOperation { tag, operation, .. } in self.operations {
+            let transfer = Transfer::try_from(operation.unwrap_or_default());
+            each(tag, transfer.map(Request::Transfer).map_err(Invalid::from));
+        }
         Ok(())
-    }
-}
-
-impl pb::BatchedOperation {
-    fn checked(self) -> Result<(u64, Result<Request, Invalid>), Malformed> {
-        match Transfer::try_from(self.operation.unwrap_or_default()) {
-            Ok(transfer) => Ok((self.tag, Ok(Request::Transfer(transfer)))),
-            Err(BadRequest::Invalid(invalid)) => Ok((self.tag, Err(invalid))),
-            Err(BadRequest::Malformed(malformed)) => Err(malformed),
-        }
     }
 }
 
@@ -241,7 +236,8 @@ impl pb::TransferColumns {
         let agree = [self.id_high.len(), self.id_low.len(), self.leg_counts.len()] == [items; 3]
             && [0, items].contains(&self.owners.len())
             && [self.wallets.len(), self.changes.len()] == [legs; 2]
-            && self.currencies.len().max(self.references.len()) <= items;
+            && self.currencies.len().max(self.references.len()) <= items
+            && self.millis_left.len().max(self.seen.len()) <= items;
         agree.then_some(()).ok_or(Malformed("the transfer columns differ in length"))
     }
 
@@ -262,14 +258,18 @@ impl pb::TransferColumns {
 }
 
 impl pb::ReadColumns {
-    fn checked_times(&self) -> Result<Vec<ReadAt>, Malformed> {
+    fn check(&self) -> Result<(), Malformed> {
         let agree = self.wallet_counts.len() == self.tags.len()
             && self.wallets.len() == total(&self.wallet_counts)
             && self.at_kinds.len() == self.at_nanos.len()
-            && self.at_kinds.len() <= self.tags.len();
-        agree.then_some(()).ok_or(Malformed("the read columns differ in length"))?;
-        let times = self.at_kinds.iter().zip(&self.at_nanos);
-        times.map(|(&kind, &nanos)| pb::ReadAt { kind, nanos }.try_into()).collect()
+            && self.at_kinds.len() <= self.tags.len()
+            && self.millis_left.len().max(self.seen.len()) <= self.tags.len();
+        agree.then_some(()).ok_or(Malformed("the read columns differ in length"))
+    }
+
+    fn at(&self, index: usize) -> Result<ReadAt, Invalid> {
+        let Some(&kind) = self.at_kinds.get(index) else { return Ok(ReadAt::Strong) };
+        Ok(pb::ReadAt { kind, nanos: self.at_nanos[index] }.try_into()?)
     }
 }
 

@@ -139,14 +139,16 @@ fn check<U: 'static>(message: &[u8]) -> Result<(), Status> {
     } else if TypeId::of::<U>() == TypeId::of::<pb::Batch>() {
         let texts = entries(message, &[TRANSFERS]).flat_map(|it| entries(it, &TEXT_COLUMNS));
         if texts.count() > TEXT_COLUMNS.len() * (message.len() / TRANSFER_BYTES_MIN) {
-            return Err(Malformed("the transfer columns differ in length").into());
+            return Err(Malformed("the transfer columns differ in length").end_of_stream());
         }
         let operations = || entries(message, &[OPERATIONS]);
         let legs = operations().flat_map(|it| entries(it, &[OPERATION])).map(legs_of_operation);
         if operations().count() > BATCH_OPERATIONS_MAX
             || legs.sum::<usize>() > BATCH_OPERATION_LEGS_MAX
         {
-            return Err(Malformed("a batch has too many operations, or legs of them").into());
+            return Err(
+                Malformed("a batch has too many operations, or legs of them").end_of_stream()
+            );
         }
     }
     Ok(())

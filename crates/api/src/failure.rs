@@ -31,18 +31,37 @@ pub enum BadRequest {
     Invalid(#[from] Invalid),
 }
 
+impl Malformed {
+    /// How a malformed batch ends its stream. It has no trailer, as the other batches are not invalid.
+    pub fn end_of_stream(self) -> Status {
+        Status::invalid_argument(self.to_string())
+    }
+}
+
+impl From<Malformed> for Invalid {
+    fn from(Malformed(why): Malformed) -> Self {
+        Self::Malformed { why }
+    }
+}
+
+impl From<BadRequest> for Invalid {
+    fn from(bad: BadRequest) -> Self {
+        match bad {
+            BadRequest::Malformed(malformed) => malformed.into(),
+            BadRequest::Invalid(invalid) => invalid,
+        }
+    }
+}
+
 impl From<Malformed> for Status {
     fn from(malformed: Malformed) -> Self {
-        Status::invalid_argument(malformed.to_string())
+        status_of(Invalid::from(malformed))
     }
 }
 
 impl From<BadRequest> for Status {
     fn from(bad: BadRequest) -> Self {
-        match bad {
-            BadRequest::Malformed(malformed) => malformed.into(),
-            BadRequest::Invalid(invalid) => status_of(invalid),
-        }
+        status_of(Invalid::from(bad))
     }
 }
 
@@ -206,6 +225,7 @@ fn encode_invalid(invalid: Invalid) -> pb::Invalid {
         Invalid::UnknownTransfer => plain(Kind::UnknownTransfer),
         Invalid::LegNotAllowed { wallet } => naming(Kind::LegNotAllowed, wallet),
         Invalid::LegsNeeded => plain(Kind::LegsNeeded),
+        Invalid::Malformed { .. } => plain(Kind::Malformed),
         Invalid::DiskFull => plain(Kind::Unspecified),
         Invalid::LedgerFull { wallets_max } => {
             pb::Invalid { count: wallets_max, ..plain(Kind::LedgerFull) }
@@ -260,6 +280,7 @@ fn decode_invalid(wire: &pb::Invalid) -> Option<Invalid> {
         Kind::UnknownTransfer => Invalid::UnknownTransfer,
         Kind::LegNotAllowed => Invalid::LegNotAllowed { wallet },
         Kind::LegsNeeded => Invalid::LegsNeeded,
+        Kind::Malformed => Invalid::Malformed { why: "a field is missing, or out of its range" },
         Kind::LedgerFull => Invalid::LedgerFull { wallets_max: wire.count },
         Kind::Cursor => Invalid::Cursor,
         Kind::OtherPartition => Invalid::OtherPartition,

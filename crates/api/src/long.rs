@@ -129,7 +129,7 @@ pub fn statement_part(
         reference: String::new(),
     };
     let lines = lines.iter().map(line).collect();
-    pb::StatementPart { timestamp: timestamp.as_nanos(), lines, end: None }
+    pb::StatementPart { timestamp: timestamp.as_nanos(), lines, ..Default::default() }
 }
 
 impl TryFrom<pb::StatementLine> for StatementLine {

@@ -150,6 +150,49 @@ fn an_invalid_item_fails_alone_and_a_malformed_batch_has_no_effect() {
 }
 
 #[test]
+fn an_item_with_a_missing_or_meaningless_field_fails_alone() {
+    let mut batch = pb::Batch::default();
+    batch.push_transfer(0, &transfer(&mut SmallRng::seed_from_u64(5), 2), None);
+    batch.push_read(1, &[1], ReadAt::Stale(Span::ZERO));
+    batch.reads.as_mut().unwrap().at_nanos[0] = -1;
+    let (id, kind) = (Some(7.into()), Some(pb::operation::Kind::Hold(Default::default())));
+    let operations = [
+        None,
+        Some(pb::Operation { id, ..Default::default() }),
+        Some(pb::Operation { id, kind, ..Default::default() }),
+    ];
+    let item = |(tag, operation)| pb::BatchedOperation { tag, operation, millis_left: 0 };
+    batch.operations.extend((2..).zip(operations).map(item));
+    let mut got = Vec::new();
+    batch.for_each_request(|_, item| got.push(item)).unwrap();
+    assert!(got.len() == 5 && got[0].is_ok());
+    assert!(got[1..].iter().all(|it| matches!(it, Err(Invalid::Malformed { .. }))), "{got:?}");
+}
+
+#[test]
+fn a_column_of_deadlines_or_of_times_seen_may_not_be_longer_than_the_tags() {
+    let spoilers: [fn(&mut pb::Batch); 4] = [
+        |it| it.transfers.get_or_insert_default().millis_left.push(1),
+        |it| it.transfers.get_or_insert_default().seen.push(1),
+        |it| it.reads.get_or_insert_default().millis_left.push(1),
+        |it| it.reads.get_or_insert_default().seen.push(1),
+    ];
+    for spoil in spoilers {
+        let mut batch = pb::Batch::default();
+        spoil(&mut batch);
+        assert!(batch.for_each_request(|_, _| ()).is_err());
+    }
+}
+
+#[test]
+fn a_malformed_call_has_the_nodes_word_that_it_is_invalid() {
+    let request = pb::FeedRequest { partition: 2, partitions: 2, ..Default::default() };
+    let bad = request.checked(meridian_api::Cursors::of_cluster("a")).unwrap_err();
+    let word = failure_of(&bad.into());
+    assert!(matches!(word, Some(Failure::Invalid(Invalid::Malformed { .. }))), "{word:?}");
+}
+
+#[test]
 fn the_largest_items_fit_in_a_message() {
     let mut rng = SmallRng::seed_from_u64(3);
     let (largest, wallets) =

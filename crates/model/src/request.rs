@@ -446,4 +446,10 @@ pub enum Invalid {
     HistoryLost { after: Timestamp },
     #[error("the cursor belongs to another partition of the feed")]
     OtherPartition,
+    /// Found as a request is decoded, so no node stores it or sends it to another.
+    #[error("the request is malformed: {why}")]
+    Malformed {
+        #[borsh(skip)]
+        why: &'static str,
+    },
 }

@@ -8,7 +8,7 @@ use prost::Message;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
 use tonic::{Code, Request, Status};
 
-use crate::harness::{Cluster, Ran, eventually, small, transfer};
+use crate::harness::{Cluster, Ran, eventually, small};
 
 pub fn token(cluster: &Cluster, role: Role) -> String {
     cluster.fleet.cluster().secrets().unwrap().token(role).unwrap().expose().clone()
@@ -117,13 +117,7 @@ fn every_call_and_port_wants_the_right_token() {
     run_as(Role::Payer, "fault master0 lie 1s").fails(1, "operator");
     assert_eq!(cluster.balances(&[1, 2]), [100, 100]);
 
-    let mut batch = meridian_api::pb::Batch::default();
-    batch.push_transfer(1, &transfer(1, &[(1, -5), (2, 5)]), None);
     let auditor = token(&cluster, Role::Auditor);
-    let refusal =
-        call(&cluster, "/meridian.v1.Ledger/Exchange", Some(&auditor), batch).unwrap_err();
-    assert_eq!(refusal.code(), Code::PermissionDenied);
-
     for scheme in ["http", "https"] {
         for page in ["/", "/metrics", "/overview.json", "/console.js", "/console.css"] {
             let code = |arguments: &[&str]| curl(&cluster, scheme, page, arguments).0;

@@ -144,6 +144,23 @@ fn a_long_answer_whose_timestamp_cannot_be_proved_past_is_refused_and_not_silent
 
 /// The first audit's signs of life are the clock, so it is the node's time that is judged.
 #[test]
+fn a_long_answer_that_only_waits_for_a_shard_says_that_it_is_stalled() {
+    let mut layout = small();
+    layout.shape.replicas = 1;
+    let mut cluster = Cluster::start_with(&layout);
+    cluster.open(100, 5);
+    cluster.fleet.kill("node2").unwrap();
+
+    let says_so = async || {
+        let bearer = Bearer::new(&token(&cluster, Role::Auditor)).unwrap();
+        let mut ledger = LedgerClient::with_interceptor(channel(&cluster).await, bearer);
+        let Ok(parts) = ledger.audit(audit_of_the_present()).await else { return false };
+        parts.into_inner().any(async |part| part.is_ok_and(|it| it.stalled)).await
+    };
+    eventually("a part is stalled", || meridian_fleet::block_on(says_so()));
+}
+
+#[test]
 fn an_audit_that_waits_for_another_ones_scan_shows_life() {
     let mut layout = small();
     layout.shape.replicas = 1;

@@ -112,9 +112,7 @@ impl pb::ledger_server::Ledger for StandIn {
     async fn exchange(&self, request: Request<Streaming<pb::Batch>>) -> Answer<Parts<pb::Answers>> {
         let (denies, delay) = (self.denies_transfers, self.delay);
         let answers = request.into_inner().map(move |batch| match batch? {
-            batch if denies && batch.has_transfers() => {
-                Err(Status::permission_denied("reads only"))
-            }
+            batch if denies && batch.has_writes() => Err(Status::permission_denied("reads only")),
             batch => answer(batch),
         });
         let held = answers.map(move |answers| tokio::time::sleep(delay).map(|()| answers));
@@ -147,7 +145,7 @@ impl pb::ledger_server::Ledger for StandIn {
         let mut parts: Vec<_> =
             commits.flat_map(|commit| journal_parts(until, &[commit], None)).collect();
         let end = Some(pb::End { rows: parts.len() as u64 });
-        parts.push(pb::JournalPart { timestamp: until.as_nanos(), commits: Vec::new(), end });
+        parts.push(pb::JournalPart { timestamp: until.as_nanos(), end, ..Default::default() });
         self.maybe_cut(parts)
     }
 

@@ -6,6 +6,9 @@
 //!
 //! Ordinary transfers and a payer's small strong reads go straight to their lanes. The rest wait
 //! their turn in [`meters`](super::meters).
+//!
+//! An item that is invalid or forbidden fails alone. Whatever ends the stream, every item that it has
+//! taken is answered first, so no item that is unanswered then has had an effect.
 
 use std::cell::Cell;
 use std::pin::Pin;
@@ -14,9 +17,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
-use futures_util::future::{BoxFuture, MaybeDone, maybe_done};
+use futures_util::future::BoxFuture;
 use futures_util::{FutureExt, Stream, StreamExt};
-use meridian_api::{AnswersBuilder, Transit, pb};
+use meridian_api::{AnswersBuilder, Malformed, Transit, pb};
+use meridian_cluster::Role;
 use meridian_model::limits::{
     ITEM_BYTES, Limit, Metered, PAUSE_MAX, SMALL_READ_WALLETS, SUBMISSION_WEIGHT, UNANSWERED_ITEMS,
 };
@@ -38,15 +42,13 @@ const DEALT_ITEMS_MAX: usize = 4_096;
 
 pub struct Exchange {
     caller: Caller,
-    /// `None` once the client has finished sending.
-    batches: Option<Streaming<pb::Batch>>,
+    batches: Streaming<pb::Batch>,
+    /// Once this is set it reads no more, and ends so when it has answered all that it took.
+    end: Option<Result<(), Status>>,
     /// The next batch, while the connection has no memory for its items.
     held: Option<Box<pb::Batch>>,
-    may_transfer: Result<(), Status>,
     replies: Replies,
-    /// Once its token has ended it reads no more, and is denied when it has answered all that it took.
-    /// So no transfer that is unanswered then has had an effect.
-    token_end: MaybeDone<BoxFuture<'static, Denial>>,
+    token_end: BoxFuture<'static, Denial>,
     wide: Option<Box<WideReads>>,
     /// Replies taken from a channel that did not fit in the last message.
     unpacked: std::vec::IntoIter<(u64, Reply)>,
@@ -110,18 +112,14 @@ impl Sort {
 }
 
 impl Exchange {
-    pub fn new(
-        caller: Caller,
-        batches: Streaming<pb::Batch>,
-        may_transfer: Result<(), Status>,
-    ) -> Self {
+    pub fn new(caller: Caller, batches: Streaming<pb::Batch>) -> Self {
         Self {
-            token_end: maybe_done(caller.permit.clone().ended().boxed()),
+            token_end: caller.permit.clone().ended().boxed(),
             charge: caller.place.charge(0),
             caller,
-            batches: Some(batches),
+            batches,
+            end: None,
             held: None,
-            may_transfer,
             replies: Replies::new(),
             wide: None,
             unpacked: Vec::new().into_iter(),
@@ -135,35 +133,34 @@ impl Exchange {
     }
 
     /// Takes what has come, as far as there is room for it.
-    fn receive(&mut self, context: &mut Context) -> Result<Vec<pb::Batch>, Status> {
+    fn receive(&mut self, context: &mut Context) -> Vec<pb::Batch> {
         let (mut received, mut items, mut bytes) = (Vec::new(), 0, 0);
         self.pause.take_if(|pause| pause.as_mut().poll(context).is_ready());
         while self.pause.is_none()
-            && let Some(batches) = &mut self.batches
             && let Poll::Ready(batch) = match self.held.take() {
                 Some(held) => Poll::Ready(Some(Ok(*held))),
-                None => batches.poll_next_unpin(context),
+                None => self.batches.poll_next_unpin(context),
             }
         {
-            let Some(batch) = batch.transpose()? else {
-                self.batches = None;
-                break;
+            let batch = match batch.map(checked).transpose() {
+                Ok(Some(batch)) => batch,
+                end => {
+                    self.end = Some(end.map(drop));
+                    break;
+                }
             };
-            if batch.has_transfers() {
-                self.may_transfer.clone()?;
-                self.has_paid = true;
-            }
-            // Which token an operation takes depends on its kind, so each is checked by itself.
-            self.has_paid |= self.may_transfer.is_ok() && !batch.operations.is_empty();
+            self.has_paid |= batch.has_writes() && self.caller.permit.role.includes(Role::Payer);
             let columns = batch.bytes();
             bytes += columns + ITEM_BYTES * batch.items();
             if !self.caller.place.has_room_for(bytes) {
                 // Its own answers will make room. Without any, nothing would wake it.
                 if self.unanswered == 0 && received.iter().all(|it: &pb::Batch| it.items() == 0) {
                     self.caller.place.refuse(Limit::ConnectionMemory, 1);
-                    return Err(Status::resource_exhausted(Limit::ConnectionMemory.to_string()));
+                    let why = Limit::ConnectionMemory.to_string();
+                    self.end = Some(Err(Status::resource_exhausted(why)));
+                } else {
+                    self.held = Some(Box::new(batch));
                 }
-                self.held = Some(Box::new(batch));
                 break;
             }
             self.pinged |= batch.ping;
@@ -175,11 +172,11 @@ impl Exchange {
                 break;
             }
         }
-        Ok(received)
+        received
     }
 
     /// Batches that came together are dealt together, so that a lane gets few and full submissions.
-    fn deal(&mut self, batches: Vec<pb::Batch>) -> Result<(), Status> {
+    fn deal(&mut self, batches: Vec<pb::Batch>) {
         let items: usize = batches.iter().map(pb::Batch::items).sum();
         // That of the newest. What the others are older comes off their time left.
         let sent_micros = batches.iter().map(|batch| batch.sent_micros).max().unwrap_or(0);
@@ -244,14 +241,15 @@ impl Exchange {
             let left = |it: u32| if it == 0 { 0 } else { it.saturating_sub(older).max(1) };
             let mut millis_left = batch.take_millis_left().map(left);
             let mut seen = batch.take_seen();
-            batch.for_each_request(|tag, request| {
+            let dealt = batch.for_each_request(|tag, request| {
                 place(
                     tag,
                     request,
                     millis_left.next().unwrap_or(0),
                     seen.next().unwrap_or_default(),
                 )
-            })?;
+            });
+            dealt.expect("it was checked as it was received");
         }
         drop((lane_for, kind_of));
         let places = Sort::all().flat_map(|sort| (0..lanes.count()).map(move |lane| (sort, lane)));
@@ -271,7 +269,6 @@ impl Exchange {
         for part in failed.chunks(SUBMISSION_WEIGHT) {
             replies.outlet.replies.send(part.to_vec()).expect("we hold the receiver");
         }
-        Ok(())
     }
 
     fn pack(&mut self, context: &mut Context, answers: &mut AnswersBuilder) {
@@ -297,6 +294,12 @@ impl Exchange {
         let held = self.held.as_ref().map_or(0, |batch| batch.bytes());
         self.charge.set(ITEM_BYTES * self.unanswered + wide + held);
     }
+}
+
+fn checked(batch: Result<pb::Batch, Status>) -> Result<pb::Batch, Status> {
+    let batch = batch?;
+    batch.check().map_err(Malformed::end_of_stream)?;
+    Ok(batch)
 }
 
 impl WideReads {
@@ -332,14 +335,18 @@ impl Stream for Exchange {
         // A batch can hold far more items than a message of answers, so a backlog goes first.
         let mut answers = AnswersBuilder::with_room(self.unanswered.min(DEALT_ITEMS_MAX) / 8);
         self.pack(context, &mut answers);
-        let is_denied = self.token_end.poll_unpin(context).is_ready();
-        if !is_denied && (!answers.is_full() || self.unanswered < UNANSWERED_ITEMS) {
+        if self.end.is_none()
+            && let Poll::Ready(denial) = self.token_end.poll_unpin(context)
+        {
+            self.end = Some(Err(denial.into()));
+        }
+        if self.end.is_none() && (!answers.is_full() || self.unanswered < UNANSWERED_ITEMS) {
             if self.held.is_some() {
                 self.recharge();
             }
-            let batches = self.receive(context)?;
+            let batches = self.receive(context);
             if !batches.is_empty() {
-                self.deal(batches)?;
+                self.deal(batches);
                 self.pack(context, &mut answers);
             }
         }
@@ -347,10 +354,8 @@ impl Stream for Exchange {
         if std::mem::take(&mut self.pinged) || !answers.is_empty() {
             let sick = self.caller.meters.lanes.are_best_avoided();
             Poll::Ready(Some(Ok(pb::Answers { sick, ..answers.take() })))
-        } else if is_denied && self.unanswered == 0 {
-            Poll::Ready(Pin::new(&mut self.token_end).output_mut().map(|it| Err((*it).into())))
-        } else if self.batches.is_none() && self.unanswered == 0 {
-            Poll::Ready(None)
+        } else if let Some(end) = self.end.as_ref().filter(|_| self.unanswered == 0) {
+            Poll::Ready(end.clone().err().map(Err))
         } else {
             Poll::Pending
         }

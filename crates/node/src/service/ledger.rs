@@ -207,8 +207,7 @@ impl pb::ledger_server::Ledger for Ledger {
     }
 
     async fn exchange(&self, call: Call<Streaming<pb::Batch>>) -> Answer<Exchange> {
-        let may_transfer = require(&call, Role::Payer);
-        Ok(Response::new(Exchange::new(caller(&call), call.into_inner(), may_transfer)))
+        Ok(Response::new(Exchange::new(caller(&call), call.into_inner())))
     }
 
     async fn routes(&self, call: Call<pb::RoutesRequest>) -> Answer<pb::RoutesReply> {

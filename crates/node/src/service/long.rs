@@ -26,6 +26,7 @@ use tonic::Status;
 
 use super::ledger::failure;
 use super::meters::Caller;
+use super::progress::{Part, Progress};
 use super::readers::{Reader, Readers};
 use crate::lane::Lanes;
 use crate::port::{Charge, Place};
@@ -74,12 +75,12 @@ impl<T> Out<T> {
 pub fn stream_parts<T, F>(
     thread: &Handle,
     (place, reader): (Arc<Place>, Option<Arc<Reader>>),
-    (at, began): (Timestamp, Instant),
+    (at, began, progress): (Timestamp, Instant, Arc<Progress>),
     empty: fn(i64) -> T,
     read: impl FnOnce(Out<T>) -> F,
 ) -> Parts<T>
 where
-    T: Send + 'static,
+    T: Part,
     F: Future<Output = Result<(), Status>> + Send + 'static,
 {
     let (sender, receiver) = mpsc::channel(3);
@@ -92,7 +93,7 @@ where
             while tokio::time::timeout_at(due, sender.closed()).await.is_err() {
                 due = Instant::now() + SIGN_OF_LIFE;
                 // If the channel is full, the client has parts to read anyway.
-                let _ = sender.try_send(Ok(empty(timestamp)));
+                let _ = sender.try_send(Ok(empty(timestamp).with_stalled(progress.is_stalled())));
             }
         };
         tokio::select! {
@@ -230,6 +231,7 @@ impl LongReads {
             reader,
             at,
             began,
+            progress: Progress::new(),
             caller,
             lanes: self.lanes.clone(),
             sharding: self.sharding,
@@ -247,6 +249,7 @@ pub struct LongRead {
     pub pages_at_once: usize,
     pub at: Timestamp,
     began: Instant,
+    pub progress: Arc<Progress>,
     caller: Option<Caller>,
     reader: Option<Arc<Reader>>,
     thread: Handle,
@@ -256,16 +259,17 @@ impl LongRead {
     /// See [`stream_parts`].
     pub fn stream<T, F>(self, empty: fn(i64) -> T, read: impl FnOnce(Self, Out<T>) -> F) -> Parts<T>
     where
-        T: Send + 'static,
+        T: Part,
         F: Future<Output = Result<(), Status>> + Send + 'static,
     {
         let (thread, reader) = (self.thread.clone(), self.reader.clone());
         let place = self.caller.as_ref().expect("only a caller is sent parts").place.clone();
-        stream_parts(&thread, (place, reader), (self.at, self.began), empty, |out| read(self, out))
+        let timing = (self.at, self.began, self.progress.clone());
+        stream_parts(&thread, (place, reader), timing, empty, |out| read(self, out))
     }
 
     pub async fn ask(&self, request: Request) -> Reply {
-        ask_patiently(&self.lanes, self.caller.as_ref(), request).await
+        self.progress.watch(ask_patiently(&self.lanes, self.caller.as_ref(), request)).await
     }
 
     pub async fn page(&self, group: GroupId, scan: Scan, limit: u32) -> Result<Page, Status> {
@@ -348,7 +352,7 @@ impl LongRead {
             }
         }
         let end = Some(pb::End { rows });
-        out.send(pb::JournalPart { timestamp: self.at.as_nanos(), commits: Vec::new(), end }).await
+        out.send(pb::JournalPart { timestamp: self.at.as_nanos(), end, ..Default::default() }).await
     }
 
     /// Every page of every group, in no order.
@@ -369,9 +373,9 @@ impl LongRead {
             let postings =
                 Vec::from_iter(all.into_iter().filter(|it| it.position > after).map(Into::into));
             rows += postings.len() as u64;
-            out.send(pb::PostingsPart { timestamp, postings, end: None }).await?;
+            out.send(pb::PostingsPart { timestamp, postings, ..Default::default() }).await?;
         }
-        out.send(pb::PostingsPart { timestamp, postings: vec![], end: Some(pb::End { rows }) })
+        out.send(pb::PostingsPart { timestamp, end: Some(pb::End { rows }), ..Default::default() })
             .await
     }
 

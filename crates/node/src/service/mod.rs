@@ -22,6 +22,7 @@ mod meters;
 mod methods;
 mod open;
 mod pile;
+mod progress;
 mod readers;
 mod session;
 mod statement;

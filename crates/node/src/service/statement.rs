@@ -47,7 +47,7 @@ impl LongRead {
             out.send(part).await?;
         }
         let (timestamp, end) = (self.at.as_nanos(), Some(pb::End { rows }));
-        out.send(pb::StatementPart { timestamp, lines: Vec::new(), end }).await
+        out.send(pb::StatementPart { timestamp, end, ..Default::default() }).await
     }
 
     /// It is empty if the owner's group has lost the transfer in a write-off.

@@ -23,6 +23,7 @@ use super::long::{
     stream_parts,
 };
 use super::meters::Caller;
+use super::progress::Progress;
 
 /// After a scan the next waits twice as long as that one took, within these bounds. So audits take
 /// a small share of a node, however many come.
@@ -33,10 +34,10 @@ const REST_MAX: Duration = Duration::from_millis(250);
 const EXTRA_SCANS: usize = 4;
 
 type Task<T> = Shared<Work<T>>;
-type Scan = (Timestamp, Task<Arc<[Total]>>);
+type Scan = (Timestamp, Arc<Progress>, Task<Arc<[Total]>>);
 type Work<T> = BoxFuture<'static, Result<T, Status>>;
 /// Picks a strong timestamp, and gives the work of adding up at it.
-type Begin = Box<dyn Fn() -> Work<(Timestamp, Work<Vec<Total>>)> + Send + Sync>;
+type Begin = Box<dyn Fn() -> Work<(Timestamp, Arc<Progress>, Work<Vec<Total>>)> + Send + Sync>;
 
 /// The work has a task of its own, so that its steps do not wake all who wait for it.
 fn share<T: Clone + Send + 'static>(
@@ -59,7 +60,7 @@ impl Totals {
             let long_reads = long_reads.clone();
             Box::pin(async move {
                 let read = long_reads.begin(None, None, ReadAt::Strong).await?;
-                Ok((read.at, async move { read.totals().await }.boxed()))
+                Ok((read.at, read.progress.clone(), async move { read.totals().await }.boxed()))
             })
         }))
     }
@@ -82,12 +83,12 @@ impl Totals {
     ) -> Result<Parts<pb::AuditPart>, Status> {
         let began = tokio::time::Instant::now();
         let next = self.gathering.lock().get_or_insert_with(|| share(self.clone().scan())).clone();
-        let (at, totals) = in_time(began + TIMESTAMP_WAIT, next).await?;
+        let (at, progress, totals) = in_time(began + TIMESTAMP_WAIT, next).await?;
         let (this, scanned) = (self.clone(), totals.clone());
         let parts = stream_parts(
             thread,
             (place, None),
-            (at, began),
+            (at, began, progress),
             empty_audit_part,
             move |out| async move {
                 let totals = totals.await?;
@@ -122,7 +123,7 @@ impl Totals {
             Err(_) => self.extra_scanners.clone().try_acquire_owned().ok(),
         };
         let scanner = scanner.ok_or_else(|| status_of(Refusal::Unavailable))?;
-        let (at, adding_up) = (self.begin)().await?;
+        let (at, progress, adding_up) = (self.begin)().await?;
         let totals = share(async move {
             let began = Instant::now();
             let totals = adding_up.await;
@@ -130,7 +131,7 @@ impl Totals {
             tokio::spawn(tokio::time::sleep(rest).map(|()| drop(scanner)));
             totals.map(Arc::from)
         });
-        Ok((at, totals))
+        Ok((at, progress, totals))
     }
 }
 
@@ -138,7 +139,7 @@ impl Totals {
 #[tokio::test]
 async fn audits_behind_a_stuck_scan_start_their_own_until_too_many_are_under_way() {
     let totals = Totals::of(Box::new(|| {
-        Box::pin(async { Ok((Timestamp::ZERO, std::future::pending().boxed())) })
+        Box::pin(async { Ok((Timestamp::ZERO, Progress::new(), std::future::pending().boxed())) })
     }));
     for _ in 0..=EXTRA_SCANS {
         assert!(totals.clone().scan().await.is_ok());

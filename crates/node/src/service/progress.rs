@@ -1,0 +1,54 @@
+//! Whether a long answer that has no rows to send is at work, or only waits.
+//!
+//! Its signs of life say which. A client gives one that works more time, as adding up totals may rightly
+//! take minutes. One that waits for a shard, or for the archive behind that, must end by its deadline.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use meridian_api::pb;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+/// Less than the gap between signs of life, so that even the first can tell of a stall.
+const STALL: Duration = Duration::from_millis(250);
+
+pub struct Progress {
+    /// Each request that is under way holds a clone.
+    asking: Arc<()>,
+    answered_at: Mutex<Instant>,
+}
+
+impl Progress {
+    pub fn new() -> Arc<Self> {
+        Arc::new(Self { asking: Arc::default(), answered_at: Mutex::new(Instant::now()) })
+    }
+
+    pub async fn watch<T>(&self, request: impl Future<Output = T>) -> T {
+        let _asking = self.asking.clone();
+        let answer = request.await;
+        *self.answered_at.lock() = Instant::now();
+        answer
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        Arc::strong_count(&self.asking) > 1 && self.answered_at.lock().elapsed() > STALL
+    }
+}
+
+/// A message of a long answer.
+pub trait Part: Send + 'static {
+    fn with_stalled(self, stalled: bool) -> Self;
+}
+
+macro_rules! parts {
+    ($($part:ty),*) => {$(
+        impl Part for $part {
+            fn with_stalled(self, stalled: bool) -> Self {
+                Self { stalled, ..self }
+            }
+        }
+    )*};
+}
+
+parts!(pb::StatementPart, pb::JournalPart, pb::PostingsPart, pb::AuditPart, pb::FeedPart);
