@@ -4,7 +4,6 @@ import contextlib
 import http.client
 import json
 import os
-import signal
 import socket
 import subprocess
 import time
@@ -46,6 +45,10 @@ class Driver:
     def ask(self, *words: object) -> list[str]:
         self.send(*words)
         return self.receive()
+
+    def close(self) -> None:
+        self.process.kill()
+        self.process.communicate()
 
 
 class Cluster:
@@ -97,8 +100,7 @@ class Cluster:
 
     def close(self) -> None:
         for driver in self._drivers:
-            driver.process.send_signal(signal.SIGKILL)
-            driver.process.communicate()
+            driver.close()
         self._dead.close()
         self.run("down", "--dir", self._folder)
 

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import CLIENTS, local_cluster, wait_until
+from harness import CLIENTS, Cluster, Driver, local_cluster, wait_until
 
 BALANCE = 1_000_000
 
@@ -192,14 +192,28 @@ def kill_all_nodes_and_judge(cluster, is_stalled):
             os.kill(pid, signal.SIGKILL)
     results = [told.result() for told in results]
     cluster.up()
+    judge(cluster, drivers, results, "refused")
+    return results
+
+
+def judge(
+    cluster: Cluster, drivers: list[Driver], results: list[dict[int, str]], no_effect: str
+) -> None:
+    """Each transfer was called what the journal has, or unknown, or if it is unpaid `no_effect`."""
     for driver, told in zip(drivers, results, strict=True):
         truth = committed(cluster, driver)
         assert truth.keys() <= told.keys(), driver.name
         wrong = {
-            id: it for id, it in told.items() if it not in ("unknown", truth.get(id, "refused"))
+            id: it for id, it in told.items() if it not in ("unknown", truth.get(id, no_effect))
         }
         assert not wrong, driver.name
-    return results
+
+
+def test_nothing_that_was_called_denied_is_paid_when_its_token_is_revoked(cluster: Cluster) -> None:
+    drivers = connected_to_every_node(cluster, token=cluster.token("shop", "payer"))
+    with paying_on_slow_disks(cluster, drivers, 16_000) as results:
+        cluster.run("token", "revoke", "shop")
+    judge(cluster, drivers, [told.result() for told in results], "denied")
 
 
 def test_nothing_that_was_called_refused_is_paid_when_all_nodes_are_killed(cluster):

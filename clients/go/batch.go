@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/proto"
 
 	"meridian.example/meridian/clients/go/pb"
@@ -36,6 +37,17 @@ func (i *item) weight() int {
 		return 2 + max(len(legsOf(i.operation)), proto.Size(i.operation)/32)
 	}
 	return 1 + len(i.wallets)
+}
+
+// unanswered is what the end of its call means for an item that got no answer.
+//
+// A node ends a call for its token's end only once it has answered all that it took. One of 0.3.0 also
+// ends it, at once, at the first plain transfer of a token that may send none.
+func (i *item) unanswered(end *failure) *failure {
+	if end.denial == codes.PermissionDenied && i.transfer == nil {
+		return &failure{message: end.message}
+	}
+	return end
 }
 
 // An answer is final.
@@ -103,7 +115,7 @@ func (c *Client) flush(n *node, q *queue) {
 			q.flying--
 			q.mu.Unlock()
 			for _, w := range unanswered {
-				w.end(answer{}, f)
+				w.end(answer{}, w.unanswered(f))
 			}
 		}()
 	}
@@ -139,7 +151,7 @@ func (c *Client) send(n *node, waiters []waiter) (map[uint64]waiter, *failure) {
 		if errors.Is(err, io.EOF) {
 			return waiting, n.malformed("it left a request unanswered")
 		} else if err != nil {
-			// Of a call's many items only a denial speaks for each, so the trailer is not read.
+			// A trailer would not speak for each of the call's items, so it is not read.
 			return waiting, n.failed(err, nil)
 		}
 		n.heardAt.set(0)

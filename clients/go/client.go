@@ -187,7 +187,7 @@ func (c *Client) OpenWallets(ctx context.Context, first, last uint64, terms Term
 			return open(ctx, n)
 		}
 		reply, err := retry(ctx, c, tries{wallet: first, writes: true, isSlow: true}, try)
-		if opened.Timestamp != 0 && errors.Is(err, ErrRefused) {
+		if opened.Timestamp != 0 && (errors.Is(err, ErrRefused) || errors.Is(err, ErrDenied)) {
 			return opened, fmt.Errorf("%w: only some of the wallets are open: %s", ErrUnknown, err.Error())
 		} else if err != nil {
 			return opened, err
@@ -254,6 +254,7 @@ func (c *Client) Lookup(ctx context.Context, owner uint64, id ID) (Found, error)
 	case err != nil:
 		return Found{}, err
 	case reply.State == pb.LookupReply_STATE_NOTHING:
+		c.Observe(Timestamp(reply.Timestamp))
 		return Found{State: Nothing, Timestamp: Timestamp(reply.Timestamp)}, nil
 	case reply.Outcome == nil:
 		return Found{State: Pending}, nil

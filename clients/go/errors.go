@@ -74,6 +74,8 @@ type failure struct {
 	noEffect bool
 	// permanent is set if trying again cannot help.
 	permanent error
+	// denial is the status of a call that was denied as a whole.
+	denial codes.Code
 	// shun is how long to pass the node over, if it is itself at fault.
 	shun time.Duration
 	// retryAfter is set if the node has no room.
@@ -118,7 +120,7 @@ func (n *node) failed(err error, trailer metadata.MD) *failure {
 	f := &failure{message: n.address + ": " + ended.Message(), shun: shunTime}
 	switch ended.Code() {
 	case codes.Unauthenticated, codes.PermissionDenied:
-		return &failure{message: f.message, noEffect: true, permanent: fmt.Errorf("%w: %s", ErrDenied, ended.Message())}
+		return &failure{message: f.message, noEffect: true, denial: ended.Code(), permanent: fmt.Errorf("%w: %s", ErrDenied, ended.Message())}
 	case codes.Canceled, codes.DeadlineExceeded:
 		// The caller has stopped waiting, or the watcher has found the node silent and shunned it.
 		return n.late(0)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 
 	"meridian.example/meridian/clients/go/pb"
 )
@@ -20,6 +21,7 @@ type part[Wire any] interface {
 	*Wire
 	GetTimestamp() int64
 	GetEnd() *pb.End
+	GetStalled() bool
 }
 
 // A longRead says how to get one kind of long answer.
@@ -46,17 +48,25 @@ func rowsOf[Wire, Row any, Part part[Wire]](ctx context.Context, c *Client, read
 			stopWatching, timer := c.watch(n, cancel), time.AfterFunc(time.Until(deadline), cancel)
 			defer stopWatching()
 			defer timer.Stop()
-			stream, err := read.open(call, n.ledger(), period)
+			ledger, release := n.lastingLedger()
+			defer release()
+			stream, err := read.open(call, ledger, period)
 			if err != nil {
 				return n.failed(err, nil)
 			}
-			for received := uint64(0); ; timer.Reset(time.Until(deadline)) {
+			for received, hasBegun := uint64(0), false; ; timer.Reset(time.Until(deadline)) {
 				wire, err := stream.Recv()
 				if errors.Is(err, io.EOF) {
 					return n.malformed("the answer has no end")
 				} else if err != nil {
-					return n.failed(err, stream.Trailer())
+					f := n.failed(err, stream.Trailer())
+					if hasBegun && mayMove && f.denial != codes.OK {
+						// The token was good when the answer began. The next try shows the one that is in use now.
+						f.permanent = nil
+					}
+					return f
 				}
+				hasBegun = true
 				timer.Stop()
 				n.heardAt.set(0)
 				at, end, rows := Timestamp(Part(wire).GetTimestamp()), Part(wire).GetEnd(), read.rows(wire)
@@ -82,7 +92,7 @@ func rowsOf[Wire, Row any, Part part[Wire]](ctx context.Context, c *Client, read
 					return nil
 				}
 				// A part without rows earns time only on the first few tries.
-				if len(rows) > 0 || t.failures <= freeMoves {
+				if len(rows) > 0 || t.failures <= freeMoves && !Part(wire).GetStalled() {
 					deadline = time.Now().Add(c.timeout)
 				}
 			}

@@ -39,13 +39,21 @@ type node struct {
 	transfers, reads      queue
 
 	mu   sync.Mutex
-	conn *grpc.ClientConn
-	// greeting is the last first call on a connection, or after a silence.
+	link *link
+	// greeting is the last first call on the link. It is nil if the node needs a new link.
 	greeting  *greeting
 	roundTrip time.Duration
 	// calls are those that another node could take over.
 	calls     map[*context.CancelFunc]struct{}
 	isWatched bool
+}
+
+// A link is replaced when its node falls silent. gRPC would go on using a connection that a firewall has forgotten.
+type link struct {
+	conn  *grpc.ClientConn
+	close context.CancelFunc
+	// longReads keep it open after that, since some cannot move.
+	longReads sync.WaitGroup
 }
 
 type greeting struct {
@@ -58,7 +66,37 @@ func (n *node) shun(span time.Duration) { n.shunnedUntil.set(span) }
 func (n *node) isShunned() bool { return n.shunnedUntil.age() < 0 }
 
 // ledger may be used once the node has been reached.
-func (n *node) ledger() pb.LedgerClient { return pb.NewLedgerClient(n.conn) }
+func (n *node) ledger() pb.LedgerClient {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return pb.NewLedgerClient(n.link.conn)
+}
+
+// lastingLedger stays connected until it is released, even if the node falls silent.
+func (n *node) lastingLedger() (_ pb.LedgerClient, release func()) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.link.longReads.Add(1)
+	return pb.NewLedgerClient(n.link.conn), n.link.longReads.Done
+}
+
+// relink needs the node's lock.
+func (c *Client) relink(n *node) error {
+	conn, err := grpc.NewClient("passthrough:///"+n.address, c.dialOptions...)
+	if err != nil {
+		return err
+	}
+	if old := n.link; old != nil {
+		go func() {
+			old.longReads.Wait()
+			old.close()
+		}()
+	}
+	ctx, cancel := context.WithCancel(c.ctx)
+	context.AfterFunc(ctx, func() { conn.Close() })
+	n.link = &link{conn: conn, close: cancel}
+	return nil
+}
 
 // reach waits until the node is known to answer, so that a dead one leaves no doubt.
 func (c *Client) reach(ctx context.Context, n *node, limit time.Duration) *failure {
@@ -84,7 +122,7 @@ func (c *Client) greet(n *node) *greeting {
 	if n.greeting != nil {
 		select {
 		case <-n.greeting.ended:
-			if n.greeting.failed == nil && n.conn.GetState() == connectivity.Ready {
+			if n.greeting.failed == nil && n.link.conn.GetState() == connectivity.Ready {
 				return nil
 			}
 		default:
@@ -92,15 +130,12 @@ func (c *Client) greet(n *node) *greeting {
 		}
 	}
 	g := &greeting{ended: make(chan struct{})}
-	if n.conn == nil {
-		conn, err := grpc.NewClient("passthrough:///"+n.address, c.dialOptions...)
-		if err != nil {
+	if n.greeting == nil {
+		if err := c.relink(n); err != nil {
 			g.failed = unsent(n.failed(err, nil))
 			close(g.ended)
 			return g
 		}
-		n.conn, n.calls = conn, map[*context.CancelFunc]struct{}{}
-		context.AfterFunc(c.ctx, func() { conn.Close() })
 	}
 	n.greeting = g
 	go func() {
@@ -113,6 +148,9 @@ func (c *Client) greet(n *node) *greeting {
 		defer n.mu.Unlock()
 		// Connecting takes about three round trips.
 		n.roundTrip = min(time.Since(began)/3, roundTripMax)
+		if time.Since(began) >= connectingMax && n.greeting == g {
+			n.greeting = nil
+		}
 	}()
 	return g
 }
@@ -142,14 +180,14 @@ func (c *Client) askRoutes(n *node, limit time.Duration) *failure {
 func (c *Client) watch(n *node, cancel context.CancelFunc) (stop func()) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.calls[&cancel] = struct{}{}
 	if !n.isWatched {
-		n.isWatched = true
+		n.isWatched, n.calls = true, map[*context.CancelFunc]struct{}{}
 		go func() {
 			for c.look(n) {
 			}
 		}()
 	}
+	n.calls[&cancel] = struct{}{}
 	return func() {
 		n.mu.Lock()
 		defer n.mu.Unlock()

@@ -12,8 +12,8 @@ import (
 // A Timestamp is nanoseconds of true time since 1970.
 type Timestamp int64
 
-// TimestampOf converts a time.
-func TimestampOf(t time.Time) Timestamp { return Timestamp(t.UnixNano()) }
+// TimestampOf converts a time. Timestamps run from 1677 to 2262, and a time beyond them gives the first or the last.
+func TimestampOf(t time.Time) Timestamp { return Timestamp(t.Sub(time.Unix(0, 0))) }
 
 // Time converts it to a time.
 func (t Timestamp) Time() time.Time { return time.Unix(0, int64(t)) }

@@ -58,7 +58,7 @@ pub struct Options {
     pub region: Option<u16>,
     /// The most that the client will ask for, which decides the token that it presents.
     pub role: Role,
-    /// For one request, over all its tries. A long answer gets it anew with each part.
+    /// For one request, over all its tries. A long answer gets it anew with each part that shows progress.
     pub deadline: Duration,
     /// The least time between two batches to a busy node. An idle one is sent to at once.
     pub linger: Duration,

@@ -17,7 +17,7 @@ from typing import Any, Literal, Self, TypeVar
 from meridian import _calls, _feed, _files, _operations, _wire
 from meridian._batches import Batcher
 from meridian._cluster import Cluster
-from meridian._errors import Invalid, MeridianError, Refused, Unknown
+from meridian._errors import Denied, Invalid, MeridianError, Refused, Unknown
 from meridian._items import Item, Read, Results, write_item
 from meridian._links import Links
 from meridian._retry import Tries
@@ -80,7 +80,7 @@ class AsyncClient:
     A token's file and the CA may be replaced meanwhile. Reads go to nodes of `region`, if given.
 
     Every request is retried, on other nodes if need be, until it is answered or `timeout` seconds
-    have passed. A long answer gets that time anew with each part. Transfers and reads that are
+    have passed. A long answer gets that time anew as it progresses. Transfers and reads that are
     awaited at the same time share batches. Cancelling a transfer does not undo it.
     """
 
@@ -192,9 +192,9 @@ class AsyncClient:
             tries = Tries(first, self._deadline(), writes=True)
             try:
                 reply = await _calls.open_wallets(self._session().links, tries, request)
-            except Refused as refused:
+            except (Denied, Refused) as error:
                 if opened.timestamp:
-                    raise Unknown(f"only some of the wallets are open: {refused}") from None
+                    raise Unknown(f"only some of the wallets are open: {error}") from None
                 raise
             self._note(reply.timestamp)
             opened = Opened(max(opened.timestamp, reply.timestamp), opened.created + reply.created)
@@ -225,7 +225,7 @@ class AsyncClient:
                     batcher.submit(write_item(transfer, deadline), results, index)
                 except Invalid as invalid:
                     results.set(index, invalid)
-                except (TypeError, ValueError) as error:
+                except (AttributeError, OverflowError, TypeError, ValueError) as error:
                     results.set(index, Invalid(str(error), "MALFORMED"))
             if step:
                 under_way.append(results)
@@ -247,6 +247,7 @@ class AsyncClient:
             details = _operations.decode_details(reply.operation)
             return Lookup("final", transfer, _wire.decode_outcome(reply.outcome), details)
         if reply.state == ledger.LookupReply.STATE_NOTHING:
+            self._note(reply.timestamp)
             return Lookup("nothing", timestamp=reply.timestamp)
         return Lookup("pending")
 

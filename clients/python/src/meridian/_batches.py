@@ -15,10 +15,17 @@ from typing import Any
 from google.protobuf.message import DecodeError
 
 from meridian._cluster import Node
-from meridian._errors import Denied
-from meridian._items import Item, Results, final_answers, highest_timestamp
+from meridian._items import Item, Payment, Results, final_answers, highest_timestamp
 from meridian._links import Links
-from meridian._retry import PATIENCE, SHUN, SILENCE, Budget, TryFailed
+from meridian._retry import (
+    PATIENCE,
+    PERMISSION_DENIED,
+    SHUN,
+    SILENCE,
+    UNAUTHENTICATED,
+    Budget,
+    TryFailed,
+)
 from meridian._transport import Call, CallFailed
 from meridian.v1 import ledger_pb2 as ledger
 
@@ -131,21 +138,20 @@ class Batcher:
 
     async def _listen(self, node: Node, stream: _Stream) -> None:
         failed = TryFailed(f"{node.name}: it left a request unanswered", shun=SHUN)
+        code = None
         try:
             with stream.call as call:
                 while (message := await call.receive()) is not None:
                     self._take(node, stream.waiting, ledger.Answers.FromString(message))
         except CallFailed as error:
-            failed = TryFailed.of_call(node, error)
-            # Of a stream's many items, only a denial speaks for each.
-            if not isinstance(failed.permanent, Denied):
-                failed = replace(failed, no_effect=False, permanent=None)
+            failed, code = TryFailed.of_call(node, error), error.code
         except (DecodeError, KeyError, ValueError):
             failed = TryFailed(f"{node.name}: its answers are malformed", shun=SHUN)
         stream.is_open = False
+        cut_off = replace(failed, no_effect=False, permanent=None)
         while stream.waiting:
             tag, item = stream.waiting.popitem()
-            self._try_failed(item, tag, node, failed)
+            self._try_failed(item, tag, node, failed if _was_not_taken(item, code) else cut_off)
 
     def _take(self, node: Node, waiting: dict[int, Item], answers: ledger.Answers) -> None:
         self._cluster.seen = max(self._cluster.seen, highest_timestamp(answers))
@@ -209,6 +215,15 @@ class Batcher:
             item.has_ended = True
             item.in_doubt |= item.open_tries > 0
             item.results.set(item.index, item.error())
+
+
+def _was_not_taken(item: Item, code: int | None) -> bool:
+    """Whether a stream's last status proves that of an item which it has not answered.
+
+    A node ends a stream for its token's end only once it has answered all that it took. One of
+    0.3.0 also ends it, at once, at the first plain transfer of a token that may send none.
+    """
+    return code == UNAUTHENTICATED or code == PERMISSION_DENIED and isinstance(item, Payment)
 
 
 def _is_rejected(item: Item) -> bool:

@@ -11,7 +11,7 @@ from google.protobuf.message import Message
 
 from meridian import _wire
 from meridian._cluster import Node
-from meridian._errors import Refused
+from meridian._errors import Denied, Refused
 from meridian._links import Links
 from meridian._retry import FREE_MOVES, PATIENCE, SHUN, Tries, TryFailed
 from meridian._transport import Call, CallFailed
@@ -105,7 +105,7 @@ async def parts(
         until = request.period.until if resumable else request.at
     tries, may_move = Tries(random.getrandbits(64), time.monotonic() + timeout), True
     while True:
-        node, rows = tries.pick(links.cluster), 0
+        node, rows, has_begun = tries.pick(links.cluster), 0, False
         try:
             await links.reach(node, tries)
             with _failing_as_a_try(node), _call(links, node, method, request) as call:
@@ -114,7 +114,7 @@ async def parts(
                         message = await call.receive()
                     if message is None:
                         raise TryFailed(f"{node.name}: the answer has no end", shun=SHUN)
-                    part = kind.FromString(message)
+                    part, has_begun = kind.FromString(message), True
                     until.CopyFrom(_wire.encode_at(part.timestamp))
                     links.cluster.seen = max(links.cluster.seen, part.timestamp)
                     rows += (more := count(part))
@@ -127,9 +127,12 @@ async def parts(
                     # A part without rows earns time only on the first few tries.
                     if more:
                         tries = Tries(tries.wallet, time.monotonic() + timeout)
-                    elif tries.failures <= FREE_MOVES:
+                    elif tries.failures <= FREE_MOVES and not part.stalled:
                         tries.deadline = time.monotonic() + timeout
         except TryFailed as failed:
             if not may_move:
                 raise Refused(f"cut short after {rows} rows: {failed.message}") from None
+            if has_begun and isinstance(failed.permanent, Denied):
+                # The token was good when the answer began. The next try shows the one in use now.
+                failed.permanent = None
             await _pause(tries, node, failed)

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Mapping
 from datetime import timedelta
-from typing import Any, cast
+from typing import Any, Self, cast
 
 from meridian import _wire
 from meridian._values import (
@@ -31,6 +31,24 @@ _STATUSES: dict[Status, pb.WalletStatus] = {
 }
 _STATUS_NAMES = {number: name for name, number in _STATUSES.items()}
 _MICROSECOND = timedelta(microseconds=1)
+
+
+class _ExactLength(timedelta):
+    """A `timedelta` has only microseconds, but a hold that is sent again must be the very same."""
+
+    nanos: int
+
+    def __new__(cls, nanos: int) -> Self:
+        length = super().__new__(cls, microseconds=nanos // 1000)
+        length.nanos = nanos
+        return length
+
+    def __reduce__(self) -> tuple[type[Self], tuple[int]]:
+        return type(self), (self.nanos,)
+
+
+def _nanos(length: timedelta) -> int:
+    return length.nanos if isinstance(length, _ExactLength) else length // _MICROSECOND * 1000
 
 
 def default_owner(legs: Mapping[int, int]) -> int:
@@ -70,7 +88,7 @@ def encode(it: Operation) -> pb.Operation:
         case Hold():
             wire.hold.legs.extend(_legs(it))
             if isinstance(it.expires, timedelta):
-                wire.hold.expires_after_nanos = it.expires // _MICROSECOND * 1000
+                wire.hold.expires_after_nanos = _nanos(it.expires)
             else:
                 wire.hold.expires_at = _wire.encode_time(it.expires)
             wire.owner = default_owner(it.legs) if it.owner is None else it.owner
@@ -110,7 +128,7 @@ def _decode_request(wire: pb.Operation) -> Operation:
     }
     match wire.WhichOneof("kind"):
         case "hold":
-            expires = wire.hold.expires_at or wire.hold.expires_after_nanos // 1000 * _MICROSECOND
+            expires = wire.hold.expires_at or _ExactLength(wire.hold.expires_after_nanos)
             return Hold(expires=expires, owner=wire.owner, **legs, **common)
         case "capture":
             hold, keep_rest = _decode_identity(wire.capture.hold), wire.capture.keep_rest

@@ -23,7 +23,7 @@ SHUN_SILENT = 2.0
 FREE_MOVES = 3
 BACKOFF_FIRST, BACKOFF_MAX = 0.01, 0.32
 
-_PERMISSION_DENIED, _UNAUTHENTICATED = 7, 16
+PERMISSION_DENIED, UNAUTHENTICATED = 7, 16
 _BLAMES_NODE = (
     pb.Refused.REASON_CLOCK_UNSYNCHRONISED,
     pb.Refused.REASON_CLOCK_TOO_UNCERTAIN,
@@ -70,7 +70,7 @@ class TryFailed(Exception):
     @classmethod
     def of_call(cls, node: Node, error: CallFailed) -> "TryFailed":
         message = f"{node.name}: {error.message}"
-        if error.code in (_PERMISSION_DENIED, _UNAUTHENTICATED):
+        if error.code in (PERMISSION_DENIED, UNAUTHENTICATED):
             return cls(message, no_effect=True, permanent=Denied(error.message))
         if error.trailer is not None:
             return cls.of_failure(node, pb.Failure.FromString(error.trailer))

@@ -65,6 +65,7 @@ impl Events {
             };
             let node = *node;
             let events = match tries.watch(node, connection, replies.message()).await {
+                Ok(Some(reply)) if reply.stalled => continue,
                 Ok(Some(reply)) => reply.unpack().map_err(Into::into),
                 Ok(None) if rest.is_finished() => return Ok(None),
                 Ok(None) => Err(Malformed("the feed ended early").into()),
@@ -80,7 +81,7 @@ impl Events {
                 Ok(_) => tries.extend(),
                 Err(cause) => {
                     *stream = None;
-                    tries.failed(node, cause).await?;
+                    tries.cut_short(node, cause).await?;
                 }
             }
         }

@@ -45,6 +45,7 @@ struct Part<Row> {
     rows: Vec<Row>,
     totals: Vec<Total>,
     end: Option<pb::End>,
+    is_stalled: bool,
 }
 
 fn decode_all<W, Row: TryFrom<W>>(wire: Vec<W>) -> Result<Vec<Row>, Row::Error> {
@@ -66,7 +67,13 @@ impl Long for pb::StatementPart {
             Ok((line.try_into()?, reference))
         };
         let rows = self.lines.into_iter().map(row).collect::<Result<_, _>>()?;
-        Ok(Part { timestamp: self.timestamp, rows, totals: Vec::new(), end: self.end })
+        Ok(Part {
+            timestamp: self.timestamp,
+            rows,
+            totals: Vec::new(),
+            end: self.end,
+            is_stalled: self.stalled,
+        })
     }
     fn position((line, _): &Self::Row) -> Option<Position> {
         Some(line.position)
@@ -77,7 +84,13 @@ impl Long for pb::JournalPart {
     type Row = Commit;
     fn decode(self) -> Result<Part<Commit>, Malformed> {
         let rows = decode_all(self.commits)?;
-        Ok(Part { timestamp: self.timestamp, rows, totals: Vec::new(), end: self.end })
+        Ok(Part {
+            timestamp: self.timestamp,
+            rows,
+            totals: Vec::new(),
+            end: self.end,
+            is_stalled: self.stalled,
+        })
     }
     fn position(commit: &Commit) -> Option<Position> {
         Some(commit.position())
@@ -88,7 +101,13 @@ impl Long for pb::PostingsPart {
     type Row = WalletPosting;
     fn decode(self) -> Result<Part<WalletPosting>, Malformed> {
         let rows = decode_all(self.postings)?;
-        Ok(Part { timestamp: self.timestamp, rows, totals: Vec::new(), end: self.end })
+        Ok(Part {
+            timestamp: self.timestamp,
+            rows,
+            totals: Vec::new(),
+            end: self.end,
+            is_stalled: self.stalled,
+        })
     }
     fn position(_: &WalletPosting) -> Option<Position> {
         None
@@ -104,6 +123,7 @@ impl Long for pb::AuditPart {
             rows,
             totals: decode_all(self.totals)?,
             end: self.end,
+            is_stalled: self.stalled,
         })
     }
     fn position(_: &WalletBalance) -> Option<Position> {
@@ -254,7 +274,7 @@ impl Client {
                     resumable = last.is_some();
                     each(part.rows);
                     tries.restart();
-                } else {
+                } else if !part.is_stalled {
                     tries.extend();
                 }
                 if !resumable {
@@ -267,7 +287,7 @@ impl Client {
             if !resumable {
                 return Err(cause.into_error(false));
             }
-            tries.failed(node, cause).await?;
+            tries.cut_short(node, cause).await?;
         }
     }
 }

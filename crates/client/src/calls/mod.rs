@@ -231,6 +231,9 @@ impl Client {
         let found = found.await?;
         found.outcome.inspect(|it| self.0.seen.raise(Timestamp::from_nanos(it.timestamp)));
         let timestamp = Timestamp::from_nanos(found.timestamp);
+        if found.state() == pb::lookup_reply::State::Nothing {
+            self.0.seen.raise(timestamp);
+        }
         let found = Found::try_from(found).map_err(|malformed| Error::Refused(malformed.into()))?;
         Ok((found, timestamp))
     }

@@ -1,6 +1,9 @@
 //! Opening any number of wallets, as several calls of bounded size.
 
+use std::future::ready;
 use std::ops::RangeInclusive;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures_util::{StreamExt, stream};
 use meridian_api::{OPEN_WALLETS_PER_CALL_MAX, pb};
@@ -41,7 +44,9 @@ impl Client {
         let lengths = wallets.iter().filter(|it| !it.is_empty()).map(|it| it.end() - it.start());
         let job =
             lengths.fold(0u64, |sum, less_one| sum.saturating_add(less_one).saturating_add(1));
-        let calls = stream::iter(chunks(wallets)).map(|chunk| self.open_chunk(terms, chunk, job));
+        let is_denied = AtomicBool::new(false);
+        let wanted = chunks(wallets).take_while(|_| !is_denied.load(Relaxed));
+        let calls = stream::iter(wanted).map(|chunk| self.open_chunk(terms, chunk, job));
         let at_once = {
             let routes = self.routes();
             routes.active().len() * if routes.region_count() > 1 { 6 } else { 1 }
@@ -50,6 +55,14 @@ impl Client {
             calls.buffer_unordered(at_once.clamp(*CALLS_AT_ONCE.start(), *CALLS_AT_ONCE.end()));
         let (mut opened, mut done) = (Opened::default(), 0);
         while let Some(result) = calls.next().await {
+            if let Err(Error::Denied(why)) = &result {
+                // The token may have ended after other calls were let in.
+                is_denied.store(true, Relaxed);
+                let was_let_in = |other| ready(!matches!(other, Err(Error::Denied(_))));
+                if done > 0 || calls.by_ref().any(was_let_in).await {
+                    return Err(Error::Unknown(Cause::Denied(why.clone())));
+                }
+            }
             let (count, reply) = result.map_err(|error| match error {
                 // Other calls are under way or done, so "nothing changed" cannot be said.
                 Error::Refused(cause) if chunks(wallets).nth(1).is_some() => Error::Unknown(cause),

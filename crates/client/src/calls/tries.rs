@@ -140,7 +140,8 @@ impl<'a> Tries<'a> {
                 }
                 Err(cause) => cause,
             };
-            self.failed(node, cause).await?;
+            let is_final = cause.is_permanent();
+            self.failed(node, cause, is_final).await?;
         }
     }
 
@@ -208,8 +209,15 @@ impl<'a> Tries<'a> {
         }
     }
 
+    /// As [`Self::failed`], for an answer that had begun. Its token was good then, so a denial is not
+    /// final: the next try shows the token that is in use now.
+    pub async fn cut_short(&mut self, node: NodeId, cause: Cause) -> Result<(), Error> {
+        let is_final = cause.is_permanent() && !matches!(cause, Cause::Denied(_));
+        self.failed(node, cause, is_final).await
+    }
+
     /// Waits until the next try is due, or gives the request's error.
-    pub async fn failed(&mut self, node: NodeId, cause: Cause) -> Result<(), Error> {
+    async fn failed(&mut self, node: NodeId, cause: Cause, is_final: bool) -> Result<(), Error> {
         self.failures += 1;
         let node_failed = cause.blames_node() || cause == Cause::NoAnswer;
         if node_failed {
@@ -221,7 +229,7 @@ impl<'a> Tries<'a> {
             true => Duration::ZERO,
             false => backoff(self.failures, &cause, &mut rand::rng()).to_duration(),
         };
-        if cause.is_permanent() || Instant::now() + wait >= self.deadline {
+        if is_final || Instant::now() + wait >= self.deadline {
             // A try that the deadline cut short says less than the failure before it.
             let earlier = self.last.take().filter(|_| cause == Cause::NoAnswer);
             return Err(earlier.unwrap_or(cause).into_error(self.in_doubt));

@@ -24,6 +24,11 @@ impl Key {
         self.0 & TRY_MASK == 0
     }
 
+    #[inline]
+    pub fn try_number(self) -> u16 {
+        ((self.0 & TRY_MASK) / TRY_ONE) as u16
+    }
+
     fn slot(self) -> usize {
         self.0 as usize % SLOTS
     }

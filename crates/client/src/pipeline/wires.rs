@@ -8,6 +8,7 @@ use meridian_model::NodeId;
 use tokio::sync::{Notify, mpsc};
 use tokio::task::JoinHandle;
 use tokio_stream::wrappers::ReceiverStream;
+use tonic::Code;
 
 use super::dispatch::{Event, Wires};
 use crate::Cause;
@@ -86,8 +87,8 @@ impl Wires for Streams {
             routes_wanted: routes_wanted.clone(),
         };
         let task = tokio::spawn(async move {
-            let Err(cause) = carrier.run(outgoing).await;
-            carrier.report(Event::Broke(cause)).await;
+            let Err(end) = carrier.run(outgoing).await;
+            carrier.report(end).await;
         });
         self.streams[usize::from(node)] =
             Some(Stream { serial: self.opened, batches, routes_wanted, task });
@@ -133,15 +134,20 @@ impl Carrier {
         let _ = self.reports.send((self.node, self.serial, event)).await;
     }
 
-    async fn run(&self, outgoing: mpsc::Receiver<pb::Batch>) -> Result<Never, Cause> {
+    async fn run(&self, outgoing: mpsc::Receiver<pb::Batch>) -> Result<Never, Event> {
         let label = &self.dialer.label(self.node);
         let bearer = self.dialer.keyring.bearer();
         let failed = |status| match Cause::of(label, &status) {
             // The next stream will show the token that has replaced it.
-            Cause::Denied(why) if self.dialer.keyring.bearer() != bearer => Cause::Connection(why),
-            cause => cause,
+            Cause::Denied(why) if self.dialer.keyring.bearer() != bearer => {
+                Event::Broke(Cause::Connection(why))
+            }
+            Cause::Denied(why) if status.code() == Code::PermissionDenied => {
+                Event::TransfersDenied(why)
+            }
+            cause => Event::Broke(cause),
         };
-        let mut ledger = self.dialer.connect(self.node).await?.ledger;
+        let mut ledger = self.dialer.connect(self.node).await.map_err(Event::Broke)?.ledger;
         let stream = ledger.exchange(ReceiverStream::new(outgoing)).await;
         let mut answers = stream.map_err(failed)?.into_inner();
         self.report(Event::Opened).await;
@@ -149,7 +155,8 @@ impl Carrier {
             while let Some(answers) = answers.message().await.map_err(failed)? {
                 self.report(Event::Answers(Box::new(answers))).await;
             }
-            Err(Cause::Connection(format!("{label}: the node closed the stream").into()))
+            let why = format!("{label}: the node closed the stream");
+            Err(Event::Broke(Cause::Connection(why.into())))
         };
         tokio::select! {
             ended = relay => ended,

@@ -2,13 +2,15 @@
 //!
 //! An item is always in one place: queued for a node, flying to it, backing off, parked for
 //! want of retry budget, or rejected and waiting for its other tries. Those may still be out there, and
-//! a final answer to any of them completes it. It counts the tries that were sent and not ruled out by
+//! a final answer to any of them completes it. It keeps the tries that were sent and not ruled out by
 //! a node's word: a transfer that fails with any such try is unknown, whatever the last one said.
 
+mod doubt;
 mod retries;
 
 use std::collections::VecDeque;
 use std::mem;
+use std::sync::Arc;
 
 use meridian_api::{Malformed, pb};
 use meridian_model::{
@@ -18,6 +20,7 @@ use meridian_time::{Monotonic, Span};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
+use self::doubt::Doubt;
 use super::alarms::Alarms;
 use super::courtesy::Courtesy;
 use super::link::{Link, State, Try};
@@ -61,7 +64,11 @@ pub enum Event {
     Opened,
     Answers(Box<pb::Answers>),
     Routes(pb::RoutesReply),
+    /// A denial here is of the token itself. A node first answers all that it has taken.
     Broke(Cause),
+    /// A node of 0.3.0 ends a stream so, at once, at the first plain transfer of a token that may send
+    /// none. It may have taken anything else.
+    TransfersDenied(Arc<str>),
 }
 
 struct Pending<T> {
@@ -69,8 +76,7 @@ struct Pending<T> {
     item: Item,
     destination: Destination,
     deadline: Monotonic,
-    /// Sent, and not ruled out.
-    open_tries: u32,
+    doubt: Doubt,
     failures: u32,
     /// Boxed, as few items ever fail.
     last_cause: Option<Box<Cause>>,
@@ -242,7 +248,7 @@ impl<T> Dispatcher<T> {
             item,
             destination,
             deadline: self.now + self.deadline,
-            open_tries: 0,
+            doubt: Doubt::default(),
             failures: 0,
             last_cause: None,
             tried: Tried::default(),
@@ -304,7 +310,7 @@ impl<T> Dispatcher<T> {
                     continue;
                 }
                 let pending = self.table.get_mut(next.key).expect("the key is current");
-                pending.open_tries += 1;
+                pending.doubt.sent(next.key);
                 match &pending.item {
                     Item::Transfer(transfer) => {
                         batch.push_transfer(next.key.0, transfer, Some(pending.deadline - now));
@@ -359,7 +365,14 @@ impl<T> Dispatcher<T> {
                 self.outage.note_new_leaders(now, self.routes.learn(&hints));
                 self.has_had_routes = true;
             }
-            Event::Broke(cause) => self.disconnect(node, cause, wires),
+            Event::Broke(cause) => {
+                let is_denial = matches!(cause, Cause::Denied(_));
+                self.disconnect(node, cause, |_| is_denial, wires)
+            }
+            Event::TransfersDenied(why) => {
+                let is_plain = |it: &Item| matches!(it, Item::Transfer(it) if it.kind().is_none());
+                self.disconnect(node, Cause::Denied(why), is_plain, wires)
+            }
             Event::Answers(answers) => {
                 self.link(node).heard(now);
                 self.link(node).is_sick = answers.sick;
@@ -370,7 +383,7 @@ impl<T> Dispatcher<T> {
                     self.answered(node, Key(tag), reply);
                 };
                 if let Err(malformed) = answers.for_each_reply(each) {
-                    self.disconnect(node, malformed.into(), wires);
+                    self.disconnect(node, malformed.into(), |_| false, wires);
                 }
             }
         }
@@ -422,7 +435,7 @@ impl<T> Dispatcher<T> {
     fn watch(&mut self, node: NodeId, wires: &mut impl Wires) {
         let now = self.now;
         if self.link(node).check_silence(now) {
-            return self.disconnect(node, Cause::NoAnswer, wires);
+            return self.disconnect(node, Cause::NoAnswer, |_| false, wires);
         }
         // If every node is silent the fault is likelier here, and moving would only add load.
         let is_better = |it: &Link| it.is_usable(now) && !it.is_best_avoided(now);
@@ -449,7 +462,14 @@ impl<T> Dispatcher<T> {
         }
     }
 
-    fn disconnect(&mut self, node: NodeId, cause: Cause, wires: &mut impl Wires) {
+    /// `is_denied` picks the items of which `cause` proves that the node took no unanswered try.
+    fn disconnect(
+        &mut self,
+        node: NodeId,
+        cause: Cause,
+        is_denied: impl Fn(&Item) -> bool,
+        wires: &mut impl Wires,
+    ) {
         wires.close(node);
         let (now, link) = (self.now, &mut self.links[usize::from(node)]);
         let was_open = link.state == State::Open;
@@ -458,22 +478,16 @@ impl<T> Dispatcher<T> {
         }
         link.broke(now);
         let (flying, queued) = (mem::take(&mut link.flying), mem::take(&mut link.queued));
-        // Of a stream's many items, only a denial speaks for each: the token is the same for all,
-        // so the node has accepted none of its transfers. An open stream's reads were allowed.
         let cut = match &cause {
             Cause::Connection(_) | Cause::NoAnswer => cause.clone(),
             other => Cause::Connection(other.to_string().into()),
         };
-        let sent = flying.len();
-        for (index, Try { key, .. }) in flying.into_iter().chain(queued).enumerate() {
+        for Try { key, .. } in flying.into_iter().chain(queued) {
             let Some(pending) = self.table.get_mut(key) else { continue };
-            let allowed = was_open && matches!(pending.item, Item::Read { .. });
-            match cause {
-                Cause::Denied(_) if !allowed && index < sent => {
-                    self.try_failed(node, key, cause.clone())
-                }
-                Cause::Denied(_) if !allowed => self.retry(node, key, cause.clone(), false),
-                _ => self.retry(node, key, cut.clone(), true),
+            if is_denied(&pending.item) {
+                self.try_failed(node, key, cause.clone());
+            } else {
+                self.retry(node, key, cut.clone(), true);
             }
         }
     }

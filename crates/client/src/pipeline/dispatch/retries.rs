@@ -37,12 +37,12 @@ fn is_rejection(cause: &Cause) -> bool {
 
 impl<T> Pending<T> {
     fn is_in_doubt(&self) -> bool {
-        self.open_tries > 0 && matches!(self.item, Item::Transfer(_))
+        self.doubt.remains() && matches!(self.item, Item::Transfer(_))
     }
 
     /// Not if an earlier try is in doubt: a late answer serves its caller better than none.
     fn is_excess(&self) -> bool {
-        self.open_tries == 0 && self.last_cause.as_deref().is_some_and(is_excess)
+        !self.doubt.remains() && self.last_cause.as_deref().is_some_and(is_excess)
     }
 }
 
@@ -50,8 +50,8 @@ impl<T> Dispatcher<T> {
     /// A try that was sent to `node`, perhaps not the newest, ended without an answer.
     pub(super) fn try_failed(&mut self, node: NodeId, key: Key, cause: Cause) {
         let now = self.now;
-        if let Some(pending) = self.table.get_mut(key).filter(|_| cause.rules_out_effect()) {
-            pending.open_tries = pending.open_tries.saturating_sub(1);
+        if let Some(pending) = self.table.get_mut(key) {
+            pending.doubt.failed(key, &cause);
             if overload(&cause) == Some(Overload::SlowLeader) {
                 self.outage.note_slow_leader(now, pending.destination.group);
             }

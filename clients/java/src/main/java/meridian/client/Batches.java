@@ -1,5 +1,6 @@
 package meridian.client;
 
+import io.grpc.Status;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -64,18 +65,11 @@ final class Batches {
       Consumer<Failure> ended =
           why -> {
             var failure = why == null ? Failure.broken(node, "it left a request unanswered") : why;
-            // Of a call's many items, only a denial speaks for each.
-            boolean isDenied = failure.permanent() instanceof MeridianException.Denied;
-            var ofEach =
-                isDenied
-                    ? failure
-                    : new Failure(
-                        failure.message(),
-                        false,
-                        null,
-                        failure.shunNanos(),
-                        failure.retryAfterNanos());
-            items.stream().filter(item -> item != null).forEach(item -> item.sent.fail(ofEach));
+            for (Item item : items) {
+              if (item != null) {
+                item.sent.fail(wasNotTaken(item, failure) ? failure : failure.inconclusive());
+              }
+            }
           };
       var call =
           links.call(
@@ -88,6 +82,17 @@ final class Batches {
       call.request(Integer.MAX_VALUE);
       links.watch(node, call);
     }
+  }
+
+  /**
+   * Whether the end of a call proves that of an item which it has not answered.
+   *
+   * <p>A node ends a call for its token's end only once it has answered all that it took. One of
+   * 0.3.0 also ends it, at once, at the first plain transfer of a token that may send none.
+   */
+  private static boolean wasNotTaken(Item item, Failure end) {
+    return end.denial() == Status.Code.UNAUTHENTICATED
+        || (end.denial() == Status.Code.PERMISSION_DENIED && item.transfer != null);
   }
 
   /** Returns how many wallets it names. */

@@ -178,7 +178,7 @@ public final class Client implements AutoCloseable {
     if (error != null) {
       Throwable cause = error instanceof CompletionException ? error.getCause() : error;
       throw new CompletionException(
-          cause instanceof MeridianException.Refused
+          cause instanceof MeridianException.Refused || cause instanceof MeridianException.Denied
               ? new MeridianException.Unknown(
                   "only some of the wallets are open: " + cause.getMessage())
               : cause);
@@ -203,7 +203,12 @@ public final class Client implements AutoCloseable {
 
   /** The same for a hold, a capture, a void, a refund or a change of terms. */
   public CompletableFuture<Instant> apply(Operation operation) {
-    var wire = OperationCodec.encode(operation);
+    Operations.Operation wire;
+    try {
+      wire = OperationCodec.encode(operation);
+    } catch (ArithmeticException overflow) {
+      return invalid("MALFORMED", "a time must fit 64 bits of nanoseconds, which end in 2262");
+    }
     var legs = OperationCodec.legsOf(wire);
     int longestCode = legs.stream().mapToInt(it -> it.getCurrency().length()).max().orElse(0);
     return write(
@@ -255,7 +260,13 @@ public final class Client implements AutoCloseable {
     var results = new ArrayList<CompletableFuture<Instant>>();
     for (T one : all) {
       room.acquire();
-      var result = send.apply(one);
+      CompletableFuture<Instant> result;
+      try {
+        result = send.apply(one);
+      } catch (RuntimeException unsent) {
+        // It fails alone, since the caller needs the results of those that have left.
+        result = invalid("MALFORMED", unsent.toString());
+      }
       var unused = result.whenComplete((time, error) -> room.release());
       results.add(result);
     }
@@ -277,7 +288,7 @@ public final class Client implements AutoCloseable {
   private Found found(LookupReply reply) {
     if (!reply.hasOutcome()) {
       return reply.getState() == LookupReply.State.STATE_NOTHING
-          ? new Found.Nothing(instant(reply.getTimestamp()))
+          ? new Found.Nothing(observed(reply.getTimestamp()))
           : new Found.Pending();
     }
     links.observe(reply.getOutcome().getTimestamp());
@@ -436,7 +447,8 @@ public final class Client implements AutoCloseable {
               line.getCursor(),
               line.getReference()));
     }
-    return new Part<>(part.getTimestamp(), rows, part.hasEnd() ? part.getEnd() : null);
+    return new Part<>(
+        part.getTimestamp(), rows, part.hasEnd() ? part.getEnd() : null, part.getStalled());
   }
 
   /** Gives every commit in order. Returns the period's end, and only once they are complete. */
@@ -459,7 +471,8 @@ public final class Client implements AutoCloseable {
               commit.getCursor(),
               OperationCodec.details(commit.getOperation())));
     }
-    return new Part<>(part.getTimestamp(), rows, part.hasEnd() ? part.getEnd() : null);
+    return new Part<>(
+        part.getTimestamp(), rows, part.hasEnd() ? part.getEnd() : null, part.getStalled());
   }
 
   /** Gives each event once and in order, as it happens. It returns only if the query has an end. */
@@ -514,7 +527,8 @@ public final class Client implements AutoCloseable {
         rows.add(new WalletBalance(run.getWallets(i), run.getCurrency(), run.getBalances(i)));
       }
     }
-    return new Part<>(part.getTimestamp(), rows, part.hasEnd() ? part.getEnd() : null);
+    return new Part<>(
+        part.getTimestamp(), rows, part.hasEnd() ? part.getEnd() : null, part.getStalled());
   }
 
   private <Q, R> CompletableFuture<R> read(long wallet, MethodDescriptor<Q, R> method, Q request) {

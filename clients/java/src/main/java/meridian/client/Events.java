@@ -11,7 +11,8 @@ final class Events {
 
   static Part<Event> of(FeedPart part) {
     var rows = part.getEventsList().stream().map(Events::decode).toList();
-    return new Part<>(part.getTimestamp(), rows, part.hasEnd() ? part.getEnd() : null);
+    return new Part<>(
+        part.getTimestamp(), rows, part.hasEnd() ? part.getEnd() : null, part.getStalled());
   }
 
   private static Event decode(Feed.Event wire) {

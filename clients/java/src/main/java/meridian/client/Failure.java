@@ -18,13 +18,15 @@ import meridian.v1.Types;
  * @param permanent set if trying again cannot help
  * @param shunNanos how long to pass the node over, if it is itself at fault
  * @param retryAfterNanos set if the node has no room
+ * @param denial the status of a call that was denied as a whole, or else null
  */
 record Failure(
     String message,
     boolean noEffect,
     MeridianException permanent,
     long shunNanos,
-    long retryAfterNanos) {
+    long retryAfterNanos,
+    Status.Code denial) {
   static final long SHUN = 250_000_000;
   static final long SHUN_SILENT = 2_000_000_000;
 
@@ -40,11 +42,11 @@ record Failure(
           REASON_NO_WITNESS);
 
   static Failure late(Node node, long shunNanos) {
-    return new Failure(node.address + ": no answer came in time", false, null, shunNanos, 0);
+    return new Failure(node.address + ": no answer came in time", false, null, shunNanos, 0, null);
   }
 
   static Failure broken(Node node, String how) {
-    return new Failure(node.address + ": " + how, false, null, SHUN, 0);
+    return new Failure(node.address + ": " + how, false, null, SHUN, 0, null);
   }
 
   /** What the node's own word amounts to. */
@@ -60,15 +62,15 @@ record Failure(
                   kind,
                   word.getInvalid().getWallet(),
                   word.getInvalid().getTimestamp());
-      return new Failure(message, true, error, 0, 0);
+      return new Failure(message, true, error, 0, 0, null);
     }
     if (word.hasHalfApplied()) {
       return new Failure(
-          message, false, new MeridianException.HalfApplied(word.getMessage()), 0, 0);
+          message, false, new MeridianException.HalfApplied(word.getMessage()), 0, 0, null);
     }
     long shun = BLAME_THE_NODE.contains(word.getRefused().getReason()) ? SHUN : 0;
     return new Failure(
-        message, word.hasRefused(), null, shun, word.getRefused().getRetryAfterNanos());
+        message, word.hasRefused(), null, shun, word.getRefused().getRetryAfterNanos(), null);
   }
 
   /** What a failed call amounts to. */
@@ -76,7 +78,7 @@ record Failure(
     String how = String.valueOf(status.getDescription());
     return switch (status.getCode()) {
       case UNAUTHENTICATED, PERMISSION_DENIED ->
-          new Failure(how, true, new MeridianException.Denied(how), 0, 0);
+          new Failure(how, true, new MeridianException.Denied(how), 0, 0, status.getCode());
       // The caller has stopped waiting, or the node was found silent and shunned.
       case CANCELLED, DEADLINE_EXCEEDED -> late(node, 0);
       default ->
@@ -88,6 +90,11 @@ record Failure(
 
   /** The same, if it came before the request left, or says nothing of whether it had an effect. */
   Failure withNoEffect(boolean noEffect) {
-    return new Failure(message, noEffect, permanent, shunNanos, retryAfterNanos);
+    return new Failure(message, noEffect, permanent, shunNanos, retryAfterNanos, denial);
+  }
+
+  /** The same, if it only cut a request off, and says nothing of that request. */
+  Failure inconclusive() {
+    return new Failure(message, false, null, shunNanos, retryAfterNanos, null);
   }
 }

@@ -16,15 +16,23 @@ import io.grpc.Status;
 import io.grpc.TlsChannelCredentials;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -62,6 +70,8 @@ final class Links {
   private final Supplier<String> token;
   private final Set<ManagedChannel> channels = new HashSet<>();
   private final int firstPolled = ThreadLocalRandom.current().nextInt();
+  private final Map<Thread, Future<?>> awaited = new ConcurrentHashMap<>();
+  private volatile boolean isClosed;
   private long routesAskedAt = System.nanoTime();
 
   Links(Options options) throws IOException {
@@ -81,7 +91,7 @@ final class Links {
     after(POLL_GAP, () -> poll(cluster.reachable(firstPolled).iterator()));
   }
 
-  private static Thread daemon(Runnable work) {
+  static Thread daemon(Runnable work) {
     var thread = new Thread(work, "meridian");
     thread.setDaemon(true);
     return thread;
@@ -91,7 +101,32 @@ final class Links {
     return text.replace("\ufeff", "").strip();
   }
 
+  static MeridianException closed() {
+    return new MeridianException.Refused("the client is closed");
+  }
+
+  /** How a caller's thread waits for the client's, which completes nothing once it is closed. */
+  <T> T await(CompletableFuture<T> result, long limitNanos, T ifLate) throws InterruptedException {
+    awaited.put(Thread.currentThread(), result);
+    try {
+      if (isClosed) {
+        throw closed();
+      }
+      return result.get(limitNanos, NANOSECONDS);
+    } catch (TimeoutException late) {
+      return ifLate;
+    } catch (CancellationException cancelled) {
+      throw closed();
+    } catch (ExecutionException failed) {
+      throw new MeridianException.Refused("the client has failed: " + failed.getCause());
+    } finally {
+      awaited.remove(Thread.currentThread());
+    }
+  }
+
   void close() {
+    isClosed = true;
+    awaited.values().forEach(result -> result.cancel(false));
     channels.forEach(ManagedChannel::shutdownNow);
     thread.shutdownNow();
   }
@@ -118,8 +153,8 @@ final class Links {
       then.accept(null);
       return;
     }
-    node.greeters.add(then);
-    if (node.greeters.size() > 1) {
+    if (!node.greeters.isEmpty()) {
+      node.greeters.add(then);
       return;
     }
     // A new channel, since gRPC's own backoff would keep a restarted node out for up to two
@@ -128,10 +163,13 @@ final class Links {
       node.channel.shutdown();
       channels.removeIf(ManagedChannel::isTerminated);
     }
-    var builder =
-        Grpc.newChannelBuilder("dns:///" + node.address, transport)
-            .overrideAuthority("api.meridian");
-    node.channel = builder.executor(thread).proxyDetector(address -> null).disableRetry().build();
+    try {
+      node.channel = newChannel(node.address);
+    } catch (URISyntaxException | IllegalArgumentException bad) {
+      then.accept(Failure.broken(node, bad.getMessage()).withNoEffect(true));
+      return;
+    }
+    node.greeters.add(then);
     node.isAnswering = false;
     channels.add(node.channel);
     long began = System.nanoTime();
@@ -146,6 +184,17 @@ final class Links {
           node.greeters.clear();
           greeters.forEach(it -> it.accept(failure == null ? null : failure.withNoEffect(true)));
         });
+  }
+
+  private ManagedChannel newChannel(String address) throws URISyntaxException {
+    // This quotes the brackets of an IPv6 address.
+    var target = new URI("dns", "", "/" + address, null);
+    return Grpc.newChannelBuilder(target.toString(), transport)
+        .overrideAuthority("api.meridian")
+        .executor(thread)
+        .proxyDetector(to -> null)
+        .disableRetry()
+        .build();
   }
 
   /** Sends one message. The caller asks the call for as many as it is ready to take. */

@@ -1,19 +1,14 @@
 package meridian.client;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import io.grpc.ClientCall;
 import io.grpc.MethodDescriptor;
 import java.util.List;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import meridian.v1.LedgerOuterClass.End;
 
 /**
@@ -22,10 +17,10 @@ import meridian.v1.LedgerOuterClass.End;
  */
 final class LongRead<Q, W, R> {
   /** One message, decoded. Only the last has an end. */
-  record Part<R>(long timestamp, List<R> rows, End end) {}
+  record Part<R>(long timestamp, List<R> rows, End end, boolean isStalled) {}
 
-  /** A message, or else why there will be no more. */
-  private record Event<W>(W message, Failure failure) {}
+  /** A message and what follows it, or else why there will be no more. */
+  private record Event<W>(W message, Failure failure, CompletableFuture<Event<W>> next) {}
 
   private final Links links;
   private final MethodDescriptor<Q, W> method;
@@ -67,7 +62,7 @@ final class LongRead<Q, W, R> {
       if (!mayMove || tries.isRejected() || wait >= tries.left()) {
         throw tries.error();
       }
-      NANOSECONDS.sleep(wait);
+      links.await(new CompletableFuture<Void>(), wait, null);
     }
   }
 
@@ -75,53 +70,52 @@ final class LongRead<Q, W, R> {
     return new Tries(ThreadLocalRandom.current().nextLong(), false, links.timeoutNanos);
   }
 
-  private <T> T onThread(Callable<T> work) throws InterruptedException {
-    try {
-      return links.thread.submit(work).get(links.timeoutNanos, NANOSECONDS);
-    } catch (ExecutionException | TimeoutException failed) {
-      throw new MeridianException.Refused("the client is closed, or has failed: " + failed);
-    }
+  private <T> T onThread(Supplier<T> work) throws InterruptedException {
+    return links.await(CompletableFuture.supplyAsync(work, links.thread), Long.MAX_VALUE, null);
   }
 
   private Failure tryOn(Node node, Consumer<R> each) throws InterruptedException {
     var reached = new CompletableFuture<Failure>();
     links.thread.execute(() -> links.reach(node, reached::complete));
     long limit = Math.min(tries.grown(Links.SILENCE), tries.left());
-    Failure unreached =
-        reached
-            .completeOnTimeout(Failure.late(node, Failure.SHUN_SILENT), limit, NANOSECONDS)
-            .join();
+    Failure unreached = links.await(reached, limit, Failure.late(node, Failure.SHUN_SILENT));
     if (unreached != null) {
       return unreached;
     }
-    BlockingQueue<Event<W>> events = new LinkedBlockingQueue<>();
+    var next = new CompletableFuture<Event<W>>();
+    var coming = new AtomicReference<>(next);
+    Consumer<W> came =
+        message -> {
+          var later = new CompletableFuture<Event<W>>();
+          coming.getAndSet(later).complete(new Event<>(message, null, later));
+        };
     Consumer<Failure> ended =
-        why ->
-            events.add(
-                new Event<>(
-                    null, why == null ? Failure.broken(node, "the answer has no end") : why));
+        why -> {
+          var failure = why == null ? Failure.broken(node, "the answer has no end") : why;
+          coming.get().complete(new Event<>(null, failure, null));
+        };
     ClientCall<Q, W> call =
         onThread(
             () -> {
               var made =
-                  links.call(
-                      node,
-                      method,
-                      request.apply(period),
-                      Long.MAX_VALUE,
-                      it -> events.add(new Event<>(it, null)),
-                      ended);
+                  links.call(node, method, request.apply(period), Long.MAX_VALUE, came, ended);
               links.watch(node, made);
               return made;
             });
     try {
       call.request(1);
-      for (long received = 0; ; ) {
+      for (long parts = 0, received = 0; ; parts++) {
         call.request(1);
-        Event<W> event = events.poll(tries.left(), NANOSECONDS);
-        if (event == null || event.failure != null) {
-          return event == null ? Failure.late(node, 0) : event.failure;
+        Event<W> event = links.await(next, tries.left(), null);
+        if (event == null) {
+          return Failure.late(node, 0);
+        } else if (event.failure != null) {
+          // The token was good when the answer began. The next try shows the one that is in use
+          // now.
+          boolean hasTokenEnded = parts > 0 && mayMove && event.failure.denial() != null;
+          return hasTokenEnded ? event.failure.inconclusive() : event.failure;
         }
+        next = event.next;
         last = event.message;
         Part<R> part = decode.apply(last);
         links.observe(part.timestamp);
@@ -138,8 +132,9 @@ final class LongRead<Q, W, R> {
         }
         if (part.rows.isEmpty()) {
           // A part without rows earns time only on the first few tries.
-          tries.deadline =
-              tries.failures <= Tries.FREE_MOVES ? newTries().deadline : tries.deadline;
+          if (!part.isStalled && tries.failures <= Tries.FREE_MOVES) {
+            tries.deadline = newTries().deadline;
+          }
         } else if (cursor == null) {
           tries = newTries();
           mayMove = false;

@@ -3,7 +3,6 @@ package meridian.client;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 
@@ -18,6 +17,7 @@ final class Requests {
 
   private final Links links;
   private final Set<Request<?>> underWay = ConcurrentHashMap.newKeySet();
+  private final Completions completions = new Completions();
   private boolean isClosed;
 
   /**
@@ -35,7 +35,7 @@ final class Requests {
   synchronized <T> CompletableFuture<T> start(
       long wallet, boolean writes, boolean isSlow, Consumer<Request<T>.Try> sender) {
     if (isClosed) {
-      return CompletableFuture.failedFuture(new MeridianException.Refused("the client is closed"));
+      return CompletableFuture.failedFuture(Links.closed());
     }
     var request = new Request<T>(new Tries(wallet, writes, links.timeoutNanos), isSlow, sender);
     underWay.add(request);
@@ -190,7 +190,7 @@ final class Requests {
         stopTimer();
         underWay.remove(this);
         // The caller's stages must not run on the client's thread, where they could block it.
-        ForkJoinPool.commonPool().execute(completion);
+        completions.add(completion);
       }
     }
   }

@@ -2,6 +2,8 @@ package meridian.client;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.grpc.MethodDescriptor.MethodType;
 import io.grpc.Server;
@@ -16,17 +18,23 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
+import meridian.v1.Feed.FeedRequest;
 import meridian.v1.LedgerGrpc;
 import meridian.v1.LedgerOuterClass;
 import meridian.v1.LedgerOuterClass.AuditPart;
 import meridian.v1.LedgerOuterClass.AuditRequest;
 import meridian.v1.LedgerOuterClass.Batch;
+import meridian.v1.LedgerOuterClass.FeedPart;
 import meridian.v1.LedgerOuterClass.JournalPart;
 import meridian.v1.LedgerOuterClass.JournalRequest;
 import meridian.v1.LedgerOuterClass.RoutesReply;
@@ -75,6 +83,7 @@ class ClientTest {
                 LedgerGrpc.getJournalMethod(), ServerCalls.asyncServerStreamingCall(this::journal))
             .addMethod(
                 LedgerGrpc.getAuditMethod(), ServerCalls.asyncServerStreamingCall(this::audit))
+            .addMethod(LedgerGrpc.getFeedMethod(), ServerCalls.asyncServerStreamingCall(this::feed))
             .build();
     var loopback = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     server = NettyServerBuilder.forAddress(loopback).addService(service).build().start();
@@ -131,6 +140,13 @@ class ClientTest {
     var part = AuditPart.newBuilder().setTimestamp(77);
     part.addBalancesBuilder().addWallets(1).addBalances(1);
     end(out, part.build());
+  }
+
+  /** One watermark, and then silence. */
+  private void feed(FeedRequest request, StreamObserver<FeedPart> out) {
+    var part = FeedPart.newBuilder();
+    part.addEventsBuilder().setCursor("c").getCompleteBuilder();
+    out.onNext(part.build());
   }
 
   private static Class<?> classOf(CompletableFuture<Instant> result) {
@@ -194,6 +210,54 @@ class ClientTest {
     client.journal(Period.ALL, commit -> rows.add(commit.cursor().length()));
     assertEquals(List.of(1, 2, 3, 4, 5), rows);
     assertEquals(List.of(0L, 77L, 77L), untils);
+  }
+
+  @Test
+  void anOperationThatCannotBeSentFailsAloneAmongMany() throws InterruptedException {
+    judge = serial -> CONFIRMED;
+    var results = new ArrayList<>(client.transferMany(Arrays.asList(PAYMENT, null)));
+    results.addAll(client.applyMany(List.of(Operation.hold(PAYMENT, Duration.ofDays(400_000)))));
+    assertEquals(
+        List.of("Instant", "Invalid", "Invalid"),
+        results.stream()
+            .map(it -> it.handle((time, error) -> error == null ? time : error).join())
+            .map(it -> it.getClass().getSimpleName())
+            .toList());
+  }
+
+  @Test
+  void aResultComesHoweverManyOfTheCallersStagesBlock() throws Exception {
+    int count = 2 * ForkJoinPool.getCommonPoolParallelism() + 8;
+    var attached = new CompletableFuture<Types.Failure>();
+    judge = serial -> attached.join();
+    var begun = new Semaphore(0);
+    var mayEnd = new Semaphore(0);
+    Runnable stage =
+        () -> {
+          begun.release();
+          mayEnd.acquireUninterruptibly();
+        };
+    for (int i = 0; i < count; i++) {
+      var unused = client.transfer(PAYMENT).thenRun(stage);
+    }
+    attached.complete(CONFIRMED);
+    try {
+      assertTrue(begun.tryAcquire(count, 1, TimeUnit.MINUTES));
+    } finally {
+      mayEnd.release(count);
+    }
+  }
+
+  @Test
+  void closingEndsAFeed() throws IOException {
+    var options = new Options(List.of("127.0.0.1:" + server.getPort()));
+    var patient = new Client(options.timeout(Duration.ofHours(1)));
+    assertTimeoutPreemptively(
+        Duration.ofMinutes(1),
+        () ->
+            assertThrows(
+                MeridianException.Refused.class,
+                () -> patient.feed(FeedQuery.ALL, event -> patient.close())));
   }
 
   @Test
