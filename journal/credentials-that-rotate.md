@@ -13,7 +13,7 @@ and the last, a third to two thirds of payments were denied. Any payer could deb
 
 Three things followed from that choice.
 - **A node that is behind must not deny a new token**, since a denial is final. Refusing every unknown token as "try elsewhere" would turn a typing error into a timeout. So a token names the epoch that adds it, and only a node below that epoch refuses.
-  If a rival command takes that epoch first, the number is one too low, and a node that has only the rival's epoch denies the token until it catches up.
+  If a rival command takes that epoch first, [the secret is made again](bugs/token-named-too-low-an-epoch.md).
 - **Nodes used the operator's token to pass the file to each other.** They would have lost each other at its first rotation. They now show their certificates on the API port, which are good for four calls.
 - **A stream cannot simply be cut.** Clients take a denial to mean that no unanswered transfer had an effect. So a stream whose token ends stops reading, answers what it took, and only then is denied.
 
@@ -48,4 +48,4 @@ The tests are in `cli/tests/cluster/revocations.rs`.
 - Limits are for each role, not for each token. A lane's room for transfers is proved from three budgets.
 - Who gave a command is only in the nodes' logs, which can drop lines.
 - Clients do not check revocations, and `ntp.key` does not rotate.
-- A node that is cut off accepts a revoked token until it has reached a peer and fetched the file. With an operator's token, that is enough to give it a false file.
+- A node that is cut off accepts a revoked token until it has reached a peer and fetched the file. With an operator's token, that [was enough](bugs/forged-cluster-file.md) to give it a false file.

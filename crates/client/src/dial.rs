@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures_util::future::select_ok;
 use meridian_api::pb;
-use meridian_cluster::{Address, ClusterFile, Lookup};
+use meridian_cluster::{API_SERVER_NAME, Address, ClusterFile, Lookup, PeerTls};
 use meridian_model::NodeId;
 use tonic::Status;
 use tonic::service::interceptor::InterceptedService;
@@ -146,16 +146,36 @@ impl Dialer {
 
     /// A failure here means that no request has left.
     pub async fn connect(&self, node: NodeId) -> Result<Connection, Cause> {
+        self.connect_to(node, API_SERVER_NAME).await
+    }
+
+    /// As [`Self::connect`], but no other node's certificate will do.
+    pub async fn connect_exactly(&self, node: NodeId) -> Result<Connection, Cause> {
+        self.connect_to(node, &PeerTls::server_name(node).to_str()).await
+    }
+
+    /// Empty if `ca.key` is not at hand.
+    pub fn countersignature(&self) -> Vec<u8> {
+        self.keyring.countersignature(&self.cluster_id).unwrap_or_default()
+    }
+
+    async fn connect_to(&self, node: NodeId, name: &str) -> Result<Connection, Cause> {
         let Target { label, address, .. } = &*self.target(node);
         let origin = format!("{}://{address}", self.keyring.scheme()).parse();
         let origin = &origin.map_err(|error| Cause::broken(label, &error))?;
-        let tries = self.look_up(node).await?.into_iter().map(|at| Box::pin(self.open(at, origin)));
+        let tries =
+            self.look_up(node).await?.into_iter().map(|at| Box::pin(self.open(at, origin, name)));
         let (channel, _) = select_ok(tries).await.map_err(|error| Cause::broken(label, &error))?;
         let service = InterceptedService::new(channel, self.keyring.clone());
         Ok(Connection { ledger: Ledger::new(service.clone()), admin: Admin::new(service) })
     }
 
-    async fn open(&self, at: SocketAddr, origin: &Uri) -> Result<Channel, tonic::transport::Error> {
+    async fn open(
+        &self,
+        at: SocketAddr,
+        origin: &Uri,
+        name: &str,
+    ) -> Result<Channel, tonic::transport::Error> {
         let endpoint = Endpoint::from_shared(format!("{}://{at}", self.keyring.scheme()))?
             .origin(origin.clone())
             .initial_stream_window_size(WINDOW_BYTES)
@@ -163,7 +183,7 @@ impl Dialer {
             .http2_keep_alive_interval(KEEP_ALIVE)
             .keep_alive_timeout(KEEP_ALIVE);
         match self.keyring.tls().await {
-            Some(tls) => endpoint.tls_config(tls)?.connect().await,
+            Some(tls) => endpoint.tls_config(tls.domain_name(name))?.connect().await,
             None => endpoint.connect().await,
         }
     }

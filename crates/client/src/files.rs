@@ -1,5 +1,6 @@
 //! Fetching and offering the cluster file. Each call has a connection of its own, so that nodes that
-//! ask each other now and then do not end up with one to every other.
+//! ask each other now and then do not end up with one to every other. Answers are counted by node, so each must
+//! prove which it is.
 
 use std::time::Duration;
 
@@ -95,7 +96,7 @@ impl Courier {
     ) -> Result<R, Cause> {
         self.dialer.look_up(node).await?;
         let exchange = async {
-            let answer = call(self.dialer.connect(node).await?.admin).await;
+            let answer = call(self.dialer.connect_exactly(node).await?.admin).await;
             answer.map(Response::into_inner).map_err(|it| Cause::of(&self.dialer.label(node), &it))
         };
         tokio::time::timeout(self.patience, exchange).await.unwrap_or(Err(Cause::NoAnswer))

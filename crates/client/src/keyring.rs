@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use meridian_api::Bearer;
-use meridian_cluster::{API_SERVER_NAME, ClusterFile, Role, Secrets};
+use meridian_cluster::{API_SERVER_NAME, ClusterFile, Role, Secrets, hash_of};
 use tonic::service::Interceptor;
 use tonic::transport::{Certificate, ClientTlsConfig, Identity};
 use tonic::{Request, Status};
@@ -107,6 +107,13 @@ impl Keyring {
         });
         let _ = tokio::time::timeout(READ_WAIT, read).await;
         Some(keys.last().tls.clone())
+    }
+
+    /// Of the token by `ca.key`, if that is at hand.
+    pub fn countersignature(&self, cluster_id: &str) -> Option<Vec<u8>> {
+        let (secrets, Holder::Client(role)) = self.0.as_ref()?.files.as_ref()? else { return None };
+        let token = hash_of(secrets.client_token(*role).ok()?.expose().as_bytes());
+        Some(secrets.authority_signer().ok()?.countersign(cluster_id, &token))
     }
 
     /// What a call that began now would show.

@@ -10,7 +10,7 @@ use meridian_model::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::file::{read_sealed, write_sealed};
-use crate::{Change, ClusterFile, Error, Result, pieces};
+use crate::{Change, ClusterFile, EpochSignature, Error, Result, Signer, pieces};
 
 const VOTES: &str = "votes";
 /// Whoever has the lock may be paused, so nobody waits for it for long.
@@ -32,6 +32,9 @@ pub struct Vote {
     /// The ballot under which it took `change`.
     pub accepted: u64,
     pub change: Option<Change>,
+    /// Of the epoch that it has just accepted. It is not saved.
+    #[serde(skip)]
+    pub signature: Option<EpochSignature>,
 }
 
 /// What a later piece of a long vote has.
@@ -109,6 +112,23 @@ impl ClusterFile {
             // Our spelling of a change may be longer than the caller's, and too long to read.
             pieces::parse(&text, extend).map_err(faulty)?;
             write_sealed(&path, &text)?;
+        }
+        Ok(vote)
+    }
+
+    /// As [`ClusterFile::vote`], with a signature if the change was accepted. A cluster without keys has no signer.
+    pub fn signed_vote(
+        &self,
+        (folder, signer): (&Path, Option<&Signer>),
+        ballot: u64,
+        change: Option<&Change>,
+    ) -> Result<Vote> {
+        let mut vote = self.vote(folder, ballot, change)?;
+        if let (Some(signer), Some(change)) = (signer, change)
+            && self.wants_proof()
+            && vote.promised == ballot
+        {
+            vote.signature = Some(self.with(change)?.sign(signer, ballot));
         }
         Ok(vote)
     }

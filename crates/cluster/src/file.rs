@@ -10,7 +10,7 @@ use meridian_model::{CommitWait, GroupId, NodeId, Sharding, Topology};
 use serde::{Deserialize, Serialize};
 
 use crate::write_off::Fence;
-use crate::{Address, Error, Result, Secrets, pieces, placement, validate};
+use crate::{Address, EpochSignature, Error, Result, Secrets, pieces, placement, validate};
 
 const HEADER: &str = "\
 # A Meridian cluster. Paths are relative to this file, so it can be copied to every host.
@@ -58,6 +58,9 @@ pub struct ClusterFile {
     pub revocations: Vec<crate::Revocation>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub write_offs: Vec<Fence>,
+    /// What proves the last epochs to a copy that lacks them. The oldest comes first.
+    #[serde(skip)]
+    pub signatures: Vec<EpochSignature>,
 }
 
 /// The point of a backup that each founder restores on its own host, so that all restore the same.
@@ -257,6 +260,7 @@ impl ClusterFile {
         let mut cluster = pieces::parse(text, extend)
             .map_err(|problem| Error::Faulty { path: path.to_owned(), problem })?;
         cluster.path = path.to_owned();
+        cluster.signatures = text.lines().filter_map(EpochSignature::parse).collect();
         cluster.validate()?;
         Ok(cluster)
     }
@@ -279,7 +283,8 @@ impl ClusterFile {
 
     pub fn to_text(&self) -> Result<String> {
         let body = toml::to_string(self).map_err(|error| self.faulty(error.to_string()))?;
-        Ok(format!("{HEADER}{body}"))
+        let signatures: String = self.signatures.iter().map(|it| format!("{it}\n")).collect();
+        Ok(format!("{HEADER}{body}{signatures}"))
     }
 
     pub fn folder(&self) -> &Path {

@@ -4,15 +4,32 @@
 //! another only what continues its own history. So a host's addresses, paths and settings are never
 //! changed from afar, and of two different epochs with one number a copy holds the first that it got.
 
+use std::collections::BTreeMap;
 use std::fmt::Write;
 use std::fs::File;
 
 use crate::write_off::Fence;
-use crate::{ClusterFile, Error, Pin, Restores, Result, Upgrade, validate};
+use crate::{ClusterFile, Error, Pin, Restores, Result, Upgrade, hash_of, validate};
 
 impl ClusterFile {
     /// Equal for two copies only if they have the same history.
     pub fn history_digest(&self) -> String {
+        hex::encode(&hash_of(self.history().as_bytes())[..8])
+    }
+
+    /// The same, even if one copy is a forger's. That may swap names, or hide lines in the name of a machine.
+    pub(crate) fn history_hash(&self) -> String {
+        let ids: BTreeMap<_, _> = self.nodes.iter().map(|it| &it.name).zip(0usize..).collect();
+        let revoked = self.revocations.iter().flat_map(|it| &it.node);
+        let named = self.pins.iter().map(|it| &it.node).chain(revoked);
+        let named = named.map(|name| ids.get(name).copied().unwrap_or(ids.len()));
+        let lengths = self.nodes.iter().map(|it| it.machine.len());
+        let numbers = [ids.len()].into_iter().chain(lengths).chain(named);
+        let numbers: String = numbers.map(|it| format!("{it} ")).collect();
+        hex::encode(hash_of(format!("{numbers}\n{}", self.history()).as_bytes()))
+    }
+
+    fn history(&self) -> String {
         let mut text = format!("{} {} {}\n", self.id, self.epoch, self.shape());
         for node in &self.nodes {
             let _ = writeln!(text, "{} {}", node.retired.unwrap_or(u32::MAX), node.identity());
@@ -29,11 +46,27 @@ impl ClusterFile {
         for Upgrade { epoch, format, release } in &self.formats {
             let _ = writeln!(text, "format {epoch} {format} {release}");
         }
-        text += &self.credentials_until(self.epoch);
-        hex::encode(&ring::digest::digest(&ring::digest::SHA256, text.as_bytes()).as_ref()[..8])
+        text + &self.credentials_until(self.epoch)
+    }
+
+    /// With only the history up to an earlier epoch.
+    pub(crate) fn as_of(&self, epoch: u32) -> Self {
+        let mut then = Self { epoch, ..self.clone() };
+        then.nodes.retain(|it| it.joined <= epoch);
+        for node in &mut then.nodes {
+            node.retired.take_if(|it| *it > epoch);
+            node.survivor.take_if(|it| *it > epoch);
+        }
+        then.pins.retain(|it| it.epoch <= epoch);
+        then.tokens.retain(|it| it.epoch <= epoch);
+        then.revocations.retain(|it| it.epoch <= epoch);
+        then.write_offs.retain(|it| it.epoch <= epoch);
+        then.formats.retain(|it| it.epoch <= epoch);
+        then
     }
 
     /// This copy with the epochs that `other` has beyond it, if any. It fails if the two have parted.
+    /// It takes them on trust: see [`ClusterFile::extended_on_proof`].
     pub fn extended_by(&self, other: &Self) -> Result<Self> {
         let (older, newer) = if other.epoch < self.epoch { (other, self) } else { (self, other) };
         validate::check_successor(older, newer).map_err(|problem| Error::Parted { problem })?;
@@ -43,6 +76,7 @@ impl ClusterFile {
         let mut next = Self { epoch: other.epoch, pins: other.pins.clone(), ..self.clone() };
         (next.tokens, next.revocations) = (other.tokens.clone(), other.revocations.clone());
         (next.write_offs, next.formats) = (other.write_offs.clone(), other.formats.clone());
+        next.signatures = other.signatures.clone();
         for (ours, theirs) in next.nodes.iter_mut().zip(&other.nodes) {
             (ours.retired, ours.survivor) = (theirs.retired, theirs.survivor);
         }

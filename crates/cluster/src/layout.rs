@@ -104,6 +104,7 @@ impl ClusterFile {
             tokens: Vec::new(),
             revocations: Vec::new(),
             write_offs: Vec::new(),
+            signatures: Vec::new(),
         }
     }
 

@@ -13,6 +13,7 @@ mod layout;
 mod lookup;
 mod pieces;
 mod placement;
+mod proof;
 mod secrets;
 mod source;
 mod upgrade;
@@ -26,6 +27,7 @@ pub use file::*;
 pub use fixed::{FileVersion, Roster};
 pub use layout::*;
 pub use lookup::Lookup;
+pub use proof::{EpochSignature, Followers};
 pub use secrets::*;
 pub use source::{PtpDevice, Source};
 pub use upgrade::Upgrade;
@@ -43,6 +45,11 @@ pub enum Error {
     BadChange { problem: String },
     #[error("two copies of the cluster file disagree: {problem}")]
     Parted { problem: String },
+    #[error(
+        "nothing proves that epoch {epoch} of the cluster file was chosen: neither most nodes nor a \
+         trusted authority have signed it. If you know that it is sound, copy the file to this host"
+    )]
+    Unproved { epoch: u32 },
     #[error(
         "the cluster has format {format}, in which release {} cannot serve. {advice}",
         meridian_model::RELEASE

@@ -25,6 +25,6 @@ pub use network::LinkFault;
 pub use ports::Ports;
 pub use process::{Lifetime, Process, running, spawn};
 pub use propose::Quorum;
-pub use publish::Canvass;
+pub use publish::{Canvass, hand_to_most};
 pub use survey::{Goal, Survey, Surveyor, block_on};
 pub use traffic::{Audits, Findings, Load, Measured, Traffic, Workload};

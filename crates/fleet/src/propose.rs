@@ -11,10 +11,10 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use meridian_api::pb::VoteOnChangeRequest;
 use meridian_client::{Cause, Courier};
-use meridian_cluster::{Change, ClusterFile, Electorate, Vote};
+use meridian_cluster::{Change, ClusterFile, Electorate, EpochSignature, Vote};
 use meridian_model::NodeId;
 
-use crate::publish::parted;
+use crate::publish::{is_beside, parted, with_authority};
 use crate::{Canvass, Surveyor, block_on, running};
 
 /// For nodes that are just starting.
@@ -58,8 +58,13 @@ enum Setback {
 }
 
 impl Proposer<'_> {
-    /// The change that follows the base, which need not be `ours`. `None` if nodes already follow one.
-    pub fn choose(&self, ours: &Change, canvass: &Canvass) -> Result<Option<Change>> {
+    /// The change that follows the base, which need not be `ours`, and the signed file that it makes.
+    /// `None` if nodes already follow one.
+    pub fn choose(
+        &self,
+        ours: &Change,
+        canvass: &Canvass,
+    ) -> Result<Option<(Change, ClusterFile)>> {
         let mut assembly = self.assemble(canvass)?;
         let (deadline, mut bids) = (Instant::now() + MAJORITY_WAIT, 0);
         let (mut highest, mut is_proposed) = (0, false);
@@ -73,7 +78,7 @@ impl Proposer<'_> {
                     let change = latest.and_then(|vote| vote.change).unwrap_or(ours.clone());
                     is_proposed |= change.repeats(ours);
                     match self.ask(&assembly, ballot, Some(&change))? {
-                        Ok(_) => return Ok(Some(change)),
+                        Ok(votes) => return self.conclude(change, votes).map(Some),
                         Err(setback) => setback,
                     }
                 }
@@ -100,7 +105,13 @@ impl Proposer<'_> {
                 Setback::TooFew(_) => assembly = self.assemble(&Canvass::of(self.base)?)?,
             }
         }
-        Ok(Some(ours.clone()))
+        self.conclude(ours.clone(), Vec::new()).map(Some)
+    }
+
+    fn conclude(&self, change: Change, votes: Vec<Vote>) -> Result<(Change, ClusterFile)> {
+        let signatures = votes.into_iter().filter_map(|vote| vote.signature);
+        let next = self.base.with(&change)?.with_signatures(signatures);
+        Ok((change, with_authority(next)))
     }
 
     fn assemble(&self, canvass: &Canvass) -> Result<Assembly> {
@@ -121,6 +132,16 @@ impl Proposer<'_> {
                 }
                 Quorum::Majority => {}
             }
+            let goes_on =
+                electorate.has_majority(is_present) || electorate.nodes().next().is_none();
+            if let Some(secrets) =
+                self.base.secrets().filter(|_| goes_on && self.base.wants_proof())
+            {
+                secrets.authority_signer().context(
+                    "most nodes do not answer, and the others take a change without them only if \
+                     `ca.key` has signed it",
+                )?;
+            }
         }
         Ok(Assembly { electorate, by_folder })
     }
@@ -130,10 +151,9 @@ impl Proposer<'_> {
     fn within_reach(&self, canvass: &Canvass) -> BTreeSet<NodeId> {
         let readers = running(&self.base.path);
         let here = self.base.active_nodes().filter(|&(id, node)| {
-            self.base.is_local()
-                && !canvass.has_answered(id)
+            !canvass.has_answered(id)
                 && (canvass.is_stopped(id) || readers.contains_key(&node.name))
-                && self.base.remembered_in(&self.base.locate(&node.data_dir)).is_some()
+                && is_beside(self.base, id)
         });
         here.map(|it| it.0).collect()
     }
@@ -162,8 +182,7 @@ impl Proposer<'_> {
             VoteOnChangeRequest { node: 0, base: self.base.to_text()?, ballot, change: text };
         let ask = async |node: NodeId| {
             if by_folder.contains(&node) {
-                let folder = self.base.locate(&self.base.nodes[usize::from(node)].data_dir);
-                let vote = self.base.vote(&folder, ballot, change);
+                let vote = self.vote_for(node, ballot, change);
                 return Ok((node, vote.map(Some).map_err(|error| error.to_string())));
             }
             let request = VoteOnChangeRequest { node: node.into(), ..request.clone() };
@@ -189,6 +208,13 @@ impl Proposer<'_> {
         })
     }
 
+    fn vote_for(&self, node: NodeId, ballot: u64, change: Option<&Change>) -> Result<Vote> {
+        let node = &self.base.nodes[usize::from(node)];
+        let signer = self.base.secrets().map(|it| it.node_signer(&node.name)).transpose()?;
+        let folder = self.base.locate(&node.data_dir);
+        Ok(self.base.signed_vote((&folder, signer.as_ref()), ballot, change)?)
+    }
+
     /// Its vote, `None` if it has a later epoch, or why it gave neither. The outer error ends the command.
     async fn ask_node(&self, request: VoteOnChangeRequest) -> Result<Result<Option<Vote>, String>> {
         let name = &self.base.nodes[request.node as usize].name;
@@ -201,7 +227,9 @@ impl Proposer<'_> {
             return Err(parted(name, &why));
         }
         let change = reply.change.as_deref().map(Change::parse).transpose();
-        let vote = |change| Vote { promised: reply.promised, accepted: reply.accepted, change };
+        let signature = EpochSignature::parse(&reply.signature);
+        let vote =
+            |change| Vote { promised: reply.promised, accepted: reply.accepted, change, signature };
         Ok(change.map(|change| (!reply.is_past).then(|| vote(change))))
     }
 

@@ -3,13 +3,16 @@
 //! A change counts once a majority of the nodes has taken it: see `propose`. Only then does it get
 //! into any copy of the file, and only then do its new nodes get keys.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, anyhow, bail};
+use futures_util::StreamExt;
 use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
 use meridian_client::{Cause, Courier, Role};
-use meridian_cluster::{Change, ClusterFile};
+use meridian_cluster::{Change, ClusterFile, Error, Followers, Verifier};
 use meridian_model::NodeId;
 
 use crate::propose::Proposer;
@@ -34,38 +37,70 @@ impl Canvass {
     pub fn of(ours: &ClusterFile) -> Result<Self> {
         let (answered, stopped) = (Vec::new(), Vec::new());
         let mut canvass = Self { newest: ours.clone(), answered, stopped, parted: None };
+        let verifier = ours.secrets().map(|it| it.verifier()).transpose()?;
+        let (mut asked, mut files, mut followers) = (0, Vec::new(), Followers::default());
         // The answers may name more nodes, and those may know of later epochs still.
-        let mut asked = 0;
         while asked < canvass.newest.nodes.len() {
             let nodes = asked as NodeId..canvass.newest.nodes.len() as NodeId;
             asked = canvass.newest.nodes.len();
-            canvass.ask(nodes)?;
+            for (text, nodes) in canvass.ask(nodes)? {
+                let theirs = ClusterFile::parse(&text, &ours.path);
+                files.push((nodes[0], theirs.inspect(|it| followers.note(&nodes, it))));
+            }
+            files.sort_by_key(|(node, theirs)| (theirs.as_ref().ok().map(|it| it.epoch), *node));
+            canvass.take(&files, verifier.as_ref(), &followers);
         }
         Ok(canvass)
     }
 
-    fn ask(&mut self, nodes: Range<NodeId>) -> Result<()> {
-        let ours = self.newest.clone();
-        let courier = Courier::new(&ours, Role::Auditor, FETCH_WAIT)?;
-        let ask = nodes.clone().map(|node| courier.fetch(node, &ours));
-        let mut last_seen = None;
+    /// Returns the files that differ from ours, each with the nodes that have it.
+    fn ask(&mut self, nodes: Range<NodeId>) -> Result<BTreeMap<String, Vec<NodeId>>> {
+        let courier = Courier::new(&self.newest, Role::Auditor, FETCH_WAIT)?;
+        let ask = nodes.clone().map(|node| courier.fetch(node, &self.newest));
+        let mut texts = BTreeMap::<_, Vec<_>>::new();
         for (id, answer) in nodes.zip(block_on(join_all(ask))) {
             if matches!(answer, Err(Cause::Connection(_))) {
                 self.stopped.push(id);
             }
             let Ok(text) = answer else { continue };
             self.answered.push(id);
-            // Whoever has a revoked key could offer an epoch with a token of their own.
-            let text = text.filter(|_| !self.newest.is_node_revoked(id));
-            let Some(text) = text.filter(|it| last_seen.as_ref() != Some(it)) else { continue };
-            let theirs = ClusterFile::parse(&text, &ours.path);
-            match theirs.and_then(|theirs| self.newest.extended_by(&theirs)) {
-                Ok(newest) => self.newest = newest,
-                Err(error) => self.parted = Some(parted(&ours.nodes[usize::from(id)].name, &error)),
+            // Whoever has a revoked key could claim a parted file, and so stop every change.
+            if let Some(text) = text.filter(|_| !self.newest.is_node_revoked(id)) {
+                texts.entry(text).or_default().push(id);
             }
-            last_seen = Some(text);
         }
-        Ok(())
+        Ok(texts)
+    }
+
+    /// A command signs what it builds on, so it wants the same proof as a node.
+    fn take(
+        &mut self,
+        files: &[(NodeId, Result<ClusterFile, Error>)],
+        verifier: Option<&Verifier>,
+        followers: &Followers,
+    ) {
+        let extended =
+            |ours: &ClusterFile, theirs| ours.extended_on_proof(theirs, verifier, followers);
+        for theirs in files.iter().flat_map(|it| &it.1) {
+            if theirs.epoch > self.newest.epoch
+                && let Ok(newest) = extended(&self.newest, theirs)
+            {
+                self.newest = newest;
+            }
+        }
+        let mut heeded = files.iter().filter(|it| !self.newest.is_node_revoked(it.0));
+        self.parted = heeded.find_map(|(node, theirs)| {
+            let name = &self.newest.nodes[usize::from(*node)].name;
+            match theirs.as_ref().map(|theirs| extended(&self.newest, theirs)) {
+                Ok(Ok(_)) => None,
+                Ok(Err(error @ Error::Unproved { .. })) => Some(anyhow!(
+                    "{name} has a newer cluster file, but {error}, and to every node's. Otherwise \
+                     stop {name}, and give it this host's file"
+                )),
+                Ok(Err(error)) => Some(parted(name, &error)),
+                Err(error) => Some(parted(name, error)),
+            }
+        });
     }
 
     pub fn has_answered(&self, node: NodeId) -> bool {
@@ -98,17 +133,27 @@ impl Canvass {
         change: &Change,
         quorum: Quorum,
     ) -> Result<(ClusterFile, Vec<String>)> {
+        self.publish_for(|_| Ok(change.tagged()), quorum)
+    }
+
+    /// For a change that depends on the epoch which it follows. If another comes first, it is made afresh.
+    pub fn publish_for(
+        &self,
+        mut change_of: impl FnMut(&ClusterFile) -> Result<Change>,
+        quorum: Quorum,
+    ) -> Result<(ClusterFile, Vec<String>)> {
         let _lock = self.newest.lock_for_change()?;
-        let (ours, mut base) = (change.tagged(), self.newest.adopt(&self.newest)?);
-        if let Some(secrets) = base.secrets().filter(|_| !ours.add.is_empty()) {
-            secrets.check_authority()?;
-        }
+        let mut base = with_authority(self.newest.adopt(&self.newest)?);
         loop {
+            let ours = change_of(&base)?;
+            if let Some(secrets) = base.secrets().filter(|_| !ours.add.is_empty()) {
+                secrets.check_authority()?;
+            }
             let wanted = base.with(&ours)?;
             let courier = Courier::new(&base, Role::Operator, OFFER_WAIT)?;
             let proposer = Proposer { base: &base, courier: &courier, quorum };
             let (next, other) = match proposer.choose(&ours, self)? {
-                Some(chosen) => (base.with(&chosen)?, Some(chosen).filter(|it| !it.repeats(&ours))),
+                Some((chosen, next)) => (next, Some(chosen).filter(|it| !it.repeats(&ours))),
                 // Another command may have completed our change for us.
                 None => match Self::of(&base)?.newest {
                     newest if wanted.check_successor(&newest).is_ok() => (newest, None),
@@ -162,12 +207,46 @@ impl Canvass {
     /// Offers the newest file to every node that answered. The next survey shows who took it.
     pub fn spread(&self) -> Result<()> {
         let courier = Courier::new(&self.newest, Role::Operator, OFFER_WAIT)?;
-        let text = self.newest.to_text()?;
+        let text = with_authority(self.newest.clone()).to_text()?;
         block_on(join_all(self.answered.iter().map(|&node| courier.offer(node, &text))));
         Ok(())
     }
 }
 
+/// Returns once most voters have saved the file. Until then, a token that it revokes could still win their votes.
+pub fn hand_to_most(file: &ClusterFile) -> Result<()> {
+    let (courier, text) = (Courier::new(file, Role::Operator, OFFER_WAIT)?, file.to_text()?);
+    let offer = async |node| {
+        // A node denies us if the file has revoked our own token.
+        let has_it = is_beside(file, node)
+            || matches!(courier.offer(node, &text).await, Ok(None) | Err(Cause::Denied(_)));
+        has_it.then_some(node)
+    };
+    let (voters, mut holders) = (file.electorate(), BTreeSet::new());
+    let mut answers: FuturesUnordered<_> = voters.nodes().map(offer).collect();
+    while !voters.has_majority(|node| holders.contains(&node)) {
+        let Some(answer) = block_on(answers.next()) else {
+            bail!("most nodes have yet to save epoch {} of the cluster file", file.epoch);
+        };
+        holders.extend(answer);
+    }
+    Ok(())
+}
+
+/// Whether the node is of a cluster on this host, and has its data folder beside this copy of the file.
+pub(crate) fn is_beside(file: &ClusterFile, node: NodeId) -> bool {
+    let folder = file.locate(&file.nodes[usize::from(node)].data_dir);
+    file.is_local() && file.remembered_in(&folder).is_some()
+}
+
+/// Signed by `ca.key`, if that is at hand. Any node then takes it, however far behind it is.
+pub(crate) fn with_authority(file: ClusterFile) -> ClusterFile {
+    match file.secrets().filter(|_| file.wants_proof()).map(|it| it.authority_signer()) {
+        Some(Ok(authority)) => file.signed_by_authority(&authority),
+        _ => file,
+    }
+}
+
 pub(crate) fn parted(node: &str, why: &impl std::fmt::Display) -> anyhow::Error {
-    anyhow::anyhow!("{node}'s cluster file has parted from this one; see the runbook ({why})")
+    anyhow!("{node}'s cluster file has parted from this one; see the runbook ({why})")
 }

@@ -87,6 +87,7 @@ struct Node {
     cluster: ArcSwap<ClusterFile>,
     /// Held from reading the file to following it, so that epochs are followed in order.
     following: parking_lot::Mutex<()>,
+    followers: parking_lot::Mutex<meridian_cluster::Followers>,
     lanes: Arc<lane::Lanes>,
     transport: Arc<peers::Transport>,
     clock: Clock,

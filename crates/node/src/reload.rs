@@ -4,7 +4,7 @@
 //! an operator's slip must not stop a running node.
 //!
 //! A new epoch comes from whoever made it, or from a peer: see `spread`. Either
-//! way it goes into the file first, so a node never follows an epoch that a restart would forget.
+//! way it must be proved, and goes into the file first. So a node never follows an epoch that a restart would forget.
 
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -65,44 +65,57 @@ pub fn peers(cluster: &ClusterFile, me: NodeId, direct_peers_max: usize) -> Vec<
 }
 
 impl Node {
-    /// Saves the epochs of another copy of the file that continue ours.
+    /// Saves the epochs of another copy of the file that continue ours, and returns that copy.
     /// They are followed before it returns, so that whoever asks next is told of them.
-    pub(crate) async fn adopt(self: &Arc<Self>, text: String) -> meridian_cluster::Result<()> {
+    ///
+    /// `follower` is the peer that has given it as its own, if that has proved who it is.
+    pub(crate) async fn adopt(
+        self: &Arc<Self>,
+        text: String,
+        follower: Option<NodeId>,
+    ) -> meridian_cluster::Result<ClusterFile> {
         let node = self.clone();
-        spawn_blocking(move || node.take(&text).map(drop)).await.expect("a panic ends the process")
+        spawn_blocking(move || node.take(&text, follower)).await.expect("a panic ends the process")
     }
 
-    /// Votes on what is to follow `base`, unless we already know.
+    /// Votes on what is to follow `base`, which we have adopted, unless we already know.
     pub(crate) async fn vote(
         self: &Arc<Self>,
-        base: String,
+        base: ClusterFile,
         ballot: u64,
         change: Option<Change>,
     ) -> meridian_cluster::Result<Option<Vote>> {
         let node = self.clone();
         let vote = move || {
-            let (base, ours) = (node.take(&base)?, node.cluster.load_full());
-            let vote = || base.vote(&node.folder, ballot, change.as_ref());
-            (ours.epoch == base.epoch).then(vote).transpose()
+            let keys = node.keys();
+            let voter = (&*node.folder, keys.as_ref().map(|it| &it.signer));
+            let vote = || base.signed_vote(voter, ballot, change.as_ref());
+            (node.cluster.load().epoch == base.epoch).then(vote).transpose()
         };
         spawn_blocking(vote).await.expect("a panic ends the process")
     }
 
-    /// Returns the copy that was offered.
-    fn take(&self, text: &str) -> meridian_cluster::Result<ClusterFile> {
-        let known = self.cluster.load_full();
+    fn take(&self, text: &str, follower: Option<NodeId>) -> meridian_cluster::Result<ClusterFile> {
+        let (known, keys) = (self.cluster.load_full(), self.keys());
         let offered = ClusterFile::parse(text, &known.path)?;
-        // A node whose disk is full or hangs cannot save the file, but still passes payments on.
-        if offered.epoch > known.epoch && known.extended_by(&offered).is_ok() {
-            self.access.revoke(&offered);
-        }
-        let _turn = self.following.lock();
-        let followed = self.cluster.load_full();
-        let next = followed.extended_by(&offered).inspect_err(|error| {
+        let followers = {
+            let mut followers = self.followers.lock();
+            followers.note(follower.as_slice(), &offered);
+            followers.clone()
+        };
+        let note_parting = |error: &meridian_cluster::Error| {
             if matches!(error, meridian_cluster::Error::Parted { .. }) {
                 self.transport.file_versions.give_up_on(offered.epoch);
             }
-        })?;
+        };
+        let verifier = keys.as_ref().map(|it| &it.verifier);
+        let proved =
+            known.extended_on_proof(&offered, verifier, &followers).inspect_err(note_parting)?;
+        // A node whose disk is full or hangs cannot save the file, but still passes payments on.
+        self.access.revoke(&proved);
+        let _turn = self.following.lock();
+        let followed = self.cluster.load_full();
+        let next = followed.extended_by(&proved).inspect_err(note_parting)?;
         if next.epoch > followed.epoch {
             self.follow(followed.adopt(&next)?)?;
         }

@@ -7,11 +7,12 @@
 //! A peer whose file has parted from ours can never be given ours. If it lacks this node, we lead no
 //! group that another node can lead: see `journal/bugs/parted-leaders.md`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures_util::{StreamExt, stream};
 use meridian_client::Courier;
 use meridian_cluster::{ClusterFile, Error};
 use meridian_engine::Input;
@@ -35,6 +36,7 @@ const SUSPECT_WAIT: Duration = Duration::from_millis(1_500);
 const SUSPECTS_AT_ONCE: usize = 16;
 /// How many active nodes keep trying each retired one.
 const WATCHERS: usize = 3;
+const VOTERS_AT_ONCE: usize = 256;
 
 /// For a node that was down or cut off when an epoch was made. A peer is picked at random, so the cost
 /// for each node does not grow with the cluster.
@@ -76,6 +78,24 @@ pub async fn ask_the_suspect(node: Arc<Node>) {
     }
 }
 
+/// Whether most voters say now that they have no epoch beyond ours. We have then missed no revocation.
+pub async fn has_the_newest_file(node: &Node) -> bool {
+    let ours = node.cluster.load_full();
+    let Some(courier) = courier(&ours, node.id, SUSPECT_WAIT).await else { return false };
+    let (voters, mut agreed) = (ours.electorate(), BTreeSet::from([node.id]));
+    let ask = |peer| {
+        let (courier, ours) = (courier.clone(), ours.clone());
+        async move { matches!(courier.fetch(peer, &ours).await, Ok(None)).then_some(peer) }
+    };
+    let peers = Vec::from_iter(voters.nodes().filter(|&it| it != node.id));
+    let mut answers = stream::iter(peers).map(ask).buffer_unordered(VOTERS_AT_ONCE);
+    while !voters.has_majority(|it| agreed.contains(&it)) {
+        let Some(answer) = answers.next().await else { return false };
+        agreed.extend(answer);
+    }
+    true
+}
+
 /// The retired nodes are dealt to the active ones in turn.
 fn watched_by(cluster: &ClusterFile, me: NodeId) -> Vec<NodeId> {
     let count = cluster.active_nodes().count();
@@ -100,9 +120,9 @@ async fn reconcile(
     peer: NodeId,
 ) -> bool {
     let Ok(answer) = courier.reconcile(peer, &ours).await else { return false };
-    // Whoever has a revoked key could offer an epoch with a token of their own.
+    // Whoever has a revoked key could claim a parted file, and so have us give up our leads.
     if let Some(text) = answer.filter(|_| !ours.is_node_revoked(peer))
-        && let Err(error) = node.adopt(text.clone()).await
+        && let Err(error) = node.adopt(text.clone(), Some(peer)).await
     {
         if matches!(error, Error::Parted { .. })
             && ClusterFile::parse(&text, &ours.path).is_ok_and(|it| lacks(&it, peer, node.id))

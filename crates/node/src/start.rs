@@ -144,6 +144,7 @@ pub fn run(
         wallets_max,
         is_leaving: false.into(),
         following: ().into(),
+        followers: Default::default(),
         files_refused: 0.into(),
         last_survey: observe::Latest::new(),
         last_serving: observe::Latest::new(),

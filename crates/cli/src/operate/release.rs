@@ -127,7 +127,7 @@ fn release(
         let tell = |(node, replicas): (NodeId, Vec<Replica>)| {
             let era = survey.nodes[usize::from(node)].as_ref().map_or(0, |it| it.era);
             let request =
-                ReleaseRequest { replicas: replicas.clone(), write_off: vec![], epoch, era };
+                ReleaseRequest { replicas: replicas.clone(), epoch, era, ..Default::default() };
             let reply = client.release(node, request);
             async move { (node, replicas, reply.await) }
         };

@@ -24,7 +24,7 @@ pub struct Follow {
     #[arg(long)]
     no_wait: bool,
     /// Go on even if most nodes do not answer. They must not be running: if they are merely cut off,
-    /// someone else may change the cluster file too.
+    /// someone else may change the cluster file too. It takes `ca.key`.
     #[arg(long)]
     without_majority: bool,
     /// How long to follow the move. It goes on regardless.
@@ -176,7 +176,7 @@ impl Follow {
             added.iter().try_for_each(|name| fleet.start(name))?;
         } else {
             if missed.len() == canvass.newest.active_nodes().count() {
-                eprintln!("No node took it. Copy it to one, and the others will fetch it.");
+                eprintln!("No node took it. Copy it to each.");
             } else if !missed.is_empty() {
                 eprintln!("{} did not take it, and will fetch it from a peer.", missed.join(", "));
             }

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use anyhow::{Context, Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use meridian_cluster::{Change, ClusterFile, Grant, Revocation, Role, Secrets, Wallets, new_token};
-use meridian_fleet::Canvass;
+use meridian_fleet::{Canvass, Quorum, hand_to_most};
 use serde::Serialize;
 use serde_json::json;
 
@@ -127,27 +127,40 @@ impl Common {
     }
 
     /// With what the nodes have added to the file.
-    fn canvass(&self) -> Result<(Canvass, Vec<Grant>)> {
-        let (cluster, secrets) = self.load()?;
-        let canvass = Canvass::of(&cluster)?;
-        let unlisted = match canvass.newest.tokens.is_empty() {
-            true => secrets.founding_grants().context(
-                "the cluster file lists no tokens yet, so this takes the three that the nodes have",
-            )?,
-            false => Vec::new(),
-        };
-        Ok((canvass, unlisted))
+    fn canvass(&self) -> Result<Canvass> {
+        Canvass::of(&self.load()?.0)
+    }
+}
+
+/// The tokens that nodes accept, if the file lists none. Its first change of tokens must list them.
+fn unlisted(cluster: &ClusterFile) -> Result<Vec<Grant>> {
+    match cluster.secrets().filter(|_| cluster.tokens.is_empty()) {
+        Some(secrets) => secrets.founding_grants().context(
+            "the cluster file lists no tokens yet, so this takes the three that the nodes have",
+        ),
+        None => Ok(Vec::new()),
     }
 }
 
 /// Returns the new epoch.
 pub fn publish(canvass: Canvass, change: &Change) -> Result<u32> {
-    let (cluster, missed) = canvass.catch_up()?.publish(change)?;
+    Ok(publish_for(canvass, |_| Ok(change.clone()))?.epoch)
+}
+
+fn publish_for(
+    canvass: Canvass,
+    change_of: impl FnMut(&ClusterFile) -> Result<Change>,
+) -> Result<ClusterFile> {
+    let before = canvass.newest.epoch;
+    let (cluster, missed) = canvass.catch_up()?.publish_for(change_of, Quorum::Majority)?;
+    for it in cluster.tokens.iter().filter(|it| (before + 1..cluster.epoch).contains(&it.epoch)) {
+        eprintln!("Epoch {} has added the {} token `{}`.", it.epoch, it.role, it.name);
+    }
     eprintln!("Wrote epoch {} of {}.", cluster.epoch, cluster.path.display());
     if !missed.is_empty() {
         eprintln!("{} did not confirm it, and will fetch it from a peer.", missed.join(", "));
     }
-    Ok(cluster.epoch)
+    Ok(cluster)
 }
 
 pub fn run(Args { command, common }: Args) -> Result<()> {
@@ -162,14 +175,20 @@ fn add(
     AddArgs { name, role, expires, debits, privileged, out }: AddArgs,
     common: Common,
 ) -> Result<()> {
-    let (canvass, mut tokens) = common.canvass()?;
-    let token = new_token(canvass.newest.epoch + 1);
-    tokens.push(Grant { expires, debits, privileged, ..Grant::new(&name, role, &token) });
-    // Clients may be following the file, so it changes only once the nodes know the token.
-    let draft = out.as_deref().map(|path| token.draft_for(path)).transpose()?;
-    let epoch = publish(canvass, &Change { tokens, ..Change::default() }).with_context(|| {
+    let mut made = None;
+    // A token names the epoch that adds it, so each epoch that is tried has its own.
+    let change_of = |base: &ClusterFile| {
+        let (token, mut tokens) = (new_token(base.epoch + 1), unlisted(base)?);
+        let debits = debits.clone();
+        tokens.push(Grant { expires, debits, privileged, ..Grant::new(&name, role, &token) });
+        // Clients may be following the file, so it changes only once the nodes know the token.
+        made = Some((out.as_deref().map(|path| token.draft_for(path)).transpose()?, token));
+        Ok(Change { tokens, ..Change::default() })
+    };
+    let published = publish_for(common.canvass()?, change_of).with_context(|| {
         format!("no secret was given out; if `token list` comes to show `{name}`, revoke it")
-    })?;
+    });
+    let (epoch, (draft, token)) = (published?.epoch, made.expect("its change was published"));
     draft.map(|persist| persist()).transpose()?;
     let secret = out.is_none().then(|| token.expose());
     let result = json!({ "name": name, "role": role, "epoch": epoch, "token": secret });
@@ -180,13 +199,14 @@ fn add(
 }
 
 fn revoke(RevokeArgs { names }: RevokeArgs, common: Common) -> Result<()> {
-    let (canvass, tokens) = common.canvass()?;
-    let (mut epoch, revoked) = (canvass.newest.epoch, canvass.newest.revoked_tokens());
+    let canvass = common.canvass()?;
+    let (tokens, revoked) = (unlisted(&canvass.newest)?, canvass.newest.revoked_tokens());
     let news = names.iter().filter(|name| !revoked.contains(name.as_str()));
     let revoke = news.map(|name| Revocation::of_token(name)).collect();
     let change = Change { tokens, revoke, ..Change::default() };
-    if change.revoke.is_empty() {
+    let cluster = if change.revoke.is_empty() {
         canvass.spread()?;
+        canvass.newest
     } else {
         let next = canvass.newest.with(&change)?;
         let revoked = next.revoked_tokens();
@@ -196,17 +216,20 @@ fn revoke(RevokeArgs { names }: RevokeArgs, common: Common) -> Result<()> {
             left.any(|it| it.role == Role::Operator),
             Usage("every other operator's token has expired; add another first".into())
         );
-        epoch = publish(canvass, &change)?;
-        let (_, secrets) = common.load()?;
-        let mut gone = next.tokens.iter().filter(|it| names.contains(&it.name));
-        gone.try_for_each(|grant| secrets.discard(grant))?;
-    }
+        publish_for(canvass, |_| Ok(change.clone()))?
+    };
+    hand_to_most(&cluster)
+        .context("the revocation is not yet safe: start or mend the nodes, and repeat this")?;
+    let (epoch, (_, secrets)) = (cluster.epoch, common.load()?);
+    let mut gone = cluster.tokens.iter().filter(|it| names.contains(&it.name));
+    gone.try_for_each(|grant| secrets.discard(grant))?;
     let result = json!({ "revoked": names, "epoch": epoch });
     common.output().print(&result, |_| format!("Revoked {}.", names.join(", ")))
 }
 
 fn list(args: Common) -> Result<()> {
-    let (canvass, unlisted) = args.canvass()?;
+    let canvass = args.canvass()?;
+    let unlisted = unlisted(&canvass.newest)?;
     let (cluster, revoked) = (&canvass.newest, canvass.newest.revoked_tokens());
     if !cluster.active_nodes().any(|(node, _)| canvass.has_answered(node)) {
         eprintln!("No node answered, so this goes by your copy of the cluster file alone.");

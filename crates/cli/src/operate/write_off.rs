@@ -198,7 +198,7 @@ fn is_for_clocks(survey: &Survey, lost: &[NodeId]) -> bool {
 fn tell_the_clocks(surveyor: &Surveyor, survey: &Survey, lost: &[NodeId]) {
     let tell = async |(node, era)| {
         let (write_off, epoch) = (lost.iter().map(|&it| it.into()).collect(), survey.cluster.epoch);
-        let request = ReleaseRequest { replicas: vec![], write_off, epoch, era };
+        let request = ReleaseRequest { write_off, epoch, era, ..Default::default() };
         if let Err(error) = surveyor.client().release(node, request).await {
             eprintln!("The clock of {} was not told: {error}", survey.name(node));
         }

@@ -41,7 +41,7 @@ fn of_two_operators_on_two_sides_of_a_partition_only_one_adds_nodes() {
 }
 
 /// As by a command that was killed just then.
-fn have_accepted(file: &ClusterFile, change: &Change, nodes: [u32; 2]) -> Change {
+pub fn have_accepted(file: &ClusterFile, change: &Change, nodes: [u32; 2]) -> Change {
     let (courier, change) =
         (Courier::new(file, Role::Operator, PATIENCE).unwrap(), change.tagged());
     for node in nodes {

@@ -21,6 +21,7 @@ mod exchange;
 mod far_ahead;
 mod faults;
 mod feed;
+mod forged_files;
 mod full_disk;
 mod half_applied;
 mod harness;

@@ -74,7 +74,7 @@ fn freeze(cluster: &Cluster, command: u64) -> WriteOffRequest {
     let replicas = cluster.surveyor().survey().nodes.swap_remove(0).unwrap().groups;
     let freezes =
         replicas.iter().map(|it| Freeze { group: it.group, generation: 1, view: it.view() });
-    WriteOffRequest { command, freezes: freezes.collect(), installs: vec![] }
+    WriteOffRequest { command, freezes: freezes.collect(), ..Default::default() }
 }
 
 fn await_freeze(cluster: &Cluster, command: u64) {

@@ -258,6 +258,8 @@ impl Client {
         node: NodeId,
         request: pb::ReleaseRequest,
     ) -> Result<Vec<u32>, Error> {
+        let countersignature = self.0.dialer.countersignature();
+        let request = pb::ReleaseRequest { countersignature, ..request };
         let reply = self.call_once(node, Effect::Writes, |mut to| async move {
             to.admin.release(request).await
         });
@@ -266,6 +268,8 @@ impl Client {
 
     /// Gives `node` the orders of one step of a write-off.
     pub async fn write_off(&self, node: NodeId, request: pb::WriteOffRequest) -> Result<(), Error> {
+        let countersignature = self.0.dialer.countersignature();
+        let request = pb::WriteOffRequest { countersignature, ..request };
         let reply = self.call_once(node, Effect::Writes, |mut to| async move {
             to.admin.write_off(request).await
         });
@@ -274,8 +278,9 @@ impl Client {
 
     /// Lets the replica of `group` on `node` take transfers again, after one of them broke a rule.
     pub async fn resume(&self, node: NodeId, group: u32) -> Result<(), Error> {
+        let countersignature = self.0.dialer.countersignature();
         let reply = self.call_once(node, Effect::Writes, |mut to| async move {
-            to.admin.resume(pb::ResumeRequest { group }).await
+            to.admin.resume(pb::ResumeRequest { group, countersignature }).await
         });
         reply.await.map(drop)
     }

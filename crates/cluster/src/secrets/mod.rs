@@ -3,7 +3,7 @@
 //! | file | who needs it |
 //! |---|---|
 //! | `ca.pem` | nodes and clients |
-//! | `ca.key` | whoever adds nodes |
+//! | `ca.key` | whoever adds nodes, or acts while most nodes are away |
 //! | `<node>.crt`, `<node>.key` | that node |
 //! | `<role>.token` | clients of that role; nodes too, if the cluster file lists no tokens |
 //! | `ntp.key` | nodes, masters and the reference |
@@ -11,6 +11,7 @@
 //! No type here prints a secret: their `Debug` is redacted and errors name only the file.
 
 mod authority;
+mod signing;
 mod tls;
 mod tokens;
 
@@ -24,6 +25,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ClusterFile, Error, Result};
 pub use authority::Trust;
+pub use signing::{Signatory, Signature, Signer, Verifier};
 pub use tls::{API_SERVER_NAME, NodeKeys, PeerTls};
 pub use tokens::{Grant, Revocation, TokenHash, Wallets, epoch_of, hash_of, new_token};
 

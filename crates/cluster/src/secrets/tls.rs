@@ -14,7 +14,7 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig, WantsVerifier};
 
-use super::{Secret, Secrets, Trust};
+use super::{Secret, Secrets, Signer, Trust, Verifier};
 use crate::{ClusterFile, Error, Node, Result};
 
 /// A name in every node's certificate. Clients may verify it, whatever address they dialled.
@@ -37,6 +37,8 @@ pub struct NodeKeys {
     /// It asks for no certificate, or browsers would ask their users for one.
     pub http: Arc<ServerConfig>,
     pub trust: Trust,
+    pub signer: Signer,
+    pub verifier: Verifier,
 }
 
 impl NodeKeys {
@@ -68,7 +70,7 @@ fn tag_name(node: &Node) -> Option<String> {
 }
 
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but needs only a C compiler")]
-fn provider() -> Arc<CryptoProvider> {
+pub(super) fn provider() -> Arc<CryptoProvider> {
     use rustls::crypto::ring::{cipher_suite, default_provider, kx_group};
     // The cheapest with AES instructions comes first.
     let cipher_suites =
@@ -200,6 +202,8 @@ impl Secrets {
             http: serving(WebPkiClientVerifier::no_client_auth(), b"http/1.1")?,
             peer: self.peer_tls(name)?,
             trust: self.trust(name)?,
+            signer: self.node_signer(name)?,
+            verifier: self.verifier()?,
         })
     }
 
@@ -211,7 +215,7 @@ impl Secrets {
         Ok(config)
     }
 
-    fn roots(&self) -> Result<Arc<RootCertStore>> {
+    pub(super) fn roots(&self) -> Result<Arc<RootCertStore>> {
         let mut roots = RootCertStore::empty();
         for authority in self.certificates("ca.pem")? {
             roots.add(authority).map_err(|error| self.unusable("ca.pem", error))?;
@@ -232,10 +236,13 @@ impl Secrets {
         &self,
         node: &str,
     ) -> Result<(Vec<CertificateDer<'static>>, PrivateKeyDer<'static>)> {
-        let file = format!("{node}.key");
-        // The parser's own error could quote the key.
-        let key = PrivateKeyDer::from_pem_slice(self.read_private(&file)?.as_bytes())
-            .map_err(|_| self.unusable(&file, "it is not a PEM private key"))?;
+        let key = self.private_key(&format!("{node}.key"))?;
         Ok((self.certificates(&format!("{node}.crt"))?, key))
+    }
+
+    pub(super) fn private_key(&self, file: &str) -> Result<PrivateKeyDer<'static>> {
+        // The parser's own error could quote the key.
+        PrivateKeyDer::from_pem_slice(self.read_private(file)?.as_bytes())
+            .map_err(|_| self.unusable(file, "it is not a PEM private key"))
     }
 }

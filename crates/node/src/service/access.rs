@@ -51,6 +51,8 @@ pub struct Permit {
     /// The token's, or the node's.
     pub name: String,
     pub role: Role,
+    /// Of the token, if it has one.
+    pub hash: Option<TokenHash>,
     /// Sorted, and apart from each other.
     debits: Option<Vec<RangeInclusive<WalletId>>>,
     /// Its postings may pass a limit or a freeze.
@@ -67,6 +69,7 @@ impl Permit {
         Arc::new(Self {
             name,
             role,
+            hash: None,
             debits: None,
             is_privileged,
             expires: None,
@@ -80,7 +83,16 @@ impl Permit {
         let (name, role, expires) = (grant.name.clone(), grant.role, grant.expires);
         let is_privileged = grant.privileged || role == Role::Operator;
         let (end, has_ended) = (watch::Sender::new(None), false.into());
-        Arc::new(Self { name, role, debits, is_privileged, expires, end, has_ended })
+        Arc::new(Self {
+            name,
+            role,
+            hash: grant.hash(),
+            debits,
+            is_privileged,
+            expires,
+            end,
+            has_ended,
+        })
     }
 
     pub fn check_live(&self) -> Result<(), Denial> {

@@ -17,7 +17,7 @@ use tracing::Instrument;
 
 use super::access::{caller, require};
 use super::answering::Answering;
-use crate::Node;
+use crate::{Node, spread};
 
 /// The lock is for [`Admin::in_turn`].
 pub struct Admin(pub Arc<Node>, pub Arc<tokio::sync::Mutex<()>>, pub Answering);
@@ -27,6 +27,28 @@ const RULING_POLL: Duration = Duration::from_millis(20);
 const RULING_WAIT: Duration = Duration::from_secs(4);
 
 impl Admin {
+    /// For a command that can give up data. A node that has been away may not know that the token is revoked.
+    async fn require_operator<T>(
+        &self,
+        call: &Request<T>,
+        countersignature: &[u8],
+    ) -> Result<(), Status> {
+        require(call, Role::Operator)?;
+        let cluster = self.0.cluster.load_full();
+        if let Some((keys, token)) = self.0.keys().zip(caller(call).permit.hash)
+            && cluster.wants_proof()
+            && !keys.verifier.is_countersigned(&cluster.id, &token, countersignature)
+            && !spread::has_the_newest_file(&self.0).await
+        {
+            return Err(Status::permission_denied(
+                "too few nodes confirm that this node has the newest cluster file, so it cannot tell \
+                 whether the token has been revoked. Start them, or run the command with the cluster's \
+                 `ca.key` in your folder of secrets",
+            ));
+        }
+        require(call, Role::Operator)
+    }
+
     fn check_has_the_newest_file(&self) -> Result<(), Status> {
         if let Some(epoch) = self.0.transport.file_versions.lacking() {
             return Err(Status::permission_denied(format!(
@@ -97,9 +119,9 @@ impl pb::admin_server::Admin for Admin {
         &self,
         call: Request<pb::ReleaseRequest>,
     ) -> Result<Response<pb::ReleaseReply>, Status> {
-        require(&call, Role::Operator)?;
+        self.require_operator(&call, &call.get_ref().countersignature).await?;
         self.check_has_the_newest_file()?;
-        let pb::ReleaseRequest { replicas, write_off, epoch, era: mark_id } = call.into_inner();
+        let pb::ReleaseRequest { replicas, write_off, epoch, era: mark_id, .. } = call.into_inner();
         let lost = match self.nodes(&write_off) {
             Ok(lost) => lost,
             // The caller's file may have nodes that ours lacks, and then we write nothing off.
@@ -174,10 +196,10 @@ impl pb::admin_server::Admin for Admin {
         &self,
         call: Request<pb::WriteOffRequest>,
     ) -> Result<Response<pb::WriteOffReply>, Status> {
-        require(&call, Role::Operator)?;
+        self.require_operator(&call, &call.get_ref().countersignature).await?;
         self.check_has_the_newest_file()?;
         self.check_has_not_moved(false)?;
-        let pb::WriteOffRequest { command, freezes, installs } = call.into_inner();
+        let pb::WriteOffRequest { command, freezes, installs, .. } = call.into_inner();
         let mut orders = BTreeMap::new();
         for pb::write_off_request::Freeze { group, generation, view } in freezes {
             if generation > GENERATION_MAX {
@@ -207,7 +229,7 @@ impl pb::admin_server::Admin for Admin {
         &self,
         call: Request<pb::ResumeRequest>,
     ) -> Result<Response<pb::ResumeReply>, Status> {
-        require(&call, Role::Operator)?;
+        self.require_operator(&call, &call.get_ref().countersignature).await?;
         let group = call.get_ref().group;
         if group >= self.0.cluster.load().groups {
             return Err(Status::invalid_argument(format!("the cluster has no group {group}")));
@@ -238,8 +260,8 @@ impl pb::admin_server::Admin for Admin {
     ) -> Result<Response<pb::OfferClusterFileReply>, Status> {
         require(&call, Role::Operator)?;
         let (node, text) = (self.0.clone(), call.into_inner().text);
-        let conflict = match self.in_turn(async move { node.adopt(text).await }).await {
-            Ok(()) => None,
+        let conflict = match self.in_turn(async move { node.adopt(text, None).await }).await {
+            Ok(_) => None,
             Err(parted @ Error::Parted { .. }) => Some(parted.to_string()),
             Err(error) => return Err(Status::failed_precondition(error.to_string())),
         };
@@ -251,6 +273,7 @@ impl pb::admin_server::Admin for Admin {
         call: Request<pb::VoteOnChangeRequest>,
     ) -> Result<Response<pb::VoteOnChangeReply>, Status> {
         require(&call, Role::Operator)?;
+        let permit = caller(&call).permit;
         let pb::VoteOnChangeRequest { node, base, ballot, change } = call.into_inner();
         if node != u32::from(self.0.id) {
             return Err(Status::failed_precondition("another node has its address"));
@@ -259,18 +282,26 @@ impl pb::admin_server::Admin for Admin {
         let vote = async move {
             // A long text would hold up this thread's transfers.
             let parse = spawn_blocking(move || change.as_deref().map(Change::parse).transpose());
-            let change = parse.await.expect("a panic ends the process")?;
+            let change =
+                parse.await.expect("a panic ends the process").map_err(Status::invalid_argument)?;
             if let Some(change) = &change {
                 tracing::info!(
                     change = format!("{:.500}", change.describe()),
                     "asked to accept a change"
                 );
             }
-            Ok::<_, String>(node.vote(base, ballot, change).await)
+            let base = match node.adopt(base, None).await {
+                Ok(base) => base,
+                Err(error) => return Ok(Err(error)),
+            };
+            // The base may have brought the token's revocation.
+            permit.check_live()?;
+            Ok::<_, Status>(node.vote(base, ballot, change).await)
         };
         let mut reply = pb::VoteOnChangeReply::default();
-        match self.in_turn(vote.in_current_span()).await.map_err(Status::invalid_argument)? {
-            Ok(Some(Vote { promised, accepted, change })) => {
+        match self.in_turn(vote.in_current_span()).await? {
+            Ok(Some(Vote { promised, accepted, change, signature })) => {
+                reply.signature = signature.map(|it| it.to_string()).unwrap_or_default();
                 let change = change.as_ref().map(Change::to_text).transpose();
                 reply.change = change.map_err(Status::internal)?;
                 (reply.promised, reply.accepted) = (promised, accepted);
