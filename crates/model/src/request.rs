@@ -419,7 +419,7 @@ pub enum Invalid {
     Period { start: Timestamp },
     #[error("timestamp {timestamp} is before 1973; give nanoseconds since 1970, not a larger unit")]
     AncientTimestamp { timestamp: Timestamp },
-    #[error("this token may not debit wallet {wallet}")]
+    #[error("this token may not debit wallet {wallet}, or may not name it as owner")]
     DebitDenied { wallet: WalletId },
     #[error("the legs in {currency} sum to {sum}, not to zero")]
     UnbalancedCurrency { currency: Currency, sum: i128 },

@@ -57,6 +57,9 @@ pub struct AddArgs {
     /// For a payer: the only wallets that it may debit, such as 7,1000-1999. [default: any]
     #[arg(long, value_name = "WALLETS", value_delimiter = ',')]
     debits: Option<Vec<Wallets>>,
+    /// With --debits: more wallets that it may name as owner, and whose ids it can so use up.
+    #[arg(long, value_name = "WALLETS", value_delimiter = ',', requires = "debits")]
+    owners: Vec<Wallets>,
     /// For a payer: it may send `transfer --privileged`, which passes limits and freezes.
     #[arg(long)]
     privileged: bool,
@@ -79,6 +82,7 @@ struct Listed {
     state: &'static str,
     expires: Option<String>,
     debits: Option<Vec<Wallets>>,
+    owners: Vec<Wallets>,
     privileged: bool,
 }
 
@@ -172,15 +176,21 @@ pub fn run(Args { command, common }: Args) -> Result<()> {
 }
 
 fn add(
-    AddArgs { name, role, expires, debits, privileged, out }: AddArgs,
+    AddArgs { name, role, expires, debits, owners, privileged, out }: AddArgs,
     common: Common,
 ) -> Result<()> {
     let mut made = None;
     // A token names the epoch that adds it, so each epoch that is tried has its own.
     let change_of = |base: &ClusterFile| {
         let (token, mut tokens) = (new_token(base.epoch + 1), unlisted(base)?);
-        let debits = debits.clone();
-        tokens.push(Grant { expires, debits, privileged, ..Grant::new(&name, role, &token) });
+        let (debits, owners) = (debits.clone(), owners.clone());
+        tokens.push(Grant {
+            expires,
+            debits,
+            owners,
+            privileged,
+            ..Grant::new(&name, role, &token)
+        });
         // Clients may be following the file, so it changes only once the nodes know the token.
         made = Some((out.as_deref().map(|path| token.draft_for(path)).transpose()?, token));
         Ok(Change { tokens, ..Change::default() })
@@ -244,12 +254,15 @@ fn list(args: Common) -> Result<()> {
         },
         expires: expires_at(grant).map(|it| humantime::format_rfc3339_seconds(it).to_string()),
         debits: grant.debits.clone(),
+        owners: grant.owners.clone(),
         privileged: grant.privileged,
     };
     let tokens = Vec::from_iter(cluster.tokens.iter().chain(&unlisted).map(listed));
     let row = |it: &Listed| {
+        let list = |it: &[Wallets]| Vec::from_iter(it.iter().map(Wallets::to_string)).join(",");
         let debits = match &it.debits {
-            Some(ranges) => Vec::from_iter(ranges.iter().map(Wallets::to_string)).join(","),
+            Some(ranges) if it.owners.is_empty() => list(ranges),
+            Some(ranges) => format!("{}, owners {}", list(ranges), list(&it.owners)),
             None if it.role.includes(Role::Payer) => "any".into(),
             None => "none".into(),
         };

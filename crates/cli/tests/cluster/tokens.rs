@@ -97,6 +97,37 @@ fn a_limited_token_debits_only_its_own_wallets_in_calls_and_in_streams() {
 }
 
 #[test]
+fn a_limited_token_uses_only_the_ids_of_wallets_that_it_debits_or_was_granted() {
+    let cluster = Cluster::start();
+    cluster.open(6, 100);
+    let small = add(&cluster, "small --role payer --debits 5");
+    let checkout = add(&cluster, "checkout --role payer --debits 1 --owners 2");
+    run_with(&cluster, &small, "hold --id 1 --expires 1h 5:-9 2:9").succeeds();
+    cluster.run("transfer --id 1 2:-1 5:1").succeeds();
+    for line in [
+        "transfer --owner 2 --id 7 5:-1 2:1",
+        "transfer --owner 2 --id 7 5:-999 2:999",
+        "hold --owner 2 --id 7 --expires 1h 5:-1 2:1",
+        "capture --owner 2 --id 7 --hold 5:1 5:-1 2:1",
+        "transfer --id 7 --refunds 2:1 5:-1 2:1",
+    ] {
+        run_with(&cluster, &small, line).fails(1, "wallet 2, or may not name it as owner");
+    }
+    let legs = [(5, -1), (2, 1)].map(|(wallet, change)| Leg { wallet, change });
+    let order = Transfer::new(7, Some(2), legs.into_iter().collect(), None, "".into()).unwrap();
+    let replies = block_on(async { Stream::open(&cluster, &small).await.send(&[order]).await });
+    assert_eq!(replies.unwrap(), [Reply::Failed(Invalid::DebitDenied { wallet: 2 }.into())]);
+
+    run_with(&cluster, &checkout, "transfer --owner 2 --id 7 1:-30 2:30").succeeds();
+    run_with(&cluster, &small, "transfer --owner 5 --id 7 --refunds 2:1 5:-1 2:1").succeeds();
+    run_with(&cluster, &checkout, "hold --owner 2 --id 8 --expires 1h 1:-5 2:5").succeeds();
+    for line in ["transfer --id 9 2:-1 1:1", "capture --id 9 --hold 2:8"] {
+        run_with(&cluster, &checkout, line).fails(1, "may not debit wallet 2");
+    }
+    assert_eq!(cluster.balances(&[1, 2, 5]), [70, 130, 100]);
+}
+
+#[test]
 fn a_revocation_ends_open_streams_and_every_transfer_that_took_effect_is_answered() {
     let cluster = Cluster::start();
     cluster.open(2, 1_000_000);

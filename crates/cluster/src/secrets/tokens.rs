@@ -6,7 +6,7 @@ use std::fmt;
 use std::ops::RangeInclusive;
 use std::str::FromStr;
 
-use meridian_model::{NodeId, WalletId};
+use meridian_model::{Format, NodeId, WalletId};
 use ring::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +17,8 @@ use crate::{Change, ClusterFile};
 const PREFIX: &str = "mrd_";
 const NAME_BYTES_MAX: usize = 64;
 const RANGES_MAX: usize = 1_000;
+/// Earlier releases cannot read `owners`, so until then a token may name any.
+const OWNERS_FROM: Format = 27;
 
 /// What one token may do.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -34,6 +36,9 @@ pub struct Grant {
     pub expires: Option<u32>,
     /// The only wallets that it may debit. Without a list it may debit any.
     pub debits: Option<Vec<Wallets>>,
+    /// The wallets whose ids it may use, beside those that it may debit.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub owners: Vec<Wallets>,
     /// A payer's that may post past a limit or a freeze.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub privileged: bool,
@@ -118,6 +123,7 @@ impl Grant {
             sha256,
             expires: None,
             debits: None,
+            owners: Vec::new(),
             privileged: false,
         }
     }
@@ -128,11 +134,12 @@ impl Grant {
 
     /// All of it, for the digest of the file's history.
     fn identity(&self) -> String {
-        let Self { epoch, name, role, sha256, expires, debits, privileged } = self;
+        let Self { epoch, name, role, sha256, expires, debits, owners, privileged } = self;
         let expires = expires.map_or(String::new(), |it| it.to_string());
         let debits = Vec::from_iter(debits.iter().flatten().map(Wallets::to_string)).join(",");
         let privileged = if *privileged { " privileged" } else { "" };
-        format!("token {epoch} {name} {role} {sha256} {expires} {debits}{privileged}\n")
+        let owners: String = owners.iter().map(|it| format!(" owner {it}")).collect();
+        format!("token {epoch} {name} {role} {sha256} {expires} {debits}{privileged}{owners}\n")
     }
 
     fn check(&self, epoch: u32) -> Result<(), String> {
@@ -155,6 +162,12 @@ impl Grant {
             () if ranges.is_some_and(|it| !(1..=RANGES_MAX).contains(&it)) => {
                 format!("must list 1 to {RANGES_MAX} ranges of wallets to debit")
             }
+            () if ranges.is_none() && !self.owners.is_empty() => {
+                "lists owners, but may debit any wallet, and so may name any".into()
+            }
+            () if self.owners.len() > RANGES_MAX => {
+                format!("must list at most {RANGES_MAX} ranges of owners")
+            }
             () => return Ok(()),
         };
         Err(format!("the token `{}` {problem}", self.name))
@@ -174,6 +187,11 @@ impl Revocation {
 impl ClusterFile {
     pub fn revoked_tokens(&self) -> BTreeSet<&str> {
         self.revocations.iter().filter_map(|it| it.token.as_deref()).collect()
+    }
+
+    /// Whether a token with a list of debits is kept to the owners that it may debit or was granted.
+    pub fn limits_owners(&self) -> bool {
+        self.format() >= OWNERS_FROM
     }
 
     /// A write-off that has since made the node a survivor has need of it again.
@@ -205,6 +223,11 @@ impl ClusterFile {
         let (mut names, mut hashes) = (BTreeSet::new(), BTreeSet::new());
         for grant @ Grant { name, .. } in &self.tokens {
             grant.check(self.epoch)?;
+            if !grant.owners.is_empty() && !self.limits_owners() {
+                return Err(format!(
+                    "the token `{name}` lists owners, which takes `meridian upgrade finalize` first"
+                ));
+            }
             if !names.insert(name) {
                 return Err(format!(
                     "there has already been a token `{name}`; choose another name"

@@ -6,20 +6,20 @@
 //!
 //! A permit *ends* when its token is revoked or expires. Calls that are under way watch for that.
 
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use arc_swap::ArcSwap;
 use meridian_api::status_of;
-use meridian_cluster::{ClusterFile, Grant, Role, TokenHash, epoch_of, hash_of};
-use meridian_model::{Identity, Invalid, Kind, Refusal, Request, Transfer, WalletId};
+use meridian_cluster::{ClusterFile, Grant, Role, TokenHash, Wallets, epoch_of, hash_of};
+use meridian_model::{Identity, Invalid, Kind, Refusal, Request, Transfer};
 use rustc_hash::FxHashMap;
 use tokio::sync::watch;
 use tonic::Status;
 
 use super::meters::Caller;
+use super::scope::{Scope, WalletSet};
 
 /// Why a call has no permit, or has one no longer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -53,8 +53,7 @@ pub struct Permit {
     pub role: Role,
     /// Of the token, if it has one.
     pub hash: Option<TokenHash>,
-    /// Sorted, and apart from each other.
-    debits: Option<Vec<RangeInclusive<WalletId>>>,
+    scope: Option<Scope>,
     /// Its postings may pass a limit or a freeze.
     is_privileged: bool,
     expires: Option<u32>,
@@ -70,7 +69,7 @@ impl Permit {
             name,
             role,
             hash: None,
-            debits: None,
+            scope: None,
             is_privileged,
             expires: None,
             end,
@@ -79,19 +78,20 @@ impl Permit {
     }
 
     fn of(grant: &Grant) -> Arc<Self> {
-        let debits = grant.debits.as_ref().map(|it| merged(it.iter().map(|it| it.0.clone())));
-        let (name, role, expires) = (grant.name.clone(), grant.role, grant.expires);
-        let is_privileged = grant.privileged || role == Role::Operator;
-        let (end, has_ended) = (watch::Sender::new(None), false.into());
+        let scope = |debits: &Vec<Wallets>| Scope {
+            debits: WalletSet::of(debits),
+            owners: WalletSet::of(debits.iter().chain(&grant.owners)),
+            limits_owners: true.into(),
+        };
         Arc::new(Self {
-            name,
-            role,
+            name: grant.name.clone(),
+            role: grant.role,
             hash: grant.hash(),
-            debits,
-            is_privileged,
-            expires,
-            end,
-            has_ended,
+            scope: grant.debits.as_ref().map(scope),
+            is_privileged: grant.privileged || grant.role == Role::Operator,
+            expires: grant.expires,
+            end: watch::Sender::new(None),
+            has_ended: false.into(),
         })
     }
 
@@ -150,7 +150,7 @@ impl Permit {
         if !is_permitted {
             return Err(Invalid::NotPermitted);
         }
-        self.check_debits(transfer)?;
+        self.scope.as_ref().map_or(Ok(()), |scope| scope.check(transfer))?;
         if transfer.overrides_terms() {
             self.log_override(transfer);
         }
@@ -173,30 +173,6 @@ impl Permit {
             _ => tracing::info!(token, owner, id, "asked for a privileged posting"),
         }
     }
-
-    #[inline]
-    fn check_debits(&self, transfer: &Transfer) -> Result<(), Invalid> {
-        let Some(ranges) = &self.debits else { return Ok(()) };
-        let may_debit = |wallet| {
-            let at = ranges.partition_point(|range| *range.end() < wallet);
-            ranges.get(at).is_some_and(|range| range.contains(&wallet))
-        };
-        let denied = transfer.authorising_wallets().find(|&wallet| !may_debit(wallet));
-        denied.map_or(Ok(()), |wallet| Err(Invalid::DebitDenied { wallet }))
-    }
-}
-
-fn merged(ranges: impl Iterator<Item = RangeInclusive<WalletId>>) -> Vec<RangeInclusive<WalletId>> {
-    let mut ranges = Vec::from_iter(ranges);
-    ranges.sort_by_key(|range| *range.start());
-    ranges.dedup_by(|next, last| {
-        let overlap = next.start() <= last.end();
-        if overlap {
-            *last = *last.start()..=*last.end().max(next.end());
-        }
-        overlap
-    });
-    ranges
 }
 
 #[derive(Default)]
@@ -219,7 +195,7 @@ impl Access {
         let keyless = secrets.is_none().then(|| Permit::unlimited("anyone".into(), Role::Operator));
         let access = Self { keyless, table: ArcSwap::default(), refused: 0.into() };
         if let Some(secrets) = secrets.filter(|_| cluster.tokens.is_empty()) {
-            access.set(cluster.epoch, &secrets.founding_grants()?, |_| false);
+            access.set(cluster, &secrets.founding_grants()?);
         }
         access.follow(cluster);
         Ok(access)
@@ -231,8 +207,7 @@ impl Access {
             let permits = self.table.load().permits.clone();
             return self.table.store(Arc::new(Table { epoch: cluster.epoch, permits }));
         }
-        let revoked = cluster.revoked_tokens();
-        self.set(cluster.epoch, &cluster.tokens, |name| revoked.contains(name));
+        self.set(cluster, &cluster.tokens);
     }
 
     /// Ends the tokens that a file revokes, before it can be followed.
@@ -242,12 +217,16 @@ impl Access {
         ended.for_each(|permit| permit.set_end(Some(Denial::Revoked)));
     }
 
-    fn set(&self, epoch: u32, grants: &[Grant], is_revoked: impl Fn(&str) -> bool) {
+    fn set(&self, cluster: &ClusterFile, grants: &[Grant]) {
+        let (epoch, revoked) = (cluster.epoch, cluster.revoked_tokens());
         let (old, mut permits) = (self.table.load_full(), FxHashMap::default());
         for (hash, grant) in grants.iter().filter_map(|it| Some((it.hash()?, it))) {
             let kept = old.permits.get(&hash).filter(|it| it.name == grant.name).cloned();
             let permit = kept.unwrap_or_else(|| Permit::of(grant));
-            if is_revoked(&grant.name) {
+            if let Some(scope) = &permit.scope {
+                scope.limits_owners.store(cluster.limits_owners(), Relaxed);
+            }
+            if revoked.contains(&*grant.name) {
                 permit.set_end(Some(Denial::Revoked));
             }
             permits.insert(hash, permit);
@@ -310,7 +289,7 @@ pub fn require<T>(request: &tonic::Request<T>, needed: Role) -> Result<(), Statu
 
 #[cfg(test)]
 mod tests {
-    use meridian_cluster::{Change, LocalLayout, Revocation, Wallets, new_token};
+    use meridian_cluster::{Change, LocalLayout, Revocation, Upgrade, new_token};
     use meridian_model::{Leg, Transfer};
 
     use super::*;
@@ -338,6 +317,26 @@ mod tests {
         let revoke = vec![Revocation::of_token("shop")];
         access.follow(&added.with(&Change { revoke, ..Change::default() }).unwrap());
         assert_eq!([at(0), at(100)], [Some(Denial::Revoked); 2]);
+    }
+
+    #[test]
+    fn an_open_stream_of_a_limited_token_names_any_owner_until_the_upgrade_is_final() {
+        let ((_folder, mut old), token) = (founded(), new_token(1));
+        old.formats[0].format = 26;
+        let wallet = |it| vec![Wallets(it..=it)];
+        let grant = Grant { debits: Some(wallet(5)), ..Grant::new("app", Role::Payer, &token) };
+        let adding = |grant| old.with(&Change { tokens: vec![grant], ..Change::default() });
+        assert!(adding(Grant { owners: wallet(2), ..grant.clone() }).is_err());
+        let added = adding(grant).unwrap();
+        let access = Access::new(&added).unwrap();
+        let permit = access.permit_for(Some(token.expose().as_bytes())).unwrap();
+        let legs = [(5, -1), (2, 1)].map(|(wallet, change)| Leg { wallet, change });
+        let order = Transfer::new(1, Some(2), legs.into_iter().collect(), None, "".into());
+        let order = Request::Transfer(order.unwrap());
+        assert_eq!(permit.check_request(&order), Ok(()));
+        let formats = vec![Upgrade::to_this_release()];
+        access.follow(&added.with(&Change { formats, ..Change::default() }).unwrap());
+        assert_eq!(permit.check_request(&order), Err(Invalid::DebitDenied { wallet: 2 }));
     }
 
     #[test]

@@ -23,6 +23,7 @@ mod methods;
 mod open;
 mod pile;
 mod readers;
+mod scope;
 mod session;
 mod statement;
 mod totals;
