@@ -154,15 +154,21 @@ impl Store {
             format(&folder, label, Vec::new())?;
         }
         folder.check_label(label)?;
-        Self::recover(&folder, options).map_err(|error| folder.failed(error))
+        Self::recover(&folder, label, options).map_err(|error| folder.failed(error))
     }
 
     /// Takes on the label's format. Once this returns, a release that lacks it refuses the folder.
     pub fn relabel(&self, label: &Label) -> Result<(), OpenError> {
-        self.0.folder.check_label(label)
+        self.0.folder.check_label(label)?;
+        self.0.services.runs.raise_format(label.format);
+        Ok(())
     }
 
-    fn recover(folder: &Arc<Folder>, options: Options) -> io::Result<(Store, Vec<Stored<Book>>)> {
+    fn recover(
+        folder: &Arc<Folder>,
+        label: &Label,
+        options: Options,
+    ) -> io::Result<(Store, Vec<Stored<Book>>)> {
         let host = &folder.host;
         let (counters, closing) = (Arc::<Counters>::default(), Arc::new(Closing::on(&**host)));
         folder.sync_names()?;
@@ -190,6 +196,7 @@ impl Store {
             closing.clone(),
         )?;
         let reserve = Reserve::new(options.log_bytes, log.file_bytes());
+        runs.raise_format(label.format);
         runs.keep_free(reserve.floor_bytes);
         let services = Arc::new(Services {
             host: host.clone(),

@@ -6,12 +6,12 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridian_model::GroupId;
 use meridian_model::limits::run_descriptors;
+use meridian_model::{FORMAT_MIN, Format, GroupId};
 use parking_lot::Mutex;
 
 use super::sieve::Sieves;
@@ -44,6 +44,7 @@ type Unwanted = Arc<Mutex<Vec<PathBuf>>>;
 pub struct RunFolder {
     pub host: Arc<dyn Host>,
     path: PathBuf,
+    format: AtomicU32,
     next_number: AtomicU64,
     kept_free: AtomicU64,
     unclaimed: Mutex<BTreeSet<(GroupId, u64)>>,
@@ -93,6 +94,7 @@ impl RunFolder {
         Ok(Arc::new(Self {
             host: host.clone(),
             path,
+            format: FORMAT_MIN.into(),
             next_number,
             kept_free: AtomicU64::new(0),
             unclaimed,
@@ -149,6 +151,16 @@ impl RunFolder {
         self.unclaimed.lock().retain(|it| it.0 != group);
         let files = run_files(&*self.host, &self.path)?.into_iter().filter(|it| it.0 == group);
         Ok(files.map(|(_, number, _)| self.name(group, number, true)).collect())
+    }
+
+    /// The format in which new runs are written.
+    pub fn format(&self) -> Format {
+        self.format.load(SeqCst)
+    }
+
+    /// Only once the folder's label has it.
+    pub fn raise_format(&self, format: Format) {
+        self.format.fetch_max(format, SeqCst);
     }
 
     pub fn keep_free(&self, bytes: u64) {
@@ -276,6 +288,10 @@ impl RunFile {
         if self.descriptor.take().is_some() {
             DESCRIPTORS.fetch_sub(1, SeqCst);
         }
+    }
+
+    pub fn is_archived(&self) -> bool {
+        self.object.is_some()
     }
 
     pub fn source(&self, patience: Patience) -> Source<'_> {
@@ -413,6 +429,10 @@ impl FileWriter {
     /// without stopping the node.
     pub fn optional(self) -> Self {
         Self { is_optional: true, ..self }
+    }
+
+    pub fn seed(&self) -> u64 {
+        self.sums.seed
     }
 
     pub fn number(&self) -> u64 {

@@ -3,10 +3,14 @@
 //! A damaged filter could pay a transfer twice, so each line has its own check word, tested
 //! whenever the line is read. Lines are in the order of hashes, so a filter of any size is built as
 //! a stream. What is kept of it in memory is a sieve (`sieve.rs`).
+//!
+//! Each book hashes with its own key, so another book's filter of the same history is wrong for this one.
+//! A line is *bound* if its check word covers that key, as from format 27. An unbound line is never
+//! believed by itself: the run's table of identities, for which the manifest vouches, must bear it out.
 
 use std::io;
 
-use meridian_model::scatter;
+use meridian_model::{Format, scatter};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::file::{FileWriter, RunFile, Source};
@@ -18,6 +22,8 @@ const IDENTITIES_PER_LINE: u64 = 24;
 const LINE_BYTES: u64 = 64;
 /// A filter is built so many lines at a time.
 const WINDOW_LINES: u64 = 1_024;
+
+const FIRST_BOUND_FORMAT: Format = 27;
 
 pub const LINE_WORDS: usize = 8;
 
@@ -47,21 +53,38 @@ pub fn passes(hash: u64, words: &[u64]) -> bool {
     absent.fold(0, |any, bit| any | bit) == 0
 }
 
-/// It also fails for a sound line of another place, or of another history's filter.
+/// What the check words of a filter cover, besides each line and its place.
+#[derive(Clone, Copy)]
+pub struct Origin {
+    /// The digest of the runs that its identities are from.
+    pub history: u64,
+    /// That of their book's hasher.
+    pub seed: u64,
+}
+
+impl Origin {
+    pub fn bound_salt(self) -> u64 {
+        self.history ^ self.seed
+    }
+
+    pub fn salt_in(self, format: Format) -> u64 {
+        if format >= FIRST_BOUND_FORMAT { self.bound_salt() } else { self.history }
+    }
+}
+
 #[inline]
-fn check_word(line: &Line, number: u64, history: u64) -> u64 {
+fn check_word(line: &Line, number: u64, salt: u64) -> u64 {
     let mut words = [0; LINE_WORDS + 1];
     words[..7].copy_from_slice(&line[..7]);
-    words[7..].copy_from_slice(&[number.to_le(), history.to_le()]);
+    words[7..].copy_from_slice(&[number.to_le(), salt.to_le()]);
     xxh3_64(bytemuck::cast_slice(&words))
 }
 
 /// Appends the filter of all the hashes that these cursors have yet to pass, and returns its offset.
-/// `history` is the digest of the runs that they are from.
 pub fn write(
     file: &mut FileWriter,
     identities: u64,
-    history: u64,
+    salt: u64,
     inputs: &mut [(Cursor<2>, Source)],
 ) -> io::Result<u64> {
     let (offset, lines) = (file.offset().next_multiple_of(LINE_BYTES), lines_for(identities));
@@ -80,7 +103,7 @@ pub fn write(
             }
         }
         for (number, line) in (first..).zip(&mut window) {
-            line[7] = check_word(line, number, history).to_le();
+            line[7] = check_word(line, number, salt).to_le();
         }
         file.append(bytemuck::cast_slice(&window))?;
     }
@@ -93,29 +116,39 @@ pub fn write(
 pub struct Filter {
     offset: u64,
     pub lines: u64,
-    history: u64,
+    origin: Origin,
 }
 
 impl Filter {
-    pub fn locate(file: &RunFile, offset: u64, identities: u64, history: u64) -> io::Result<Self> {
+    pub fn locate(
+        file: &RunFile,
+        offset: u64,
+        identities: u64,
+        origin: Origin,
+    ) -> io::Result<Self> {
         let lines = lines_for(identities);
         let end = offset.saturating_add(lines.saturating_mul(LINE_BYTES));
         ensure(end <= file.bytes, "a filter lies outside its file").in_file(&file.path)?;
-        Ok(Self { offset, lines, history })
+        Ok(Self { offset, lines, origin })
     }
 
-    pub fn read(self, source: Source, first: u64, lines: &mut [Line]) -> io::Result<()> {
+    /// Returns whether they are all bound.
+    pub fn read(self, source: Source, first: u64, lines: &mut [Line]) -> io::Result<bool> {
         source.read(self.offset + first * LINE_BYTES, bytemuck::cast_slice_mut(lines))?;
-        let holds = |(number, line): (u64, &Line)| {
-            check_word(line, number, self.history) == u64::from_le(line[7])
+        let all_hold = |salt| {
+            let mut lines = (first..).zip(&*lines);
+            lines.all(|(number, line)| check_word(line, number, salt) == u64::from_le(line[7]))
         };
-        let all_hold = (first..).zip(&*lines).all(holds);
-        ensure(all_hold, "a filter fails its checksum").in_file(&source.file.path)
+        let are_bound = all_hold(self.origin.bound_salt());
+        ensure(are_bound || all_hold(self.origin.history), "a filter fails its checksum")
+            .in_file(&source.file.path)?;
+        Ok(are_bound)
     }
 
     pub fn may_hold(self, source: Source, hash: u64) -> io::Result<bool> {
         let mut line = [[0; LINE_WORDS]];
-        self.read(source, line_of(hash, self.lines), &mut line)?;
-        Ok(passes(hash, &line[0]))
+        let is_bound = self.read(source, line_of(hash, self.lines), &mut line)?;
+        // The checksums of an object bind all of it to its stub.
+        Ok(passes(hash, &line[0]) || !(is_bound || source.file.is_archived()))
     }
 }

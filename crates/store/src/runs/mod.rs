@@ -128,7 +128,8 @@ impl RunArchive {
         }
         let Manifest { hasher, state, runs } = borsh::from_slice(manifest)?;
         let open = |(number, summary): (u64, Summary)| {
-            Run::new(folder.claim(group, number, summary.bytes)?, summary, folder).map(Arc::new)
+            Run::new(folder.claim(group, number, summary.bytes)?, summary, hasher.seed(), folder)
+                .map(Arc::new)
         };
         let runs = runs.into_iter().map(open).collect::<io::Result<_>>()?;
         let (union, unopened) = Default::default();

@@ -11,9 +11,9 @@ use meridian_time::Timestamp;
 
 use super::block::Columns;
 use super::file::{Prefix, RunFile, RunFolder, Source};
-use super::filter::Filter;
+use super::filter::{Filter, Origin};
 use super::rows::{DecisionRow, PostingRow, sign};
-use super::sieve::Share;
+use super::sieve::{Share, Sieve};
 use super::stub::Stub;
 use super::table::{Cursor, Root};
 use crate::book::{Encoded, Firsts};
@@ -115,15 +115,35 @@ pub fn totals_of(
     })
 }
 
+/// Fails unless the sieve lets through every identity of the run.
+fn check_sieve(sieve: &Sieve, file: &RunFile, summary: &Summary) -> io::Result<()> {
+    let source = file.source(Patience::ReadAhead);
+    let mut hashes = Cursor::new(summary.roots[IDENTITIES.0]);
+    hashes.seek(source, &[0, 0])?;
+    while let Some(&[hash, _]) = hashes.numbers() {
+        ensure(sieve.may_hold(hash), "the filter is another book's").in_file(&file.path)?;
+        hashes.advance(source)?;
+    }
+    Ok(())
+}
+
 impl Run {
-    pub fn new(mut file: RunFile, summary: Summary, folder: &RunFolder) -> io::Result<Self> {
+    /// `seed` is that of its book's hasher.
+    pub fn new(
+        mut file: RunFile,
+        summary: Summary,
+        seed: u64,
+        folder: &RunFolder,
+    ) -> io::Result<Self> {
         let stub = Stub::open(&mut file, &summary, folder)?;
         let object = stub.as_ref().filter(|it| !it.head.has_identities).map(|it| &it.rows);
         let Summary { filter_offset, decisions, history, .. } = summary;
-        let filter = Filter::locate(object.unwrap_or(&file), filter_offset, decisions, history)?;
+        let origin = Origin { history, seed };
+        let filter = Filter::locate(object.unwrap_or(&file), filter_offset, decisions, origin)?;
+        let check = |sieve: &_| check_sieve(sieve, &file, &summary);
         let share = match object {
             Some(_) => folder.sieves.enrol(file.group, filter, false),
-            None => folder.sieves.insert(filter, file.source(Patience::ReadAhead))?,
+            None => folder.sieves.insert(filter, file.source(Patience::ReadAhead), check)?,
         };
         Ok(Self { summary, filter, share, since: file.host.now(), file, stub })
     }

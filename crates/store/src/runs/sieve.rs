@@ -71,16 +71,18 @@ impl Sieve {
         Ok(Self { lines, width, words })
     }
 
-    fn load(filter: Filter, source: Source, width: usize) -> io::Result<Self> {
-        let mut lines = Vec::new();
-        Self::build(filter.lines, width, |first, piece| {
+    /// Also returns whether all its lines were bound.
+    fn load(filter: Filter, source: Source, width: usize) -> io::Result<(Self, bool)> {
+        let (mut lines, mut is_bound) = (Vec::new(), true);
+        let sieve = Self::build(filter.lines, width, |first, piece| {
             lines.resize(piece.len() / width, [0; LINE_WORDS]);
-            filter.read(source, first, &mut lines)?;
+            is_bound &= filter.read(source, first, &mut lines)?;
             for (kept, line) in piece.chunks_mut(width).zip(&lines) {
                 kept.copy_from_slice(&line[..width]);
             }
             Ok(())
-        })
+        })?;
+        Ok((sieve, is_bound))
     }
 
     fn halved(&self) -> Self {
@@ -170,10 +172,19 @@ impl Sieves {
         self.read_at.lock().insert(group, self.host.now());
     }
 
-    /// Reads a new run's sieve, as wide as there is room for. Not for a lane.
-    pub fn insert(&self, filter: Filter, source: Source) -> io::Result<Arc<Share>> {
+    /// Reads a new run's sieve, as wide as there is room for. Not for a lane. `check` is given a sieve
+    /// that is made of unbound lines.
+    pub fn insert(
+        &self,
+        filter: Filter,
+        source: Source,
+        check: impl FnOnce(&Sieve) -> io::Result<()>,
+    ) -> io::Result<Arc<Share>> {
         let share = self.enrol(source.file.group, filter, false);
-        self.load(&share, filter, source).map(|()| share)
+        if !self.load(&share, filter, source)? {
+            check(&share.sieve())?;
+        }
+        Ok(share)
     }
 
     /// A share that has no room yet.
@@ -204,12 +215,13 @@ impl Sieves {
         Ok(())
     }
 
-    fn load(&self, share: &Share, filter: Filter, source: Source) -> io::Result<()> {
+    /// Returns whether all its lines were bound.
+    fn load(&self, share: &Share, filter: Filter, source: Source) -> io::Result<bool> {
         let width = self.reserve(share, filter.lines);
         let give_up = |_: &_| self.counters.filter_bytes.subtract(bytes_of(filter.lines, width));
-        let sieve = Arc::new(Sieve::load(filter, source, width).inspect_err(give_up)?);
-        *share.sieve.lock() = sieve;
-        Ok(())
+        let (sieve, is_bound) = Sieve::load(filter, source, width).inspect_err(give_up)?;
+        *share.sieve.lock() = Arc::new(sieve);
+        Ok(is_bound)
     }
 
     /// Makes room for a sieve of so many lines, and returns its width.

@@ -250,7 +250,7 @@ impl Staging {
             self.folder.counters.copy_runs_refused.add(1);
             return Err(damaged("a run of the copy fails its checksum"));
         }
-        let run = Arc::new(Run::new(file, summary, &self.folder)?);
+        let run = Arc::new(Run::new(file, summary, hasher.seed(), &self.folder)?);
         staged.push(Staged { id, full_bytes, part: Part::Whole(run.clone()) });
         Ok(run)
     }

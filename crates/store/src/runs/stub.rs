@@ -52,13 +52,17 @@ impl Head {
         Ok(bytes)
     }
 
-    fn read(file: &RunFile, history: u64) -> io::Result<Self> {
+    fn read(file: &RunFile, summary: &Summary) -> io::Result<Self> {
         let mut bytes = [0; HEAD_BYTES];
         file.source(Patience::Wait).read(0, &mut bytes)?;
         let (checksum, mut body) = bytes.split_at(8);
-        let holds = checksum == xxh3_64_with_seed(body, history).to_le_bytes();
+        // Another book's head has the same history. If that is all the file has, no block would tell.
+        let is_ours = file.bytes > HEAD_BYTES as u64 || crc32fast::hash(&bytes) == summary.checksum;
+        let holds = is_ours && checksum == xxh3_64_with_seed(body, summary.history).to_le_bytes();
         ensure(holds, "a stub fails its checksum").in_file(&file.path)?;
-        Self::deserialize(&mut body)
+        let head = Self::deserialize(&mut body)?;
+        let fits = head.has_identities || file.bytes == HEAD_BYTES as u64;
+        ensure(fits, "a stub is another book's").in_file(&file.path).map(|()| head)
     }
 }
 
@@ -78,7 +82,7 @@ impl Stub {
         if summary.level != STUB_LEVEL {
             return Ok(None);
         }
-        let head = Head::read(file, summary.history)?;
+        let head = Head::read(file, summary)?;
         if !head.has_identities {
             file.close();
         }

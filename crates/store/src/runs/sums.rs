@@ -7,13 +7,14 @@
 use xxhash_rust::xxh3::Xxh3;
 
 pub struct Sums {
+    pub seed: u64,
     crc: crc32fast::Hasher,
     seeded: Box<Xxh3>,
 }
 
 impl Sums {
     pub fn new(seed: u64) -> Self {
-        Self { crc: Default::default(), seeded: Box::new(Xxh3::with_seed(seed)) }
+        Self { seed, crc: Default::default(), seeded: Box::new(Xxh3::with_seed(seed)) }
     }
 
     pub fn update(&mut self, bytes: &[u8]) {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use super::RunArchive;
 use super::file::RunFile;
-use super::filter::{self, Filter};
+use super::filter::{self, Filter, Origin};
 use super::run::IDENTITIES;
 use super::sieve::Share;
 use crate::cache::Patience;
@@ -36,9 +36,10 @@ impl RunArchive {
         }
         // A sieve with no line could not be asked.
         let identities = identities.max(1);
-        let offset = filter::write(&mut file, identities, self.history(), &mut inputs)?;
+        let origin = Origin { history: self.history(), seed: self.hasher.seed() };
+        let offset = filter::write(&mut file, identities, origin.bound_salt(), &mut inputs)?;
         let (file, sieves) = (file.finish_unsynced()?, &self.folder.sieves);
-        let filter = Filter::locate(&file, offset, identities, self.history())?;
+        let filter = Filter::locate(&file, offset, identities, origin)?;
         let share = sieves.enrol(self.group, filter, true);
         let union = Arc::new(Union { decisions, filter, share, file });
         publish(union.clone());

@@ -196,8 +196,10 @@ impl RunWriter {
         let written = written.source(Patience::ReadAhead);
         let mut hashes = Cursor::new(summary.roots[IDENTITIES.0]);
         hashes.seek(written, &[0, 0])?;
+        let origin = filter::Origin { history: summary.history, seed: file.seed() };
+        let salt = origin.salt_in(file.folder.format());
         summary.filter_offset =
-            filter::write(&mut file, summary.decisions, summary.history, &mut [(hashes, written)])?;
+            filter::write(&mut file, summary.decisions, salt, &mut [(hashes, written)])?;
         Self { file, summary, digests }.close()
     }
 
@@ -207,7 +209,7 @@ impl RunWriter {
         let (file, sums) = file.finish()?;
         let (checksum, seeded_checksum) = (sums.crc(), sums.seeded());
         let summary = Summary { bytes: file.bytes, checksum, seeded_checksum, ..summary };
-        Run::new(file, summary, &folder)
+        Run::new(file, summary, sums.seed, &folder)
     }
 }
 

@@ -190,3 +190,16 @@ fn a_union_hides_no_archived_decision() {
     archive(&node, &book, 5);
     fetching(|| model.check_all(&book));
 }
+
+/// It names an object whose filter has the other book's hashes.
+#[test]
+fn another_books_stub_is_damage() {
+    let [(own, ..), (other, ..)] = [(); 2].map(|()| archived(Model::new(9).with_rising_ids()));
+    let first_stub = |folder: &Path| {
+        let is_stub = |it: &std::path::PathBuf| it.metadata().unwrap().len() == 128;
+        files(folder, ".run").into_iter().find(is_stub).unwrap()
+    };
+    std::fs::copy(first_stub(other.path()), first_stub(own.path())).unwrap();
+    let (_node, book) = Node::open(own.path());
+    assert_eq!((book.wallets(), book.damage()), (0, Some(meridian_engine::Damage::Book)));
+}

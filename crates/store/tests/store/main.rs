@@ -6,6 +6,7 @@ mod copies;
 mod damage;
 mod failures;
 mod folder;
+mod foreign_files;
 mod imitation;
 mod keeping;
 mod log;

@@ -228,6 +228,10 @@ impl Model {
         }
     }
 
+    pub fn identities(&self) -> impl Iterator<Item = Identity> {
+        self.decisions.keys().map(|position| position.identity)
+    }
+
     /// The digest of all its postings and decisions.
     pub fn history(&self) -> u64 {
         let postings = (0..).zip(&self.accounts).flat_map(|(slot, (_, postings))| {
