@@ -9,6 +9,7 @@
 | A Java feed ended 20 s after `close()`. | It waited twice for the client's thread, which had stopped. | Every such wait goes through `Links.await`, which closing ends. | `closingEndsAFeed` |
 | After a firewall forgot its connections, Go could not pay for 20 s. | It greeted a silent node on the same connection, until gRPC's keepalive gave up. | A silent node gets a new connection. The old one lasts as long as its long reads. | `TestASilentConnectionIsReplacedWithoutWaitingForItsKeepalive` |
 | Replacing a token ended the feeds of all four clients. | A denial in mid-answer was final. | Only the denial of a new call is. | `test_a_feed_is_denied_only_once_a_new_call_is`, `test_a_long_answer_outlasts_a_token_that_was_replaced` |
+| All nodes were replaced under a Python client that had made no call. The workers that its process forked later could never pay. | It followed the nodes only from its first call. So did a Rust client that was made from a cluster file. | Both begin at once. An `AsyncClient` that had no loop then reads its file again when it gets one. | `test_a_client_asks_for_changes_of_the_nodes_before_its_first_call` and the two after it, and the same name in `crates/client/tests/sockets.rs` |
 | With the archive away, an old statement, journal or audit with a timeout of 1 s had not ended after 15 s. | Each sign of life renewed the deadline, through four tries of 8 s. | A sign of life says whether the answer is `stalled`, and such a one renews nothing. | `test_a_long_answer_that_is_stalled_ends_by_its_deadline`, `a_long_answer_that_only_waits_for_a_shard_says_that_it_is_stalled` |
 
 **Why a new field.** A client cannot ignore all empty parts, since the totals of a large ledger rightly take longer than its timeout. A node cannot leave them out, since it promises a part every second.

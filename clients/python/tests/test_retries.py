@@ -4,6 +4,7 @@ import asyncio
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import grpc
 import pytest
@@ -22,8 +23,10 @@ NO_WALLET = pb.Failure(invalid={"kind": "KIND_UNKNOWN_WALLET", "wallet": 2})
 class StandIn(ledger_pb2_grpc.LedgerServicer):
     def __init__(self):
         self.failures, self.arrivals, self.untils, self.batches = [], [], [], []
+        self.was_asked_for_routes = threading.Event()
 
     def Routes(self, request, context):
+        self.was_asked_for_routes.set()
         return ledger.RoutesReply()
 
     def Exchange(self, batches, context):
@@ -274,6 +277,36 @@ def test_an_opening_is_not_sent_to_nodes_that_are_cut_off_together(node, tmp_pat
     finally:
         server.stop(None)
     assert not cut_off.arrivals
+
+
+@pytest.mark.usefixtures("client")
+def test_a_client_asks_for_changes_of_the_nodes_before_its_first_call(node: StandIn) -> None:
+    assert node.was_asked_for_routes.wait(60)
+
+
+def test_an_async_client_in_a_loop_asks_for_changes_before_its_first_call(node: StandIn) -> None:
+    async def idle() -> bool:
+        async with meridian.AsyncClient(addresses=[f"127.0.0.1:{node.port}"]):
+            return await asyncio.to_thread(node.was_asked_for_routes.wait, 60)
+
+    assert asyncio.run(idle())
+
+
+def test_an_async_client_that_waited_for_a_loop_has_the_nodes_of_its_file_by_then(
+    node: StandIn, tmp_path: Path
+) -> None:
+    file, shape = tmp_path / "cluster.toml", "regions=1\nshards=4\ngroups=4\n"
+    old = '[[nodes]]\nname="old"\nregion=0\napi="127.0.0.1:0"\n'
+    new = f'[[nodes]]\nname="new"\nregion=0\napi="127.0.0.1:{node.port}"\n'
+    file.write_text(shape + old)
+    client = meridian.AsyncClient(file, timeout=60)
+    file.write_text(f"epoch=1\n{shape}{old}retired=1\n{new}")
+
+    async def pay() -> meridian.Outcome:
+        async with client:
+            return await client.transfer(PAYMENT)
+
+    assert asyncio.run(pay())
 
 
 def test_a_transfer_that_never_left_is_refused(tmp_path):

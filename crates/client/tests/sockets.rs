@@ -75,6 +75,14 @@ async fn an_opening_gets_past_two_nodes_that_are_cut_off_together() {
 }
 
 #[tokio::test]
+async fn a_client_asks_for_changes_of_the_nodes_before_its_first_call() {
+    let node = StandIn::default();
+    let _client = Client::new(&node.serve(), patient()).unwrap();
+    let asked = tokio::time::timeout(patient().deadline, node.was_asked_for_routes.notified());
+    asked.await.expect("it never asked");
+}
+
+#[tokio::test]
 async fn a_denied_transfer_does_not_take_reads_down_with_it() {
     let cluster = StandIn { denies_transfers: true, ..Default::default() }.serve();
     let client = Client::new(&cluster, patient()).unwrap();

@@ -109,8 +109,9 @@ class AsyncClient:
             raise ValueError("the timeout is a positive number of seconds")
         self._cluster, self._timeout = Cluster(addresses, region), timeout
         secrets = None
-        if cluster_file is not None:
-            members, secrets = _files.read_cluster_file(Path(cluster_file).absolute())
+        self._file = None if cluster_file is None else Path(cluster_file).absolute()
+        if self._file:
+            members, secrets = _files.read_cluster_file(self._file)
             self._cluster.follow(members)
             if all(region not in (None, node.region) for node in self._cluster.active):
                 where = "" if region is None else f" in region {region}"
@@ -120,12 +121,19 @@ class AsyncClient:
             _files.credentials(authority, token, secrets, role) if authority else None
         )
         self._current: _Session | None = None
+        # A session follows changes of the nodes, and needs a running loop.
+        with contextlib.suppress(RuntimeError):
+            self._session()
 
     def _session(self) -> _Session:
         session, loop, pid = self._current, asyncio.get_running_loop(), os.getpid()
         if session is None or session.loop is not loop or session.pid != pid:
             if session is not None and session.pid != pid:
                 _inherited.append(session)
+            if self._file:
+                # The nodes may have changed while no session followed them.
+                with contextlib.suppress(OSError, ValueError):
+                    self._cluster.follow(_files.read_cluster_file(self._file)[0])
             links = Links(self._cluster, self._credentials)
             session = self._current = _Session(pid, loop, links, Batcher(links))
         return session

@@ -87,7 +87,11 @@ class Client:
     def __init__(
         self, cluster_file: str | os.PathLike[str] | None = None, **options: Unpack[Options]
     ) -> None:
-        self._inner = AsyncClient(cluster_file, **options)
+        async def make() -> AsyncClient:
+            """On the loop, where it follows the nodes even if this process only forks workers."""
+            return AsyncClient(cluster_file, **options)
+
+        self._inner = _run(make())
         weakref.finalize(self, _close_soon, self._inner).atexit = False
 
     def close(self) -> None:

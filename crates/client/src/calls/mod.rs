@@ -53,9 +53,15 @@ struct Inner {
 }
 
 impl Client {
-    /// Reads the keys that the file names. It connects to a node only when a request needs it.
+    /// Reads the keys that the file names. It follows changes of the nodes from now on, or, if it is
+    /// made outside a runtime, from its first call.
     pub fn new(cluster: &ClusterFile, options: Options) -> Result<Self, SetupError> {
-        Self::with(cluster, Keyring::of(cluster, Holder::Client(options.role))?, options)
+        let keyring = Keyring::of(cluster, Holder::Client(options.role))?;
+        let client = Self::with(cluster, keyring, options)?;
+        if tokio::runtime::Handle::try_current().is_ok() {
+            client.keep_following();
+        }
+        Ok(client)
     }
 
     /// For one of the cluster's nodes, which shows its certificate. It may only ask for statuses.

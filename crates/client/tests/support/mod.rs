@@ -43,6 +43,7 @@ pub struct StandIn {
     pub delay: Duration,
     /// How many parts without rows, a [`SIGN_OF_LIFE`] apart, come before an audit's answer.
     pub signs_of_life: usize,
+    pub was_asked_for_routes: Arc<tokio::sync::Notify>,
 }
 
 impl StandIn {
@@ -168,6 +169,7 @@ impl pb::ledger_server::Ledger for StandIn {
     }
 
     async fn routes(&self, _: Request<pb::RoutesRequest>) -> Answer<pb::RoutesReply> {
+        self.was_asked_for_routes.notify_one();
         Ok(Response::new(Default::default()))
     }
 
