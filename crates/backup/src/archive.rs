@@ -4,12 +4,13 @@
 //! archive/<cluster>/<name>
 //! ```
 
+use std::io;
 use std::ops::Range;
 use std::time::Duration;
 
 use tokio::runtime::{Builder, Runtime};
 
-use crate::{Error, Key, Location, Objects, Result, seal};
+use crate::{Key, Location, Objects, Result, seal};
 
 const PATIENCE: Duration = Duration::from_secs(10);
 /// A call gets one more second for so many bytes.
@@ -34,7 +35,7 @@ impl Archive {
         key: Option<Key>,
         cluster: &str,
         chunk_bytes: u64,
-    ) -> std::io::Result<Self> {
+    ) -> io::Result<Self> {
         let runtime =
             Builder::new_current_thread().max_blocking_threads(THREADS_MAX).enable_all().build()?;
         let envelope_bytes = seal::seal(key.as_ref(), "", [&[], &[]]).len() as u64;
@@ -42,7 +43,7 @@ impl Archive {
         Ok(Self { location, key, folder, chunk_bytes, envelope_bytes, runtime })
     }
 
-    pub fn put(&self, name: &str, bytes: &[u8]) -> Result<()> {
+    pub fn put(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
         let (name, mut object) = (format!("{}/{name}", self.folder), Vec::new());
         for (number, chunk) in bytes.chunks(self.chunk_bytes as usize).enumerate() {
             object.extend(seal::seal(self.key.as_ref(), &format!("{name}#{number}"), [chunk, &[]]));
@@ -52,22 +53,31 @@ impl Archive {
     }
 
     /// The range is whole chunks. Only an object's last may be short.
-    pub fn get(&self, name: &str, Range { start, end }: Range<u64>) -> Result<Vec<u8>> {
+    pub fn get(&self, name: &str, Range { start, end }: Range<u64>) -> io::Result<Vec<u8>> {
         let name = format!("{}/{name}", self.folder);
         let sealed = |offset: u64| offset + offset.div_ceil(self.chunk_bytes) * self.envelope_bytes;
         let range = self.location.get_range(&name, sealed(start)..sealed(end));
         let (mut stored, mut bytes) = (self.wait(end - start, range)?, Vec::new());
         let chunks = stored.chunks_mut(sealed(self.chunk_bytes) as usize);
         for (number, chunk) in (start / self.chunk_bytes..).zip(chunks) {
-            bytes.extend(seal::open(self.key.as_ref(), &format!("{name}#{number}"), chunk)?);
+            bytes.extend(
+                seal::open(self.key.as_ref(), &format!("{name}#{number}"), chunk)
+                    .map_err(io::Error::other)?,
+            );
         }
         Ok(bytes)
     }
 
-    fn wait<T>(&self, bytes: u64, call: impl Future<Output = Result<T>>) -> Result<T> {
+    fn wait<T>(&self, bytes: u64, call: impl Future<Output = Result<T>>) -> io::Result<T> {
         let patience = PATIENCE + Duration::from_secs(bytes / BYTES_PER_SECOND_MIN);
         let ended = self.runtime.block_on(async { tokio::time::timeout(patience, call).await });
-        ended.map_err(|_| Error::Store(format!("no answer in {} s", patience.as_secs())))?
+        let late = |_| {
+            io::Error::new(
+                io::ErrorKind::TimedOut,
+                format!("no answer in {} s", patience.as_secs()),
+            )
+        };
+        ended.map_err(late)?.map_err(io::Error::other)
     }
 }
 

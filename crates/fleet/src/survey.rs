@@ -322,6 +322,11 @@ impl Survey<'_> {
                 Ok(it) if goal >= Goal::Whole && it.epoch > self.cluster.epoch => {
                     format!("has epoch {} of the cluster file, unlike this copy", it.epoch)
                 }
+                Ok(it) if goal >= Goal::Whole && it.archived_runs_lacking > 0 => {
+                    let (runs, failure) = (it.archived_runs_lacking, &it.archive_failure);
+                    let why = if failure.is_empty() { "it is at work on them" } else { failure };
+                    format!("lacks its own copy of {runs} archived runs: {why}")
+                }
                 Ok(_) => return None,
             };
             Some(format!("{} {why}", node.name))

@@ -260,6 +260,10 @@ impl Receiver for Inbound {
         self.store.send_copy(group, stream)
     }
 
+    fn answer_about_archive(&self, question: &[u8]) -> io::Result<Vec<u8>> {
+        self.store.answer(question)
+    }
+
     fn is_sick(&self) -> bool {
         self.lanes.is_any_sick()
     }

@@ -48,8 +48,8 @@ mod system;
 #[cfg(test)]
 mod testing;
 
-pub use book::Book;
-pub use bucket::{ObjectStore, STORED_CHUNK_BYTES, fetching};
+pub use book::{ArchiveHealth, Book};
+pub use bucket::{ObjectStore, Peers, STORED_CHUNK_BYTES, fetching};
 pub use cache::Patience;
 pub use failure::{EXIT_DISK_FAILED, OpenError};
 pub use folder::Label;

@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 
 use crate::background::{Background, Closing};
 use crate::book::{Services, Shelf};
+use crate::bucket::{Peers, Question, Remote, Report};
 use crate::cache::Patience::{CacheOnly, ReadAhead};
 use crate::copy::{FrameWriter, Throttle, no_replica};
 use crate::failure::is_damage;
@@ -29,7 +30,7 @@ use crate::runs::{Offer, RunArchive, RunFolder, Staging};
 use crate::space::{Reserve, Space};
 use crate::stats::Counters;
 use crate::steps::Chores;
-use crate::{Book, Label, ObjectStore, OpenError, RestoreRecord, Stats, system};
+use crate::{ArchiveHealth, Book, Label, ObjectStore, OpenError, RestoreRecord, Stats, system};
 
 /// Sixteen load in half the time, but hold up other nodes on the same host while they do.
 const LOADING_THREADS_MAX: usize = 3;
@@ -208,6 +209,8 @@ impl Store {
             quarantine: Quarantine::open(host, &folder.path)?,
             background: Background::start(&**host)?,
             searches: Default::default(),
+            is_scrubbing_archive: false.into(),
+            sound_sources: Mutex::default(),
             closing,
             counters,
         });
@@ -321,21 +324,53 @@ impl Store {
     }
 
     /// Names the archive's object store, once. Without it, reads of archived history fail.
-    pub fn use_archive(&self, objects: Arc<dyn ObjectStore>) -> io::Result<()> {
+    pub fn use_archive(
+        &self,
+        objects: Arc<dyn ObjectStore>,
+        peers: Arc<dyn Peers>,
+    ) -> io::Result<()> {
         let Services { runs, host, background, .. } = &*self.0.services;
-        assert!(runs.bucket.objects.set(objects).is_ok(), "a store has one archive");
+        assert!(
+            runs.bucket.remote.set(Remote { objects, peers }).is_ok(),
+            "a store has one archive"
+        );
         if host.has_threads() { background.start_archive() } else { Ok(()) }
     }
 
     pub fn has_archive(&self) -> bool {
-        self.0.services.runs.bucket.objects.get().is_some()
+        self.0.services.runs.bucket.remote.get().is_some()
     }
 
-    /// Starts moving the runs that have nothing above `until` to the archive. Only for a folder of format
-    /// 26 or later. It is to be called again and again, which also retries what has failed.
+    /// Starts moving the runs that have nothing above `until` to the archive. Only for a cluster of format
+    /// 27 or later. It is to be called again and again, which also retries what has failed.
     pub fn archive_until(&self, until: Timestamp) {
-        let shelves: Vec<_> = self.0.shelves.lock().values().cloned().collect();
-        shelves.iter().for_each(|shelf| shelf.archive_until(until));
+        self.shelves().iter().for_each(|shelf| shelf.archive_until(until));
+    }
+
+    /// Goes on copying, scrubbing and mending this node's objects. It is to be called once a second, and
+    /// likewise only from format 27.
+    pub fn tend_archive(&self) {
+        let shelves = self.shelves();
+        shelves.iter().for_each(Shelf::secure_objects);
+        self.0.services.scrub_archive(&shelves, self.0.chores.scrub_period);
+    }
+
+    pub fn archive_health(&self) -> ArchiveHealth {
+        self.0.services.archive_health(&self.shelves())
+    }
+
+    /// Answers what another node has given to [`Peers::ask`]. Blocks.
+    pub fn answer(&self, question: &[u8]) -> io::Result<Vec<u8>> {
+        match borsh::from_slice(question)? {
+            Question::Reads(sample) => borsh::to_vec(&self.0.services.runs.bucket.reads(sample)),
+            Question::Replica(group, inquiry) => borsh::to_vec(
+                &self.0.sound_shelf(group).map_or(Report::ABSENT, |it| it.report(inquiry)),
+            ),
+        }
+    }
+
+    fn shelves(&self) -> Vec<Arc<Shelf>> {
+        self.0.shelves.lock().values().cloned().collect()
     }
 
     pub fn stats(&self) -> Stats {
@@ -355,7 +390,11 @@ impl Fetch {
     /// touches the group's own book.
     pub fn run<S: Read + Write>(self, connect: impl FnOnce() -> io::Result<S>) -> io::Result<Book> {
         let own = self.open.sound_shelf(self.group).map(|shelf| shelf.edition().archive);
+        self.open.services.check_source(self.group, self.from)?;
         let archive = self.staging.receive(self.from, own, connect)?;
+        if let Some(shelf) = self.open.sound_shelf(self.group) {
+            self.open.services.check_replacement(&shelf.edition().archive, &archive, self.from)?;
+        }
         let book = Book::load(Shelf::staged(&self.open.services, self.group, archive));
         book.inspect_err(|_| self.staging.start_again())
     }
@@ -504,6 +543,7 @@ impl meridian_engine::Disk for Disk {
 
     fn install(&mut self, group: GroupId, book: &mut Book) {
         self.make_own(group, book);
+        self.0.services.sound_sources.lock().remove(&group);
         if let Some(staging) = self.0.stagings.lock().remove(&group) {
             // Until the manifest is durable, it is the list that keeps the runs across a crash.
             let services = self.0.services.clone();

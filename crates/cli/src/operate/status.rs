@@ -91,6 +91,8 @@ struct NodeReport {
     not_serving_because: Option<String>,
     /// If it is slow or hangs.
     disk_trouble: Option<String>,
+    archived_runs_lacking: u64,
+    archive_failure: Option<String>,
     disk: Option<DiskReport>,
     /// Why it gives up its leads, although it serves.
     sick_because: Option<String>,
@@ -204,6 +206,8 @@ fn report(survey: &Survey, groups: bool) -> Result<Report> {
                 data_dir: it.data_dir.clone().into(),
                 serving: it.serving,
                 not_serving_because: (!it.serving).then(|| it.not_serving_because.clone()),
+                archived_runs_lacking: it.archived_runs_lacking,
+                archive_failure: Some(it.archive_failure.clone()).filter(|it| !it.is_empty()),
                 disk_trouble: Some(it.disk_trouble.clone()).filter(|it| !it.is_empty()),
                 disk: it.disk_space.map(DiskReport::from),
                 sick_because: Some(it.sick_because.clone()).filter(|it| !it.is_empty()),
@@ -353,6 +357,8 @@ fn render(report: &Report) -> String {
     for node in &report.nodes {
         let warning = node.disk.as_ref().and_then(DiskReport::warning);
         text.extend(warning.map(|warning| format!("The disk of {} {warning}.\n", node.name)));
+        let failure = node.archive_failure.iter();
+        text.extend(failure.map(|why| format!("The archive fails for {}: {why}\n", node.name)));
     }
     if report.shards_disk_full > 0 {
         text += &format!(

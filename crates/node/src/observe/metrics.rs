@@ -154,6 +154,11 @@ fn replicas(page: &mut Page, node: &Node, survey: &Survey) {
         page.sample(&format!("{{damage=\"{}\"}}", damage.name()), count);
     }
     page.gauge(
+        "archive_runs_lacking",
+        "Archived runs of which this node is not known to have a sound copy of its own.",
+        node.archive_health().runs_lacking,
+    );
+    page.gauge(
         "replicas_disputed",
         "Replicas that serve nothing, since their digests differ with no majority.",
         survey.groups().filter(|group| group.is_disputed).count(),

@@ -263,6 +263,7 @@ impl Node {
             let copy = self.store.copy_progress(it.group);
             group_status(it, stalled, copy.map(|copy| copy_status(copy, free_bytes)))
         };
+        let archive = self.archive_health();
         pb::NodeStatus {
             name: node.name.clone(),
             pid: std::process::id(),
@@ -283,6 +284,8 @@ impl Node {
             restore_protection: generation::protection().map_or("", |it| it.name()).into(),
             wallets_max: self.wallets_max,
             disk_room_bytes: Some(free_bytes.saturating_sub(Limits::default().unsaved_bytes)),
+            archived_runs_lacking: archive.runs_lacking,
+            archive_failure: archive.failure.unwrap_or_default(),
             disk_hung: disk.is_hung(),
             disk_space: Some(self.disk_space()),
             authorities: trust.authorities,

@@ -17,17 +17,24 @@ use crate::port::Connection;
 /// More at once would take the disk from the log, and transfers would feel it.
 const FETCHES_MAX: usize = 3;
 const EXPORTS_MAX: usize = 8;
+/// Questions about the archive, which mostly wait for its store.
+const ANSWERS_MAX: usize = 16;
 /// How long a copy may make no progress.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct Permits {
     fetches: Semaphore,
     exports: Arc<Semaphore>,
+    pub(super) answers: Arc<Semaphore>,
 }
 
 impl Default for Permits {
     fn default() -> Self {
-        Self { fetches: Semaphore::new(FETCHES_MAX), exports: Semaphore::new(EXPORTS_MAX).into() }
+        Self {
+            fetches: Semaphore::new(FETCHES_MAX),
+            exports: Semaphore::new(EXPORTS_MAX).into(),
+            answers: Semaphore::new(ANSWERS_MAX).into(),
+        }
     }
 }
 
@@ -53,17 +60,22 @@ impl Transport {
         let fetch = async move {
             let _turn = this.copies.fetches.acquire().await;
             let transport = this.clone();
-            let dial = move || transport.runtime.block_on(transport.dial(group, from));
+            let dial =
+                move || transport.runtime.block_on(transport.dial(from, Purpose::Copy(group)));
             tokio::task::spawn_blocking(move || import(Box::new(dial))).await?
         };
         self.runtime.spawn(async move { done(fetch.await) });
     }
 
-    async fn dial(self: &Arc<Self>, group: GroupId, from: NodeId) -> io::Result<Blocking> {
+    pub(super) async fn dial(
+        self: &Arc<Self>,
+        from: NodeId,
+        purpose: Purpose,
+    ) -> io::Result<Blocking> {
         let peers = self.peers();
         let peer = peers.get(usize::from(from)).ok_or(io::ErrorKind::NotFound)?;
         let socket = handshake::connect(peer).await?;
-        let connection = self.greet(socket, peer, Purpose::Copy(group)).await?;
+        let connection = self.greet(socket, peer, purpose).await?;
         Ok(Blocking { transport: self.clone(), peer: from, caller_epoch: None, connection })
     }
 
@@ -73,22 +85,28 @@ impl Transport {
         group: GroupId,
         connection: Connection,
     ) {
-        let (to, caller_epoch) = (hello.from, Some(hello.file_version.epoch));
         // Hanging up makes the caller's fetch fail, and it asks again later.
         let Ok(turn) = self.copies.exports.clone().try_acquire_owned() else { return };
         let this = self.clone();
-        let stream = Blocking { transport: this.clone(), peer: to, caller_epoch, connection };
         self.runtime.spawn_blocking(move || {
-            if let Err(error) = this.export(group, stream) {
-                tracing::warn!(group, to, %error, "could not send a checkpoint");
+            if let Err(error) = this.serve(hello, connection, |it| this.receiver.export(group, it))
+            {
+                tracing::warn!(group, to = hello.from, %error, "could not send a checkpoint");
             }
             drop(turn);
         });
     }
 
-    fn export(&self, group: GroupId, mut stream: Blocking) -> io::Result<()> {
+    pub(super) fn serve(
+        self: &Arc<Self>,
+        hello: Hello,
+        connection: Connection,
+        talk: impl FnOnce(&mut Blocking) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let (peer, caller_epoch) = (hello.from, Some(hello.file_version.epoch));
+        let mut stream = Blocking { transport: self.clone(), peer, caller_epoch, connection };
         stream.wait(handshake::welcome)?;
-        self.receiver.export(group, &mut stream)?;
+        talk(&mut stream)?;
         stream.wait(async |connection| connection.shutdown().await)
     }
 }

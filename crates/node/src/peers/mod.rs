@@ -6,6 +6,7 @@
 //! Frames may be lost. They go through other nodes in a large cluster, and round a cut link, as
 //! [`meridian_engine::relay`] decides.
 
+mod archive;
 mod copy;
 mod delay;
 mod file_versions;
@@ -69,6 +70,8 @@ pub trait Receiver: Send + Sync + 'static {
     fn frame(&self, from: Endpoint, lane: u16, frame: Bytes) -> bool;
     /// Serves a round of a copy of `group`. It is called on a thread of its own.
     fn export(&self, group: GroupId, stream: &mut dyn Duplex) -> io::Result<()>;
+    /// So is this.
+    fn answer_about_archive(&self, question: &[u8]) -> io::Result<Vec<u8>>;
 
     fn is_sick(&self) -> bool {
         false
@@ -396,6 +399,7 @@ impl Transport {
         match hello.purpose {
             Purpose::Frames => self.link(hello.from).offer(self.credentials.me, connection),
             Purpose::Copy(group) => self.serve_copy(hello, group, connection),
+            Purpose::Archive => self.answer_about_archive(hello, connection),
         }
         Ok(())
     }

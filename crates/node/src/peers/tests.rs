@@ -44,6 +44,10 @@ impl Receiver for Collect {
         self.0.send((from, lane, frame)).is_ok()
     }
 
+    fn answer_about_archive(&self, question: &[u8]) -> io::Result<Vec<u8>> {
+        Ok(question.into())
+    }
+
     fn export(&self, group: GroupId, out: &mut dyn Duplex) -> io::Result<()> {
         match group {
             0 => Err(io::ErrorKind::NotFound.into()),

@@ -40,6 +40,8 @@ pub enum Purpose {
     Frames,
     /// The caller wants the newest checkpoint of this group.
     Copy(GroupId),
+    /// It has one question about the archive.
+    Archive,
 }
 
 /// What the calling side says first.
@@ -57,6 +59,7 @@ impl Hello {
         let (kind, group) = match self.purpose {
             Purpose::Frames => (0, 0),
             Purpose::Copy(group) => (1, group),
+            Purpose::Archive => (2, 0),
         };
         let (from, to) = (self.from.to_le_bytes(), self.to.to_le_bytes());
         let (cluster, file_version) =
@@ -71,6 +74,7 @@ impl Hello {
         let purpose = match (rest.get_u8(), rest.get_u32_le()) {
             (0, 0) => Purpose::Frames,
             (1, group) => Purpose::Copy(group),
+            (2, 0) => Purpose::Archive,
             _ => return Err(Malformed::Protocol),
         };
         Ok(Self { cluster, file_version, from, to, purpose })

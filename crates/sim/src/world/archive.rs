@@ -5,9 +5,10 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use meridian_model::NodeId;
-use meridian_node::policy::archived_until;
-use meridian_store::ObjectStore;
+use meridian_engine::GroupStatus;
+use meridian_model::{GroupId, NodeId, GroupPlacement, Topology};
+use meridian_node::policy::{archived_until, tends_archive, voters_in_service};
+use meridian_store::{ObjectStore, Peers, Store};
 use meridian_time::{Span, Timestamp};
 use parking_lot::Mutex;
 
@@ -36,7 +37,47 @@ struct Contents {
 }
 
 #[derive(Default)]
-pub struct Bucket(Mutex<Contents>);
+pub struct Bucket(Mutex<Contents>, Mutex<Surroundings>);
+
+#[derive(Default)]
+struct Surroundings {
+    topology: Option<Arc<Topology>>,
+    /// During a step of one node's uploads: that node and those within its reach, with their replicas.
+    nodes: BTreeMap<NodeId, (Store, Vec<GroupStatus>)>,
+}
+
+struct Member(NodeId, Arc<Bucket>);
+
+impl Member {
+    fn placement(&self, group: GroupId) -> GroupPlacement {
+        self.1.1.lock().topology.as_ref().expect("it is connected").placement[group as usize]
+            .clone()
+    }
+}
+
+impl Peers for Member {
+    fn me(&self) -> NodeId {
+        self.0
+    }
+
+    fn replicas(&self, group: GroupId) -> usize {
+        self.placement(group).wanted.len()
+    }
+
+    fn holders(&self, group: GroupId) -> Vec<NodeId> {
+        self.placement(group).holders().collect()
+    }
+
+    fn voters(&self, group: GroupId) -> Option<Vec<NodeId>> {
+        let nodes = &self.1.1.lock().nodes;
+        voters_in_service(self.0, nodes.get(&self.0)?.1.iter().find(|it| it.group == group)?)
+    }
+
+    fn ask(&self, node: NodeId, question: &[u8]) -> io::Result<Vec<u8>> {
+        let store = self.1.1.lock().nodes.get(&node).map(|it| it.0.clone());
+        store.ok_or(io::ErrorKind::HostUnreachable)?.answer(question)
+    }
+}
 
 impl Contents {
     /// What becomes of these bytes on their way in or out, and whether the call reports success.
@@ -108,16 +149,50 @@ impl World {
             return;
         };
         archive.bucket.0.lock().fault.take_if(|_| self.now >= archive.fault_until);
-        store.use_archive(archive.bucket.clone());
+        archive.bucket.1.lock().topology = Some(self.topology.clone());
+        store.use_archive(archive.bucket.clone(), Member(node, archive.bucket.clone()));
+    }
+
+    /// Lets the node's store ask questions of the others while it works.
+    pub(super) fn among_peers(&self, me: NodeId, work: impl FnOnce()) {
+        let Some(archive) = &self.archive else { return work() };
+        let is_cut =
+            |node| [(me, node), (node, me)].iter().any(|&it| self.network.is_cut(it, self.now));
+        let answers = |&node: &NodeId| {
+            node == me || self.is_running(node) && !self.are_strangers(node, me) && !is_cut(node)
+        };
+        let find = |node| {
+            Some((node, (self.real_store(node)?.running()?.store.clone(), self.replicas_on(node))))
+        };
+        archive.bucket.1.lock().nodes = self.node_ids().filter(answers).filter_map(find).collect();
+        work();
+        archive.bucket.1.lock().nodes.clear();
+    }
+
+    /// The names of all that is in the store.
+    pub fn archived_objects(&self) -> Vec<String> {
+        let archive = self.archive.as_ref().expect("the archive is on");
+        archive.bucket.0.lock().objects.keys().cloned().collect()
+    }
+
+    /// Deletes one of those.
+    pub fn lose_object(&mut self, name: &str) {
+        self.narrate(format_args!("the object store loses {name}"));
+        self.archive.as_ref().expect("the archive is on").bucket.0.lock().objects.remove(name);
+        let group = name.split_once('/').and_then(|it| it.0.parse().ok()).expect("it has a group");
+        let stores = self.node_ids().filter_map(|node| self.real_store(node));
+        stores.for_each(|store| store.note_lost_object(group));
     }
 
     /// What the daemon's `archive` thread does.
     pub(super) fn archive_old_history(&self, node: NodeId) {
         let Some(archive) = &self.archive else { return };
         let file = self.nodes[usize::from(node)].own_file.as_ref().unwrap_or(&self.topology);
-        if let Some(until) = archived_until(file.format, self.now, archive.age)
-            && let Some(running) = self.real_store(node).and_then(|it| it.running())
-        {
+        let Some(running) = self.real_store(node).and_then(|it| it.running()) else { return };
+        if tends_archive(file.format) {
+            running.store.tend_archive();
+        }
+        if let Some(until) = archived_until(file.format, self.now, archive.age) {
             running.store.archive_until(until);
         }
     }

@@ -75,7 +75,13 @@ impl World {
         match step {
             StoreStep::Job(job) => {
                 let most = if job == Job::Fetch { FETCHES_AT_ONCE_MAX } else { JOBS_AT_ONCE_MAX };
-                (0..=self.disk_dice.below(most)).for_each(|_| store.step(job));
+                let steps = 0..=self.disk_dice.below(most);
+                let take = || steps.for_each(|_| store.step(job));
+                if job == Job::Upload {
+                    self.among_peers(id, take)
+                } else {
+                    take()
+                }
                 self.process(id).store_jobs.retain(|it| *it != job);
                 #[cfg(test)]
                 self.keep_specimens_of_books(id);

@@ -103,3 +103,29 @@ fn nothing_leaves_a_disk_before_an_upgrade_is_final() -> Result<(), Violation> {
     assert_ne!(world.coverage()["store: runs archived"], 0);
     world.judge()
 }
+
+/// Every object that was ever stored is lost in turn. Each is mended from a copy if the replicas came from
+/// one another, and otherwise by filling its replica again.
+#[test]
+fn no_history_depends_on_one_object() -> Result<(), Violation> {
+    for rebuilt in [&[1, 2][..], &[]] {
+        let mut world = aged(false)?;
+        for &node in rebuilt {
+            world.inject(Fault::Crash { node, loss: Loss::Everything, length: SECOND });
+            world.run_for(SECOND * 24)?;
+        }
+        for name in world.archived_objects().iter().filter(|it| it.contains("rows")) {
+            world.lose_object(name);
+            world.run_for(SECOND * 15)?;
+        }
+        world.run_for(SECOND * 20)?;
+        assert_eq!(world.unsettled(), None);
+        for paid in (1..600).step_by(20) {
+            let retry = world.ask(FRONT, world.calls()[paid].request.clone()).unwrap();
+            world.run_for(SECOND)?;
+            assert_eq!(world.calls()[retry].reply(), world.calls()[paid].reply());
+        }
+        world.judge()?;
+    }
+    Ok(())
+}

@@ -3,6 +3,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use meridian_engine::Paged;
@@ -10,6 +11,7 @@ use meridian_time::Timestamp;
 use parking_lot::Mutex;
 
 use super::Shelf;
+use super::mending::Mending;
 use crate::bucket::fetching;
 use crate::runs::{Departure, Unfinished};
 
@@ -17,12 +19,22 @@ use crate::runs::{Departure, Unfinished};
 const FETCHES_QUEUED_MAX: usize = 256;
 const BASE_WRITING: Duration = Duration::from_secs(1);
 
-/// A book's own. None while a job has it.
-pub struct Archiving(Mutex<Option<Unfinished>>);
+/// A book's own.
+pub struct Archiving {
+    /// None while a job has it.
+    unfinished: Mutex<Option<Unfinished>>,
+    /// Whether a job of [`Shelf::secure_objects`] is queued or under way.
+    pub is_securing: AtomicBool,
+    pub mending: Mutex<Mending>,
+}
 
 impl Default for Archiving {
     fn default() -> Self {
-        Self(Mutex::new(Some(None)))
+        Self {
+            unfinished: Mutex::new(Some(None)),
+            is_securing: false.into(),
+            mending: Mutex::default(),
+        }
     }
 }
 
@@ -30,7 +42,9 @@ impl Shelf {
     /// Starts moving the runs that have nothing above `until`. After a failure, the next call goes on.
     pub fn archive_until(self: &Arc<Self>, until: Timestamp) {
         let is_due = self.edition().archive.next_departure(until).is_some();
-        let Some(mut unfinished) = self.archiving.0.lock().take_if(|_| is_due) else { return };
+        let Some(mut unfinished) = self.archiving.unfinished.lock().take_if(|_| is_due) else {
+            return;
+        };
         let shelf = self.clone();
         self.services.background.uploads.run(move || {
             let has_moved = shelf.claim_departure(until).is_some_and(|departure| {
@@ -40,7 +54,7 @@ impl Shelf {
                 shelf.release_level(departure.level());
                 has_moved
             });
-            *shelf.archiving.0.lock() = Some(unfinished);
+            *shelf.archiving.unfinished.lock() = Some(unfinished);
             if has_moved {
                 shelf.archive_until(until);
             }
@@ -83,7 +97,7 @@ impl Shelf {
     ) -> bool {
         let (shelf, background) = (self.clone(), &self.services.background);
         // Without an archive it fails at once, and says why.
-        let is_on = self.services.runs.bucket.objects.get().is_some();
+        let is_on = self.services.runs.bucket.remote.get().is_some();
         let workers = if is_on { &background.fetches } else { &background.reads };
         let has_room = workers.queued() < FETCHES_QUEUED_MAX;
         if has_room {

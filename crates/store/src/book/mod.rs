@@ -6,8 +6,10 @@
 //!
 //! Only present balances are stored. A past one is the present one less the postings above it.
 
+mod archive_scrub;
 mod archiving;
 mod firsts;
+mod mending;
 mod paging;
 mod scrub;
 mod searches;
@@ -30,6 +32,7 @@ use crate::cache::Patience::Wait;
 use crate::codec::{self, Opening};
 use crate::memory::{Guide, Memtable, Tallies, Visitor, Wallets};
 use crate::runs::Bookmarks;
+pub use archive_scrub::ArchiveHealth;
 pub(crate) use firsts::{Encoded, Firsts};
 pub(crate) use scrub::{SCRUB_BYTES_PER_SECOND, Scrub};
 pub(crate) use searches::Searches;

@@ -4,6 +4,7 @@
 //! put the new manifest in the log, publish the new edition, and only then let old data go. A crash
 //! at any point leaves one whole edition, and garbage that the next start sweeps up.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -11,7 +12,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use meridian_engine::{Damage, Unreadable};
-use meridian_model::GroupId;
+use meridian_model::{GroupId, NodeId};
 use meridian_time::Timestamp;
 use parking_lot::Mutex;
 
@@ -52,6 +53,9 @@ pub struct Services {
     pub quarantine: Quarantine,
     pub background: Background,
     pub searches: Searches,
+    pub is_scrubbing_archive: AtomicBool,
+    /// For each group whose replica has given itself up, until it has a copy. See `mending.rs`.
+    pub sound_sources: Mutex<BTreeMap<GroupId, Vec<NodeId>>>,
     pub closing: Arc<Closing>,
     pub counters: Arc<Counters>,
 }
@@ -316,9 +320,14 @@ impl Shelf {
         self.services.counters.unions.add(1);
     }
 
+    /// Whether it is the group's book, and undamaged.
+    pub(super) fn is_sound(&self) -> bool {
+        *self.lifecycle.lock() == Lifecycle::Own && self.damage().is_none()
+    }
+
     /// Keeps merges away from the run, until [`Shelf::release_level`].
     pub(super) fn claim_departure(&self, until: Timestamp) -> Option<Departure> {
-        let is_sound = *self.lifecycle.lock() == Lifecycle::Own && self.damage().is_none();
+        let is_sound = self.is_sound();
         let mut merging = self.merging.lock();
         let departure = self.edition().archive.next_departure(until);
         departure

@@ -1,33 +1,40 @@
 //! A node's way into the archive's object store.
 //!
 //! ```text
-//! <group>/<id>-rows.<part>      a run's bytes
-//! <group>/<id>-totals.<part>    each wallet's sum over that run and all before it
+//! <group>/<id>-rows.<part>              a run's bytes
+//! <group>/<id>-totals.<part>            each wallet's sum over that run and all before it
+//! <group>/<id>-rows-copy<node>.<part>   the same, of a node that has the stub from another (custody.rs)
 //! ```
 //!
 //! An *object* is stored as parts, and a part as *chunks*. Each chunk ends with a checksum that binds it
 //! to its place, so the store can withhold an answer but cannot change one. Nothing is ever deleted.
 //!
-//! **Only a thread inside [`fetching`] waits for the store.** Any other read is served from a cache of
-//! chunks, or fails with [`Missed`]. No failure here is damage to the replica.
+//! No failure here is damage to the replica. Only `book/mending.rs` makes it that.
 
 mod cache;
+mod custody;
+mod peers;
+mod proof;
+mod read;
 mod upload;
 
-use std::cell::Cell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use std::{fmt, io};
 
-use meridian_model::GroupId;
+use borsh::{BorshDeserialize, BorshSerialize};
+use meridian_model::{GroupId, NodeId};
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::cache::Patience;
 use crate::host::Host;
 use crate::stats::Counters;
 use cache::Cache;
+pub use custody::Custody;
+pub use peers::{Condition, Inquiry, Peers, Period, Question, Report, Sample};
+pub use read::{Missed, Object, fetching};
 pub use upload::Upload;
 
 const CHUNK_BYTES: u64 = 16 << 10;
@@ -35,13 +42,16 @@ const CHECKSUM_BYTES: u64 = 8;
 /// A chunk with its checksum.
 pub const STORED_CHUNK_BYTES: u64 = CHUNK_BYTES + CHECKSUM_BYTES;
 const PART_CHUNKS: u64 = 256;
-const READ_AHEAD_CHUNKS: u64 = 16;
 const CACHE_BYTES: usize = 128 << 20;
 const WARNING_PERIOD: Duration = Duration::from_secs(10);
 /// No file system gives this kind of error.
 const UNAVAILABLE: io::ErrorKind = io::ErrorKind::AddrNotAvailable;
 
-/// Both calls block, and must give up in time.
+type Chunk = Arc<[u8]>;
+/// Whose copy of an object is meant. None is that of the node that archived the run.
+pub type Holder = Option<NodeId>;
+
+/// Both calls block, and must give up in time, with [`io::ErrorKind::TimedOut`].
 pub trait ObjectStore: Send + Sync {
     /// Durable when it returns. After an error it may have taken effect.
     fn put(&self, name: &str, bytes: &[u8]) -> io::Result<()>;
@@ -58,60 +68,32 @@ pub fn is_unavailable(error: &io::Error) -> bool {
     error.kind() == UNAVAILABLE
 }
 
-thread_local! {
-    static MAY_WAIT: Cell<bool> = const { Cell::new(false) };
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Failure {
+    /// The store has answered a read, and not with the object.
+    #[error("{0}")]
+    Bad(String),
+    /// It says nothing of the object.
+    #[error("{0}")]
+    Unknown(String),
 }
 
-/// Lets `read` wait for the object store.
-pub fn fetching<T>(read: impl FnOnce() -> T) -> T {
-    let (before, result) = (MAY_WAIT.replace(true), read());
-    MAY_WAIT.set(before);
-    result
-}
-
-pub struct Bucket {
-    /// Not set on a node that was started without an archive. It may still hold stubs.
-    pub objects: OnceLock<Arc<dyn ObjectStore>>,
-    cache: Mutex<Cache<(Name, u64)>>,
-    warned_at: Mutex<Option<Duration>>,
-    host: Arc<dyn Host>,
-    counters: Arc<Counters>,
-}
-
-impl Bucket {
-    pub fn new(host: Arc<dyn Host>, counters: Arc<Counters>) -> Self {
-        let cache = Mutex::new(Cache::new(CACHE_BYTES));
-        Self { objects: OnceLock::new(), cache, warned_at: Mutex::default(), host, counters }
-    }
-
-    fn call<T>(
-        &self,
-        name: &str,
-        call: impl FnOnce(&dyn ObjectStore) -> io::Result<T>,
-    ) -> io::Result<T> {
-        let unset = || io::Error::other("this node was started without --archive");
-        self.objects.get().ok_or_else(unset).and_then(|it| call(&**it)).map_err(|error| {
-            self.counters.archive_failures.add(1);
-            let (mut warned_at, now) = (self.warned_at.lock(), self.host.now());
-            if warned_at.is_none_or(|at| now >= at + WARNING_PERIOD) {
-                *warned_at = Some(now);
-                tracing::warn!(object = name, %error, "the archive's object store failed");
-            }
-            unavailable(format!("{name}: {error}"))
-        })
+impl From<Failure> for io::Error {
+    fn from(failure: Failure) -> Self {
+        unavailable(failure)
     }
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Content {
     Rows,
     Totals,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Name {
     pub group: GroupId,
-    /// Random, so no replica ever writes over an object that a stub names.
+    /// No two contents get the same, so no upload writes other bytes over an object that a stub names.
     pub id: u128,
     pub content: Content,
 }
@@ -123,98 +105,144 @@ impl fmt::Display for Name {
     }
 }
 
-#[derive(Clone)]
-pub struct Object {
-    pub bucket: Arc<Bucket>,
+/// All that it takes to read an object.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct Locator {
     pub name: Name,
     /// Of its checksums. It is a secret from the store.
     pub seed: u64,
     pub bytes: u64,
 }
 
-/// A chunk that a read needed, and could not wait for.
-#[derive(Clone, thiserror::Error)]
-#[error("chunk {chunk} of {} has not been fetched", object.name)]
-pub struct Missed {
-    object: Object,
-    chunk: u64,
-}
+impl Locator {
+    fn chunks(self) -> u64 {
+        self.bytes.div_ceil(CHUNK_BYTES)
+    }
 
-impl fmt::Debug for Missed {
-    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        fmt::Display::fmt(self, out)
+    fn parts(self) -> u64 {
+        self.chunks().div_ceil(PART_CHUNKS)
+    }
+
+    fn chunks_of(self, part: u64) -> Range<u64> {
+        part * PART_CHUNKS..self.chunks().min((part + 1) * PART_CHUNKS)
+    }
+
+    fn bytes_of(self, chunks: Range<u64>) -> u64 {
+        self.bytes.min(chunks.end.saturating_mul(CHUNK_BYTES)) - chunks.start * CHUNK_BYTES
+    }
+
+    fn part_name(self, holder: Holder, part: u64) -> String {
+        let copy = holder.map_or(String::new(), |node| format!("-copy{node}"));
+        format!("{}{copy}.{part}", self.name)
+    }
+
+    fn checksum(self, number: u64, chunk: &[u8]) -> [u8; CHECKSUM_BYTES as usize] {
+        let place = meridian_model::scatter(2 * number + self.name.content as u64);
+        xxh3_64_with_seed(chunk, self.seed ^ place).to_le_bytes()
     }
 }
 
-impl Missed {
-    pub fn of(error: &io::Error) -> Option<Self> {
-        error.get_ref()?.downcast_ref().cloned()
-    }
-
-    pub fn read(&self) -> io::Result<()> {
-        self.object.chunk(self.chunk..self.chunk + READ_AHEAD_CHUNKS).map(drop)
-    }
+pub struct Remote {
+    pub objects: Arc<dyn ObjectStore>,
+    pub peers: Arc<dyn Peers>,
 }
 
-impl Object {
-    pub fn read(&self, mut offset: u64, mut rest: &mut [u8], patience: Patience) -> io::Result<()> {
-        let end = offset.saturating_add(rest.len() as u64);
-        crate::failure::ensure(end <= self.bytes, "a block lies outside its object")?;
-        let ahead = if patience == Patience::ReadAhead { READ_AHEAD_CHUNKS } else { 0 };
-        while !rest.is_empty() {
-            let chunk = self.chunk(offset / CHUNK_BYTES..end.div_ceil(CHUNK_BYTES) + ahead)?;
-            let bytes = &chunk[(offset % CHUNK_BYTES) as usize..];
-            let (part, later) = rest.split_at_mut(bytes.len().min(rest.len()));
-            part.copy_from_slice(&bytes[..part.len()]);
-            (offset, rest) = (offset + part.len() as u64, later);
-        }
-        Ok(())
+pub struct Bucket {
+    /// Not set on a node that was started without an archive. It may still hold stubs.
+    pub remote: OnceLock<Remote>,
+    /// Why the last part that was to be stored was not.
+    pub write_failure: Mutex<Option<String>>,
+    cache: Mutex<Cache<(Name, u64)>>,
+    /// The objects of the last stub and the first that were opened, of each group.
+    landmarks: Mutex<BTreeMap<GroupId, [Locator; 2]>>,
+    /// The nodes that did not read what they were last shown. They are asked last.
+    unhelpful: Mutex<BTreeSet<NodeId>>,
+    warned_at: Mutex<Option<Duration>>,
+    host: Arc<dyn Host>,
+    counters: Arc<Counters>,
+}
+
+impl Bucket {
+    pub fn new(host: Arc<dyn Host>, counters: Arc<Counters>) -> Self {
+        let cache = Mutex::new(Cache::new(CACHE_BYTES));
+        let (remote, write_failure, landmarks, unhelpful, warned_at) = Default::default();
+        Self { remote, write_failure, cache, landmarks, unhelpful, warned_at, host, counters }
     }
 
-    /// The first of these chunks. If it must be fetched, the others of its part come with it.
-    fn chunk(&self, Range { start, end }: Range<u64>) -> io::Result<Arc<[u8]>> {
-        if let Some(chunk) = self.bucket.cache.lock().get((self.name, start)) {
-            return Ok(chunk);
+    fn remote(&self) -> Result<&Remote, Failure> {
+        self.remote.get().ok_or_else(|| Failure::Unknown("it was started without --archive".into()))
+    }
+
+    pub fn peers(&self) -> Result<&dyn Peers, Failure> {
+        Ok(&*self.remote()?.peers)
+    }
+
+    fn report(&self, failure: &Failure) {
+        self.counters.archive_failures.add(1);
+        let (mut warned_at, now) = (self.warned_at.lock(), self.host.now());
+        if warned_at.is_none_or(|at| now >= at + WARNING_PERIOD) {
+            *warned_at = Some(now);
+            tracing::warn!(error = %failure, "the archive's object store failed");
         }
-        if !MAY_WAIT.get() {
-            return Err(unavailable(Missed { object: self.clone(), chunk: start }));
-        }
-        let part_end = (start + 1).next_multiple_of(PART_CHUNKS);
-        let chunks = self.get(start..end.min(part_end).min(self.bytes.div_ceil(CHUNK_BYTES)))?;
-        self.bucket.counters.archive_fetches.add(1);
-        for (number, chunk) in (start..).zip(&chunks) {
-            // A lane takes this lock, so what is evicted is freed outside it.
-            let evicted = self.bucket.cache.lock().insert((self.name, number), chunk.clone());
-            drop(evicted);
-        }
-        Ok(chunks[0].clone())
     }
 
     /// Fetches and checks chunks of one part.
-    fn get(&self, chunks: Range<u64>) -> io::Result<Vec<Arc<[u8]>>> {
-        let name = self.part_name(chunks.start);
-        let content = self.bytes.min(chunks.end * CHUNK_BYTES) - chunks.start * CHUNK_BYTES;
-        let bytes = content + (chunks.end - chunks.start) * CHECKSUM_BYTES;
+    fn get(
+        &self,
+        object: Locator,
+        holder: Holder,
+        chunks: Range<u64>,
+    ) -> Result<Vec<Chunk>, Failure> {
+        let name = object.part_name(holder, chunks.start / PART_CHUNKS);
+        let bytes = object.bytes_of(chunks.clone()) + (chunks.end - chunks.start) * CHECKSUM_BYTES;
         let start = chunks.start % PART_CHUNKS * STORED_CHUNK_BYTES;
+        let failed = |error: io::Error| match error.kind() {
+            io::ErrorKind::TimedOut => Failure::Unknown(format!("{name}: {error}")),
+            _ => Failure::Bad(format!("{name}: {error}")),
+        };
+        let stored = self.remote()?.objects.get(&name, start..start + bytes).map_err(failed)?;
         let check = |(number, stored): (u64, &[u8])| {
             let (chunk, checksum) = stored.split_last_chunk()?;
-            (self.checksum(number, chunk) == *checksum).then(|| chunk.into())
+            (object.checksum(number, chunk) == *checksum).then(|| chunk.into())
         };
-        self.bucket.call(&name, |objects| {
-            let stored = objects.get(&name, start..start + bytes)?;
-            let checked: Option<_> =
-                chunks.zip(stored.chunks(STORED_CHUNK_BYTES as usize)).map(check).collect();
-            let whole = checked.filter(|_| stored.len() as u64 == bytes);
-            whole.ok_or_else(|| io::Error::other("the object fails its checksum"))
-        })
+        let checked: Option<_> =
+            chunks.zip(stored.chunks(STORED_CHUNK_BYTES as usize)).map(check).collect();
+        let whole = checked.filter(|_| stored.len() as u64 == bytes);
+        whole.ok_or_else(|| Failure::Bad(format!("{name}: the object fails its checksum")))
     }
 
-    fn part_name(&self, chunk: u64) -> String {
-        format!("{}.{}", self.name, chunk / PART_CHUNKS)
+    /// The same from the first copy that has them.
+    fn get_from_any(&self, object: Locator, chunks: Range<u64>) -> Result<Vec<Chunk>, Failure> {
+        let is_bad = |read: &Result<_, _>| matches!(read, Err(Failure::Bad(_)));
+        let original = self.get(object, None, chunks.clone());
+        if !is_bad(&original) {
+            return original;
+        }
+        let holders = self.peers()?.holders(object.name.group).into_iter();
+        let mut copies = holders.map(|node| self.get(object, Some(node), chunks.clone()));
+        copies.find(|read| !is_bad(read)).unwrap_or(original)
     }
 
-    fn checksum(&self, number: u64, chunk: &[u8]) -> [u8; CHECKSUM_BYTES as usize] {
-        let place = meridian_model::scatter(2 * number + self.name.content as u64);
-        xxh3_64_with_seed(chunk, self.seed ^ place).to_le_bytes()
+    /// Writes one part, and reads it back.
+    fn put(
+        &self,
+        object: Locator,
+        holder: Holder,
+        part: u64,
+        content: &[u8],
+    ) -> Result<(), Failure> {
+        let (name, chunks) = (object.part_name(holder, part), content.chunks(CHUNK_BYTES as usize));
+        let mut stored = Vec::with_capacity(chunks.len() * STORED_CHUNK_BYTES as usize);
+        for (number, chunk) in object.chunks_of(part).zip(chunks.clone()) {
+            stored.extend_from_slice(chunk);
+            stored.extend(object.checksum(number, chunk));
+        }
+        let written = self.remote()?.objects.put(&name, &stored);
+        written.map_err(|error| Failure::Unknown(format!("{name}: {error}")))?;
+        match self.get(object, holder, object.chunks_of(part)) {
+            Ok(read) if read.iter().map(|chunk| &**chunk).eq(chunks) => Ok(()),
+            Ok(_) => Err(Failure::Unknown(format!("{name} is not as it was written"))),
+            Err(failure) => Err(Failure::Unknown(failure.to_string())),
+        }
     }
 }

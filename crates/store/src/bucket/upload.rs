@@ -1,22 +1,30 @@
-//! Writing an object. A part counts only once it has been read back from the store and compared.
+//! Writing an object. A part counts only once it has been read back, and other nodes have found it.
 
 use std::io;
+use std::sync::Arc;
 
-use super::{CHUNK_BYTES, Object, PART_CHUNKS, unavailable};
+use super::{Bucket, CHUNK_BYTES, Locator, PART_CHUNKS};
 
 const PART_BYTES: u64 = PART_CHUNKS * CHUNK_BYTES;
 
 /// After a failure it goes on from [`Upload::resume`].
 pub struct Upload {
-    pub object: Object,
+    bucket: Arc<Bucket>,
+    pub object: Locator,
     verified_bytes: u64,
     verified_crc: crc32fast::Hasher,
     part: Vec<u8>,
 }
 
 impl Upload {
-    pub fn new(object: Object) -> Self {
-        Self { object, verified_bytes: 0, verified_crc: Default::default(), part: Vec::new() }
+    pub fn new(bucket: Arc<Bucket>, object: Locator) -> Self {
+        Self {
+            bucket,
+            object,
+            verified_bytes: 0,
+            verified_crc: Default::default(),
+            part: Vec::new(),
+        }
     }
 
     /// How many bytes are in the store, and their CRC.
@@ -41,23 +49,11 @@ impl Upload {
     }
 
     fn send_part(&mut self) -> io::Result<()> {
-        let (object, part) = (&self.object, std::mem::take(&mut self.part));
-        let (first, chunks) =
-            (self.verified_bytes / CHUNK_BYTES, part.chunks(CHUNK_BYTES as usize));
-        let mut stored = Vec::with_capacity(chunks.len() * super::STORED_CHUNK_BYTES as usize);
-        for (number, chunk) in (first..).zip(chunks.clone()) {
-            stored.extend_from_slice(chunk);
-            stored.extend(object.checksum(number, chunk));
-        }
-        let name = object.part_name(first);
-        object.bucket.call(&name, |objects| objects.put(&name, &stored))?;
-        let read_back = object.get(first..first + chunks.len() as u64)?;
-        if !read_back.iter().map(|chunk| &**chunk).eq(chunks) {
-            return Err(unavailable(format!("{name} is not as it was written")));
-        }
+        let part = std::mem::take(&mut self.part);
+        let stored = self.bucket.store(self.object, None, self.verified_bytes / PART_BYTES, &part);
+        stored.inspect_err(|failure| self.bucket.report(failure))?;
         self.verified_crc.update(&part);
         self.verified_bytes += part.len() as u64;
-        object.bucket.counters.archive_bytes_written.add(part.len() as u64);
         Ok(())
     }
 }

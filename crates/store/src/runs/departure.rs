@@ -5,13 +5,14 @@ use std::sync::Arc;
 
 use meridian_model::TransferId;
 use meridian_time::Timestamp;
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::file::Prefix;
 use super::rows::{DecisionRow, PostingRow};
 use super::run::{DECISIONS, POSTINGS, Run, TOTALS};
 use super::stub::Head;
 use super::{RunArchive, write};
-use crate::bucket::{Content, Name, Object, Upload};
+use crate::bucket::{Content, Locator, Name, Upload};
 use crate::budget::Booking;
 
 /// The last so-manyth of a run's decisions shows where the ids have got to.
@@ -74,20 +75,17 @@ impl Departure {
     ) -> io::Result<Departed> {
         let (RunArchive { folder, group, hasher, .. }, run) = (&self.book, &self.run);
         unfinished.take_if(|it| it.0 != run.file.number);
-        let (_, rows) = unfinished.get_or_insert_with(|| {
-            let id = u128::from(folder.host.secret()) << 64 | u128::from(folder.host.secret());
-            let name = Name { group: *group, id, content: Content::Rows };
-            let (bucket, seed) = (folder.bucket.clone(), folder.host.secret());
-            (run.file.number, Upload::new(Object { bucket, name, seed, bytes: run.summary.bytes }))
-        });
+        let upload = |object| Upload::new(folder.bucket.clone(), object);
+        let (_, rows) =
+            unfinished.get_or_insert_with(|| (run.file.number, upload(self.name_rows())));
         self.upload(run, rows)?;
-        let rows = rows.object.clone();
+        let rows = rows.object;
 
         let create = || Ok::<_, io::Error>(folder.create(*group, hasher.seed())?.paced(booking()));
         let inputs: Vec<_> = self.base.iter().chain([run]).cloned().collect();
         let (base, totals_bytes) = write::base(create()?.optional(), &inputs)?;
         let name = Name { content: Content::Totals, ..rows.name };
-        self.upload(&base, &mut Upload::new(Object { name, bytes: totals_bytes, ..rows.clone() }))?;
+        self.upload(&base, &mut upload(Locator { name, bytes: totals_bytes, ..rows }))?;
 
         let (oldest, ids_rise) = self.survey()?;
         let head = Head {
@@ -98,10 +96,23 @@ impl Departure {
             totals: base.summary.roots[TOTALS.0],
             oldest,
             has_identities: !ids_rise && !self.is_overtaken,
+            uploader: Some(folder.bucket.peers()?.me()),
         };
         let stub = write::stub(create()?.optional(), run, &head)?;
+        stub.stub.iter().for_each(|it| it.custody.note_uploaded());
         *unfinished = None;
         Ok(Departed { base, stub })
+    }
+
+    /// A machine that is restored from memory draws its secrets again, perhaps for another run. So the id also
+    /// covers all that decides the bytes of the two objects.
+    fn name_rows(&self) -> Locator {
+        let (host, summary) = (&self.book.folder.host, &self.run.summary);
+        let secrets = [(); 3].map(|()| host.secret());
+        let origin = (secrets, summary, self.base.as_ref().map(|base| &base.summary));
+        let id = xxh3_128(&borsh::to_vec(&origin).expect("a vector takes any write"));
+        let name = Name { group: self.book.group, id, content: Content::Rows };
+        Locator { name, seed: secrets[0], bytes: summary.bytes }
     }
 
     /// It fails if the file is not as it was written, so damage never reaches a stub.

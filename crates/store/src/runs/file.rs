@@ -126,8 +126,8 @@ impl RunFolder {
 
     /// An object of the archive, to be read through [`RunFile::source`].
     pub fn file_of(&self, object: Object) -> RunFile {
-        let mut file = self.name(object.name.group, 0, true);
-        (file.path, file.bytes) = (object.name.to_string().into(), object.bytes);
+        let mut file = self.name(object.locator.name.group, 0, true);
+        (file.path, file.bytes) = (object.locator.name.to_string().into(), object.locator.bytes);
         file.object = Some(Box::new(object));
         file
     }

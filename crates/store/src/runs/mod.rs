@@ -133,7 +133,9 @@ impl RunArchive {
         };
         let runs = runs.into_iter().map(open).collect::<io::Result<_>>()?;
         let (union, unopened) = Default::default();
-        Ok(Self { folder: folder.clone(), group, hasher, state, runs, union, unopened })
+        let archive = Self { folder: folder.clone(), group, hasher, state, runs, union, unopened };
+        archive.stubs().for_each(|(custody, _)| custody.note_found_at_start());
+        Ok(archive)
     }
 
     /// Data that is not kept is deleted when the last archive that uses it is dropped.

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_engine::Slot;
-use meridian_model::Position;
+use meridian_model::{NodeId, Position};
 use meridian_time::Timestamp;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -20,7 +20,7 @@ use super::file::{RunFile, RunFolder};
 use super::run::{Run, Summary, TOTALS, totals_of};
 use super::table::{Cursor, Root};
 use super::{Bookmarks, RunArchive};
-use crate::bucket::{Content, Name, Object};
+use crate::bucket::{Content, Custody, Locator, Name, Object, Period};
 use crate::cache::Patience;
 use crate::failure::{Outcome, ensure};
 
@@ -41,6 +41,8 @@ pub struct Head {
     /// No posting or decision is below this.
     pub oldest: Timestamp,
     pub has_identities: bool,
+    /// Format 26 has padding here, which reads as none.
+    pub uploader: Option<NodeId>,
 }
 
 impl Head {
@@ -68,6 +70,7 @@ impl Head {
 
 pub struct Stub {
     pub head: Head,
+    pub custody: Arc<Custody>,
     pub rows: RunFile,
     totals: RunFile,
 }
@@ -86,13 +89,18 @@ impl Stub {
         if !head.has_identities {
             file.close();
         }
-        let object = |content, bytes| {
-            let name = Name { group: file.group, id: head.id, content };
-            folder.file_of(Object { bucket: folder.bucket.clone(), name, seed: head.seed, bytes })
+        ensure(head.rows_bytes > 0, "a stub names an empty object").in_file(&file.path)?;
+        let locate = |content, bytes| Locator {
+            name: Name { group: file.group, id: head.id, content },
+            seed: head.seed,
+            bytes,
         };
-        let rows = object(Content::Rows, head.rows_bytes);
-        let totals = object(Content::Totals, head.totals_bytes);
-        Ok(Some(Box::new(Self { head, rows, totals })))
+        let objects =
+            [locate(Content::Rows, head.rows_bytes), locate(Content::Totals, head.totals_bytes)];
+        let custody = Arc::new(Custody::new(&folder.bucket, objects, head.uploader));
+        let [rows, totals] =
+            objects.map(|locator| folder.file_of(Object { custody: custody.clone(), locator }));
+        Ok(Some(Box::new(Self { head, custody, rows, totals })))
     }
 }
 
@@ -118,6 +126,14 @@ impl RunArchive {
 
     pub fn has_stubs(&self) -> bool {
         self.base().is_some()
+    }
+
+    /// The objects of each stub, and the times that they cover.
+    pub fn stubs(&self) -> impl DoubleEndedIterator<Item = (&Arc<Custody>, Period)> {
+        self.runs.iter().filter_map(|run| {
+            let Stub { custody, head, .. } = run.stub.as_deref()?;
+            Some((custody, Period { oldest: head.oldest, newest: run.summary.newest }))
+        })
     }
 
     /// The number of the first ordinary run.

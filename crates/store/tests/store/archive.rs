@@ -1,46 +1,22 @@
 //! Books whose old runs are in an object store.
 
-use std::collections::BTreeMap;
-use std::io;
-use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
 use meridian_engine::{Book as _, Disk as _, Paged, Read};
 use meridian_model::{Identity, Position, Scan};
-use meridian_store::{Book, ObjectStore, fetching};
+use meridian_store::{Book, fetching};
 use meridian_time::Timestamp;
-use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
+use crate::bucket::{Bucket, Member};
 use crate::model::Model;
 use crate::node::*;
 
-#[derive(Default)]
-struct Bucket {
-    objects: Mutex<BTreeMap<String, Vec<u8>>>,
-    /// It flips a bit in what is written under a name that ends so, and reports success.
-    spoils: Mutex<Option<&'static str>>,
-}
-
-impl ObjectStore for Bucket {
-    fn put(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
-        let mut bytes = bytes.to_vec();
-        bytes[0] ^= u8::from(self.spoils.lock().is_some_and(|ending| name.ends_with(ending)));
-        self.objects.lock().insert(name.into(), bytes);
-        Ok(())
-    }
-
-    fn get(&self, name: &str, Range { start, end }: Range<u64>) -> io::Result<Vec<u8>> {
-        let objects = self.objects.lock();
-        Ok(objects.get(name).ok_or(io::ErrorKind::NotFound)?[start as usize..end as usize].into())
-    }
-}
-
 fn open(folder: &Path, bucket: &Arc<Bucket>) -> (Node, Book) {
     let (node, book) = Node::open(folder);
-    node.store.use_archive(bucket.clone()).unwrap();
+    node.store.use_archive(bucket.clone(), Member::alone()).unwrap();
     (node, book)
 }
 

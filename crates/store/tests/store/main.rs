@@ -1,7 +1,9 @@
 //! The store through its public interface, on real files.
 
 mod archive;
+mod archive_copies;
 mod books;
+mod bucket;
 mod copies;
 mod damage;
 mod failures;

@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use meridian_engine::{Disk as _, LogBatch, Stored};
 use meridian_model::GroupId;
-use meridian_store::{Book, Chore, Disk, Job, Log, ObjectStore, Store};
+use meridian_store::{Book, Chore, Disk, Job, Log, ObjectStore, Peers, Store};
 use meridian_time::Span;
 use parking_lot::Mutex;
 
@@ -101,9 +101,9 @@ impl RealStore {
     }
 
     /// A start comes before this, and so must do without the object store.
-    pub fn use_archive(&self, objects: Arc<dyn ObjectStore>) {
+    pub fn use_archive(&self, objects: Arc<dyn ObjectStore>, peers: impl Peers + 'static) {
         if let Some(running) = self.running().filter(|_| !self.has_archive.swap(true, Relaxed)) {
-            running.store.use_archive(objects).expect("it starts no thread");
+            running.store.use_archive(objects, Arc::new(peers)).expect("it starts no thread");
         }
     }
 
@@ -122,6 +122,11 @@ impl RealStore {
 
     pub fn count(&self, path: &'static str) {
         *self.notes.lock().paths.entry(path).or_default() += 1;
+    }
+
+    /// An object of the group's has been lost, so its replica here may give itself up.
+    pub fn note_lost_object(&self, group: GroupId) {
+        self.notes.lock().rotted.insert(group);
     }
 
     pub fn has_rotted(&self, group: GroupId) -> bool {

@@ -1,0 +1,230 @@
+//! Three replicas keep three copies of what they have archived.
+
+use std::sync::Arc;
+
+use meridian_engine::{Book as _, Damage, Disk as _};
+use meridian_model::NodeId;
+use meridian_store::{Book, fetching};
+use meridian_time::Timestamp;
+use tempfile::TempDir;
+
+use crate::bucket::{Bucket, Member, Network};
+use crate::model::Model;
+use crate::node::*;
+
+const RUNS: u64 = 2;
+
+struct Replica {
+    book: Book,
+    node: Node,
+    folder: TempDir,
+}
+
+#[derive(Default)]
+struct Group {
+    bucket: Arc<Bucket>,
+    network: Arc<Network>,
+    replicas: Vec<Replica>,
+}
+
+impl Drop for Group {
+    fn drop(&mut self) {
+        self.network.lock().clear();
+    }
+}
+
+fn model() -> Model {
+    let mut model = Model::new(1);
+    model.write(None, RUNS as usize * 500);
+    model
+}
+
+impl Group {
+    /// Each has the same history on its disk, in runs of its own.
+    fn new() -> Self {
+        let mut group = Self::default();
+        for me in 0..3 {
+            let (mut replica, mut model) =
+                (group.open(me, create(), group.bucket.clone()), Model::new(1));
+            for number in 1..=RUNS {
+                model.write(Some(&mut replica.book), 500);
+                save(&mut replica.book, number);
+            }
+            group.replicas.push(replica);
+        }
+        group
+    }
+
+    fn open(&self, me: usize, folder: TempDir, bucket: Arc<Bucket>) -> Replica {
+        let ((node, book), me) = (Node::open(folder.path()), me as NodeId);
+        let member = Member { me, nodes: 3, network: Arc::downgrade(&self.network) };
+        node.store.use_archive(bucket, Arc::new(member)).unwrap();
+        self.network.lock().insert(me, node.store.clone());
+        Replica { book, node, folder }
+    }
+
+    fn restart(&mut self, me: usize, bucket: Arc<Bucket>) {
+        self.network.lock().remove(&(me as NodeId));
+        let Replica { book, node, folder } = self.replicas.remove(me);
+        drop((book, node));
+        self.replicas.insert(me, self.open(me, folder, bucket));
+    }
+
+    fn rebuild(&mut self, me: usize, source: usize) {
+        let mut replica = self.open(me, create(), self.bucket.clone());
+        replica.book = replica.node.copy_from(&self.replicas[source].node).unwrap();
+        replica.node.store.disk().install(GROUP, &mut replica.book);
+        self.replicas[me] = replica;
+    }
+
+    /// Returns the names that it has written.
+    fn archive(&self, me: usize) -> Vec<String> {
+        let (store, before) = (&self.replicas[me].node.store, self.bucket.objects.lock().clone());
+        wait_until("the runs are archived", || {
+            store.archive_until(Timestamp::MAX);
+            store.stats().runs_archived == RUNS
+        });
+        self.replicas[me].book.saved();
+        self.bucket.objects.lock().keys().filter(|it| !before.contains_key(*it)).cloned().collect()
+    }
+
+    /// Returns why not.
+    fn fail_to_archive(&self, me: usize) -> String {
+        let store = &self.replicas[me].node.store;
+        let archived = store.stats().runs_archived;
+        wait_until("it has ended", || {
+            store.archive_until(Timestamp::MAX);
+            store.stats().runs_archived > archived || store.archive_health().failure.is_some()
+        });
+        assert_eq!(store.stats().runs_archived, archived);
+        store.archive_health().failure.unwrap()
+    }
+
+    fn lose(&self, names: &[String]) {
+        self.bucket.objects.lock().retain(|name, _| !names.contains(name));
+    }
+
+    fn tend_until(&self, what: &str, holds: impl Fn() -> bool) {
+        wait_until(what, || {
+            self.replicas.iter().for_each(|it| it.node.store.tend_archive());
+            holds()
+        });
+    }
+
+    /// Each failure is followed by a try at mending.
+    fn let_fail(&self, me: usize) {
+        let failures = || self.replicas[me].node.store.stats().archive_failures;
+        let enough = failures() + 200;
+        self.tend_until("it has tried often", || {
+            failures() >= enough || self.given_up().contains(&me)
+        });
+    }
+
+    fn lacking(&self, me: usize) -> u64 {
+        self.replicas[me].node.store.archive_health().runs_lacking
+    }
+
+    fn given_up(&self) -> Vec<usize> {
+        (0..3).filter(|&it| self.replicas[it].book.damage() == Some(Damage::Book)).collect()
+    }
+}
+
+#[test]
+fn a_copied_replica_is_whole_once_it_has_its_own_objects_and_those_mend_its_sources() {
+    let mut group = Group::new();
+    let originals = group.archive(0);
+    group.rebuild(1, 0);
+    assert_eq!(group.lacking(1), RUNS);
+    group.restart(1, group.bucket.clone());
+    group.tend_until("it has its own", || group.lacking(1) == 0);
+    let all = group.bucket.objects.lock().clone();
+    assert_eq!(all.len(), 2 * originals.len());
+
+    group.lose(&originals);
+    for replica in &group.replicas {
+        fetching(|| model().check_all(&replica.book));
+    }
+    group.tend_until("they are back", || *group.bucket.objects.lock() == all);
+    assert_eq!(group.given_up(), []);
+}
+
+#[test]
+fn the_scrub_finds_a_bad_object_that_nobody_reads() {
+    let mut group = Group::new();
+    let names = [0, 1, 2].map(|it| group.archive(it));
+    group.bucket.objects.lock().get_mut(&names[0][0]).unwrap()[100] ^= 1;
+    group.restart(0, group.bucket.clone());
+    group.tend_until("it has given itself up", || group.given_up() == [0]);
+}
+
+#[test]
+fn of_two_replicas_with_bad_objects_one_waits_for_the_other() {
+    let mut group = Group::new();
+    for me in [0, 1] {
+        group.lose(&group.archive(me));
+        group.restart(me, group.bucket.clone());
+    }
+    group.tend_until("one has given itself up", || !group.given_up().is_empty());
+    group.let_fail(1 - group.given_up()[0]);
+    assert_eq!(group.given_up().len(), 1);
+}
+
+#[test]
+fn no_replica_gives_itself_up_beside_a_silent_voter_or_when_the_store_has_lost_all() {
+    let mut group = Group::new();
+    let names = [0, 1, 2].map(|it| group.archive(it));
+    let (all, silent) = (group.bucket.objects.lock().clone(), group.network.lock().remove(&2));
+    group.lose(&names[0]);
+    group.restart(0, group.bucket.clone());
+    group.let_fail(0);
+    assert_eq!((group.given_up(), group.lacking(0)), (vec![], RUNS));
+
+    group.lose(&names.concat());
+    group.network.lock().insert(2, silent.unwrap());
+    group.let_fail(0);
+    *group.bucket.objects.lock() = all;
+    group.tend_until("all are whole", || (0..3).all(|it| group.lacking(it) == 0));
+    assert_eq!(group.given_up(), []);
+}
+
+#[test]
+fn a_node_with_another_store_keeps_its_runs_until_it_has_the_clusters() {
+    let mut group = Group::new();
+    group.restart(0, Arc::default());
+    assert!(group.fail_to_archive(0).contains("other nodes cannot read it"));
+    group.restart(0, group.bucket.clone());
+    group.archive(0);
+}
+
+#[test]
+fn nothing_leaves_for_a_store_that_all_nodes_find_emptied() {
+    let mut group = Group::new();
+    group.lose(&group.archive(0));
+    model().write(Some(&mut group.replicas[0].book), 500);
+    save(&mut group.replicas[0].book, RUNS + 1);
+    assert!(group.fail_to_archive(0).contains("lacks older objects"));
+}
+
+#[test]
+fn a_copy_with_a_bad_object_does_not_replace_sound_history() {
+    let group = Group::new();
+    let names = [0, 1, 2].map(|it| group.archive(it));
+    group.lose(&names[0][..1]);
+    let [bad, behind, sound] = [0, 1, 2].map(|it| &group.replicas[it].node);
+    assert!(behind.copy_from(bad).is_err_and(|it| it.to_string().contains(&names[0][0])));
+    assert!(behind.copy_from(sound).is_ok());
+}
+
+#[test]
+fn no_question_makes_a_node_panic() {
+    let group = Group::new();
+    group.archive(0);
+    let mut answered = 0;
+    for seed in 0..200_000u64 {
+        let byte =
+            |at: u64| [0, 0, 0, 1, 255][meridian_model::scatter(seed << 8 | at) as usize % 5];
+        let question: Vec<u8> = (0..seed % 50).map(byte).collect();
+        answered += usize::from(group.replicas[0].node.store.answer(&question).is_ok());
+    }
+    assert!(answered > 100);
+}

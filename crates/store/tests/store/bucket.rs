@@ -1,0 +1,72 @@
+//! An object store in memory, and the nodes that share it.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+use std::sync::{Arc, Weak};
+
+use meridian_model::{GroupId, NodeId};
+use meridian_store::{ObjectStore, Peers, Store};
+use parking_lot::Mutex;
+
+#[derive(Default)]
+pub struct Bucket {
+    pub objects: Mutex<BTreeMap<String, Vec<u8>>>,
+    /// It flips a bit in what is written under a name that ends so, and reports success.
+    pub spoils: Mutex<Option<&'static str>>,
+}
+
+impl ObjectStore for Bucket {
+    fn put(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        let mut bytes = bytes.to_vec();
+        bytes[0] ^= u8::from(self.spoils.lock().is_some_and(|ending| name.ends_with(ending)));
+        self.objects.lock().insert(name.into(), bytes);
+        Ok(())
+    }
+
+    fn get(&self, name: &str, Range { start, end }: Range<u64>) -> io::Result<Vec<u8>> {
+        let objects = self.objects.lock();
+        let bytes = objects.get(name).and_then(|it| it.get(start as usize..end as usize));
+        Ok(bytes.ok_or(io::ErrorKind::NotFound)?.into())
+    }
+}
+
+/// The nodes that answer.
+pub type Network = Mutex<BTreeMap<NodeId, Store>>;
+
+/// One of so many nodes, which all vote.
+pub struct Member {
+    pub me: NodeId,
+    pub nodes: NodeId,
+    pub network: Weak<Network>,
+}
+
+impl Member {
+    pub fn alone() -> Arc<Self> {
+        Arc::new(Self { me: 0, nodes: 1, network: Weak::new() })
+    }
+}
+
+impl Peers for Member {
+    fn me(&self) -> NodeId {
+        self.me
+    }
+
+    fn replicas(&self, _: GroupId) -> usize {
+        self.nodes.into()
+    }
+
+    fn holders(&self, _: GroupId) -> Vec<NodeId> {
+        (0..self.nodes).collect()
+    }
+
+    fn voters(&self, group: GroupId) -> Option<Vec<NodeId>> {
+        Some(self.holders(group))
+    }
+
+    fn ask(&self, node: NodeId, question: &[u8]) -> io::Result<Vec<u8>> {
+        let network = self.network.upgrade().ok_or(io::ErrorKind::NotConnected)?;
+        // Under the lock, so that no store is closed by a thread of another.
+        network.lock().get(&node).ok_or(io::ErrorKind::NotConnected)?.answer(question)
+    }
+}
