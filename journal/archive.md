@@ -81,8 +81,7 @@ So the disk is not quite flat: it keeps about 1% of what is written. That fits a
 
 ## Not done
 
-- Archived objects are not scrubbed, merged or deleted, and a bad one is not mended from another replica's.
-- Nothing checks that all nodes reach the same place with the same key.
+- Archived objects are not merged or deleted. Scrubbing, mending and the check of each node's store [came later](archive-copies.md).
 - The tallies of holds and refunds stay, so under `cards` a disk grows, only more slowly.
 - A read's fetches come one after another. Only a folder and MinIO on loopback were tried.
 - Each stub takes a block of the disk, and about 230 bytes in every manifest of its book.

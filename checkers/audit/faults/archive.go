@@ -44,14 +44,17 @@ func (s *scene) spoilArchive(spoil func(object, other []byte) []byte) {
 }
 
 // withoutArchive wants all nodes to start, which empties their caches, one to be rebuilt, and new transfers to be prompt.
+// Every replica must vote. None is whole while it cannot read its objects.
 func (s *scene) withoutArchive() {
 	s.kill(s.nodes...)
 	s.start(s.nodes...)
-	s.meridian("status", "--wait", "whole", "--timeout-s", "90")
+	s.meridian("status", "--wait", "serving", "--timeout-s", "90")
+	s.meridian("status", "--wait", "healed", "--timeout-s", "90")
 	s.kill(s.b)
 	s.forget(s.b)
 	s.start(s.b)
-	s.meridian("status", "--wait", "settled", "--timeout-s", "90")
+	s.meridian("status", "--wait", "serving", "--timeout-s", "90")
+	s.meridian("status", "--wait", "healed", "--timeout-s", "90")
 	s.dials.Patient.Store(true)
 	defer s.dials.Patient.Store(false)
 	from := s.cluster.Now()

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use meridian_backup::{Archive, Key, Location};
 use meridian_engine::{GroupStatus, Role};
-use meridian_model::{Format, GroupId, NodeId, GroupPlacement, Topology};
+use meridian_model::{Format, GroupId, GroupPlacement, NodeId, Topology};
 use meridian_store::{ArchiveHealth, ObjectStore, Peers, STORED_CHUNK_BYTES};
 use meridian_time::{Span, Timestamp};
 use parking_lot::Mutex;

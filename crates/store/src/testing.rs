@@ -1,5 +1,6 @@
 //! Seeded mutation, for fuzzing the decoders, and tests that watch what the store asks of its disk.
 
+mod archive;
 mod failed_writes;
 mod names;
 mod reads;

@@ -3,6 +3,7 @@
 
 mod access;
 mod agreeing;
+mod archive;
 mod backup;
 mod backup_s3;
 mod bad_input;

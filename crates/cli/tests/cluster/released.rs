@@ -188,3 +188,28 @@ fn a_migrated_cluster_gives_the_release_s_answers_from_the_archive() {
     released.assert_whole();
     assert!(store.exists());
 }
+
+/// Its replicas were copied from one another, and so name the same objects.
+#[test]
+fn a_cluster_of_format_26_opens_whole_with_its_archive_and_each_replica_gets_its_own_objects() {
+    let mut released = Released::unpack(26);
+    let [store, key] = ["store", "key"].map(|it| released.folder.path().join(it));
+    released.fleet.node_flags = vec![
+        format!("--archive={}", store.display()),
+        format!("--archive-key-file={}", key.display()),
+    ];
+    let shared = crate::archive::objects(&store);
+    assert!(!shared.is_empty());
+    released.assert_whole();
+    assert_eq!(crate::archive::objects(&store), shared);
+
+    released.run("upgrade finalize").succeeds();
+    released.assert_whole();
+    released.fleet.kill_all().unwrap();
+    shared.iter().for_each(|object| std::fs::remove_file(object).unwrap());
+    released.assert_whole();
+    for (id, outcome) in (1001..).zip(released.answer("rising").lines()) {
+        let retried = released.ask(&format!("transfer --id {id} 1005:-1 1003:1"));
+        assert_includes(&retried, &serde_json::from_str(outcome).unwrap());
+    }
+}

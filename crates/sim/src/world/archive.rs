@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use meridian_engine::GroupStatus;
-use meridian_model::{GroupId, NodeId, GroupPlacement, Topology};
+use meridian_model::{GroupId, GroupPlacement, NodeId, Topology};
 use meridian_node::policy::{archived_until, tends_archive, voters_in_service};
 use meridian_store::{ObjectStore, Peers, Store};
 use meridian_time::{Span, Timestamp};

@@ -32,6 +32,8 @@ pub struct Watch {
     pub names: Vec<Naming>,
     /// In place of the disk's own.
     pub free_bytes: Option<u64>,
+    /// In place of every random one.
+    pub secret: Option<u64>,
 }
 
 #[derive(Clone)]
@@ -164,7 +166,7 @@ impl Host for Watched {
     }
 
     fn secret(&self) -> u64 {
-        self.host.secret()
+        self.watch.lock().secret.unwrap_or_else(|| self.host.secret())
     }
 
     fn has_threads(&self) -> bool {

@@ -1,4 +1,4 @@
-//! An object store in memory, and the nodes that share it.
+//! An object store in memory, and the nodes that share it. The crate's unit tests include this file too.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -6,8 +6,9 @@ use std::ops::Range;
 use std::sync::{Arc, Weak};
 
 use meridian_model::{GroupId, NodeId};
-use meridian_store::{ObjectStore, Peers, Store};
 use parking_lot::Mutex;
+
+use super::{ObjectStore, Peers, Store};
 
 #[derive(Default)]
 pub struct Bucket {

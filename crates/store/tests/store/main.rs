@@ -14,3 +14,5 @@ mod keeping;
 mod log;
 mod model;
 mod node;
+
+use meridian_store::{ObjectStore, Peers, Store};
