@@ -28,6 +28,12 @@ Replicas cut runs at different entries, and rows come only nearly in order, so n
 | Treat any bad object as damage | No. One bad bucket would take every vote at once. |
 | **Give the replica up, on evidence that a peer is sound and that the group can spare it** | Chosen. Quarantine and copies then do the rest. `models/archive.pml` shows that only one goes at a time. |
 
+## What went wrong
+
+The first scrub mended a part from "any copy", which included the node's own. Under a lying store one read failed, the next succeeded, and the write then spoilt the only copy.
+About one in five of the simulator's archive seeds showed it. Writing only from another node's copy still failed one seed in 300, where the store gave this node's bytes for that name.
+So a part that was sound is written over only after 32 reads of it in a row have failed.
+
 ## What is left
 
 - If every replica has a different bad object, in runs of its own, nothing is lost and nothing is mended. `status` names them.

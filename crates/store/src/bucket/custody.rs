@@ -13,9 +13,14 @@ use parking_lot::Mutex;
 
 use super::{Bucket, Content, Failure, Holder, Locator, PART_CHUNKS, Sample};
 
-/// A part counts as lost once so many reads in a row have failed, of each copy. A store that fails every
+/// A part counts as lost once so many reads in a row have failed. A store that fails every
 /// other call does not get that far.
 const READS_OF_A_LOST_PART: usize = 32;
+
+fn insist(read: impl Fn() -> Result<(), Failure>) -> Result<(), Failure> {
+    let mut reads = (1..READS_OF_A_LOST_PART).map(|_| read());
+    reads.find(|it| !matches!(it, Err(Failure::Bad(_)))).unwrap_or_else(&read)
+}
 
 pub struct Custody {
     pub bucket: Arc<Bucket>,
@@ -30,6 +35,7 @@ pub struct Custody {
 pub struct State {
     /// Its own copy was found, where other nodes can read it, and has not failed since.
     pub is_held: bool,
+    was_held: bool,
     /// A read has failed, or a peer wants to know.
     is_doubted: bool,
     /// The next part of the check that is under way. Those of the totals follow those of the rows.
@@ -67,7 +73,8 @@ impl Custody {
 
     pub fn note_uploaded(&self) {
         let checked_at = Some(self.bucket.host.now());
-        *self.state.lock() = State { is_held: true, checked_at, ..State::default() };
+        *self.state.lock() =
+            State { is_held: true, was_held: true, checked_at, ..State::default() };
     }
 
     pub fn note_found_at_start(&self) {
@@ -143,7 +150,12 @@ impl Custody {
                 (state.next, state.failure) = (Some(number + 1), None)
             }
             Ok(_) => {
-                *state = State { is_held: true, checked_at: state.checked_at, ..State::default() }
+                *state = State {
+                    is_held: true,
+                    was_held: true,
+                    checked_at: state.checked_at,
+                    ..State::default()
+                }
             }
         }
         checked
@@ -152,17 +164,26 @@ impl Custody {
     fn check(&self, number: u64, state: &State) -> Result<u64, Failure> {
         let (bucket, own, (object, part)) = (&self.bucket, self.own()?, self.part(number));
         let chunks = object.chunks_of(part);
-        match bucket.get(object, own, chunks.clone()) {
-            Ok(_) if state.is_held || number + 1 < self.parts() => {}
-            Ok(_) => bucket.show_to_peers(object, own, part)?,
-            Err(failure @ Failure::Bad(_)) if !state.is_glance => {
-                let content = bucket.get_from_any(object, chunks.clone())?.concat();
-                if state.is_held {
-                    bucket.report(&failure);
-                }
-                bucket.store(object, own, part, &content)?;
+        let read_own = || bucket.get(object, own, chunks.clone()).map(drop);
+        let mut read = if state.is_glance { insist(read_own) } else { read_own() };
+        if let Err(bad @ Failure::Bad(_)) = read.clone()
+            && !state.is_glance
+        {
+            let content =
+                bucket.get_from_others(object, own, chunks.clone()).ok_or(bad.clone())??;
+            // The read may have failed by chance, and a write may spoil what was sound.
+            if state.was_held || own.is_none() {
+                bucket.report(&bad);
+                read = insist(read_own);
             }
-            Err(failure) => return Err(failure),
+            if let Err(Failure::Bad(_)) = read {
+                let content = content.concat();
+                return bucket.store(object, own, part, &content).map(|()| content.len() as u64);
+            }
+        }
+        read?;
+        if !state.is_held && number + 1 == self.parts() {
+            bucket.show_to_peers(object, own, part)?;
         }
         Ok(object.bytes_of(chunks))
     }
@@ -174,15 +195,15 @@ impl Custody {
         else {
             return false;
         };
-        let read = || self.bucket.get_from_any(object, object.chunks_of(part));
-        (0..READS_OF_A_LOST_PART).all(|_| matches!(read(), Err(Failure::Bad(_))))
+        let read = || self.bucket.get_from_any(object, object.chunks_of(part)).map(drop);
+        matches!(insist(read), Err(Failure::Bad(_)))
     }
 
     /// Reads every part, of whichever copy, unless that has been done.
     pub fn read_through(&self) -> Result<(), Failure> {
         if !self.state().was_read {
             for (object, part) in (0..self.parts()).map(|number| self.part(number)) {
-                self.bucket.get_from_any(object, object.chunks_of(part))?;
+                insist(|| self.bucket.get_from_any(object, object.chunks_of(part)).map(drop))?;
             }
             self.state.lock().was_read = true;
         }

@@ -213,14 +213,24 @@ impl Bucket {
 
     /// The same from the first copy that has them.
     fn get_from_any(&self, object: Locator, chunks: Range<u64>) -> Result<Vec<Chunk>, Failure> {
-        let is_bad = |read: &Result<_, _>| matches!(read, Err(Failure::Bad(_)));
-        let original = self.get(object, None, chunks.clone());
-        if !is_bad(&original) {
-            return original;
+        match self.get(object, None, chunks.clone()) {
+            bad @ Err(Failure::Bad(_)) => self.get_from_others(object, None, chunks).unwrap_or(bad),
+            read => read,
         }
-        let holders = self.peers()?.holders(object.name.group).into_iter();
-        let mut copies = holders.map(|node| self.get(object, Some(node), chunks.clone()));
-        copies.find(|read| !is_bad(read)).unwrap_or(original)
+    }
+
+    /// None if every copy is bad, but for the one that is left out.
+    fn get_from_others(
+        &self,
+        object: Locator,
+        but: Holder,
+        chunks: Range<u64>,
+    ) -> Option<Result<Vec<Chunk>, Failure>> {
+        let copies = self.peers().ok()?.holders(object.name.group).into_iter().map(Some);
+        let others = [None].into_iter().chain(copies).filter(|&holder| holder != but);
+        others
+            .map(|holder| self.get(object, holder, chunks.clone()))
+            .find(|read| !matches!(read, Err(Failure::Bad(_))))
     }
 
     /// Writes one part, and reads it back.

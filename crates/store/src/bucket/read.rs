@@ -94,9 +94,9 @@ impl Object {
     fn fetch(&self, chunks: Range<u64>) -> Result<Vec<Chunk>, Failure> {
         let Self { custody, locator } = self;
         match custody.bucket.get(*locator, custody.own()?, chunks.clone()) {
-            Err(Failure::Bad(_)) => {
+            bad @ Err(Failure::Bad(_)) => {
                 custody.suspect(locator.name.content, chunks.start);
-                custody.bucket.get_from_any(*locator, chunks)
+                custody.bucket.get_from_others(*locator, custody.own()?, chunks).unwrap_or(bad)
             }
             read => read,
         }
