@@ -383,11 +383,9 @@ impl<D: Disk> Engine<D> {
             }
             Message::Census => {
                 let groups = self.groups.iter().map(|it| it.replica.group).collect();
-                lane.peers.send(
-                    from,
-                    Message::Counted { epoch: lane.turn.config.topology.epoch, groups },
-                );
+                lane.replication.answer_census(&lane.turn, &mut lane.peers, from, groups)
             }
+            Message::MastersHeard { epoch } => lane.replication.count_masters_of(from, epoch),
             Message::Counted { epoch, ref groups } => {
                 lane.replication.count_in(&lane.turn, from, epoch, groups)
             }

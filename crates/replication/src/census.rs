@@ -4,16 +4,17 @@
 //! any. So a start that may be one of them asks every active node. Once in a boot is enough,
 //! for all of a lane's groups: what it has forgotten happened before that began.
 //!
-//! It does without fewer than a third of the machines, and no group moves by a file until about five sixths have
-//! saved it. So at least half must have been restored before none that answers knows: see `models/census.pml`.
+//! Masters remember the newest epoch that any node of their region has had. So it may do without a node whose masters
+//! know of no newer file, and without no other: see `models/unheard.pml`. Stock NTP servers remember nothing.
 //!
-//! They may all have been restored, so it also hears from its masters, which remember the newest epoch.
+//! Masters can lose their disks too. So it does without fewer than a third of the machines, and no group moves by a file
+//! until about five sixths have saved it. At least half must then have been restored to fool it: see `models/census.pml`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use meridian_links::Peers;
-use meridian_model::{Endpoint, GroupId, NodeId, NodeInfo};
+use meridian_model::{Endpoint, Format, GroupId, NodeId, NodeInfo};
 use meridian_protocol::wire::Message;
 use meridian_protocol::{Turn, timing};
 use meridian_time::Monotonic;
@@ -22,12 +23,16 @@ use super::Replication;
 
 /// At a cold start every node asks every other, so in a larger cluster a question is repeated less often.
 const QUESTIONS_PER_ROUND: usize = 100;
+/// The first that has [`Message::MastersHeard`].
+const MASTERS_HEARD_FORMAT: Format = 27;
 
 #[derive(Default)]
 pub struct Census {
     ask_at: BTreeMap<Endpoint, Monotonic>,
     /// Of each lane's file when it last answered.
     epochs: BTreeMap<Endpoint, u32>,
+    /// What each lane has said that its masters remember.
+    remembered: BTreeMap<Endpoint, Option<u32>>,
     /// Replicas on nodes that our file does not list for them, as one that had parted from it may have.
     strays: BTreeSet<(GroupId, NodeId)>,
 }
@@ -47,7 +52,7 @@ fn count_machines<'a>(nodes: impl Iterator<Item = &'a NodeInfo>) -> usize {
 }
 
 impl Replication {
-    /// The active nodes whose files are newer than ours, and those that have not answered if they are too many.
+    /// The active nodes whose files are newer than ours, and those that have not answered unless we can do without them.
     pub fn uncounted(&self, turn: &Turn, group: GroupId) -> impl Iterator<Item = Endpoint> {
         let (ours, is_short) = (turn.config.topology.epoch, !self.has_heard_enough(turn, group));
         let active = self.epochs(turn, group).filter(|it| !turn.is_retired(it.0.node));
@@ -58,8 +63,19 @@ impl Replication {
         let nodes = &turn.config.topology.nodes;
         let silent = self.epochs(turn, group).filter(|it| it.1.is_none());
         let silent = silent.map(|it| &nodes[usize::from(it.0.node)]);
-        count_machines(silent.filter(|it| !it.retired))
+        let silent = Vec::from_iter(silent.filter(|it| !it.retired));
+        let mut regions = BTreeSet::from_iter(silent.iter().map(|it| it.region)).into_iter();
+        count_machines(silent.into_iter())
             <= missed_max(count_machines(nodes.iter().filter(|it| !it.retired)))
+            && regions.all(|it| self.do_masters_clear(turn, it))
+    }
+
+    /// Whether the masters of that region speak for its silent nodes. If our own know more, we wait for that anyway.
+    fn do_masters_clear(&self, turn: &Turn, region: u16) -> bool {
+        let is_there = |node| turn.region_of(node) == Some(region);
+        let said = self.census.remembered.iter().filter(|it| is_there(it.0.node));
+        is_there(turn.config.me.node) && turn.rollback_evidence.masters_remember
+            || said.filter_map(|it| *it.1).max().is_some_and(|it| it <= turn.config.topology.epoch)
     }
 
     /// Whether enough nodes have said that they have the file at the end of `epochs`. A census goes by its own file, so
@@ -95,8 +111,13 @@ impl Replication {
 
     pub fn take_census(&mut self, turn: &Turn, peers: &mut Peers, group: GroupId) {
         let is_asked = |node| !turn.is_retired(node);
-        let differing =
-            self.epochs(turn, group).filter(|it| it.1 != Some(turn.config.topology.epoch));
+        let topology = &turn.config.topology;
+        let owes_masters = |peer| {
+            topology.format >= MASTERS_HEARD_FORMAT && !self.census.remembered.contains_key(&peer)
+        };
+        let differing = self
+            .epochs(turn, group)
+            .filter(|it| it.1 != Some(topology.epoch) || owes_masters(it.0));
         let rounds = turn.config.topology.nodes.len().div_ceil(QUESTIONS_PER_ROUND);
         for peer in Vec::from_iter(differing.map(|it| it.0).filter(|it| is_asked(it.node))) {
             let ask_at = self.census.ask_at.entry(peer).or_default();
@@ -105,6 +126,30 @@ impl Replication {
                 peers.tell_spare(turn, peer, &Message::Census);
             }
         }
+    }
+
+    /// `groups` are those that this lane has replicas of.
+    pub fn answer_census(
+        &self,
+        turn: &Turn,
+        peers: &mut Peers,
+        to: Endpoint,
+        groups: Vec<GroupId>,
+    ) {
+        let (topology, evidence) = (&turn.config.topology, turn.rollback_evidence);
+        if topology.format >= MASTERS_HEARD_FORMAT
+            && let Some(epoch) = evidence.newest_epoch
+        {
+            peers.send(
+                to,
+                Message::MastersHeard { epoch: evidence.masters_remember.then_some(epoch) },
+            );
+        }
+        peers.send(to, Message::Counted { epoch: topology.epoch, groups });
+    }
+
+    pub fn count_masters_of(&mut self, peer: Endpoint, epoch: Option<u32>) {
+        self.census.remembered.insert(peer, epoch);
     }
 
     pub fn count_in(&mut self, turn: &Turn, peer: Endpoint, epoch: u32, groups: &[GroupId]) {

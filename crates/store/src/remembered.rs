@@ -23,19 +23,17 @@ const TELLING: Span = Span::from_secs(1);
 #[derive(Clone, Debug, Default)]
 pub struct Rememberers {
     pub names: Vec<String>,
-    /// So many must have answered before the node goes by what they say.
+    /// So many must have answered before the node goes by what they say. With 0 it does without them.
     fewest: usize,
 }
 
 impl Rememberers {
     /// `names` are the masters on other machines that take reminders, which a stock NTP server does not.
-    /// If the `liars` could be all of them, the node does without.
+    /// If the `liars` could be all of them, the node does without. It still tells them, since other nodes may go by them.
     pub fn new(names: Vec<String>, liars: usize) -> Self {
         let enough = (liars + 1).max(2);
-        if names.len() < enough {
-            return Self::default();
-        }
-        Self { fewest: (names.len() - liars).min(enough), names }
+        let fewest = if names.len() < enough { 0 } else { (names.len() - liars).min(enough) };
+        Self { fewest, names }
     }
 }
 
@@ -92,6 +90,7 @@ impl Remembered {
         let [epoch, whole_at] = [&self.epoch, &self.whole_at].map(|it| it.highest(&self.masters));
         RollbackEvidence {
             newest_epoch: epoch.map(|it| it.try_into().unwrap_or(u32::MAX)),
+            masters_remember: self.masters.fewest > 0,
             may_be_rewound: whole_at.is_none_or(|it| it > self.whole_at.own),
             is_restored,
         }
@@ -150,7 +149,10 @@ impl Count {
 
     /// None until enough have answered.
     fn highest(&self, masters: &Rememberers) -> Option<u64> {
-        (self.answers >= masters.fewest).then_some(self.highest)
+        match masters.fewest {
+            0 => Some(0),
+            fewest => (self.answers >= fewest).then_some(self.highest),
+        }
     }
 }
 
@@ -193,6 +195,15 @@ mod tests {
             assert_eq!(it.rollback_evidence(false).may_be_rewound, is_rewound);
             assert_eq!(it.has_caught_up(), has_caught_up);
         }
+    }
+
+    #[test]
+    fn masters_that_are_too_few_to_go_by_are_still_told() {
+        let mut it = start(&["a"], 0);
+        let [epoch, _] = it.reminders(Monotonic::ZERO).unwrap();
+        it.hear("a", Reminder { count: 4, ..epoch });
+        let evidence = it.rollback_evidence(false);
+        assert_eq!((evidence.newest_epoch, evidence.masters_remember), (Some(0), false));
     }
 
     #[test]

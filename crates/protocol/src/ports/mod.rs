@@ -110,6 +110,8 @@ pub struct CaughtUp {
 pub struct RollbackEvidence {
     /// Of the cluster file, as far as its masters have heard. None until enough have answered.
     pub newest_epoch: Option<u32>,
+    /// Whether it has enough masters that remember anything, which stock NTP servers do not.
+    pub masters_remember: bool,
     /// Its masters have heard of a later [`ProvedPast::whole_at`] than the disk has, or are yet to say.
     pub may_be_rewound: bool,
     /// Its host has reported a restore, and its replicas have not all caught up since.

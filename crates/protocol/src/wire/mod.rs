@@ -244,6 +244,11 @@ pub enum Message {
         id: LineId,
         epoch: u32,
     },
+    /// Before [`Message::Counted`], from format 27, once the sender's masters have answered: the newest epoch that
+    /// they have heard of, unless they remember nothing.
+    MastersHeard {
+        epoch: Option<u32>,
+    },
 }
 
 /// From a lane whose clock has yet to be borne out, or whose proof is not being saved: see `Joining`.
@@ -625,6 +630,7 @@ impl Message {
                 | Self::Alive
                 | Self::Census
                 | Self::Counted { .. }
+                | Self::MastersHeard { .. }
                 | Self::ClockQuestion(ClockQuestion { is_urgent: false, .. })
         ) && !matches!(self, Self::ClockAnswer(answer) if !answer.question.is_urgent)
     }

@@ -29,6 +29,7 @@ impl Message {
             Self::Counted { ref groups, .. } => groups.iter().all(|&it| it < sharding.groups),
             Self::Alive
             | Self::Census
+            | Self::MastersHeard { .. }
             | Self::Ping
             | Self::Hello { .. }
             | Self::Welcome { .. }

@@ -175,9 +175,10 @@ impl Replica {
         };
         let mut silent =
             [self.unsearched(lane), self.silent_voters_with_longer_logs(lane)].concat();
-        // The census could yet lead us to a node that was dropped long ago.
+        // The census, or a file that the masters know of, could yet lead us to a node that was dropped long ago.
         if self.needs_census(lane)
-            && lane.replication.uncounted(lane.turn, self.group).next().is_some()
+            && (lane.replication.uncounted(lane.turn, self.group).next().is_some()
+                || lane.replication.may_lack_the_newest_file(lane.turn))
         {
             let has_answered = |node| self.answers.recent(lane.turn.now).any(|it| it.node == node);
             let holders = members.all().map(ReplicaId::node).chain(members.left.iter().copied());

@@ -19,6 +19,7 @@ mod process_restarts;
 mod recovering_voters;
 mod removed_voter;
 mod replaced_replicas;
+mod second_groups;
 mod sole_voters;
 mod story;
 mod successive_old_disks;

@@ -158,9 +158,8 @@ fn masters_make_a_start_wait_for_the_only_spare() -> Ending {
 }
 
 #[test]
-#[should_panic(expected = "check: One")]
-fn limit_a_start_passes_over_the_only_spare_under_stock_servers() {
-    restore_founders_that_were_written_off(one_group_among(4, true), HeldBy::Census).unwrap();
+fn a_start_waits_for_the_only_spare_under_stock_servers() -> Ending {
+    restore_founders_that_were_written_off(one_group_among(4, true), HeldBy::Census)
 }
 
 fn restore_founders_that_were_written_off(shape: Shape, by: HeldBy) -> Ending {

@@ -62,9 +62,8 @@ fn masters_make_reverted_machines_wait_for_the_only_spare() -> Ending {
 }
 
 #[test]
-#[should_panic(expected = "check: One")]
-fn limit_reverted_machines_pass_over_the_only_spare_under_stock_servers() {
-    revert_after_a_move_to_a_spare(one_group_among(4, true), HeldBy::Census).unwrap();
+fn reverted_machines_wait_for_the_only_spare_under_stock_servers() -> Ending {
+    revert_after_a_move_to_a_spare(one_group_among(4, true), HeldBy::Census)
 }
 
 fn revert_after_a_move_to_a_spare(shape: Shape, by: HeldBy) -> Ending {
@@ -595,9 +594,8 @@ fn masters_make_restored_hosts_wait_for_the_only_unlisted_node() -> Ending {
 }
 
 #[test]
-#[should_panic(expected = "check: One")]
-fn limit_restored_hosts_pass_over_the_only_unlisted_node_under_stock_servers() {
-    restore_the_listed_hosts(one_group_among(6, true), HeldBy::Census).unwrap();
+fn restored_hosts_wait_for_the_only_unlisted_node_under_stock_servers() -> Ending {
+    restore_the_listed_hosts(one_group_among(6, true), HeldBy::Census)
 }
 
 fn restore_the_listed_hosts(shape: Shape, by: HeldBy) -> Ending {
@@ -632,9 +630,8 @@ fn masters_make_reverted_machines_wait_for_the_only_unlisted_node() -> Ending {
 }
 
 #[test]
-#[should_panic(expected = "check: One")]
-fn limit_reverted_machines_pass_over_the_only_unlisted_node_under_stock_servers() {
-    revert_the_listed_machines(one_group_among(6, true), HeldBy::Census).unwrap();
+fn reverted_machines_wait_for_the_only_unlisted_node_under_stock_servers() -> Ending {
+    revert_the_listed_machines(one_group_among(6, true), HeldBy::Census)
 }
 
 fn revert_the_listed_machines(shape: Shape, by: HeldBy) -> Ending {
