@@ -26,6 +26,5 @@ We also expected the audit's planted faults to depend on the event that they hit
 
 **What is left.**
 - `an_interrupted_write_off_whose_nodes_return…` failed once in a full run on a busy machine, and in 0 of 100 runs afterwards.
-  It gives the write-off as soon as the two returning nodes answer. By the command's message, node0 heard from them between the survey and the freeze, so its view had changed and it rightly refused.
-  The command says to run it again, and the test does not. It should first wait until node0 has heard both.
+  We took it for the test's haste. It was [a race in the command](freezes-that-raced.md).
 - `short_calls_are_charged_less…` failed once in about 37 runs, when it took 36 s. One call did not end well, and we do not know why. It now prints that answer.

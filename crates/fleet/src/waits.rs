@@ -122,7 +122,7 @@ impl Survey<'_> {
             holders.extend(held.iter().map(|it| u32::from(it.0)));
             awaited.extend(held.iter().flat_map(|it| &it.1.waiting_for));
         }
-        let remedy = self.remedy(&awaited);
+        let (remedy, stock) = (self.remedy(&awaited), self.stock_servers());
         let (holders, awaited) = (self.names(holders), self.names(awaited));
         (groups > 0).then(|| {
             format!(
@@ -131,9 +131,19 @@ impl Survey<'_> {
                  safe. If you cannot, and no held disk was emptied or restored from an older copy, \
                  `meridian release` ends the wait. If one was, or if that is refused, it takes \
                  `meridian release --write-off` of the nodes that are switched off or have lost their \
-                 data."
+                 data.{stock}"
             )
         })
+    }
+
+    fn stock_servers(&self) -> &'static str {
+        match self.cluster.masters.iter().any(|it| it.external) {
+            true => {
+                " Stock NTP servers remember no cluster file, so voters that start together wait for \
+                 every node. Masters that `follows=` those servers avoid that."
+            }
+            false => "",
+        }
     }
 
     /// It is no use telling an operator to start a node that answers.

@@ -39,7 +39,10 @@ pub enum Setback {
 #[derive(Clone, Copy, PartialEq)]
 enum Phase {
     Planned,
-    Freezing,
+    /// The survivors that were read in this generation or a later one have had their orders.
+    Freezing {
+        down_to: u32,
+    },
     Fencing,
     Installing,
 }
@@ -98,8 +101,8 @@ impl Command {
             _ if self.plan.groups.is_empty() => return Step::Done,
             Phase::Installing => return self.install(answers),
             _ if is_any_waiting => return Step::Wait,
-            Phase::Planned => (Phase::Freezing, self.freeze()),
-            Phase::Freezing => (Phase::Fencing, self.fence(file)),
+            Phase::Planned => self.freeze_below(file, u32::MAX),
+            Phase::Freezing { down_to } => self.freeze_below(file, down_to),
             Phase::Fencing if elapsed - self.phase_began < LEASE_WAIT => return Step::Wait,
             Phase::Fencing => (Phase::Installing, self.install(answers)),
         };
@@ -117,7 +120,7 @@ impl Command {
         let replicas = answers.of(group);
         let awaited = match self.phase {
             Phase::Planned => None,
-            Phase::Freezing => {
+            Phase::Freezing { .. } => {
                 let silent = answers.silent().find(|it| !self.plan.lost.contains(it));
                 self.unfrozen(file, answers, group, plan)?.or(silent).map(Setback::Slow)
             }
@@ -170,23 +173,38 @@ impl Command {
                 _ => {}
             }
         }
-        let mut nodes = plan.survivors.iter().map(|it| it.node);
+        let has_order = |it: &&Replica| match self.phase {
+            Phase::Freezing { down_to } => generation_of(it.term) >= down_to,
+            _ => true,
+        };
+        let mut nodes = plan.survivors.iter().filter(has_order).map(|it| it.node);
+        let are_all_frozen = frozen.len() == plan.survivors.len();
         match nodes.find(|&node| frozen.iter().all(|it| it.node != node)) {
-            None if loss_of(file, answers, group, &frozen) > self.accepted => {
+            None if are_all_frozen && loss_of(file, answers, group, &frozen) > self.accepted => {
                 Err(Setback::MayLoseMore)
             }
             unfrozen => Ok(unfrozen),
         }
     }
 
-    fn freeze(&self) -> Step {
+    /// Freezes the survivors of the highest generation below `limit`, or fences once none is left.
+    ///
+    /// One that an earlier command froze has ignored the others since. If they were frozen first, it would then hear
+    /// of their starts, and refuse its own order.
+    fn freeze_below(&self, file: &ClusterFile, limit: u32) -> (Phase, Step) {
         let (command, generation) = (self.id, self.plan.generation);
-        let orders = self.plan.groups.iter().flat_map(|(&group, plan)| {
-            plan.survivors.iter().map(move |&Replica { node, view, .. }| {
-                (node, group, WriteOffOrder::Freeze { command, generation, view })
-            })
+        let groups = self.plan.groups.iter();
+        let all =
+            groups.flat_map(|(&group, plan)| plan.survivors.iter().map(move |it| (group, it)));
+        let read_in = all.clone().map(|it| generation_of(it.1.term));
+        let Some(down_to) = read_in.filter(|&it| it < limit).max() else {
+            return (Phase::Fencing, self.fence(file));
+        };
+        let next = all.filter(|it| generation_of(it.1.term) == down_to);
+        let orders = next.map(|(group, &Replica { node, view, .. })| {
+            (node, group, WriteOffOrder::Freeze { command, generation, view })
         });
-        Step::Send(orders.collect())
+        (Phase::Freezing { down_to }, Step::Send(orders.collect()))
     }
 
     fn fence(&self, file: &ClusterFile) -> Step {
@@ -228,4 +246,29 @@ impl Command {
         self.sources.extend(orders.iter().map(|it| (it.1, it.0)));
         if orders.is_empty() { Step::Wait } else { Step::Send(orders) }
     }
+}
+
+#[test]
+fn a_survivor_that_is_already_frozen_takes_the_new_generation_before_the_others_are_told() {
+    use meridian_model::{Freeze, first_term_of};
+
+    let file = crate::LocalLayout::default().found(".".as_ref(), 1000);
+    let replica = |node, term| Replica { node, term, voters: vec![0, 1, 2], ..Replica::default() };
+    let survivors = vec![replica(0, 2), replica(1, first_term_of(1)), replica(2, 2)];
+    let mut answers =
+        Answers { epochs: vec![Some(0); 3], replicas: [(0, survivors.clone())].into() };
+    let groups = [(0, GroupPlan { survivors, loss: Loss::IfADiskIsOld })].into();
+    let mut command =
+        Command::new(7, Plan { lost: vec![], generation: 2, groups }, Loss::IfADiskIsOld);
+    for nodes in [vec![1], vec![0, 2]] {
+        let order = WriteOffOrder::Freeze { command: 7, generation: 2, view: 0 };
+        let orders = nodes.iter().map(|&node| (node, 0, order.clone())).collect();
+        assert_eq!(command.step(&file, &answers, Span::ZERO), Step::Send(orders));
+        assert_eq!(command.step(&file, &answers, Span::ZERO), Step::Wait);
+        for it in answers.replicas.values_mut().flatten().filter(|it| nodes.contains(&it.node)) {
+            (it.term, it.freeze) =
+                (first_term_of(2), Some(Freeze { command: 7, lacks_a_commit: false }));
+        }
+    }
+    assert!(matches!(command.step(&file, &answers, Span::ZERO), Step::Publish(_)));
 }

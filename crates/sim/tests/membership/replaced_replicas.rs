@@ -830,7 +830,7 @@ fn a_release_ends_the_wait_for_a_file_that_is_lost() -> Ending {
 /// Every machine that they know of is as it would be after a power cut on the day of the backup.
 #[test]
 #[should_panic(expected = "they have formed a second group")]
-fn limit_a_former_cluster_restored_with_its_old_file_serves_an_old_ledger() {
+fn known_bug_a_former_cluster_restored_with_its_old_file_serves_an_old_ledger() {
     let (mut story, founders) = restored_out_of_reach(5).unwrap();
     let is_held = hold(&mut story, &founders[..1], founders[0]).is_ok();
     assert!(is_held, "they have formed a second group");
