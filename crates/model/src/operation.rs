@@ -258,6 +258,17 @@ impl Transfer {
         self.kind()?.original()
     }
 
+    /// The wallets that a request is known to touch before it is planned. Some may come twice.
+    #[inline]
+    pub fn named_wallets(&self) -> impl Iterator<Item = WalletId> {
+        let owners = [self.operation.as_ref().map(|_| self.identity), self.original()];
+        owners
+            .into_iter()
+            .flatten()
+            .map(|it| it.owner)
+            .chain(self.legs.iter().map(|leg| leg.wallet))
+    }
+
     /// Whether callers asked for the same, whatever has been planned for either since.
     #[inline]
     pub fn is_same_request(&self, other: &Self) -> bool {

@@ -87,6 +87,8 @@ pub struct PendingTransfer {
     hash: u64,
     /// Set if planning has found that it must be declined.
     pub forbidden: Option<(WalletId, Reason)>,
+    /// Set if planning has found that it must be rejected. It then has no plan and no postings.
+    pub invalid: Option<Invalid>,
     pub currency: Option<Currency>,
     pub postings: Few<Posting>,
     /// Other requests with this identity. Their content conflicts only with a final outcome.
@@ -115,6 +117,7 @@ impl PendingTransfer {
             transfer,
             hash: key.hash,
             forbidden: None,
+            invalid: None,
             currency: None,
             postings,
             joiners: vec![],

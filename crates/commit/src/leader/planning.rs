@@ -16,8 +16,8 @@ use meridian_model::{
 };
 use meridian_money::Planned;
 use meridian_protocol::ports::Book;
+use meridian_protocol::timing;
 use meridian_protocol::wire::{Answer, AttemptId, LedgerMessage, PlanAnswer, PlanRequest};
-use meridian_protocol::{Caller, timing};
 use meridian_time::{Monotonic, Timestamp};
 
 use super::hashing::{IdentityMap, identity_map};
@@ -86,29 +86,22 @@ impl Leadership {
 }
 
 impl<B: Book> Leader<'_, B> {
-    /// If it gives none, it has seen to the caller's answer.
     #[inline(never)]
     pub(super) fn plan(
         &mut self,
-        caller: Caller,
         stamp: Timestamp,
         request: &Transfer,
-    ) -> Option<Planned> {
-        match self.try_plan(stamp, request) {
-            Ok(planned) => {
-                self.leadership.note_draw(request);
-                return Some(planned);
-            }
-            Err(LookupError::NotYet) => self.answer(caller, stamp, Answer::Again),
-            // What is left of the original may change, and a late copy must not take effect even then.
-            Err(LookupError::Invalid(why)) => {
-                let (serial, call) = (self.next_serial(), caller.call);
-                let then = RareAfterCommit::Answer(caller, stamp, Answer::Invalid(why));
-                self.leadership.log_then(&Record::Close(stamp), then);
-                self.leadership.attach(&Record::Reject { serial, stamp, call, why });
-            }
+    ) -> Result<Planned, LookupError> {
+        let planned = self.try_plan(stamp, request);
+        let may_be_half_applied = match &planned {
+            Ok(planned) => self.awaits_a_group_of(&planned.transfer),
+            // Without a plan, there is no telling where an earlier try had its legs.
+            Err(_) => !self.ledger.state.agreement.awaited.is_empty(),
+        };
+        if may_be_half_applied {
+            return Err(LookupError::NotYet);
         }
-        None
+        planned.inspect(|_| self.leadership.note_draw(request))
     }
 
     fn try_plan(&mut self, stamp: Timestamp, request: &Transfer) -> Result<Planned, LookupError> {

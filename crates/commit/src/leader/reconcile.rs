@@ -59,13 +59,18 @@ impl<B: Book> Leader<'_, B> {
     /// For a transfer with no outcome: the answer, if it must not be attempted.
     #[inline]
     pub(super) fn refusal_for(&self, transfer: &Transfer) -> Option<Answer> {
-        let (agreement, sharding) = (&self.ledger.state.agreement, self.ledger.sharding);
-        if let Some(&at) = agreement.half_applied.get(&transfer.identity) {
+        if let Some(&at) = self.ledger.state.agreement.half_applied.get(&transfer.identity) {
             return Some(Answer::HalfApplied(at));
         }
+        self.awaits_a_group_of(transfer).then_some(Answer::Again)
+    }
+
+    /// Planning asks again, since the request of a capture or void need not name all its wallets.
+    #[inline]
+    pub(super) fn awaits_a_group_of(&self, transfer: &Transfer) -> bool {
+        let (awaited, sharding) = (&self.ledger.state.agreement.awaited, self.ledger.sharding);
         let mut groups = transfer.legs.iter().map(|leg| sharding.group_of(leg.wallet));
-        let awaited = &agreement.awaited;
-        (!awaited.is_empty() && groups.any(|it| awaited.contains_key(&it))).then_some(Answer::Again)
+        !awaited.is_empty() && groups.any(|it| awaited.contains_key(&it))
     }
 
     /// For a lookup that has found no outcome: the answer, unless "nothing" is sure to be true.

@@ -3,7 +3,7 @@
 //! An identity has one transfer under way at a time, and none once it has an outcome. What the
 //! wallets allow is ruled by [`escrow`](super::escrow), and an attempt is the coordinator's.
 
-use meridian_model::{GroupId, Identity, Invalid, Outcome, Reason, Transfer};
+use meridian_model::{Few, GroupId, Identity, Invalid, Outcome, Reason, Transfer};
 use meridian_protocol::ports::{Book, Decision, Slot};
 use meridian_protocol::wire::Answer;
 use meridian_protocol::{Caller, timing};
@@ -106,7 +106,21 @@ impl<B: Book> Leader<'_, B> {
         }
         let planned;
         let (transfer, forbidden) = if transfer.operation.is_some() {
-            planned = self.plan(caller, stamp, transfer)?;
+            planned = match self.plan(stamp, transfer) {
+                Ok(planned) => planned,
+                Err(LookupError::NotYet) => {
+                    self.answer(caller, stamp, Answer::Again);
+                    return None;
+                }
+                // What is left of the original may change, and no copy may take effect even then.
+                Err(LookupError::Invalid(why)) => {
+                    let (transfer, postings) = (transfer.clone(), Few::default());
+                    let mut underway =
+                        PendingTransfer::new(key, Some(caller), stamp, transfer, postings);
+                    underway.invalid = Some(why);
+                    return Some(Box::new(underway));
+                }
+            };
             (&planned.transfer, planned.decline)
         } else {
             (transfer, None)
@@ -223,6 +237,10 @@ impl<B: Book> Leader<'_, B> {
         if self.has_too_much_unfinished(1) {
             return self.reply(underway, stamp, Answer::Again);
         }
+        if let Some(why) = underway.invalid {
+            self.reject(&underway, underway.stamp, why);
+            return self.leadership.transfers.insert(underway);
+        }
         let may_defer_decline = std::mem::take(&mut underway.may_defer_decline);
         let forbidden =
             underway.forbidden.map(|(wallet, reason)| EscrowVerdict::Forbidden(wallet, reason));
@@ -283,7 +301,8 @@ impl<B: Book> Leader<'_, B> {
         self.leadership.transfers.insert(underway);
     }
 
-    /// The answer waits until the log keeps a late copy of the request from taking effect.
+    /// The answer waits until the log keeps a late copy of the request from taking effect. Until then the
+    /// transfer must stay under way, or that copy would be judged afresh.
     pub(super) fn reject(&mut self, underway: &PendingTransfer, stamp: Timestamp, why: Invalid) {
         let records = underway.rejections(self.next_serial(), why);
         let then = RareAfterCommit::Rejected(underway.transfer.identity, why);

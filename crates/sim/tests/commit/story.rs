@@ -69,6 +69,20 @@ impl Story {
         self.world.ask(Endpoint { node, lane: 0 }, Request::Transfer(transfer.unwrap())).unwrap()
     }
 
+    /// Sends an operation to its owner's leader.
+    pub fn apply(&mut self, owner: WalletId, kind: Kind) -> CallId {
+        self.transfers += 1;
+        let transfer = Transfer::of_kind(self.transfers, Some(owner), kind, None, "".into());
+        let group = self.world.topology().sharding.group_of(owner);
+        self.ask(group, Request::Transfer(transfer.unwrap()))
+    }
+
+    /// Of the transfer that this call sent.
+    pub fn identity(&self, call: CallId) -> Identity {
+        let Request::Transfer(transfer) = &self.world.calls()[call].request else { panic!() };
+        transfer.identity
+    }
+
     /// Waits for it.
     pub fn reply(&mut self, call: CallId) -> Reply {
         while self.world.calls()[call].end.is_none() {
@@ -167,8 +181,7 @@ impl Story {
 
     /// Of the transfer that this call sent.
     pub fn look_up(&mut self, call: CallId) -> Reply {
-        let Request::Transfer(transfer) = &self.world.calls()[call].request else { panic!() };
-        let identity = transfer.identity;
+        let identity = self.identity(call);
         let call = self.ask(
             self.world.topology().sharding.group_of(identity.owner),
             Request::Lookup(identity),

@@ -24,7 +24,7 @@ pub fn window_for(lane: &Lane, request: &Request) -> GroupId {
     };
     let group = match request {
         Request::Transfer(transfer) => {
-            transfer.legs.iter().map(|leg| sharding.group_of(leg.wallet)).max_by_key(risk)
+            transfer.named_wallets().map(|wallet| sharding.group_of(wallet)).max_by_key(risk)
         }
         Request::Balances { wallets, at: ReadAt::Strong | ReadAt::Leased | ReadAt::Unblocked }
         | Request::Settled { wallets } => {
@@ -52,7 +52,7 @@ pub fn are_too_slow(lane: &mut Lane, request: &Request, is_full: impl FnOnce() -
 
 #[cold]
 fn draw(lane: &mut Lane, request: &Request, is_full: bool) -> bool {
-    let mut delay_of = |wallet: WalletId| {
+    let delay_of = |wallet: WalletId| {
         let group = lane.turn.config.topology.sharding.group_of(wallet);
         lane.peers.check_route(&lane.turn, group);
         lane.peers
@@ -61,7 +61,7 @@ fn draw(lane: &mut Lane, request: &Request, is_full: bool) -> bool {
             .map_or(Span::ZERO, |leader| lane.peers.delay_beyond_distance(&lane.turn, leader))
     };
     let worst = match request {
-        Request::Transfer(transfer) => transfer.legs.iter().map(|leg| delay_of(leg.wallet)).max(),
+        Request::Transfer(transfer) => transfer.named_wallets().map(delay_of).max(),
         Request::Balances { wallets, at: ReadAt::Strong | ReadAt::Leased | ReadAt::Unblocked }
         | Request::Settled { wallets } => wallets.iter().copied().map(delay_of).max(),
         // Followers serve the past, and the rest is rare or part of something longer.

@@ -3,6 +3,7 @@
 mod features;
 mod full_batches;
 mod races;
+mod rejections;
 mod restarts;
 mod upgrade;
 
@@ -25,7 +26,7 @@ fn pay(changes: &[(WalletId, i64)]) -> Kind {
     Kind::Transfer { legs: legs(changes), refunds: None, is_privileged: false }
 }
 
-fn refund(original: Identity, changes: &[(WalletId, i64)]) -> Kind {
+pub fn refund(original: Identity, changes: &[(WalletId, i64)]) -> Kind {
     Kind::Transfer { legs: legs(changes), refunds: Some(original), is_privileged: false }
 }
 
@@ -33,11 +34,11 @@ fn chargeback(changes: &[(WalletId, i64)]) -> Kind {
     Kind::Transfer { legs: legs(changes), refunds: None, is_privileged: true }
 }
 
-fn hold(changes: &[(WalletId, i64)], span: Span) -> Kind {
+pub fn hold(changes: &[(WalletId, i64)], span: Span) -> Kind {
     Kind::Hold { legs: legs(changes), expiry: Expiry::After(span) }
 }
 
-fn capture(hold: Identity, changes: &[(WalletId, i64)], keeps_rest: bool) -> Kind {
+pub fn capture(hold: Identity, changes: &[(WalletId, i64)], keeps_rest: bool) -> Kind {
     Kind::Capture { hold, legs: legs(changes), keeps_rest }
 }
 
