@@ -2,7 +2,7 @@
  * The feed: nothing appears at or below a watermark, and a cursor resumes with no gap or repeat.
  *
  * One group's log takes Prepares, their Commits (at any timestamp from the stamp on) or Aborts,
- * declines of any date, and Closes. A consumer reads from a replica that has any prefix of the log, up
+ * backdated declines, and Closes. A consumer reads from a replica that has any prefix of the log, up
  * to any time, and keeps only its cursor. One write-off may drop any suffix of the log.
  *
  * Left out: other groups, since a merged watermark is the lowest of theirs; the order within one
@@ -11,6 +11,8 @@
 
 #define RECORDS 4
 #define TIME 4
+/* How far a decline's place may be above its date. A backup reads that far past its end. */
+#define BACKDATED_MAX 2
 
 /* The state after each record, and the place of the event that it made, if any. */
 byte closed[RECORDS + 1], prepared[RECORDS + 1], place[RECORDS + 1];
@@ -55,8 +57,17 @@ end:
         :: prepared[last] && t >= prepared[last] -> prepared[last] = 0; place[last] = t; close()
         :: prepared[last] = 0
         :: close()
-        /* A decline. */
-        :: place[last] = t;
+        /* A decline that ends the open attempt, after the log has gone far past its date. */
+        :: prepared[last] && t + BACKDATED_MAX >= prepared[last] && t + BACKDATED_MAX <= closed[last] ->
+#ifdef LATE_DECLINE_ABOVE_CLOSED
+            place[last] = closed[last] + 1;
+#else
+            place[last] = (t > prepared[last] -> t : prepared[last]);
+#endif
+            assert(place[last] <= t + BACKDATED_MAX);
+            prepared[last] = 0
+        /* Any other decline. */
+        :: t + BACKDATED_MAX > closed[last] -> place[last] = t;
 #if defined(DECLINE_AT_CLOSED)
             place[last] = (t > closed[last] -> t : closed[last]);
 #elif !defined(DECLINE_AT_ITS_DATE)

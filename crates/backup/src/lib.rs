@@ -2,6 +2,8 @@
 //!
 //! ```text
 //! <cluster>-<began>/<after>-<until>.segment     the events above `after`, up to `until`
+//! <cluster>-<began>/<time>.since                times up to this one belong to earlier series
+//! head                                          where the backup ends
 //! ```
 //!
 //! A folder is a *series*: one history of one cluster, from its first event on. The events up to any
@@ -17,23 +19,29 @@
 
 mod archive;
 mod catalog;
+mod cutter;
+mod head;
+mod landmarks;
 mod objects;
 mod prune;
 mod reader;
 mod repository;
 mod seal;
 mod segment;
+mod series;
+mod unposted;
 mod writer;
 
 pub use archive::Archive;
-pub use catalog::{Catalog, Series, SeriesId};
+pub use catalog::Catalog;
 use meridian_time::Timestamp;
 pub use objects::{Location, Objects};
 pub use prune::Pruned;
-pub use reader::{Piece, Reader};
+pub use reader::{Cut, Piece, Reader};
 pub use repository::Repository;
 pub use seal::Key;
 pub use segment::{Audited, HalfApplied, Record, Sums};
+pub use series::{Series, SeriesId};
 pub use writer::{Feed, Source, Writer};
 
 pub type Result<T> = std::result::Result<T, Error>;
@@ -60,6 +68,18 @@ pub enum Error {
     Empty,
     #[error("{at} is not covered: the newest time that can be restored is {newest}")]
     NotCovered { at: Timestamp, newest: Timestamp },
+    #[error(
+        "{0} belongs to a series that has been pruned or is missing; `--series` picks a later one, \
+         which lacks what the cluster has lost since"
+    )]
+    SeriesGone(Timestamp),
+    #[error(
+        "the object `head` is missing or damaged, so the backup may have gone on after {0}; \
+         run `backup` again, or name a time with `--at`"
+    )]
+    HeadGone(Timestamp),
+    #[error("the backup's events do not add up to the fingerprint that the cluster had at {0}")]
+    Unsound(Timestamp),
     #[error("the cluster's history is no longer the one that was backed up")]
     HistoryLost,
     #[error("the cluster's balances at {0} are not those that its feed adds up to")]

@@ -1,16 +1,19 @@
 //! Pruning by age. A restore needs every event since the ledger began, so no event of the newest series
-//! is ever deleted: old segments are merged, and other series go whole.
+//! is ever deleted: old segments are merged, and other series go whole. The newest takes over
+//! those of their instants at which it has the same history, and the rest can no longer be restored.
 //!
 //! A segment is deleted only after one that covers more than it has been read back. So the widest
 //! always stays, however many prune at once and wherever they are killed.
 
 use futures_util::StreamExt;
+use meridian_model::feed::Event;
+use meridian_model::packing::Unpacker;
 use meridian_time::{Span, Timestamp};
 
-use crate::catalog::{Extent, Link};
 use crate::reader::joined;
 use crate::segment::{Header, Segment};
-use crate::{Piece, Reader, Repository, Result, Series, SeriesId};
+use crate::series::{Extent, Link, Note};
+use crate::{Catalog, Error, Piece, Reader, Record, Repository, Result, Series, SeriesId, Sums};
 
 /// An idle ledger's segments are tiny, and a merge that is cut short loses its work.
 const MERGED_MAX: usize = 4_096;
@@ -20,6 +23,14 @@ pub struct Pruned {
     pub series_deleted: u64,
     pub segments_deleted: u64,
     pub segments_written: u64,
+}
+
+/// A series' sums at some time, and the times around it at which it has the same records.
+struct Steady {
+    sums: Sums,
+    first: Timestamp,
+    last: Timestamp,
+    late: Vec<Event>,
 }
 
 impl Repository {
@@ -32,6 +43,7 @@ impl Repository {
         if !old.is_empty() {
             Reader::new(self, current).verify(newest).await?;
         }
+        self.hand_over(&catalog, &old, cutoff).await?;
         for series in old {
             self.delete_series(series).await?;
             pruned.series_deleted += 1;
@@ -51,11 +63,82 @@ impl Repository {
         Ok(pruned)
     }
 
+    /// Notes in the series that stay what becomes of the instants of the `old` ones.
+    async fn hand_over(&self, catalog: &Catalog, old: &[&Series], cutoff: Timestamp) -> Result<()> {
+        let (current, mut notes) = (catalog.newest()?.0, vec![]);
+        for series in old {
+            let Some(newest) = series.newest() else { continue };
+            let same = self.same_until(series, current, newest).await?;
+            let own = (catalog.taken_before(&series.id).unwrap_or(Timestamp::ZERO), newest);
+            let times = series.shared().chain([own]).map(|(after, until)| (after, until.min(same)));
+            let times = times.filter(|(after, until)| after < until);
+            notes.extend(times.map(|(after, until)| (current, Note::Shared { after, until })));
+        }
+        for series in catalog.series.iter().filter(|it| it.last_active() >= cutoff) {
+            let follows_old = old.iter().any(|it| it.id < series.id);
+            let taken = catalog.taken_before(&series.id).or(follows_old.then_some(Timestamp::ZERO));
+            let taken = taken.filter(|&it| it < cutoff);
+            notes.extend(taken.map(|it| (series, Note::Pruned(it))));
+        }
+        for (series, note) in notes.into_iter().filter(|(it, note)| !it.notes.contains(note)) {
+            self.objects.put(series.id.note_name(note), vec![]).await?;
+        }
+        Ok(())
+    }
+
+    /// The last time up to `until` at which both can be shown to have the same history.
+    async fn same_until(
+        &self,
+        one: &Series,
+        other: &Series,
+        until: Timestamp,
+    ) -> Result<Timestamp> {
+        let (mut same, mut differs) = (Timestamp::ZERO, until + Span::NANOSECOND);
+        while differs - same > Span::NANOSECOND {
+            let at = Timestamp::from_nanos(same.as_nanos().midpoint(differs.as_nanos()));
+            match tokio::try_join!(self.steady_at(one, at), self.steady_at(other, at))? {
+                (Some(a), Some(b)) if a.sums == b.sums => same = a.last.min(b.last).min(until),
+                (Some(a), Some(b)) => differs = a.first.max(b.first),
+                _ => differs = at,
+            }
+        }
+        // A decline that only one of them has may be dated earlier.
+        let (a, b) = tokio::try_join!(self.steady_at(one, same), self.steady_at(other, same))?;
+        let [a, b] = [a, b].map(|it| it.map_or(vec![], |it| it.late));
+        let odd = a.iter().chain(&b).filter(|it| !(a.contains(it) && b.contains(it)));
+        Ok(odd.map(|it| it.date() - Span::NANOSECOND).fold(same, Ord::min))
+    }
+
+    /// None if the segment with that time cannot be read.
+    async fn steady_at(&self, series: &Series, at: Timestamp) -> Result<Option<Steady>> {
+        let Some(link) = series.chain(Timestamp::ZERO).into_iter().find(|it| it.until >= at) else {
+            return Ok(None);
+        };
+        let Segment { header, records, .. } = match self.read(&series.id, link.extent).await {
+            Err(Error::Damaged { .. } | Error::Setup(_)) => return Ok(None),
+            segment => segment?,
+        };
+        let (mut sums, mut last, mut late) = (header.start, link.until, vec![]);
+        let mut input = Unpacker(&records);
+        while let (rest, Some(record)) = (input.0, Record::take(&mut input)) {
+            if record.position().timestamp <= at {
+                sums.add(&record, &rest[..rest.len() - input.0.len()]);
+                continue;
+            }
+            last = last.min(record.position().timestamp - Span::NANOSECOND);
+            match record {
+                Record::Event(event) if event.date() <= at => late.push(event),
+                _ => {}
+            }
+        }
+        Ok(Some(Steady { first: std::mem::replace(&mut sums.until, at), last, sums, late }))
+    }
+
     /// Newest first, so that what is left of it is always a shorter series.
     async fn delete_series(&self, series: &Series) -> Result<()> {
         let segments = series.segments.keys().rev().map(|&it| series.id.segment_name(it));
-        let ends = series.ends.iter().map(|&it| series.id.end_name(it));
-        for name in Vec::from_iter(segments.chain(ends)) {
+        let notes = series.notes.iter().map(|&it| series.id.note_name(it));
+        for name in Vec::from_iter(segments.chain(notes)) {
             self.objects.delete(name).await?;
         }
         Ok(())
@@ -86,16 +169,20 @@ impl Repository {
     }
 
     async fn concatenate(&self, id: &SeriesId, run: Vec<Link>) -> Result<Segment> {
-        let (mut pieces, mut merged) = (self.pieces(id, run, |(), _, _| ()), None);
+        let (mut pieces, mut merged, mut last_late) =
+            (self.pieces(id, run, |(), _, _| ()), None, vec![]);
         while let Some((_, piece)) = pieces.next().await {
             let piece = piece?;
             let empty = || Segment::after(Header { end: piece.start, ..Header::default() });
-            let Segment { header, records } = merged.get_or_insert_with(empty);
-            let Piece { segment, range, end, .. } = joined(id, header.end, piece)?;
+            let Segment { header, records, .. } = merged.get_or_insert_with(empty);
+            let Piece { segment, range, end, late, .. } = joined(id, header.end, piece)?;
             let audited = segment.header.audited.filter(|it| it.at <= end.until).or(header.audited);
             *header = Header { start: header.start, end, audited, ..segment.header };
             records.extend_from_slice(&segment.records[range]);
+            last_late = late;
         }
-        Ok(merged.expect("a run is not empty"))
+        let mut merged = merged.expect("a run is not empty");
+        merged.append_late(&last_late);
+        Ok(merged)
     }
 }

@@ -3,11 +3,14 @@
 use std::ops::Range;
 
 use futures_util::{StreamExt, stream};
+use meridian_model::feed::Event;
 use meridian_model::packing::Unpacker;
+use meridian_model::{Fingerprint, WalletId};
 use meridian_time::Timestamp;
 
-use crate::catalog::{Extent, Link};
 use crate::segment::Segment;
+use crate::series::{Extent, Link};
+use crate::unposted::Unposted;
 use crate::{Audited, Error, Record, Repository, Result, Series, SeriesId, Sums};
 
 /// So many segments are fetched, decrypted and checked side by side.
@@ -19,6 +22,10 @@ pub struct Piece<I> {
     pub(crate) range: Range<usize>,
     pub(crate) start: Sums,
     pub(crate) end: Sums,
+    /// The segment's declines that are dated up to the piece's end, and come after it.
+    pub(crate) late: Vec<Event>,
+    /// The offsets of the records that [`Unposted`] depends on.
+    unposted: Vec<usize>,
     /// What the caller noted of each record while it was being checked.
     pub index: I,
 }
@@ -38,21 +45,37 @@ impl<I: Default> Piece<I> {
     ) -> Option<Self> {
         let (bytes, mut sums) = (&segment.records[..], segment.header.start);
         let (mut start, mut end, mut range, mut index) = (sums, sums, 0..0, I::default());
-        let mut input = Unpacker(bytes);
+        let (mut input, mut late, mut unposted) = (Unpacker(bytes), vec![], vec![]);
         while !input.0.is_empty() {
             let offset = bytes.len() - input.0.len();
             let record = Record::take(&mut input)?;
             let next = bytes.len() - input.0.len();
-            sums.add(&record, &bytes[offset..next]);
-            if sums.until <= after {
+            let at = record.position().timestamp;
+            if at <= segment.header.end.until {
+                sums.add(&record, &bytes[offset..next]);
+            }
+            if at <= after {
                 (start, end, range) = (sums, sums, next..next);
-            } else if sums.until <= until {
+            } else if at <= until {
                 note(&mut index, &record, offset);
+                unposted.extend(Unposted::depends_on(&record).then_some(offset));
                 (end, range.end) = (sums, next);
+            } else if let Record::Event(event) = record
+                && event.date() <= until
+            {
+                late.push(event);
             }
         }
         (start.until, end.until, sums.until) = (after, until, segment.header.end.until);
-        (sums == segment.header.end).then_some(Self { segment, range, start, end, index })
+        (sums == segment.header.end).then_some(Self {
+            segment,
+            range,
+            start,
+            end,
+            late,
+            unposted,
+            index,
+        })
     }
 }
 
@@ -86,25 +109,46 @@ pub(crate) fn joined<I>(id: &SeriesId, sums: Sums, piece: Piece<I>) -> Result<Pi
     Err(Error::Damaged { name, why: "it continues another history than the segment before it" })
 }
 
+/// What a series says of one instant, besides its records.
+pub struct Cut {
+    pub sums: Sums,
+    /// Declines that are dated up to the instant, and have their place in the feed above it. In order.
+    pub late: Vec<Event>,
+    unposted: Vec<(WalletId, Fingerprint)>,
+}
+
+impl Cut {
+    /// Of the wallets that count, given the sum of [`Record::posted`] for them.
+    pub fn fingerprint(&self, posted: u128, counts: impl Fn(WalletId) -> bool) -> Fingerprint {
+        let parts = self.unposted.iter().filter(|it| counts(it.0)).map(|it| it.1);
+        parts.chain([Fingerprint { all: posted, posted }]).sum()
+    }
+}
+
 pub struct Reader {
     repository: Repository,
     series: Series,
     /// Of all that has been given out.
     sums: Sums,
+    unposted: Unposted,
+    /// Those of the last piece.
+    late: Vec<Event>,
     unusable: Vec<Extent>,
 }
 
 impl Reader {
     pub fn new(repository: &Repository, series: &Series) -> Self {
         let (repository, series) = (repository.clone(), series.clone());
-        Self { repository, series, sums: Sums::default(), unusable: vec![] }
+        let (sums, unposted, late, unusable) = Default::default();
+        Self { repository, series, sums, unposted, late, unusable }
     }
 
-    /// The cluster's audit from the last readable segment that has one and ends by `until`.
-    pub async fn last_audit(&self, until: Timestamp) -> Result<Option<Audited>> {
+    /// The cluster's audit from the last readable segment that has one and ends by `until`, or else from the next.
+    async fn nearest_audit(&self, until: Timestamp) -> Result<Option<Audited>> {
         let mut chain = self.series.chain(Timestamp::ZERO);
-        chain.retain(|it| it.extent.is_audited && it.extent.until <= it.until.min(until));
-        for Link { extent, .. } in chain.into_iter().rev().take(SEGMENTS_AT_ONCE) {
+        chain.retain(|it| it.extent.is_audited && it.extent.until <= it.until);
+        let (earlier, later) = chain.split_at(chain.partition_point(|it| it.until <= until));
+        for &Link { extent, .. } in earlier.iter().rev().chain(later).take(SEGMENTS_AT_ONCE) {
             match self.repository.read(&self.series.id, extent).await {
                 Ok(segment) => return Ok(segment.header.audited),
                 Err(error @ Error::Store(_)) => return Err(error),
@@ -115,9 +159,61 @@ impl Reader {
         Ok(None)
     }
 
-    /// Checks everything up to `until`, and keeps nothing.
-    pub async fn verify(&mut self, until: Timestamp) -> Result<Sums> {
-        self.read(until, |(), _, _| (), |_| Ok(())).await
+    /// Reads and checks all that a restore does, and keeps nothing.
+    pub async fn verify(self, at: Timestamp) -> Result<Sums> {
+        self.cut_at(at, |(), _, _| (), |_| Ok(())).await.map(|it| it.sums)
+    }
+
+    /// Gives out the records up to `at`, as [`Reader::read`] does, and checks the series against the cluster's audit.
+    pub async fn cut_at<I: Default + Send + 'static, E: From<Error>>(
+        mut self,
+        at: Timestamp,
+        note: impl Fn(&mut I, &Record, usize) + Copy + Send + 'static,
+        mut each: impl FnMut(Piece<I>) -> std::result::Result<(), E>,
+    ) -> std::result::Result<Cut, E> {
+        let mut audit = self.nearest_audit(at).await?;
+        if let Some(audit) = audit.take_if(|it| it.at <= at) {
+            self.read(audit.at, note, &mut each).await?;
+            self.compare(audit)?;
+        }
+        self.read(at, note, each).await?;
+        let mut cut = self.cut();
+        match self.read_rest(audit, &mut cut.late).await {
+            Ok(()) | Err(Error::Gap { .. }) => {}
+            Err(error) => return Err(error.into()),
+        }
+        cut.late.sort_by_key(|it| it.position);
+        cut.late.dedup();
+        Ok(cut)
+    }
+
+    /// Looks through all later segments for late declines. Release 0.3.0 stored none with their own
+    /// segments, and put no bound on how late they come.
+    async fn read_rest(&mut self, audit: Option<Audited>, late: &mut Vec<Event>) -> Result<()> {
+        let at = self.sums.until;
+        let note = move |late: &mut Vec<Event>, record: &Record, _| match record {
+            Record::Event(event) if event.date() <= at => late.push(event.clone()),
+            _ => {}
+        };
+        let mut each = |piece: Piece<Vec<Event>>| -> Result<()> {
+            late.extend(piece.index);
+            Ok(())
+        };
+        if let Some(audit) = audit {
+            self.read(audit.at, note, &mut each).await?;
+            self.compare(audit)?;
+        }
+        self.read(self.series.last_active(), note, each).await.map(drop)
+    }
+
+    fn cut(&self) -> Cut {
+        let unposted = self.unposted.parts(self.sums.until);
+        Cut { sums: self.sums, late: self.late.clone(), unposted }
+    }
+
+    fn compare(&self, audit: Audited) -> Result<()> {
+        let found = self.cut().fingerprint(self.sums.posted, |_| true);
+        (found == audit.fingerprint).then_some(()).ok_or(Error::Unsound(audit.at))
     }
 
     /// Carries on up to `until`. `note` sees each record with its offset, on any thread, and then
@@ -140,8 +236,10 @@ impl Reader {
             let mut pieces = repository.pieces(&id, chain, note);
             while let Some((extent, piece)) = pieces.next().await {
                 match piece.and_then(|piece| joined(&id, self.sums, piece)) {
-                    Ok(piece) => {
+                    Ok(mut piece) => {
                         (self.sums, cause) = (piece.end, None);
+                        self.late = std::mem::take(&mut piece.late);
+                        piece.unposted.iter().for_each(|&it| self.unposted.add(piece.record(it)));
                         each(piece)?;
                     }
                     Err(error @ Error::Store(_)) => return Err(error.into()),

@@ -4,14 +4,14 @@ use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 
-use crate::catalog::Extent;
 use crate::segment::{Header, Segment};
-use crate::{Catalog, Error, Key, Objects, Result, SeriesId, seal};
+use crate::series::Extent;
+use crate::{Catalog, Error, Key, Objects, Result, SeriesId, head, seal};
 
 #[derive(Clone)]
 pub struct Repository {
     pub(crate) objects: Arc<dyn Objects>,
-    key: Option<Key>,
+    pub(crate) key: Option<Key>,
     /// A segment ends at the first timestamp with which it has reached this size.
     pub segment_bytes: usize,
 }
@@ -22,14 +22,20 @@ impl Repository {
     }
 
     pub async fn catalog(&self) -> Result<Catalog> {
-        self.objects.list().await.map(Catalog::of)
+        // The head comes first, so that its segment is in the listing.
+        let (head, listing) = (self.head().await?, self.objects.list().await?);
+        let lacks_head = head.is_none()
+            && listing.iter().any(|it| it.0 == head::FLAG)
+            && self.head().await?.is_none();
+        Ok(Catalog::of(listing, head, lacks_head))
     }
 
     pub(crate) async fn write(&self, series: &SeriesId, segment: Segment) -> Result<Header> {
-        let Segment { header, records } = segment;
+        let Segment { header, records, is_extended } = segment;
         let name = series.segment_name(Extent::of(&header));
         let parts = [&borsh::to_vec(&header).expect("it encodes")[..], &records];
-        let object = seal::seal(self.key.as_ref(), &name, parts);
+        let seal = if is_extended { seal::seal_with_late } else { seal::seal };
+        let object = seal(self.key.as_ref(), &name, parts);
         self.objects.put(name, object).await.map(|()| header)
     }
 
@@ -39,7 +45,7 @@ impl Repository {
         let mut content = seal::open(self.key.as_ref(), &name, &mut object)?;
         match Header::deserialize(&mut content) {
             Ok(header) if Extent::of(&header) == extent => {
-                Ok(Segment { header, records: content.into() })
+                Ok(Segment { header, records: content.into(), is_extended: false })
             }
             _ => Err(Error::Damaged { name, why: "its header does not match its name" }),
         }

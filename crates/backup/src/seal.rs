@@ -19,6 +19,8 @@ use crate::{Error, Result};
 const MAGIC: &[u8; 8] = b"MRDNBKUP";
 /// Covers the envelope, the objects' names, and the segments with their packed events.
 const VERSION: u8 = 1;
+/// Of a segment that ends in late declines, which release 0.3.0 cannot read.
+const VERSION_WITH_LATE: u8 = 2;
 const KEY_ID_BYTES: usize = 8;
 const SALT_BYTES: usize = 32;
 const TAG_BYTES: usize = 16;
@@ -56,8 +58,16 @@ fn checksum(name: &str, bytes: &[u8]) -> [u8; TAG_BYTES] {
 
 /// The content is all of `parts`.
 pub fn seal(key: Option<&Key>, name: &str, parts: [&[u8]; 2]) -> Vec<u8> {
+    seal_as(VERSION, key, name, parts)
+}
+
+pub fn seal_with_late(key: Option<&Key>, name: &str, parts: [&[u8]; 2]) -> Vec<u8> {
+    seal_as(VERSION_WITH_LATE, key, name, parts)
+}
+
+fn seal_as(version: u8, key: Option<&Key>, name: &str, parts: [&[u8]; 2]) -> Vec<u8> {
     let mut object = Vec::with_capacity(parts[0].len() + parts[1].len() + 80);
-    object.extend(MAGIC.iter().chain(&[VERSION, key.is_some().into()]));
+    object.extend(MAGIC.iter().chain(&[version, key.is_some().into()]));
     let cipher = key.map(|key| {
         let salt = ring::rand::generate(&SystemRandom::new()).expect("the system has randomness");
         let salt: [u8; SALT_BYTES] = salt.expose();
@@ -86,8 +96,8 @@ pub fn open<'a>(key: Option<&Key>, name: &str, object: &'a mut [u8]) -> Result<&
     };
     let start = object.len() - rest.len();
     match (key, is_encrypted != 0) {
-        _ if version != VERSION => foreign(&format!(
-            "has backup format {version}, and this release reads {VERSION}; use the release that wrote it"
+        _ if !(VERSION..=VERSION_WITH_LATE).contains(&version) => foreign(&format!(
+            "has backup format {version}, and this release reads up to {VERSION_WITH_LATE}; use the release that wrote it"
         )),
         (None, true) => foreign("is encrypted; give its key with --key-file"),
         (Some(_), false) => foreign("is not encrypted, but a key was given"),

@@ -1,4 +1,7 @@
 //! What a segment holds: a header, and then records in the feed's order. This is part of the format.
+//!
+//! After them come its *late declines*: those that are dated up to its end, and have their place in the
+//! feed above it. A later segment has them again, and only there do they count in the sums.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_model::feed::{Event, History, Kind};
@@ -59,16 +62,18 @@ impl Record {
         }
     }
 
-    /// What it adds to the ledger's [`Fingerprint::posted`].
-    fn posted(&self) -> u128 {
+    /// What it adds to the [`Fingerprint::posted`] of the wallets that count.
+    #[inline]
+    pub fn posted(&self, counts: impl Fn(WalletId) -> bool) -> u128 {
         let sum = |legs: &[Leg]| {
             let of = |leg: &Leg| Fingerprint::of_posting(leg.wallet, leg.change.into());
-            legs.iter().map(of).sum::<Fingerprint>().posted
+            legs.iter().filter(|leg| counts(leg.wallet)).map(of).sum::<Fingerprint>().posted
         };
         match self {
             Self::HalfApplied(half) => sum(&half.unrecorded).wrapping_sub(sum(&half.missing)),
             Self::Event(Event { kind: Kind::Opened { terms, wallets }, .. }) => {
-                let balances = wallets.iter().map(|&wallet| (wallet, terms.opening_balance));
+                let wallets = wallets.iter().filter(|&&wallet| counts(wallet));
+                let balances = wallets.map(|&wallet| (wallet, terms.opening_balance));
                 Fingerprint::of_wallets(*terms, balances).posted
             }
             Self::Event(Event { kind: Kind::Decided { transfer, outcome, .. }, .. })
@@ -98,7 +103,7 @@ impl Sums {
         self.until = record.position().timestamp;
         self.records += 1;
         self.digest = xxh3_64_with_seed(packed, self.digest);
-        self.posted = self.posted.wrapping_add(record.posted());
+        self.posted = self.posted.wrapping_add(record.posted(|_| true));
     }
 }
 
@@ -123,19 +128,22 @@ pub struct Header {
 pub struct Segment {
     pub header: Header,
     pub records: Vec<u8>,
+    /// Whether [`Segment::append_late`] has added any.
+    pub is_extended: bool,
 }
 
 impl Segment {
     /// An empty one, which starts where `last` ends.
     pub fn after(last: Header) -> Self {
-        Self { header: Header { start: last.end, audited: None, ..last }, records: vec![] }
+        Self { header: Header { start: last.end, audited: None, ..last }, ..Self::default() }
     }
 
-    pub fn last_event_by(&self, until: Timestamp) -> Option<Position> {
-        let mut input = Unpacker(&self.records);
-        let events = std::iter::from_fn(|| Record::take(&mut input))
-            .filter(|it| matches!(it, Record::Event(_)));
-        events.map(|it| it.position()).take_while(|it| it.timestamp <= until).last()
+    /// Nothing may be pushed afterwards.
+    pub fn append_late<'a>(&mut self, declines: impl IntoIterator<Item = &'a Event>) {
+        for decline in declines {
+            Record::Event(decline.clone()).put(&mut self.records);
+            self.is_extended = true;
+        }
     }
 
     pub fn push(&mut self, record: &Record) {

@@ -4,30 +4,39 @@
 //! write-off. And the cluster's audit must give the fingerprint that the copied events add up to. That
 //! is compared on each new connection, at the end of a single backup, and once a minute. It finds a
 //! cluster that was put back to old disks, which knows of no loss. What that lost may have moved no money,
-//! so on each connection the feed must also still have the last event of the series.
+//! so on each connection, and after each stall of the feed, every group must also still have its [`Landmarks`].
+//!
+//! Such evidence only stops a series from growing. What has been stored stays restorable.
 
-use std::collections::VecDeque;
+use std::time::Duration;
 
-use futures_util::FutureExt;
 use futures_util::future::{Fuse, FusedFuture, OptionFuture};
-use meridian_model::Position;
-use meridian_model::feed::{Event, Kind, Query};
+use futures_util::{FutureExt, StreamExt};
+use meridian_model::feed::{BACKDATED_MAX, Event, Query};
+use meridian_model::{Position, Sharding, WalletId};
 use meridian_time::{Span, Timestamp};
+use tokio::time::Instant;
 
-use crate::catalog::Extent;
+use crate::cutter::Cutter;
+use crate::landmarks::Landmarks;
 use crate::segment::{Header, Segment};
-use crate::{Audited, Error, HalfApplied, Record, Repository, Result, Series, SeriesId, Sums};
+use crate::series::{Extent, Note};
+use crate::{
+    Audited, Error, HalfApplied, Record, Repository, Result, Series, SeriesId, Sums, head,
+};
 
-/// With the feed's delay and one upload, this is what the loss of the whole cluster costs.
-const SEGMENT_SPAN: Span = Span::from_secs(1);
 const AUDIT_PERIOD: Span = Span::from_secs(60);
+/// A call to the feed outlasts the restart of a whole group on other nodes, and is silent meanwhile.
+const STALL: Duration = Duration::from_millis(300);
 
 /// The cluster.
 pub trait Source {
     fn cluster_id(&self) -> &str;
+    fn sharding(&self) -> Sharding;
     /// Without a timestamp, it picks one above all that has been confirmed.
     fn audit(&self, at: Option<Timestamp>) -> impl Future<Output = Result<Audited>>;
     fn feed(&self, query: Query) -> impl Feed;
+    fn has_posting(&self, wallet: WalletId, at: Position) -> impl Future<Output = Result<bool>>;
     /// In order.
     fn half_applied(&self, until: Timestamp) -> impl Future<Output = Result<Vec<HalfApplied>>>;
 }
@@ -43,12 +52,18 @@ struct Tail {
     id: SeriesId,
     /// Of the last segment that is known to be stored.
     stored: Header,
-    /// The last event up to there.
-    last_event: Option<Position>,
+    /// Up to there. A gap needs none, since the sums at its end cover every event.
+    landmarks: Landmarks,
     /// The last time at which the cluster agreed with the series, if it has since this was read.
     agreed_at: Option<Timestamp>,
     /// If this is the start of a gap: the sums at its end.
     gap_end: Option<Sums>,
+}
+
+impl Tail {
+    fn new(id: SeriesId, (stored, landmarks): (Header, Landmarks)) -> Self {
+        Self { id, stored, landmarks, agreed_at: None, gap_end: None }
+    }
 }
 
 pub struct Writer<'a, S> {
@@ -128,8 +143,15 @@ impl<'a, S: Source> Writer<'a, S> {
         }
     }
 
-    /// The series may have been pruned while this writer was cut off.
+    /// While this writer was cut off, another may have gone further, or the series may have been pruned.
     async fn check_tail(&mut self) -> Result<()> {
+        if let Some(Tail { id, stored, gap_end: None, .. }) = &self.tail
+            && let Some(head) = self.repository.head().await?
+            && head.until > stored.end.until.max(id.began)
+        {
+            let state = self.repository.state_at(&head)?;
+            self.tail = Some(Tail::new(head.series, state));
+        }
         if let Some(Tail { id, stored, .. }) = &self.tail {
             match self.repository.read(id, Extent::of(stored)).await {
                 Ok(_) => {}
@@ -150,22 +172,22 @@ impl<'a, S: Source> Writer<'a, S> {
         let after_loss = (is_after_loss || losses != 0).then_some(losses);
         let id = SeriesId { began: now.at, cluster: self.source.cluster_id().into(), after_loss };
         tracing::info!(series = %id, "copying the ledger from its first event");
-        self.tail = Some(Tail {
-            id,
-            stored: Header::default(),
-            last_event: None,
-            agreed_at: None,
-            gap_end: None,
-        });
+        if let Some(taken) = self.repository.catalog().await?.taken_before(&id) {
+            self.repository.objects.put(id.note_name(Note::Since(taken)), vec![]).await?;
+        }
+        self.tail = Some(Tail::new(id, Default::default()));
         Ok(now)
     }
 
     async fn find_tail(&self) -> Result<Option<Tail>> {
-        let catalog = self.repository.catalog().await?;
+        let (head, catalog) = (self.repository.head().await?, self.repository.catalog().await?);
         catalog.check_cluster(self.source.cluster_id())?;
         let Some(mut series) = catalog.series.into_iter().max_by_key(Series::last_active) else {
             return Ok(None);
         };
+        let head = head.filter(|it| it.series == series.id);
+        let state = head.map(|it| self.repository.state_at(&it)).transpose()?;
+        let (Header { end: known, .. }, landmarks) = state.unwrap_or_default();
         loop {
             let last = series.chain(Timestamp::ZERO).pop().map(|it| it.extent);
             let reached = last.map_or(Timestamp::ZERO, |it| it.until);
@@ -174,31 +196,40 @@ impl<'a, S: Source> Writer<'a, S> {
             let stored = self.header(&mut series, last).await?.unwrap_or_default();
             let gap_end = self.header(&mut series, next).await?.map(|it| it.start);
             if series.segments.len() == count {
-                let last_event = self.last_event(&series, stored.end.records).await?;
-                let tail = Tail { id: series.id, stored, last_event, agreed_at: None, gap_end };
-                return Ok(series.ends.is_empty().then_some(tail));
+                let gap_end = gap_end.or((known.until > reached).then_some(known));
+                let landmarks = match gap_end {
+                    Some(_) => Landmarks::default(),
+                    None => self.landmarks(&series, known.until, landmarks).await?,
+                };
+                let goes_on = !series.notes.iter().any(|it| matches!(it, Note::End(_)));
+                return Ok(
+                    goes_on.then(|| Tail { gap_end, ..Tail::new(series.id, (stored, landmarks)) })
+                );
             }
         }
     }
 
-    /// Of a chain with so many records. An idle ledger's ends in any number of empty segments.
-    async fn last_event(&self, series: &Series, records: u64) -> Result<Option<Position>> {
-        let (chain, mut last) = (series.chain(Timestamp::ZERO), None);
-        let mut links = &chain[..];
-        while let (earlier, [link, later @ ..]) = links.split_at(links.len() / 2) {
-            links = later;
-            match self.repository.read(&series.id, link.extent).await {
-                Ok(segment) => {
-                    last = last.max(segment.last_event_by(link.until));
-                    if segment.header.start.records >= records {
-                        links = earlier;
-                    }
-                }
-                Err(Error::Damaged { .. } | Error::Deleted(_)) => {}
-                Err(error) => return Err(error),
+    /// Brings those at `after` up to the series' end.
+    async fn landmarks(
+        &self,
+        series: &Series,
+        after: Timestamp,
+        mut landmarks: Landmarks,
+    ) -> Result<Landmarks> {
+        let sharding = self.source.sharding();
+        let note = move |landmarks: &mut Landmarks, record: &Record, _| {
+            if let Record::Event(event) = record {
+                landmarks.add(sharding, event);
+            }
+        };
+        let mut pieces = self.repository.pieces(&series.id, series.chain(after), note);
+        while let Some((_, piece)) = pieces.next().await {
+            match piece {
+                Err(Error::Damaged { .. }) => {}
+                piece => landmarks.extend(piece?.index),
             }
         }
-        Ok(last)
+        Ok(landmarks)
     }
 
     /// A segment that cannot be used is taken out of the listing.
@@ -222,39 +253,59 @@ impl<'a, S: Source> Writer<'a, S> {
     ) -> Result<()> {
         let (repository, source) = (self.repository, self.source);
         let tail = self.tail.as_mut().expect("the caller has found it");
-        let (id, start) = (&tail.id.clone(), tail.stored.end);
-        let mut cutter = Cutter::new(source, tail).await?;
-        let (history, until) = (Some(tail.stored.history), goal.map(|it| it.at));
-        let mut feed = source.feed(Query { history, until, ..Query::after_time(start.until) });
-        let mut events = VecDeque::from(feed.next().await?);
+        let (id, start, gap_end) = (&tail.id.clone(), tail.stored.end, tail.gap_end);
+        let mut cutter = Cutter::new(source, id, tail.stored, tail.landmarks.clone()).await?;
+        let until = goal.map(|it| it.at);
+        let mut feed = source.feed(Query {
+            history: Some(tail.stored.history),
+            until: until.map(|it| it + BACKDATED_MAX),
+            ..Query::after_time(start.until)
+        });
+        cutter.ahead.extend(feed.next().await?);
         // After the connection is made, so that both speak of one history.
         if start.until > Timestamp::ZERO {
-            OptionFuture::from(tail.last_event.map(|it| check_kept(source, it)))
-                .await
-                .transpose()?;
-            tail.agreed_at = Some(compare(source, start).await?.at);
+            let checks = tokio::try_join!(compare(source, start), tail.landmarks.check(source, id));
+            tail.agreed_at = Some(checks?.0.at);
         }
-        let mut last_cut = tail.last_event;
+        let store = async |segment: Segment, landmarks: Landmarks| {
+            let header = repository.write(id, segment).await?;
+            if gap_end.is_none() && header.end.until >= id.began {
+                repository.write_head(id, &header, &landmarks).await?;
+                if header.start == start || header.start.until < id.began {
+                    repository.objects.put(head::FLAG.into(), vec![]).await?;
+                }
+            }
+            Ok((header, landmarks))
+        };
         let mut reading = Box::pin(next_of(feed));
         let (mut upload, mut audit) = (Box::pin(Fuse::terminated()), Box::pin(Fuse::terminated()));
-        loop {
-            let must_cut = cutter.take(&mut events, until, repository.segment_bytes)?;
+        let error = loop {
+            let must_cut = match cutter.take(until, repository.segment_bytes) {
+                Ok(must_cut) => must_cut,
+                Err(error) => break error,
+            };
             if upload.is_terminated() && (must_cut || goal.is_none() && cutter.is_due()) {
-                let segment = cutter.cut(goal)?;
+                let mut segment = cutter.cut();
                 let end = segment.header.end;
-                last_cut = cutter.last_event.or(last_cut);
+                // The segment that reaches the goal is not stored unless the two agree.
+                if let Some(goal) = goal.filter(|it| it.at == end.until) {
+                    segment.header.audited = Some(agreeing(goal, end)?);
+                    if gap_end.is_some_and(|it| it.until == end.until && it != end) {
+                        return Err(Error::HistoryLost);
+                    }
+                }
                 let is_due = tail.agreed_at.is_some_and(|it| end.until - it >= AUDIT_PERIOD);
                 if goal.is_none() && is_due && audit.is_terminated() {
                     audit.set(compare(source, end).fuse());
                 }
-                upload.set(repository.write(id, segment).fuse());
+                upload.set(store(segment, cutter.landmarks.clone()).fuse());
                 continue;
             }
-            let has_all = cutter.is_complete && Some(cutter.open.header.end.until) == until;
+            let needs_more = cutter.needs_more() && !until.is_some_and(|it| cutter.has_read(it));
             tokio::select! {
                 biased;
-                header = &mut upload => {
-                    (tail.stored, tail.last_event) = (header?, last_cut);
+                uploaded = &mut upload => {
+                    (tail.stored, tail.landmarks) = uploaded?;
                     stored(tail.stored.end.until);
                     if Some(tail.stored.end.until) == until {
                         return Ok(());
@@ -264,135 +315,47 @@ impl<'a, S: Source> Writer<'a, S> {
                     Ok(audited) => {
                         (tail.agreed_at, cutter.open.header.audited) = (Some(audited.at), Some(audited));
                     }
-                    Err(error @ Error::Mismatch(_)) => {
-                        let at = tail.agreed_at.expect("an audit is due only after another");
-                        tracing::error!(%error, series = %id, "the series ends at {at}");
-                        repository.objects.put(id.end_name(at), vec![]).await?;
-                        return Err(error);
-                    }
-                    Err(error) => return Err(error),
+                    Err(error) => break error,
                 },
-                (feed, more) = &mut reading, if events.is_empty() && !has_all => {
-                    // If the cluster is gone, this is the last that is saved of it.
-                    if more.is_err() && !upload.is_terminated() {
-                        (tail.stored, tail.last_event) = (upload.as_mut().await?, last_cut);
-                        stored(tail.stored.end.until);
+                (feed, more, silence) = &mut reading, if needs_more => {
+                    if more.is_ok()
+                        && silence >= STALL
+                        && let Err(error) = cutter.newest_landmarks().check(source, id).await
+                    {
+                        break error;
                     }
-                    events = more?.into();
+                    match more {
+                        Ok(more) => cutter.ahead.extend(more),
+                        Err(error) => break error,
+                    }
                     reading.set(next_of(feed));
                 }
             }
+        };
+        // If the cluster is gone, this is the last that is saved of it.
+        if !upload.is_terminated() {
+            (tail.stored, tail.landmarks) = upload.await?;
+            stored(tail.stored.end.until);
         }
+        Err(error)
     }
 }
 
 /// It owns the feed, so that it can be left half-way while an upload ends, and taken up again.
-async fn next_of<F: Feed>(mut feed: F) -> (F, Result<Vec<Event>>) {
-    let events = feed.next().await;
-    (feed, events)
+/// It also tells how long that has all taken.
+fn next_of<F: Feed>(mut feed: F) -> impl Future<Output = (F, Result<Vec<Event>>, Duration)> {
+    let began = Instant::now();
+    async move {
+        let events = feed.next().await;
+        (feed, events, began.elapsed())
+    }
 }
 
 async fn compare(source: &impl Source, sums: Sums) -> Result<Audited> {
     agreeing(source.audit(Some(sums.until)).await?, sums)
 }
 
-async fn check_kept(source: &impl Source, position: Position) -> Result<()> {
-    let at = position.timestamp;
-    let mut feed =
-        source.feed(Query { until: Some(at), ..Query::after_time(at - Span::NANOSECOND) });
-    loop {
-        if let Some(next) = feed.next().await?.iter().find(|it| it.position >= position) {
-            return (next.position == position).then_some(()).ok_or(Error::HistoryLost);
-        }
-    }
-}
-
 fn agreeing(audited: Audited, sums: Sums) -> Result<Audited> {
     let is_same = audited.fingerprint.posted == sums.posted;
     is_same.then_some(audited).ok_or(Error::Mismatch(audited.at))
-}
-
-/// Gathers events into segments, each of which ends between two timestamps.
-struct Cutter {
-    id: SeriesId,
-    open: Segment,
-    /// Whether the open segment has all the events of its last timestamp.
-    is_complete: bool,
-    last_event: Option<Position>,
-    /// Those that are yet to come.
-    half_applied: VecDeque<HalfApplied>,
-}
-
-impl Cutter {
-    async fn new(source: &impl Source, Tail { id, stored, .. }: &Tail) -> Result<Self> {
-        let mut half_applied = VecDeque::new();
-        if id.after_loss.is_some() && stored.end.until < id.began {
-            half_applied.extend(source.half_applied(id.began).await?);
-            half_applied.retain(|it| it.position.timestamp > stored.end.until);
-        }
-        Ok(Self {
-            id: id.clone(),
-            open: Segment::after(*stored),
-            is_complete: true,
-            last_event: None,
-            half_applied,
-        })
-    }
-
-    /// Returns whether it stopped because the segment is full, or has reached `until`.
-    fn take(
-        &mut self,
-        events: &mut VecDeque<Event>,
-        until: Option<Timestamp>,
-        bytes_max: usize,
-    ) -> Result<bool> {
-        while let Some(next) = events.front() {
-            let (at, end) = (next.position.timestamp, self.open.header.end.until);
-            if at < end || at == end && self.is_complete && next.kind != Kind::Complete {
-                return Err(Error::Cluster("its feed is out of order".into()));
-            }
-            // Transfers that a later loss left half applied would not be listed.
-            let is_listed = self.id.after_loss.is_some() && at < self.id.began;
-            if next.history.0 != self.id.after_loss.unwrap_or(0) && !is_listed {
-                return Err(Error::HistoryLost);
-            }
-            if at > end && self.open.records.len() >= bytes_max {
-                self.is_complete = true;
-                return Ok(true);
-            }
-            self.push(events.pop_front().expect("it was just seen"));
-        }
-        let Header { start, end, .. } = self.open.header;
-        Ok(self.is_complete && Some(end.until) == until && start.until < end.until)
-    }
-
-    fn push(&mut self, event: Event) {
-        let Event { position: position @ Position { timestamp, .. }, history, .. } = event;
-        while let Some(half) = self.half_applied.pop_front_if(|it| it.position <= position) {
-            self.open.push(&Record::HalfApplied(half));
-        }
-        self.is_complete = matches!(event.kind, Kind::Complete);
-        if !self.is_complete {
-            self.last_event = Some(position);
-            self.open.push(&Record::Event(event));
-        }
-        (self.open.header.end.until, self.open.header.history) = (timestamp, history);
-    }
-
-    fn is_due(&self) -> bool {
-        self.is_complete
-            && self.open.header.end.until - self.open.header.start.until >= SEGMENT_SPAN
-    }
-
-    /// The segment that reaches the goal is not stored unless the two agree.
-    fn cut(&mut self, goal: Option<Audited>) -> Result<Segment> {
-        let Header { end, history, .. } = self.open.header;
-        // A half-applied transfer may be the last record of its timestamp.
-        self.push(Event { position: Position::end_of(end.until), history, kind: Kind::Complete });
-        if let Some(goal) = goal.filter(|it| it.at == end.until) {
-            self.open.header.audited = Some(agreeing(goal, self.open.header.end)?);
-        }
-        let next = Segment::after(self.open.header);
-        Ok(std::mem::replace(&mut self.open, next))
-    }
 }

@@ -77,6 +77,14 @@ impl<B: Book> RestoredGroup<B> {
         }
     }
 
+    /// For a decline that is dated within the restored history, and has its place in the feed above it.
+    /// One whose owner was opened later than that has no wallet to be kept under.
+    pub fn apply_late(&mut self, decline: &Event) -> Result<(), Flaw> {
+        self.open_below(Timestamp::MAX)?;
+        let owner = self.ledger.book.find(decline.position.identity.owner);
+        owner.map_or(Ok(()), |_| self.apply(decline.clone()))
+    }
+
     /// For a transfer that a loss of history left half applied, just before its event if it has one.
     pub fn apply_half(
         &mut self,

@@ -10,6 +10,10 @@ use crate::{
     scatter,
 };
 
+/// The most by which a decline's place in the feed is above its timestamp. Backups rely on it.
+/// Before format 27, a group that stalled could pass it.
+pub const BACKDATED_MAX: Span = Span::from_secs(1);
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Event {
     /// Its place in the feed. A decline's can be above the timestamp of its outcome.
@@ -124,6 +128,15 @@ impl Event {
     pub fn opened(timestamp: Timestamp, terms: Terms, wallets: Vec<WalletId>) -> Self {
         let identity = Identity { owner: wallets[0], id: 0 };
         Self::new(Position { timestamp, identity }, Kind::Opened { terms, wallets })
+    }
+
+    /// The timestamp that its caller was told.
+    #[inline]
+    pub fn date(&self) -> Timestamp {
+        match &self.kind {
+            Kind::Decided { outcome, .. } => outcome.timestamp,
+            Kind::Opened { .. } | Kind::Complete => self.position.timestamp,
+        }
     }
 
     /// How many rows of a page it counts as.

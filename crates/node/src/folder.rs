@@ -11,6 +11,8 @@ use meridian_model::NodeId;
 use meridian_store::{Book, Label, OpenError, Options, Store};
 use rand::seq::IteratorRandom;
 
+/// This file is in a folder while a restore fills it.
+pub const RESTORING: &str = "restoring";
 const PEERS_ASKED: usize = 3;
 const ANSWER_WAIT: Duration = Duration::from_secs(1);
 
@@ -37,6 +39,10 @@ pub fn open(
 ) -> anyhow::Result<(Store, Vec<Stored<Book>>)> {
     let folder = cluster.locate(&cluster.nodes[usize::from(node)].data_dir);
     let whose = format!("the data folder {}", folder.display());
+    anyhow::ensure!(
+        !folder.join(RESTORING).exists(),
+        "a restore is filling {whose}, or was killed: let it end, or empty the folder and restore again"
+    );
     match cluster.remembered_in(&folder) {
         Some(earlier) => cluster.check_unedited(&earlier, &whose)?,
         None => compare_with_peers(cluster, node)?,

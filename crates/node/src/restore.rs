@@ -1,8 +1,7 @@
 //! Formats founders' data folders with books that are built from a backup.
 //!
 //! Each group's book is built once, and copied to its other founders among the nodes at hand. A folder
-//! gets all its replicas in one last write. If that never comes, it is like the folder of a node that
-//! lost its disk.
+//! gets all its replicas in one last write.
 
 use std::os::unix::net::UnixStream;
 use std::sync::mpsc;

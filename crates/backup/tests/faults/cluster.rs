@@ -18,6 +18,10 @@ const WALLETS: u64 = 50;
 pub const TERMS: Terms =
     Terms { currency: Currency(*b"EUR"), opening_balance: 1 << 50, overdraft_limit: 0 };
 
+/// Wallets that make no transfers of their own accord, and so are alone in their groups.
+pub const QUIET: [WalletId; 2] = [10, 11];
+const SHARDING: Sharding = Sharding { regions: 16, shards: 16, groups: 16 };
+
 pub struct Cluster {
     pub id: &'static str,
     began: Instant,
@@ -31,12 +35,28 @@ pub struct State {
     /// Each history that it has given up, and when.
     pub former: Vec<(Vec<Record>, Timestamp)>,
     losses: Vec<Loss>,
+    touched: Vec<WalletId>,
+    /// Audits add it, though no event accounts for it.
+    pub stray: Fingerprint,
     /// Raising it breaks every connection.
     pub restarts: u32,
+    /// Until then the feed is silent.
+    pub stalled_until: Timestamp,
+    /// The next audit finds that so much has just been written off.
+    pub write_off_in_audit: Option<Span>,
 }
 
 pub fn up_to(records: &[Record], at: Timestamp) -> &[Record] {
     &records[..records.partition_point(|it| it.position().timestamp <= at)]
+}
+
+/// All whose callers were given a timestamp up to `at`.
+pub fn told_by(records: &[Record], at: Timestamp) -> Vec<Record> {
+    let date = |record: &Record| match record {
+        Record::Event(Event { kind: Kind::Decided { outcome, .. }, .. }) => outcome.timestamp,
+        _ => record.position().timestamp,
+    };
+    records.iter().filter(|it| date(it) <= at).cloned().collect()
 }
 
 impl State {
@@ -66,6 +86,39 @@ impl State {
                 kind,
             }));
         }
+    }
+
+    /// The wallet's group logs a decline that is dated so far back. Returns that date.
+    pub fn decline(&mut self, wallet: WalletId, backdated: Span) -> Timestamp {
+        let legs = [Leg { wallet, change: -1 }, Leg { wallet: 49, change: 1 }];
+        let transfer =
+            Transfer::new(self.random.random(), None, legs.into_iter().collect(), None, "".into());
+        let date = self.now + Span::NANOSECOND - backdated;
+        self.decide(transfer.unwrap(), Outcome::declined(date, wallet, Reason::Funds));
+        date
+    }
+
+    /// The owner's operation posts nothing to the wallet, as a hold does.
+    pub fn touch(&mut self, owner: WalletId, wallet: WalletId) {
+        let (identity, legs) =
+            (Identity { owner, id: 1 }, [Leg { wallet, change: 0 }].into_iter().collect());
+        let transfer =
+            Transfer { identity, legs, currency: None, reference: "".into(), operation: None };
+        self.decide(transfer, Outcome::confirmed(self.now + Span::NANOSECOND));
+        self.touched.push(wallet);
+    }
+
+    fn decide(&mut self, transfer: Transfer, outcome: Outcome) {
+        let position =
+            Position { timestamp: self.now + Span::NANOSECOND, identity: transfer.identity };
+        let kind = Kind::Decided { transfer, outcome, currency: TERMS.currency };
+        self.records.push(Record::Event(Event::new(position, kind)));
+    }
+
+    /// Only the wallet's group is put back, to before its first event.
+    pub fn put_back_group_of(&mut self, wallet: WalletId) {
+        self.records.retain(|it| it.position().identity.owner != wallet);
+        self.touched.retain(|&it| it != wallet);
     }
 
     /// Gives up the last `span`, and returns the time after which it did, with what was lost.
@@ -109,8 +162,18 @@ impl Cluster {
     pub fn new(seed: u64) -> Self {
         let records = vec![Record::Event(Event::opened(START, TERMS, (0..WALLETS).collect()))];
         let random = SmallRng::seed_from_u64(seed);
-        let state =
-            State { random, now: START, records, former: vec![], losses: vec![], restarts: 0 };
+        let state = State {
+            random,
+            now: START,
+            records,
+            former: vec![],
+            losses: vec![],
+            touched: vec![],
+            stray: Fingerprint::default(),
+            restarts: 0,
+            stalled_until: START,
+            write_off_in_audit: None,
+        };
         Self { id: "c1", began: Instant::now(), state: state.into() }
     }
 
@@ -128,9 +191,20 @@ impl Source for Cluster {
         self.id
     }
 
+    fn sharding(&self) -> Sharding {
+        SHARDING
+    }
+
+    async fn has_posting(&self, wallet: WalletId, _: Position) -> Result<bool> {
+        Ok(self.state().touched.contains(&wallet))
+    }
+
     async fn audit(&self, at: Option<Timestamp>) -> Result<Audited> {
         sleep(STEP.to_duration()).await;
-        let (state, mut balances) = (self.state(), BTreeMap::new());
+        let (mut state, mut balances) = (self.state(), BTreeMap::new());
+        if let Some(span) = state.write_off_in_audit.take() {
+            state.write_off(span);
+        }
         let at = at.unwrap_or(state.now);
         for record in up_to(&state.records, at) {
             let legs: &[Leg] =
@@ -144,7 +218,9 @@ impl Source for Cluster {
             legs.iter().for_each(|leg| *balances.entry(leg.wallet).or_insert(0) += leg.change);
         }
         let balance = |it| (it, TERMS.opening_balance + balances.get(&it).unwrap_or(&0));
-        Ok(Audited { at, fingerprint: Fingerprint::of_wallets(TERMS, (0..WALLETS).map(balance)) })
+        let mut fingerprint = Fingerprint::of_wallets(TERMS, (0..WALLETS).map(balance));
+        fingerprint += state.stray;
+        Ok(Audited { at, fingerprint })
     }
 
     fn feed(&self, query: Query) -> impl Feed {
@@ -169,6 +245,10 @@ impl Feed for Connection<'_> {
     async fn next(&mut self) -> Result<Vec<Event>> {
         assert!(!self.query.is_finished());
         sleep(Duration::from_millis(150)).await;
+        let stalled_until = self.cluster.state().stalled_until;
+        while self.cluster.state().now < stalled_until {
+            sleep(STEP.to_duration()).await;
+        }
         let (mut state, Query { after, history, until, .. }) = (self.cluster.state(), self.query);
         if state.restarts != self.restarts {
             return Err(Error::Cluster("the connection broke".into()));

@@ -2,6 +2,7 @@
 //! simulated, and everything follows from a seed.
 
 mod cluster;
+mod exact;
 mod scripted;
 mod seeds;
 mod store;
@@ -10,7 +11,7 @@ use std::cell::RefCell;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cluster::{Cluster, up_to};
+use cluster::{Cluster, told_by};
 use meridian_backup::{Piece, Reader, Record, Repository, Result, Writer};
 use meridian_time::Timestamp;
 use store::Store;
@@ -56,18 +57,21 @@ impl World {
             records.extend(piece.index.iter().map(|&offset| piece.record(offset)));
             Ok(())
         };
-        let mut reader = Reader::new(&self.repository, catalog.covering(at)?);
-        reader.read(at, |offsets: &mut Vec<_>, _, offset| offsets.push(offset), each).await?;
+        let reader = Reader::new(&self.repository, catalog.covering(at)?);
+        let cut =
+            reader.cut_at(at, |offsets: &mut Vec<_>, _, offset| offsets.push(offset), each).await?;
+        records.extend(cut.late.into_iter().map(Record::Event));
         Ok(records)
     }
 
     async fn assert_restores_the_cluster(&self, at: Timestamp) {
         let records = self.restore(at).await.unwrap();
-        assert!(records == up_to(&self.cluster.state().records, at));
+        assert!(records == told_by(&self.cluster.state().records, at));
     }
 
+    /// Of the segments.
     fn names(&self) -> Vec<String> {
-        self.store.state().objects.keys().cloned().collect()
+        self.store.state().objects.keys().filter(|it| it.ends_with(".segment")).cloned().collect()
     }
 
     fn last_reported(&self) -> Timestamp {

@@ -7,7 +7,7 @@ use meridian_time::Span;
 use tokio::time::sleep;
 
 use crate::World;
-use crate::cluster::{Cluster, START, up_to};
+use crate::cluster::{Cluster, START, told_by};
 
 #[tokio::test(start_paused = true)]
 async fn a_store_slower_than_a_segment_a_second_gets_longer_segments_and_no_backlog() {
@@ -52,7 +52,7 @@ async fn transfers_lost_in_a_write_off_can_be_restored_until_their_series_is_pru
     let world = World::new(4);
     world.follow(10_000).await;
     let before = world.last_reported();
-    let whole = up_to(&world.cluster.state().records, before).to_vec();
+    let whole = told_by(&world.cluster.state().records, before);
     world.cluster.state().write_off(Span::from_secs(5));
     world.follow(20_000).await;
     world.assert_restores_the_cluster(world.last_reported()).await;
@@ -60,7 +60,9 @@ async fn transfers_lost_in_a_write_off_can_be_restored_until_their_series_is_pru
     assert_eq!(world.repository.prune(Span::from_secs(25)).await.unwrap().series_deleted, 0);
     assert!(world.restore(before).await.unwrap() == whole);
     assert_eq!(world.repository.prune(Span::from_secs(10)).await.unwrap().series_deleted, 1);
-    world.assert_restores_the_cluster(before).await;
+    assert!(matches!(world.restore(before).await, Err(Error::SeriesGone(_))));
+    world.assert_restores_the_cluster(START + Span::from_secs(5)).await;
+    world.repository.catalog().await.unwrap().check_unbroken().unwrap();
 }
 
 #[tokio::test(start_paused = true)]
@@ -70,13 +72,14 @@ async fn an_old_series_is_not_pruned_while_the_newest_is_damaged() {
     let old = world.names();
     world.cluster.state().write_off(Span::from_secs(5));
     world.follow(20_000).await;
-    world.store.state().objects.last_entry().unwrap().get_mut().pop();
+    let last = world.names().pop().unwrap();
+    world.store.state().objects.get_mut(&last).unwrap().pop();
     assert!(world.repository.prune(Span::from_secs(10)).await.is_err());
     assert!(world.names().starts_with(&old));
 }
 
 #[tokio::test(start_paused = true)]
-async fn history_lost_with_no_sign_ends_the_series_at_its_last_good_audit() {
+async fn history_lost_with_no_sign_ends_the_series_at_the_next_audit() {
     let world = World::new(6);
     let put_back = async {
         sleep(Duration::from_secs(90)).await;
@@ -84,8 +87,10 @@ async fn history_lost_with_no_sign_ends_the_series_at_its_last_good_audit() {
     };
     tokio::join!(world.follow(150_000), put_back);
     let first = &world.repository.catalog().await.unwrap().series[0];
-    assert!(first.newest().unwrap() < START + Span::from_secs(85));
-    world.assert_restores_the_cluster(START + Span::from_secs(100)).await;
+    assert!(first.newest().unwrap() < START + Span::from_secs(125));
+    world.assert_restores_the_cluster(START + Span::from_secs(125)).await;
+    let (at, lost) = (START + Span::from_secs(88), world.cluster.state().former[0].0.clone());
+    assert!(world.restore(at).await.unwrap() == told_by(&lost, at));
 }
 
 #[tokio::test(start_paused = true)]

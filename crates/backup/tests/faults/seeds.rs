@@ -12,7 +12,7 @@ use rand::{Rng, SeedableRng};
 use tokio::time::{sleep, timeout};
 
 use crate::World;
-use crate::cluster::{START, up_to};
+use crate::cluster::{START, told_by};
 
 struct Run {
     world: World,
@@ -51,7 +51,7 @@ impl Run {
     }
 
     fn damage(&self) {
-        let names = self.world.names();
+        let names = Vec::from_iter(self.world.store.state().objects.keys().cloned());
         let pick = || names.get(self.below(names.len() as u64 + 1) as usize);
         let (Some(name), Some(other)) = (pick(), pick()) else { return };
         let objects = &mut self.world.store.state().objects;
@@ -72,7 +72,7 @@ impl Run {
         })?;
         let state = self.world.cluster.state();
         let former = state.former.iter().filter(|it| at <= it.1).map(|it| &it.0);
-        let is_real = former.chain([&state.records]).any(|history| up_to(history, at) == records);
+        let is_real = former.chain([&state.records]).any(|history| told_by(history, at) == records);
         let (seed, names) = (self.seed, self.world.names());
         assert!(
             is_real,
@@ -111,8 +111,13 @@ impl Run {
         let newest = world.back_up().await;
         for at in world.reported.take().into_iter().step_by(5).chain(newest.iter().copied()) {
             let restored = self.restore(at).await;
+            // Pruning gives up only the instants at which the cluster has since lost something.
+            let state = world.cluster.state();
+            let mut former = state.former.iter().filter(|it| at <= it.1);
+            let is_pruned = matches!(restored, Err(Error::SeriesGone(_)))
+                && former.any(|it| told_by(&it.0, at) != told_by(&state.records, at));
             assert!(
-                damages || restored.is_ok(),
+                damages || restored.is_ok() || is_pruned,
                 "seed {seed}: {at} is lost: {restored:?} {:#?}",
                 world.names()
             );

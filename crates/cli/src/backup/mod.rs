@@ -59,7 +59,7 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// List a backup's series, and the newest time that can be restored. It reads only names.
+    /// List a backup's series, and the newest time that can be restored. It reads no segment.
     Status {
         #[command(flatten)]
         from: FromArgs,
@@ -132,7 +132,7 @@ struct PointArgs {
     /// An age counts by this host's clock. [default: the newest time that can be restored]
     #[arg(long, value_name = "TIME", requires = "from")]
     at: Option<Moment>,
-    /// One that `backup status` lists. [default: the oldest that covers the time]
+    /// One that `backup status` lists. [default: the one that the time belongs to]
     #[arg(long, requires = "from")]
     series: Option<SeriesId>,
 }
@@ -141,7 +141,7 @@ impl PointArgs {
     fn find(&self, catalog: Catalog) -> Result<(Series, Timestamp)> {
         let catalog = self.series.iter().try_fold(catalog, Catalog::only)?;
         let at = match self.at {
-            None => catalog.newest()?.1,
+            None => catalog.end()?,
             Some(Moment::At(at)) => at,
             Some(Moment::Ago(age)) => host_time() - age,
         };
@@ -193,7 +193,7 @@ fn back_up(args: Args) -> Result<()> {
     };
     block_on(async {
         let client = Client::new(&cluster, Options { role: Role::Auditor, ..Options::default() })?;
-        let source = Cluster { id: cluster.id, client };
+        let source = Cluster { sharding: cluster.sharding(), id: cluster.id, client };
         if !args.follow {
             report(Writer::new(&repository, &source).catch_up().await?.at)?;
             if let Some(age) = args.prune {
@@ -276,13 +276,13 @@ async fn keep_up(repository: &Repository, age: Option<Duration>, has_stored: &Ce
 
 async fn status(from: FromArgs, max_age: Option<Duration>) -> Result<()> {
     let (_, catalog) = from.open().await?;
-    let (current, at) = catalog.newest()?;
+    let at = catalog.newest()?.1;
     let series = catalog.series.iter().map(|it| {
         let (name, ts) = (it.id.to_string(), it.newest().map(Timestamp::as_nanos));
         json!({ "name": name, "ts": ts, "segments": it.objects(), "bytes": it.bytes() })
     });
     let found = json!({ "ts": at.as_nanos(), "time": date(at).to_string(), "series": Vec::from_iter(series) });
-    let unbroken = current.check_unbroken();
+    let unbroken = catalog.check_unbroken();
     let rows = catalog.series.iter().map(|it| {
         let until = it.newest().map_or("not complete".into(), |at| format!("{} ({at})", date(at)));
         [it.id.to_string(), it.objects().to_string(), it.bytes().to_string(), until]

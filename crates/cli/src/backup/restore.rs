@@ -5,12 +5,12 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Error, Result, ensure};
-use meridian_backup::{HalfApplied, Piece, Reader, Record, Repository, Series};
+use meridian_backup::{Cut, HalfApplied, Piece, Reader, Record, Repository, Series};
 use meridian_cluster::{ClusterFile, Restored};
 use meridian_fleet::Lifetime;
 use meridian_model::feed::{Event, Kind};
 use meridian_model::{Fingerprint, NodeId, Sharding, Verdict};
-use meridian_node::{Founders, GroupBuilder, OpenError};
+use meridian_node::{Founders, GroupBuilder, OpenError, RESTORING};
 use meridian_time::Timestamp;
 use rayon::prelude::*;
 use serde_json::json;
@@ -21,8 +21,6 @@ use crate::ledger::progress;
 use crate::ledger::times::{self, Moment, date};
 use crate::operate::local::LayoutArgs;
 
-/// This file is in a folder while a restore fills it.
-const CLAIM: &str = "restoring";
 /// So many records wait for memory side by side.
 const RECORDS_AT_ONCE: usize = 32;
 
@@ -104,14 +102,12 @@ pub fn run(args: Args) -> Result<()> {
         let fingerprint = fill(&dir, || restore.build_local(&dir, &args.layout, args.base_port))?;
         (fingerprint, format!("Start it with `meridian up --dir {}`.", dir.display()))
     };
-    let (fingerprint, time) = (fingerprint.map(|it| it.to_string()), date(at).to_string());
+    let (fingerprint, time) = (fingerprint.to_string(), date(at).to_string());
     let series = restore.series.id.to_string();
     let done =
         json!({ "ts": at.as_nanos(), "time": time, "series": series, "fingerprint": fingerprint });
     args.from.output.print(&done, |_| {
-        let fingerprint =
-            fingerprint.map_or(String::new(), |it| format!(", with fingerprint {it}"));
-        format!("Restored to {time} ({at}){fingerprint}.\n{next}")
+        format!("Restored to {time} ({at}), with fingerprint {fingerprint}.\n{next}")
     })
 }
 
@@ -121,7 +117,7 @@ fn fill<T>(folder: &Path, work: impl FnOnce() -> Result<T>) -> Result<T> {
         let paths: io::Result<Vec<_>> = folder.read_dir()?.map(|it| Ok(it?.path())).collect();
         Ok(paths?
             .into_iter()
-            .filter(|it| !it.ends_with("lost+found") && !it.ends_with(CLAIM))
+            .filter(|it| !it.ends_with("lost+found") && !it.ends_with(RESTORING))
             .collect())
     };
     let found = fs::create_dir_all(folder).and_then(|()| entries());
@@ -131,7 +127,7 @@ fn fill<T>(folder: &Path, work: impl FnOnce() -> Result<T>) -> Result<T> {
         "{} is not empty, and a restore overwrites nothing",
         folder.display()
     );
-    File::create_new(folder.join(CLAIM))
+    File::create_new(folder.join(RESTORING))
         .with_context(|| format!("another restore is using {}, or was killed", folder.display()))?;
     let result = work();
     // A node that was started meanwhile may have taken the folder.
@@ -143,7 +139,7 @@ fn fill<T>(folder: &Path, work: impl FnOnce() -> Result<T>) -> Result<T> {
             let _ = fs::remove_dir_all(&path).or_else(|_| fs::remove_file(&path));
         }
     }
-    fs::remove_file(folder.join(CLAIM))?;
+    fs::remove_file(folder.join(RESTORING))?;
     result
 }
 
@@ -153,8 +149,8 @@ impl Restore {
         dir: &Path,
         layout: &LayoutArgs,
         base_port: Option<u16>,
-    ) -> Result<Option<Fingerprint>> {
-        let mut fingerprint = None;
+    ) -> Result<Fingerprint> {
+        let mut fingerprint = Fingerprint::default();
         let created = layout.create_with(dir, base_port, Lifetime::Detached, |fleet| {
             let cluster = fleet.cluster();
             block_on(self.build(cluster, 0..cluster.nodes.len() as NodeId))
@@ -163,52 +159,63 @@ impl Restore {
         created.map(|_| fingerprint)
     }
 
-    /// Returns the fingerprint, if these nodes have every group.
+    /// Returns the fingerprint of the whole ledger. Each book is checked against its group's part of it.
     async fn build(
         &self,
         cluster: &ClusterFile,
         nodes: impl IntoIterator<Item = NodeId>,
-    ) -> Result<Option<Fingerprint>> {
+    ) -> Result<Fingerprint> {
         let Self { repository, series, at } = self;
-        let mut reader = Reader::new(repository, series);
         // A wrong key is found before anything is written.
-        Reader::new(repository, series).verify(Timestamp::from_nanos(1)).await?;
-        let audited = reader.last_audit(*at).await?;
+        let first = Timestamp::from_nanos(1);
+        Reader::new(repository, series).read(first, |(), _, _| (), |_| anyhow::Ok(())).await?;
         let founders = Founders::format(cluster, nodes)?;
         let (mut builders, sharding) = (founders.builders(), cluster.sharding());
-        let is_whole = builders.len() == sharding.groups as usize;
-        if let Some(audited) = audited.filter(|_| is_whole) {
-            let found = replay(&mut reader, audited.at, sharding, &mut builders).await?.1;
+        let (cut, posted) =
+            replay(Reader::new(repository, series), *at, sharding, &mut builders).await?;
+        check_covered(series, cut.sums)?;
+        // Late declines keep their places in the feed, so the new cluster stamps only above them.
+        let closed = cut.late.last().map_or(*at, |last| last.position.timestamp);
+        let finish = |mut builder: GroupBuilder| {
+            let (id, group) = (builder.id, &mut builder.group);
+            let wanted = cut.fingerprint(posted[id as usize], |it| sharding.group_of(it) == id);
+            let found = group.fingerprint(*at).map_err(Error::msg)?;
             ensure!(
-                found == audited.fingerprint,
-                "the restored books have fingerprint {found} at {}, but the cluster's audit had {}",
-                audited.at,
-                audited.fingerprint
+                found == wanted,
+                "the restored book of group {id} has fingerprint {found}, but the backup has {wanted}"
             );
-        }
-        let (sums, found) = replay(&mut reader, *at, sharding, &mut builders).await?;
-        check_covered(series, sums)?;
-        ensure!(
-            !is_whole || found.posted == sums.posted,
-            "the restored balances are not the backup's"
-        );
+            cut.late.iter().try_for_each(|it| group.apply_late(it)).map_err(Error::msg)?;
+            builder.finish(closed)
+        };
         let foundings: Result<Vec<_>> =
-            builders.into_par_iter().with_max_len(1).map(|it| it.finish(*at)).collect();
-        founders.finish(foundings?.into_iter().flatten().collect(), *at)?;
-        Ok(is_whole.then_some(found))
+            builders.into_par_iter().with_max_len(1).map(finish).collect();
+        founders.finish(foundings?.into_iter().flatten().collect(), closed)?;
+        Ok(cut.fingerprint(cut.sums.posted, |_| true))
     }
 }
 
-/// For each group: the offsets of the records that concern it, and how many rows they add to its book.
-type Routes = Vec<(Vec<usize>, usize)>;
+/// The records of a piece that concern one group.
+#[derive(Default)]
+struct Route {
+    offsets: Vec<usize>,
+    /// How many they add to its book.
+    rows: usize,
+    /// What they add to its [`Fingerprint::posted`].
+    posted: u128,
+}
+
+/// By group.
+type Routes = Vec<Route>;
 
 fn route(sharding: Sharding, routes: &mut Routes, record: &Record, offset: usize) {
     routes.resize_with(sharding.groups as usize, Default::default);
     let mut add = |wallet| {
-        let (offsets, rows) = &mut routes[sharding.group_of(wallet) as usize];
+        let group = sharding.group_of(wallet);
+        let Route { offsets, rows, posted } = &mut routes[group as usize];
         *rows += 1;
         if offsets.last() != Some(&offset) {
             offsets.push(offset);
+            *posted = posted.wrapping_add(record.posted(|it| sharding.group_of(it) == group));
         }
     };
     add(record.position().identity.owner);
@@ -228,29 +235,34 @@ fn route(sharding: Sharding, routes: &mut Routes, record: &Record, offset: usize
     }
 }
 
-/// Applies what is left up to `until`. Returns the backup's sums there, and the books' fingerprint.
+/// Applies the records up to `at`. Also returns what they add to each group's [`Fingerprint::posted`].
 async fn replay(
-    reader: &mut Reader,
-    until: Timestamp,
+    reader: Reader,
+    at: Timestamp,
     sharding: Sharding,
     builders: &mut [GroupBuilder],
-) -> Result<(meridian_backup::Sums, Fingerprint)> {
+) -> Result<(Cut, Vec<u128>)> {
     let bar = progress("{spinner} {human_pos} rows in {elapsed}");
+    let mut posted = vec![0_u128; sharding.groups as usize];
     let note =
         move |routes: &mut Routes, record: &Record, offset| route(sharding, routes, record, offset);
     let each = |piece: Piece<Routes>| {
-        bar.inc(piece.index.iter().map(|it| it.1 as u64).sum());
+        bar.inc(piece.index.iter().map(|it| it.rows as u64).sum());
+        posted
+            .iter_mut()
+            .zip(&piece.index)
+            .for_each(|(sum, it)| *sum = sum.wrapping_add(it.posted));
         builders.par_iter_mut().with_max_len(1).try_for_each(|builder| apply(&piece, builder))
     };
-    let sums = reader.read(until, note, each).await;
+    let cut = reader.cut_at(at, note, each).await;
     bar.finish_and_clear();
-    let sums = sums?;
-    let parts = builders.par_iter_mut().map(|it| it.group.fingerprint(until).map_err(Error::msg));
-    Ok((sums, parts.collect::<Result<Vec<_>>>()?.into_iter().sum()))
+    Ok((cut?, posted))
 }
 
 fn apply(piece: &Piece<Routes>, builder: &mut GroupBuilder) -> Result<()> {
-    let Some((offsets, rows)) = piece.index.get(builder.id as usize) else { return Ok(()) };
+    let Some(Route { offsets, rows, .. }) = piece.index.get(builder.id as usize) else {
+        return Ok(());
+    };
     let (group, mut records) = (&mut builder.group, Vec::with_capacity(RECORDS_AT_ONCE));
     for offsets in offsets.chunks(RECORDS_AT_ONCE) {
         records.extend(offsets.iter().map(|&offset| piece.record(offset)));

@@ -3,14 +3,15 @@
 use meridian_backup::{Audited, Error, Feed, HalfApplied, Result, Source};
 use meridian_client::{Client, Events, Period};
 use meridian_model::feed::{Event, Query};
-use meridian_model::{Invalid, ReadAt};
-use meridian_time::Timestamp;
+use meridian_model::{Invalid, Position, ReadAt, Sharding, WalletId};
+use meridian_time::{Span, Timestamp};
 
 use super::lost_holds;
 use crate::ledger::half_applied;
 
 pub struct Cluster {
     pub id: String,
+    pub sharding: Sharding,
     pub client: Client,
 }
 
@@ -29,6 +30,10 @@ impl Source for Cluster {
         &self.id
     }
 
+    fn sharding(&self) -> Sharding {
+        self.sharding
+    }
+
     async fn audit(&self, at: Option<Timestamp>) -> Result<Audited> {
         // A strong audit would do too, but is mostly refused where regions are far apart.
         let at = match at {
@@ -41,6 +46,15 @@ impl Source for Cluster {
 
     fn feed(&self, query: Query) -> impl Feed {
         OneCall { events: self.client.feed(query), call: None }
+    }
+
+    async fn has_posting(&self, wallet: WalletId, at: Position) -> Result<bool> {
+        let (after, mut lines) = (Position::end_of(at.timestamp - Span::NANOSECOND), Vec::new());
+        let period = Period { after, until: ReadAt::Timestamp(at.timestamp) };
+        match self.client.statement(wallet, period, |more| lines.extend(more)).await {
+            Err(meridian_client::Error::Invalid(Invalid::UnknownWallet { .. })) => Ok(false),
+            read => read.map(|_| lines.iter().any(|it| it.position == at)).map_err(failed),
+        }
     }
 
     async fn half_applied(&self, until: Timestamp) -> Result<Vec<HalfApplied>> {

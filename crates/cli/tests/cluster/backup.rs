@@ -10,10 +10,10 @@ use meridian_backup::{Audited, HalfApplied, Location, Repository, Writer};
 use meridian_client::{Client, Error, Options, Period};
 use meridian_cluster::{ClusterFile, FILE_NAME};
 use meridian_fleet::{Fleet, Goal, Lifetime, PATIENCE, Ports, block_on, disk, spawn};
-use meridian_model::feed::{Event, Kind, Query};
+use meridian_model::feed::{BACKDATED_MAX, Event, Kind, Query};
 use meridian_model::{
-    Commit, Currency, Fingerprint, Outcome, Position, ReadAt, StatementLine, Terms, Transfer,
-    Verdict, WalletId,
+    Commit, Currency, Fingerprint, Outcome, Position, ReadAt, Sharding, StatementLine, Terms,
+    Transfer, Verdict, WalletId,
 };
 use meridian_time::{Span, Timestamp};
 
@@ -138,12 +138,15 @@ fn with_every_node_and_disk_destroyed_under_load_any_instant_is_restored_on_any_
     let (mut old, place) = (Cluster::start(), tempfile::tempdir().unwrap());
     let (place, traffic) = (place.path(), old.load_at(1_000, 60));
     let mut follower = Follower::start(&old, place);
-    let mut pasts = vec![];
+    let (mut pasts, mut told) = (vec![], vec![]);
     for name in ["node0", "node1", "node2"] {
         follower.wait_for(now(&old));
         // A commit's own timestamp, so that the cut has transfers just on either side of it.
         let at = past(&old.client, now(&old)).journal.last().unwrap().timestamp;
         pasts.push((at, past(&old.client, at)));
+        let mut decisions = past(&old.client, at + BACKDATED_MAX).decisions;
+        decisions.retain(|it| it.2.timestamp <= at);
+        told.push(Past { decisions, ..past(&old.client, at) });
         let next = Follower::start(&old, place);
         old.fleet.kill_process(name).unwrap();
         old.fleet.start(name).unwrap();
@@ -164,7 +167,7 @@ fn with_every_node_and_disk_destroyed_under_load_any_instant_is_restored_on_any_
         "--nodes 4 --shards 40 --groups 7",
     ];
     for (count, layout) in (1..).zip(layouts) {
-        let (at, kept) = &pasts[count - 1];
+        let (at, kept) = (&pasts[count - 1].0, &told[count - 1]);
         let new = restore(place, &format!("--at {at} {layout}"));
         assert_ne!(new.fleet.cluster().id, old_id);
         assert!(pasts[..count].iter().all(|(at, then)| past(&new.client, *at) == *then));
@@ -369,6 +372,31 @@ fn a_cluster_that_lost_only_a_freeze_and_a_decline_to_old_disks_is_not_joined_to
     assert_eq!(restore(place.path(), "--shards 3").balances(&[1, 2, 3]), [100, 95, 105]);
 }
 
+/// Across regions, a decline by another group comes a round trip after its timestamp.
+#[test]
+fn a_decline_is_restored_from_its_timestamp_on_although_the_feed_has_it_later() {
+    let mut layout = crate::harness::small();
+    (layout.shape.regions, layout.shape.settings.simulated_wan_round_trip_ms) = (3, 60);
+    let (old, place) = (Cluster::start_with(&layout), tempfile::tempdir().unwrap());
+    old.run("open 5001-5002 --currency EUR --timeout 2m").succeeds();
+    old.run("open 5003 --currency EUR --balance 5 --timeout 2m").succeeds();
+    let (traffic, mut ids, mut late) = (old.load_at(1_000, 600), 1.., None);
+    eventually("a decline was filed late", || {
+        let id = ids.next().unwrap();
+        old.run(&format!("transfer --id {id} --owner 5002 5001:-5 5002:5 --timeout 2m"))
+            .fails(1, "declined");
+        let mut decisions = past(&old.client, now(&old) + BACKDATED_MAX).decisions.into_iter();
+        late = decisions.find(|it| it.0.identity.owner == 5_002 && it.0.timestamp > it.2.timestamp);
+        late.is_some()
+    });
+    drop(traffic);
+    let (_, transfer, outcome) = late.unwrap();
+    back_up(&old, place.path());
+    let new = restore(place.path(), &format!("--at {} --shards 3", outcome.timestamp));
+    new.pay(1, &[(5_003, -5), (5_001, 5)]);
+    assert_eq!(block_on(new.client.transfer(transfer)), Ok(outcome));
+}
+
 #[test]
 fn each_host_restores_its_own_node_and_a_lost_disk_is_then_refilled() {
     let (old, place) = (Cluster::start(), tempfile::tempdir().unwrap());
@@ -389,7 +417,14 @@ fn each_host_restores_its_own_node_and_a_lost_disk_is_then_refilled() {
             back_up(&old, place.path());
             let node = format!("--cluster {dir}/cluster.toml --name {name}");
             meridian(&format!("node --create {node}")).fails(1, "founded on a backup");
-            meridian(&format!("restore --from {from} {node}")).succeeds();
+            // As a restore that was killed leaves it.
+            let file = ClusterFile::load(format!("{dir}/cluster.toml")).unwrap();
+            let claim = file.locate(&file.node(name).unwrap().1.data_dir).join("restoring");
+            fs::create_dir_all(claim.parent().unwrap()).and(File::create(&claim)).unwrap();
+            meridian(&format!("node {node}")).fails(1, "or was killed");
+            fs::remove_file(claim).unwrap();
+            let restored = meridian(&format!("restore --from {from} {node} --json")).json();
+            assert_eq!(restored["fingerprint"], then.fingerprint.to_string());
             meridian(&format!("restore --from {from} {node}")).fails(1, "not empty");
         }
     });
@@ -451,7 +486,7 @@ fn a_wrong_key_a_time_not_covered_or_a_bad_object_is_refused_and_leaves_nothing(
 
     let list =
         |folder: &Path| Vec::from_iter(folder.read_dir().unwrap().map(|it| it.unwrap().path()));
-    let mut segments: Vec<PathBuf> = list(&list(&place)[0]);
+    let mut segments: Vec<PathBuf> = list(list(&place).iter().find(|it| it.is_dir()).unwrap());
     segments.sort();
     let [_, second, third] = [0, 1, 2].map(|at| fs::read(&segments[at]).unwrap());
     assert!(!String::from_utf8_lossy(&second).contains("confidential"));
@@ -488,6 +523,14 @@ impl meridian_backup::Source for Openings {
         "old"
     }
 
+    fn sharding(&self) -> Sharding {
+        Sharding { regions: 1, shards: 1, groups: 1 }
+    }
+
+    async fn has_posting(&self, _: WalletId, _: Position) -> meridian_backup::Result<bool> {
+        Ok(false)
+    }
+
     async fn audit(&self, _: Option<Timestamp>) -> meridian_backup::Result<Audited> {
         let wallets = self.1.iter().flat_map(|(terms, all)| all.iter().map(move |it| (terms, *it)));
         let parts = wallets
@@ -507,7 +550,9 @@ impl meridian_backup::Source for Openings {
 impl meridian_backup::Feed for Openings {
     async fn next(&mut self) -> meridian_backup::Result<Vec<Event>> {
         let opened = self.1.iter().map(|(terms, all)| Event::opened(self.0, *terms, all.clone()));
-        Ok(opened.chain([Event::new(Position::end_of(self.0), Kind::Complete)]).collect())
+        Ok(opened
+            .chain([Event::new(Position::end_of(self.0 + BACKDATED_MAX), Kind::Complete)])
+            .collect())
     }
 }
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use meridian_links::Sent;
+use meridian_model::feed::BACKDATED_MAX;
 use meridian_model::{Endpoint, GroupId, Invalid, Outcome, Sharding, Transfer};
 use meridian_protocol::ports::Serial;
 use meridian_protocol::terms::may_have_lost_entries;
@@ -272,7 +273,8 @@ impl Attempt {
         let row = prepares.outbox.rows(lane.peers, leader, to.group, head).push_mut(Prepare {
             sequence: serial.sequence,
             identity: underway.transfer.identity,
-            stamp: underway.stamp,
+            // It may be declined as early as this.
+            stamp: underway.stamp.max(self.stamp - BACKDATED_MAX),
             since: underway.since,
             currency: underway.currency.expect("the owner's own leg has set it"),
             is_funded: is_in_order && self.payers_missing == u16::from(to.is_payer_missing),

@@ -13,6 +13,7 @@
 //! A *trial* is an attempt that claims nothing anywhere, and only asks whether it could. It can be
 //! declined like any other, but never commits, since no participant prepares it.
 
+use meridian_model::feed::BACKDATED_MAX;
 use meridian_model::{Endpoint, GroupId, Identity, Outcome, Verdict};
 use meridian_protocol::ports::{Book, Decision, Serial};
 use meridian_protocol::timing;
@@ -308,7 +309,13 @@ impl<B: Book> Leader<'_, B> {
         let verdict = match ending {
             Ending::Declined(outcome) => {
                 let transfer = underway.transfer.clone();
-                vec![Record::Decline(Decision { transfer, outcome, attempt: serial })]
+                let decision = Decision { transfer, outcome, attempt: serial };
+                let is_late = self.leadership.floor - outcome.timestamp >= BACKDATED_MAX;
+                if is_late && self.lane.turn.config.topology.format >= 27 {
+                    vec![Record::LateDecline { stamp: attempt.stamp, decision }]
+                } else {
+                    vec![Record::Decline(decision)]
+                }
             }
             Ending::Invalid(why) => underway.rejections(serial, why),
             Ending::Retry | Ending::Lost | Ending::Passed | Ending::Unchecked => vec![],

@@ -3,6 +3,7 @@
 //! An identity has one transfer under way at a time, and none once it has an outcome. What the
 //! wallets allow is ruled by [`escrow`](super::escrow), and an attempt is the coordinator's.
 
+use meridian_model::feed::BACKDATED_MAX;
 use meridian_model::{GroupId, Identity, Invalid, Outcome, Reason, Transfer};
 use meridian_protocol::ports::{Book, Decision, Slot};
 use meridian_protocol::wire::Answer;
@@ -175,8 +176,17 @@ impl<B: Book> Leader<'_, B> {
         has_begun
     }
 
+    /// A decline that would be logged too far above its timestamp waits for a later one.
+    fn rule_own(&self, underway: &PendingTransfer) -> EscrowVerdict {
+        let earliest = self.leadership.stamp_above_floor(underway.stamp) - BACKDATED_MAX;
+        match self.rule(underway.claim_request()) {
+            EscrowVerdict::DeclineAt(_, at) if at < earliest => EscrowVerdict::Wait,
+            ruling => ruling,
+        }
+    }
+
     pub(super) fn retry_own(&mut self, identity: Identity) {
-        if self.rule(self.leadership.transfers[&identity].claim_request()) != EscrowVerdict::Wait {
+        if self.rule_own(&self.leadership.transfers[&identity]) != EscrowVerdict::Wait {
             let underway = self.unpark_own(identity);
             self.schedule_own(underway);
         }
@@ -226,7 +236,7 @@ impl<B: Book> Leader<'_, B> {
         let may_defer_decline = std::mem::take(&mut underway.may_defer_decline);
         let forbidden =
             underway.forbidden.map(|(wallet, reason)| EscrowVerdict::Forbidden(wallet, reason));
-        match forbidden.unwrap_or_else(|| self.rule(underway.claim_request())) {
+        match forbidden.unwrap_or_else(|| self.rule_own(&underway)) {
             _ if self.leadership.lacks_disk_room && underway.second_clock.is_some() => {
                 return self.reply(underway, stamp, Answer::NeedsWitness);
             }

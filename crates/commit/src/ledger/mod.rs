@@ -212,6 +212,9 @@ impl<B: Book> Ledger<B> {
                 self.state.ride(self.group, rider, &credits);
             }
             Record::Decline(decision) => self.decline(&decision, self.state.closed),
+            Record::LateDecline { stamp, decision } => {
+                self.decline(&decision, stamp - Span::NANOSECOND)
+            }
             Record::Decline24(decision) => self.decline(&decision, Timestamp::ZERO),
             Record::Reject { serial, stamp, call, why } => {
                 self.pass(serial);

@@ -55,6 +55,12 @@ pub enum Record {
     Agreement(AgreementRecord),
     /// A final outcome. If its attempt was begun, the Abort is just before it.
     Decline(Decision),
+    /// Since format 27. The same, if the log has gone far past its timestamp while its attempt was open.
+    /// It is filed at that attempt's `stamp`, which the feed cannot have passed.
+    LateDecline {
+        stamp: Timestamp,
+        decision: Decision,
+    },
 }
 
 impl Record {
@@ -63,7 +69,9 @@ impl Record {
     pub fn closes(&self) -> Timestamp {
         match self {
             Self::Open { stamp, .. } | Self::Close(stamp) => *stamp,
-            Self::Decline(decision) | Self::Decline24(decision) => decision.outcome.timestamp,
+            Self::Decline(decision)
+            | Self::Decline24(decision)
+            | Self::LateDecline { decision, .. } => decision.outcome.timestamp,
             Self::Abort { .. }
             | Self::Reject { .. }
             | Self::Agreement(_)

@@ -1,7 +1,7 @@
 //! What a consumer of the feed was sent, against the rebuilt ledger.
 
 use meridian_engine::Decision;
-use meridian_model::feed::{Event, Kind, Partition};
+use meridian_model::feed::{BACKDATED_MAX, Event, Kind, Partition};
 use meridian_model::{Position, Reply, Rows, Verdict};
 use meridian_time::Timestamp;
 
@@ -20,7 +20,7 @@ pub struct Consumed {
 }
 
 /// A group's feed. Only a decline may be placed above its outcome, and nothing below it.
-pub fn events_of(book: &Contents) -> Result<Vec<Event>, Violation> {
+pub fn events_of(book: &Contents, is_upgrading: bool) -> Result<Vec<Event>, Violation> {
     let openings = book.accounts.chunk_by(|a, b| a.opened_at == b.opened_at).map(|all| {
         Event::opened(all[0].opened_at, all[0].terms, all.iter().map(|it| it.wallet).collect())
     });
@@ -30,7 +30,8 @@ pub fn events_of(book: &Contents) -> Result<Vec<Event>, Violation> {
         let Decision { transfer, outcome, .. } = (**decision).clone();
         let is_moved_up =
             outcome.verdict != Verdict::Confirmed && position.timestamp > outcome.timestamp;
-        let is_placed = position.timestamp == outcome.timestamp || is_moved_up;
+        let is_near = is_upgrading || position.timestamp - outcome.timestamp <= BACKDATED_MAX;
+        let is_placed = position.timestamp == outcome.timestamp || is_moved_up && is_near;
         require!(is_placed, Whole, "{decision:?} is filed at {position:?}");
         let owner = book.accounts.iter().find(|it| it.wallet == position.identity.owner);
         let currency = owner.expect("the replay has found every leg's wallet").terms.currency;

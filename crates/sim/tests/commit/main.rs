@@ -8,6 +8,7 @@ mod far_reads;
 mod full_disks;
 mod half_applied;
 mod invalid;
+mod late_decline;
 mod lost_votes;
 mod missed_aborts;
 mod operations;

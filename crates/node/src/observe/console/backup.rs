@@ -44,6 +44,5 @@ async fn newest(repository: &Repository, cluster: &str) -> Result<Timestamp, Err
     let listed = tokio::time::timeout(PATIENCE, repository.catalog()).await;
     let catalog = listed.map_err(|_| Error::Store("it does not answer".into()))??;
     catalog.check_cluster(cluster)?;
-    let (series, at) = catalog.newest()?;
-    series.check_unbroken().map(|()| at)
+    catalog.check_unbroken().and_then(|()| catalog.end())
 }

@@ -1,0 +1,182 @@
+//! A restore gives exactly the ledger at its time, or is refused.
+
+use std::time::Duration;
+
+use meridian_backup::{Catalog, Error};
+use meridian_model::Fingerprint;
+use meridian_model::feed::BACKDATED_MAX;
+use meridian_time::Span;
+use tokio::time::sleep;
+
+use crate::World;
+use crate::cluster::{QUIET, START, State, told_by};
+
+impl World {
+    async fn catalog(&self) -> Catalog {
+        self.repository.catalog().await.unwrap()
+    }
+
+    async fn after<T>(&self, millis: u64, act: impl FnOnce(&mut State) -> T) -> T {
+        sleep(Duration::from_millis(millis)).await;
+        act(&mut self.cluster.state())
+    }
+
+    fn delete(&self, prefix: &str) {
+        self.store.state().objects.retain(|name, _| !name.starts_with(prefix));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_backups_end_has_the_declines_that_are_dated_up_to_it_and_come_later() {
+    let world = World::new(1);
+    let declines = async {
+        for _ in 0..50 {
+            world.after(100, |it| it.decline(QUIET[0], BACKDATED_MAX)).await;
+        }
+    };
+    sleep(Duration::from_secs(1)).await;
+    tokio::join!(world.follow(5_000), declines);
+    world.repository.prune(Span::ZERO).await.unwrap();
+    for at in world.reported.take() {
+        world.assert_restores_the_cluster(at).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_decline_that_an_earlier_release_filed_many_segments_late_is_restored() {
+    let world = World::new(2);
+    let decline = world.after(15_000, |it| it.decline(QUIET[0], Span::from_secs(10)));
+    let ((), date) = tokio::join!(world.follow(20_000), decline);
+    world.assert_restores_the_cluster(date - Span::NANOSECOND).await;
+    world.assert_restores_the_cluster(date).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_series_that_lacks_any_segment_or_all_is_not_replaced_by_the_next() {
+    let world = World::new(3);
+    world.follow(10_000).await;
+    let (old, at) = (world.names(), world.last_reported());
+    world.cluster.state().put_back(Span::from_secs(5));
+    let newest = world.back_up().await.unwrap();
+    world.catalog().await.check_unbroken().unwrap();
+    let objects = world.store.state().objects.clone();
+    for missing in old.iter().map(String::as_str).chain(old[0].split('/').next()) {
+        world.delete(missing);
+        assert!(world.restore(at).await.is_err(), "{missing}");
+        assert!(world.catalog().await.check_unbroken().is_err(), "{missing}");
+        world.assert_restores_the_cluster(newest).await;
+        world.store.state().objects = objects.clone();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn pruning_series_after_series_never_changes_what_an_instant_gives() {
+    let (world, mut given) = (World::new(4), vec![]);
+    for lost in [3, 14, 3, 3] {
+        world.follow(10_000).await;
+        for at in world.reported.take() {
+            given.extend(world.restore(at).await.map(|records| (at, records)));
+        }
+        world.repository.prune(Span::from_secs(2)).await.unwrap();
+        for (at, records) in &given {
+            let is_kept = told_by(&world.cluster.state().records, *at) == *records;
+            match world.restore(*at).await {
+                Ok(again) => assert!(again == *records, "{at} has changed"),
+                Err(error) => assert!(!is_kept, "{error}"),
+            }
+        }
+        world.cluster.state().put_back(Span::from_secs(lost));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_off_during_the_minutes_audit_does_not_shorten_the_old_series() {
+    let world = World::new(5);
+    let loss = world.after(30_000, |it| it.write_off_in_audit = Some(Span::from_secs(20)));
+    tokio::join!(world.follow(80_000), loss);
+    let (at, lost) = (START + Span::from_secs(55), world.cluster.state().former[0].0.clone());
+    assert!(world.restore(at).await.unwrap() == told_by(&lost, at));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_whose_end_was_deleted_says_so_and_is_mended() {
+    for deletes_head in [false, true] {
+        let world = World::new(7);
+        world.follow(10_000).await;
+        let end = world.last_reported();
+        world.names().iter().rev().take(2).for_each(|name| world.delete(name));
+        if deletes_head {
+            world.delete("head");
+            assert!(matches!(world.catalog().await.end(), Err(Error::HeadGone(_))));
+        } else {
+            assert_eq!(world.catalog().await.end().unwrap(), end);
+            assert!(matches!(world.restore(end).await, Err(Error::Gap { .. })));
+        }
+        assert!(world.catalog().await.check_unbroken().is_err());
+        world.back_up().await.unwrap();
+        world.catalog().await.check_unbroken().unwrap();
+        world.assert_restores_the_cluster(end).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deleted_end_is_not_copied_again_from_a_cluster_that_has_lost_a_decline_in_it() {
+    let world = World::new(8);
+    world.back_up().await.unwrap();
+    let date = world.cluster.state().decline(QUIET[0], Span::ZERO);
+    world.back_up().await.unwrap();
+    world.delete(&world.names()[1]);
+    world.cluster.state().put_back_group_of(QUIET[0]);
+    world.assert_restores_the_cluster(world.back_up().await.unwrap()).await;
+    assert!(world.restore(date).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_group_that_is_put_back_and_loses_no_money_begins_a_new_series() {
+    let losses: [fn(&mut State); 2] =
+        [|it| _ = it.decline(QUIET[0], Span::ZERO), |it| it.touch(QUIET[1], QUIET[0])];
+    for (lost, has_head) in losses.into_iter().flat_map(|it| [(it, true), (it, false)]) {
+        let world = World::new(9);
+        tokio::join!(world.follow(10_000), world.after(3_000, lost));
+        if !has_head {
+            ["head", "has-head"].into_iter().for_each(|name| world.delete(name));
+        }
+        world.cluster.state().put_back_group_of(QUIET[0]);
+        world.assert_restores_the_cluster(world.back_up().await.unwrap()).await;
+        assert_eq!(world.catalog().await.series.len(), 2);
+    }
+}
+
+async fn a_group_is_put_back_during_one_call(stall: Span) {
+    let world = World::new(10);
+    let put_back = async {
+        world.after(3_000, |it| it.decline(QUIET[0], Span::ZERO)).await;
+        world.after(5_000, |it| it.stalled_until = it.now + stall).await;
+        world.cluster.state().put_back_group_of(QUIET[0]);
+    };
+    tokio::join!(world.follow(20_000), put_back);
+    let at = world.last_reported();
+    let restored = world.restore(at).await.unwrap();
+    assert!(restored == told_by(&world.cluster.state().records, at), "two histories are joined");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_group_that_is_put_back_while_the_feed_waits_for_it_begins_a_new_series() {
+    a_group_is_put_back_during_one_call(Span::from_secs(1)).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "two histories are joined")]
+async fn known_bug_a_group_that_is_put_back_with_no_stall_to_be_seen_stays_in_its_series() {
+    a_group_is_put_back_during_one_call(Span::ZERO).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_series_that_misses_a_freeze_of_its_audit_is_refused_from_that_audit_on() {
+    let world = World::new(11);
+    let sound = world.back_up().await.unwrap();
+    world.cluster.state().stray = Fingerprint::of_amended(1, 0, 2);
+    let spoiled = world.back_up().await.unwrap();
+    assert!(matches!(world.restore(spoiled).await, Err(Error::Unsound(_))));
+    world.assert_restores_the_cluster(sound).await;
+}
