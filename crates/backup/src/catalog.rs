@@ -79,7 +79,9 @@ impl Catalog {
             it.shared().any(|it| it.0 < at && at <= it.1)
                 || it.follows_pruned() && it.since() < Some(at)
         });
-        heir.or(reaching.next().filter(|it| it.since() < Some(at))).ok_or(Error::SeriesGone(at))
+        let is_pruned = self.series.iter().any(|it| it.follows_pruned() && it.since() >= Some(at));
+        let first = reaching.next().filter(|it| it.since() < Some(at) && !is_pruned);
+        heir.or(first).ok_or(Error::SeriesGone(at))
     }
 
     /// Fails if anything is missing that was not pruned.

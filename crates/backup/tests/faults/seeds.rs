@@ -1,11 +1,12 @@
 //! Two writers, two that prune and one that restores, each killed at random, under random faults.
-//! Whatever is restored must be a history that the cluster really had.
+//! Whatever is restored must be a history that the cluster really had, and an instant never gives two.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use meridian_backup::Error;
+use meridian_backup::{Error, Record};
 use meridian_time::{Span, Timestamp};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -20,6 +21,8 @@ struct Run {
     random: RefCell<SmallRng>,
     restored: Cell<u32>,
     refused: Cell<u32>,
+    /// What each instant gave when it was first restored.
+    given: RefCell<BTreeMap<Timestamp, Vec<Record>>>,
 }
 
 impl Run {
@@ -78,6 +81,11 @@ impl Run {
             is_real,
             "seed {seed}: the cluster never had what was restored at {at}: {names:#?}"
         );
+        let mut given = self.given.borrow_mut();
+        assert!(
+            *given.entry(at).or_insert(records.clone()) == records,
+            "seed {seed}: {at} has changed"
+        );
         self.restored.update(|it| it + 1);
         Ok(())
     }
@@ -122,6 +130,10 @@ impl Run {
                 world.names()
             );
         }
+        let given = Vec::from_iter(self.given.borrow().keys().copied());
+        for at in given {
+            let _ = self.restore(at).await;
+        }
         if !damages {
             world.assert_restores_the_cluster(newest.unwrap()).await;
         }
@@ -139,7 +151,14 @@ fn no_fault_of_the_store_the_writers_or_the_cluster_gives_a_wrong_restore() {
         let mut runtime = tokio::runtime::Builder::new_current_thread();
         runtime.enable_time().start_paused(true).build().unwrap().block_on(async {
             let (world, random) = (World::new(seed), SmallRng::seed_from_u64(!seed).into());
-            let run = Run { world, seed, random, restored: 0.into(), refused: 0.into() };
+            let run = Run {
+                world,
+                seed,
+                random,
+                restored: 0.into(),
+                refused: 0.into(),
+                given: RefCell::default(),
+            };
             run.run().await;
             restored += u64::from(run.restored.get());
             refused += u64::from(run.refused.get());
