@@ -12,6 +12,8 @@ use crate::{Error, Result, Series, SeriesId};
 pub struct Catalog {
     /// Oldest first.
     pub series: Vec<Series>,
+    /// What is left of those that have been pruned.
+    pub(crate) dead: Vec<Series>,
     lacks_head: bool,
 }
 
@@ -19,20 +21,26 @@ impl Catalog {
     /// Objects with other names are no part of the backup, and are left alone.
     pub(crate) fn of(listing: Vec<(String, u64)>, head: Option<Head>, lacks_head: bool) -> Self {
         let (mut all, empty) = (BTreeMap::new(), |id: &SeriesId| Series::empty(id.clone()));
+        let mut tombstones = vec![];
         for (name, bytes) in listing {
-            let Some((Ok(id), file)) = name.split_once('/').map(|it| (it.0.parse(), it.1)) else {
+            let Some((Ok(id), file)) =
+                name.split_once('/').map(|it| (it.0.parse::<SeriesId>(), it.1))
+            else {
                 continue;
             };
             if let Some(extent) = Extent::parse(file) {
                 all.entry(id).or_insert_with_key(empty).segments.insert(extent, bytes);
             } else if let Some(note) = Note::parse(file) {
                 all.entry(id).or_insert_with_key(empty).notes.insert(note);
+            } else if name == id.tombstone_name() {
+                tombstones.push(id);
             }
         }
         if let Some(Head { series, until, .. }) = head {
             all.entry(series).or_insert_with_key(empty).head = Some(until);
         }
-        Self { series: all.into_values().collect(), lacks_head }
+        let dead = tombstones.iter().filter_map(|id| all.remove(id)).collect();
+        Self { series: all.into_values().collect(), dead, lacks_head }
     }
 
     pub fn check_cluster(&self, cluster: &str) -> Result<()> {
@@ -61,9 +69,6 @@ impl Catalog {
 
     /// The last time that belongs to a series before this one.
     pub(crate) fn taken_before(&self, id: &SeriesId) -> Option<Timestamp> {
-        if let Some(own) = self.series.iter().find(|it| it.id == *id && it.follows_pruned()) {
-            return own.since();
-        }
         let taken = |it: &Series| it.since().max(it.newest().filter(|_| it.id < *id));
         self.series.iter().filter(|it| it.id <= *id).filter_map(taken).max()
     }
@@ -75,13 +80,8 @@ impl Catalog {
             return Err(Error::NotCovered { at, newest });
         }
         let mut reaching = self.series.iter().filter(|it| it.newest() >= Some(at));
-        let heir = reaching.clone().find(|it| {
-            it.shared().any(|it| it.0 < at && at <= it.1)
-                || it.follows_pruned() && it.since() < Some(at)
-        });
-        let is_pruned = self.series.iter().any(|it| it.follows_pruned() && it.since() >= Some(at));
-        let first = reaching.next().filter(|it| it.since() < Some(at) && !is_pruned);
-        heir.or(first).ok_or(Error::SeriesGone(at))
+        let heir = reaching.clone().find(|it| it.shared().any(|it| it.0 < at && at <= it.1));
+        heir.or(reaching.next().filter(|it| it.since() < Some(at))).ok_or(Error::SeriesGone(at))
     }
 
     /// Fails if anything is missing that was not pruned.

@@ -43,11 +43,25 @@ impl Repository {
         if !old.is_empty() {
             Reader::new(self, current).verify(newest).await?;
         }
-        self.hand_over(&catalog, &old, cutoff).await?;
-        for series in old {
+        let notes = self.hand_over(&catalog, &old, cutoff).await?;
+        // All that reading takes a while, and a writer may still be at work in one of them.
+        let fresh = self.catalog().await?;
+        let has_grown = |new: &Series| {
+            old.iter()
+                .any(|it| it.id == new.id && (it.newest() < new.newest() || it.notes != new.notes))
+        };
+        if !fresh.series.iter().any(has_grown) {
+            for name in notes.into_iter().chain(old.iter().map(|it| it.id.tombstone_name())) {
+                self.objects.put(name, vec![]).await?;
+            }
+            for series in old {
+                self.delete_series(series).await?;
+                pruned.series_deleted += 1;
+                pruned.segments_deleted += series.objects() as u64;
+            }
+        }
+        for series in &fresh.dead {
             self.delete_series(series).await?;
-            pruned.series_deleted += 1;
-            pruned.segments_deleted += series.objects() as u64;
         }
         let (mut run, mut bytes) = (vec![], 0);
         for link in current.chain(Timestamp::ZERO).into_iter().take_while(|it| it.until <= cutoff) {
@@ -63,8 +77,13 @@ impl Repository {
         Ok(pruned)
     }
 
-    /// Notes in the series that stay what becomes of the instants of the `old` ones.
-    async fn hand_over(&self, catalog: &Catalog, old: &[&Series], cutoff: Timestamp) -> Result<()> {
+    /// The notes that tell the series that stay what becomes of the instants of the `old` ones.
+    async fn hand_over(
+        &self,
+        catalog: &Catalog,
+        old: &[&Series],
+        cutoff: Timestamp,
+    ) -> Result<Vec<String>> {
         let (current, mut notes) = (catalog.newest()?.0, vec![]);
         for series in old {
             let Some(newest) = series.newest() else { continue };
@@ -80,10 +99,8 @@ impl Repository {
             let taken = taken.filter(|&it| it < cutoff);
             notes.extend(taken.map(|it| (series, Note::Pruned(it))));
         }
-        for (series, note) in notes.into_iter().filter(|(it, note)| !it.notes.contains(note)) {
-            self.objects.put(series.id.note_name(note), vec![]).await?;
-        }
-        Ok(())
+        notes.retain(|(series, note)| !series.notes.contains(note));
+        Ok(notes.into_iter().map(|(series, note)| series.id.note_name(note)).collect())
     }
 
     /// The last time up to `until` at which both can be shown to have the same history.
@@ -134,9 +151,8 @@ impl Repository {
         Ok(Some(Steady { first: std::mem::replace(&mut sums.until, at), last, sums, late }))
     }
 
-    /// Newest first, so that what is left of it is always a shorter series.
     async fn delete_series(&self, series: &Series) -> Result<()> {
-        let segments = series.segments.keys().rev().map(|&it| series.id.segment_name(it));
+        let segments = series.segments.keys().map(|&it| series.id.segment_name(it));
         let notes = series.notes.iter().map(|&it| series.id.note_name(it));
         for name in Vec::from_iter(segments.chain(notes)) {
             self.objects.delete(name).await?;

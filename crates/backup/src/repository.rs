@@ -30,6 +30,14 @@ impl Repository {
         Ok(Catalog::of(listing, head, lacks_head))
     }
 
+    /// Fails if the series has been pruned.
+    pub(crate) async fn check_alive(&self, series: &SeriesId) -> Result<()> {
+        match self.objects.get(series.tombstone_name()).await {
+            Err(Error::Deleted(_)) => Ok(()),
+            found => found.and(Err(Error::Deleted(series.to_string()))),
+        }
+    }
+
     pub(crate) async fn write(&self, series: &SeriesId, segment: Segment) -> Result<Header> {
         let Segment { header, records, is_extended } = segment;
         let name = series.segment_name(Extent::of(&header));

@@ -59,6 +59,11 @@ impl SeriesId {
         format!("{self}/{}-{}{flag}.segment", digits(extent.after), digits(extent.until))
     }
 
+    /// An empty object that stays when the series is pruned, so that no late writer brings it back.
+    pub(crate) fn tombstone_name(&self) -> String {
+        format!("{self}/tombstone")
+    }
+
     pub(crate) fn note_name(&self, note: Note) -> String {
         match note {
             Note::Since(at) => format!("{self}/{}.since", digits(at)),
@@ -76,7 +81,7 @@ impl SeriesId {
 pub(crate) enum Note {
     /// Earlier series reach this far, so the times up to it are theirs.
     Since(Timestamp),
-    /// The same, and they were deleted on purpose. What a late writer adds to them takes no time from this one.
+    /// The same, and they were deleted on purpose.
     Pruned(Timestamp),
     /// A pruned series had the same history as this one at these times of its own.
     Shared { after: Timestamp, until: Timestamp },

@@ -153,7 +153,8 @@ impl<'a, S: Source> Writer<'a, S> {
             self.tail = Some(Tail::new(head.series, state));
         }
         if let Some(Tail { id, stored, .. }) = &self.tail {
-            match self.repository.read(id, Extent::of(stored)).await {
+            let last = self.repository.read(id, Extent::of(stored));
+            match tokio::try_join!(last, self.repository.check_alive(id)) {
                 Ok(_) => {}
                 Err(error @ Error::Store(_)) => return Err(error),
                 Err(_) => self.tail = None,
@@ -269,6 +270,7 @@ impl<'a, S: Source> Writer<'a, S> {
         }
         let store = async |segment: Segment, landmarks: Landmarks| {
             let header = repository.write(id, segment).await?;
+            repository.check_alive(id).await?;
             if gap_end.is_none() && header.end.until >= id.began {
                 repository.write_head(id, &header, &landmarks).await?;
                 if header.start == start || header.start.until < id.began {
