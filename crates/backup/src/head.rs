@@ -47,11 +47,16 @@ impl Repository {
         series: &SeriesId,
         header: &Header,
         landmarks: &Landmarks,
+        is_first: bool,
     ) -> Result<()> {
         let state = borsh::to_vec(&(header, landmarks)).expect("it encodes");
         let state = seal::seal(self.key.as_ref(), NAME, [&state, &[]]);
         let head = borsh::to_vec(&(series.to_string(), header.end.until, state));
         let object = seal::seal(None, NAME, [&head.expect("it encodes"), &[]]);
-        self.objects.put(NAME.into(), object).await
+        self.objects.put(NAME.into(), object).await?;
+        if is_first {
+            self.objects.put(FLAG.into(), vec![]).await?;
+        }
+        Ok(())
     }
 }

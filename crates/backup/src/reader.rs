@@ -187,6 +187,23 @@ impl Reader {
         Ok(cut)
     }
 
+    /// Reads on to the series' newest audit, and compares it.
+    pub(crate) async fn check_newest(&mut self) -> Result<()> {
+        self.unusable.clear();
+        self.list_again().await?;
+        match self.nearest_audit(Timestamp::MAX).await?.filter(|it| it.at >= self.sums.until) {
+            Some(audit) => {
+                self.read(audit.at, |(), _, _| (), |_| Result::Ok(())).await?;
+                self.compare(audit)
+            }
+            None => Ok(()),
+        }
+    }
+
+    pub(crate) fn series(&self) -> &SeriesId {
+        &self.series.id
+    }
+
     /// Looks through all later segments for late declines. Release 0.3.0 stored none with their own
     /// segments, and put no bound on how late they come.
     async fn read_rest(&mut self, audit: Option<Audited>, late: &mut Vec<Event>) -> Result<()> {

@@ -85,7 +85,7 @@ pub(crate) enum Note {
     Pruned(Timestamp),
     /// A pruned series had the same history as this one at these times of its own.
     Shared { after: Timestamp, until: Timestamp },
-    /// Release 0.3.0 gave the series up. Its segments count all the same.
+    /// A writer gave the series up. Its segments count all the same.
     End(Timestamp),
 }
 

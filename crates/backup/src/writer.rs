@@ -6,6 +6,9 @@
 //! cluster that was put back to old disks, which knows of no loss. What that lost may have moved no money,
 //! so on each connection, and after each stall of the feed, every group must also still have its [`Landmarks`].
 //!
+//! The audit's held money and changed terms take the whole series to compare. So a reader does that
+//! beside the writer, and copying never waits for it.
+//!
 //! Such evidence only stops a series from growing. What has been stored stays restorable.
 
 use std::time::Duration;
@@ -18,11 +21,12 @@ use meridian_time::{Span, Timestamp};
 use tokio::time::Instant;
 
 use crate::cutter::Cutter;
+use crate::head::Head;
 use crate::landmarks::Landmarks;
 use crate::segment::{Header, Segment};
 use crate::series::{Extent, Note};
 use crate::{
-    Audited, Error, HalfApplied, Record, Repository, Result, Series, SeriesId, Sums, head,
+    Audited, Error, HalfApplied, Reader, Record, Repository, Result, Series, SeriesId, Sums,
 };
 
 const AUDIT_PERIOD: Span = Span::from_secs(60);
@@ -71,15 +75,50 @@ pub struct Writer<'a, S> {
     source: &'a S,
     /// It outlasts a failure, so that trying again needs no listing.
     tail: Option<Tail>,
+    checker: Option<Reader>,
 }
 
 impl<'a, S: Source> Writer<'a, S> {
     pub fn new(repository: &'a Repository, source: &'a S) -> Self {
-        Self { repository, source, tail: None }
+        Self { repository, source, tail: None, checker: None }
     }
 
     /// Backs up all that has been confirmed, and returns the audit at the backup's end.
     pub async fn catch_up(&mut self) -> Result<Audited> {
+        let mut audited = self.copy_all().await?;
+        if let Err(error) = check_newest(self.repository, &mut self.checker).await {
+            let Error::Unsound(_) = error else { return Err(error) };
+            self.tail = None;
+            audited = self.copy_all().await?;
+            check_newest(self.repository, &mut self.checker).await?;
+        }
+        Ok(audited)
+    }
+
+    /// Goes on until something fails, and tells `stored` each new time that can be restored.
+    pub async fn follow(&mut self, stored: impl FnMut(Timestamp)) -> Error {
+        let (repository, mut checker) = (self.repository, self.checker.take());
+        let check = async {
+            loop {
+                tokio::time::sleep(AUDIT_PERIOD.to_duration()).await;
+                match check_newest(repository, &mut checker).await {
+                    Err(error @ Error::Unsound(_)) => return error,
+                    Err(error) => tracing::warn!(%error, "cannot read the backup back"),
+                    Ok(()) => {}
+                }
+            }
+        };
+        let error = tokio::select! {
+            biased;
+            error = self.copy_on(stored) => error,
+            error = check => error,
+        };
+        self.checker = checker;
+        self.tail.take_if(|_| matches!(error, Error::Unsound(_)));
+        error
+    }
+
+    async fn copy_all(&mut self) -> Result<Audited> {
         let is_loss = |it: &Result<_>| matches!(it, Err(Error::HistoryLost | Error::Mismatch(_)));
         self.check_tail().await?;
         let extended = self.extend().await;
@@ -121,8 +160,7 @@ impl<'a, S: Source> Writer<'a, S> {
         self.copy(Some(goal), |_| ()).await.map(|()| goal)
     }
 
-    /// Goes on until something fails, and tells `stored` each new time that can be restored.
-    pub async fn follow(&mut self, mut stored: impl FnMut(Timestamp)) -> Error {
+    async fn copy_on(&mut self, mut stored: impl FnMut(Timestamp)) -> Error {
         if let Err(error) = self.check_tail().await {
             return error;
         }
@@ -131,7 +169,7 @@ impl<'a, S: Source> Writer<'a, S> {
         let mut goes_on = self.tail.as_ref().is_some_and(is_whole);
         loop {
             if !std::mem::take(&mut goes_on) {
-                match self.catch_up().await {
+                match self.copy_all().await {
                     Ok(audited) => stored(audited.at),
                     Err(error) => return error,
                 }
@@ -147,7 +185,8 @@ impl<'a, S: Source> Writer<'a, S> {
     async fn check_tail(&mut self) -> Result<()> {
         if let Some(Tail { id, stored, gap_end: None, .. }) = &self.tail
             && let Some(head) = self.repository.head().await?
-            && head.until > stored.end.until.max(id.began)
+            && head.until > stored.end.until
+            && head.until >= id.began
         {
             let state = self.repository.state_at(&head)?;
             self.tail = Some(Tail::new(head.series, state));
@@ -170,10 +209,12 @@ impl<'a, S: Source> Writer<'a, S> {
         let losses = self.source.feed(query).next().await?[0].history.0;
         // This timestamp is picked after those losses, so all that they left half applied is below it.
         let now = self.source.audit(None).await?;
-        let after_loss = (is_after_loss || losses != 0).then_some(losses);
+        let catalog = self.repository.catalog().await?;
+        let after_loss =
+            (is_after_loss || catalog.newest().is_ok() || losses != 0).then_some(losses);
         let id = SeriesId { began: now.at, cluster: self.source.cluster_id().into(), after_loss };
         tracing::info!(series = %id, "copying the ledger from its first event");
-        if let Some(taken) = self.repository.catalog().await?.taken_before(&id) {
+        if let Some(taken) = catalog.taken_before(&id) {
             self.repository.objects.put(id.note_name(Note::Since(taken)), vec![]).await?;
         }
         self.tail = Some(Tail::new(id, Default::default()));
@@ -269,16 +310,16 @@ impl<'a, S: Source> Writer<'a, S> {
             tail.agreed_at = Some(checks?.0.at);
         }
         let store = async |segment: Segment, landmarks: Landmarks| {
-            let header = repository.write(id, segment).await?;
-            repository.check_alive(id).await?;
-            if gap_end.is_none() && header.end.until >= id.began {
-                repository.write_head(id, &header, &landmarks).await?;
-                if header.start == start || header.start.until < id.began {
-                    repository.objects.put(head::FLAG.into(), vec![]).await?;
-                }
-            }
-            Ok((header, landmarks))
+            repository.write(id, segment).await.map(|header| (header, landmarks))
         };
+        // A time is reported only once the head has it. The next upload does not wait for that.
+        let publish = async |header: Header, landmarks: Landmarks, is_first: bool| {
+            let head = repository.write_head(id, &header, &landmarks, is_first);
+            let is_end = gap_end.is_none() && header.end.until >= id.began;
+            let head = OptionFuture::from(is_end.then_some(head)).map(Option::transpose);
+            tokio::try_join!(head, repository.check_alive(id)).map(|_| header.end.until)
+        };
+        let (mut publishing, mut published) = (Box::pin(Fuse::terminated()), start.until);
         let mut reading = Box::pin(next_of(feed));
         let (mut upload, mut audit) = (Box::pin(Fuse::terminated()), Box::pin(Fuse::terminated()));
         let error = loop {
@@ -303,13 +344,18 @@ impl<'a, S: Source> Writer<'a, S> {
                 upload.set(store(segment, cutter.landmarks.clone()).fuse());
                 continue;
             }
+            if publishing.is_terminated() && published < tail.stored.end.until {
+                let is_first = published == start.until || published < id.began;
+                publishing.set(publish(tail.stored, tail.landmarks.clone(), is_first).fuse());
+            }
             let needs_more = cutter.needs_more() && !until.is_some_and(|it| cutter.has_read(it));
             tokio::select! {
                 biased;
-                uploaded = &mut upload => {
-                    (tail.stored, tail.landmarks) = uploaded?;
-                    stored(tail.stored.end.until);
-                    if Some(tail.stored.end.until) == until {
+                uploaded = &mut upload => (tail.stored, tail.landmarks) = uploaded?,
+                at = &mut publishing => {
+                    published = at?;
+                    stored(published);
+                    if Some(published) == until {
                         return Ok(());
                     }
                 }
@@ -334,13 +380,28 @@ impl<'a, S: Source> Writer<'a, S> {
                 }
             }
         };
+        drop(publishing);
         // If the cluster is gone, this is the last that is saved of it.
         if !upload.is_terminated() {
             (tail.stored, tail.landmarks) = upload.await?;
-            stored(tail.stored.end.until);
+        }
+        if published < tail.stored.end.until {
+            stored(publish(tail.stored, tail.landmarks.clone(), true).await?);
         }
         Err(error)
     }
+}
+
+/// Reads the newest series back, and gives it up if it does not have its audit's whole fingerprint.
+async fn check_newest(repository: &Repository, reader: &mut Option<Reader>) -> Result<()> {
+    let Some(Head { series, .. }) = repository.head().await? else { return Ok(()) };
+    reader.take_if(|it| *it.series() != series);
+    let new = || Reader::new(repository, &Series::empty(series.clone()));
+    let checked = reader.get_or_insert_with(new).check_newest().await;
+    if let Err(Error::Unsound(at)) = checked {
+        repository.objects.put(series.note_name(Note::End(at)), vec![]).await?;
+    }
+    checked
 }
 
 /// It owns the feed, so that it can be left half-way while an upload ends, and taken up again.

@@ -172,11 +172,24 @@ async fn known_bug_a_group_that_is_put_back_with_no_stall_to_be_seen_stays_in_it
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_series_that_misses_a_freeze_of_its_audit_is_refused_from_that_audit_on() {
+async fn a_series_that_misses_a_freeze_of_its_audit_is_refused_from_then_on_and_given_up() {
     let world = World::new(11);
-    let sound = world.back_up().await.unwrap();
-    world.cluster.state().stray = Fingerprint::of_amended(1, 0, 2);
-    let spoiled = world.back_up().await.unwrap();
+    let freeze = async {
+        world.after(30_000, |it| it.stray = Fingerprint::of_amended(1, 0, 2)).await;
+        world.after(40_000, |it| it.stray = Fingerprint::default()).await;
+    };
+    tokio::join!(world.follow(150_000), freeze);
+    let [sound, spoiled, anew] = [20, 70, 140].map(|it| START + Span::from_secs(it));
     assert!(matches!(world.restore(spoiled).await, Err(Error::Unsound(_))));
+    assert_eq!(world.catalog().await.series.len(), 2);
     world.assert_restores_the_cluster(sound).await;
+    world.assert_restores_the_cluster(anew).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_first_backup_that_misses_a_freeze_fails_and_restores_no_earlier_time_either() {
+    let world = World::new(12);
+    world.after(5_000, |it| it.stray = Fingerprint::of_amended(1, 0, 2)).await;
+    assert!(matches!(world.back_up().await, Err(Error::Unsound(_))));
+    assert!(matches!(world.restore(START + Span::from_secs(2)).await, Err(Error::Unsound(_))));
 }
