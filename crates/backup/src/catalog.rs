@@ -14,6 +14,8 @@ pub struct Catalog {
     pub series: Vec<Series>,
     /// What is left of those that have been pruned.
     pub(crate) dead: Vec<Series>,
+    /// When the head was, by its writer's host.
+    pub written: Option<Timestamp>,
     lacks_head: bool,
 }
 
@@ -36,11 +38,12 @@ impl Catalog {
                 tombstones.push(id);
             }
         }
+        let written = head.as_ref().map(|it| it.written);
         if let Some(Head { series, until, .. }) = head {
             all.entry(series).or_insert_with_key(empty).head = Some(until);
         }
         let dead = tombstones.iter().filter_map(|id| all.remove(id)).collect();
-        Self { series: all.into_values().collect(), dead, lacks_head }
+        Self { series: all.into_values().collect(), dead, written, lacks_head }
     }
 
     pub fn check_cluster(&self, cluster: &str) -> Result<()> {

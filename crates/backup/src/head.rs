@@ -16,6 +16,8 @@ pub const FLAG: &str = "has-head";
 pub struct Head {
     pub series: SeriesId,
     pub until: Timestamp,
+    /// By its writer's host.
+    pub written: Timestamp,
     /// For the next writer. Only this part is encrypted, since `backup status` needs no key.
     state: Vec<u8>,
 }
@@ -29,8 +31,9 @@ impl Repository {
         };
         let mut parse = || {
             let content = seal::open(None, NAME, &mut object).ok()?;
-            let (series, until, state) = <(String, _, _)>::try_from_slice(content).ok()?;
-            Some(Head { series: series.parse().ok()?, until, state })
+            let (series, until, written, state) =
+                <(String, _, _, _)>::try_from_slice(content).ok()?;
+            Some(Head { series: series.parse().ok()?, until, written, state })
         };
         Ok(parse())
     }
@@ -47,11 +50,12 @@ impl Repository {
         series: &SeriesId,
         header: &Header,
         landmarks: &Landmarks,
+        written: Timestamp,
         is_first: bool,
     ) -> Result<()> {
         let state = borsh::to_vec(&(header, landmarks)).expect("it encodes");
         let state = seal::seal(self.key.as_ref(), NAME, [&state, &[]]);
-        let head = borsh::to_vec(&(series.to_string(), header.end.until, state));
+        let head = borsh::to_vec(&(series.to_string(), header.end.until, written, state));
         let object = seal::seal(None, NAME, [&head.expect("it encodes"), &[]]);
         self.objects.put(NAME.into(), object).await?;
         if is_first {

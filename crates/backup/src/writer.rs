@@ -37,6 +37,8 @@ const STALL: Duration = Duration::from_millis(300);
 pub trait Source {
     fn cluster_id(&self) -> &str;
     fn sharding(&self) -> Sharding;
+    /// By this host's clock, which the ledger's may be far ahead of. It only tells the backup's age.
+    fn host_time(&self) -> Timestamp;
     /// Without a timestamp, it picks one above all that has been confirmed.
     fn audit(&self, at: Option<Timestamp>) -> impl Future<Output = Result<Audited>>;
     fn feed(&self, query: Query) -> impl Feed;
@@ -76,11 +78,19 @@ pub struct Writer<'a, S> {
     /// It outlasts a failure, so that trying again needs no listing.
     tail: Option<Tail>,
     checker: Option<Reader>,
+    /// It doubles with each series that is given up, so that a lasting fault does not fill the store with copies.
+    check_period: Duration,
 }
 
 impl<'a, S: Source> Writer<'a, S> {
     pub fn new(repository: &'a Repository, source: &'a S) -> Self {
-        Self { repository, source, tail: None, checker: None }
+        Self {
+            repository,
+            source,
+            tail: None,
+            checker: None,
+            check_period: AUDIT_PERIOD.to_duration(),
+        }
     }
 
     /// Backs up all that has been confirmed, and returns the audit at the backup's end.
@@ -97,10 +107,11 @@ impl<'a, S: Source> Writer<'a, S> {
 
     /// Goes on until something fails, and tells `stored` each new time that can be restored.
     pub async fn follow(&mut self, stored: impl FnMut(Timestamp)) -> Error {
-        let (repository, mut checker) = (self.repository, self.checker.take());
+        let (repository, period, mut checker) =
+            (self.repository, self.check_period, self.checker.take());
         let check = async {
             loop {
-                tokio::time::sleep(AUDIT_PERIOD.to_duration()).await;
+                tokio::time::sleep(period).await;
                 match check_newest(repository, &mut checker).await {
                     Err(error @ Error::Unsound(_)) => return error,
                     Err(error) => tracing::warn!(%error, "cannot read the backup back"),
@@ -114,7 +125,9 @@ impl<'a, S: Source> Writer<'a, S> {
             error = check => error,
         };
         self.checker = checker;
-        self.tail.take_if(|_| matches!(error, Error::Unsound(_)));
+        if let Error::Unsound(_) = error {
+            (self.tail, self.check_period) = (None, period * 2);
+        }
         error
     }
 
@@ -267,7 +280,7 @@ impl<'a, S: Source> Writer<'a, S> {
         let mut pieces = self.repository.pieces(&series.id, series.chain(after), note);
         while let Some((_, piece)) = pieces.next().await {
             match piece {
-                Err(Error::Damaged { .. }) => {}
+                Err(Error::Damaged { .. } | Error::Setup(_)) => {}
                 piece => landmarks.extend(piece?.index),
             }
         }
@@ -277,8 +290,14 @@ impl<'a, S: Source> Writer<'a, S> {
     /// A segment that cannot be used is taken out of the listing.
     async fn header(&self, series: &mut Series, extent: Option<Extent>) -> Result<Option<Header>> {
         let Some(extent) = extent else { return Ok(None) };
-        match self.repository.read(&series.id, extent).await {
-            Err(error @ (Error::Damaged { .. } | Error::Deleted(_))) => {
+        let read = self.repository.read(&series.id, extent).await;
+        // Damage to the envelope looks like another key or format, unless another segment opens.
+        if let Err(Error::Setup(_)) = read {
+            let other = series.segments.keys().copied().find(|&it| it != extent);
+            self.repository.read(&series.id, other.unwrap_or(extent)).await?;
+        }
+        match read {
+            Err(error @ (Error::Damaged { .. } | Error::Deleted(_) | Error::Setup(_))) => {
                 tracing::warn!(%error, "copying its events again");
                 series.segments.remove(&extent);
                 Ok(None)
@@ -314,7 +333,7 @@ impl<'a, S: Source> Writer<'a, S> {
         };
         // A time is reported only once the head has it. The next upload does not wait for that.
         let publish = async |header: Header, landmarks: Landmarks, is_first: bool| {
-            let head = repository.write_head(id, &header, &landmarks, is_first);
+            let head = repository.write_head(id, &header, &landmarks, source.host_time(), is_first);
             let is_end = gap_end.is_none() && header.end.until >= id.began;
             let head = OptionFuture::from(is_end.then_some(head)).map(Option::transpose);
             tokio::try_join!(head, repository.check_alive(id)).map(|_| header.end.until)

@@ -191,6 +191,10 @@ impl Source for Cluster {
         self.id
     }
 
+    fn host_time(&self) -> Timestamp {
+        START
+    }
+
     fn sharding(&self) -> Sharding {
         SHARDING
     }

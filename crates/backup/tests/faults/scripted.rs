@@ -136,3 +136,14 @@ async fn a_gap_is_not_filled_from_a_cluster_that_has_since_lost_its_events() {
     assert!(world.names().starts_with(&names), "{gap} was filled");
     world.assert_restores_the_cluster(newest).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_last_segment_whose_envelope_is_damaged_is_copied_again() {
+    for byte in [8, 9, 12] {
+        let world = World::new(11);
+        world.follow(5_000).await;
+        let last = world.names().pop().unwrap();
+        world.store.state().objects.get_mut(&last).unwrap()[byte] ^= 1;
+        world.assert_restores_the_cluster(world.back_up().await.unwrap()).await;
+    }
+}

@@ -30,6 +30,10 @@ impl Source for Cluster {
         &self.id
     }
 
+    fn host_time(&self) -> Timestamp {
+        super::host_time()
+    }
+
     fn sharding(&self) -> Sharding {
         self.sharding
     }

@@ -449,6 +449,8 @@ fn a_restored_cluster_whose_clock_is_behind_the_cut_serves_nothing_until_it_is_p
     old.open(2, 100);
     old.pay(1, &[(1, -7), (2, 7)]);
     let at = back_up(&old, place.path());
+    meridian(&format!("backup status --max-age 1us --from {}", place.path().display()))
+        .fails(1, "behind");
     let new = start_restored(place.path(), "--shards 3");
     let status = || String::from_utf8(new.run("status").0.stdout).unwrap();
     eventually("status names the way out", || status().contains("time_offset_s"));
@@ -514,6 +516,20 @@ fn a_recorded_backup_of_format_1_restores_with_its_fingerprint() {
     );
 }
 
+/// Its cluster was put back to old disks. The fingerprints are those of that cluster's audits.
+#[test]
+fn both_series_of_a_backup_that_release_0_3_0_wrote_restore() {
+    let place = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/released/backup-0.3.0");
+    meridian(&format!("backup status --from {}", place.display())).succeeds();
+    for (flags, fingerprint) in [
+        ("--json --at 1799485372026539853", "6ae120c7d5d4c55ac8c8ffb7c5342a59"),
+        ("--json", "dbac39b910327352875afc112d15960f"),
+    ] {
+        let dir = tempfile::tempdir().unwrap();
+        assert_eq!(run_restore(&place, dir.path(), flags).json()["fingerprint"], fingerprint);
+    }
+}
+
 /// A feed that has only these openings, all at one timestamp.
 #[derive(Clone)]
 struct Openings(Timestamp, Vec<(Terms, Vec<WalletId>)>);
@@ -521,6 +537,10 @@ struct Openings(Timestamp, Vec<(Terms, Vec<WalletId>)>);
 impl meridian_backup::Source for Openings {
     fn cluster_id(&self) -> &str {
         "old"
+    }
+
+    fn host_time(&self) -> Timestamp {
+        self.0
     }
 
     fn sharding(&self) -> Sharding {
