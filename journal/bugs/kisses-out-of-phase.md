@@ -6,8 +6,13 @@
 
 **The cause.** Each was then asked every 8 s from its own kiss. A sample lasts 0.8 s, so there were never three at once.
 
-**The fix.** A limited server is asked as a slot of the counter begins, and the slots of all gaps line up. Keeping samples for longer would have kept each lie for longer too.
+**The fix.** A limited server is not asked in a round in which too few are due for an agreement, so they fall into step. Keeping samples for longer would have kept each lie for longer too.
 
-**The cost.** Requests are a quarter further apart than the server asks. The test of the doubling has the new moments.
+**The first fix was wrong.** It asked them as slots of the counter began. An independent test found that the first request could then wait 2.25 gaps, which outlasts the holdover after a kiss for 32 s.
+It also put machines out of step with each other that had been kissed together.
 
-**The test** is `servers_that_limit_the_rate_from_different_moments_are_asked_together` in `clock/tests/clock/stock_servers.rs`.
+**The cost.** A server that was kissed first waits for the others once.
+
+**What is left.** Across regions, two clocks bear each other out only if both have heard their servers within 300 ms. Regions whose servers limit them at different moments may not join after a step, until the gaps have shrunk again.
+
+**The tests** are the two `servers_that_limit_the_rate…` in `clock/tests/clock/stock_servers.rs`.

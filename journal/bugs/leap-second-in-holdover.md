@@ -7,6 +7,7 @@
 **The cause.** The leap indicator was ignored, and masters always sent none.
 
 **The fix.** Once more sources than may lie have warned of a leap, the clock drops all that it knows at that moment. Masters pass the warning on.
+An independent test found that a master then still answered from the old line until its clock next woke, which gave the nodes a new holdover. It now tells no time beyond the leap.
 
 **The cost.** Each clock refuses for up to one round at that midnight, just before the pause that the step costs anyway.
 

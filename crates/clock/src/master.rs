@@ -165,6 +165,12 @@ impl Master {
         let holdover = self.faults.lost_reference.is_some() || now - estimate.at > HOLDOVER_AFTER;
         let left = (now - self.faults.slow).max(received.min(now));
         let (arrival, departure) = (estimate.project(received), estimate.project(left));
+        // Its clock drops the estimate only when it next wakes.
+        if ntp::leap_due(leap, estimate.interval.earliest)
+            .is_some_and(|due| departure.latest >= due)
+        {
+            return None;
+        }
         let mut bound = arrival.error_bound().max(departure.error_bound())
             + admitted
             + scale(self.faults.widen, 1, 2);

@@ -98,6 +98,8 @@ pub struct Joining {
     run: Run,
     /// By the lane's time, as are all our waits: a leap of the counter must not shorten them.
     run_began: Monotonic,
+    /// A run counts only from its first reading that was narrow enough for the cover.
+    has_cover: bool,
     /// When we were first past our pause and above our minimum timestamp in this run.
     settled_at: Option<Monotonic>,
     has_joined: bool,
@@ -197,6 +199,10 @@ impl TimeOrder {
             // We speak for the node's other lanes too, which may have answered from further on.
             self.past.raise(joining.saved);
         }
+        let had_cover = std::mem::replace(&mut joining.has_cover, reading.cover.is_some());
+        if !had_cover {
+            joining.run_began = turn.now;
+        }
         let was_deaf = reading.counter >= joining.run.fresh_until;
         if was_deaf {
             (joining.deaf_at, joining.was_deaf_since_joining) = (reading.counter, true);
@@ -205,7 +211,7 @@ impl TimeOrder {
             joining.line_named_at = reading.counter;
         }
         joining.run = reading.run;
-        self.leap.watch(reading, self.has_joined(turn));
+        self.leap.watch(reading, self.joining.has_joined, !self.needs_joining(turn));
         // The others do not wait for a retired node, so it must notice a step within their pause.
         let may_have_missed_a_line = self.may_have_missed_a_line(turn);
         if may_have_missed_a_line && (was_deaf || self.joining.has_joined) {
@@ -256,7 +262,7 @@ impl TimeOrder {
 
     #[inline]
     fn has_joined(&self, turn: &Turn) -> bool {
-        self.joining.has_joined || !self.needs_joining(turn)
+        self.joining.has_joined || !self.needs_joining(turn) && self.leap.size.is_none()
     }
 
     /// Our reading if we are past our pause and above our minimum timestamp.

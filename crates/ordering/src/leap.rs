@@ -15,14 +15,15 @@ pub struct Leap {
 }
 
 impl Leap {
+    /// A lane that `is_alone` has no other machine to join by, and serves all but a leap.
     #[inline]
-    pub fn watch(&mut self, reading: Reading, has_joined: bool) {
+    pub fn watch(&mut self, reading: Reading, has_joined: bool, is_alone: bool) {
         let told = reading.interval.ok().map(|own| own.latest - reading.run.offset);
         let carried = self.expected.map(|(time, at)| time + (reading.counter - at).max(Span::ZERO));
-        let expected = told.filter(|_| has_joined).or(carried);
-        self.expected = expected.map(|time| (time, reading.counter));
-        self.size = told.zip(expected).map(|(told, expected)| told - expected);
-        self.size.take_if(|size| *size <= STEP_MAX);
+        let step = told.zip(carried).map(|(told, carried)| told - carried);
+        self.size = step.filter(|&step| step > STEP_MAX && !has_joined);
+        let served = told.filter(|_| has_joined || is_alone && self.size.is_none());
+        self.expected = served.or(carried).map(|time| (time, reading.counter));
     }
 
     pub fn accept(&mut self) {

@@ -69,9 +69,11 @@ fn the_console_says_when_its_own_node_hangs() {
     let cluster = Cluster::start();
     let token = token(&cluster, Role::Auditor);
     let get = |path| curl(&cluster, "https", path, &["--oauth2-bearer", &token]).1;
-    // The image never comes, so the browser waits out its timeout.
+    // The image never comes, so the browser waits out its timeout. That ends a poll too, so the title keeps every verdict.
+    let additions = "<img src=/image><script>new MutationObserver(() => \
+        document.title += verdict.textContent).observe(verdict, {childList: true})</script>";
     let files = [
-        ("GET / ", get("/") + "<img src=/image>"),
+        ("GET / ", get("/") + additions),
         ("GET /console.js ", get("/console.js")),
         ("GET /console.css ", String::new()),
     ];

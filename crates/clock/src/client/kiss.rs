@@ -17,7 +17,6 @@ pub(super) struct Restraint {
     /// The least time between two requests.
     gap: Option<Span>,
     last_request: Option<Monotonic>,
-    last_round: Monotonic,
     answers: u32,
 }
 
@@ -43,21 +42,19 @@ impl Restraint {
         true
     }
 
-    /// Whether a request may leave in this round, in which case it must.
+    pub fn is_due(&self, now: Monotonic) -> bool {
+        // A counter that has gone back is no reason to wait.
+        let is_early = |(gap, last): (Span, Monotonic)| (last..last + gap).contains(&now);
+        !self.is_denied && !self.gap.zip(self.last_request).is_some_and(is_early)
+    }
+
+    /// Whether a request may leave in the round that began at `round`, in which case it must.
     ///
-    /// Only samples from about one moment make an agreement. So a source that has a gap is asked as a slot
-    /// of the counter begins. All gaps are powers of two, so a long slot begins with each shorter one.
-    pub fn admit(&mut self, now: Monotonic) -> bool {
-        let last_round = std::mem::replace(&mut self.last_round, now);
-        let is_early = |(gap, last): (Span, Monotonic)| {
-            // The quarter leaves room for the jitter of the rounds.
-            let slot = |at: Monotonic| at.as_nanos().div_euclid(gap.as_nanos() / 4 * 5);
-            // A counter that has gone back is no reason to wait for long.
-            (last..last + gap).contains(&now) || slot(now) == slot(last_round)
-        };
-        let is_admitted = !self.is_denied && !self.gap.zip(self.last_request).is_some_and(is_early);
+    /// Only samples from about one moment make an agreement. So a source that has a gap is not spent on a round that `is_futile`.
+    pub fn admit(&mut self, round: Monotonic, is_futile: bool) -> bool {
+        let is_admitted = self.is_due(round) && !(is_futile && self.gap.is_some());
         if is_admitted {
-            self.last_request = Some(now);
+            self.last_request = Some(round);
         }
         is_admitted
     }
@@ -104,7 +101,7 @@ mod tests {
     #[test]
     fn each_kiss_for_the_rate_doubles_the_gap() {
         let doubt = Doubt::RateLimited { every: Span::from_secs(32) };
-        assert_eq!(requests(*b"RATE", true), (vec![0, 1, 5, 10, 20, 40], Some(doubt)));
+        assert_eq!(requests(*b"RATE", true), (vec![0, 1, 3, 7, 15, 31], Some(doubt)));
     }
 
     #[test]

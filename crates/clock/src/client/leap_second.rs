@@ -4,9 +4,7 @@
 use meridian_time::{Monotonic, Span, Timestamp};
 
 use super::Client;
-use crate::ntp::{LEAP_DELETED, LEAP_INSERTED, LEAP_NONE, Packet};
-
-const DAY: Span = Span::from_secs(86_400);
+use crate::ntp::{LEAP_DELETED, LEAP_INSERTED, LEAP_NONE, Packet, leap_due};
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Warning {
@@ -15,15 +13,9 @@ pub(super) struct Warning {
 }
 
 impl Warning {
-    /// Some servers warn for a whole month, which only ends a holdover at each midnight.
     pub fn in_packet(packet: &Packet, offset: Span) -> Option<Self> {
         let time = packet.transmit.to_timestamp();
-        let midnight = time + DAY - Span::from_nanos(time.as_nanos().rem_euclid(DAY.as_nanos()));
-        let due = match packet.leap {
-            LEAP_INSERTED => midnight,
-            LEAP_DELETED => midnight - Span::from_secs(1),
-            _ => return None,
-        };
+        let due = leap_due(packet.leap, time)?;
         (due > time).then_some(Self { indicator: packet.leap, due: due + offset })
     }
 }

@@ -205,6 +205,8 @@ pub struct Client {
     /// Sources from this place on are yet to be asked in the current round.
     next_source: usize,
     last_round: Monotonic,
+    /// For an agreement in that round, of the sources that answer.
+    are_too_few_due: bool,
     next_round: Monotonic,
     retry: Span,
     resyncs: u64,
@@ -236,6 +238,7 @@ impl Client {
             counter: now,
             next_source: sources.len(),
             last_round: now,
+            are_too_few_due: false,
             next_round: now,
             retry: RETRY_MIN.min(options.poll),
             resyncs: 0,
@@ -324,7 +327,11 @@ impl Client {
         if self.next_source == self.sources.len() && now >= self.next_round {
             self.begin_round(now);
         }
-        while self.sources.get_mut(self.next_source).is_some_and(|it| !it.restraint.admit(now)) {
+        // One that owes an answer is asked all the same, or we would never learn that it is back.
+        let admit = |it: &mut Source| {
+            it.restraint.admit(self.last_round, self.are_too_few_due && !it.owes_answer())
+        };
+        while self.sources.get_mut(self.next_source).is_some_and(|it| !admit(it)) {
             self.next_source += 1;
         }
         let place = if self.next_source < self.sources.len() {
@@ -421,6 +428,8 @@ impl Client {
         let jitter = period.as_nanos() / 100 * i64::from(self.options.jitter_percent);
         self.next_round = now + period + Span::from_nanos(self.rng.random_range(-jitter..=jitter));
         self.last_round = now;
+        let due = self.sources.iter().filter(|it| it.restraint.is_due(now) && !it.owes_answer());
+        self.are_too_few_due = due.count() <= self.options.liars;
         self.next_source = 0;
     }
 
@@ -548,7 +557,7 @@ impl Client {
         if let Some(by) = step.filter(|&by| !self.explains(leap, by)) {
             (self.steps, self.last_step) = (self.steps + 1, Some(by));
             let (time, undone) = (agreed.interval.earliest, self.undo_rise(by, agreed.at));
-            if self.pause_ends.is_none() {
+            if self.pause_ends.is_none() || self.risen_to - time > STEP_MAX {
                 self.risen_to = Timestamp::ZERO;
             }
             if undone > Span::ZERO {

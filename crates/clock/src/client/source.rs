@@ -95,6 +95,10 @@ impl Source {
         Packet::request(nonce).encode(self.options.key.as_ref())
     }
 
+    pub fn owes_answer(&self) -> bool {
+        matches!(self.open.back(), Some(Some(_)))
+    }
+
     /// When that request may leave. A source that owes an answer gets none, so a slow one is not crowded out.
     pub fn hurried_at(&self, gap: Span) -> Option<Monotonic> {
         let (wanted, (answered, _)) = self.wanted_from.zip(self.last_answer)?;

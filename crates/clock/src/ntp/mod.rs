@@ -199,6 +199,18 @@ impl Packet {
     }
 }
 
+/// When the leap second comes that this indicator announces at `time`. Some servers warn for a whole month,
+/// which only ends a holdover at each midnight.
+pub(crate) fn leap_due(indicator: u8, time: Timestamp) -> Option<Timestamp> {
+    const DAY: Span = Span::from_secs(86_400);
+    let midnight = time + DAY - Span::from_nanos(time.as_nanos().rem_euclid(DAY.as_nanos()));
+    match indicator {
+        LEAP_INSERTED => Some(midnight),
+        LEAP_DELETED => Some(midnight - Span::from_secs(1)),
+        _ => None,
+    }
+}
+
 impl WireTime {
     /// Whether `time` survives the wire, whose 136 years we take to be 1968 to 2104.
     pub fn can_hold(time: Timestamp) -> bool {

@@ -1,6 +1,8 @@
 //! What RFC 5905 lets a server say besides the time.
 
-use meridian_clock::ntp::{LEAP_DELETED, LEAP_INSERTED, Mode, Packet, WireTime};
+use meridian_clock::ntp::{
+    LEAP_DELETED, LEAP_INSERTED, LEAP_UNSYNCHRONISED, Mode, Packet, WireTime,
+};
 use meridian_clock::{Client, ClientOptions, Master, Moment, SourceOptions};
 use meridian_time::{Monotonic, Span, Timestamp};
 
@@ -84,12 +86,27 @@ fn a_holdover_ends_at_a_leap_second_unless_only_liars_have_warned_of_it() {
 }
 
 #[test]
-fn a_master_passes_the_warning_on() {
+fn a_master_passes_the_warning_on_and_tells_no_time_beyond_the_leap() {
     let mut scene = Scene::new();
     scene.run(1_000, |_, answer| Some(Packet { leap: LEAP_INSERTED, ..answer }));
     let Scene { client, now } = scene;
     let (estimate, leap) = (client.estimate(), client.leap_warning());
-    let moment = Moment { received: now, now, estimate, line_id: None, leap };
-    let answer = Master::new(None).answer(&Packet::request(1).encode(None), 0, moment).unwrap();
-    assert_eq!(Packet::decode(&answer, None).unwrap().leap, LEAP_INSERTED);
+    let told_after = |millis| {
+        let now = now + Span::from_millis(millis);
+        let moment = Moment { received: now, now, estimate, line_id: None, leap };
+        let answer = Master::new(None).answer(&Packet::request(1).encode(None), 0, moment);
+        Packet::decode(&answer.unwrap(), None).unwrap().leap
+    };
+    assert_eq!([8_700, 9_010].map(told_after), [LEAP_INSERTED, LEAP_UNSYNCHRONISED]);
+}
+
+/// Two gaps of 32 s would outlast the holdover.
+#[test]
+fn servers_that_limit_the_rate_together_are_asked_again_after_one_gap() {
+    for seconds in (1..40).step_by(3) {
+        let mut scene = Scene::new();
+        scene.run(seconds * 1_000, |_, answer| Some(answer));
+        scene.run(200, |_, it| Some(Packet { stratum: 0, reference_id: *b"RATE", poll: 5, ..it }));
+        assert!(matches!(scene.run(150_000, |_, answer| Some(answer)), [(1..), 0, 0]), "{seconds}");
+    }
 }

@@ -8,6 +8,7 @@ mod frozen;
 mod isolated_minority;
 mod joining;
 mod known_bugs;
+mod leaps;
 mod missed_step;
 mod old_disks;
 mod partial_steps;

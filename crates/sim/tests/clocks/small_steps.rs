@@ -82,6 +82,10 @@ fn near_regions_keep_order_across_a_step_that_hides_in_a_quick_answer() -> Resul
 fn keeps_order(shape: Shape, offsets: &[Span]) -> Result<bool, Violation> {
     let mut bank = Bank::open(Shape { regions: 3, nodes: 9, ..shape }, None)?;
     bank.world.run_for(ms(3_000))?;
+    keeps_order_in(bank, offsets)
+}
+
+fn keeps_order_in(mut bank: Bank, offsets: &[Span]) -> Result<bool, Violation> {
     for (place, &offset) in (0..).zip(offsets) {
         bank.step_regions(&[0], offset, ms(170) * place);
         bank.step_regions(&[1, 2], offset, ms(170) * place + ms(4_500));
@@ -120,6 +124,20 @@ fn far_regions_keep_order_across_steps_that_no_clock_sees() -> Result<(), Violat
         let offsets = Vec::from_iter((1..=30).map(|it| stair * it));
         assert!(keeps_order(shape, &offsets)?, "stairs of {stair}");
     }
+    Ok(())
+}
+
+/// Region 0's nodes restart while their masters are too wide to serve. Those step as they become narrow again.
+#[test]
+fn a_run_has_not_lasted_while_it_was_too_wide_to_cover_anything() -> Result<(), Violation> {
+    let mut bank = Bank::open(Shape { regions: 3, nodes: 9, ..Shape::default() }, None)?;
+    for master in 0..5 {
+        let fault = Some(meridian_clock::Fault::Widen(ms(60)));
+        bank.world.inject(Fault::Master { region: 0, master, fault, length: ms(9_000) });
+    }
+    bank.restart_processes([0, 3, 6])?;
+    bank.world.run_for(ms(8_990))?;
+    assert!(keeps_order_in(bank, &[ms(-15)])?);
     Ok(())
 }
 

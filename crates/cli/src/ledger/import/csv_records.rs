@@ -52,12 +52,9 @@ fn after<'a>(cells: &StringRecord, mut text: &'a str, delimiter: char) -> Option
 }
 
 impl Record<'_> {
-    /// The records that it would be if its quotes were plain text, as ditto marks are.
-    pub fn without_quoting(&self) -> impl Iterator<Item = StringRecord> {
-        lines(self.written).map(|line| line.split(self.delimiter).collect())
-    }
-
-    pub fn spans_lines(&self) -> bool {
-        self.written.contains(['\r', '\n'])
+    /// Two stray quotes, such as ditto marks, make one valid record of lines that each have all their cells.
+    pub fn may_be_several(&self) -> bool {
+        let is_full = |line: &&str| line.split(self.delimiter).count() >= self.cells.len();
+        lines(self.written).filter(is_full).count() > 1
     }
 }

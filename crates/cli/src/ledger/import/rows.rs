@@ -102,7 +102,6 @@ fn from_csv(text: &str) -> Result<Vec<Row>> {
     if let Err(error) = header.deserialize::<Cells>(Some(&header)) {
         bail!("line {line}: {COLUMNS} ({error})");
     }
-    let transfer = |cells: &StringRecord| cells.deserialize::<Cells>(Some(&header))?.transfer();
     let mut rows = Vec::new();
     for record in records {
         let record = record?;
@@ -112,13 +111,12 @@ fn from_csv(text: &str) -> Result<Vec<Row>> {
         }
         let (line, cells, columns) = (record.line, record.cells.len(), header.len());
         ensure!(cells == columns, "line {line} has {cells} cells, and the header {columns}");
-        let rows_within = || record.without_quoting().filter(|it| transfer(it).is_ok()).count();
         ensure!(
-            !record.spans_lines() || rows_within() < 2,
-            "line {line}: a quote opens here, and takes in a later row. If that is meant, use JSON Lines"
+            !record.may_be_several(),
+            "line {line}: a quote opens here, and seems to take in a later row. If that is meant, use JSON Lines"
         );
-        let transfer = transfer(&record.cells).with_context(|| format!("line {line}"))?;
-        rows.push(Row { line, transfer });
+        let transfer = record.cells.deserialize::<Cells>(Some(&header))?.transfer();
+        rows.push(Row { line, transfer: transfer.with_context(|| format!("line {line}"))? });
     }
     Ok(rows)
 }
@@ -227,6 +225,13 @@ mod tests {
             ["a", "\"Rent\" for May", "b", "c"],
         ] {
             assert!(why(with_references(&references)).starts_with("line 3"), "{references:?}");
+        }
+        for text in [
+            "id,reference,from,to,amount\n1,\"Rent, May,1,2,5\n2,pipe 5\",3,4,700",
+            "id,legs,reference\n3,\"5:-5 6:5\",\"Rent\n4,7:-5 8:5,pipe 5\"",
+            "id,from,to,amount,reference\n5,1,2,5,\"\n6,1,2,5.00,\"",
+        ] {
+            assert!(why(from_csv(text)).starts_with("line 2"), "{text}");
         }
     }
 
