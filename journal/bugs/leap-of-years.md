@@ -10,8 +10,8 @@
 Its own machine may have been frozen for that long, so it follows once another machine says that it has served the new time. A restart forgets the old line, and so is the operator's word.
 The rule only withholds answers, which every model of joining already lets the network lose. So it has no model of its own.
 
-An independent test of that found two gaps, whose tests are in `sim/tests/clocks/leaps.rs`. A cluster of one machine needs no joining, and so followed the leap.
-And a step that was undone within the leap left the clock itself waiting for that year.
+An independent test of that found three gaps, whose tests are in `sim/tests/clocks/leaps.rs`. A cluster of one machine needs no joining, and so followed the leap.
+A step that was undone within the leap left the clock itself waiting for that year. And a new `time_offset_s` was shown beside a reading that lacked it, so the next looked like a leap.
 
 **The cost.** If the sources really step forward by over a day, or all machines are frozen together for that long under real time servers, the nodes must be restarted.
 ntpd's limit of 1,000 s would also catch a wrong time zone, but would need an operator far more often.

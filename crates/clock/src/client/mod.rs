@@ -174,6 +174,8 @@ pub struct Client {
     sources: Vec<Source>,
     rng: SmallRng,
     estimate: Option<Estimate>,
+    /// The one that is in the estimate. The options may already have another.
+    offset: Span,
     /// All the agreements since the last step, taken together. The newest alone would not do: while
     /// sources step one by one, it can widen to cover both lines and then narrow to the new one.
     line: Option<Estimate>,
@@ -221,6 +223,7 @@ impl Client {
         Self {
             rng: SmallRng::seed_from_u64(options.seed),
             estimate: None,
+            offset: options.offset,
             line: None,
             runs: Runs::default(),
             cover: Cover::default(),
@@ -297,7 +300,7 @@ impl Client {
             apart: self.apart(),
             holdover: self.options.drift.holdover(),
             line_id: self.line_id,
-            offset: self.options.offset,
+            offset: self.offset,
         }
     }
 
@@ -571,6 +574,7 @@ impl Client {
         } else if step.is_some() || has_aged || self.line.is_none() {
             self.witnesses_from = self.end_of_pause(agreed.at);
         }
+        self.offset = self.options.offset;
         let interval = overlap(line, agreed.interval).unwrap_or(agreed.interval);
         (self.estimate, self.line) = (Some(agreed), Some(Estimate { interval, ..agreed }));
     }

@@ -200,9 +200,18 @@ fn rise_at_a_frozen_front(
     front: NodeId,
     (length, deaf): (Span, Span),
 ) -> Result<Span, Violation> {
+    // Until its doubt has ended, a node asks all others for the time, and their answers may warn it.
+    rise_at_a_front_frozen_after(ms(2_000), without, front, (length, deaf))
+}
+
+fn rise_at_a_front_frozen_after(
+    wait: Span,
+    without: Option<Safeguard>,
+    front: NodeId,
+    (length, deaf): (Span, Span),
+) -> Result<Span, Violation> {
     let mut bank = Bank::open(Shape { nodes: 8, groups: 2, ..Shape::default() }, without)?;
-    // Until its doubt has ended, a node asks all others for the time, and their answers would warn it.
-    bank.world.run_for(ms(2_000))?;
+    bank.world.run_for(wait)?;
     let pair = [front, (front + 1) % 8];
     let placement = &bank.world.topology().placement;
     assert!(placement.iter().all(|it| !it.wanted.contains(&front)));
@@ -230,6 +239,8 @@ fn a_leader_takes_no_transfer_that_two_frozen_machines_have_stamped() {
     for length in [150, 3_000] {
         let rise = |without| rise_at_a_frozen_front(without, 6, (ms(length), Span::ZERO)).unwrap();
         assert!(rise(None) > Span::ZERO && rise(Some(ThirdClock)) < Span::ZERO);
+        let early = rise_at_a_front_frozen_after(Span::ZERO, None, 6, (ms(length), Span::ZERO));
+        assert!(early.unwrap() > Span::ZERO);
     }
 }
 

@@ -1,6 +1,6 @@
 //! More ways in which the sources can be a year ahead for a while.
 
-use meridian_sim::{Shape, Violation};
+use meridian_sim::{Fault, Shape, Violation};
 use meridian_time::Span;
 
 use crate::bank::{Bank, ms};
@@ -28,5 +28,20 @@ fn a_step_that_is_undone_during_a_leap_is_not_waited_for() -> Result<(), Violati
 fn a_cluster_of_one_machine_follows_no_leap_either() -> Result<(), Violation> {
     let shape = Shape { nodes: 1, replicas: 1, ..Shape::default() };
     assert!(pays_after_a_leap(shape, &[(0, 2_000), (0, 2_000)])?);
+    Ok(())
+}
+
+#[test]
+fn an_offset_that_the_operator_sets_is_no_leap() -> Result<(), Violation> {
+    let (mut bank, offset) = (Bank::open(Shape::default(), None)?, Span::from_secs(2 * 86_400));
+    for node in 0..3 {
+        bank.world.inject(Fault::SlowTime { node, lag: ms(5), length: ms(10) });
+        bank.world.inject(Fault::TimeOffset { node, offset });
+        // Its lane takes a turn before the masters have answered.
+        bank.send(node, bank.payment(1, 2));
+    }
+    bank.world.run_for(ms(200))?;
+    let far = bank.world.now() + offset;
+    assert!(bank.try_for(ms(4_000), 0, &bank.payment(1, 2))? > Some(far));
     Ok(())
 }

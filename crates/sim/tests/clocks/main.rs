@@ -153,9 +153,9 @@ fn slow_commits_put_no_stamp_further_ahead_than_the_limit() -> Result<(), Violat
                 _ => None,
             }
         });
-    let (most, limit) = (leads.max().unwrap(), meridian_engine::STAMP_AHEAD_MAX);
+    let most = leads.max().unwrap();
     // Its clocks are right, so a stamp has the share of a wrong one to spare.
-    assert!(ms(20) < most && most <= limit - meridian_time::ERROR_BOUND_MAX * 3, "{most}");
+    assert!(ms(20) < most && most <= ms(40), "{most}");
     Ok(())
 }
 

@@ -64,8 +64,20 @@ fn starved_nodes_far_apart_join_after_a_restart_of_all() -> Result<(), Violation
             bank.restart_processes(0..6)?
         }
         // On such links a start takes a minute in any case.
-        bank.world.run_for(ms(limit))?;
+        let mut first_leaders = [None; 6];
+        for _ in 0..limit / 100 {
+            bank.world.run_for(ms(100))?;
+            for (group, first) in (0..).zip(&mut first_leaders) {
+                *first = first.or(bank.world.leader_of(group));
+            }
+        }
+        assert!(first_leaders.iter().all(Option::is_some), "{case:?}: {first_leaders:?}");
         assert!(bank.try_for(ms(5_000), 0, &Request::Now)?.is_some(), "{case:?}");
+        // Any voter may win an election, and can hand the lead back only once the clocks have joined.
+        let preferred = bank.world.topology().placement.iter().map(|it| Some(it.wanted[0]));
+        if preferred.ne(first_leaders) {
+            bank.world.run_for(ms(2_000))?;
+        }
         assert_eq!(bank.world.unsettled(), None);
     }
     Ok(())
