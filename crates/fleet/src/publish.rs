@@ -187,7 +187,10 @@ impl Canvass {
     /// Returns the names of the nodes of `base` that did not take `next`.
     fn hand_out(&self, base: &ClusterFile, next: &ClusterFile) -> Result<Vec<String>> {
         let (courier, text) = (Courier::new(base, Role::Operator, OFFER_WAIT)?, next.to_text()?);
-        let nodes = || base.active_nodes();
+        // One that is being drained still votes in its groups, and takes tokens.
+        let is_draining = |id| self.has_answered(id) && !next.is_node_revoked(id);
+        let nodes =
+            || (0..).zip(&base.nodes).filter(|it| it.1.retired.is_none() || is_draining(it.0));
         let offer = async |node| match self.has_answered(node) || self.is_stopped(node) {
             true => courier.offer(node, &text).await,
             false => Err(Cause::NoAnswer),

@@ -293,11 +293,6 @@ impl Survey<'_> {
         (0..self.cluster.groups).filter(|&group| !self.group_reached(group, goal)).collect()
     }
 
-    pub(crate) fn active_statuses(&self) -> impl Iterator<Item = (NodeId, &NodeStatus)> {
-        let nodes = self.cluster.active_nodes();
-        nodes.filter_map(|(id, _)| Some((id, self.nodes[usize::from(id)].as_ref().ok()?)))
-    }
-
     pub(crate) fn node_trouble(&self, goal: Goal, gone: &[NodeId]) -> Option<String> {
         let digest = self.cluster.history_digest();
         // Hung disks come first, since they can keep a healthy node from serving.

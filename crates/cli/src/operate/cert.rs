@@ -3,6 +3,8 @@
 //! Each changes only the operator's folder of secrets, from which files are then copied to the hosts.
 //! A step that would cut off a running node, because the last has not reached it, is refused.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Result, ensure};
 use meridian_api::pb::NodeStatus;
 use meridian_cluster::{Change, ClusterFile, Revocation};
@@ -28,7 +30,7 @@ enum Command {
     NewAuthority,
     /// Make new keys and certificates for nodes.
     Renew {
-        /// [default: every node that is not retired]
+        /// [default: every node that is not revoked]
         nodes: Vec<String>,
     },
     /// Take every authority out of ca.pem but the one that signs.
@@ -96,13 +98,15 @@ fn done(common: &Common, authority: &str, next: &str) -> Result<()> {
     common.output().print(&json!({ "authority": authority }), |_| next.to_owned())
 }
 
-/// Each node that is not retired, with its answer.
+/// Each node that is needed, with its answer. The clocks may also need a retired one that is in no group.
 fn ask_nodes(cluster: &ClusterFile) -> Result<Vec<(String, Result<NodeStatus, String>)>> {
     let surveyor = Surveyor::new(&Canvass::of(cluster)?.newest)?;
     let survey = surveyor.survey();
-    let answers = survey.cluster.nodes.iter().zip(survey.nodes.clone());
-    let active = answers.filter(|it| it.0.retired.is_none());
-    Ok(active.map(|(node, answer)| (node.name.clone(), answer)).collect())
+    let answering = (0..).zip(&survey.nodes).filter(|it| it.1.is_ok()).map(|it| it.0);
+    let mut ids = BTreeSet::from_iter(answering.chain(survey.needed_nodes().map(|it| it.0)));
+    ids.retain(|&id| !survey.cluster.is_node_revoked(id));
+    let answer = |id| (survey.name(id).to_owned(), survey.nodes[usize::from(id)].clone());
+    Ok(ids.into_iter().map(answer).collect())
 }
 
 fn check_nodes(
@@ -126,7 +130,7 @@ fn renew(nodes: &[String], common: &Common) -> Result<()> {
     let (cluster, signer) = (Canvass::of(&cluster)?.newest, secrets.check_authority()?);
     let mut ids = nodes.iter().map(|name| Ok(cluster.node(name)?.0)).collect::<Result<Vec<_>>>()?;
     if ids.is_empty() {
-        ids.extend(cluster.active_nodes().map(|it| it.0));
+        ids.extend((0..).take(cluster.nodes.len()).filter(|&id| !cluster.is_node_revoked(id)));
     }
     let lack = "the new authority is not trusted there yet: copy ca.pem, and wait a second";
     check_nodes(&cluster, |node| node.authorities.contains(&signer), lack)?;

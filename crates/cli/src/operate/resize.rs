@@ -175,7 +175,7 @@ impl Follow {
         if local {
             added.iter().try_for_each(|name| fleet.start(name))?;
         } else {
-            if missed.len() == canvass.newest.active_nodes().count() {
+            if canvass.newest.active_nodes().all(|it| missed.contains(&it.1.name)) {
                 eprintln!("No node took it. Copy it to each.");
             } else if !missed.is_empty() {
                 eprintln!("{} did not take it, and will fetch it from a peer.", missed.join(", "));

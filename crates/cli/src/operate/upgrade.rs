@@ -74,12 +74,8 @@ pub fn run(Args { command, common }: Args) -> Result<()> {
 fn survey(cluster: &ClusterFile) -> Result<Vec<NodeReport>> {
     let surveyor = Surveyor::new(cluster)?;
     let survey = surveyor.survey();
-    let nodes = cluster.nodes.iter().zip(survey.nodes.iter().map(|it| it.as_ref().ok()));
-    // Nodes that are being drained may still be most of a group's voters.
-    let needed = nodes.filter(|(node, status)| {
-        node.retired.is_none() || status.is_some_and(|it| !it.groups.is_empty())
-    });
-    let nodes = needed.map(|(node, status)| {
+    let nodes = survey.needed_nodes().map(|(id, node)| {
+        let status = survey.nodes[usize::from(id)].as_ref().ok();
         NodeReport {
             name: node.name.clone(),
             // Only that release does not give its number.

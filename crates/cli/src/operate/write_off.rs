@@ -90,7 +90,7 @@ fn carry_out(command: &mut Command, canvass: &Canvass, lost: &[NodeId]) -> Resul
             Step::Publish(change) => {
                 eprintln!("Recording the write-off in the cluster file.");
                 let (next, _) = canvass.publish_by(&change, Quorum::Without(lost))?;
-                // A change is handed only to the active nodes.
+                // A change is not handed to revoked nodes.
                 Canvass::of(&next)?.spread()?;
                 surveyor = Surveyor::new(&next)?;
             }

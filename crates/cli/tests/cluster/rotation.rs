@@ -87,6 +87,60 @@ fn replacing_every_token_certificate_and_the_authority_under_load_misses_and_den
     hosts.run(OPERATOR, "status --wait whole").succeeds();
 }
 
+/// Its successor is never started, so node0 stays a voter.
+fn with_a_retired_voter() -> Hosts {
+    let hosts = Hosts::start(&layout(1));
+    hosts.cluster.open(2, 100);
+    hosts.run(OPERATOR, "replace node0 --no-wait").succeeds();
+    hosts
+}
+
+#[test]
+fn the_authority_is_replaced_on_a_node_that_is_still_being_drained_too() {
+    let hosts = with_a_retired_voter();
+    let copy = |file: &str, node: &str| {
+        let [from, to] = [OPERATOR, node].map(|it| hosts.home(it).join("secrets"));
+        std::fs::copy(from.join(file), to.join("draft")).unwrap();
+        std::fs::rename(to.join("draft"), to.join(file)).unwrap();
+    };
+    let copy_keys =
+        |node| ["key", "crt"].into_iter().for_each(|it| copy(&format!("{node}.{it}"), node));
+    let run = |line: &str| hosts.run(OPERATOR, line);
+    let awaits_only_node0 = |line: &str| {
+        eventually("node0 is awaited", || run(line).fails(1, "node0").contains("error: node0: "));
+    };
+    run("cert new-authority").succeeds();
+    NODES[1..].iter().for_each(|node| copy("ca.pem", node));
+    awaits_only_node0("cert renew");
+    copy("ca.pem", "node0");
+    eventually("all trust the new authority", || run("cert renew").0.status.success());
+    NODES[1..].iter().copied().for_each(copy_keys);
+    awaits_only_node0("cert drop-old-authorities");
+    copy_keys("node0");
+    eventually("all have new certificates", || run("cert drop-old-authorities").0.status.success());
+    NODES.iter().for_each(|node| copy("ca.pem", node));
+    fetch_as(&hosts.file("node0"), 0).unwrap();
+    hosts.pay(1);
+}
+
+#[test]
+fn an_upgrade_counts_a_retired_voter_that_does_not_answer() {
+    let mut hosts = with_a_retired_voter();
+    // With no majority, the group cannot drop it.
+    ["node0", "node1"].into_iter().for_each(|node| hosts.power_off(node));
+    once_it_shows(&["Start node0, node1, node3"], || hosts.run(OPERATOR, "upgrade status").said());
+}
+
+#[test]
+fn a_revocation_names_a_retired_voter_that_has_not_taken_it() {
+    let hosts = with_a_retired_voter();
+    eventually("node0 knows that it is retired", || hosts.file("node0").epoch == 1);
+    let lock = hosts.file("node0").path.with_extension("lock");
+    std::fs::remove_file(&lock).and_then(|()| std::fs::create_dir(&lock)).unwrap();
+    let said = hosts.run(OPERATOR, "token revoke payer").succeeds();
+    assert!(said.lines().any(|it| it.starts_with("node0") && it.contains("not confirm")), "{said}");
+}
+
 #[test]
 fn a_replaced_nodes_key_opens_neither_the_api_nor_the_peer_port() {
     let mut cluster = Cluster::start();
