@@ -28,4 +28,7 @@ We also expected the audit's planted faults to depend on the event that they hit
 - `an_interrupted_write_off_whose_nodes_return…` failed once in a full run on a busy machine, and in 0 of 100 runs afterwards.
   It gives the write-off as soon as the two returning nodes answer. By the command's message, node0 heard from them between the survey and the freeze, so its view had changed and it rightly refused.
   The command says to run it again, and the test does not. It should first wait until node0 has heard both.
-- `short_calls_are_charged_less…` failed once in about 37 runs, when it took 36 s. One call did not end well, and we do not know why. It now prints that answer.
+- `short_calls_are_charged_less…` failed once in about 37 runs, when it took 36 s. One call did not end well.
+  The test gave each of 300 transfers one try, and wanted an outcome of each, where a node may rightly answer `unknown` or refuse. Pausing the other two nodes for 6 s fails it at the same line, with `unknown`.
+  It now asks again, as any caller must, and passes that pause. A refusal for a limit still fails it.
+  Which answer the first failure had was not recorded, and load alone did not bring it back: 164 runs passed, on three cores beside up to 330 busy threads, or with syncs of up to 150 ms.

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::io::{self, Read, Write};
 use std::net::TcpStream;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::future::join_all;
@@ -12,9 +12,9 @@ use http_body::Frame;
 use http_body_util::{BodyExt, StreamBody};
 use meridian_api::{failure_of, pb};
 use meridian_cluster::Role;
-use meridian_fleet::block_on;
+use meridian_fleet::{PATIENCE, block_on};
 use meridian_model::limits::{ADMITTED_BYTES, CALL_BYTES, SHORT_CALL_BYTES};
-use meridian_model::{Failure, Invalid};
+use meridian_model::{Failure, Invalid, Refusal};
 use prost::Message;
 use tonic::body::Body;
 use tonic::codegen::{Service, http};
@@ -33,8 +33,25 @@ fn payment(id: u128, payee: u64, amount: i64) -> Vec<u8> {
     framed(pb::Transfer::from(&transfer(id, &[(1, -amount), (payee, amount)])))
 }
 
-/// Returns once the response has begun. After the first piece of the body the caller hesitates.
-async fn begin(mut channel: Channel, token: &str, pieces: Vec<Vec<u8>>) -> http::Response<Body> {
+/// Returns once the response has begun. Like any caller, it asks again while the shards give no outcome.
+/// A refusal for a limit is an answer.
+async fn begin(channel: Channel, token: &str, pieces: Vec<Vec<u8>>) -> http::Response<Body> {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        let response = try_once(channel.clone(), token, pieces.clone()).await;
+        match Status::from_header_map(response.headers()).as_ref().and_then(failure_of) {
+            Some(Failure::Refused(Refusal::OverLimit(_))) => return response,
+            Some(failure @ (Failure::Refused(_) | Failure::Unknown)) => {
+                assert!(Instant::now() < deadline, "a transfer got no outcome: {failure}");
+            }
+            _ => return response,
+        }
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}
+
+/// After the first piece of the body the caller hesitates.
+async fn try_once(mut channel: Channel, token: &str, pieces: Vec<Vec<u8>>) -> http::Response<Body> {
     let body = stream::iter(pieces).enumerate().then(async |(number, piece)| {
         if number == 1 {
             tokio::time::sleep(Duration::from_millis(50)).await;
