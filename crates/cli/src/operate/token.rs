@@ -11,6 +11,9 @@ use serde::Serialize;
 use serde_json::json;
 
 use crate::common::{Output, Usage, duration, table};
+use crate::numbers;
+
+type Ranges = numbers::List<std::ops::RangeInclusive<u64>>;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -55,11 +58,11 @@ pub struct AddArgs {
     #[arg(long, value_name = "WHEN", value_parser = expiry)]
     expires: Option<u32>,
     /// For a payer: the only wallets that it may debit, such as 7,1000-1999. [default: any]
-    #[arg(long, value_name = "WALLETS", value_delimiter = ',')]
-    debits: Option<Vec<Wallets>>,
+    #[arg(long, value_name = "WALLETS", value_parser = numbers::ranges)]
+    debits: Option<Vec<Ranges>>,
     /// With --debits: more wallets that it may name as owner, and whose ids it can so use up.
-    #[arg(long, value_name = "WALLETS", value_delimiter = ',', requires = "debits")]
-    owners: Vec<Wallets>,
+    #[arg(long, value_name = "WALLETS", value_parser = numbers::ranges, requires = "debits")]
+    owners: Vec<Ranges>,
     /// For a payer: it may send `transfer --privileged`, which passes limits and freezes.
     #[arg(long)]
     privileged: bool,
@@ -103,6 +106,10 @@ fn expiry(text: &str) -> Result<u32> {
     ensure!(time > SystemTime::now(), "that time has passed");
     let seconds = time.duration_since(UNIX_EPOCH)?.as_millis().div_ceil(1_000);
     seconds.try_into().context("it is after the year 2105")
+}
+
+fn wallets(lists: &[Ranges]) -> Vec<Wallets> {
+    numbers::all(lists).into_iter().map(Wallets).collect()
 }
 
 fn expires_at(grant: &Grant) -> Option<SystemTime> {
@@ -183,7 +190,7 @@ fn add(
     // A token names the epoch that adds it, so each epoch that is tried has its own.
     let change_of = |base: &ClusterFile| {
         let (token, mut tokens) = (new_token(base.epoch + 1), unlisted(base)?);
-        let (debits, owners) = (debits.clone(), owners.clone());
+        let (debits, owners) = (debits.as_deref().map(wallets), wallets(&owners));
         tokens.push(Grant {
             expires,
             debits,

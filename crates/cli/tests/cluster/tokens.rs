@@ -256,6 +256,8 @@ fn a_faulty_change_of_tokens_is_explained_and_changes_nothing() {
         ("token add a/b --role payer", "needs a name"),
         ("token add ada --role operator --debits 5", "only a payer's"),
         ("token add ada --role payer --debits 9-5", "FIRST-LAST"),
+        ("token add ada --role payer --debits 1,000-1,999", "without separators"),
+        ("token add ada --role payer --debits 5 --owners 1,500", "without separators"),
         ("token add ada --role payer --expires 2001-01-01T00:00:00Z", "has passed"),
         ("token revoke nobody", "no token `nobody`"),
         ("token revoke operator", "no operator's token would be left"),
