@@ -12,7 +12,7 @@ use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use meridian_client::{Cause, Courier, Role};
-use meridian_cluster::{Change, ClusterFile, Error, Followers, Verifier};
+use meridian_cluster::{Change, ClusterFile, Error, Followers, TOKEN_VARIABLE, Verifier};
 use meridian_model::NodeId;
 
 use crate::propose::Proposer;
@@ -58,7 +58,20 @@ impl Canvass {
         let courier = Courier::new(&self.newest, Role::Auditor, FETCH_WAIT)?;
         let ask = nodes.clone().map(|node| courier.fetch(node, &self.newest));
         let mut texts = BTreeMap::<_, Vec<_>>::new();
-        for (id, answer) in nodes.zip(block_on(join_all(ask))) {
+        let answers = block_on(join_all(ask));
+        // One node may be wrong about a token. If most deny it, they must not pass for silent.
+        let mut denials = answers
+            .iter()
+            .filter_map(|it| it.as_ref().err().filter(|it| matches!(it, Cause::Denied(_))));
+        if denials.clone().count() > self.answered.len() + answers.iter().flatten().count()
+            && let Some(denial) = denials.next()
+        {
+            bail!(
+                "access denied: {denial}\nTo ask the nodes, a command uses {TOKEN_VARIABLE}, or else the \
+                 weakest token in its folder of secrets. Replace or remove that one."
+            );
+        }
+        for (id, answer) in nodes.zip(answers) {
             if matches!(answer, Err(Cause::Connection(_))) {
                 self.stopped.push(id);
             }
@@ -165,10 +178,10 @@ impl Canvass {
             let Some(other) = other else {
                 certified?;
                 let next = base.adopt(&next)?;
-                return self.hand_out(&base, &next).map(|missed| (next, missed));
+                return self.hand_out(&base, &next, quorum).map(|missed| (next, missed));
             };
             let next = base.adopt(&next)?;
-            self.hand_out(&base, &next)?;
+            self.hand_out(&base, &next, quorum)?;
             // New pins make no difference to what an operator means by a change of the nodes.
             if !(other.add.is_empty() && other.retire.is_empty() && ours.pin.is_empty()) {
                 let keys =
@@ -185,13 +198,25 @@ impl Canvass {
     }
 
     /// Returns the names of the nodes of `base` that did not take `next`.
-    fn hand_out(&self, base: &ClusterFile, next: &ClusterFile) -> Result<Vec<String>> {
+    fn hand_out(
+        &self,
+        base: &ClusterFile,
+        next: &ClusterFile,
+        quorum: Quorum,
+    ) -> Result<Vec<String>> {
         let (courier, text) = (Courier::new(base, Role::Operator, OFFER_WAIT)?, next.to_text()?);
         // One that is being drained still votes in its groups, and takes tokens.
         let is_draining = |id| self.has_answered(id) && !next.is_node_revoked(id);
         let nodes =
             || (0..).zip(&base.nodes).filter(|it| it.1.retired.is_none() || is_draining(it.0));
-        let offer = async |node| match self.has_answered(node) || self.is_stopped(node) {
+        // A node that was slow is passed over, unless the change needed the votes of such nodes.
+        let were_slow = !base.electorate().has_majority(|node| self.has_answered(node));
+        let is_tried = |node| {
+            self.has_answered(node)
+                || self.is_stopped(node)
+                || were_slow && quorum == Quorum::Majority
+        };
+        let offer = async |node| match is_tried(node) {
             true => courier.offer(node, &text).await,
             false => Err(Cause::NoAnswer),
         };
@@ -229,7 +254,11 @@ pub fn hand_to_most(file: &ClusterFile) -> Result<()> {
     let mut answers: FuturesUnordered<_> = voters.nodes().map(offer).collect();
     while !voters.has_majority(|node| holders.contains(&node)) {
         let Some(answer) = block_on(answers.next()) else {
-            bail!("most nodes have yet to save epoch {} of the cluster file", file.epoch);
+            bail!(
+                "most nodes have yet to save epoch {} of the cluster file. Start or mend them, and \
+                 repeat this command",
+                file.epoch
+            );
         };
         holders.extend(answer);
     }

@@ -169,6 +169,7 @@ fn publish_for(
     }
     eprintln!("Wrote epoch {} of {}.", cluster.epoch, cluster.path.display());
     if !missed.is_empty() {
+        hand_to_most(&cluster)?;
         eprintln!("{} did not confirm it, and will fetch it from a peer.", missed.join(", "));
     }
     Ok(cluster)
@@ -223,6 +224,7 @@ fn revoke(RevokeArgs { names }: RevokeArgs, common: Common) -> Result<()> {
     let change = Change { tokens, revoke, ..Change::default() };
     let cluster = if change.revoke.is_empty() {
         canvass.spread()?;
+        hand_to_most(&canvass.newest)?;
         canvass.newest
     } else {
         let next = canvass.newest.with(&change)?;
@@ -235,8 +237,6 @@ fn revoke(RevokeArgs { names }: RevokeArgs, common: Common) -> Result<()> {
         );
         publish_for(canvass, |_| Ok(change.clone()))?
     };
-    hand_to_most(&cluster)
-        .context("the revocation is not yet safe: start or mend the nodes, and repeat this")?;
     let (epoch, (_, secrets)) = (cluster.epoch, common.load()?);
     let mut gone = cluster.tokens.iter().filter(|it| names.contains(&it.name));
     gone.try_for_each(|grant| secrets.discard(grant))?;

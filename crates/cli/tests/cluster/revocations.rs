@@ -1,7 +1,8 @@
 //! A revocation must reach a node that is in trouble, and must not stand in the way of a recovery.
 
 use meridian_client::{Cause, Courier, Role};
-use meridian_fleet::{Goal, PATIENCE, block_on, disk};
+use meridian_cluster::Change;
+use meridian_fleet::{Canvass, Goal, PATIENCE, block_on, disk};
 
 use crate::harness::eventually;
 use crate::hosts::{Hosts, OPERATOR, layout};
@@ -89,4 +90,25 @@ fn a_node_that_cannot_save_the_cluster_file_denies_a_revoked_token_all_the_same(
     hosts.run(OPERATOR, "token revoke payer").succeeds();
     let is_denied = || matches!(block_on(payer.fetch_any(2)), Err(Cause::Denied(_)));
     eventually("node2 denies the token", is_denied);
+}
+
+#[test]
+fn nodes_that_deny_a_commands_token_do_not_pass_for_silent() {
+    let hosts = Hosts::start(&layout(1));
+    let path = hosts.home(OPERATOR).join("secrets/auditor.token");
+    std::fs::write(path, "no-token-of-this-cluster").unwrap();
+    for line in ["token revoke payer", "token list", "cert renew", "add-node --no-wait"] {
+        hosts.run(OPERATOR, line).fails(1, "the weakest token in its folder");
+    }
+    assert_eq!(hosts.file(OPERATOR).epoch, 0);
+}
+
+#[test]
+fn a_change_reaches_voters_that_were_too_slow_for_its_canvass() {
+    let (mut hosts, nodes) = (Hosts::start(&layout(1)), ["node0", "node1", "node2"]);
+    nodes.into_iter().for_each(|node| hosts.host(node).pause(node).unwrap());
+    let canvass = Canvass::of(&hosts.file(OPERATOR)).unwrap();
+    nodes.into_iter().for_each(|node| hosts.host(node).resume(node).unwrap());
+    canvass.publish(&Change::default()).unwrap();
+    eventually("every node has it", || nodes.map(|it| hosts.file(it).epoch) == [1; 3]);
 }
