@@ -27,6 +27,16 @@ const PERIOD: Duration = Duration::from_millis(100);
 /// Some file systems keep times to the second, or to two.
 const TIMES_COARSEST: Duration = Duration::from_secs(2);
 
+/// For an earlier file to be saved. Threads must not pile up behind a disk that hangs.
+const SAVING_WAIT: Duration = Duration::from_secs(10);
+
+/// Another copy of the file that has not parted from ours.
+pub(crate) struct Examined {
+    copy: ClusterFile,
+    /// Ours with its later epochs, which are proved, if it has any.
+    news: Option<ClusterFile>,
+}
+
 /// Saves reading a file that has not changed.
 #[derive(Default)]
 struct Watch {
@@ -65,61 +75,80 @@ pub fn peers(cluster: &ClusterFile, me: NodeId, direct_peers_max: usize) -> Vec<
 }
 
 impl Node {
-    /// Saves the epochs of another copy of the file that continue ours, and returns that copy.
-    /// They are followed before it returns, so that whoever asks next is told of them.
+    /// Checks another copy of the file, and ends the tokens that it revokes. It does not touch the disk, since
+    /// a node whose disk is full or hangs still passes payments on.
     ///
     /// `follower` is the peer that has given it as its own, if that has proved who it is.
-    pub(crate) async fn adopt(
-        self: &Arc<Self>,
+    pub(crate) async fn examine(
+        self: Arc<Self>,
         text: String,
         follower: Option<NodeId>,
+    ) -> meridian_cluster::Result<Examined> {
+        let examine = move || {
+            let (ours, keys) = (self.cluster.load_full(), self.keys());
+            let copy = ClusterFile::parse(&text, &ours.path)?;
+            self.followers.lock().note(follower.as_slice(), &copy);
+            let followers = self.followers.lock().clone();
+            let next =
+                ours.extended_on_proof(&copy, keys.as_ref().map(|it| &it.verifier), &followers);
+            let next = next.inspect_err(|error| self.note_refusal(error, copy.epoch))?;
+            self.access.revoke(&next);
+            Ok(Examined { copy, news: Some(next).filter(|it| it.epoch > ours.epoch) })
+        };
+        spawn_blocking(examine).await.expect("a panic ends the process")
+    }
+
+    /// Saves any new epochs, and returns the copy that had them. They are followed before it returns,
+    /// so that whoever asks next is told of them.
+    pub(crate) async fn adopt(
+        self: Arc<Self>,
+        Examined { copy, news }: Examined,
     ) -> meridian_cluster::Result<ClusterFile> {
-        let node = self.clone();
-        spawn_blocking(move || node.take(&text, follower)).await.expect("a panic ends the process")
+        let Some(news) = news else { return Ok(copy) };
+        let save = move || {
+            let _turn = self.following.try_lock_for(SAVING_WAIT).ok_or_else(|| {
+                let (path, cause) = (news.path.clone(), std::io::ErrorKind::TimedOut.into());
+                meridian_cluster::Error::Io { action: "write", path, cause }
+            })?;
+            let followed = self.cluster.load_full();
+            let next = followed.extended_by(&news);
+            let next = next.inspect_err(|error| self.note_refusal(error, news.epoch))?;
+            if next.epoch > followed.epoch {
+                self.follow(followed.adopt(&next)?)?;
+            }
+            Ok(copy)
+        };
+        spawn_blocking(save).await.expect("a panic ends the process")
     }
 
     /// Votes on what is to follow `base`, which we have adopted, unless we already know.
     pub(crate) async fn vote(
-        self: &Arc<Self>,
+        self: Arc<Self>,
         base: ClusterFile,
         ballot: u64,
         change: Option<Change>,
     ) -> meridian_cluster::Result<Option<Vote>> {
-        let node = self.clone();
         let vote = move || {
-            let keys = node.keys();
-            let voter = (&*node.folder, keys.as_ref().map(|it| &it.signer));
-            let vote = || base.signed_vote(voter, ballot, change.as_ref());
-            (node.cluster.load().epoch == base.epoch).then(vote).transpose()
+            if self.cluster.load().epoch != base.epoch {
+                return Ok(None);
+            }
+            if let Some(change) = &change {
+                tracing::info!(
+                    change = format!("{:.500}", change.describe()),
+                    "asked to accept a change"
+                );
+            }
+            let keys = self.keys();
+            let voter = (&*self.folder, keys.as_ref().map(|it| &it.signer));
+            base.signed_vote(voter, ballot, change.as_ref()).map(Some)
         };
         spawn_blocking(vote).await.expect("a panic ends the process")
     }
 
-    fn take(&self, text: &str, follower: Option<NodeId>) -> meridian_cluster::Result<ClusterFile> {
-        let (known, keys) = (self.cluster.load_full(), self.keys());
-        let offered = ClusterFile::parse(text, &known.path)?;
-        let followers = {
-            let mut followers = self.followers.lock();
-            followers.note(follower.as_slice(), &offered);
-            followers.clone()
-        };
-        let note_parting = |error: &meridian_cluster::Error| {
-            if matches!(error, meridian_cluster::Error::Parted { .. }) {
-                self.transport.file_versions.give_up_on(offered.epoch);
-            }
-        };
-        let verifier = keys.as_ref().map(|it| &it.verifier);
-        let proved =
-            known.extended_on_proof(&offered, verifier, &followers).inspect_err(note_parting)?;
-        // A node whose disk is full or hangs cannot save the file, but still passes payments on.
-        self.access.revoke(&proved);
-        let _turn = self.following.lock();
-        let followed = self.cluster.load_full();
-        let next = followed.extended_by(&proved).inspect_err(note_parting)?;
-        if next.epoch > followed.epoch {
-            self.follow(followed.adopt(&next)?)?;
+    fn note_refusal(&self, error: &meridian_cluster::Error, epoch: u32) {
+        if matches!(error, meridian_cluster::Error::Parted { .. }) {
+            self.transport.file_versions.give_up_on(epoch);
         }
-        Ok(offered)
     }
 
     pub(crate) fn follow_cluster_file(&self) -> ! {

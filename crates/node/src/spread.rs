@@ -20,7 +20,7 @@ use meridian_model::NodeId;
 use rand::seq::IteratorRandom;
 use rand::seq::SliceRandom;
 use tokio::task::{JoinHandle, spawn_blocking};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::Node;
 
@@ -122,7 +122,7 @@ async fn reconcile(
     let Ok(answer) = courier.reconcile(peer, &ours).await else { return false };
     // Whoever has a revoked key could claim a parted file, and so have us give up our leads.
     if let Some(text) = answer.filter(|_| !ours.is_node_revoked(peer))
-        && let Err(error) = node.adopt(text.clone(), Some(peer)).await
+        && let Err(error) = take(node.clone(), text.clone(), peer).await
     {
         if matches!(error, Error::Parted { .. })
             && ClusterFile::parse(&text, &ours.path).is_ok_and(|it| lacks(&it, peer, node.id))
@@ -138,6 +138,12 @@ async fn reconcile(
         }
     }
     true
+}
+
+/// A disk that hangs must not keep us from asking on, since the next epoch may revoke a token.
+async fn take(node: Arc<Node>, text: String, peer: NodeId) -> Result<(), Error> {
+    let examined = node.clone().examine(text, Some(peer)).await?;
+    timeout(SUSPECT_WAIT, node.adopt(examined)).await.map_or(Ok(()), |saved| saved.map(drop))
 }
 
 /// Whether the file of `peer` lacks `node`. A peer that it has retired is to lead nothing, and so needs no way to us.

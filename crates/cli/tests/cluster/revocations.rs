@@ -112,3 +112,17 @@ fn a_change_reaches_voters_that_were_too_slow_for_its_canvass() {
     canvass.publish(&Change::default()).unwrap();
     eventually("every node has it", || nodes.map(|it| hosts.file(it).epoch) == [1; 3]);
 }
+
+#[test]
+fn a_node_that_hangs_in_saving_one_epoch_denies_a_token_that_the_next_revokes() {
+    let hosts = Hosts::start(&layout(1));
+    let founding = hosts.file("node2");
+    let payer = Courier::new(&founding, Role::Payer, PATIENCE).unwrap();
+    let lock = std::fs::File::create(founding.path.with_extension("lock")).unwrap();
+    lock.lock().unwrap();
+    for line in ["token add payer-2 --role payer", "token revoke payer"] {
+        assert!(hosts.run(OPERATOR, line).succeeds().contains("node2 did not confirm"));
+    }
+    let is_denied = || matches!(block_on(payer.fetch_any(2)), Err(Cause::Denied(_)));
+    eventually("node2 denies the token", is_denied);
+}

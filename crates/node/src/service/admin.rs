@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
 use meridian_api::pb;
-use meridian_cluster::{Change, Error, Role, Vote};
+use meridian_cluster::{Change, ClusterFile, Error, Role, Vote};
 use meridian_engine::{Input, Release, SavedTimeTrust};
 use meridian_model::{GENERATION_MAX, NodeId, WriteOffOrder};
 use meridian_store::sickness::{Sickness, sicken};
@@ -19,8 +19,32 @@ use super::access::{caller, require};
 use super::answering::Answering;
 use crate::{Node, spread};
 
-/// The lock is for [`Admin::in_turn`].
-pub struct Admin(pub Arc<Node>, pub Arc<tokio::sync::Mutex<()>>, pub Answering);
+pub struct Admin(pub Arc<Node>, pub Queues, pub Answering);
+
+/// A text may revoke a token, so reading one never waits for the disk.
+#[derive(Default)]
+pub struct Queues {
+    reading: Queue,
+    saving: Queue,
+}
+
+/// For work on a text that a caller sent. It cannot be cancelled once it has begun, and its
+/// memory is then charged to nobody. So only one is begun at a time.
+#[derive(Default)]
+struct Queue(Arc<tokio::sync::Mutex<()>>);
+
+impl Queue {
+    async fn in_turn<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = T> + Send + 'static,
+    ) -> T {
+        let turn = self.0.clone().lock_owned().await;
+        let work = tokio::spawn(work.in_current_span().inspect(move |_| drop(turn)));
+        let answer = work.await.expect("a panic ends the process");
+        generation::check();
+        answer
+    }
+}
 
 /// How often a release looks for its replicas' rulings.
 const RULING_POLL: Duration = Duration::from_millis(20);
@@ -59,6 +83,11 @@ impl Admin {
         Ok(())
     }
 
+    async fn take_file(&self, text: String) -> Result<ClusterFile, Error> {
+        let examined = self.1.reading.in_turn(self.0.clone().examine(text, None)).await?;
+        self.1.saving.in_turn(self.0.clone().adopt(examined)).await
+    }
+
     fn check_has_not_moved(&self, is_release: bool) -> Result<(), Status> {
         // A node that is written off may return, and would not know that the old machine is out of date.
         if self.0.has_moved && (is_release || !self.0.mark.has_caught_up()) {
@@ -86,19 +115,6 @@ impl Admin {
             nodes.insert(node.ok_or(number)?);
         }
         Ok(nodes.into_iter().collect())
-    }
-
-    /// For work on a text that a caller sent. It cannot be cancelled once it has begun, and its
-    /// memory is then charged to nobody. So only one is begun at a time.
-    async fn in_turn<T: Send + 'static>(
-        &self,
-        work: impl Future<Output = T> + Send + 'static,
-    ) -> T {
-        let turn = self.1.clone().lock_owned().await;
-        let work = tokio::spawn(work.inspect(move |_| drop(turn)));
-        let answer = work.await.expect("a panic ends the process");
-        generation::check();
-        answer
     }
 }
 
@@ -259,8 +275,8 @@ impl pb::admin_server::Admin for Admin {
         call: Request<pb::OfferClusterFileRequest>,
     ) -> Result<Response<pb::OfferClusterFileReply>, Status> {
         require(&call, Role::Operator)?;
-        let (node, text) = (self.0.clone(), call.into_inner().text);
-        let conflict = match self.in_turn(async move { node.adopt(text, None).await }).await {
+        let text = call.into_inner().text;
+        let conflict = match self.take_file(text).await {
             Ok(_) => None,
             Err(parted @ Error::Parted { .. }) => Some(parted.to_string()),
             Err(error) => return Err(Status::failed_precondition(error.to_string())),
@@ -278,28 +294,22 @@ impl pb::admin_server::Admin for Admin {
         if node != u32::from(self.0.id) {
             return Err(Status::failed_precondition("another node has its address"));
         }
-        let node = self.0.clone();
-        let vote = async move {
-            // A long text would hold up this thread's transfers.
-            let parse = spawn_blocking(move || change.as_deref().map(Change::parse).transpose());
-            let change =
-                parse.await.expect("a panic ends the process").map_err(Status::invalid_argument)?;
-            if let Some(change) = &change {
-                tracing::info!(
-                    change = format!("{:.500}", change.describe()),
-                    "asked to accept a change"
-                );
+        // A long text would hold up this thread's transfers.
+        let parse = async move {
+            spawn_blocking(move || change.as_deref().map(Change::parse).transpose()).await
+        };
+        let change = self.1.reading.in_turn(parse).await.expect("a panic ends the process");
+        let change = change.map_err(Status::invalid_argument)?;
+        let vote = match self.take_file(base).await {
+            Ok(base) => {
+                // The base may have brought the token's revocation.
+                permit.check_live()?;
+                self.1.saving.in_turn(self.0.clone().vote(base, ballot, change)).await
             }
-            let base = match node.adopt(base, None).await {
-                Ok(base) => base,
-                Err(error) => return Ok(Err(error)),
-            };
-            // The base may have brought the token's revocation.
-            permit.check_live()?;
-            Ok::<_, Status>(node.vote(base, ballot, change).await)
+            Err(error) => Err(error),
         };
         let mut reply = pb::VoteOnChangeReply::default();
-        match self.in_turn(vote.in_current_span()).await? {
+        match vote {
             Ok(Some(Vote { promised, accepted, change, signature })) => {
                 reply.signature = signature.map(|it| it.to_string()).unwrap_or_default();
                 let change = change.as_ref().map(Change::to_text).transpose();

@@ -102,7 +102,7 @@ pub fn start(node: &Arc<Node>, listener: std::net::TcpListener) -> anyhow::Resul
     let routes = Routes::new(ledger.max_decoding_message_size(MESSAGE_BYTES_MAX))
         .add_service(AdminServer::new(admin::Admin(
             node.clone(),
-            Arc::default(),
+            Default::default(),
             Default::default(),
         )))
         .add_service(health)
