@@ -137,6 +137,7 @@ impl Node {
                     change = format!("{:.500}", change.describe()),
                     "asked to accept a change"
                 );
+                self.access.check_first_list(&base, change)?;
             }
             let keys = self.keys();
             let voter = (&*self.folder, keys.as_ref().map(|it| &it.signer));

@@ -221,6 +221,10 @@ fn a_cluster_file_that_lists_no_tokens_goes_by_the_three_files_until_its_first_c
     cluster.fleet.up().unwrap();
     let [auditor, payer] = [Role::Auditor, Role::Payer].map(|role| token(&cluster, role));
     try_token(&cluster, &auditor).unwrap();
+    let file = cluster.folder().join("secrets/payer.token");
+    std::fs::write(&file, "a-token-that-was-replaced").unwrap();
+    cluster.run("token add books --role auditor").fails(1, "your `payer.token` is not the one");
+    std::fs::write(&file, &payer).unwrap();
     cluster.run("token revoke auditor").succeeds();
     assert!(try_token(&cluster, &auditor).is_err() && try_token(&cluster, &payer).is_ok());
     cluster.run("status --wait whole").succeeds();

@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use arc_swap::ArcSwap;
 use meridian_api::status_of;
-use meridian_cluster::{ClusterFile, Grant, Role, TokenHash, Wallets, epoch_of, hash_of};
+use meridian_cluster::{Change, ClusterFile, Grant, Role, TokenHash, Wallets, epoch_of, hash_of};
 use meridian_model::{Identity, Invalid, Kind, Refusal, Request, Transfer};
 use rustc_hash::FxHashMap;
 use tokio::sync::watch;
@@ -210,6 +210,27 @@ impl Access {
         self.set(cluster, &cluster.tokens);
     }
 
+    /// The first list of tokens replaces the three in each node's folder, so it must have those.
+    pub fn check_first_list(
+        &self,
+        base: &ClusterFile,
+        change: &Change,
+    ) -> meridian_cluster::Result<()> {
+        if !base.tokens.is_empty() || change.tokens.is_empty() {
+            return Ok(());
+        }
+        let is_listed = |it: &Permit| {
+            change.tokens.iter().any(|new| (new.hash(), new.role) == (it.hash, it.role))
+        };
+        let table = self.table.load();
+        let Some(lost) = table.permits.values().find(|it| !is_listed(it)) else { return Ok(()) };
+        let problem = format!(
+            "your `{}.token` is not the one that this node accepts; copy it from the node",
+            lost.name
+        );
+        Err(meridian_cluster::Error::BadChange { problem })
+    }
+
     /// Ends the tokens that a file revokes, before it can be followed.
     pub fn revoke(&self, cluster: &ClusterFile) {
         let (table, revoked) = (self.table.load(), cluster.revoked_tokens());
@@ -289,7 +310,7 @@ pub fn require<T>(request: &tonic::Request<T>, needed: Role) -> Result<(), Statu
 
 #[cfg(test)]
 mod tests {
-    use meridian_cluster::{Change, LocalLayout, Revocation, Upgrade, new_token};
+    use meridian_cluster::{LocalLayout, Revocation, Upgrade, new_token};
     use meridian_model::{Leg, Transfer};
 
     use super::*;
