@@ -70,13 +70,25 @@ impl Node {
         Ok(())
     }
 
-    /// By the cluster's time. A node that does not know that yet goes by its system clock.
-    pub(crate) fn expire_tokens(&self) {
+    /// Since 1970, by the cluster's time. A node that does not know that yet goes by its system clock.
+    fn seconds_now(&self) -> i64 {
         let offset = i64::from(self.cluster.load().settings.time_offset_s);
-        self.access.expire(match self.clock.read().interval {
+        match self.clock.read().interval {
             Ok(now) => now.earliest.as_nanos() / 1_000_000_000 - offset,
             Err(_) => UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as i64,
-        });
+        }
+    }
+
+    pub(crate) fn expire_tokens(&self) {
+        self.access.expire(self.seconds_now());
+    }
+
+    /// Between reading a caller's bytes and acting on them. After a pause, sockets can be read before any timer runs.
+    #[inline]
+    pub(crate) fn expire_due_tokens(&self) {
+        if self.access.next_expiry().is_some_and(|it| it <= self.seconds_now()) {
+            self.expire_tokens();
+        }
     }
 
     pub(crate) async fn keep_expiring_tokens(self: Arc<Self>) {

@@ -1,5 +1,7 @@
 //! Tokens are added, limited, revoked and left to expire on a running cluster.
 
+use std::time::{Duration, Instant};
+
 use meridian_api::pb::ledger_client::LedgerClient;
 use meridian_api::{Bearer, pb};
 use meridian_cluster::{ClusterFile, Role, TOKEN_VARIABLE};
@@ -14,6 +16,7 @@ use crate::access::{call, channel, curl, token};
 use crate::harness::{Cluster, Ran, eventually, small, transfer};
 use crate::hosts::{Hosts, OPERATOR, layout};
 use crate::observe::once_it_shows;
+use crate::raw::{DATA, END_STREAM, EXCHANGE, HEADERS, Raw, frame, head, header, message};
 
 const STATUS: &str = "/meridian.v1.Admin/Status";
 const TRANSFER: &str = "/meridian.v1.Ledger/Transfer";
@@ -181,6 +184,32 @@ fn a_token_expires_and_the_list_and_the_metrics_say_when() {
         cluster.run("token list").succeeds()
     });
     assert!(!list.contains(&long));
+}
+
+/// Its timers race with its sockets as it wakes, so it is paused several times.
+#[test]
+fn a_node_that_wakes_denies_a_token_that_expired_while_it_was_paused() {
+    let mut cluster = Cluster::start();
+    for round in 0..4 {
+        let brief = add(&cluster, &format!("brief-{round} --role auditor --expires 2s"));
+        // An expiry is rounded up to a second, and the clock has its own error.
+        let expired = Instant::now() + Duration::from_millis(3_500);
+        let mut raw = Raw::connect(&cluster, 65_535);
+        raw.begin(1, &head(&cluster, Role::Auditor, EXCHANGE)).and_then(|()| raw.settle()).unwrap();
+        cluster.fleet.pause("node0").unwrap();
+        std::thread::sleep(expired.saturating_duration_since(Instant::now()));
+        let bearer = header("authorization", &format!("Bearer {brief}"));
+        raw.begin(
+            3,
+            &[vec![0x83, 0x87], header(":path", "/meridian.v1.Ledger/Routes"), bearer].concat(),
+        )
+        .unwrap();
+        raw.send(&frame(DATA, END_STREAM, 3, &message(&[]))).unwrap();
+        cluster.fleet.resume("node0").unwrap();
+        raw.wait_for(|it| (it.kind, it.stream) == (HEADERS, 3) && it.flags & END_STREAM != 0)
+            .unwrap();
+        assert!(!raw.answered.contains(&3), "an expired token was answered");
+    }
 }
 
 #[test]

@@ -84,6 +84,7 @@ impl Site {
 
     async fn answer(&self, request: Request<Incoming>, place: &Arc<Place>) -> Response {
         let token = request.headers().get(header::AUTHORIZATION).and_then(token_of);
+        self.node.expire_due_tokens();
         let permit = self.node.access.permit_for(token.as_deref());
         if let Err(why) = permit.map(|it| place.identify(it.role.budget())) {
             place.deny();

@@ -7,8 +7,8 @@
 //! A permit *ends* when its token is revoked or expires. Calls that are under way watch for that.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
 
 use arc_swap::ArcSwap;
 use meridian_api::status_of;
@@ -185,6 +185,8 @@ pub struct Access {
     /// Everyone's, on a cluster without keys.
     keyless: Option<Arc<Permit>>,
     table: ArcSwap<Table>,
+    /// Of the tokens that have not expired, in seconds since 1970.
+    next_expiry: AtomicI64,
     refused: AtomicU64,
 }
 
@@ -193,7 +195,8 @@ impl Access {
     pub fn new(cluster: &ClusterFile) -> meridian_cluster::Result<Self> {
         let secrets = cluster.secrets();
         let keyless = secrets.is_none().then(|| Permit::unlimited("anyone".into(), Role::Operator));
-        let access = Self { keyless, table: ArcSwap::default(), refused: 0.into() };
+        let access =
+            Self { keyless, table: ArcSwap::default(), next_expiry: 0.into(), refused: 0.into() };
         if let Some(secrets) = secrets.filter(|_| cluster.tokens.is_empty()) {
             access.set(cluster, &secrets.founding_grants()?);
         }
@@ -258,13 +261,21 @@ impl Access {
         self.table.store(Arc::new(Table { epoch, permits }));
     }
 
-    /// `now` is in seconds since 1970. Calls read no clock, so this must be called often.
+    /// `now` is in seconds since 1970.
     pub fn expire(&self, now: i64) {
+        let mut next = i64::MAX;
         for permit in self.table.load().permits.values() {
-            if let Some(expires) = permit.expires {
-                permit.set_end((now >= expires.into()).then_some(Denial::Expired));
+            if let Some(expires) = permit.expires.map(i64::from) {
+                permit.set_end((now >= expires).then_some(Denial::Expired));
+                next = if now < expires { next.min(expires) } else { next };
             }
         }
+        self.next_expiry.store(next, Release);
+    }
+
+    #[inline]
+    pub fn next_expiry(&self) -> Option<i64> {
+        Some(self.next_expiry.load(Acquire)).filter(|&it| it < i64::MAX)
     }
 
     /// When each token that is still accepted will expire, if it will.

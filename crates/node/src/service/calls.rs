@@ -29,8 +29,8 @@ use crate::port::{Charge, Place};
 /// A node that has shown its certificate, and the keys by which that was checked.
 pub type Certified = (NodeId, Arc<NodeKeys>);
 
-pub struct Calls {
-    api: Arc<Api>,
+pub(super) struct Calls {
+    pub api: Arc<Api>,
     pub session: Arc<Session>,
     peer: Option<Certified>,
     queues: Arc<Queues>,

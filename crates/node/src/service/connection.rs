@@ -153,6 +153,7 @@ impl Connection {
                 return Ok(Stop::Ended);
             }
             bytes += rest.len();
+            self.calls.api.node.expire_due_tokens();
             while !rest.is_empty() && !self.is_spent {
                 let most = if self.is_stranger() { STRANGER_STEP_BYTES } else { READ_BYTES };
                 let step;
