@@ -7,7 +7,7 @@ use meridian_cluster::{ClusterFile, Role};
 use meridian_fleet::{Goal, PATIENCE, block_on, disk};
 use tonic::Code;
 
-use crate::access::{call, token};
+use crate::access::{call, curl, token};
 use crate::harness::{Cluster, eventually};
 use crate::hosts::{Hosts, OPERATOR, layout};
 use crate::observe::once_it_shows;
@@ -85,6 +85,26 @@ fn replacing_every_token_certificate_and_the_authority_under_load_misses_and_den
     hosts.power_off("node0");
     hosts.boot("node0");
     hosts.run(OPERATOR, "status --wait whole").succeeds();
+}
+
+#[test]
+fn a_console_that_was_open_sees_every_node_after_the_authority_is_replaced() {
+    let cluster = Cluster::start();
+    let bearer = ["--oauth2-bearer", &token(&cluster, Role::Auditor)];
+    let sees_all = || {
+        let (code, overview) = curl(&cluster, "http", "/overview.json", &bearer);
+        code == 200 && !overview.contains("does not answer")
+    };
+    eventually("the console sees every node", sees_all);
+    for step in ["new-authority", "renew", "drop-old-authorities"] {
+        eventually(step, || cluster.run(&format!("cert {step}")).0.status.success());
+    }
+    eventually("each trusts one authority", || {
+        let status = cluster.run("cert status --json").json();
+        (0..3)
+            .all(|node| status["nodes"][node]["trusts"].as_array().is_some_and(|it| it.len() == 1))
+    });
+    eventually("the console still sees every node", sees_all);
 }
 
 /// Its successor is never started, so node0 stays a voter.

@@ -167,18 +167,22 @@ impl Calls {
     }
 
     /// A node that our file lacks has been added since, and may bring the file that says so.
-    fn permit_for_node(&self, (id, checked_by): &Certified) -> Option<Arc<Permit>> {
+    fn permit_for_node(&self, (id, checked_by): &Certified) -> Result<Option<Arc<Permit>>, Status> {
+        if !self.api.node.keys().is_some_and(|keys| keys.trusts_all_of(checked_by)) {
+            return Err(Status::unavailable(
+                "an authority has been dropped since this connection was made",
+            ));
+        }
         let cluster = self.api.node.cluster.load();
         let name = cluster.nodes.get(usize::from(*id)).map(|it| it.name.clone());
         let name = format!("certificate of {}", name.unwrap_or_else(|| format!("node {id}")));
-        (self.api.node.keys()?.trusts_all_of(checked_by) && !cluster.is_node_revoked(*id))
-            .then(|| Permit::unlimited(name, Role::Operator))
+        Ok((!cluster.is_node_revoked(*id)).then(|| Permit::unlimited(name, Role::Operator)))
     }
 
     fn admit(&self, head: &Head, path: &str, rules: &Rules) -> Result<Admitted, Status> {
         let (api, place) = (&self.api, &self.session.place);
         let peer = self.peer.as_ref().filter(|_| rules.is_for_nodes);
-        let permit = peer.and_then(|peer| self.permit_for_node(peer));
+        let permit = peer.map_or(Ok(None), |peer| self.permit_for_node(peer))?;
         let permit = permit.map_or_else(|| api.node.access.permit_for(head.token()), Ok);
         let permit = permit.inspect_err(|_| place.deny())?;
         let role = permit.role.budget();
