@@ -133,10 +133,6 @@ impl Node {
                 return Ok(None);
             }
             if let Some(change) = &change {
-                tracing::info!(
-                    change = format!("{:.500}", change.describe()),
-                    "asked to accept a change"
-                );
                 self.access.check_first_list(&base, change)?;
             }
             let keys = self.keys();

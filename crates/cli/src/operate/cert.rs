@@ -99,8 +99,8 @@ fn done(common: &Common, authority: &str, next: &str) -> Result<()> {
 }
 
 /// Each node that is needed, with its answer. The clocks may also need a retired one that is in no group.
-fn ask_nodes(cluster: &ClusterFile) -> Result<Vec<(String, Result<NodeStatus, String>)>> {
-    let surveyor = Surveyor::new(&Canvass::of(cluster)?.newest)?;
+fn ask_nodes(canvass: &Canvass) -> Result<Vec<(String, Result<NodeStatus, String>)>> {
+    let surveyor = Surveyor::new(&canvass.newest)?;
     let survey = surveyor.survey();
     let answering = (0..).zip(&survey.nodes).filter(|it| it.1.is_ok()).map(|it| it.0);
     let mut ids = BTreeSet::from_iter(answering.chain(survey.needed_nodes().map(|it| it.0)));
@@ -114,7 +114,14 @@ fn check_nodes(
     is_ready: impl Fn(&NodeStatus) -> bool,
     lack: &str,
 ) -> Result<()> {
-    let answers = ask_nodes(cluster)?;
+    let canvass = Canvass::of(cluster)?;
+    let answers = ask_nodes(&canvass)?;
+    for (name, answer) in &answers {
+        if let Err(why) = answer {
+            let is_up = canvass.has_answered(canvass.newest.node(name)?.0);
+            ensure!(!is_up, "{name} is up, but gave no status ({why}). Nothing was changed");
+        }
+    }
     let unready = answers.iter().filter(|it| it.1.as_ref().is_ok_and(|status| !is_ready(status)));
     let unready = Vec::from_iter(unready.map(|it| it.0.as_str()));
     ensure!(unready.is_empty(), "{}: {lack}. Nothing was changed", unready.join(", "));
@@ -139,7 +146,7 @@ fn renew(nodes: &[String], common: &Common) -> Result<()> {
 }
 
 fn status(common: &Common) -> Result<()> {
-    let answers = ask_nodes(&common.load()?.0)?;
+    let answers = ask_nodes(&Canvass::of(&common.load()?.0)?)?;
     let nodes = answers.iter().map(|(name, answer)| match answer {
         Ok(it) => {
             json!({ "name": name, "issuer": it.certificate_issuer, "trusts": it.authorities })

@@ -95,6 +95,12 @@ fn a_node_that_cannot_save_the_cluster_file_denies_a_revoked_token_all_the_same(
 #[test]
 fn nodes_that_deny_a_commands_token_do_not_pass_for_silent() {
     let hosts = Hosts::start(&layout(1));
+    let operator = hosts.home(OPERATOR).join("secrets/operator.token");
+    let secret = std::fs::read(&operator).unwrap();
+    std::fs::write(&operator, "no-token-of-this-cluster").unwrap();
+    hosts.run(OPERATOR, "cert renew").fails(1, "is up, but gave no status");
+    std::fs::write(&operator, secret).unwrap();
+
     let path = hosts.home(OPERATOR).join("secrets/auditor.token");
     std::fs::write(path, "no-token-of-this-cluster").unwrap();
     for line in ["token revoke payer", "token list", "cert renew", "add-node --no-wait"] {

@@ -300,6 +300,12 @@ impl pb::admin_server::Admin for Admin {
         };
         let change = self.1.reading.in_turn(parse).await.expect("a panic ends the process");
         let change = change.map_err(Status::invalid_argument)?;
+        if let Some(change) = &change {
+            tracing::info!(
+                change = format!("{:.500}", change.describe()),
+                "asked to accept a change"
+            );
+        }
         let vote = match self.take_file(base).await {
             Ok(base) => {
                 // The base may have brought the token's revocation.

@@ -8,7 +8,6 @@ mod backup;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures_util::TryFutureExt;
 use futures_util::future::join_all;
 use meridian_api::pb::{self, group_status::Role};
 use meridian_backup::Location;
@@ -91,9 +90,11 @@ impl Watch {
     async fn overview(&self, me: NodeId) -> Value {
         let at_ms = self.began.elapsed().as_millis() as u64;
         // A connection that was kept may be of no more use. The second try has a new one.
-        let status =
-            |id| self.client.status(id, true).or_else(move |_| self.client.status(id, true));
-        let ask = |id| tokio::time::timeout(PATIENCE, status(id));
+        let status = async |id| match self.client.status(id, true).await {
+            Ok(status) => Ok(status),
+            Err(_) => self.client.status(id, true).await,
+        };
+        let ask = async |id| tokio::time::timeout(PATIENCE, status(id)).await;
         let statuses = join_all((0..self.cluster.nodes.len() as NodeId).map(ask)).await;
         let statuses: Vec<_> = statuses.into_iter().map(|status| status.ok()?.ok()).collect();
         let nodes = || self.cluster.nodes.iter().zip(&statuses);
