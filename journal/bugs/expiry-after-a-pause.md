@@ -10,4 +10,4 @@
 
 **What is left.** A node whose clock stood still too goes by that clock until its next sync. Only a check by the leader would close that, as for [a missed revocation](stale-node-serves-a-revoked-token.md).
 
-**The test** is `a_node_that_wakes_denies_a_token_that_expired_while_it_was_paused`, in `crates/cli/tests/cluster/tokens.rs`.
+**The test** is `a_node_denies_a_token_as_soon_as_its_clock_has_passed_the_expiry`, in `crates/cli/tests/cluster/tokens.rs`. A first one paused the node, and passed without the fix, since the timer won that race.

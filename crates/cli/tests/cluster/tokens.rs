@@ -1,7 +1,5 @@
 //! Tokens are added, limited, revoked and left to expire on a running cluster.
 
-use std::time::{Duration, Instant};
-
 use meridian_api::pb::ledger_client::LedgerClient;
 use meridian_api::{Bearer, pb};
 use meridian_cluster::{ClusterFile, Role, TOKEN_VARIABLE};
@@ -16,7 +14,6 @@ use crate::access::{call, channel, curl, token};
 use crate::harness::{Cluster, Ran, eventually, small, transfer};
 use crate::hosts::{Hosts, OPERATOR, layout};
 use crate::observe::once_it_shows;
-use crate::raw::{DATA, END_STREAM, EXCHANGE, HEADERS, Raw, frame, head, header, message};
 
 const STATUS: &str = "/meridian.v1.Admin/Status";
 const TRANSFER: &str = "/meridian.v1.Ledger/Transfer";
@@ -186,30 +183,27 @@ fn a_token_expires_and_the_list_and_the_metrics_say_when() {
     assert!(!list.contains(&long));
 }
 
-/// Its timers race with its sockets as it wakes, so it is paused several times.
+/// It must not wait for a timer, which after a pause can be late by any amount.
 #[test]
-fn a_node_that_wakes_denies_a_token_that_expired_while_it_was_paused() {
-    let mut cluster = Cluster::start();
-    for round in 0..4 {
-        let brief = add(&cluster, &format!("brief-{round} --role auditor --expires 2s"));
-        // An expiry is rounded up to a second, and the clock has its own error.
-        let expired = Instant::now() + Duration::from_millis(3_500);
-        let mut raw = Raw::connect(&cluster, 65_535);
-        raw.begin(1, &head(&cluster, Role::Auditor, EXCHANGE)).and_then(|()| raw.settle()).unwrap();
-        cluster.fleet.pause("node0").unwrap();
-        std::thread::sleep(expired.saturating_duration_since(Instant::now()));
-        let bearer = header("authorization", &format!("Bearer {brief}"));
-        raw.begin(
-            3,
-            &[vec![0x83, 0x87], header(":path", "/meridian.v1.Ledger/Routes"), bearer].concat(),
-        )
-        .unwrap();
-        raw.send(&frame(DATA, END_STREAM, 3, &message(&[]))).unwrap();
-        cluster.fleet.resume("node0").unwrap();
-        raw.wait_for(|it| (it.kind, it.stream) == (HEADERS, 3) && it.flags & END_STREAM != 0)
-            .unwrap();
-        assert!(!raw.answered.contains(&3), "an expired token was answered");
-    }
+fn a_node_denies_a_token_as_soon_as_its_clock_has_passed_the_expiry() {
+    let cluster = Cluster::start();
+    let brief = add(&cluster, "brief --role auditor --expires 3s");
+    let file = ClusterFile::load(&cluster.fleet.cluster().path).unwrap();
+    // The next sync can take `earliest` back by the widest interval.
+    let expiry = i64::from(file.tokens[3].expires.unwrap()) * 1_000_000_000 + 20_000_000;
+    block_on(async {
+        let bearer = Bearer::new(&brief).unwrap();
+        let mut ledger = LedgerClient::with_interceptor(channel(&cluster).await, bearer);
+        let mut has_passed = false;
+        loop {
+            match ledger.now(pb::NowRequest::default()).await {
+                Ok(_) if has_passed => panic!("an expired token was answered"),
+                Ok(now) => has_passed = now.get_ref().earliest > expiry,
+                Err(denial) if denial.code() == Code::Unauthenticated => break,
+                Err(_) => {}
+            }
+        }
+    });
 }
 
 #[test]
