@@ -253,6 +253,7 @@ impl<D: Disk> Engine<D> {
             requests_under_way: self.front.under_way() + self.waiting,
             load: self.lane.turn.load.wanted,
             sickness: self.lane.peers.health.sickness,
+            clock_leap: self.lane.order.leap.size,
             clock_waits_for: self.lane.order.clock_waits_for(&self.lane.turn),
             rollback_evidence: self.lane.turn.rollback_evidence,
             memory: self.lane.order.memory(&self.lane.turn),
@@ -383,11 +384,9 @@ impl<D: Disk> Engine<D> {
             }
             Message::Census => {
                 let groups = self.groups.iter().map(|it| it.replica.group).collect();
-                lane.peers.send(
-                    from,
-                    Message::Counted { epoch: lane.turn.config.topology.epoch, groups },
-                );
+                lane.replication.answer_census(&lane.turn, &mut lane.peers, from, groups)
             }
+            Message::MastersHeard { epoch } => lane.replication.count_masters_of(from, epoch),
             Message::Counted { epoch, ref groups } => {
                 lane.replication.count_in(&lane.turn, from, epoch, groups)
             }

@@ -1,18 +1,19 @@
 //! Two writers, two that prune and one that restores, each killed at random, under random faults.
-//! Whatever is restored must be a history that the cluster really had.
+//! Whatever is restored must be a history that the cluster really had, and an instant never gives two.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use meridian_backup::Error;
+use meridian_backup::{Error, Record};
 use meridian_time::{Span, Timestamp};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tokio::time::{sleep, timeout};
 
 use crate::World;
-use crate::cluster::{START, up_to};
+use crate::cluster::{START, told_by};
 
 struct Run {
     world: World,
@@ -20,6 +21,8 @@ struct Run {
     random: RefCell<SmallRng>,
     restored: Cell<u32>,
     refused: Cell<u32>,
+    /// What each instant gave when it was first restored.
+    given: RefCell<BTreeMap<Timestamp, Vec<Record>>>,
 }
 
 impl Run {
@@ -51,7 +54,7 @@ impl Run {
     }
 
     fn damage(&self) {
-        let names = self.world.names();
+        let names = Vec::from_iter(self.world.store.state().objects.keys().cloned());
         let pick = || names.get(self.below(names.len() as u64 + 1) as usize);
         let (Some(name), Some(other)) = (pick(), pick()) else { return };
         let objects = &mut self.world.store.state().objects;
@@ -72,11 +75,16 @@ impl Run {
         })?;
         let state = self.world.cluster.state();
         let former = state.former.iter().filter(|it| at <= it.1).map(|it| &it.0);
-        let is_real = former.chain([&state.records]).any(|history| up_to(history, at) == records);
+        let is_real = former.chain([&state.records]).any(|history| told_by(history, at) == records);
         let (seed, names) = (self.seed, self.world.names());
         assert!(
             is_real,
             "seed {seed}: the cluster never had what was restored at {at}: {names:#?}"
+        );
+        let mut given = self.given.borrow_mut();
+        assert!(
+            *given.entry(at).or_insert(records.clone()) == records,
+            "seed {seed}: {at} has changed"
         );
         self.restored.update(|it| it + 1);
         Ok(())
@@ -111,11 +119,20 @@ impl Run {
         let newest = world.back_up().await;
         for at in world.reported.take().into_iter().step_by(5).chain(newest.iter().copied()) {
             let restored = self.restore(at).await;
+            // Pruning gives up only the instants at which the cluster has since lost something.
+            let state = world.cluster.state();
+            let mut former = state.former.iter().filter(|it| at <= it.1);
+            let is_pruned = matches!(restored, Err(Error::SeriesGone(_)))
+                && former.any(|it| told_by(&it.0, at) != told_by(&state.records, at));
             assert!(
-                damages || restored.is_ok(),
+                damages || restored.is_ok() || is_pruned,
                 "seed {seed}: {at} is lost: {restored:?} {:#?}",
                 world.names()
             );
+        }
+        let given = Vec::from_iter(self.given.borrow().keys().copied());
+        for at in given {
+            let _ = self.restore(at).await;
         }
         if !damages {
             world.assert_restores_the_cluster(newest.unwrap()).await;
@@ -134,7 +151,14 @@ fn no_fault_of_the_store_the_writers_or_the_cluster_gives_a_wrong_restore() {
         let mut runtime = tokio::runtime::Builder::new_current_thread();
         runtime.enable_time().start_paused(true).build().unwrap().block_on(async {
             let (world, random) = (World::new(seed), SmallRng::seed_from_u64(!seed).into());
-            let run = Run { world, seed, random, restored: 0.into(), refused: 0.into() };
+            let run = Run {
+                world,
+                seed,
+                random,
+                restored: 0.into(),
+                refused: 0.into(),
+                given: RefCell::default(),
+            };
             run.run().await;
             restored += u64::from(run.restored.get());
             refused += u64::from(run.refused.get());

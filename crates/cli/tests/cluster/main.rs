@@ -3,6 +3,7 @@
 
 mod access;
 mod agreeing;
+mod archive;
 mod backup;
 mod backup_s3;
 mod bad_input;
@@ -56,6 +57,7 @@ mod sources;
 mod spreading;
 mod strangers;
 mod tokens;
+mod truthful;
 mod unary;
 mod upgrade;
 mod write_off;

@@ -12,7 +12,8 @@
 //! A step of all sources together cannot be outvoted, and can look like a jump of the counter. So
 //! the clock remembers its line, and when an agreement leaves that line it can pause
 //! until every other clock that hears its masters has left it too. It also begins a new [`Run`],
-//! which the ledger serves only once other machines bear it out.
+//! which the ledger serves only once other machines bear it out. A step that is too small to leave
+//! the line is left to the [`cover`].
 //!
 //! Why a node that hears `liars + 1` masters after a step leaves the old line:
 //! 1. One of them is honest, and its answer leaves that line. All samples that were asked for before
@@ -27,15 +28,17 @@
 //! Known gap: a counter that breaks is trusted until the next round of answers, and for as long as
 //! it stands still. The ledger's second clock covers that.
 
+mod cover;
 mod diagnostics;
 mod kiss;
+mod leap_second;
 mod line_id;
 mod runs;
 mod source;
 mod together;
 
 use meridian_time::{
-    ClockRefusal, ERROR_BOUND_MAX, Interval, LineId, Monotonic, Run, Span, Timestamp,
+    ClockRefusal, ERROR_BOUND_MAX, Interval, LineId, Monotonic, Run, STEP_MAX, Span, Timestamp,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -44,6 +47,7 @@ use crate::agreement::{Agreement, SOURCES_MAX, agree};
 use crate::estimate::{gap, overlap};
 use crate::ntp::{Datagram, Dropped, Key, Reject};
 use crate::{Drift, Estimate};
+use cover::Cover;
 pub use diagnostics::{Diagnostics, Doubt, SourceDiagnostics};
 use runs::Runs;
 use source::Source;
@@ -174,6 +178,8 @@ pub struct Client {
     /// sources step one by one, it can widen to cover both lines and then narrow to the new one.
     line: Option<Estimate>,
     runs: Runs,
+    /// Of this run.
+    cover: Cover,
     /// See [`Run::checked_at`].
     checked_at: Monotonic,
     line_id: Option<LineId>,
@@ -215,6 +221,7 @@ impl Client {
             estimate: None,
             line: None,
             runs: Runs::default(),
+            cover: Cover::default(),
             checked_at: NEVER,
             line_id: None,
             line_left_at: None,
@@ -264,6 +271,11 @@ impl Client {
         self.estimate.filter(|_| self.pause_ends.is_none())
     }
 
+    /// It holds every line that this run has lately been on, and so overlaps every other node's.
+    pub fn cover(&self) -> Option<Estimate> {
+        self.cover.whole
+    }
+
     /// Whether its readings may be another machine's second clock. A process that was stopped while
     /// the sources stepped back sees just what a jump of its counter would show. So two clocks that
     /// blame themselves may both be early on a new line, and must not vouch for each other.
@@ -282,6 +294,7 @@ impl Client {
             apart: self.apart(),
             holdover: self.options.drift.holdover(),
             line_id: self.line_id,
+            offset: self.options.offset,
         }
     }
 
@@ -382,6 +395,8 @@ impl Client {
             // Otherwise the last step forward would stay recent until the counter had caught up.
             self.rise.1 = self.rise.1 - (self.counter - now);
             self.resync(now);
+        } else if self.has_passed_leap_second(now) {
+            self.drop_samples(now);
         }
         self.leap = self.leap.max(now - self.counter);
         self.pause_ends.take_if(|end| *end <= now);
@@ -524,6 +539,11 @@ impl Client {
         if step.is_some() || has_aged || self.line.is_none() {
             self.runs.leave(self.line, agreed.at, self.apart());
             self.runs.begin(agreed);
+            self.cover = Cover::default();
+        }
+        if !is_wide(agreed.interval) {
+            // The agreements of the common line may come a window after the sources have met on it.
+            self.cover.add(agreed, self.apart() + self.options.window());
         }
         if let Some(by) = step.filter(|&by| !self.explains(leap, by)) {
             (self.steps, self.last_step) = (self.steps + 1, Some(by));
@@ -552,7 +572,12 @@ impl Client {
         let (rise, at) = self.rise;
         let rise = if now - at <= UNPROVED_RISE { rise } else { Span::ZERO };
         let undone = (Span::ZERO - step).clamp(Span::ZERO, rise);
-        self.rise = if step > Span::ZERO { (rise + step, now) } else { (rise - undone, at) };
+        // A greater step is not served so soon.
+        self.rise = if step > Span::ZERO && step <= STEP_MAX {
+            (rise + step, now)
+        } else {
+            (rise - undone, at)
+        };
         undone
     }
 

@@ -247,6 +247,8 @@ impl Node {
         let (cluster, clock) = (self.cluster.load(), self.clock.diagnostics());
         let node = &cluster.nodes[usize::from(self.id)];
         let serving = survey.clock_waits_for().map_or(serving, |it| Err(not_joined(&cluster, it)));
+        let leap = survey.lanes().find_map(|lane| lane.status.clock_leap);
+        let serving = leap.map_or(serving, |by| Err(leapt(by)));
         let awaited = survey.clock_waits_for().unwrap_or_default();
         let (led, disk) = (|| survey.led(), self.disk_health(&survey));
         let counters = self.totals(&survey).into_iter().map(|it| (it.name.to_owned(), it.count));
@@ -263,6 +265,7 @@ impl Node {
             let copy = self.store.copy_progress(it.group);
             group_status(it, stalled, copy.map(|copy| copy_status(copy, free_bytes)))
         };
+        let archive = self.archive_health();
         pb::NodeStatus {
             name: node.name.clone(),
             pid: std::process::id(),
@@ -283,6 +286,8 @@ impl Node {
             restore_protection: generation::protection().map_or("", |it| it.name()).into(),
             wallets_max: self.wallets_max,
             disk_room_bytes: Some(free_bytes.saturating_sub(Limits::default().unsaved_bytes)),
+            archived_runs_lacking: archive.runs_lacking,
+            archive_failure: archive.failure.unwrap_or_default(),
             disk_hung: disk.is_hung(),
             disk_space: Some(self.disk_space()),
             authorities: trust.authorities,
@@ -314,6 +319,14 @@ fn behind(by: Span, offset_s: u32) -> String {
     }
     let needed = i64::from(offset_s) + by.as_micros() / 1_000_000 + 3;
     format!("{refusal}; if the time is right, see the runbook on `time_offset_s = {needed}`")
+}
+
+fn leapt(by: Span) -> String {
+    let hours = by.to_duration().as_secs() / 3_600;
+    format!(
+        "the time sources have leapt {hours} hours ahead; put them right, or restart every node if \
+         they are right now"
+    )
 }
 
 fn not_joined(cluster: &ClusterFile, missing: &[NodeId]) -> String {

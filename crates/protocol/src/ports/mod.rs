@@ -47,6 +47,8 @@ pub struct Reading {
     /// Drives timeouts only. It may jump or stall without harm to any promise.
     pub counter: Monotonic,
     pub interval: Result<Interval, ClockRefusal>,
+    /// Where the lines that the clock has lately been on would be now. Other clocks may still be on those.
+    pub cover: Option<Interval>,
     /// False while the clock gives readings in the pause of a new run, for which it blames no source.
     pub may_witness: bool,
     pub run: Run,
@@ -110,6 +112,8 @@ pub struct CaughtUp {
 pub struct RollbackEvidence {
     /// Of the cluster file, as far as its masters have heard. None until enough have answered.
     pub newest_epoch: Option<u32>,
+    /// Whether it has enough masters that remember anything, which stock NTP servers do not.
+    pub masters_remember: bool,
     /// Its masters have heard of a later [`ProvedPast::whole_at`] than the disk has, or are yet to say.
     pub may_be_rewound: bool,
     /// Its host has reported a restore, and its replicas have not all caught up since.
