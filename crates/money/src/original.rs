@@ -16,6 +16,9 @@ pub struct Original {
     /// Only a hold has one.
     pub(crate) expiry: Option<Timestamp>,
     drawn: BTreeMap<WalletId, i64>,
+    /// All that a hold still reserves of some wallets, as their groups have it. After a write-off
+    /// that can be less than what has not been drawn.
+    pub reserved: BTreeMap<WalletId, i64>,
 }
 
 /// How much a planned operation takes of each wallet's leg in its original, if it is confirmed.
@@ -51,7 +54,7 @@ impl Original {
             change: held.get(at).map_or(leg.change, |held| held.change),
             currency: steps.get(at).map_or(currency, |step| step.currency),
         });
-        Some(Self { legs: legs.collect(), expiry, drawn })
+        Some(Self { legs: legs.collect(), expiry, drawn, reserved: BTreeMap::new() })
     }
 
     pub(crate) fn leg(&self, wallet: WalletId) -> Option<ResolvedLeg> {
@@ -63,12 +66,20 @@ impl Original {
     }
 
     /// How much of the wallet's leg has not been drawn. Captures may have paid it more than that leg.
-    pub(crate) fn left(&self, wallet: WalletId) -> i64 {
+    fn undrawn(&self, wallet: WalletId) -> i64 {
         let drawn = self.drawn.get(&wallet).map_or(0, |&drawn| drawn as u64);
         self.change_of(wallet).unsigned_abs().saturating_sub(drawn) as i64
     }
 
-    /// The debits of which something is left. A hold without any is settled.
+    pub(crate) fn left(&self, wallet: WalletId) -> i64 {
+        self.undrawn(wallet).min(self.reserved.get(&wallet).copied().unwrap_or(i64::MAX))
+    }
+
+    pub(crate) fn is_settled(&self) -> bool {
+        self.legs.iter().all(|leg| leg.change >= 0 || self.undrawn(leg.wallet) == 0)
+    }
+
+    /// The debits of which something is left.
     pub(crate) fn open_debits(&self) -> impl Iterator<Item = &ResolvedLeg> {
         self.legs.iter().filter(|leg| leg.change < 0 && self.left(leg.wallet) > 0)
     }

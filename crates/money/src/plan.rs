@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 
 use meridian_model::{
-    Action, AskedLeg, Currency, Expiry, Invalid, Kind, LEGS_MAX, Leg, Plan, Reason, Step, Transfer,
-    TransferId, WalletId,
+    Action, AskedLeg, Currency, Expiry, Invalid, Kind, LEGS_MAX, Leg, OpenHold, Plan, Reason, Step,
+    Transfer, TransferId, WalletId,
 };
+use meridian_time::Timestamp;
 
 use crate::Original;
 
@@ -22,6 +23,44 @@ pub struct Planned {
     pub transfer: Transfer,
     /// Set if too little is left of its original. What is left never grows, so that is final.
     pub decline: Option<(WalletId, Reason)>,
+}
+
+impl Planned {
+    /// For a hold whose record a write-off has taken. `currency` is that of the owner's wallet.
+    pub fn void_of_lost_hold(request: &Transfer, currency: Currency) -> Self {
+        let decline = Some((request.identity.owner, Reason::Settled));
+        let mut planned = Self { transfer: request.clone(), decline };
+        planned.release_owner(None, currency, 0);
+        planned
+    }
+
+    /// Makes a void free what its hold reserves of the void's owner, and touch no other wallet.
+    pub fn free(&mut self, OpenHold { hold, amount, expiry }: OpenHold) {
+        let currency = self.transfer.currency_of(self.transfer.identity.owner);
+        let currency = currency.expect("a plan has a step for its owner");
+        self.release_owner(Some((hold.id, Expiry::At(expiry))), currency, amount);
+        self.decline = None;
+    }
+
+    /// Of the hold that it settles.
+    pub fn expiry(&self) -> Option<Timestamp> {
+        let (_, Expiry::At(expiry)) = self.transfer.operation.as_ref()?.plan.hold? else {
+            return None;
+        };
+        Some(expiry)
+    }
+
+    fn release_owner(
+        &mut self,
+        hold: Option<(TransferId, Expiry)>,
+        currency: Currency,
+        amount: i64,
+    ) {
+        let wallet = self.transfer.identity.owner;
+        let steps = vec![Step { wallet, currency, action: Action::Release(amount) }];
+        self.transfer.operation.as_mut().expect("it is a void").plan = Plan { hold, steps };
+        self.transfer.legs = [Leg { wallet, change: 0 }].into_iter().collect();
+    }
 }
 
 #[derive(Default)]
@@ -67,8 +106,12 @@ pub fn plan(
                 _ => (vec![], false),
             };
             draft.hold = Some((hold.id, Expiry::At(expiry)));
-            if original.open_debits().next().is_none() {
+            if original.is_settled() {
                 draft.decline = Some((owner.wallet, Reason::Settled));
+            } else if let (Kind::Capture { .. }, None) =
+                (&operation.kind, original.open_debits().next())
+            {
+                draft.decline = Some((owner.wallet, Reason::Exceeded));
             }
             draft.settle(&legs, keeps_rest, original)?;
         }

@@ -45,6 +45,7 @@ pub enum AgreementStep {
     CompareAfresh,
     Answer(Endpoint, GroupId, Sum),
     List(Endpoint, GroupId, Listing),
+    Tell(GroupId, AgreementMessage),
     Nothing,
 }
 
@@ -152,6 +153,9 @@ impl<B: Book> Leader<'_, B> {
             AgreementMessage::Listed { asked, ref found, next } => {
                 self.record_list(peer, asked, found, next)
             }
+            AgreementMessage::Reserved { hold, ref amounts } => {
+                self.leadership.reservations.take_report(hold, amounts, self.lane.turn.now)
+            }
         }
     }
 
@@ -160,6 +164,10 @@ impl<B: Book> Leader<'_, B> {
             AgreementStep::CompareAfresh => self.leadership.compare_urgently(),
             AgreementStep::Answer(to, peer, theirs) => self.answer_sum(to, peer, theirs),
             AgreementStep::List(to, peer, listing) => self.list(to, peer, listing),
+            AgreementStep::Tell(peer, message) => {
+                let message = self.agreement_message(message);
+                self.lane.peers.ask_leader(self.lane.turn, peer, message);
+            }
             AgreementStep::Nothing => {}
         }
     }

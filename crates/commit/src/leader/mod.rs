@@ -26,6 +26,7 @@ mod reads;
 mod recall;
 mod reconcile;
 mod remote_attempts;
+mod reservations;
 mod stopped;
 mod strong;
 mod tables;
@@ -56,11 +57,12 @@ use opening::Openings;
 use outbox::Outbox;
 pub use outbox::vote_for_leader;
 use pending::{PendingTransfer, Transfers};
-use planning::Planning;
+use planning::{Draw, Planning};
 use reads::{BlockedReads, Served};
 use recall::Search;
 use reconcile::Lists;
 use remote_attempts::{RemoteAttempt, RemoteAttempts};
+use reservations::Reservations;
 use strong::{Overshoots, Unconfirmed};
 use tables::Spares;
 use wallet_check::PendingWalletCheck;
@@ -125,6 +127,7 @@ pub struct Leadership {
     seniority: RetryAges,
     transfers: Transfers,
     planning: Planning,
+    reservations: Reservations,
     /// Transfers that will be declined in a moment, and the debit that each cannot pay.
     deferred_declines: Vec<(Identity, Posting)>,
     wallet_checks: BTreeMap<u64, PendingWalletCheck>,
@@ -206,6 +209,7 @@ impl Leadership {
             seniority: RetryAges::new(lane.turn.config.seed),
             transfers: Transfers::new(lane.turn.config.seed),
             planning: Planning::new(lane.turn.config.seed),
+            reservations: Reservations::new(lane.turn.config.seed),
             deferred_declines: vec![],
             wallet_checks: BTreeMap::new(),
             attempts: Attempts::new(Serial { term, sequence: next_sequence }),
@@ -347,11 +351,17 @@ impl<B: Book> Leader<'_, B> {
             let claimant =
                 Claimant { prepare, stamp, age: Age::default(), is_funded: false, depth: 0 };
             self.leadership.escrow.claim(&body.claims(&self.ledger.book), claimant);
-            if attempt.owner == self.group() {
+            let (identity, original, plan) = (body.identity(), body.original(), body.plan());
+            let by = if attempt.owner == self.group() {
                 self.inherit_attempt(prepare);
+                Draw::Own(identity)
             } else {
-                self.leadership.note_remote_draw(body.original(), attempt);
+                self.leadership.note_remote_draw(original, attempt);
                 self.leadership.remote_attempts.insert(prepare, RemoteAttempt::inherited(attempt));
+                Draw::Remote(attempt)
+            };
+            if let Some(plan) = plan {
+                self.inherit_hold_change((by, identity), original, &plan);
             }
         }
         self.sweep(true);
@@ -559,6 +569,7 @@ impl<B: Book> Leader<'_, B> {
             self.sweep_wallet_checks();
             self.expire_parked();
             self.leadership.sweep_planning(self.lane.turn.now);
+            self.leadership.sweep_reservations(self.lane.turn.now);
             self.leadership.reads.mark_all_dirty();
             self.leadership.reads_dirty = true;
             let needed = std::mem::take(&mut self.leadership.most_under_way);

@@ -129,7 +129,7 @@ impl<B: Book> Leader<'_, B> {
     fn prepare(&mut self, from: Endpoint, head: &PrepareHead, prepare: &Prepare) {
         let attempt = head.attempt(prepare);
         if self.is_full_for_remote_attempts()
-            || prepare.plan.as_ref().is_some_and(|it| !self.admits_draw(attempt, prepare.stamp, it))
+            || prepare.plan.as_ref().is_some_and(|it| !self.admits_plan(attempt, prepare, it))
         {
             return self.vote(from, attempt, Vote::Busy);
         }

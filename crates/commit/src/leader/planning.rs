@@ -12,12 +12,12 @@ use std::collections::BTreeMap;
 
 use meridian_links::Sent;
 use meridian_model::{
-    Currency, Endpoint, GroupId, GroupPlan, Identity, Invalid, Reason, Transfer, WalletId,
+    Currency, Endpoint, GroupId, GroupPlan, Identity, Invalid, Kind, Reason, Transfer, WalletId,
 };
 use meridian_money::Planned;
 use meridian_protocol::ports::Book;
 use meridian_protocol::timing;
-use meridian_protocol::wire::{Answer, AttemptId, LedgerMessage, PlanAnswer, PlanRequest};
+use meridian_protocol::wire::{Answer, AttemptId, LedgerMessage, PlanAnswer, PlanRequest, Prepare};
 use meridian_time::{Monotonic, Timestamp};
 
 use super::hashing::{IdentityMap, identity_map};
@@ -29,7 +29,7 @@ use crate::ledger::Record;
 const ANSWERS_MAX: usize = 1_024;
 
 #[derive(Clone, Copy)]
-enum Draw {
+pub enum Draw {
     Own(Identity),
     Remote(AttemptId),
 }
@@ -62,7 +62,7 @@ impl Leadership {
         self.planning.draws.extend(original.map(|it| (it, Draw::Remote(attempt))));
     }
 
-    fn is_under_way(&mut self, draw: Draw) -> bool {
+    pub(super) fn is_under_way(&mut self, draw: Draw) -> bool {
         let remote = &mut self.remote_attempts;
         match draw {
             Draw::Own(identity) => self.transfers.contains_key(&identity),
@@ -109,7 +109,15 @@ impl<B: Book> Leader<'_, B> {
         let currency = self.currency_of(owner, stamp)?;
         let mut planned = match request.original() {
             Some(original) if !self.keeps(original) => {
-                self.ask_for_plan(original, stamp, request, currency)?
+                let mut planned = self.ask_for_plan(original, stamp, request, currency)?;
+                self.free_stranded(&mut planned).or(Err(LookupError::NotYet))?;
+                let by = (Draw::Own(request.identity), request.identity);
+                if let (Some(operation), None) = (&planned.transfer.operation, planned.decline)
+                    && !self.admits_hold_change(by, Some(original), &operation.plan)
+                {
+                    return Err(LookupError::NotYet);
+                }
+                planned
             }
             _ => self.plan_here(stamp, request, currency)?,
         };
@@ -121,7 +129,7 @@ impl<B: Book> Leader<'_, B> {
         Ok(planned)
     }
 
-    fn keeps(&self, original: Identity) -> bool {
+    pub(super) fn keeps(&self, original: Identity) -> bool {
         self.ledger.sharding.group_of(original.owner) == self.group()
     }
 
@@ -141,6 +149,12 @@ impl<B: Book> Leader<'_, B> {
             if self.leadership.may_change(original) {
                 return Err(LookupError::NotYet);
             }
+            if matches!(request.kind(), Some(Kind::Void { .. }))
+                && self.ledger.state.agreement.half_applied.contains_key(&original)
+                && !self.keeps(request.identity)
+            {
+                return Ok(Planned::void_of_lost_hold(request, currency));
+            }
             // If it cannot be read, the leadership is about to end.
             let read = self.ledger.original(original, self.currency_of(original.owner, stamp)?);
             match read.or(Err(LookupError::NotYet))? {
@@ -152,6 +166,11 @@ impl<B: Book> Leader<'_, B> {
                     return Err(LookupError::Invalid(Invalid::FutureTimestamp { timestamp }));
                 }
                 read => found = read.map(|(original, _)| original),
+            }
+            if let Some((hold, amounts)) =
+                found.as_mut().zip(self.leadership.reservations.reported(original))
+            {
+                hold.reserved.clone_from(amounts);
             }
         }
         meridian_money::plan(request, currency, found.as_ref()).map_err(LookupError::Invalid)
@@ -214,12 +233,13 @@ impl<B: Book> Leader<'_, B> {
             Err(LookupError::Invalid(why)) => (transfer.clone(), Err(why)),
             Err(LookupError::NotYet) => return,
         };
+        let reported = transfer.original().and_then(|it| self.leadership.reservations.reported(it));
         let answer =
             Box::new(PlanAnswer { transfer, stamp, decline, drawn_by: self.leadership.closing });
-        if decline.is_ok() {
+        if decline.is_ok() && reported.is_none() {
             return self.send_plan(to, answer);
         }
-        // Committing the stamp proves that no newer leader has confirmed the original.
+        // Committing the stamp proves that no newer leader has confirmed the original, or a draw that a report counts.
         self.leadership.log_then(&Record::Close(stamp), RareAfterCommit::Planned(to, answer));
     }
 
@@ -228,14 +248,25 @@ impl<B: Book> Leader<'_, B> {
         self.lane.peers.tell(to, group, LedgerMessage::Planned(answer));
     }
 
-    /// Whether another group's Prepare may go on. It then has its turn on any original of ours.
+    /// Whether another group's Prepare, which has this plan, may go on.
     #[inline(never)]
-    pub(super) fn admits_draw(
+    pub(super) fn admits_plan(
         &mut self,
         attempt: AttemptId,
-        stamp: Timestamp,
+        prepare: &Prepare,
         plan: &GroupPlan,
     ) -> bool {
+        let original = plan.draw.as_ref().and_then(Transfer::original);
+        self.admits_draw(attempt, prepare.stamp, plan)
+            && self.admits_hold_change(
+                (Draw::Remote(attempt), prepare.identity),
+                original,
+                &plan.own,
+            )
+    }
+
+    /// If so, it has its turn on any original of ours.
+    fn admits_draw(&mut self, attempt: AttemptId, stamp: Timestamp, plan: &GroupPlan) -> bool {
         let Some(draw) =
             plan.draw.as_ref().filter(|it| it.original().is_some_and(|it| self.keeps(it)))
         else {

@@ -5,7 +5,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_model::packing::{Unpacker, put_content, put_plan, put_signed, put_unsigned};
-use meridian_model::{Action, Few, GroupPlan, Identity, Transfer};
+use meridian_model::{Action, Few, GroupPlan, Identity, Plan, Transfer};
 use meridian_money::ActionKind;
 use meridian_protocol::ports::{Book, Slot};
 
@@ -202,6 +202,11 @@ impl Body {
         (self.identity, self.content(|posting| each(self.identity, posting)).0)
     }
 
+    /// Of an operation. It may have other groups' steps too.
+    pub fn plan(&self) -> Option<Plan> {
+        Unpacker(self.content(|_| {}).0).plan()
+    }
+
     #[inline(always)]
     pub fn for_each_posting(&self, each: impl FnMut(Posting)) {
         self.pass_postings(each);
@@ -228,7 +233,7 @@ impl Body {
 
     /// The postings with their kinds, as the leader that prepared it had them.
     pub fn claims(&self, book: &impl Book) -> Few<Posting> {
-        let Some(plan) = Unpacker(self.unpack(|_, _| ()).1).plan() else { return self.postings() };
+        let Some(plan) = self.plan() else { return self.postings() };
         let claim = |it: Posting| it.with(plan.action_on(book.account(it.slot).wallet));
         self.postings().into_iter().map(claim).collect()
     }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use meridian_model::{
     Currency, Draw, Fingerprint, Identity, OpenHold, Page, Position, Rows, Scan, Total, Verdict,
-    WalletState, WalletStatus,
+    WalletId, WalletState, WalletStatus,
 };
 use meridian_money::Original;
 use meridian_protocol::ports::{
@@ -16,6 +16,7 @@ use super::Ledger;
 
 /// Captures may have paid any number of wallets that their hold does not name. Short reads skip those.
 const DRAWS_AT_ONCE: usize = 64;
+const HOLDS_AT_ONCE: usize = 1_024;
 
 impl<B: Book> Ledger<B> {
     pub fn wallet_at(&self, slot: Slot, at: Timestamp) -> Result<WalletState, Unreadable> {
@@ -106,6 +107,38 @@ impl<B: Book> Ledger<B> {
         }
         holds.retain(|hold| hold.amount > 0);
         Ok(Page { rows: Rows::Holds(holds), next })
+    }
+
+    /// What the hold reserves of the wallet after every commit so far.
+    pub fn reserved(
+        &self,
+        wallet: WalletId,
+        hold: Identity,
+        expiry: Timestamp,
+    ) -> Result<i64, Unreadable> {
+        let Some(slot) = self.book.find(wallet) else { return Ok(0) };
+        // Release 0.3.0 could release more than was reserved.
+        Ok(self.book.tally_sum(&TallyRange::of_hold(slot, expiry, hold))?.max(0))
+    }
+
+    /// The same, if it is anything. Without the expiry, it searches all the wallet's holds that have not expired.
+    pub fn open_hold(
+        &self,
+        wallet: WalletId,
+        hold: Identity,
+        mut expiry: Option<Timestamp>,
+    ) -> Result<Option<OpenHold>, Unreadable> {
+        let Some(slot) = self.book.find(wallet) else { return Ok(None) };
+        let mut next = Some(Scan::Holds { wallet, after: Position::end_of(Timestamp::ZERO) });
+        while let (None, Some(Scan::Holds { after, .. })) = (expiry, next) {
+            let page = self.open_holds(slot, after, self.state.closed, HOLDS_AT_ONCE)?;
+            let Rows::Holds(holds) = page.rows else { unreachable!("it is a page of holds") };
+            (expiry, next) =
+                (holds.iter().find(|it| it.hold == hold).map(|it| it.expiry), page.next);
+        }
+        let Some(expiry) = expiry else { return Ok(None) };
+        let amount = self.reserved(wallet, hold, expiry)?;
+        Ok((amount > 0).then_some(OpenHold { hold, amount, expiry }))
     }
 
     pub(super) fn draws(&self, slot: Slot, by: Position, limit: usize) -> Result<Page, Unreadable> {

@@ -211,6 +211,12 @@ impl TallyRange {
         Self::rest_from(start.max(Self::holds_reaching(slot, at).keys.start), EVER)
     }
 
+    /// All changes to what one hold reserves of the wallet.
+    pub fn of_hold(slot: Slot, expiry: Timestamp, hold: Identity) -> Self {
+        let start = Tally::Hold { slot, expiry, hold, at: EVER }.key();
+        Self { keys: start..beyond(&start[..5]), after: EVER }
+    }
+
     /// The first of each range, if it has any, is in force at `at`.
     pub fn amendments(slot: Slot, at: Timestamp) -> [Self; 2] {
         [LIMIT, STATUS].map(|it| Self::rest_from(first(&[it + u64::from(slot), !word(at)]), EVER))

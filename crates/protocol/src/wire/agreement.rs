@@ -1,9 +1,12 @@
 //! What two groups' leaders say to check that they agree about the transfers that they share.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridian_model::{GroupId, Position, Sharding};
+use meridian_model::{GroupId, Identity, LEGS_MAX, Position, Sharding, WalletId};
 use meridian_time::Timestamp;
 
+use super::validation::is_stamp;
 use crate::ports::Slot;
 
 /// Since the epoch. A posting belongs to the first whole second at or above its timestamp.
@@ -23,6 +26,11 @@ pub enum AgreementMessage {
         asked: Listing,
         found: Vec<Position>,
         next: Option<Cursor>,
+    },
+    /// Since format 27: "this hold of yours reserves no more than so much of these wallets of ours."
+    Reserved {
+        hold: Identity,
+        amounts: BTreeMap<WalletId, i64>,
     },
 }
 
@@ -51,11 +59,16 @@ pub type Cursor = (Slot, Option<Position>);
 impl AgreementMessage {
     /// Whether our own code could have sent it to this group.
     pub(super) fn fits(&self, sharding: Sharding, recipient: GroupId) -> bool {
-        let Self::Listed { found, .. } = self else { return true };
-        let is_ours = |it: &Position| {
-            sharding.group_of(it.identity.owner) == recipient
-                && super::validation::is_stamp(it.timestamp)
-        };
-        found.len() <= LISTED_MAX && found.iter().all(is_ours)
+        let is_ours = |it: Identity| sharding.group_of(it.owner) == recipient;
+        match self {
+            Self::Listed { found, .. } => {
+                found.len() <= LISTED_MAX
+                    && found.iter().all(|it| is_ours(it.identity) && is_stamp(it.timestamp))
+            }
+            Self::Reserved { hold, amounts } => {
+                is_ours(*hold) && amounts.len() <= LEGS_MAX && amounts.values().all(|&it| it >= 0)
+            }
+            Self::Compare(_) | Self::Compared(_) | Self::List(_) => true,
+        }
     }
 }

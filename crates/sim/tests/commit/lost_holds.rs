@@ -1,9 +1,9 @@
 //! A write-off takes a hold, or a draw on one, from one of the groups that share it.
 
 use meridian_model::*;
-use meridian_sim::{CallId, Violation};
+use meridian_sim::{CallId, Fault, Shape, Violation};
 
-use crate::operations::{capture, hold};
+use crate::operations::{capture, hold, refund};
 use crate::story::{Ending, MOMENT, SECOND, Story};
 
 /// The shop, in the first group, owns the holds. The payer, in the second, is opened with 1,000.
@@ -48,6 +48,29 @@ impl Shop {
         self.story.stop(&[first, second]);
         Ok(done)
     }
+
+    /// The group's write-off takes what happens here.
+    fn lose<T>(&mut self, group: usize, what: impl Fn(&mut Self) -> T) -> Result<T, Violation> {
+        let done = self.miss(group, what)?;
+        self.story.write_off(&self.story.nodes(group)[..2])?;
+        Ok(done)
+    }
+
+    #[track_caller]
+    fn reason(&mut self, owner: WalletId, kind: Kind) -> Option<Reason> {
+        let call = self.story.apply(owner, kind);
+        match self.story.reply(call) {
+            Reply::Transfer(outcome) => outcome.reason,
+            other => panic!("no outcome, but {other:?}"),
+        }
+    }
+
+    fn posted_and_held(&mut self) -> (i64, i64) {
+        let (wallets, at) = ([self.payer].into_iter().collect(), self.story.world.now());
+        let call = self.story.ask(2, Request::Wallets { wallets, at });
+        let Reply::Wallets(states) = self.story.reply(call) else { panic!() };
+        (states[0].posted, states[0].held)
+    }
 }
 
 #[test]
@@ -72,4 +95,97 @@ fn a_lost_capture_without_legs_is_not_posted_again_in_a_group_that_was_silent() 
     assert_eq!(story.repeat(captures[0]), story.half_applied(captures[0]));
     assert_eq!(story.balances(&[payer]), [0]);
     Ok(())
+}
+
+#[test]
+fn settling_a_hold_that_the_payers_group_has_lost_frees_no_other_hold() -> Ending {
+    for by_payer in [false, true] {
+        let mut it = Shop::open(Story::begin(1)?);
+        let lost = it.lose(PAYERS, |it| it.hold(1_000))?;
+        let (owner, new) = (if by_payer { it.payer } else { it.shop }, it.hold(1_000));
+        assert_eq!(it.reason(owner, capture(lost, &it.legs(1), true)), Some(Reason::Exceeded));
+        assert_eq!(it.reason(it.shop, capture(lost, &[], false)), Some(Reason::Exceeded));
+        assert_eq!(it.reason(owner, Kind::Void { hold: lost }), None);
+        assert_eq!(it.posted_and_held(), (1_000, 1_000));
+        assert!(!it.story.pays(&it.legs(1)));
+        it.confirms(capture(new, &[], false));
+        assert_eq!(it.posted_and_held(), (0, 0));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_hold_whose_group_has_lost_a_capture_gives_only_what_is_still_reserved() -> Ending {
+    let mut it = Shop::open(Story::begin(1)?);
+    let hold = it.hold(1_000);
+    it.lose(SHOPS, |it| it.confirms(capture(hold, &it.legs(600), true)))?;
+    assert_eq!(it.reason(it.shop, capture(hold, &it.legs(401), true)), Some(Reason::Exceeded));
+    it.confirms(capture(hold, &it.legs(100), true));
+    it.confirms(capture(hold, &[], false));
+    assert_eq!(it.posted_and_held(), (0, 0));
+    Ok(())
+}
+
+/// The payer's group hears late of the commits of a third group's captures.
+#[test]
+fn undecided_captures_count_against_what_is_still_reserved() -> Ending {
+    let mut it = Shop::open(Story::begin(1)?);
+    let ([courier], hold) = (it.story.open(2, [0]), it.hold(1_000));
+    it.lose(SHOPS, |it| it.confirms(capture(hold, &it.legs(600), true)))?;
+    let [from, to] = [2, 1].map(|group| it.story.world.leader_of(group).unwrap());
+    for node in it.story.nodes(2) {
+        it.story.world.inject(Fault::SlowDisk { node, length: MOMENT * 10 });
+    }
+    let first = it.story.apply(courier, capture(hold, &[(it.payer, -300), (courier, 300)], true));
+    it.story.wait(MOMENT * 8)?;
+    it.story.delay(from, to, MOMENT * 30);
+    assert_eq!(it.story.verdict(first), Verdict::Confirmed);
+    assert_eq!(it.reason(it.shop, capture(hold, &it.legs(300), true)), Some(Reason::Exceeded));
+    assert_eq!(it.posted_and_held(), (100, 100));
+    Ok(())
+}
+
+#[test]
+fn a_held_wallet_can_void_a_hold_that_its_owners_group_has_lost() -> Ending {
+    let mut it = Shop::open(Story::begin(1)?);
+    it.hold(300);
+    let hold = it.lose(SHOPS, |it| it.hold(700))?;
+    assert_eq!(it.reason(it.payer, Kind::Void { hold }), None);
+    assert_eq!(it.reason(it.payer, Kind::Void { hold }), Some(Reason::Settled));
+    assert_eq!(it.posted_and_held(), (1_000, 300));
+    Ok(())
+}
+
+#[test]
+fn a_held_wallet_whose_group_has_lost_a_void_can_void_the_hold_again() -> Ending {
+    let mut it = Shop::open(Story::begin(1)?);
+    let hold = it.hold(1_000);
+    it.lose(PAYERS, |it| it.confirms(Kind::Void { hold }))?;
+    assert_eq!(it.reason(it.payer, Kind::Void { hold }), None);
+    assert_eq!(it.posted_and_held(), (1_000, 0));
+    Ok(())
+}
+
+#[test]
+fn a_draw_beyond_what_is_reserved_waits_until_the_upgrade_is_final() -> Ending {
+    let mut it = Shop::open(Story::begin_as(Shape { is_upgrading: true, ..Shape::default() }, 1)?);
+    let hold = it.lose(PAYERS, |it| it.hold(1_000))?;
+    let void = it.story.apply(it.shop, Kind::Void { hold });
+    assert_eq!(it.story.reply(void), Reply::Failed(Failure::Unknown));
+    it.story.world.inject(Fault::Finalize);
+    it.story.wait(SECOND * 5)?;
+    assert!(matches!(it.story.repeat(void), Reply::Transfer(Outcome { reason: None, .. })));
+    Ok(())
+}
+
+/// Only the original's group counts refunds. To the others they are plain postings.
+#[test]
+#[should_panic(expected = "the refunds exceed their original")]
+fn known_bug_a_refund_that_its_originals_group_has_lost_does_not_count() {
+    let mut it = Shop::open(Story::begin(1).unwrap());
+    let [paid, other] = [(); 2].map(|()| it.story.send(&[(it.shop, 100), (it.payer, -100)]));
+    assert_eq!([paid, other].map(|call| it.story.verdict(call)), [Verdict::Confirmed; 2]);
+    let whole = refund(it.story.identity(paid), &it.legs(-100));
+    it.lose(SHOPS, |it| it.confirms(whole.clone())).unwrap();
+    assert!(it.reason(it.shop, whole).is_some(), "the refunds exceed their original");
 }

@@ -1,0 +1,39 @@
+# After a write-off, holds released money that they did not reserve
+
+**Who found it.** Two independent tests of write-offs, on real processes.
+
+**How it showed.** A shop owns a hold on a payer in another group.
+
+| what the write-off took | what followed, on a cluster that was whole again |
+|---|---|
+| The hold, from the payer's group | Its void left a negative reservation, which cancelled the payer's next hold. That money was spent twice. |
+| That, and later the void from the shop's group | A backup could not see the negative reservation, so its restore failed on the fingerprint. |
+| A partial capture, from the shop's group | The next capture took the whole hold again, past the payer's limit. |
+| The hold, from the shop's group; or its void, from the payer's | Nothing could free the money before the expiry. |
+
+**The cause.** The hold's group counts what has been drawn, and the wallet's group what is reserved. The second took every release on trust.
+
+**The fix.** A group prepares a release only if its own book reserves that much for the hold, less what undecided draws may take. Otherwise it reports the true amount to the hold's leader,
+which plans the next try within it. And a void that the held wallet owns frees what its book still reserves, if the hold's group has lost the hold or takes it for settled.
+The code is `leader/reservations.rs`, and the model `reserved.pml`.
+
+Only plans change. No entry is applied differently, so old data keeps its fingerprints, replicas of both releases agree, and a restore replays the same releases.
+
+| option | why not |
+|---|---|
+| Count no hold below zero when reading | It changes the fingerprints of old snapshots, and stops no second capture. |
+| The participant logs a smaller release than the plan has | A restore replays the owner's plan, and would differ. |
+| Decline the draw | A void would free none of the hold's other wallets, and "all that is left" could never be captured. |
+| Correct the counts while reconciling | Backups would have to carry the corrections, and a loss that nobody noticed would get none. |
+
+**The tests.** Six stories in `sim/tests/commit/lost_holds.rs`, each of which failed before.
+
+**The cost.** A participant reads its tallies once for each held wallet of a capture or void. That read can wait for the disk.
+The report is new in format 27, so until the upgrade is final a draw that needs one ends `unknown`.
+
+## What is left
+- A negative reservation that 0.3.0 has already written stays until its hold expires.
+- The hold's group never learns the difference for good. So a hold that was left with nothing reserved can be voided again and again, each time with no effect.
+- **Refunds can exceed their original,** if its group has lost one: `known_bug_a_refund_that_its_originals_group_has_lost_does_not_count`.
+  The same fix does not carry over, because the other groups keep no count. To them a refund is a plain posting, which does not name its original.
+  They would need a new tally, and backups a way to carry it for half-applied refunds. To decline every refund of an older original, once its owner has a half-applied transfer, would give wrong declines for ever.
