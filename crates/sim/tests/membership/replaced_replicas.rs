@@ -62,9 +62,8 @@ fn masters_make_reverted_machines_wait_for_the_only_spare() -> Ending {
 }
 
 #[test]
-#[should_panic(expected = "check: One")]
-fn limit_reverted_machines_pass_over_the_only_spare_under_stock_servers() {
-    revert_after_a_move_to_a_spare(one_group_among(4, true), HeldBy::Census).unwrap();
+fn reverted_machines_wait_for_the_only_spare_under_stock_servers() -> Ending {
+    revert_after_a_move_to_a_spare(one_group_among(4, true), HeldBy::Census)
 }
 
 fn revert_after_a_move_to_a_spare(shape: Shape, by: HeldBy) -> Ending {
@@ -595,9 +594,8 @@ fn masters_make_restored_hosts_wait_for_the_only_unlisted_node() -> Ending {
 }
 
 #[test]
-#[should_panic(expected = "check: One")]
-fn limit_restored_hosts_pass_over_the_only_unlisted_node_under_stock_servers() {
-    restore_the_listed_hosts(one_group_among(6, true), HeldBy::Census).unwrap();
+fn restored_hosts_wait_for_the_only_unlisted_node_under_stock_servers() -> Ending {
+    restore_the_listed_hosts(one_group_among(6, true), HeldBy::Census)
 }
 
 fn restore_the_listed_hosts(shape: Shape, by: HeldBy) -> Ending {
@@ -632,9 +630,8 @@ fn masters_make_reverted_machines_wait_for_the_only_unlisted_node() -> Ending {
 }
 
 #[test]
-#[should_panic(expected = "check: One")]
-fn limit_reverted_machines_pass_over_the_only_unlisted_node_under_stock_servers() {
-    revert_the_listed_machines(one_group_among(6, true), HeldBy::Census).unwrap();
+fn reverted_machines_wait_for_the_only_unlisted_node_under_stock_servers() -> Ending {
+    revert_the_listed_machines(one_group_among(6, true), HeldBy::Census)
 }
 
 fn revert_the_listed_machines(shape: Shape, by: HeldBy) -> Ending {
@@ -833,7 +830,7 @@ fn a_release_ends_the_wait_for_a_file_that_is_lost() -> Ending {
 /// Every machine that they know of is as it would be after a power cut on the day of the backup.
 #[test]
 #[should_panic(expected = "they have formed a second group")]
-fn limit_a_former_cluster_restored_with_its_old_file_serves_an_old_ledger() {
+fn known_bug_a_former_cluster_restored_with_its_old_file_serves_an_old_ledger() {
     let (mut story, founders) = restored_out_of_reach(5).unwrap();
     let is_held = hold(&mut story, &founders[..1], founders[0]).is_ok();
     assert!(is_held, "they have formed a second group");

@@ -55,6 +55,8 @@ pub struct Reading {
     /// The simulated oscillator's counter, which jumps and stalls with the clock's faults.
     pub counter: Monotonic,
     pub interval: Result<Interval, ClockRefusal>,
+    /// See [`Client::cover`].
+    pub cover: Option<Interval>,
     /// See [`Client::may_witness`].
     pub may_witness: bool,
     pub run: Run,
@@ -138,14 +140,17 @@ impl ClockOptions {
 
 /// A socket that can reach all of `sources`, and is itself reachable no more widely than it must be.
 pub(crate) fn socket_for(sources: &[Option<SocketAddr>]) -> io::Result<StampedSocket> {
-    let ip: IpAddr = if sources.iter().flatten().any(SocketAddr::is_ipv6) {
+    StampedSocket::bind(SocketAddr::new(local_ip_for(sources), 0))
+}
+
+fn local_ip_for(sources: &[Option<SocketAddr>]) -> IpAddr {
+    if sources.iter().flatten().any(SocketAddr::is_ipv6) {
         Ipv6Addr::UNSPECIFIED.into()
     } else if sources.iter().all(|source| source.is_some_and(|it| it.ip().is_loopback())) {
         Ipv4Addr::LOCALHOST.into()
     } else {
         Ipv4Addr::UNSPECIFIED.into()
-    };
-    StampedSocket::bind(SocketAddr::new(ip, 0))
+    }
 }
 
 impl Clock {
@@ -195,7 +200,8 @@ impl Clock {
         let View { raw, oscillator, estimate, sync_state } = self.view();
         let counter = oscillator.read(raw);
         let interval = estimate.ok_or(ClockRefusal::Unsynchronised).and_then(|it| it.read(counter));
-        Reading { counter, interval, may_witness: sync_state.may_witness, run: sync_state.run }
+        let SyncState { may_witness, run, cover, .. } = sync_state;
+        Reading { counter, interval, cover: cover.map(|it| it.project(counter)), may_witness, run }
     }
 
     /// See [`Client::hurry`].
@@ -316,8 +322,23 @@ impl Shared {
 }
 
 impl State {
+    fn move_source(&mut self, place: usize, address: SocketAddr) -> io::Result<()> {
+        let mut addresses = self.addresses.clone();
+        addresses[place] = Some(address);
+        if local_ip_for(&addresses) != local_ip_for(&self.addresses) {
+            self.next_socket = Some(socket_for(&addresses)?);
+        }
+        self.addresses = addresses;
+        Ok(())
+    }
+
     fn sync_state(&self) -> SyncState {
-        SyncState { may_witness: self.client.may_witness(), run: self.client.run() }
+        SyncState {
+            may_witness: self.client.may_witness(),
+            run: self.client.run(),
+            cover: self.client.cover(),
+            leap: self.client.leap_warning(),
+        }
     }
 
     /// Read under the lock, so the client sees it go back only if the oscillator did.
