@@ -7,7 +7,7 @@ use meridian_cluster::{ClusterFile, Role};
 use meridian_fleet::{Goal, PATIENCE, block_on, disk};
 use tonic::Code;
 
-use crate::access::{call, token};
+use crate::access::{call, curl, token};
 use crate::harness::{Cluster, eventually};
 use crate::hosts::{Hosts, OPERATOR, layout};
 use crate::observe::once_it_shows;
@@ -85,6 +85,80 @@ fn replacing_every_token_certificate_and_the_authority_under_load_misses_and_den
     hosts.power_off("node0");
     hosts.boot("node0");
     hosts.run(OPERATOR, "status --wait whole").succeeds();
+}
+
+#[test]
+fn a_console_that_was_open_sees_every_node_after_the_authority_is_replaced() {
+    let cluster = Cluster::start();
+    let bearer = ["--oauth2-bearer", &token(&cluster, Role::Auditor)];
+    let sees_all = || {
+        let (code, overview) = curl(&cluster, "http", "/overview.json", &bearer);
+        code == 200 && !overview.contains("does not answer")
+    };
+    eventually("the console sees every node", sees_all);
+    for step in ["new-authority", "renew", "drop-old-authorities"] {
+        eventually(step, || cluster.run(&format!("cert {step}")).0.status.success());
+    }
+    eventually("each trusts one authority", || {
+        let status = cluster.run("cert status --json").json();
+        (0..3)
+            .all(|node| status["nodes"][node]["trusts"].as_array().is_some_and(|it| it.len() == 1))
+    });
+    eventually("the console still sees every node", sees_all);
+}
+
+/// Its successor is never started, so node0 stays a voter.
+fn with_a_retired_voter() -> Hosts {
+    let hosts = Hosts::start(&layout(1));
+    hosts.cluster.open(2, 100);
+    hosts.run(OPERATOR, "replace node0 --no-wait").succeeds();
+    hosts
+}
+
+#[test]
+fn the_authority_is_replaced_on_a_node_that_is_still_being_drained_too() {
+    let hosts = with_a_retired_voter();
+    let copy = |file: &str, node: &str| {
+        let [from, to] = [OPERATOR, node].map(|it| hosts.home(it).join("secrets"));
+        std::fs::copy(from.join(file), to.join("draft")).unwrap();
+        std::fs::rename(to.join("draft"), to.join(file)).unwrap();
+    };
+    let copy_keys =
+        |node| ["key", "crt"].into_iter().for_each(|it| copy(&format!("{node}.{it}"), node));
+    let run = |line: &str| hosts.run(OPERATOR, line);
+    let awaits_only_node0 = |line: &str| {
+        eventually("node0 is awaited", || run(line).fails(1, "node0").contains("error: node0: "));
+    };
+    run("cert new-authority").succeeds();
+    NODES[1..].iter().for_each(|node| copy("ca.pem", node));
+    awaits_only_node0("cert renew");
+    copy("ca.pem", "node0");
+    eventually("all trust the new authority", || run("cert renew").0.status.success());
+    NODES[1..].iter().copied().for_each(copy_keys);
+    awaits_only_node0("cert drop-old-authorities");
+    copy_keys("node0");
+    eventually("all have new certificates", || run("cert drop-old-authorities").0.status.success());
+    NODES.iter().for_each(|node| copy("ca.pem", node));
+    fetch_as(&hosts.file("node0"), 0).unwrap();
+    hosts.pay(1);
+}
+
+#[test]
+fn an_upgrade_counts_a_retired_voter_that_does_not_answer() {
+    let mut hosts = with_a_retired_voter();
+    // With no majority, the group cannot drop it.
+    ["node0", "node1"].into_iter().for_each(|node| hosts.power_off(node));
+    once_it_shows(&["Start node0, node1, node3"], || hosts.run(OPERATOR, "upgrade status").said());
+}
+
+#[test]
+fn a_revocation_names_a_retired_voter_that_has_not_taken_it() {
+    let hosts = with_a_retired_voter();
+    eventually("node0 knows that it is retired", || hosts.file("node0").epoch == 1);
+    let lock = hosts.file("node0").path.with_extension("lock");
+    std::fs::remove_file(&lock).and_then(|()| std::fs::create_dir(&lock)).unwrap();
+    let said = hosts.run(OPERATOR, "token revoke payer").succeeds();
+    assert!(said.lines().any(|it| it.starts_with("node0") && it.contains("not confirm")), "{said}");
 }
 
 #[test]

@@ -183,6 +183,29 @@ fn a_token_expires_and_the_list_and_the_metrics_say_when() {
     assert!(!list.contains(&long));
 }
 
+/// It must not wait for a timer, which after a pause can be late by any amount.
+#[test]
+fn a_node_denies_a_token_as_soon_as_its_clock_has_passed_the_expiry() {
+    let cluster = Cluster::start();
+    let brief = add(&cluster, "brief --role auditor --expires 3s");
+    let file = ClusterFile::load(&cluster.fleet.cluster().path).unwrap();
+    // The next sync can take `earliest` back by the widest interval.
+    let expiry = i64::from(file.tokens[3].expires.unwrap()) * 1_000_000_000 + 20_000_000;
+    block_on(async {
+        let bearer = Bearer::new(&brief).unwrap();
+        let mut ledger = LedgerClient::with_interceptor(channel(&cluster).await, bearer);
+        let mut has_passed = false;
+        loop {
+            match ledger.now(pb::NowRequest::default()).await {
+                Ok(_) if has_passed => panic!("an expired token was answered"),
+                Ok(now) => has_passed = now.get_ref().earliest > expiry,
+                Err(denial) if denial.code() == Code::Unauthenticated => break,
+                Err(_) => {}
+            }
+        }
+    });
+}
+
 #[test]
 fn a_node_that_was_down_learns_of_tokens_from_its_peers_and_keeps_no_secret() {
     let mut hosts = Hosts::start(&layout(3));
@@ -221,6 +244,10 @@ fn a_cluster_file_that_lists_no_tokens_goes_by_the_three_files_until_its_first_c
     cluster.fleet.up().unwrap();
     let [auditor, payer] = [Role::Auditor, Role::Payer].map(|role| token(&cluster, role));
     try_token(&cluster, &auditor).unwrap();
+    let file = cluster.folder().join("secrets/payer.token");
+    std::fs::write(&file, "a-token-that-was-replaced").unwrap();
+    cluster.run("token add books --role auditor").fails(1, "your `payer.token` is not the one");
+    std::fs::write(&file, &payer).unwrap();
     cluster.run("token revoke auditor").succeeds();
     assert!(try_token(&cluster, &auditor).is_err() && try_token(&cluster, &payer).is_ok());
     cluster.run("status --wait whole").succeeds();
@@ -256,6 +283,8 @@ fn a_faulty_change_of_tokens_is_explained_and_changes_nothing() {
         ("token add a/b --role payer", "needs a name"),
         ("token add ada --role operator --debits 5", "only a payer's"),
         ("token add ada --role payer --debits 9-5", "FIRST-LAST"),
+        ("token add ada --role payer --debits 1,000-1,999", "without separators"),
+        ("token add ada --role payer --debits 5 --owners 1,500", "without separators"),
         ("token add ada --role payer --expires 2001-01-01T00:00:00Z", "has passed"),
         ("token revoke nobody", "no token `nobody`"),
         ("token revoke operator", "no operator's token would be left"),
