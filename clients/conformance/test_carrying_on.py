@@ -31,6 +31,19 @@ def test_the_timestamp_of_a_lookup_that_finds_nothing_is_seen(name: str, tmp_pat
         assert client.ask("details", 1, 1) == [f"{NOW + 1}"]
 
 
+def test_a_feed_carries_the_highest_timestamp_seen(name: str, tmp_path: Path) -> None:
+    seen = set()
+
+    def feed(request: Any, context: ServicerContext) -> None:
+        seen.add(request.seen)
+        context.abort(StatusCode.UNAUTHENTICATED, "the token has been revoked")
+
+    with client_of_stand_in(name, tmp_path, Lookup=find_nothing, Feed=feed) as client:
+        client.ask("lookup", 1, 1)
+        client.ask("feed", 0, 1, NOW)
+    assert seen == {NOW}
+
+
 @pytest.mark.parametrize(("command", "method"), [("journal", "Journal"), ("audit", "Audit")])
 def test_a_long_answer_outlasts_a_token_that_was_replaced(
     name: str, tmp_path: Path, command: str, method: str

@@ -51,9 +51,9 @@ impl Events {
         }
         let group = rest.partition.index() % client.routes().groups();
         let mut tries = Tries::new(client, Destination { group, nearby: true }, Effect::None);
-        let (query, cursors) = (*rest, client.0.cursors);
+        let (query, cursors, seen) = (*rest, client.0.cursors, client.0.seen.nanos());
         let call = |mut to: Connection| async move {
-            to.ledger.feed(pb::FeedRequest::new(query, cursors)).await
+            to.ledger.feed(pb::FeedRequest { seen, ..pb::FeedRequest::new(query, cursors) }).await
         };
         loop {
             let (node, connection, replies) = match stream {

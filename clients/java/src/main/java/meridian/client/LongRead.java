@@ -71,7 +71,12 @@ final class LongRead<Q, W, R> {
   }
 
   private <T> T onThread(Supplier<T> work) throws InterruptedException {
-    return links.await(CompletableFuture.supplyAsync(work, links.thread), Long.MAX_VALUE, null);
+    var done = CompletableFuture.supplyAsync(work, links.thread);
+    T result = links.await(done, links.timeoutNanos, null);
+    if (result == null) {
+      throw new MeridianException.Refused("the client's own thread did not run in time");
+    }
+    return result;
   }
 
   private Failure tryOn(Node node, Consumer<R> each) throws InterruptedException {
