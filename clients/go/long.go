@@ -72,6 +72,9 @@ func rowsOf[Wire, Row any, Part part[Wire]](ctx context.Context, c *Client, read
 				at, end, rows := Timestamp(Part(wire).GetTimestamp()), Part(wire).GetEnd(), read.rows(wire)
 				c.Observe(at)
 				period.Until, received = At(at), received+uint64(len(rows))
+				if audit, ok := any(wire).(*pb.AuditPart); ok && end == nil {
+					received += uint64(len(audit.Totals))
+				}
 				if end != nil && end.Rows != received {
 					mayMove = false
 					return n.malformed(fmt.Sprintf("it sent %d of %d rows", received, end.Rows))
@@ -207,13 +210,18 @@ func (c *Client) EveryBalance(ctx context.Context, at ReadAt) iter.Seq2[WalletBa
 // Audit adds up all wallets in one snapshot.
 func (c *Client) Audit(ctx context.Context, at ReadAt) (Audit, error) {
 	var last *pb.AuditPart
-	for _, err := range c.audit(ctx, at, false, func(part *pb.AuditPart) []WalletBalance { last = part; return nil }) {
+	var totals []*pb.Total
+	keep := func(part *pb.AuditPart) []WalletBalance {
+		last, totals = part, append(totals, part.Totals...)
+		return nil
+	}
+	for _, err := range c.audit(ctx, at, false, keep) {
 		if err != nil {
 			return Audit{}, err
 		}
 	}
 	audit := Audit{Timestamp(last.Timestamp), map[string]Total{}}
-	for _, total := range last.Totals {
+	for _, total := range totals {
 		balance, isNumber := new(big.Int).SetString(total.Balance, 10)
 		opening, isNumberToo := new(big.Int).SetString(total.OpeningBalance, 10)
 		if !isNumber || !isNumberToo {

@@ -51,8 +51,10 @@ class StandIn(ledger_pb2_grpc.LedgerServicer):
     def Journal(self, request, context):
         """Five commits, but never more than two before the stream ends without its marker."""
         self.untils.append(request.period.until.nanos)
-        rest = range(request.period.after_position.timestamp + 1, 6)
-        commits = [{"timestamp": at, "transfer": {"id": {"low": at}}} for at in rest[:2]]
+        rest = range(int(request.period.after_cursor or 0) + 1, 6)
+        commits = [
+            {"timestamp": at, "transfer": {"id": {"low": at}}, "cursor": str(at)} for at in rest[:2]
+        ]
         end = {"rows": len(commits)} if len(rest) <= 2 else None
         yield ledger.JournalPart(timestamp=77, commits=commits, end=end)
 

@@ -1,13 +1,14 @@
 //! A place in the commit order, as text that a reader can save and give back.
 //!
-//! The first letter names the form, and fixed-width hexadecimal follows. Form `p` is a position, and form
-//! `f` adds the feed's partition and history. Both end in a checksum that is seeded by the cluster's id.
+//! The first letter names the form, and fixed-width hexadecimal follows. Form `p` is a position with no
+//! loss of history below it. Form `f` adds the groups that were read, as a partition of the feed, and the
+//! digest of their losses. Both end in a checksum that is seeded by the cluster's id.
 //! So a cursor that was cut short, altered or made by another cluster is refused, and never misread.
 
 use std::fmt;
 use std::str::FromStr;
 
-use meridian_model::feed::{History, Partition, Query};
+use meridian_model::feed::{History, Loss, Partition, Query};
 use meridian_model::{Identity, Invalid, Position};
 use meridian_time::Timestamp;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -18,6 +19,37 @@ pub struct Cursor {
     position: Position,
     feed: Option<(Partition, History)>,
     checksum: u32,
+}
+
+impl Cursor {
+    pub fn position(self) -> Position {
+        self.position
+    }
+
+    /// The groups that its reader has read, if they had lost any history below it.
+    pub fn losses(self) -> Option<(Partition, History)> {
+        self.feed.filter(|it| it.1 != History::default())
+    }
+}
+
+/// Makes the cursors of one statement or journal.
+pub struct RowCursors {
+    pub cursors: Cursors,
+    pub partition: Partition,
+    /// Those of its groups, sorted.
+    pub losses: Vec<Loss>,
+    /// Leaves out each that [`Cursors::at`] would give.
+    pub is_terse: bool,
+}
+
+impl RowCursors {
+    pub fn text(&self, position: Position) -> String {
+        match History::below(&self.losses, position) {
+            History(0) if self.is_terse => String::new(),
+            History(0) => self.cursors.at(position).to_string(),
+            history => self.cursors.sealed(position, Some((self.partition, history))).to_string(),
+        }
+    }
 }
 
 /// Makes and takes back the cursors of one cluster.
@@ -31,13 +63,17 @@ impl Cursors {
         Self { seed: xxh3_64(id.as_bytes()) }
     }
 
+    /// For a row with no loss below it.
     pub fn at(self, position: Position) -> Cursor {
         self.sealed(position, None)
     }
 
     /// Where this feed starts.
     pub fn of_feed(self, query: Query) -> Cursor {
-        self.sealed(query.after, query.history.map(|history| (query.partition, history)))
+        self.sealed(
+            query.after,
+            query.history.map(|history| (query.coarser.unwrap_or(query.partition), history)),
+        )
     }
 
     fn sealed(self, position: Position, feed: Option<(Partition, History)>) -> Cursor {
@@ -45,21 +81,22 @@ impl Cursors {
         Cursor { position, feed, checksum: xxh3_64_with_seed(&bytes_of(position), seed) as u32 }
     }
 
-    pub fn position(self, cursor: Cursor) -> Result<Position, Invalid> {
+    pub fn checked(self, cursor: Cursor) -> Result<Cursor, Invalid> {
         let is_ours = self.sealed(cursor.position, cursor.feed) == cursor;
-        if is_ours { Ok(cursor.position) } else { Err(Invalid::Cursor) }
+        if is_ours { Ok(cursor) } else { Err(Invalid::Cursor) }
     }
 
-    /// A feed can be split further at a cursor. Its history cannot be, so then it must have no losses.
+    /// A feed can be split further at a cursor.
     pub fn feed_after(self, cursor: Cursor, partition: Partition) -> Result<Query, Invalid> {
-        let after = self.position(cursor)?;
-        let fits = |(own, history): (Partition, _)| {
-            own == partition || own.contains(partition) && history == History::default()
-        };
-        if !cursor.feed.is_none_or(fits) {
+        let after = self.checked(cursor)?.position;
+        let (own, history) = cursor.feed.unwrap_or((partition, History::default()));
+        if !own.contains(partition) {
             return Err(Invalid::OtherPartition);
         }
-        Ok(Query { partition, after, history: cursor.feed.map(|it| it.1), until: None })
+        // No row has such a position. It is how the Rust client starts from a time.
+        let is_time = cursor.feed.is_none() && after == Position::end_of(after.timestamp);
+        let coarser = cursor.losses().map(|it| it.0).filter(|&it| it != partition);
+        Ok(Query { partition, after, history: (!is_time).then_some(history), coarser, until: None })
     }
 }
 
@@ -123,7 +160,8 @@ mod tests {
         let [ours, theirs] = ["a1", "b2"].map(Cursors::of_cluster);
         let position = Position::end_of(Timestamp::from_nanos(1_800_000_000_000_000_007));
         let text = ours.at(position).to_string();
-        let read = |cursors: Cursors, text: &str| cursors.position(text.parse()?);
+        let read =
+            |cursors: Cursors, text: &str| cursors.checked(text.parse()?).map(Cursor::position);
         assert_eq!(read(ours, &text), Ok(position));
         assert_eq!(read(ours, &format!("{}\r\n", text.to_uppercase())), Ok(position));
         assert_eq!(read(theirs, &text), Err(Invalid::Cursor));
@@ -140,11 +178,16 @@ mod tests {
             let query = Query { partition, history, ..Query::after_time(Timestamp::from_nanos(7)) };
             let text = cursors.of_feed(query).to_string();
             let found = cursors.feed_after(text.parse()?, to)?;
-            assert_eq!(found, Query { partition: to, ..query });
+            let coarser = (to != partition && history != Some(History(0))).then_some(partition);
+            assert_eq!(found, Query { partition: to, coarser, ..query });
+            assert_eq!(cursors.feed_after(cursors.of_feed(found), to), Ok(found));
             Ok(())
         };
-        assert_eq!([resume(9, part(1, 2)), resume(0, part(3, 4))], [Ok(()); 2]);
-        for (history, to) in [(0, part(0, 2)), (0, part(1, 3)), (0, part(0, 1)), (9, part(3, 4))] {
+        assert_eq!(
+            [resume(9, part(1, 2)), resume(0, part(3, 4)), resume(9, part(3, 4))],
+            [Ok(()); 3]
+        );
+        for (history, to) in [(0, part(0, 2)), (0, part(1, 3)), (0, part(0, 1)), (9, part(2, 4))] {
             assert_eq!(resume(history, to), Err(Invalid::OtherPartition));
         }
     }

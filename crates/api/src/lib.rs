@@ -18,9 +18,9 @@ mod transit;
 
 pub use batch::AnswersBuilder;
 pub use calls::check_unit;
-pub use cursor::{Cursor, Cursors};
+pub use cursor::{Cursor, Cursors, RowCursors};
 pub use failure::{BadRequest, Malformed, failure_of, status_of};
-pub use long::{Lines, Period, journal_parts, statement_part};
+pub use long::{Lines, Period, journal_parts, last_audit_parts, statement_part};
 pub use operations::recorded;
 pub use token::{Bearer, token_of};
 pub use transit::Transit;

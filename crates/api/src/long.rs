@@ -1,6 +1,7 @@
 //! Conversions for the long answers: Statement, Journal and Audit.
 
 use std::num::NonZeroU64;
+use std::sync::Arc;
 
 use meridian_model::{
     Commit, Currency, Identity, Invalid, Position, ReadAt, StatementLine, Total, WalletBalance,
@@ -11,41 +12,51 @@ use prost::Message;
 
 use crate::calls::required_id;
 use crate::pb::period::After;
-use crate::{BadRequest, Cursors, MESSAGE_BYTES_FULL, Malformed, check_unit, pb, recorded};
+use crate::{
+    BadRequest, Cursor, Cursors, MESSAGE_BYTES_FULL, MESSAGE_BYTES_MAX, Malformed, RowCursors,
+    check_unit, pb, recorded,
+};
+
+const TOTALS_IN_A_PART: usize = 1_024;
 
 /// The commits above `after`, up to and including the timestamp that `until` picks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Period {
     pub after: Position,
     pub until: ReadAt,
+    /// That of the row at `after`. With it, the period is refused if that row's history has been lost.
+    pub cursor: Option<Cursor>,
 }
 
 impl Period {
     /// Everything confirmed so far.
     pub fn all() -> Self {
-        Self { after: Position::end_of(Timestamp::ZERO), until: ReadAt::Strong }
+        Self { after: Position::end_of(Timestamp::ZERO), until: ReadAt::Strong, cursor: None }
     }
 }
 
-/// The rows' positions are enough to make their cursors from, so it asks for none.
+/// It asks only for the cursors that cannot be made from the rows' positions.
 impl From<Period> for pb::Period {
     fn from(period: Period) -> Self {
-        Self {
-            after: Some(After::AfterPosition(period.after.into())),
-            until: Some(period.until.into()),
-            without_cursors: true,
-        }
+        let after = match period.cursor.filter(|it| it.position() == period.after) {
+            Some(cursor) => After::AfterCursor(cursor.to_string()),
+            None => After::AfterPosition(period.after.into()),
+        };
+        Self { after: Some(after), until: Some(period.until.into()), without_cursors: true }
     }
 }
 
 impl pb::Period {
     /// An absent field means everything: call this on `period.unwrap_or_default()`.
     pub fn checked(self, cursors: Cursors) -> Result<Period, BadRequest> {
+        let mut cursor = None;
         let after = match self.after {
             None => Period::all().after,
             Some(After::AfterTimestamp(nanos)) => Position::end_of(Timestamp::from_nanos(nanos)),
             Some(After::AfterPosition(position)) => position.try_into()?,
-            Some(After::AfterCursor(text)) => cursors.position(text.parse()?)?,
+            Some(After::AfterCursor(text)) => {
+                cursor.insert(cursors.checked(text.parse()?)?).position()
+            }
         };
         let start = after.timestamp;
         if start > Timestamp::ZERO {
@@ -53,7 +64,7 @@ impl pb::Period {
         }
         match check_unit(self.until.unwrap_or_default().try_into()?)? {
             ReadAt::Timestamp(end) if end < start => Err(Invalid::Period { start }.into()),
-            until => Ok(Period { after, until }),
+            until => Ok(Period { after, until, cursor }),
         }
     }
 }
@@ -63,21 +74,21 @@ impl pb::Period {
 pub struct Lines {
     pub newest_first: bool,
     pub limit: Option<NonZeroU64>,
-    /// Only those below this. With `newest_first`, the last line's position gives the next page.
-    pub before: Option<Position>,
+    /// Only those below this. With `newest_first`, the last line's cursor gives the next page.
+    pub before: Option<Cursor>,
     /// Each costs a lookup in its transfer's group. Otherwise they are left empty.
     pub with_references: bool,
 }
 
 impl pb::StatementRequest {
-    pub fn new(wallet: WalletId, period: Period, lines: Lines, cursors: Cursors) -> Self {
+    pub fn new(wallet: WalletId, period: Period, lines: Lines) -> Self {
         Self {
             wallet,
             period: Some(period.into()),
             seen: 0,
             newest_first: lines.newest_first,
             limit: lines.limit.map_or(0, NonZeroU64::get),
-            before_cursor: lines.before.map(|it| cursors.at(it).to_string()).unwrap_or_default(),
+            before_cursor: lines.before.map(|it| it.to_string()).unwrap_or_default(),
             with_references: lines.with_references,
         }
     }
@@ -87,7 +98,7 @@ impl pb::StatementRequest {
         Ok(Lines {
             newest_first: self.newest_first,
             limit: NonZeroU64::new(self.limit),
-            before: before.map(|text| cursors.position(text.parse()?)).transpose()?,
+            before: before.map(|text| cursors.checked(text.parse()?)).transpose()?,
             with_references: self.with_references,
         })
     }
@@ -111,21 +122,17 @@ impl TryFrom<pb::Position> for Position {
     }
 }
 
-fn cursor_text(cursors: Option<Cursors>, position: Position) -> String {
-    cursors.map(|cursors| cursors.at(position).to_string()).unwrap_or_default()
-}
-
 /// It has no `end`.
 pub fn statement_part(
     timestamp: Timestamp,
     lines: &[StatementLine],
-    cursors: Option<Cursors>,
+    cursors: &RowCursors,
 ) -> pb::StatementPart {
     let line = |&StatementLine { position, change, balance_after }| pb::StatementLine {
         position: Some(position.into()),
         change,
         balance_after,
-        cursor: cursor_text(cursors, position),
+        cursor: cursors.text(position),
         reference: String::new(),
     };
     let lines = lines.iter().map(line).collect();
@@ -167,7 +174,7 @@ impl TryFrom<pb::Commit> for Commit {
 pub fn journal_parts(
     timestamp: Timestamp,
     commits: &[Commit],
-    cursors: Option<Cursors>,
+    cursors: Option<&RowCursors>,
 ) -> Vec<pb::JournalPart> {
     let mut parts: Vec<pb::JournalPart> = Vec::new();
     let mut bytes = MESSAGE_BYTES_FULL;
@@ -176,7 +183,7 @@ pub fn journal_parts(
             timestamp: commit.timestamp.as_nanos(),
             transfer: Some((&commit.transfer).into()),
             operation: pb::RecordedOperation::of(&commit.transfer),
-            cursor: cursor_text(cursors, commit.position()),
+            cursor: cursors.map(|it| it.text(commit.position())).unwrap_or_default(),
         };
         if bytes >= MESSAGE_BYTES_FULL {
             parts.push(pb::JournalPart { timestamp: timestamp.as_nanos(), ..Default::default() });
@@ -221,6 +228,29 @@ impl TryFrom<pb::Total> for Total {
             fingerprint: meridian_model::Fingerprint { all, posted },
         })
     }
+}
+
+/// The end of an audit that has listed so many `rows`. Totals that do not fit in one message go in parts
+/// before the last. Those count as rows, so that a client which overlooks them fails.
+pub fn last_audit_parts(
+    at: Timestamp,
+    totals: Arc<[Total]>,
+    rows: u64,
+) -> impl Iterator<Item = pb::AuditPart> {
+    let bytes = |&it: &Total| pb::Total::from(it).encoded_len() + 3;
+    let fits = totals.len() <= TOTALS_IN_A_PART
+        || totals.iter().map(bytes).sum::<usize>() + 64 <= MESSAGE_BYTES_MAX;
+    let ahead = if fits { 0 } else { totals.len() / TOTALS_IN_A_PART * TOTALS_IN_A_PART };
+    (0..=ahead).step_by(TOTALS_IN_A_PART).map(move |first| {
+        let own =
+            if first < ahead { &totals[first..][..TOTALS_IN_A_PART] } else { &totals[first..] };
+        pb::AuditPart {
+            timestamp: at.as_nanos(),
+            totals: own.iter().map(|&it| it.into()).collect(),
+            end: (first == ahead).then_some(pb::End { rows: rows + ahead as u64 }),
+            ..Default::default()
+        }
+    })
 }
 
 impl pb::AuditPart {

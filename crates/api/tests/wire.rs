@@ -210,7 +210,12 @@ fn the_largest_items_fit_in_a_message() {
     let parts = meridian_api::journal_parts(
         Timestamp::MAX,
         &commits,
-        Some(meridian_api::Cursors::of_cluster("a")),
+        Some(&meridian_api::RowCursors {
+            cursors: meridian_api::Cursors::of_cluster("a"),
+            partition: feed::Partition::WHOLE,
+            losses: vec![],
+            is_terse: false,
+        }),
     );
     assert_eq!(parts.iter().map(|part| part.commits.len()).sum::<usize>(), commits.len());
     let sizes = parts

@@ -116,9 +116,10 @@ async fn run(client: &Client, words: &[&str]) -> Result<Vec<String>, Error> {
         [cursor] => client.period_after(cursor.parse()?),
         _ => Ok(Period::all()),
     };
-    let row = |at: Position| {
+    let row = |cursor: meridian_client::Cursor| {
+        let at = cursor.position();
         let Identity { owner, id } = at.identity;
-        format!("{} {owner} {id} {}", at.timestamp, client.cursor(at))
+        format!("{} {owner} {id} {cursor}", at.timestamp)
     };
     let mut lines = Vec::new();
     match *words {
@@ -202,23 +203,22 @@ async fn run(client: &Client, words: &[&str]) -> Result<Vec<String>, Error> {
             lines.push(format!("{}{balances}", snapshot.timestamp));
         }
         ["statement", wallet, ref after @ ..] => {
-            let each =
-                |rows: Vec<StatementLine>| lines.extend(rows.iter().map(|it| row(it.position)));
-            client.statement(parse(wallet), period(after)?, each).await?;
+            let each = |rows: Vec<(_, _, _)>| lines.extend(rows.iter().map(|it| row(it.2)));
+            client.statement_with(parse(wallet), period(after)?, Lines::default(), each).await?;
         }
         ["journal", ref after @ ..] => {
-            let each = |rows: Vec<Commit>| lines.extend(rows.iter().map(|it| row(it.position())));
-            client.journal(period(after)?, each).await?;
+            let each = |rows: Vec<(_, _)>| lines.extend(rows.iter().map(|it| row(it.1)));
+            client.journal_with_cursors(period(after)?, each).await?;
         }
         ["newest", wallet, count, ref before @ ..] => {
-            let before = (!before.is_empty()).then_some(period(before)?.after);
+            let before = period(before)?.cursor;
             let wanted = Lines {
                 newest_first: true,
                 limit: Some(parse(count)),
                 before,
                 with_references: true,
             };
-            let line = |(it, text): (StatementLine, _)| format!("{} {text}", row(it.position));
+            let line = |(_, text, cursor)| format!("{} {text}", row(cursor));
             let each = |rows: Vec<_>| lines.extend(rows.into_iter().map(line));
             client.statement_with(parse(wallet), Period::all(), wanted, each).await?;
         }

@@ -6,8 +6,8 @@ use meridian_time::{Span, Timestamp};
 use crate::limits::journal_rows;
 use crate::packing::{Unpacker, put_content, put_signed, put_sized, put_unsigned};
 use crate::{
-    Currency, GroupId, Identity, Outcome, Position, Reason, Terms, Transfer, Verdict, WalletId,
-    scatter,
+    Currency, GroupId, Identity, Invalid, Outcome, Position, Reason, Terms, Transfer, Verdict,
+    WalletId, scatter,
 };
 
 /// The most by which a decline's place in the feed is above its timestamp. Backups rely on it.
@@ -71,6 +71,8 @@ pub struct Query {
     pub after: Position,
     /// That of the event at `after`. The feed is refused if the cluster's is another by now.
     pub history: Option<History>,
+    /// Set if `history` is that of a partition which contains this one.
+    pub coarser: Option<Partition>,
     /// The feed ends with this watermark.
     pub until: Option<Timestamp>,
 }
@@ -79,12 +81,12 @@ impl Query {
     /// Every event above this timestamp, for ever.
     pub fn after_time(timestamp: Timestamp) -> Self {
         let after = Position::end_of(timestamp);
-        Self { partition: Partition::WHOLE, after, history: None, until: None }
+        Self { partition: Partition::WHOLE, after, history: None, coarser: None, until: None }
     }
 
     /// What is left once `event` has been handled.
     pub fn resumed(self, event: &Event) -> Self {
-        Self { after: event.position, history: Some(event.history), ..self }
+        Self { after: event.position, history: Some(event.history), coarser: None, ..self }
     }
 
     pub fn is_finished(&self) -> bool {
@@ -112,6 +114,23 @@ impl History {
             (words.iter().fold(u64::from(sum), |sum, word| scatter(sum ^ word)) >> 32) as u32 | 1
         };
         Self(losses.into_iter().fold(0, digest))
+    }
+
+    /// The losses are sorted.
+    pub fn below(losses: &[Loss], position: Position) -> Self {
+        Self::of(losses.iter().take_while(|it| it.after < position.timestamp))
+    }
+
+    /// Fails unless this is the history below `position`.
+    pub fn check(self, losses: &[Loss], position: Position) -> Result<(), Invalid> {
+        let losses = &losses[..losses.partition_point(|it| it.after < position.timestamp)];
+        if self == Self::of(losses) {
+            return Ok(());
+        }
+        // The first loss that the consumer surely has not heard of.
+        let known = (0..losses.len()).find(|&known| Self::of(&losses[..known]) == self);
+        let after = losses.get(known.unwrap_or(0)).map_or(Timestamp::ZERO, |it| it.after);
+        Err(Invalid::HistoryLost { after })
     }
 }
 

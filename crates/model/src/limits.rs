@@ -348,7 +348,7 @@ pub const READER_TIME: Duration = Duration::from_secs(60);
 pub const READER_TIME_WHEN_FULL: Duration = Duration::from_secs(1);
 /// What a long read is charged for the parts that wait to be sent.
 pub const LONG_READ_BYTES: usize = MIB;
-/// What an audit is charged for each currency, of which there can be 17,576.
+/// What an audit is charged for each currency.
 pub const TOTAL_BYTES: usize = 192;
 /// In a large cluster. A small one has fewer, since they would only wait in its lanes.
 pub const PAGES_AT_ONCE: usize = 96;

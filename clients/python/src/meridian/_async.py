@@ -346,13 +346,14 @@ class AsyncClient:
     async def audit(self, at: ReadAt = None) -> Audit:
         """The totals of all wallets in one snapshot."""
         request = ledger.AuditRequest(at=_wire.encode_at(at))
-        async with self._parts("Audit", request, ledger.AuditPart, lambda _: 0) as parts:
-            *_, last = [part async for part in parts]
+        async with self._parts("Audit", request, ledger.AuditPart, _audit_rows) as parts:
+            every = [part async for part in parts]
         totals = {
             total.currency: Total(total.wallets, int(total.balance), int(total.opening_balance))
-            for total in last.totals
+            for part in every
+            for total in part.totals
         }
-        return Audit(last.timestamp, totals)
+        return Audit(every[-1].timestamp, totals)
 
     def _parts(self, *call: Any) -> contextlib.aclosing[AsyncGenerator[Any, None]]:
         return contextlib.aclosing(_calls.parts(self._session().links, self._timeout, *call))
@@ -366,7 +367,7 @@ class AsyncClient:
         ) as parts:
             async for part in parts:
                 if part.lines:
-                    request.period.after_position.CopyFrom(part.lines[-1].position)
+                    request.period.after_cursor = part.lines[-1].cursor
                     yield map(_wire.decode_posting, part.lines)
 
     async def _journal_pages(
@@ -378,7 +379,7 @@ class AsyncClient:
         ) as parts:
             async for part in parts:
                 if part.commits:
-                    request.period.after_position.CopyFrom(_wire.position_of(part.commits[-1]))
+                    request.period.after_cursor = part.commits[-1].cursor
                     yield map(_operations.decode_commit, part.commits)
 
     async def _feed_pages(
@@ -399,15 +400,17 @@ class AsyncClient:
                     yield _feed.decode(part)
 
     async def _balance_pages(self, at: ReadAt) -> AsyncGenerator[Iterator[WalletBalance], None]:
-        def count(part: ledger.AuditPart) -> int:
-            return sum(len(run.wallets) for run in part.balances)
-
         request = ledger.AuditRequest(at=_wire.encode_at(at), every_balance=True)
-        async with self._parts("Audit", request, ledger.AuditPart, count) as parts:
+        async with self._parts("Audit", request, ledger.AuditPart, _audit_rows) as parts:
             async for part in parts:
                 for run in part.balances:
                     currencies = itertools.repeat(run.currency)
                     yield map(WalletBalance, run.wallets, currencies, run.balances)
+
+
+def _audit_rows(part: ledger.AuditPart) -> int:
+    early_totals = 0 if part.HasField("end") else len(part.totals)
+    return early_totals + sum(len(run.wallets) for run in part.balances)
 
 
 def _openings(wallets: Iterable[int]) -> Iterator[tuple[int, ledger.OpenWalletsRequest]]:

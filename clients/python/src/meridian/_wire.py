@@ -33,10 +33,6 @@ def decode_transfer(wire: pb.Transfer) -> Transfer:
     return Transfer(decode_id(wire.id), legs, wire.owner, wire.currency or None, wire.reference)
 
 
-def position_of(wire: ledger.Commit) -> pb.Position:
-    return pb.Position(timestamp=wire.timestamp, owner=wire.transfer.owner, id=wire.transfer.id)
-
-
 def decode_posting(wire: ledger.StatementLine) -> Posting:
     at, change, balance = wire.position, wire.change, wire.balance_after
     return Posting(

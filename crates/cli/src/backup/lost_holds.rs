@@ -15,7 +15,8 @@ type Changes = BTreeMap<(Identity, Timestamp), i64>;
 pub async fn find(client: &Client, tied: &mut [HalfApplied]) -> Result<(), Error> {
     let at = tied[0].position.timestamp;
     let (before, mut recorded) = (at - Span::NANOSECOND, Vec::new());
-    let period = Period { after: Position::end_of(before), until: ReadAt::Timestamp(at) };
+    let period =
+        Period { after: Position::end_of(before), until: ReadAt::Timestamp(at), cursor: None };
     client.journal(period, |commits| recorded.extend(commits)).await?;
     let legs = tied.iter().flat_map(|it| &it.unrecorded);
     for wallet in BTreeSet::from_iter(legs.map(|leg| leg.wallet)) {

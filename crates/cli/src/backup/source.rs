@@ -54,7 +54,7 @@ impl Source for Cluster {
 
     async fn has_posting(&self, wallet: WalletId, at: Position) -> Result<bool> {
         let (after, mut lines) = (Position::end_of(at.timestamp - Span::NANOSECOND), Vec::new());
-        let period = Period { after, until: ReadAt::Timestamp(at.timestamp) };
+        let period = Period { after, until: ReadAt::Timestamp(at.timestamp), cursor: None };
         match self.client.statement(wallet, period, |more| lines.extend(more)).await {
             Err(meridian_client::Error::Invalid(Invalid::UnknownWallet { .. })) => Ok(false),
             read => read.map(|_| lines.iter().any(|it| it.position == at)).map_err(failed),

@@ -101,19 +101,20 @@ impl Statement {
         let (client, _) = self.session.connect(Role::Auditor)?;
         let mut period = self.session.explain(self.period.resolve(&client).await)?;
         let newest_first = self.newest.is_some();
-        let goes_on = newest_first && matches!(self.period.after, Some(Start::Cursor(_)));
         let lines = Lines {
             newest_first,
             limit: self.newest.or(self.limit),
-            before: goes_on.then(|| std::mem::replace(&mut period.after, Period::all().after)),
+            before: period.cursor.filter(|_| newest_first),
             with_references: newest_first || self.references,
         };
+        if lines.before.is_some() {
+            period = Period { until: period.until, ..Period::all() };
+        }
         let header =
             format!("{:30}  {:>14}  {:>16}  {:>10}  id", "time", "change", "balance", "owner");
         let mut listing = Listing::new(&self.session, "postings", self.period.header(&header));
-        let row = |row: (StatementLine, String)| {
-            self.period.row(client.cursor(row.0.position), Posting::from(row))
-        };
+        let row =
+            |(line, reference, cursor)| self.period.row(cursor, Posting::from((line, reference)));
         let each = |rows: Vec<_>| listing.add(rows.into_iter().map(row));
         let until = client.statement_with(self.wallet, period, lines, each).await;
         listing.finish(until.map(|ts| Complete { ts }))
@@ -135,13 +136,13 @@ impl Journal {
         let period = self.session.explain(self.period.resolve(&client).await)?;
         let header = self.period.header(&format!("{:30}  transfer", "time"));
         let mut listing = Listing::new(&self.session, "commits", header);
-        let each = |commits: Vec<Commit>| {
-            listing.add(commits.iter().map(|commit| {
+        let each = |commits: Vec<(Commit, Cursor)>| {
+            listing.add(commits.iter().map(|(commit, cursor)| {
                 let entry = Entry { ts: commit.timestamp, content: (&commit.transfer).into() };
-                self.period.row(client.cursor(commit.position()), entry)
+                self.period.row(*cursor, entry)
             }));
         };
-        let until = client.journal(period, each).await;
+        let until = client.journal_with_cursors(period, each).await;
         listing.finish(until.map(|ts| Complete { ts }))
     }
 }

@@ -530,9 +530,21 @@ fn both_series_of_a_backup_that_release_0_3_0_wrote_restore() {
     }
 }
 
-/// A feed that has only these openings, all at one timestamp.
+#[test]
+#[should_panic(expected = "both clusters have paid")]
+fn known_bug_the_old_cluster_takes_payments_beside_the_restored_one() {
+    let (old, place) = (Cluster::start(), tempfile::tempdir().unwrap());
+    old.open(3, 100);
+    back_up(&old, place.path());
+    let new = restore(place.path(), "--shards 3");
+    assert_eq!(new.pay(1, &[(1, -100), (2, 100)]).verdict, Verdict::Confirmed);
+    let again = block_on(old.client.transfer(transfer(2, &[(1, -100), (3, 100)])));
+    assert!(!again.is_ok_and(|it| it.verdict == Verdict::Confirmed), "both clusters have paid");
+}
+
+/// A feed that has only these openings and then these events, all at one timestamp.
 #[derive(Clone)]
-struct Openings(Timestamp, Vec<(Terms, Vec<WalletId>)>);
+struct Openings(Timestamp, Vec<(Terms, Vec<WalletId>)>, Vec<Event>);
 
 impl meridian_backup::Source for Openings {
     fn cluster_id(&self) -> &str {
@@ -570,6 +582,7 @@ impl meridian_backup::Source for Openings {
 impl meridian_backup::Feed for Openings {
     async fn next(&mut self) -> meridian_backup::Result<Vec<Event>> {
         let opened = self.1.iter().map(|(terms, all)| Event::opened(self.0, *terms, all.clone()));
+        let opened = opened.chain(self.2.clone());
         Ok(opened
             .chain([Event::new(Position::end_of(self.0 + BACKDATED_MAX), Kind::Complete)])
             .collect())
@@ -586,7 +599,7 @@ fn openings_of_several_groups_at_one_timestamp_keep_their_terms_in_one_restored_
     let mut groups = vec![(terms(1), vec![1, 3, 5]), (terms(2), vec![2, 4])];
     groups.extend((10..13).map(|first| (terms(3), (first..12_000).step_by(3).collect())));
     let (source, place) =
-        (Openings(Timestamp::from_nanos(1 << 60), groups), tempfile::tempdir().unwrap());
+        (Openings(Timestamp::from_nanos(1 << 60), groups, vec![]), tempfile::tempdir().unwrap());
     let location = Location::parse(place.path().to_str().unwrap(), |_| None).unwrap();
     let repository = Repository::new(Arc::new(location), None);
     let audited = block_on(Writer::new(&repository, &source).catch_up()).unwrap();
@@ -612,4 +625,30 @@ fn a_backup_that_is_erased_while_it_follows_is_made_again_and_stays_private() {
     eventually("it is whole again", || verify().0.status.success());
     assert_eq!(place.metadata().unwrap().permissions().mode() & 0o777, 0o700);
     assert_eq!(restore(&place, "--shards 3").balances(&[1, 2]), [86, 114]);
+}
+
+#[test]
+fn a_decline_of_release_0_1_0_at_an_openings_position_has_a_cursor_of_its_own() {
+    let (at, currency) = (Timestamp::from_nanos(1 << 60), Currency(*b"EUR"));
+    let (transfer, outcome) =
+        (transfer(0, &[(1, -5), (2, 5)]), Outcome::declined(at, 1, meridian_model::Reason::Funds));
+    let position = Position { timestamp: at, identity: transfer.identity };
+    let decline = Event::new(position, Kind::Decided { transfer, outcome, currency });
+    let terms = Terms { currency, opening_balance: 0, overdraft_limit: 0 };
+    let (source, place) =
+        (Openings(at, vec![(terms, vec![1, 2])], vec![decline]), tempfile::tempdir().unwrap());
+    let location = Location::parse(place.path().to_str().unwrap(), |_| None).unwrap();
+    block_on(Writer::new(&Repository::new(Arc::new(location), None), &source).catch_up()).unwrap();
+
+    let new = restore(place.path(), "--shards 1");
+    let after = |cursor: &str| {
+        crate::feed::lines(
+            new.run(&format!("feed --json --timeout 2m --until {at} --after {cursor}")),
+        )
+    };
+    let all = after("0");
+    assert_eq!(all.len(), 3);
+    for (read, event) in (1..).zip(&all) {
+        assert_eq!(after(event["cursor"].as_str().unwrap()), all[read..]);
+    }
 }

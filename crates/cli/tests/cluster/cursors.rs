@@ -47,7 +47,7 @@ fn a_period_never_ends_before_its_start() {
     let cluster = Cluster::start();
     cluster.open(2, 10);
     let start = cluster.pay(1, &[(1, -1), (2, 1)]).timestamp;
-    let period = |until| Period { after: Position::end_of(start), until };
+    let period = |until| Period { after: Position::end_of(start), until, cursor: None };
     let stale = period(ReadAt::Stale(Span::from_secs(60)));
     assert!(block_on(cluster.client.journal(stale, drop)).unwrap() >= start);
     assert!(block_on(cluster.client.statement(1, stale, drop)).unwrap() >= start);

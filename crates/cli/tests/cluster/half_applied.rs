@@ -92,7 +92,7 @@ fn a_resend_or_lookup_after_a_write_off_is_told_that_its_transfer_is_half_applie
 }
 
 #[test]
-fn the_feed_refuses_a_cursor_from_the_history_that_a_write_off_lost() {
+fn every_call_refuses_a_cursor_from_the_history_that_a_write_off_lost() {
     let (mut cluster, [one, two, survivor], bob) = start_with_groups_apart();
     let feed = |cluster: &Cluster, after: &str| {
         cluster.run(&format!("feed --json --timeout 2m --until now --after {after}"))
@@ -111,12 +111,36 @@ fn the_feed_refuses_a_cursor_from_the_history_that_a_write_off_lost() {
     cluster.pay(2, &[(PAYER, -9), (bob, 9)]);
     let before = crate::feed::lines(feed(&cluster, "0"));
     assert!(before.iter().any(|event| event["id"] == "2"));
+    let lists = [("journal", "commits"), ("statement 1", "postings")];
+    let list = |cluster: &Cluster, line: &str| cluster.run(&format!("{line} --json --timeout 2m"));
+    let last_of = |cluster: &Cluster, (line, key): (&str, &str)| {
+        cursor(list(cluster, line).json()[key].as_array().unwrap().last().unwrap())
+    };
+    let [journal, statement] = lists.map(|it| last_of(&cluster, it));
+    let untouched = last_of(&cluster, (&format!("statement {bob}"), "postings"));
     write_off(&mut cluster, [&one, &two], &survivor);
 
     feed(&cluster, &cursor(before.last().unwrap())).fails(1, "history that the cluster has lost");
     let after = crate::feed::lines(feed(&cluster, &cursor(&before[0])));
     assert!(after.iter().all(|event| event["id"] != "2"));
     feed(&cluster, &cursor(after.last().unwrap())).succeeds();
+    for part in ["0/2", "1/2"] {
+        feed(&cluster, &format!("{} --part {part}", cursor(after.last().unwrap()))).succeeds();
+    }
+
+    cluster.pay(9, &[(PAYER, -1), (bob, 1)]);
+    let [new_journal, new_statement] = lists.map(|it| last_of(&cluster, it));
+    for (line, lost, new) in [
+        ("journal", &journal, &new_journal),
+        ("feed --until now", &journal, &new_journal),
+        ("statement 1", &journal, &new_journal),
+        ("statement 1", &statement, &new_statement),
+        ("statement 1 --newest 5", &statement, &new_statement),
+    ] {
+        list(&cluster, &format!("{line} --after {lost}")).fails(1, "that the cluster has lost");
+        list(&cluster, &format!("{line} --after {new}")).succeeds();
+    }
+    list(&cluster, &format!("statement {bob} --after {untouched}")).succeeds();
 }
 
 #[test]

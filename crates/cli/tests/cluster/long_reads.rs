@@ -184,3 +184,28 @@ fn an_audit_that_waits_for_another_ones_scan_shows_life() {
         }
     });
 }
+
+#[test]
+fn an_audit_has_every_currency_although_they_do_not_fit_in_one_message() {
+    use futures_util::StreamExt;
+    let (cluster, count) = (Cluster::start(), 50_000);
+    let open = async |wallet: u64| {
+        let code = String::from_iter(
+            (0..5).map(|it| char::from(b'A' + (wallet / 26_u64.pow(it) % 26) as u8)),
+        );
+        let terms = meridian_model::Terms {
+            currency: code.parse().unwrap(),
+            opening_balance: 1_000,
+            overdraft_limit: 0,
+        };
+        cluster.client.open_wallets(terms, &[wallet..=wallet], drop).await.unwrap();
+    };
+    block_on(futures_util::stream::iter(0..count).for_each_concurrent(250, open));
+    let strong = meridian_model::ReadAt::Strong;
+    for audit in [
+        block_on(cluster.client.audit(strong)),
+        block_on(cluster.client.audit_balances(strong, drop)),
+    ] {
+        assert_eq!(audit.unwrap().totals.len() as u64, count);
+    }
+}

@@ -8,7 +8,7 @@ use std::num::NonZeroU64;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use meridian_api::{Cursor, Lines, Malformed, Period, pb};
+use meridian_api::{Cursor, Cursors, Lines, Malformed, Period, pb};
 use meridian_model::{
     Commit, Position, ReadAt, StatementLine, Total, WalletBalance, WalletId, WalletPosting,
 };
@@ -52,19 +52,28 @@ fn decode_all<W, Row: TryFrom<W>>(wire: Vec<W>) -> Result<Vec<Row>, Row::Error> 
     wire.into_iter().map(Row::try_from).collect()
 }
 
+/// A node leaves out a cursor that follows from its row's position.
+fn cursor_of(text: &str, position: Position, cursors: Cursors) -> Result<Cursor, Malformed> {
+    match text {
+        "" => Ok(cursors.at(position)),
+        text => text.parse().or(Err(Malformed("a row's cursor cannot be read"))),
+    }
+}
+
 trait Long {
     type Row;
-    fn decode(self) -> Result<Part<Self::Row>, Malformed>;
+    fn decode(self, cursors: Cursors) -> Result<Part<Self::Row>, Malformed>;
     /// Where to go on after `row`, if the answer can be resumed.
-    fn position(row: &Self::Row) -> Option<Position>;
+    fn cursor(row: &Self::Row) -> Option<Cursor>;
 }
 
 impl Long for pb::StatementPart {
-    type Row = (StatementLine, String);
-    fn decode(self) -> Result<Part<Self::Row>, Malformed> {
+    type Row = (StatementLine, String, Cursor);
+    fn decode(self, cursors: Cursors) -> Result<Part<Self::Row>, Malformed> {
         let row = |mut line: pb::StatementLine| {
             let reference = std::mem::take(&mut line.reference);
-            Ok((line.try_into()?, reference))
+            let (text, line) = (std::mem::take(&mut line.cursor), StatementLine::try_from(line)?);
+            Ok((line, reference, cursor_of(&text, line.position, cursors)?))
         };
         let rows = self.lines.into_iter().map(row).collect::<Result<_, _>>()?;
         Ok(Part {
@@ -75,15 +84,19 @@ impl Long for pb::StatementPart {
             is_stalled: self.stalled,
         })
     }
-    fn position((line, _): &Self::Row) -> Option<Position> {
-        Some(line.position)
+    fn cursor(row: &Self::Row) -> Option<Cursor> {
+        Some(row.2)
     }
 }
 
 impl Long for pb::JournalPart {
-    type Row = Commit;
-    fn decode(self) -> Result<Part<Commit>, Malformed> {
-        let rows = decode_all(self.commits)?;
+    type Row = (Commit, Cursor);
+    fn decode(self, cursors: Cursors) -> Result<Part<Self::Row>, Malformed> {
+        let row = |mut wire: pb::Commit| {
+            let (text, commit) = (std::mem::take(&mut wire.cursor), Commit::try_from(wire)?);
+            cursor_of(&text, commit.position(), cursors).map(|cursor| (commit, cursor))
+        };
+        let rows = self.commits.into_iter().map(row).collect::<Result<_, _>>()?;
         Ok(Part {
             timestamp: self.timestamp,
             rows,
@@ -92,14 +105,14 @@ impl Long for pb::JournalPart {
             is_stalled: self.stalled,
         })
     }
-    fn position(commit: &Commit) -> Option<Position> {
-        Some(commit.position())
+    fn cursor(row: &Self::Row) -> Option<Cursor> {
+        Some(row.1)
     }
 }
 
 impl Long for pb::PostingsPart {
     type Row = WalletPosting;
-    fn decode(self) -> Result<Part<WalletPosting>, Malformed> {
+    fn decode(self, _: Cursors) -> Result<Part<WalletPosting>, Malformed> {
         let rows = decode_all(self.postings)?;
         Ok(Part {
             timestamp: self.timestamp,
@@ -109,14 +122,14 @@ impl Long for pb::PostingsPart {
             is_stalled: self.stalled,
         })
     }
-    fn position(_: &WalletPosting) -> Option<Position> {
+    fn cursor(_: &WalletPosting) -> Option<Cursor> {
         None
     }
 }
 
 impl Long for pb::AuditPart {
     type Row = WalletBalance;
-    fn decode(self) -> Result<Part<WalletBalance>, Malformed> {
+    fn decode(self, _: Cursors) -> Result<Part<WalletBalance>, Malformed> {
         let rows = self.rows()?;
         Ok(Part {
             timestamp: self.timestamp,
@@ -126,21 +139,19 @@ impl Long for pb::AuditPart {
             is_stalled: self.stalled,
         })
     }
-    fn position(_: &WalletBalance) -> Option<Position> {
+    fn cursor(_: &WalletBalance) -> Option<Cursor> {
         None
     }
 }
 
 impl Client {
-    /// The cursor of the row at `position`, to be saved as text. Commits share timestamps, so a
-    /// reader that resumed from a row's timestamp would skip rows.
-    pub fn cursor(&self, position: Position) -> Cursor {
-        self.0.cursors.at(position)
-    }
-
     /// Everything confirmed so far that follows the cursor's row. Another cluster's cursor is invalid.
     pub fn period_after(&self, cursor: Cursor) -> Result<Period, Error> {
-        Ok(Period { after: self.0.cursors.position(cursor)?, ..Period::all() })
+        Ok(Period {
+            after: self.0.cursors.checked(cursor)?.position(),
+            cursor: Some(cursor),
+            ..Period::all()
+        })
     }
 
     /// Gives the wallet's postings to `each`, in order. Returns the end of the period.
@@ -150,17 +161,17 @@ impl Client {
         period: Period,
         mut each: impl FnMut(Vec<StatementLine>),
     ) -> Result<Timestamp, Error> {
-        let each = |rows: Vec<(_, _)>| each(rows.into_iter().map(|row| row.0).collect());
+        let each = |rows: Vec<(_, _, _)>| each(rows.into_iter().map(|row| row.0).collect());
         self.statement_with(wallet, period, Lines::default(), each).await
     }
 
-    /// The same newest first, with a limit, or with each line's reference beside it.
+    /// The same newest first, with a limit, or with each line's reference beside it. It also gives the cursors.
     pub async fn statement_with(
         &self,
         wallet: WalletId,
         period: Period,
         lines: Lines,
-        mut each: impl FnMut(Vec<(StatementLine, String)>),
+        mut each: impl FnMut(Vec<(StatementLine, String, Cursor)>),
     ) -> Result<Timestamp, Error> {
         let (seen, left) = (self.0.seen.nanos(), AtomicU64::new(lines.limit.map_or(!0, u64::from)));
         let call = |mut to: Connection, mut rest: Period| {
@@ -168,9 +179,9 @@ impl Client {
             let limit = lines.limit.and(NonZeroU64::new(left.load(Relaxed).max(1)));
             let mut lines = Lines { limit, ..lines };
             if lines.newest_first && rest.after != period.after {
-                lines.before = Some(std::mem::replace(&mut rest.after, period.after));
+                (lines.before, rest) = (rest.cursor, Period { until: rest.until, ..period });
             }
-            let request = pb::StatementRequest::new(wallet, rest, lines, self.0.cursors);
+            let request = pb::StatementRequest::new(wallet, rest, lines);
             async move { to.ledger.statement(pb::StatementRequest { seen, ..request }).await }
         };
         let each = |mut rows: Vec<_>| {
@@ -185,7 +196,18 @@ impl Client {
     pub async fn journal(
         &self,
         period: Period,
-        each: impl FnMut(Vec<Commit>),
+        mut each: impl FnMut(Vec<Commit>),
+    ) -> Result<Timestamp, Error> {
+        self.journal_with_cursors(period, |rows| each(rows.into_iter().map(|row| row.0).collect()))
+            .await
+    }
+
+    /// A cursor can be saved as text. Commits share timestamps, so a reader that resumed from a row's
+    /// timestamp would skip rows.
+    pub async fn journal_with_cursors(
+        &self,
+        period: Period,
+        each: impl FnMut(Vec<(Commit, Cursor)>),
     ) -> Result<Timestamp, Error> {
         let seen = self.0.seen.nanos();
         let call = |mut to: Connection, period: Period| async move {
@@ -250,12 +272,12 @@ impl Client {
         let mut resumable = true;
         loop {
             let (node, connection, mut parts) = tries.until_answered(|to| call(to, period)).await?;
-            let mut rows = 0;
+            let (mut rows, mut totals) = (0, Vec::new());
             let cause: Cause = loop {
                 let part = match tries.watch(node, &connection, parts.message()).await {
-                    Ok(part) => {
-                        part.ok_or(Malformed("a long answer has no end")).and_then(P::decode)
-                    }
+                    Ok(part) => part
+                        .ok_or(Malformed("a long answer has no end"))
+                        .and_then(|it| it.decode(self.0.cursors)),
                     Err(cause) => break cause,
                 };
                 let part = match part {
@@ -266,11 +288,13 @@ impl Client {
                 period.until = ReadAt::Timestamp(timestamp);
                 self.0.seen.raise(timestamp);
                 rows += part.rows.len() as u64;
-                if part.end.is_some_and(|end| end.rows != rows) {
+                if part.end.is_some_and(|end| end.rows != rows + totals.len() as u64) {
                     return Err(Error::Refused(Malformed("a long answer lacks rows").into()));
                 }
-                if let Some(last) = part.rows.last().map(P::position) {
-                    period.after = last.unwrap_or(period.after);
+                totals.extend(part.totals);
+                if let Some(last) = part.rows.last().map(P::cursor) {
+                    (period.after, period.cursor) =
+                        (last.map_or(period.after, Cursor::position), last);
                     resumable = last.is_some();
                     each(part.rows);
                     tries.restart();
@@ -281,7 +305,7 @@ impl Client {
                     tries.stay();
                 }
                 if part.end.is_some() {
-                    return Ok(Audit { timestamp, totals: part.totals });
+                    return Ok(Audit { timestamp, totals });
                 }
             };
             if !resumable {

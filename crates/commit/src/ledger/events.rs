@@ -1,9 +1,10 @@
 //! A page of the feed: the group's decisions and openings, in the order of their positions.
 
 use meridian_model::feed::{Event, GroupEvents, Kind};
+use meridian_model::limits::PAGE_ROWS;
 use meridian_model::{Page, Position, Rows, Scan};
 use meridian_protocol::ports::{Account, Book, Decision, JournalPage, Slot, Unreadable};
-use meridian_time::Timestamp;
+use meridian_time::{Span, Timestamp};
 
 use super::Ledger;
 
@@ -15,7 +16,24 @@ impl<B: Book> Ledger<B> {
         limit: usize,
     ) -> Result<Page, Unreadable> {
         let JournalPage { decisions, full_at } = self.book.journal(after, at, limit)?;
-        let mut openings = self.openings(after, full_at.unwrap_or(Position::end_of(at))).peekable();
+        let until = full_at.unwrap_or(Position::end_of(at));
+        let is_at_opening = self.openings(after.timestamp, after.timestamp).next().is_some();
+        let mut tied = vec![];
+        if is_at_opening && after < Position::end_of(after.timestamp) {
+            let before = Position::end_of(after.timestamp - Span::NANOSECOND);
+            tied = self.book.journal(before, after.timestamp, PAGE_ROWS as usize)?.decisions;
+        }
+        // A decline of format 24 with the id 0 can have an opening's position. The opening then makes way.
+        let taken = tied.iter().chain(&decisions).map(|it| it.0).filter(|it| it.identity.id == 0);
+        let taken = Vec::from_iter(taken);
+        let place = move |mut opening: Event| {
+            if taken.contains(&opening.position) {
+                opening.position.identity.id = u128::MAX;
+            }
+            (after < opening.position && opening.position <= until).then_some(opening)
+        };
+        let mut openings =
+            self.openings(after.timestamp, until.timestamp).filter_map(place).peekable();
         for step in 0..2 {
             for (position, _) in &decisions {
                 self.book.prefetch_wallet(position.identity.owner, step);
@@ -44,20 +62,20 @@ impl<B: Book> Ledger<B> {
 
     /// Slots are in the order of opening. Only in a restored group do openings share a timestamp, and
     /// their wallets then rise from one to the next.
-    fn openings(&self, after: Position, until: Position) -> impl Iterator<Item = Event> {
-        let mut slot = self.first_slot_since(after.timestamp);
+    fn openings(&self, since: Timestamp, until: Timestamp) -> impl Iterator<Item = Event> {
+        let mut slot = self.first_slot_since(since);
         let next = move || {
             let mut accounts =
                 (slot..self.book.wallets()).map(|it| self.book.account(it)).peekable();
             let &Account { terms, opened_at, .. } =
-                accounts.peek().filter(|it| it.opened_at <= until.timestamp)?;
+                accounts.peek().filter(|it| it.opened_at <= until)?;
             let together = accounts.take_while(|it| (it.opened_at, it.terms) == (opened_at, terms));
             let wallets: Vec<_> =
                 together.take(meridian_model::OPEN_WALLETS_MAX).map(|it| it.wallet).collect();
             slot += wallets.len() as Slot;
             Some(Event::opened(opened_at, terms, wallets))
         };
-        std::iter::from_fn(next).filter(move |it| after < it.position && it.position <= until)
+        std::iter::from_fn(next)
     }
 
     fn first_slot_since(&self, timestamp: Timestamp) -> Slot {

@@ -84,7 +84,7 @@ impl Feed {
         if horizon <= self.rest.after {
             return Ok(vec![]);
         }
-        self.check_history()?;
+        self.rest.history.map_or(Ok(()), |it| it.check(&self.losses, self.rest.after))?;
         let mut events = self.merge.take_ready();
         let mut watermark = Position::end_of(horizon.timestamp);
         if watermark > horizon {
@@ -95,24 +95,9 @@ impl Feed {
             events.insert(place, Event::new(watermark, Kind::Complete));
         }
         if !self.losses.is_empty() {
-            events.iter_mut().for_each(|it| it.history = History::of(self.below(it.position)));
+            events.iter_mut().for_each(|it| it.history = History::below(&self.losses, it.position));
         }
         self.rest = events.last().map_or(self.rest, |last| self.rest.resumed(last));
         Ok(events)
-    }
-
-    fn below(&self, position: Position) -> &[Loss] {
-        &self.losses[..self.losses.partition_point(|it| it.after < position.timestamp)]
-    }
-
-    fn check_history(&self) -> Result<(), Invalid> {
-        let losses = self.below(self.rest.after);
-        let Some(history) = self.rest.history.filter(|&it| it != History::of(losses)) else {
-            return Ok(());
-        };
-        // The first loss that the consumer surely has not heard of.
-        let known = (0..losses.len()).find(|&known| History::of(&losses[..known]) == history);
-        let after = losses.get(known.unwrap_or(0)).map_or(Timestamp::ZERO, |it| it.after);
-        Err(Invalid::HistoryLost { after })
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use meridian_api::{failure_of, pb, status_of};
 use meridian_engine::feed::{Feed, in_pages};
-use meridian_model::feed::{Event, Kind, Query};
+use meridian_model::feed::{Event, History, Kind, Query};
 use meridian_model::limits::{JOURNAL_ROW_BYTES, PAGE_ROWS, merged_page_rows};
 use meridian_model::{Failure, Invalid, ReadAt, Refusal, Reply, Request};
 use meridian_time::Span;
@@ -37,7 +37,15 @@ pub async fn begin(
     };
     Ok(read.stream(
         |_| Default::default(),
-        async move |read, out| {
+        async move |mut read, out| {
+            let mut query = query;
+            if query.coarser.is_some() {
+                // A replica that has come this far knows every loss below the cursor.
+                read.at = query.after.timestamp;
+                let losses =
+                    read.losses_known_to(query.partition, &[Some(cursors.of_feed(query))]).await?;
+                query.history = Some(History::below(&losses, query.after));
+            }
             tokio::select! {
                 ended = serve(read, &caller, query, reply, out) => ended,
                 refusal = until_cut_off(&caller) => Err(status_of(refusal)),

@@ -223,29 +223,31 @@ impl pb::ledger_server::Ledger for Ledger {
         let caller = caller(&call);
         let lines = call.get_ref().lines(self.long_reads.cursors).map_err(status_of)?;
         let pb::StatementRequest { wallet, period, .. } = call.into_inner();
-        let (read, after, cursors) =
+        let (read, period, cursors) =
             self.long_reads.begin_period(caller, Some(wallet), period).await?;
         let empty = |timestamp| pb::StatementPart { timestamp, ..Default::default() };
         Ok(Response::new(
-            read.stream(empty, move |read, out| read.statement(wallet, after, lines, cursors, out)),
+            read.stream(empty, move |read, out| {
+                read.statement(wallet, period, lines, cursors, out)
+            }),
         ))
     }
 
     async fn postings(&self, call: Call<pb::JournalRequest>) -> Answer<Self::PostingsStream> {
         pass(&call, call.get_ref().seen).await?;
         let (caller, period) = (caller(&call), call.into_inner().period);
-        let (read, after, _) = self.long_reads.begin_period(caller, None, period).await?;
+        let (read, period, _) = self.long_reads.begin_period(caller, None, period).await?;
         let empty = |timestamp| pb::PostingsPart { timestamp, ..Default::default() };
-        Ok(Response::new(read.stream(empty, move |read, out| read.postings(after, out))))
+        Ok(Response::new(read.stream(empty, move |read, out| read.postings(period, out))))
     }
 
     async fn journal(&self, call: Call<pb::JournalRequest>) -> Answer<Self::JournalStream> {
         pass(&call, call.get_ref().seen).await?;
         let caller = caller(&call);
         let period = call.into_inner().period;
-        let (read, after, cursors) = self.long_reads.begin_period(caller, None, period).await?;
+        let (read, period, cursors) = self.long_reads.begin_period(caller, None, period).await?;
         let empty = |timestamp| pb::JournalPart { timestamp, ..Default::default() };
-        Ok(Response::new(read.stream(empty, move |read, out| read.journal(after, cursors, out))))
+        Ok(Response::new(read.stream(empty, move |read, out| read.journal(period, cursors, out))))
     }
 
     async fn feed(&self, call: Call<pb::FeedRequest>) -> Answer<Self::FeedStream> {

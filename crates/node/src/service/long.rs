@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use meridian_api::{Cursors, Period, journal_parts, pb, status_of};
+use meridian_api::{Cursors, Period, RowCursors, journal_parts, last_audit_parts, pb, status_of};
 use meridian_cluster::{ClusterFile, Role};
 use meridian_engine::feed::{Merge, in_pages};
 use meridian_model::limits::{
@@ -49,7 +49,7 @@ pub struct Out<T> {
 }
 
 impl<T> Out<T> {
-    /// They are all in the last part, which has no bound like that of a page.
+    /// Their number has no bound like that of a page.
     pub fn make_room_for(&self, totals: &[Total]) -> Result<(), Status> {
         let (bytes, mut charge) = (TOTAL_BYTES * totals.len(), self.charge.lock());
         super::check_room(&self.place, bytes)?;
@@ -191,23 +191,30 @@ impl LongReads {
         }
     }
 
-    /// A statement or a journal. Also gives its start, and what makes its rows' cursors if they are wanted.
+    /// A statement or a journal. Also gives its period, and what makes its rows' cursors once it has the losses.
     pub async fn begin_period(
         &self,
         caller: Caller,
         wallet: Option<WalletId>,
         period: Option<pb::Period>,
-    ) -> Result<(LongRead, Position, Option<Cursors>), Status> {
+    ) -> Result<(LongRead, Period, RowCursors), Status> {
         let period = period.unwrap_or_default();
-        let cursors = (!period.without_cursors).then_some(self.cursors);
-        let Period { after, until } = period.checked(self.cursors)?;
+        let group = wallet
+            .and_then(|it| feed::Partition::new(self.sharding.group_of(it), self.sharding.groups));
+        let cursors = RowCursors {
+            cursors: self.cursors,
+            partition: group.unwrap_or(feed::Partition::WHOLE),
+            losses: vec![],
+            is_terse: period.without_cursors,
+        };
+        let period @ Period { after, until, .. } = period.checked(self.cursors)?;
         let mut read = self.begin(Some(caller.clone()), wallet, until).await?;
         // A poller starts its next period at this one's end, which therefore must not lie further back.
         if read.at < after.timestamp {
             drop(read);
             read = self.begin(Some(caller), wallet, ReadAt::Timestamp(after.timestamp)).await?;
         }
-        Ok((read, after, cursors))
+        Ok((read, period, cursors))
     }
 
     /// The scan that audits of the totals share has no caller, and needs no place.
@@ -272,6 +279,11 @@ impl LongRead {
         self.progress.watch(ask_patiently(&self.lanes, self.caller.as_ref(), request)).await
     }
 
+    /// For what the caller did not ask for.
+    pub async fn ask_unmetered(&self, request: Request) -> Reply {
+        self.progress.watch(ask_patiently(&self.lanes, None, request)).await
+    }
+
     pub async fn page(&self, group: GroupId, scan: Scan, limit: u32) -> Result<Page, Status> {
         let request = Request::Scan { group, at: self.at, scan, limit };
         let most = match scan {
@@ -321,10 +333,11 @@ impl LongRead {
 
     pub async fn journal(
         self,
-        after: Position,
-        cursors: Option<Cursors>,
+        Period { after, cursor, .. }: Period,
+        mut cursors: RowCursors,
         out: Out<pb::JournalPart>,
     ) -> Result<(), Status> {
+        cursors.losses = self.losses_known_to(cursors.partition, &[cursor]).await?;
         let limit = merged_page_rows(self.sharding.groups).min(PAGE_ROWS);
         let mut merge = Merge::new(0..self.sharding.groups, after, limit as usize / 2);
         let (this, mut rows) = (&self, 0);
@@ -346,11 +359,12 @@ impl LongRead {
             charge.iter_mut().for_each(|charge| charge.set(merge.rows() * JOURNAL_ROW_BYTES));
             for commits in in_pages(&merge.take_ready(), PAGE_ROWS as usize) {
                 rows += commits.len() as u64;
-                for part in journal_parts(self.at, commits, cursors) {
+                for part in journal_parts(self.at, commits, Some(&cursors)) {
                     out.send(part).await?;
                 }
             }
         }
+        self.check_no_new_loss(cursors.partition, &cursors.losses).await?;
         let end = Some(pb::End { rows });
         out.send(pb::JournalPart { timestamp: self.at.as_nanos(), end, ..Default::default() }).await
     }
@@ -362,7 +376,12 @@ impl LongRead {
         pages.flatten_unordered(self.pages_at_once).boxed()
     }
 
-    pub async fn postings(self, after: Position, out: Out<pb::PostingsPart>) -> Result<(), Status> {
+    pub async fn postings(
+        self,
+        Period { after, cursor, .. }: Period,
+        out: Out<pb::PostingsPart>,
+    ) -> Result<(), Status> {
+        let losses = self.losses_known_to(feed::Partition::WHOLE, &[cursor]).await?;
         // The period may begin among the postings of one timestamp.
         let since = after.timestamp - Span::NANOSECOND;
         let (timestamp, mut rows) = (self.at.as_nanos(), 0);
@@ -375,6 +394,7 @@ impl LongRead {
             rows += postings.len() as u64;
             out.send(pb::PostingsPart { timestamp, postings, ..Default::default() }).await?;
         }
+        self.check_no_new_loss(feed::Partition::WHOLE, &losses).await?;
         out.send(pb::PostingsPart { timestamp, end: Some(pb::End { rows }), ..Default::default() })
             .await
     }
@@ -400,15 +420,13 @@ impl LongRead {
                 out.send(pb::AuditPart::listing(self.at, &balances)).await?;
             }
         }
-        out.send(last_audit_part(self.at, totals, rows)).await
+        for part in last_audit_parts(self.at, totals.into(), rows) {
+            out.send(part).await?;
+        }
+        Ok(())
     }
 }
 
 pub fn empty_audit_part(timestamp: i64) -> pb::AuditPart {
     pb::AuditPart { timestamp, ..Default::default() }
-}
-
-pub fn last_audit_part(at: Timestamp, totals: Vec<Total>, rows: u64) -> pb::AuditPart {
-    let totals = totals.into_iter().map(Into::into).collect();
-    pb::AuditPart { totals, end: Some(pb::End { rows }), ..empty_audit_part(at.as_nanos()) }
 }

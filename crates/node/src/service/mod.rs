@@ -16,6 +16,7 @@ mod deadline;
 mod exchange;
 mod feed;
 mod head;
+mod history;
 mod ledger;
 mod long;
 mod meters;

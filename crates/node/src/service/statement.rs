@@ -1,7 +1,7 @@
 //! One wallet's postings, oldest or newest first.
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use meridian_api::{Cursors, Lines, pb, statement_part};
+use meridian_api::{Lines, Period, RowCursors, pb, statement_part};
 use meridian_model::limits::PAGE_ROWS;
 use meridian_model::{Failure, Found, Identity, Position, Reply, Request, Rows, Scan, WalletId};
 use tonic::Status;
@@ -16,12 +16,15 @@ impl LongRead {
     pub async fn statement(
         self,
         wallet: WalletId,
-        after: Position,
+        Period { after, cursor, .. }: Period,
         wanted: Lines,
-        cursors: Option<Cursors>,
+        mut cursors: RowCursors,
         out: Out<pb::StatementPart>,
     ) -> Result<(), Status> {
-        let before = wanted.before.unwrap_or(Position::end_of(meridian_time::Timestamp::MAX));
+        cursors.losses = self.losses_known_to(cursors.partition, &[cursor, wanted.before]).await?;
+        let before = wanted
+            .before
+            .map_or(Position::end_of(meridian_time::Timestamp::MAX), |it| it.position());
         let (most, mut rows) = (wanted.limit.map_or(u64::MAX, u64::from), 0);
         let mut next = Some(match wanted.newest_first {
             true => Scan::StatementBefore { wallet, before },
@@ -37,7 +40,7 @@ impl LongRead {
             lines.retain(|line| after < line.position && line.position < before);
             next = page.next.filter(|_| lines.len() == read);
             rows += lines.len() as u64;
-            let mut part = statement_part(self.at, &lines, cursors);
+            let mut part = statement_part(self.at, &lines, &cursors);
             if wanted.with_references {
                 let lookups =
                     stream::iter(lines).map(|line| self.reference(line.position.identity));
@@ -46,6 +49,7 @@ impl LongRead {
             }
             out.send(part).await?;
         }
+        self.check_no_new_loss(cursors.partition, &cursors.losses).await?;
         let (timestamp, end) = (self.at.as_nanos(), Some(pb::End { rows }));
         out.send(pb::StatementPart { timestamp, end, ..Default::default() }).await
     }

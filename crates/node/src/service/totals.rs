@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::future::{BoxFuture, Shared};
-use futures_util::{FutureExt, TryStreamExt};
+use futures_util::{FutureExt, StreamExt, TryStreamExt};
 use meridian_api::{pb, status_of};
 use meridian_model::{ReadAt, Refusal, Total};
 use meridian_time::Timestamp;
@@ -19,8 +19,7 @@ use tonic::Status;
 
 use super::answering::Answering;
 use super::long::{
-    LongReads, Parts, SIGN_OF_LIFE, TIMESTAMP_WAIT, empty_audit_part, in_time, last_audit_part,
-    stream_parts,
+    LongReads, Parts, SIGN_OF_LIFE, TIMESTAMP_WAIT, empty_audit_part, in_time, stream_parts,
 };
 use super::meters::Caller;
 use super::progress::Progress;
@@ -96,7 +95,8 @@ impl Totals {
                 let turn = this.answering.turn(role).await;
                 out.make_room_for(&totals)?;
                 drop(turn);
-                out.send(last_audit_part(at, Vec::new(), 0)).await
+                out.send(pb::AuditPart { end: Some(pb::End::default()), ..Default::default() })
+                    .await
             },
         );
         // The part may wait long behind a sign of life, and is much larger before it is encoded.
@@ -104,14 +104,17 @@ impl Totals {
         let fill = move |part: pb::AuditPart| {
             let totals = scanned.clone();
             async move {
-                Ok(if part.end.is_some() {
-                    last_audit_part(at, totals.await?.to_vec(), 0)
+                Ok::<_, Status>(if part.end.is_some() {
+                    futures_util::stream::iter(
+                        meridian_api::last_audit_parts(at, totals.await?, 0).map(Ok),
+                    )
+                    .left_stream()
                 } else {
-                    part
+                    futures_util::stream::iter([Ok(part)]).right_stream()
                 })
             }
         };
-        Ok(Box::pin(parts.and_then(fill)))
+        Ok(Box::pin(parts.and_then(fill).try_flatten()))
     }
 
     async fn scan(self: Arc<Self>) -> Result<Scan, Status> {

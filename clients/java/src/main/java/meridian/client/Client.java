@@ -505,18 +505,22 @@ public final class Client implements AutoCloseable {
                 .setEveryBalance(everyBalance)
                 .setSeen(links.seen.get())
                 .build();
-    AuditPart last =
-        new LongRead<>(links, LedgerGrpc.getAuditMethod(), request, Client::walletBalances, null)
-            .run(Period.ALL.until(at), each);
     var totals = new HashMap<String, Total>();
-    for (var total : last.getTotalsList()) {
-      totals.put(
-          total.getCurrency(),
-          new Total(
-              total.getWallets(),
-              new BigInteger(total.getBalance()),
-              new BigInteger(total.getOpeningBalance())));
-    }
+    Function<AuditPart, Part<WalletBalance>> decode =
+        part -> {
+          for (var total : part.getTotalsList()) {
+            totals.put(
+                total.getCurrency(),
+                new Total(
+                    total.getWallets(),
+                    new BigInteger(total.getBalance()),
+                    new BigInteger(total.getOpeningBalance())));
+          }
+          return walletBalances(part).counting(part.hasEnd() ? 0 : part.getTotalsCount());
+        };
+    AuditPart last =
+        new LongRead<>(links, LedgerGrpc.getAuditMethod(), request, decode, null)
+            .run(Period.ALL.until(at), each);
     return new Audit(instant(last.getTimestamp()), Map.copyOf(totals));
   }
 

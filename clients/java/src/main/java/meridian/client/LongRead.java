@@ -16,8 +16,16 @@ import meridian.v1.LedgerOuterClass.End;
  * timestamp, and a new try goes on after the last row. Rows are handled on the caller's thread.
  */
 final class LongRead<Q, W, R> {
-  /** One message, decoded. Only the last has an end. */
-  record Part<R>(long timestamp, List<R> rows, End end, boolean isStalled) {}
+  /** One message, decoded. Only the last has an end, whose count is the sum of `counted`. */
+  record Part<R>(long timestamp, List<R> rows, End end, boolean isStalled, int counted) {
+    Part(long timestamp, List<R> rows, End end, boolean isStalled) {
+      this(timestamp, rows, end, isStalled, rows.size());
+    }
+
+    Part<R> counting(int more) {
+      return new Part<>(timestamp, rows, end, isStalled, counted + more);
+    }
+  }
 
   /** A message and what follows it, or else why there will be no more. */
   private record Event<W>(W message, Failure failure, CompletableFuture<Event<W>> next) {}
@@ -120,7 +128,7 @@ final class LongRead<Q, W, R> {
         Part<R> part = decode.apply(last);
         links.observe(part.timestamp);
         period = period.until(ReadAt.time(ReadAt.instant(part.timestamp)));
-        received += part.rows.size();
+        received += part.counted;
         if (part.end != null && part.end.getRows() != received) {
           mayMove = false;
           return Failure.broken(

@@ -1,0 +1,65 @@
+//! Ties a long answer to one history of the ledger, so that no cursor leads from one into another.
+//!
+//! The groups' losses are read before the first row and again after the last. So a row's cursor never
+//! vouches for a loss that came after the row was read, and an answer that straddles one has no end.
+
+use std::collections::BTreeSet;
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use meridian_api::{Cursor, status_of};
+use meridian_model::feed::{History, Loss, Partition};
+use meridian_model::{GroupId, Position, Reply, Request, Rows, Scan};
+use tonic::Status;
+
+use super::ledger::failure;
+use super::long::LongRead;
+
+impl LongRead {
+    /// The partition's losses, in order. Fails if a cursor was made before one that lies below it.
+    pub async fn losses_known_to(
+        &self,
+        partition: Partition,
+        cursors: &[Option<Cursor>],
+    ) -> Result<Vec<Loss>, Status> {
+        let groups = BTreeSet::from_iter(partition.groups(self.sharding.groups));
+        let losses = self.losses(groups.clone()).await?;
+        for cursor in cursors.iter().flatten() {
+            // A cursor without losses is as good for any groups, so its own need not be up.
+            let (own, history) = cursor.losses().unwrap_or((partition, History::default()));
+            let others = own.groups(self.sharding.groups).filter(|it| !groups.contains(it));
+            let others = BTreeSet::from_iter(others);
+            let mut all = [losses.clone(), self.losses(others).await?].concat();
+            all.sort_unstable();
+            history.check(&all, cursor.position()).map_err(status_of)?;
+        }
+        Ok(losses)
+    }
+
+    pub async fn check_no_new_loss(
+        &self,
+        partition: Partition,
+        known: &[Loss],
+    ) -> Result<(), Status> {
+        let (losses, end) =
+            (self.losses_known_to(partition, &[]).await?, Position::end_of(self.at));
+        History::below(known, end).check(&losses, end).map_err(status_of)
+    }
+
+    /// An empty page of a group's feed has them.
+    async fn losses(&self, groups: BTreeSet<GroupId>) -> Result<Vec<Loss>, Status> {
+        let (at, scan) = (self.at, Scan::Feed { after: Position::end_of(self.at) });
+        let of_group = |group| async move {
+            match self.ask_unmetered(Request::Scan { group, at, scan, limit: 1 }).await {
+                Reply::Page(page) => match page.rows {
+                    Rows::Feed(rows) => Ok(rows.losses),
+                    _ => panic!("a feed's page has other rows"),
+                },
+                other => Err(failure(other)),
+            }
+        };
+        let pages = stream::iter(groups).map(of_group).buffer_unordered(self.pages_at_once);
+        let mut losses: Vec<_> = pages.try_concat().await?;
+        losses.sort_unstable();
+        Ok(losses)
+    }
+}
