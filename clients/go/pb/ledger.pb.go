@@ -1862,7 +1862,7 @@ type Period struct {
 	After isPeriod_After `protobuf_oneof:"after"`
 	// Where it ends, inclusive. A timestamp before the start is invalid, and the node picks none that is.
 	Until *ReadAt `protobuf:"bytes,3,opt,name=until,proto3" json:"until,omitempty"`
-	// Leaves the rows' cursors empty, which nearly halves the answer.
+	// Leaves the rows' cursors empty, which nearly halves the answer. Rows above a write-off keep theirs.
 	WithoutCursors bool `protobuf:"varint,5,opt,name=without_cursors,json=withoutCursors,proto3" json:"without_cursors,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -1973,7 +1973,7 @@ func (*Period_AfterCursor) isPeriod_After() {}
 // Marks the last part of a long answer.
 type End struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The rows in all the parts: lines, commits, or wallets listed.
+	// The rows in all the parts: lines, commits, or wallets listed and totals before the last part.
 	Rows          uint64 `protobuf:"varint,1,opt,name=rows,proto3" json:"rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2663,7 +2663,8 @@ type AuditPart struct {
 	// The snapshot's timestamp, the same in every part.
 	Timestamp int64         `protobuf:"fixed64,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	Balances  []*BalanceRun `protobuf:"bytes,2,rep,name=balances,proto3" json:"balances,omitempty"`
-	// In the last part: one for each currency.
+	// One for each currency. They are in the last part if they fit, as 20,000 always do. Otherwise
+	// the parts before it have some too.
 	Totals        []*Total `protobuf:"bytes,3,rep,name=totals,proto3" json:"totals,omitempty"`
 	End           *End     `protobuf:"bytes,4,opt,name=end,proto3" json:"end,omitempty"`
 	Stalled       bool     `protobuf:"varint,15,opt,name=stalled,proto3" json:"stalled,omitempty"`

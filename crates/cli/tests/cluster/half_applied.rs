@@ -92,6 +92,19 @@ fn a_resend_or_lookup_after_a_write_off_is_told_that_its_transfer_is_half_applie
 }
 
 #[test]
+#[should_panic(expected = "history that the cluster has lost")]
+fn known_bug_a_write_off_that_loses_nothing_ends_a_feed() {
+    let (mut cluster, [one, two, survivor], _) = start_with_groups_apart();
+    cluster.fleet.kill(&survivor).unwrap();
+    let until = block_on(cluster.client.now()).unwrap().latest + meridian_time::Span::from_secs(1);
+    let feed = format!("feed --json --timeout 2m --until {until}");
+    let last = crate::feed::lines(cluster.run(&feed)).pop().unwrap();
+    write_off(&mut cluster, [&one, &two], &survivor);
+    let cursor = last["cursor"].as_str().unwrap();
+    cluster.run(&format!("feed --timeout 2m --until now --after {cursor}")).succeeds();
+}
+
+#[test]
 fn every_call_refuses_a_cursor_from_the_history_that_a_write_off_lost() {
     let (mut cluster, [one, two, survivor], bob) = start_with_groups_apart();
     let feed = |cluster: &Cluster, after: &str| {

@@ -188,6 +188,7 @@ fn an_audit_that_waits_for_another_ones_scan_shows_life() {
 #[test]
 fn an_audit_has_every_currency_although_they_do_not_fit_in_one_message() {
     use futures_util::StreamExt;
+    use meridian_fleet::block_on;
     let (cluster, count) = (Cluster::start(), 50_000);
     let open = async |wallet: u64| {
         let code = String::from_iter(
