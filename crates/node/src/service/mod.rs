@@ -25,6 +25,7 @@ mod open;
 mod pile;
 mod progress;
 mod readers;
+mod scope;
 mod session;
 mod statement;
 mod totals;
