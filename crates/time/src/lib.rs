@@ -16,6 +16,8 @@ pub use generation::Generation;
 
 /// Promise P4: a clock that is less sure than this refuses to tell the time.
 pub const ERROR_BOUND_MAX: Span = Span::from_millis(10);
+/// A running cluster follows no greater step forward of its sources.
+pub const STEP_MAX: Span = Span::from_secs(86_400);
 
 macro_rules! nanoseconds {
     ($(#[$doc:meta])* $name:ident) => {
@@ -161,6 +163,17 @@ impl Interval {
     pub fn contains(self, time: Timestamp) -> bool {
         self.earliest <= time && time <= self.latest
     }
+
+    /// The least interval that holds both.
+    #[must_use]
+    pub fn hull(self, other: Self) -> Self {
+        Self { earliest: self.earliest.min(other.earliest), latest: self.latest.max(other.latest) }
+    }
+
+    #[must_use]
+    pub fn widened(self, each_end: Span) -> Self {
+        Self { earliest: self.earliest - each_end, latest: self.latest + each_end }
+    }
 }
 
 /// Names the references' time line. Time never goes back under one id, and an id that has ended never returns.
@@ -199,6 +212,8 @@ pub struct Run {
     pub holdover: Span,
     /// What an honest master has lately called its line. Stock servers name none.
     pub line_id: Option<LineId>,
+    /// What the operator has the clock add to its sources' time.
+    pub offset: Span,
 }
 
 /// Why a clock will not tell the time. A refusal carries no interval, so none can be used by mistake.
