@@ -382,15 +382,20 @@ fn a_decline_is_restored_from_its_timestamp_on_although_the_feed_has_it_later() 
     old.run("open 5003 --currency EUR --balance 5 --timeout 2m").succeeds();
     let (traffic, mut ids, mut late) = (old.load_at(1_000, 600), 1.., None);
     eventually("a decline was filed late", || {
-        let id = ids.next().unwrap();
-        old.run(&format!("transfer --id {id} --owner 5002 5001:-5 5002:5 --timeout 2m"))
-            .fails(1, "declined");
-        let mut decisions = past(&old.client, now(&old) + BACKDATED_MAX).decisions.into_iter();
-        late = decisions.find(|it| it.0.identity.owner == 5_002 && it.0.timestamp > it.2.timestamp);
+        let legs = transfer(0, &[(5_001, -5), (5_002, 5)]).legs;
+        let asked = Transfer::new(ids.next().unwrap(), Some(5_002), legs, None, "".into()).unwrap();
+        let outcome = block_on(old.client.transfer(asked.clone())).unwrap();
+        let until = Some(outcome.timestamp + BACKDATED_MAX);
+        let mut feed = old.client.feed(Query { until, ..Query::after_time(outcome.timestamp) });
+        while let Some(events) = block_on(feed.next()).unwrap() {
+            if events.iter().any(|it| it.position.identity == asked.identity) {
+                late = Some((asked.clone(), outcome));
+            }
+        }
         late.is_some()
     });
     drop(traffic);
-    let (_, transfer, outcome) = late.unwrap();
+    let (transfer, outcome) = late.unwrap();
     back_up(&old, place.path());
     let new = restore(place.path(), &format!("--at {} --shards 3", outcome.timestamp));
     new.pay(1, &[(5_003, -5), (5_001, 5)]);
