@@ -21,6 +21,8 @@ type Parts<T> = Pin<Box<dyn Stream<Item = Result<T, Status>> + Send>>;
 pub const TODAY: i64 = 1_800_000_000_000_000_000;
 pub const COMMITS: i64 = 10;
 
+const CLUSTER_ID: &str = "00000000000000a1";
+
 pub const SIGN_OF_LIFE: Duration = Duration::from_millis(50);
 
 /// What happens to a long answer after its first parts.
@@ -50,7 +52,7 @@ impl StandIn {
     /// A cluster whose three nodes are all this one, served on the current runtime.
     pub fn serve(&self) -> ClusterFile {
         let mut cluster = LocalLayout::default().found("unused".as_ref(), 1_000);
-        cluster.secrets = None;
+        (cluster.id, cluster.secrets) = (CLUSTER_ID.into(), None);
         for node in &mut cluster.nodes {
             let incoming =
                 TcpIncoming::bind(([127, 0, 0, 1], 0).into()).unwrap().with_nodelay(Some(true));
@@ -129,7 +131,7 @@ impl pb::ledger_server::Ledger for StandIn {
         request: Request<pb::JournalRequest>,
     ) -> Answer<Parts<pb::JournalPart>> {
         let period = request.into_inner().period.unwrap_or_default();
-        let period = period.checked(Cursors::of_cluster(""))?;
+        let period = period.checked(Cursors::of_cluster(CLUSTER_ID))?;
         // Time moves on between tries, so a client that does not pin its timestamp is found out.
         let until = match period.until {
             ReadAt::Timestamp(until) => until,
