@@ -24,6 +24,9 @@ impl Request {
     /// The cluster must have this format, or a later one, to take it.
     #[inline]
     pub fn format(&self) -> Format {
+        if let Self::Scan { scan: crate::Scan::StatementBetween { .. }, .. } = self {
+            return 27;
+        }
         let Self::Transfer(transfer) = self else { return FORMAT_MIN };
         match transfer.kind() {
             Some(Kind::Amend {

@@ -142,6 +142,8 @@ pub enum Scan {
     /// What another owner's commit at the scan's timestamp drew on this wallet's hold or transfer. A page of
     /// [`LEGS_MAX`] rows has it all.
     Draws { wallet: WalletId, by: Identity },
+    /// As `StatementBefore`, but only those above `after`.
+    StatementBetween { wallet: WalletId, after: Position, before: Position },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -226,9 +228,18 @@ impl Scan {
         match self {
             Self::Statement { wallet, .. }
             | Self::StatementBefore { wallet, .. }
+            | Self::StatementBetween { wallet, .. }
             | Self::Draws { wallet, .. }
             | Self::Holds { wallet, .. } => Some(wallet),
             _ => None,
+        }
+    }
+
+    /// One that goes newest first ends above this.
+    pub fn floor(self) -> Position {
+        match self {
+            Self::StatementBetween { after, .. } => after,
+            _ => Position::end_of(Timestamp::from_nanos(i64::MIN)),
         }
     }
 

@@ -113,10 +113,10 @@ impl Folder {
             "a log that was in use is never replaced"
         );
         let log = self.path.join(LOG);
-        if self.host.exists(&log)? {
-            self.host.remove_folder(&log)?;
-        }
         self.host.make_folder(&log)?;
+        for (file, _) in self.host.list(&log)?.iter().filter(|it| it.1 == crate::Kind::File) {
+            self.host.remove_file(file)?;
+        }
         self.host.make_folder(&self.path.join(BOOKS))?;
         fill()?;
         self.host.sync_folder(&self.path)

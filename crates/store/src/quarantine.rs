@@ -20,9 +20,10 @@ use meridian_model::GroupId;
 use parking_lot::Mutex;
 
 use crate::background::Closing;
+use crate::cache::Patience;
 use crate::failure::{Outcome, is_damage};
 use crate::folder::{BOOKS, Folder, LOG, QUARANTINE};
-use crate::host::{Host, Kind, name_of};
+use crate::host::{Access, Host, Kind, name_of};
 use crate::log::LogFiles;
 use crate::runs::run_files;
 
@@ -155,7 +156,7 @@ impl Quarantine {
         let Some(kept) = kept.iter().find(|it| it.is_present(group)) else { return Ok(()) };
         for run in runs {
             let to = kept.path.join(run.file_name().expect("a run has a name"));
-            match self.host.rename(run, &to).in_file(run) {
+            match move_file(&*self.host, run, &to).in_file(run) {
                 // It is missing, or beyond saving.
                 Err(error) if is_damage(&error) => {}
                 moved => moved?,
@@ -211,6 +212,40 @@ fn delete_tree(host: &dyn Host, path: &Path, closing: &Closing) -> io::Result<()
     host.remove_folder(path)
 }
 
+/// From another file system it is copied, and is durable before the original goes.
+fn move_file(host: &dyn Host, from: &Path, to: &Path) -> io::Result<()> {
+    match host.rename(from, to) {
+        Err(error) if error.kind() == ErrorKind::CrossesDevices => {}
+        moved => return moved,
+    }
+    let (source, copy) = (host.open(from, Access::Read)?, host.open(to, Access::Replace)?);
+    let bytes = source.bytes()?;
+    for offset in (0..bytes).step_by(host.piece_bytes()) {
+        let mut piece = vec![0; host.piece_bytes().min((bytes - offset) as usize)];
+        match source.read(&mut piece, offset, Patience::ReadAhead).in_file(from) {
+            // A bad sector may be why it is being moved.
+            Err(error) if is_damage(&error) => {}
+            read => read?,
+        }
+        copy.write(&piece, offset)?;
+    }
+    copy.sync_all()?;
+    host.sync_folder(to.parent().expect("it is inside the data folder"))?;
+    host.remove_file(from)
+}
+
+/// For a folder that is a file system of its own, and so cannot be renamed.
+fn empty_mount(host: &dyn Host, from: &Path, to: &Path) -> io::Result<()> {
+    let draft = with_ending(to, ".draft");
+    host.make_folder(&draft)?;
+    host.sync_folder(to.parent().expect("it is inside the data folder"))?;
+    for (file, _) in host.list(from)?.iter().filter(|it| it.1 == Kind::File) {
+        move_file(host, file, &draft.join(file.file_name().expect("it was listed")))?;
+    }
+    host.sync_folder(from)?;
+    host.rename(&draft, to)
+}
+
 /// Moves the log and the books into quarantine, and leaves the node with no replicas.
 pub fn enter_all(folder: &Folder, reason: &io::Error) -> io::Result<()> {
     let (host, moving) = (&*folder.host, folder.path.join(QUARANTINE).join(MOVING));
@@ -232,6 +267,9 @@ pub fn finish_moving(folder: &Folder) -> io::Result<()> {
         let (from, to) = (folder.path.join(part), moving.join(part));
         match host.rename(&from, &to) {
             Err(error) if error.kind() == ErrorKind::NotFound => host.make_folder(&to)?,
+            Err(error) if error.kind() == ErrorKind::ResourceBusy => {
+                empty_mount(host, &from, &to).in_file(&from)?;
+            }
             moved => moved.in_file(&from)?,
         }
     }

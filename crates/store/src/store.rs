@@ -34,6 +34,8 @@ use crate::{ArchiveHealth, Book, Label, ObjectStore, OpenError, RestoreRecord, S
 
 /// Sixteen load in half the time, but hold up other nodes on the same host while they do.
 const LOADING_THREADS_MAX: usize = 3;
+/// Identities come back from the archive only if they all fit in this part of the spare disk.
+const IDENTITIES_ROOM_DIVISOR: u64 = 4;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
@@ -161,6 +163,7 @@ impl Store {
     /// Takes on the label's format. Once this returns, a release that lacks it refuses the folder.
     pub fn relabel(&self, label: &Label) -> Result<(), OpenError> {
         self.0.folder.check_label(label)?;
+        self.0.log.raise_format(label.format);
         self.0.services.runs.raise_format(label.format);
         Ok(())
     }
@@ -197,6 +200,7 @@ impl Store {
             closing.clone(),
         )?;
         let reserve = Reserve::new(options.log_bytes, log.file_bytes());
+        log.raise_format(label.format);
         runs.raise_format(label.format);
         runs.keep_free(reserve.floor_bytes);
         let services = Arc::new(Services {
@@ -353,6 +357,10 @@ impl Store {
         let shelves = self.shelves();
         shelves.iter().for_each(Shelf::secure_objects);
         self.0.services.scrub_archive(&shelves, self.0.chores.scrub_period);
+        let bare: u64 = shelves.iter().filter_map(|it| it.edition().archive.bare_bytes()).sum();
+        if bare <= self.space().spare_bytes() / IDENTITIES_ROOM_DIVISOR {
+            shelves.iter().for_each(Shelf::complete_stubs);
+        }
     }
 
     pub fn archive_health(&self) -> ArchiveHealth {

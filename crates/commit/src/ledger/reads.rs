@@ -95,17 +95,22 @@ impl<B: Book> Ledger<B> {
             }
             Scan::Feed { after } => self.events(after, at, limit as usize)?,
             Scan::Statement { wallet, after: edge }
-            | Scan::StatementBefore { wallet, before: edge } => {
+            | Scan::StatementBefore { wallet, before: edge }
+            | Scan::StatementBetween { wallet, before: edge, .. } => {
                 let slot = match self.find_at(wallet, at) {
                     Ok((slot, _)) => slot,
                     Err(unknown) => return Ok(Answer::Invalid(unknown)),
                 };
-                let rises = matches!(scan, Scan::Statement { .. });
-                let read = if rises { B::statement } else { B::statement_before };
-                let rows = read(&self.book, slot, edge, at, limit as usize)?;
-                let next = rows.last().filter(|_| full(rows.len())).map(|last| match rises {
-                    true => Scan::Statement { wallet, after: last.position },
-                    false => Scan::StatementBefore { wallet, before: last.position },
+                let rows = match scan {
+                    Scan::Statement { .. } => self.book.statement(slot, edge, at, limit as usize),
+                    _ => self.book.statement_before(slot, (scan.floor(), edge), at, limit as usize),
+                }?;
+                let next = rows.last().filter(|_| full(rows.len())).map(|last| match scan {
+                    Scan::Statement { .. } => Scan::Statement { wallet, after: last.position },
+                    Scan::StatementBetween { after, .. } => {
+                        Scan::StatementBetween { wallet, after, before: last.position }
+                    }
+                    _ => Scan::StatementBefore { wallet, before: last.position },
                 });
                 Page { rows: Rows::Statement(rows), next }
             }

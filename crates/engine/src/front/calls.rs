@@ -162,6 +162,7 @@ impl Call {
                             | (Rows::Journal(_), Scan::Journal { .. })
                             | (Rows::Statement(_), Scan::Statement { .. })
                             | (Rows::Statement(_), Scan::StatementBefore { .. })
+                            | (Rows::Statement(_), Scan::StatementBetween { .. })
                             | (Rows::Feed(_), Scan::Feed { .. })
                             | (Rows::Postings(_), Scan::Postings { .. })
                             | (Rows::Holds(_), Scan::Holds { .. })

@@ -29,6 +29,7 @@ use super::meters::Caller;
 use super::readers::{Reader, Readers};
 use crate::lane::Lanes;
 use crate::port::{Charge, Place};
+use crate::service::page_size::PageSize;
 
 /// How long one page is retried: an audit of a minute should outlive a change of leader.
 const PATIENCE: Duration = Duration::from_secs(8);
@@ -167,6 +168,7 @@ pub struct LongReads {
     nodes: usize,
     pub pages_at_once: usize,
     pub cursors: Cursors,
+    has_archive: bool,
     /// Indexed by role.
     readers: [Readers; Role::MAIN.len()],
     /// Merging a journal takes milliseconds at a time, so it is kept off the payers' threads.
@@ -174,7 +176,12 @@ pub struct LongReads {
 }
 
 impl LongReads {
-    pub fn new(lanes: Arc<Lanes>, cluster: &ClusterFile, thread: Handle) -> Self {
+    pub fn new(
+        lanes: Arc<Lanes>,
+        cluster: &ClusterFile,
+        has_archive: bool,
+        thread: Handle,
+    ) -> Self {
         // Across regions a page spends nearly all its time in flight, so more are needed.
         let per_node = if cluster.regions > 1 { 16 } else { 3 };
         let pages_at_once = (per_node * cluster.nodes.len()).min(PAGES_AT_ONCE);
@@ -185,6 +192,7 @@ impl LongReads {
             nodes: cluster.nodes.len(),
             pages_at_once,
             cursors: Cursors::of_cluster(&cluster.id),
+            has_archive,
             readers,
             thread,
         }
@@ -236,6 +244,7 @@ impl LongReads {
             nodes: self.nodes,
             pages_at_once: self.pages_at_once,
             thread: self.thread.clone(),
+            page_size: self.has_archive.then(PageSize::new),
         })
     }
 }
@@ -250,6 +259,7 @@ pub struct LongRead {
     caller: Option<Caller>,
     reader: Option<Arc<Reader>>,
     thread: Handle,
+    page_size: Option<PageSize>,
 }
 
 impl LongRead {
@@ -269,7 +279,7 @@ impl LongRead {
     }
 
     pub async fn page(&self, group: GroupId, scan: Scan, limit: u32) -> Result<Page, Status> {
-        let request = Request::Scan { group, at: self.at, scan, limit };
+        let ask = |limit| self.ask(Request::Scan { group, at: self.at, scan, limit });
         let most = match scan {
             Scan::Journal { .. } => Some(limit as usize),
             Scan::Balances { .. } | Scan::Postings { .. } => Some(journal_rows(limit as usize)),
@@ -280,7 +290,16 @@ impl LongRead {
             Some((caller, most)) => Some(caller.wait_for_rows(most, self.nodes).await),
             None => None,
         };
-        let page = match self.ask(request).await {
+        // The rows of these lie together, or on the disk.
+        let is_dense = matches!(
+            scan,
+            Scan::Journal { .. } | Scan::Feed { .. } | Scan::Holds { .. } | Scan::Draws { .. }
+        );
+        let reply = match self.page_size.as_ref().filter(|_| !is_dense) {
+            Some(size) => size.ask(limit, ask).await,
+            None => ask(limit).await,
+        };
+        let page = match reply {
             Reply::Page(page) => *page,
             other => return Err(failure(other)),
         };

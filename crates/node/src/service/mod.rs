@@ -21,6 +21,7 @@ mod long;
 mod meters;
 mod methods;
 mod open;
+mod page_size;
 mod pile;
 mod readers;
 mod session;
@@ -88,8 +89,12 @@ pub fn start(node: &Arc<Node>, listener: std::net::TcpListener) -> anyhow::Resul
             .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
     };
     let (reporter, health) = tonic_health::server::health_reporter();
-    let long_reads =
-        long::LongReads::new(node.lanes.clone(), &node.cluster.load(), auditors.clone());
+    let long_reads = long::LongReads::new(
+        node.lanes.clone(),
+        &node.cluster.load(),
+        node.store.has_archive(),
+        auditors.clone(),
+    );
     // Twice what one long read asks for, so that a second does not slow the first.
     let meters = Meters::new(
         node.lanes.clone(),

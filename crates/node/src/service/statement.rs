@@ -3,7 +3,9 @@
 use futures_util::{StreamExt, TryStreamExt, stream};
 use meridian_api::{Cursors, Lines, pb, statement_part};
 use meridian_model::limits::PAGE_ROWS;
-use meridian_model::{Failure, Found, Identity, Position, Reply, Request, Rows, Scan, WalletId};
+use meridian_model::{
+    Failure, Format, Found, Identity, Position, Reply, Request, Rows, Scan, WalletId,
+};
 use tonic::Status;
 
 use super::ledger::failure;
@@ -18,12 +20,16 @@ impl LongRead {
         wallet: WalletId,
         after: Position,
         wanted: Lines,
+        format: Format,
         cursors: Option<Cursors>,
         out: Out<pb::StatementPart>,
     ) -> Result<(), Status> {
         let before = wanted.before.unwrap_or(Position::end_of(meridian_time::Timestamp::MAX));
         let (most, mut rows) = (wanted.limit.map_or(u64::MAX, u64::from), 0);
+        let between = Scan::StatementBetween { wallet, after, before };
+        let bounded = Request::Scan { group: 0, at: self.at, scan: between, limit: 1 };
         let mut next = Some(match wanted.newest_first {
+            true if format >= bounded.format() => between,
             true => Scan::StatementBefore { wallet, before },
             false => Scan::Statement { wallet, after },
         });

@@ -263,11 +263,11 @@ pub trait Book {
         let lines = self.statement(slot, after, Timestamp::MAX, limit)?;
         Ok(lines.iter().map(|line| line.position).collect())
     }
-    /// The last `limit` postings below `before` and at or below `until`, newest first.
+    /// The last `limit` postings strictly `between` two positions and at or below `until`, newest first.
     fn statement_before(
         &self,
         slot: Slot,
-        before: Position,
+        between: (Position, Position),
         until: Timestamp,
         limit: usize,
     ) -> Result<Vec<StatementLine>, Unreadable>;

@@ -393,11 +393,11 @@ impl Book for MemoryBook {
     fn statement_before(
         &self,
         slot: Slot,
-        before: Position,
+        (after, before): (Position, Position),
         until: Timestamp,
         limit: usize,
     ) -> Result<Vec<StatementLine>, Unreadable> {
-        let all = self.statement(slot, Position::end_of(Timestamp::ZERO), until, usize::MAX)?;
+        let all = self.statement(slot, after, until, usize::MAX)?;
         Ok(all.into_iter().rev().filter(|line| line.position < before).take(limit).collect())
     }
 

@@ -174,11 +174,13 @@ impl Book for NodeBook {
     fn statement_before(
         &self,
         slot: Slot,
-        before: Position,
+        between: (Position, Position),
         until: Timestamp,
         limit: usize,
     ) -> Result<Vec<StatementLine>, Unreadable> {
-        self.read("a statement, newest first", |it| it.statement_before(slot, before, until, limit))
+        self.read("a statement, newest first", |it| {
+            it.statement_before(slot, between, until, limit)
+        })
     }
 
     fn add_to_tally(&mut self, key: TallyKey, amount: i64, timestamp: Timestamp) {

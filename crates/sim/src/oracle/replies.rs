@@ -514,10 +514,13 @@ impl Judge<'_> {
                 let lines = lines.filter(|it| it.position > after && it.position.timestamp <= at);
                 Rows::Statement(lines.copied().collect())
             }
-            Scan::StatementBefore { wallet, before } => {
+            Scan::StatementBefore { wallet, before }
+            | Scan::StatementBetween { wallet, before, .. } => {
                 let lines = self.ledger.wallets.get(&wallet).into_iter().flat_map(|it| &it.lines);
                 let lines = lines.filter(|it| it.position < before && it.position.timestamp <= at);
-                Rows::Statement(lines.rev().copied().collect())
+                Rows::Statement(
+                    lines.filter(|it| it.position > scan.floor()).rev().copied().collect(),
+                )
             }
             Scan::Postings { since, from, after } => {
                 let mut rows = vec![];

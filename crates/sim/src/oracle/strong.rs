@@ -43,7 +43,10 @@ fn shown(call: &Call, ledger: &Ledger) -> Vec<(WalletId, Timestamp)> {
         }
         (
             Request::Scan {
-                scan: Scan::Statement { wallet, .. } | Scan::StatementBefore { wallet, .. },
+                scan:
+                    Scan::Statement { wallet, .. }
+                    | Scan::StatementBefore { wallet, .. }
+                    | Scan::StatementBetween { wallet, .. },
                 at,
                 ..
             },

@@ -4,6 +4,7 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use meridian_engine::Paged;
@@ -25,6 +26,7 @@ pub struct Archiving {
     unfinished: Mutex<Option<Unfinished>>,
     /// Whether a job of [`Shelf::secure_objects`] is queued or under way.
     pub is_securing: AtomicBool,
+    is_completing: AtomicBool,
     pub mending: Mutex<Mending>,
 }
 
@@ -33,6 +35,7 @@ impl Default for Archiving {
         Self {
             unfinished: Mutex::new(Some(None)),
             is_securing: false.into(),
+            is_completing: false.into(),
             mending: Mutex::default(),
         }
     }
@@ -61,6 +64,31 @@ impl Shelf {
         });
     }
 
+    /// Starts bringing back the identities that are only in the archive. See `runs/bare.rs`.
+    pub fn complete_stubs(self: &Arc<Self>) {
+        let has_bare =
+            |shelf: &Self| shelf.is_sound() && shelf.edition().archive.bare_bytes().is_some();
+        if !has_bare(self)
+            || !self.edition().archive.stubs().all(|it| it.0.state().is_held)
+            || self.archiving.is_completing.swap(true, SeqCst)
+        {
+            return;
+        }
+        let shelf = self.clone();
+        self.services.background.uploads.run(move || {
+            let completed = has_bare(&shelf).then(|| {
+                let stub = shelf.edition().archive.complete_stub()?;
+                shelf.amend(|edition| edition.archive.substitute_completed(stub))
+            });
+            shelf.archiving.is_completing.store(false, SeqCst);
+            match completed {
+                Some(Ok(())) => shelf.complete_stubs(),
+                Some(failed) => shelf.finish(failed),
+                None => {}
+            }
+        });
+    }
+
     fn depart(&self, departure: &Departure, unfinished: &mut Unfinished) -> io::Result<()> {
         let budget = &self.services.background.uploads.budget;
         let departed =
@@ -71,18 +99,19 @@ impl Shelf {
     }
 
     /// Has another thread make a read that needs the object store, and tell of it in `paged`. It is
-    /// skipped if nobody else holds `paged` by then.
+    /// skipped if nobody else holds `paged` by then, and is given a way to ask that again.
     pub(super) fn fetch_for(
         self: &Arc<Self>,
         paged: Arc<Mutex<Paged>>,
-        read: impl FnOnce() -> io::Result<()> + Send + 'static,
+        read: impl FnOnce(&dyn Fn() -> bool) -> io::Result<()> + Send + 'static,
     ) {
         *paged.lock() = Paged::Fetching;
         let awaited = Arc::downgrade(&paged);
         let is_queued = self.fetch(move || {
-            let Some(paged) = awaited.upgrade() else { return Ok(()) };
-            let read = read();
-            *paged.lock() = if read.is_ok() { Paged::Done } else { Paged::Failed };
+            let is_awaited = || awaited.strong_count() > 0;
+            let read = if is_awaited() { read(&is_awaited) } else { Ok(()) };
+            let ended = if read.is_ok() { Paged::Done } else { Paged::Failed };
+            awaited.upgrade().inspect(|paged| *paged.lock() = ended);
             read
         });
         if !is_queued {

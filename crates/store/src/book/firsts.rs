@@ -21,13 +21,24 @@ pub struct Firsts<T> {
     pub skips_nameless: bool,
     /// Set if it keeps the highest, which are all below this.
     before: Option<Position>,
-    limit: usize,
+    pub limit: usize,
     /// Each with what it counts as, and the sum of that.
     rows: BTreeMap<Position, (T, usize)>,
     count: usize,
 }
 
+/// All but the limit of what decides which rows are wanted.
+pub type Bounds = (Position, Position, Option<Position>, bool);
+
 impl<T> Firsts<T> {
+    pub fn bounds(&self) -> Bounds {
+        (self.after, self.until, self.before, self.skips_nameless)
+    }
+
+    pub fn emptied(&self) -> Self {
+        Self { rows: BTreeMap::new(), count: 0, ..*self }
+    }
+
     pub fn new(after: Position, until: Timestamp, limit: usize) -> Self {
         let until = if limit == 0 { after } else { Position::end_of(until) };
         Self {
@@ -41,8 +52,8 @@ impl<T> Firsts<T> {
         }
     }
 
-    pub fn newest(before: Position, until: Timestamp, limit: usize) -> Self {
-        let all = Self::new(Position::end_of(Timestamp::from_nanos(i64::MIN)), until, limit);
+    pub fn newest((after, before): (Position, Position), until: Timestamp, limit: usize) -> Self {
+        let all = Self::new(after, until, limit);
         Self { until: all.until.min(before), before: Some(before), ..all }
     }
 

@@ -33,7 +33,7 @@ use crate::codec::{self, Opening};
 use crate::memory::{Guide, Memtable, Tallies, Visitor, Wallets};
 use crate::runs::Bookmarks;
 pub use archive_scrub::ArchiveHealth;
-pub(crate) use firsts::{Encoded, Firsts};
+pub(crate) use firsts::{Bounds, Encoded, Firsts};
 pub(crate) use scrub::{SCRUB_BYTES_PER_SECOND, Scrub};
 pub(crate) use searches::Searches;
 use shelf::Edition;
@@ -302,11 +302,11 @@ impl meridian_engine::Book for Book {
     fn statement_before(
         &self,
         slot: Slot,
-        before: Position,
+        between: (Position, Position),
         until: Timestamp,
         limit: usize,
     ) -> Result<Vec<StatementLine>, Unreadable> {
-        let mut firsts = Firsts::newest(before, until, limit);
+        let mut firsts = Firsts::newest(between, until, limit);
         self.visit_memtables(slot, firsts.after.timestamp, &mut firsts);
         let wallet = self.wallets.get(slot).id;
         let archived = self.past.borrow().edition.archive.statement(slot, wallet, &mut firsts);

@@ -88,20 +88,21 @@ fn read_statement(
 }
 
 impl Missing {
-    fn read(self, runs: &RunArchive) -> io::Result<()> {
+    /// It may end early once nobody waits for it.
+    fn read(self, runs: &RunArchive, is_awaited: &dyn Fn() -> bool) -> io::Result<()> {
         let marks = &mut Bookmarks::default();
         match self {
             Self::Balances(slots, at) => {
                 let patience = if slots.len() >= DENSE_SLOTS { ReadAhead } else { Wait };
                 let read =
                     |slot| runs.sum_above(slot, Position::end_of(at), marks, patience).map(drop);
-                slots.into_iter().try_for_each(read)
+                slots.into_iter().take_while(|_| is_awaited()).try_for_each(read)
             }
             Self::Statement(slot, wallet, firsts) => {
                 read_statement(runs, (slot, wallet, firsts), marks).map(drop)
             }
             Self::Statements(all, limit) => {
-                let (mut all, mut rows) = (all.into_iter(), 0);
+                let (mut all, mut rows) = (all.into_iter().take_while(|_| is_awaited()), 0);
                 while let Some(statement) = all.next().filter(|_| rows < limit || !runs.has_stubs())
                 {
                     rows += read_statement(runs, statement, marks)?;
@@ -111,7 +112,7 @@ impl Missing {
             Self::Journal(mut firsts) => runs.journal(&mut firsts),
             Self::States(slots, at) => {
                 slots.iter().try_for_each(|&slot| read_state(runs, slot, at, marks))?;
-                Self::Balances(slots, at).read(runs)
+                Self::Balances(slots, at).read(runs, is_awaited)
             }
             Self::Totals(slots, at, balances) => {
                 let (tallied, end) = tallied_wallets(slots, |range| {
@@ -121,7 +122,7 @@ impl Missing {
                 })?;
                 if let Some(Self::Balances(mut changed, _)) = balances.map(|it| *it) {
                     changed.retain(|&slot| slot < end);
-                    Self::Balances(changed, at).read(runs)?;
+                    Self::Balances(changed, at).read(runs, is_awaited)?;
                 }
                 tallied.into_iter().try_for_each(|slot| read_state(runs, slot, at, marks))
             }
@@ -240,8 +241,9 @@ impl Book {
                 let firsts = Firsts::new(after, at, limit as usize);
                 Some(Missing::Statement(self.wallets.find(wallet)?, wallet, firsts))
             }
-            Scan::StatementBefore { wallet, before } => {
-                let firsts = Firsts::newest(before, at, limit as usize);
+            Scan::StatementBefore { wallet, before }
+            | Scan::StatementBetween { wallet, before, .. } => {
+                let firsts = Firsts::newest((scan.floor(), before), at, limit as usize);
                 Some(Missing::Statement(self.wallets.find(wallet)?, wallet, firsts))
             }
             _ => None,
@@ -249,14 +251,21 @@ impl Book {
     }
 
     #[cold]
-    pub(super) fn start_paging(&self, missing: Missing) -> PagingIn {
+    pub(super) fn start_paging(&self, mut missing: Missing) -> PagingIn {
         let archive = self.past.borrow().edition.archive.clone();
+        if let Missing::Statement(slot, _, firsts) = &mut missing
+            && firsts.newest_wanted().is_some()
+            && archive.has_stubs()
+        {
+            // Or it would fetch older lines than the page has room for.
+            self.visit_memtables(*slot, firsts.after.timestamp, firsts);
+        }
         let polled = Arc::new(Mutex::new(Paged::Reading));
         let (paged, shelf) = (polled.clone(), self.shelf.clone());
         self.shelf.services.background.reads.run(move || {
-            match (archive.has_stubs().then(|| missing.clone()), missing.read(&archive)) {
+            match (archive.has_stubs().then(|| missing.clone()), missing.read(&archive, &|| true)) {
                 (Some(again), Err(error)) if is_unavailable(&error) => {
-                    shelf.fetch_for(paged, move || again.read(&archive));
+                    shelf.fetch_for(paged, move |is_awaited| again.read(&archive, is_awaited));
                 }
                 (_, read) => {
                     shelf.finish(read);

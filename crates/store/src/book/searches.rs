@@ -141,7 +141,7 @@ impl Search {
     fn go_to_store(self: &Arc<Self>, archive: RunArchive) {
         let paged = self.fetch.get_or_init(|| Arc::new(Mutex::new(Paged::Fetching)));
         let awaited = Arc::downgrade(self);
-        self.shelf.fetch_for(paged.clone(), move || {
+        self.shelf.fetch_for(paged.clone(), move |_| {
             let Some(search) = awaited.upgrade() else { return Ok(()) };
             search.find(&archive).map(|found| search.end(&archive, Ok(found)))
         });

@@ -242,7 +242,7 @@ impl Shelf {
         self.resume();
     }
 
-    pub(super) fn amend(&self, change: impl FnOnce(&mut Edition)) -> io::Result<()> {
+    pub fn amend(&self, change: impl FnOnce(&mut Edition)) -> io::Result<()> {
         let _amending = self.amending.lock();
         let old = self.edition();
         let mut new = Edition { number: old.number + 1, ..old.clone() };

@@ -82,6 +82,11 @@ impl Custody {
             State { next: Some(self.parts() - 1), is_glance: true, ..State::default() };
     }
 
+    /// For a new stub of the same objects.
+    pub fn take_over_from(&self, old: &Self) {
+        *self.state.lock() = old.state();
+    }
+
     pub fn state(&self) -> State {
         self.state.lock().clone()
     }

@@ -31,10 +31,10 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::host::Host;
 use crate::stats::Counters;
-use cache::Cache;
+pub use cache::Cache;
 pub use custody::Custody;
 pub use peers::{Condition, Inquiry, Peers, Period, Question, Report, Sample};
-pub use read::{Missed, Object, fetching};
+pub use read::{Missed, Object, fetching, is_fetching};
 pub use upload::Upload;
 
 const CHUNK_BYTES: u64 = 16 << 10;
@@ -167,6 +167,11 @@ impl Bucket {
         let cache = Mutex::new(Cache::new(CACHE_BYTES));
         let (remote, write_failure, landmarks, unhelpful, warned_at) = Default::default();
         Self { remote, write_failure, cache, landmarks, unhelpful, warned_at, host, counters }
+    }
+
+    #[cfg(test)]
+    pub fn forget_chunks(&self) {
+        *self.cache.lock() = Cache::new(CACHE_BYTES);
     }
 
     fn remote(&self) -> Result<&Remote, Failure> {

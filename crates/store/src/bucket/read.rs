@@ -24,6 +24,10 @@ pub fn fetching<T>(read: impl FnOnce() -> T) -> T {
     result
 }
 
+pub fn is_fetching() -> bool {
+    MAY_WAIT.get()
+}
+
 /// One of a stub's two objects.
 #[derive(Clone)]
 pub struct Object {
@@ -76,7 +80,7 @@ impl Object {
         if let Some(chunk) = bucket.cache.lock().get((name, start)) {
             return Ok(chunk);
         }
-        if !MAY_WAIT.get() {
+        if !is_fetching() {
             return Err(unavailable(Missed { object: self.clone(), chunk: start }));
         }
         let end = end.min(self.locator.chunks_of(start / PART_CHUNKS).end);

@@ -7,6 +7,8 @@
 //! So until its first write, all that a file holds may be a client's choice. Only its name can be
 //! trusted, and that has the secret by which its frames are known (`record.rs`). Under another secret
 //! a file would seem unwritten, and be deleted, so the name has a checksum.
+//!
+//! No file tells that a later one exists. So from format 27 an empty file is named after the newest that has a frame.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -26,6 +28,7 @@ use crate::host::{Access, File, Host, name_of};
 pub type FileNumber = u32;
 
 const ENDING: &str = ".raftlog";
+const NEWEST: &str = "newest-";
 const SPARE: &str = "spare";
 const DRAFT_SPARE: &str = "spare.draft";
 /// Above what a node logs at its top rate. A log that overtakes the zeros goes on without them.
@@ -80,6 +83,7 @@ pub struct Files {
     folder: PathBuf,
     /// Only the upkeep sets it, and only the writer clears it.
     has_spare: AtomicBool,
+    pub notes_newest: AtomicBool,
 }
 
 impl Files {
@@ -88,6 +92,7 @@ impl Files {
         Self {
             host: host.clone(),
             has_spare: AtomicBool::new(host.has(&folder.join(SPARE))),
+            notes_newest: false.into(),
             folder,
         }
     }
@@ -103,6 +108,21 @@ impl Files {
         }
         names.sort_unstable();
         Ok(names)
+    }
+
+    /// A file that is known to have had a frame.
+    pub fn noted_newest(&self) -> io::Result<Option<FileNumber>> {
+        let files = self.host.list(&self.folder).in_file(&self.folder)?;
+        Ok(files.iter().filter_map(|it| name_of(&it.0)?.strip_prefix(NEWEST)?.parse().ok()).max())
+    }
+
+    pub fn note_newest(&self, number: FileNumber) -> io::Result<()> {
+        let path = |number| self.folder.join(format!("{NEWEST}{number}"));
+        match self.noted_newest()? {
+            Some(last) => self.host.rename(&path(last), &path(number))?,
+            None => self.host.write_synced(&path(number), &[])?,
+        }
+        self.host.sync_folder(&self.folder)
     }
 
     /// Whether there is a file beyond number 0, in whatever format.

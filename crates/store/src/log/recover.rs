@@ -93,6 +93,7 @@ impl LogFiles {
             newest => newest?,
         };
         let (newest, bytes) = newest.ok_or_else(|| damaged("the log is gone"))?;
+        ensure(self.files.noted_newest()? <= Some(newest), "the newest file of the log is gone")?;
         let mut index = self.index.lock();
         index.check_whole()?;
         // What a killed process left in the page cache is about to be relied on.

@@ -57,6 +57,8 @@ pub struct Tail {
     offset: u32,
     /// How long the file was when it was taken.
     ready_bytes: u64,
+    /// Whether the folder says that this is the newest file.
+    is_noted: bool,
 }
 
 impl Tail {
@@ -74,7 +76,7 @@ impl Tail {
         drop(index);
         let ready_bytes = file.bytes().writing(&file.path)?;
         log.growing_writes.store(0, Relaxed);
-        Ok(Self { log, frame, file, offset: 0, ready_bytes })
+        Ok(Self { log, frame, file, offset: 0, is_noted: false, ready_bytes })
     }
 
     pub fn add(&mut self, batch: LogBatch) {
@@ -108,6 +110,10 @@ impl Tail {
         let padded_end = end.next_multiple_of(PAGE_BYTES as u64).min(self.ready_bytes).max(end);
         let padded = self.frame.padded((padded_end - offset) as usize);
         file.write(padded, offset).and_then(|()| file.sync_data()).writing(path)?;
+        if !self.is_noted && self.log.files.notes_newest.load(Relaxed) {
+            self.log.files.note_newest(name.number).writing(path)?;
+            self.is_noted = true;
+        }
         let counters = &self.log.counters;
         counters.log_sync_nanos.add((self.log.host.now() - began).as_nanos() as u64);
         counters.log_bytes_written.add(bytes as u64);

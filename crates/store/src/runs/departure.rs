@@ -3,7 +3,6 @@
 use std::io;
 use std::sync::Arc;
 
-use meridian_model::TransferId;
 use meridian_time::Timestamp;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -15,9 +14,6 @@ use super::{RunArchive, write};
 use crate::bucket::{Content, Locator, Name, Upload};
 use crate::budget::Booking;
 
-/// The last so-manyth of a run's decisions shows where the ids have got to.
-const LAST_DIVISOR: u64 = 8;
-
 /// An upload that has failed so far, with the number of its run's file.
 pub type Unfinished = Option<(u64, Upload)>;
 
@@ -26,8 +22,6 @@ pub struct Departure {
     book: RunArchive,
     base: Option<Arc<Run>>,
     run: Arc<Run>,
-    /// Whether the book's newest ids are all above the run's.
-    is_overtaken: bool,
 }
 
 /// Durable files that are not yet part of any book.
@@ -40,11 +34,9 @@ impl RunArchive {
     /// For the oldest ordinary run, if it has nothing above `until`.
     pub fn next_departure(&self, until: Timestamp) -> Option<Departure> {
         let run = self.local_runs().first().filter(|run| run.summary.newest <= until)?.clone();
-        let newest = self.local_runs().iter().rfind(|run| run.summary.decisions > 0);
         Some(Departure {
             book: Self { runs: Vec::new(), union: None, ..self.clone() },
             base: self.base().cloned(),
-            is_overtaken: newest.is_some_and(|it| it.summary.lowest_id > run.summary.highest_id),
             run,
         })
     }
@@ -87,15 +79,14 @@ impl Departure {
         let name = Name { content: Content::Totals, ..rows.name };
         self.upload(&base, &mut upload(Locator { name, bytes: totals_bytes, ..rows }))?;
 
-        let (oldest, ids_rise) = self.survey()?;
         let head = Head {
             id: name.id,
             seed: rows.seed,
             rows_bytes: rows.bytes,
             totals_bytes,
             totals: base.summary.roots[TOTALS.0],
-            oldest,
-            has_identities: !ids_rise && !self.is_overtaken,
+            oldest: self.oldest()?,
+            has_identities: true,
             uploader: Some(folder.bucket.peers()?.me()),
         };
         let stub = write::stub(create()?.optional(), run, &head)?;
@@ -123,25 +114,14 @@ impl Departure {
         })?
     }
 
-    /// The run's oldest timestamp, and whether its last ids are all in the upper half of its range.
-    /// A wrong guess at that costs disk or time, and changes no answer.
-    fn survey(&self) -> io::Result<(Timestamp, bool)> {
-        let (run, summary) = (&self.run, &self.run.summary);
-        let (mut oldest, mut lowest_of_last) = (Timestamp::MAX, TransferId::MAX);
-        let mut postings = run.scan(POSTINGS)?;
+    fn oldest(&self) -> io::Result<Timestamp> {
+        let first = self.run.scan(DECISIONS)?.numbers().map(|row| DecisionRow(*row).position());
+        let mut oldest = first.map_or(Timestamp::MAX, |it| it.timestamp);
+        let mut postings = self.run.scan(POSTINGS)?;
         while let Some(row) = postings.numbers() {
             oldest = oldest.min(PostingRow(*row).position().timestamp);
-            postings.advance(run.source())?;
+            postings.advance(self.run.source())?;
         }
-        let (mut decisions, mut left) = (run.scan(DECISIONS)?, summary.decisions);
-        while let Some(position) = decisions.numbers().map(|row| DecisionRow(*row).position()) {
-            oldest = oldest.min(position.timestamp);
-            if left <= summary.decisions / LAST_DIVISOR + LAST_DIVISOR {
-                lowest_of_last = lowest_of_last.min(position.identity.id);
-            }
-            left = left.saturating_sub(1);
-            decisions.advance(run.source())?;
-        }
-        Ok((oldest, lowest_of_last > summary.lowest_id.midpoint(summary.highest_id)))
+        Ok(oldest)
     }
 }

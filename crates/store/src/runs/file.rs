@@ -15,9 +15,10 @@ use meridian_model::{FORMAT_MIN, Format, GroupId};
 use parking_lot::Mutex;
 
 use super::sieve::Sieves;
+use super::stub_reads::{ANSWERS_BYTES, AnswerKey};
 use super::sums::Sums;
 use crate::background::Closing;
-use crate::bucket::{Bucket, Object, unavailable};
+use crate::bucket::{Bucket, Cache, Object, unavailable};
 use crate::budget::Booking;
 use crate::cache::{Bypass, PAGE_BYTES, Patience, Piece};
 use crate::failure::{Outcome, ensure};
@@ -51,6 +52,7 @@ pub struct RunFolder {
     unwanted: Unwanted,
     pub sieves: Arc<Sieves>,
     pub bucket: Arc<Bucket>,
+    pub(super) answers: Mutex<Cache<AnswerKey>>,
     /// Whether a client has read from a run since a writer last looked, and when one last saw so.
     asked: AtomicBool,
     asked_at: Mutex<Option<Duration>>,
@@ -101,6 +103,7 @@ impl RunFolder {
             unwanted: Unwanted::default(),
             sieves: Arc::new(Sieves::new(host.clone(), filter_bytes, counters.clone())),
             bucket: Arc::new(Bucket::new(host.clone(), counters.clone())),
+            answers: Cache::new(ANSWERS_BYTES).into(),
             asked: AtomicBool::new(false),
             asked_at: Mutex::default(),
             counters,

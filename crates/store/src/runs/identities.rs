@@ -110,7 +110,7 @@ impl RunArchive {
                     sifter.sieves[number].0 = RangeInclusive::new(1, 0);
                 }
             }
-            let union = self.union.as_ref();
+            let union = self.union.as_ref().filter(|it| it.bare_stubs == sifter.unsieved.len());
             sifter.union = union.map(|it| (self.runs_within(it.decisions), it.share.sieve()));
         }
     }

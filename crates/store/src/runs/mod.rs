@@ -9,6 +9,7 @@
 //! With random ids, every new transfer asks every run's filter. `sieve.rs` bounds the memory for that,
 //! and `union.rs` the reads.
 
+mod bare;
 mod block;
 mod departure;
 mod file;
@@ -20,6 +21,7 @@ mod send;
 mod sieve;
 mod staging;
 mod stub;
+mod stub_reads;
 mod sums;
 mod table;
 mod tallies;
@@ -28,6 +30,7 @@ mod write;
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
@@ -49,6 +52,7 @@ pub use identities::{Finding, Probe, Sifter};
 use run::{POSTINGS, Run, Summary};
 pub use send::Offer;
 pub use staging::Staging;
+use stub_reads::Asked;
 use table::Cursor;
 pub use union::Union;
 
@@ -73,7 +77,7 @@ pub struct Bookmarks {
     /// The same in their tallies, by run and by the kind of tally.
     tallies: BTreeMap<(usize, u64), Cursor<7>>,
     /// The same in the totals of the base and the stubs.
-    totals: BTreeMap<usize, stub::TotalsMark>,
+    totals: BTreeMap<usize, stub_reads::TotalsMark>,
     pub sifter: Sifter,
 }
 
@@ -195,18 +199,32 @@ impl RunArchive {
         if marks.cursors.is_empty() {
             marks.cursors.extend(self.runs.iter().map(|run| run.cursor(POSTINGS)));
         }
-        let (summed, sum) = self.sum_of_last_stubs(slot, after, marks, patience)?;
-        self.reaching(after).filter(|it| !summed.contains(&it.0)).try_fold(
-            sum,
-            |sum, (number, run)| {
-                Ok(sum.wrapping_add(run.sum_above(
-                    &mut marks.cursors[number],
-                    slot,
-                    after,
-                    patience,
-                )?))
-            },
-        )
+        let sum_in = |runs: Range<usize>, marks: &mut Bookmarks| {
+            self.sum_over(runs, after, |number, run| {
+                run.sum_above(&mut marks.cursors[number], slot, after, patience)
+            })
+        };
+        let archived = self.sum_in_stubs((slot, after), Asked::SumAbove, || {
+            if !self.is_in_stubs(slot, marks, patience)? {
+                return Ok(0);
+            }
+            let (first_summed, sum) = self.sum_of_last_stubs(slot, after, marks, patience)?;
+            Ok(sum.wrapping_add(sum_in(0..first_summed, marks)?))
+        })?;
+        Ok(archived.wrapping_add(sum_in(self.first_local()..self.runs.len(), marks)?))
+    }
+
+    /// Adds up something of those of the runs that reach above `after`.
+    #[inline]
+    fn sum_over(
+        &self,
+        runs: Range<usize>,
+        after: Position,
+        mut part: impl FnMut(usize, &Run) -> io::Result<i64>,
+    ) -> io::Result<i64> {
+        let mut reaching = runs.filter(|&it| self.runs[it].summary.newest >= after.timestamp);
+        reaching
+            .try_fold(0i64, |sum, number| Ok(sum.wrapping_add(part(number, &self.runs[number])?)))
     }
 
     /// The same with those. `wallet` is the one in `slot`.
@@ -217,15 +235,21 @@ impl RunArchive {
         after: Position,
         marks: &mut Bookmarks,
     ) -> io::Result<i64> {
-        let mut sum = self.sum_above(slot, after, marks, Patience::Wait)?;
-        if after != Position::end_of(after.timestamp) {
-            let around = self.reaching(after).filter(|it| !it.1.is_archived_above(after.timestamp));
-            for (number, run) in around {
-                let nameless = run.nameless_above(&mut marks.cursors[number], slot, wallet, after);
-                sum = sum.wrapping_add(nameless?);
-            }
+        let sum = self.sum_above(slot, after, marks, Patience::Wait)?;
+        if after == Position::end_of(after.timestamp) {
+            return Ok(sum);
         }
-        Ok(sum)
+        let mut nameless_in = |runs| {
+            self.sum_over(runs, after, |number, run| match run.is_archived_above(after.timestamp) {
+                true => Ok(0),
+                false => run.nameless_above(&mut marks.cursors[number], slot, wallet, after),
+            })
+        };
+        let local = nameless_in(self.first_local()..self.runs.len())?;
+        let archived = self.sum_in_stubs((slot, after), Asked::NamelessAbove, || {
+            nameless_in(0..self.first_local())
+        })?;
+        Ok(sum.wrapping_add(local).wrapping_add(archived))
     }
 
     pub fn statement(
@@ -235,9 +259,11 @@ impl RunArchive {
         firsts: &mut Firsts<i64>,
     ) -> io::Result<()> {
         if firsts.newest_wanted().is_some() {
-            return self.runs.iter().rev().try_for_each(|run| run.statement(slot, wallet, firsts));
+            statement_in(self.local_runs(), slot, wallet, firsts)?;
+            return self.statement_in_stubs(slot, wallet, firsts);
         }
-        self.runs.iter().try_for_each(|run| run.statement(slot, wallet, firsts))
+        self.statement_in_stubs(slot, wallet, firsts)?;
+        statement_in(self.local_runs(), slot, wallet, firsts)
     }
 
     pub fn journal(&self, firsts: &mut Firsts<Encoded>) -> io::Result<()> {
@@ -285,6 +311,18 @@ impl RunArchive {
             self.union = None;
         }
     }
+}
+
+fn statement_in(
+    runs: &[Arc<Run>],
+    slot: Slot,
+    wallet: WalletId,
+    firsts: &mut Firsts<i64>,
+) -> io::Result<()> {
+    if firsts.newest_wanted().is_some() {
+        return runs.iter().rev().try_for_each(|run| run.statement(slot, wallet, firsts));
+    }
+    runs.iter().try_for_each(|run| run.statement(slot, wallet, firsts))
 }
 
 fn history_of(runs: &[Arc<Run>]) -> u64 {

@@ -154,6 +154,10 @@ impl Run {
         self.stub.as_ref().map_or(&self.file, |stub| &stub.rows).source(patience)
     }
 
+    pub fn identities(&self, patience: Patience) -> Source<'_> {
+        if self.has_identities() { self.file.source(patience) } else { self.rows(patience) }
+    }
+
     /// For reading many rows in order.
     pub fn source(&self) -> Source<'_> {
         self.file.source(Patience::ReadAhead)
@@ -324,8 +328,7 @@ impl Run {
         identity: Identity,
         patience: Patience,
     ) -> io::Result<Option<Decision>> {
-        let rows = self.rows(patience);
-        let source = if self.has_identities() { self.file.source(patience) } else { rows };
+        let (rows, source) = (self.rows(patience), self.identities(patience));
         let (mut hashes, mut decisions) = (self.cursor(IDENTITIES), self.cursor(DECISIONS));
         hashes.seek(source, &[hash, 0])?;
         while let Some(&[_, at]) = hashes.numbers().filter(|found| found[0] == hash) {

@@ -1,25 +1,24 @@
-//! Runs that have left for the archive, and reading them.
+//! Runs that have left for the archive. `stub_reads.rs` reads them.
 //!
 //! A book's runs are then its *base*, its *stubs* and its ordinary runs, in that order. The first two are
-//! files with summaries like any run, so manifests, copies, scrubs and quarantine know nothing of them.
+//! files with summaries like any run, so manifests, copies and quarantine know nothing of them.
 //!
 //! - The base has what a start needs of all archived runs: their openings, totals and tallies.
 //! - A stub stands for one of them. Its postings and decisions are in an object, which its file names.
-//!   Unless its ids rise with time, its file also has its identities, which every new transfer needs.
+//!   Its file also has its identities, which every new transfer needs. Some of format 26 do not (`bare.rs`).
 
 use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridian_engine::Slot;
-use meridian_model::{NodeId, Position};
+use meridian_model::NodeId;
 use meridian_time::Timestamp;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::RunArchive;
 use super::file::{RunFile, RunFolder};
-use super::run::{Run, Summary, TOTALS, totals_of};
-use super::table::{Cursor, Root};
-use super::{Bookmarks, RunArchive};
+use super::run::{Run, Summary};
+use super::table::Root;
 use crate::bucket::{Content, Custody, Locator, Name, Object, Period};
 use crate::cache::Patience;
 use crate::failure::{Outcome, ensure};
@@ -72,7 +71,7 @@ pub struct Stub {
     pub head: Head,
     pub custody: Arc<Custody>,
     pub rows: RunFile,
-    totals: RunFile,
+    pub totals: RunFile,
 }
 
 impl Stub {
@@ -145,63 +144,4 @@ impl RunArchive {
     pub(super) fn local_runs(&self) -> &[Arc<Run>] {
         &self.runs[self.first_local()..]
     }
-
-    /// The last stubs, which have nothing at or below `after`, and the sum of the wallet's postings in
-    /// them. That is a difference of two totals, however many they are.
-    #[inline]
-    pub(super) fn sum_of_last_stubs(
-        &self,
-        slot: Slot,
-        after: Position,
-        marks: &mut Bookmarks,
-        patience: Patience,
-    ) -> io::Result<(std::ops::Range<usize>, i64)> {
-        if self.base().is_none_or(|base| base.summary.newest < after.timestamp) {
-            return Ok((0..0, 0));
-        }
-        let end = self.first_local();
-        let is_before = |run: &Arc<Run>| !run.is_archived_above(after.timestamp);
-        let before = self.runs[..end].iter().rposition(is_before).expect("the base is no stub");
-        let mut total = |number| self.total(number, slot, marks, patience);
-        let sum = match before {
-            _ if before + 1 == end => 0,
-            0 => total(0)?,
-            _ => total(0)?.wrapping_sub(total(before)?),
-        };
-        Ok((before + 1..end, sum))
-    }
-
-    /// The sum of the wallet's postings in a stub and all before it. The base's is that of all stubs.
-    fn total(
-        &self,
-        number: usize,
-        slot: Slot,
-        marks: &mut Bookmarks,
-        patience: Patience,
-    ) -> io::Result<i64> {
-        let run = &self.runs[number];
-        let (root, file) = match &run.stub {
-            Some(stub) => (stub.head.totals, &stub.totals),
-            None => (run.summary.roots[TOTALS.0], &run.file),
-        };
-        let TotalsMark { cursor, row } = marks
-            .totals
-            .entry(number)
-            .or_insert(TotalsMark { cursor: Cursor::new(root), row: vec![] });
-        if !row
-            .first()
-            .zip(row.last())
-            .is_some_and(|(first, last)| (first.0..=last.0).contains(&slot))
-        {
-            cursor.seek_below(file.source(patience), &[u64::from(slot) + 1])?;
-            *row = cursor.row().into_iter().flat_map(totals_of).collect::<io::Result<_>>()?;
-        }
-        Ok(row.binary_search_by_key(&slot, |it| it.0).map_or(0, |at| row[at].1))
-    }
-}
-
-/// A reader's place in a table of totals, with the row that it last decoded.
-pub struct TotalsMark {
-    cursor: Cursor<1>,
-    row: Vec<(Slot, i64)>,
 }

@@ -19,6 +19,8 @@ pub struct Union {
     /// It has the identities of so many decisions of the book: those in its oldest runs. It leaves out
     /// those that are only in the archive.
     pub(super) decisions: u64,
+    /// How many stubs it has left out so. It is of no use once one of them has its identities back.
+    pub(super) bare_stubs: usize,
     pub(super) filter: Filter,
     pub(super) share: Arc<Share>,
     pub(super) file: RunFile,
@@ -41,7 +43,13 @@ impl RunArchive {
         let (file, sieves) = (file.finish_unsynced()?, &self.folder.sieves);
         let filter = Filter::locate(&file, offset, identities, origin)?;
         let share = sieves.enrol(self.group, filter, true);
-        let union = Arc::new(Union { decisions, filter, share, file });
+        let union = Arc::new(Union {
+            decisions,
+            bare_stubs: self.bare_stubs().count(),
+            filter,
+            share,
+            file,
+        });
         publish(union.clone());
         let replaced = self.runs.iter().map(|run| &*run.share);
         let replaced = replaced.chain(self.union.iter().map(|old| &*old.share));

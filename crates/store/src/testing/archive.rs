@@ -5,11 +5,12 @@ mod bucket;
 
 use std::sync::Arc;
 
-use meridian_engine::Book as _;
+use meridian_engine::{Book as _, Damage, Paged, Read, Unreadable};
+use meridian_model::{Currency, Identity, Position, Scan, Terms};
 use meridian_time::Timestamp;
 
-use super::watched::{Watched, decision, founded, save};
-use crate::{Job, ObjectStore, Options, Peers, Store, fetching};
+use super::watched::{GROUP, Watched, decision, founded, save};
+use crate::{Book, Job, ObjectStore, Options, Peers, Store, fetching};
 use bucket::{Bucket, Member};
 
 fn archive_all(store: &Store) {
@@ -38,4 +39,74 @@ fn a_machine_that_draws_its_secrets_again_writes_over_no_object() {
             Ok(Some(decided.clone()))
         );
     }
+}
+
+/// A page of a large run needs more chunks than the cache holds.
+#[test]
+fn a_lane_gets_what_was_fetched_for_it_although_the_chunks_are_gone() {
+    let (folder, host) = (founded(), Watched::new());
+    let (store, mut book) = host.start(folder.path(), Options::default()).unwrap();
+    store.use_archive(Arc::new(Bucket::default()), Member::alone()).unwrap();
+    let terms = Terms { currency: Currency(*b"EUR"), opening_balance: 0, overdraft_limit: 0 };
+    book.open(Timestamp::ZERO, terms, &[7]);
+    (1..=9).for_each(|at| book.post(0, Position::end_of(Timestamp::from_nanos(at)), 1));
+    save(&store, &mut book, &[]);
+    archive_all(&store);
+    book.saved();
+
+    let at = Timestamp::from_nanos(5);
+    let after = Position::end_of(Timestamp::from_nanos(2));
+    for scan in [Scan::Totals { from: 0 }, Scan::Statement { wallet: 7, after }] {
+        let mut poll = book.page_in(Read::Page(scan, at, 100)).unwrap();
+        store.step(Job::Read);
+        store.step(Job::Fetch);
+        assert_eq!(poll(), Paged::Done);
+    }
+    store.chores().services.runs.bucket.forget_chunks();
+    assert_eq!(book.balance_at(0, at), Ok(5));
+    assert_eq!(book.statement(0, after, at, 2).map(|lines| lines[1].balance_after), Ok(4));
+}
+
+/// With the ids up to 500, in one stub that lacks its identities.
+fn with_bare_stub() -> (Book, Store, tempfile::TempDir) {
+    let (folder, host) = (founded(), Watched::new());
+    host.watch.lock().free_bytes = Some(1 << 40);
+    let (store, mut book) = host.start(folder.path(), Options::default()).unwrap();
+    store.use_archive(Arc::new(Bucket::default()), Member::alone()).unwrap();
+    save(&store, &mut book, &Vec::from_iter((0..500).map(|id| decision(id, id as i64, 2))));
+    let before = book.shelf().edition().archive;
+    archive_all(&store);
+    book.shelf().amend(|edition| edition.archive.make_bare(&before)).unwrap();
+    book.saved();
+    (book, store, folder)
+}
+
+/// A union's filter has none of the identities that were only in the archive when it was made.
+#[test]
+fn a_bare_stub_gets_its_identities_back_and_no_union_hides_them() {
+    let (book, store, _folder) = with_bare_stub();
+    let publish = |union| book.shelf().amend(|it| it.archive.union = Some(union)).unwrap();
+    book.shelf().edition().archive.unite(publish).unwrap();
+    for new_id in [Err(Unreadable), Ok(None)] {
+        book.saved();
+        store.chores().services.runs.bucket.forget_chunks();
+        assert_eq!(book.decision(Identity { owner: 1, id: 250 }), new_id);
+        for old in (0..500).map(|id| decision(id, id as i64, 2)) {
+            assert_eq!(fetching(|| book.decision(old.transfer.identity)), Ok(Some(old)));
+        }
+        store.tend_archive();
+        archive_all(&store);
+    }
+}
+
+/// It names an object whose filter has the other book's hashes.
+#[test]
+fn another_books_stub_is_damage() {
+    let [(own, folder), (other, _kept)] = [(); 2].map(|()| {
+        let (_, store, folder) = with_bare_stub();
+        (store.saved(GROUP).unwrap().files.pop().unwrap(), folder)
+    });
+    std::fs::copy(other, own).unwrap();
+    let (_store, book) = Watched::new().start(folder.path(), Options::default()).unwrap();
+    assert_eq!(book.damage(), Some(Damage::Book));
 }

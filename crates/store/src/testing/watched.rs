@@ -34,6 +34,8 @@ pub struct Watch {
     pub free_bytes: Option<u64>,
     /// In place of every random one.
     pub secret: Option<u64>,
+    /// Folders that are file systems of their own.
+    pub mounts: Vec<PathBuf>,
 }
 
 #[derive(Clone)]
@@ -91,6 +93,11 @@ impl Watched {
         Store::open_on(Arc::new(self.clone()), folder, &label(), options)
     }
 
+    fn check_not_mounted(&self, path: &Path) -> io::Result<()> {
+        let is_mounted = self.watch.lock().mounts.iter().any(|it| it == path);
+        if is_mounted { Err(io::Error::from_raw_os_error(libc::EBUSY)) } else { Ok(()) }
+    }
+
     fn change(&self) -> io::Result<()> {
         let failure = &mut self.watch.lock().failure;
         match failure.take() {
@@ -122,6 +129,10 @@ impl Host for Watched {
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        self.check_not_mounted(from)?;
+        if self.watch.lock().mounts.iter().any(|it| from.starts_with(it) != to.starts_with(it)) {
+            return Err(io::Error::from_raw_os_error(libc::EXDEV));
+        }
         self.watch.lock().names.push(Naming::Renamed(to.into()));
         self.change().and_then(|()| self.host.rename(from, to))
     }
@@ -131,6 +142,7 @@ impl Host for Watched {
     }
 
     fn remove_folder(&self, path: &Path) -> io::Result<()> {
+        self.check_not_mounted(path)?;
         self.change().and_then(|()| self.host.remove_folder(path))
     }
 

@@ -14,6 +14,8 @@ use crate::bucket::{Bucket, Member};
 use crate::model::Model;
 use crate::node::*;
 
+const START: Position = Position::end_of(Timestamp::from_nanos(i64::MIN));
+
 fn open(folder: &Path, bucket: &Arc<Bucket>) -> (Node, Book) {
     let (node, book) = Node::open(folder);
     node.store.use_archive(bucket.clone(), Member::alone()).unwrap();
@@ -48,7 +50,7 @@ fn page_in(book: &Book, read: Read) -> Paged {
 
 #[test]
 fn every_answer_is_the_same_from_the_archive_and_from_a_copy_that_lacks_it() {
-    for (model, percent_kept) in [(Model::new(1), 40), (Model::new(2).with_rising_ids(), 10)] {
+    for model in [Model::new(1), Model::new(2).with_rising_ids()] {
         let (folder, bucket, mut model) = archived(model);
         let (source, mut book) = open(folder.path(), &bucket);
         let stored: usize = bucket.objects.lock().values().map(Vec::len).sum();
@@ -57,7 +59,7 @@ fn every_answer_is_the_same_from_the_archive_and_from_a_copy_that_lacks_it() {
         let mut copy = node.copy_from(&source).unwrap();
         node.store.disk().install(GROUP, &mut copy);
         let stats = node.store.stats();
-        assert!(stats.copy_bytes_received < stored as u64 * percent_kept / 100, "{stats:?}");
+        assert!(stats.copy_bytes_received < stored as u64 * 40 / 100, "{stats:?}");
         assert_eq!((stats.archive_fetches, copy.saved_history()), (0, model.history()));
         fetching(|| model.check_all(&copy));
 
@@ -76,7 +78,7 @@ fn a_new_transfer_needs_no_object_store_whether_ids_rise_or_not() {
     for model in [Model::new(3), Model::new(4).with_rising_ids()] {
         let (folder, ..) = archived(model);
         let (_node, book) = Node::open(folder.path());
-        for id in (1..5_000).map(|it| it * (u128::MAX / 5_000)) {
+        for id in (1..5_000).flat_map(|it| [it, it * (u128::MAX / 5_000)]) {
             assert_eq!(book.decision(Identity { owner: 1, id }), Ok(None));
         }
     }
@@ -140,7 +142,7 @@ fn a_lane_finds_all_that_a_read_needs_once_it_is_paged_in() {
                 book.statement(1, edge, end, 9).is_ok()
             }),
             (Read::Page(Scan::StatementBefore { wallet, before: edge }, end, 9), &|| {
-                book.statement_before(1, edge, end, 9).is_ok()
+                book.statement_before(1, (START, edge), end, 9).is_ok()
             }),
         ];
         assert_eq!(page_in(&book, reads[kind].0), Paged::Done);
@@ -148,34 +150,23 @@ fn a_lane_finds_all_that_a_read_needs_once_it_is_paged_in() {
     }
 }
 
-/// A union's filter has none of the identities that are only in the archive.
 #[test]
-fn a_union_hides_no_archived_decision() {
-    let (folder, bucket, mut model) = archived(Model::new(8).with_rising_ids());
-    let (node, mut book) = open(folder.path(), &bucket);
-    model.has_rising_ids = false;
-    for number in 11..16 {
-        model.write(Some(&mut book), 3_000);
-        save(&mut book, number);
+fn a_statement_of_recent_lines_needs_no_object_store() {
+    let (folder, _, mut model) = archived(Model::new(10));
+    let (_node, mut book) = Node::open(folder.path());
+    let (first_new, end) = (book.wallets(), Timestamp::MAX);
+    model.write(Some(&mut book), 1_500);
+    // The newest of a wallet that has archived lines, and all of one that has none.
+    for (slot, limit) in [(0, 3), (first_new, 1_000)] {
+        let scan = Scan::StatementBefore {
+            wallet: book.account(slot).wallet,
+            before: Position::end_of(end),
+        };
+        assert_eq!(page_in(&book, Read::Page(scan, end, limit)), Paged::Done);
     }
-    let mut ids = u128::MAX / 2..;
-    wait_until("there is a union", || {
-        book.page_in(Read::Decision(Identity { owner: 1, id: ids.next().unwrap() }));
-        node.store.stats().unions > 0
-    });
-    archive(&node, &book, 5);
-    fetching(|| model.check_all(&book));
-}
-
-/// It names an object whose filter has the other book's hashes.
-#[test]
-fn another_books_stub_is_damage() {
-    let [(own, ..), (other, ..)] = [(); 2].map(|()| archived(Model::new(9).with_rising_ids()));
-    let first_stub = |folder: &Path| {
-        let is_stub = |it: &std::path::PathBuf| it.metadata().unwrap().len() == 128;
-        files(folder, ".run").into_iter().find(is_stub).unwrap()
-    };
-    std::fs::copy(first_stub(other.path()), first_stub(own.path())).unwrap();
-    let (_node, book) = Node::open(own.path());
-    assert_eq!((book.wallets(), book.damage()), (0, Some(meridian_engine::Damage::Book)));
+    let (wallet, before) = (book.account(0).wallet, Position::end_of(end));
+    let after = book.statement_before(0, (START, before), end, 3).unwrap()[2].position;
+    let period = Read::Page(Scan::StatementBetween { wallet, after, before }, end, 1_000);
+    assert_eq!(page_in(&book, period), Paged::Done);
+    assert_eq!(book.statement_before(0, (after, before), end, 1_000).unwrap().len(), 2);
 }

@@ -228,3 +228,25 @@ fn no_question_makes_a_node_panic() {
     }
     assert!(answered > 100);
 }
+
+/// Each run is still sound on some replica.
+#[test]
+#[should_panic(expected = "nothing is mended")]
+fn known_bug_replicas_that_all_have_a_bad_object_are_not_mended() {
+    let mut group = Group::new();
+    for me in 0..3 {
+        let mut rows = group.archive(me);
+        rows.retain(|it| it.contains("rows"));
+        rows.sort_by_key(|it| group.bucket.objects.lock()[&it.replace("rows", "totals")].len());
+        group.lose(&rows[me % 2..][..1]);
+        group.restart(me, group.bucket.clone());
+    }
+    let is_mended =
+        || (0..3).all(|it| group.lacking(it) == 0) && group.bucket.objects.lock().len() >= 12;
+    let failures = |it: &Replica| it.node.store.stats().archive_failures;
+    let has_begun = || is_mended() || !group.given_up().is_empty();
+    group.tend_until("all have tried", || {
+        has_begun() || group.replicas.iter().all(|it| failures(it) > 200)
+    });
+    assert!(has_begun(), "nothing is mended");
+}

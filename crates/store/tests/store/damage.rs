@@ -375,3 +375,12 @@ fn damage_to_a_log_file_that_was_given_up_costs_nothing() {
         }
     }
 }
+
+/// It would pass for a power cut, which `--trust-disks` believes to have lost nothing.
+#[test]
+fn a_log_without_its_newest_file_is_damaged() {
+    let folder = written();
+    fs::remove_file(files(folder.path(), ".raftlog").pop().unwrap()).unwrap();
+    let (node, stored) = Node::try_open(folder.path()).unwrap();
+    assert_eq!((stored.len(), node.store.disk().quarantined(GROUP)), (0, Some(Damage::Log)));
+}

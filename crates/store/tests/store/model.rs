@@ -154,7 +154,12 @@ impl Model {
         for before in [after, Position::end_of(Timestamp::MAX)] {
             let older = &all[..all.partition_point(|line| line.position < before)];
             let page: Vec<_> = older.iter().copied().rev().take(limit).collect();
-            assert_eq!(book.statement_before(slot as Slot, before, at, limit)?, page);
+            assert_eq!(book.statement_before(slot as Slot, (START, before), at, limit)?, page);
+            if let Some(middle) = page.get(page.len() / 2) {
+                let newer =
+                    book.statement_before(slot as Slot, (middle.position, before), at, limit)?;
+                assert_eq!(newer, page[..page.len() / 2]);
+            }
         }
         Ok(())
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use meridian_engine::Slot;
 
 use super::{Digests, Inputs, RunWriter, Totals, merge_tallies};
-use crate::failure::Outcome;
+use crate::cache::Patience;
 use crate::runs::file::FileWriter;
 use crate::runs::run::{IDENTITIES, OPENINGS, Run, Summary, TALLIES, TOTALS, totals_of};
 use crate::runs::stub::{BASE_LEVEL, Head, STUB_LEVEL};
@@ -67,6 +67,7 @@ pub fn base(file: FileWriter, runs: &[Arc<Run>]) -> io::Result<(Run, u64)> {
     Ok((base.finish()?, totals_bytes))
 }
 
+/// `run` is the one that leaves, or a stub that lacks its identities.
 pub fn stub(mut file: FileWriter, run: &Arc<Run>, head: &Head) -> io::Result<Run> {
     file.append(&head.encode(run.summary.history)?)?;
     let mut summary = Summary { level: STUB_LEVEL, ..run.summary.clone() };
@@ -74,10 +75,15 @@ pub fn stub(mut file: FileWriter, run: &Arc<Run>, head: &Head) -> io::Result<Run
         summary.roots[table] = None;
     }
     let digests = Digests { history: summary.history.wrapping_sub(summary.names), unpaired: 0 };
-    let (path, mut stub) = (file.path().to_owned(), RunWriter { file, summary, digests });
-    if !head.has_identities {
-        return stub.close().writing(&path);
-    }
-    stub.merge(IDENTITIES, std::slice::from_ref(run), |_, _, _| Ok(()))?;
+    let mut stub = RunWriter { file, summary, digests };
+    let (mut hashes, source) = (run.cursor(IDENTITIES), run.identities(Patience::ReadAhead));
+    hashes.seek(source, &[0, 0])?;
+    stub.table(IDENTITIES, |table, stub| {
+        while let Some(&row) = hashes.numbers() {
+            table.push(&mut stub.file, row, &[])?;
+            hashes.advance(source)?;
+        }
+        Ok(())
+    })?;
     stub.finish()
 }
