@@ -23,6 +23,7 @@ mod methods;
 mod open;
 mod page_size;
 mod pile;
+mod progress;
 mod readers;
 mod session;
 mod statement;
