@@ -18,7 +18,7 @@ These options were weighed on paper. Only the chosen ones were built.
 | **One base a book, with the openings, totals and tallies of all archived runs** | Chosen. It is written again for each run that leaves, and grows with wallets and holds, not with plain transfers. |
 | The identities always stay | No: about 10 of a transfer's 85 bytes, so ten disks of history would fill the disk. |
 | The identities always leave | No: with random ids every new transfer would need the store. |
-| **They leave if the run shows that ids rise** | Chosen. The evidence is that its last eighth of ids lies in the upper half of its range, or that the book's newest run lies wholly above it. |
+| **They leave if the run shows that ids rise** | Chosen, and [later undone](bugs/ids-that-seemed-to-rise.md). The evidence is that its last eighth of ids lies in the upper half of its range, or that the book's newest run lies wholly above it. |
 
 The base and the stubs are ordinary runs with the levels 255 and 254. So the manifest, the copy protocol, the scrubber and quarantine did not change, and a rebuilt replica gets only the small files.
 

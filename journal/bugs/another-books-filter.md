@@ -15,7 +15,7 @@ A stub had the same fault: its checksum covered only the history, and the peer's
 
 A stub that is only a head is compared with the manifest's checksum when it is opened. Checking one block of each table at the start was rejected, since it misses a file that is replaced in part, or while the node runs.
 
-**Tests.** `another_books_filter_hides_no_decision` takes one sector from a peer, in both formats, with three sizes of memory, before and after the start. `another_books_stub_is_damage` takes a stub. Both failed before.
+**Tests.** `another_books_filter_hides_no_decision` takes one sector from a peer, in both formats, with three sizes of memory, before and after the start. `another_books_stub_is_damage` takes a stub. Both failed before the fix.
 
 **Cost,** reasoned and not measured. Runs of format 27 cost nothing. For older runs a start reads about 13 bytes a transfer instead of 2.7, until merges have rewritten them.
 If their filters do not fit in memory, a new leader makes two or three reads for each that it made, until it has built its union.

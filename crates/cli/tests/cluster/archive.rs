@@ -4,10 +4,14 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use meridian_fleet::Goal;
-use meridian_model::Outcome;
+use meridian_api::pb;
+use meridian_cluster::Role;
+use meridian_fleet::{Goal, block_on};
+use meridian_model::{Limit, Outcome, ReadAt, Refusal, Reply};
+use meridian_time::Span;
 
 use crate::harness::{Cluster, eventually};
+use crate::limits::exchange;
 
 pub fn objects(folder: &Path) -> BTreeSet<PathBuf> {
     let paths = fs::read_dir(folder).unwrap().map(|it| it.unwrap().path());
@@ -96,4 +100,34 @@ fn a_host_without_the_mount_keeps_its_history() {
 #[test]
 fn a_host_with_another_key_keeps_its_history() {
     a_host_with_other_settings_keeps_its_history("store", "2");
+}
+
+#[test]
+#[should_panic(expected = "old reads keep out a recent one")]
+fn known_bug_reads_that_wait_for_the_archive_use_up_the_limit_of_past_reads() {
+    let is_kept_out = {
+        let ((mut cluster, outcome), nodes) = (paid(), ["node0", "node1", "node2"]);
+        let books = nodes.map(|it| cluster.fleet.data_dir(it).unwrap().join("books"));
+        let mut runs: Vec<_> = books.iter().flat_map(|it| objects(it)).collect();
+        runs.retain(|it| it.extension().is_some_and(|ending| ending == "run"));
+        restart_with(&mut cluster, &nodes, "store", "1");
+        eventually("the runs have left", || !runs.iter().any(|run| run.exists()));
+        fs::rename(cluster.folder().join("store"), cluster.folder().join("away")).unwrap();
+        let now = cluster.pay(78, &[(1, -1), (2, 1)]).timestamp;
+        let read = |count, at| {
+            let mut batch = pb::Batch::default();
+            (0..count).for_each(|tag| batch.push_read(tag, &[1], ReadAt::Timestamp(at)));
+            block_on(exchange(&cluster, Role::Auditor, vec![batch]))
+        };
+        let refused = [Reply::Failed(Refusal::OverLimit(Limit::PastReads).into())];
+        std::thread::scope(|scope| {
+            let old = scope.spawn(|| {
+                (0..3).for_each(|_| drop(read(3_000, outcome.timestamp - Span::NANOSECOND)))
+            });
+            std::iter::repeat_with(|| read(1, now))
+                .take_while(|_| !old.is_finished())
+                .any(|it| it == refused)
+        })
+    };
+    assert!(!is_kept_out, "old reads keep out a recent one");
 }

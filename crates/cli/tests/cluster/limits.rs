@@ -145,7 +145,7 @@ fn an_auditors_connections_give_way_to_a_payers() {
 }
 
 /// Sends them to node0 as an auditor. Returns the answers in the order of their tags.
-async fn exchange(cluster: &Cluster, role: Role, batches: Vec<pb::Batch>) -> Vec<Reply> {
+pub async fn exchange(cluster: &Cluster, role: Role, batches: Vec<pb::Batch>) -> Vec<Reply> {
     let mut ledger = ledger(cluster, channel(cluster).await, role);
     let mut answers = ledger.exchange(stream::iter(batches)).await.unwrap().into_inner();
     let mut replies = Vec::new();

@@ -92,6 +92,22 @@ fn the_search_for_lost_transfers_waits_for_the_archive_that_has_their_legs() -> 
 }
 
 #[test]
+#[should_panic(expected = "it stays read-only")]
+fn known_bug_a_write_off_beside_lost_objects_leaves_its_group_read_only() {
+    let limits = Limits { unsaved_bytes: 2_000, ..Limits::default() };
+    let mut story = Story::begin_within(limits, 1).unwrap();
+    story.world.turn_on_archive(Default::default(), MOMENT, MOMENT);
+    let Loss { mut story, .. } = lose_payments_in(story, 1_000).unwrap();
+    let [a1, a2, _] = story.nodes(0);
+    for name in story.world.archived_objects().iter().filter(|it| it.starts_with("1/")) {
+        story.world.lose_object(name);
+    }
+    story.begin_write_off(&[a1, a2], "write_offs").unwrap();
+    story.wait(SECOND * 60).unwrap();
+    assert!(story.status(0).reconciling.is_none(), "it stays read-only");
+}
+
+#[test]
 fn two_groups_that_fell_behind_at_different_times_each_find_their_own_lost_transfers() -> Ending {
     let mut story = Story::begin(1)?;
     let ([alice], payees, [carol]) =

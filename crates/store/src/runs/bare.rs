@@ -51,5 +51,6 @@ impl RunArchive {
         (summary.level, summary.bytes, summary.checksum) =
             (super::stub::STUB_LEVEL, file.bytes, sums.crc());
         self.runs[number] = Run::new(file, summary, sums.seed, &self.folder).unwrap().into();
+        self.stubs().for_each(|it| it.0.note_uploaded());
     }
 }

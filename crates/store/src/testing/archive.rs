@@ -61,8 +61,8 @@ fn a_lane_gets_what_was_fetched_for_it_although_the_chunks_are_gone() {
         store.step(Job::Read);
         store.step(Job::Fetch);
         assert_eq!(poll(), Paged::Done);
+        store.chores().services.runs.bucket.forget_chunks();
     }
-    store.chores().services.runs.bucket.forget_chunks();
     assert_eq!(book.balance_at(0, at), Ok(5));
     assert_eq!(book.statement(0, after, at, 2).map(|lines| lines[1].balance_after), Ok(4));
 }

@@ -11,10 +11,8 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
 use crate::bucket::{Bucket, Member};
-use crate::model::Model;
+use crate::model::{Model, START};
 use crate::node::*;
-
-const START: Position = Position::end_of(Timestamp::from_nanos(i64::MIN));
 
 fn open(folder: &Path, bucket: &Arc<Bucket>) -> (Node, Book) {
     let (node, book) = Node::open(folder);

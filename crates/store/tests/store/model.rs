@@ -10,7 +10,7 @@ use meridian_time::{Span, Timestamp};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-const START: Position =
+pub const START: Position =
     Position { timestamp: Timestamp::from_nanos(i64::MIN), identity: Identity { owner: 0, id: 0 } };
 
 #[derive(Clone)]
