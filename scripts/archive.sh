@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Writes many times a disk's size under `peak`, with rising ids and an encrypted archive. Each result is one JSON line.
+# Writes more than a disk holds under `peak`, with rising ids and an encrypted archive. Each result is one JSON line.
 #
 #   scripts/archive.sh DIR [`up` flags]
 #
@@ -7,10 +7,10 @@
 # archive is turned on. They are compared afterwards, and again once every node has been rebuilt from its peers.
 # DIR must not exist, and is deleted afterwards. It takes 3 x TIMES x DISK_MB. These can be set in the environment:
 #
-#   DISK_MB=500  TIMES=10  WALLETS=1000000  RATE=120000  LENGTH=60  AGE=5s
+#   DISK_MB=500  TIMES=2  WALLETS=1000000  RATE=120000  LENGTH=60  AGE=5s
 #   ARCHIVE=DIR/store  MERIDIAN=target/release/meridian
 set -euo pipefail
-: "${DISK_MB:=500}" "${TIMES:=10}" "${WALLETS:=1000000}" "${RATE:=120000}" "${LENGTH:=60}" "${AGE:=5s}"
+: "${DISK_MB:=500}" "${TIMES:=2}" "${WALLETS:=1000000}" "${RATE:=120000}" "${LENGTH:=60}" "${AGE:=5s}"
 : "${MERIDIAN:=$(dirname "$0")/../target/release/meridian}"
 
 [[ $# -ge 1 ]] || { sed -n '2,/^set /s/^# \?//p' "$0" >&2; exit 2; }

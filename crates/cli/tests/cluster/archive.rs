@@ -7,7 +7,8 @@ use std::path::{Path, PathBuf};
 use meridian_api::pb;
 use meridian_cluster::Role;
 use meridian_fleet::{Goal, block_on};
-use meridian_model::{Limit, Outcome, ReadAt, Refusal, Reply};
+use meridian_model::limits::Limit;
+use meridian_model::{Outcome, ReadAt, Refusal, Reply};
 use meridian_time::Span;
 
 use crate::harness::{Cluster, eventually};
