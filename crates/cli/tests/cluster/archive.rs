@@ -9,7 +9,6 @@ use meridian_cluster::Role;
 use meridian_fleet::{Goal, block_on};
 use meridian_model::limits::Limit;
 use meridian_model::{Outcome, ReadAt, Refusal, Reply};
-use meridian_time::Span;
 
 use crate::harness::{Cluster, eventually};
 use crate::limits::exchange;
@@ -122,9 +121,7 @@ fn known_bug_reads_that_wait_for_the_archive_use_up_the_limit_of_past_reads() {
         };
         let refused = [Reply::Failed(Refusal::OverLimit(Limit::PastReads).into())];
         std::thread::scope(|scope| {
-            let old = scope.spawn(|| {
-                (0..3).for_each(|_| drop(read(3_000, outcome.timestamp - Span::NANOSECOND)))
-            });
+            let old = scope.spawn(|| (0..3).for_each(|_| drop(read(3_000, outcome.timestamp))));
             std::iter::repeat_with(|| read(1, now))
                 .take_while(|_| !old.is_finished())
                 .any(|it| it == refused)
