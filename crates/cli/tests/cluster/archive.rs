@@ -113,6 +113,9 @@ fn known_bug_reads_that_wait_for_the_archive_use_up_the_limit_of_past_reads() {
         restart_with(&mut cluster, &nodes, "store", "1");
         eventually("the runs have left", || !runs.iter().any(|run| run.exists()));
         fs::rename(cluster.folder().join("store"), cluster.folder().join("away")).unwrap();
+        // It empties the caches.
+        cluster.fleet.kill_all().unwrap();
+        cluster.fleet.up().unwrap();
         let now = cluster.pay(78, &[(1, -1), (2, 1)]).timestamp;
         let read = |count, at| {
             let mut batch = pb::Batch::default();
@@ -120,12 +123,17 @@ fn known_bug_reads_that_wait_for_the_archive_use_up_the_limit_of_past_reads() {
             block_on(exchange(&cluster, Role::Auditor, vec![batch]))
         };
         let refused = [Reply::Failed(Refusal::OverLimit(Limit::PastReads).into())];
-        std::thread::scope(|scope| {
-            let old = scope.spawn(|| (0..3).for_each(|_| drop(read(3_000, outcome.timestamp))));
-            std::iter::repeat_with(|| read(1, now))
-                .take_while(|_| !old.is_finished())
-                .any(|it| it == refused)
-        })
+        let (late, mut is_kept_out) = (Reply::Failed(Refusal::Unavailable.into()), false);
+        eventually("old reads have waited until their deadline", || {
+            std::thread::scope(|scope| {
+                let old = scope.spawn(|| read(3_000, outcome.timestamp));
+                while !old.is_finished() {
+                    is_kept_out |= read(1, now) == refused;
+                }
+                old.join().unwrap().iter().all(|it| *it == late) || is_kept_out
+            })
+        });
+        is_kept_out
     };
     assert!(!is_kept_out, "old reads keep out a recent one");
 }
