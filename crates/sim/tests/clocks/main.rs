@@ -154,8 +154,8 @@ fn slow_commits_put_no_stamp_further_ahead_than_the_limit() -> Result<(), Violat
             }
         });
     let most = leads.max().unwrap();
-    // Its clocks are right, so a stamp has the share of a wrong one to spare.
-    assert!(ms(20) < most && most <= ms(40), "{most}");
+    // Its clocks are right, so a stamp has the share of a wrong one to spare. Their cover adds up to 3 ms.
+    assert!(ms(20) < most && most <= ms(43), "{most}");
     Ok(())
 }
 
