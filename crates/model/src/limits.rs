@@ -320,11 +320,13 @@ impl Metered {
 pub const PAYERS_LINGER: Duration = Duration::from_millis(250);
 /// Of each kind, for one token: what may wait for its turn. The largest batch of wide reads fits.
 pub const WAITING_WEIGHT: usize = 1 << 17;
+/// Reads of the future do not take turns, so one token must leave the rest of their limit to its role's others.
+pub const FUTURE_WEIGHT_PER_TOKEN: usize = Metered::Future.limit().under_way / 4 * 3;
 /// The longest that a stream goes unread for reads that were refused.
 pub const PAUSE_MAX: Duration = Duration::from_secs(1);
 /// A token that has been quiet may send this long's worth of its rate at once.
 pub const BURST: Duration = Duration::from_millis(10);
-const _: () = assert!(Metered::Future.limit().under_way > READ_WALLETS_MAX / 4);
+const _: () = assert!(FUTURE_WEIGHT_PER_TOKEN > READ_WALLETS_MAX / 4);
 const _: () = assert!(Metered::Wide.limit().under_way > 2 * (READ_WALLETS_MAX / 4 + 1));
 const _: () = assert!(Metered::Small.limit().under_way >= 2 * SUBMISSION_WEIGHT);
 

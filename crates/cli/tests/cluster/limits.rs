@@ -38,10 +38,10 @@ fn ledger(cluster: &Cluster, channel: Channel, role: Role) -> Ledger {
 }
 
 /// Node0, started again under a limit of the shell's `ulimit`.
-struct Confined(Child);
+pub struct Confined(Child);
 
 impl Confined {
-    fn start(cluster: &mut Cluster, limit: &str) -> Self {
+    pub fn start(cluster: &mut Cluster, limit: &str) -> Self {
         cluster.fleet.kill("node0").unwrap();
         let log = std::fs::File::create(cluster.folder().join("confined.log")).unwrap();
         let script = format!("ulimit {limit} && exec \"$0\" node --name node0 --cluster \"$1\"");

@@ -51,6 +51,7 @@ mod revocations;
 mod rotation;
 mod searching;
 mod seen;
+mod shares;
 mod sick_disk;
 mod sick_node;
 mod sources;

@@ -41,8 +41,8 @@ pub struct Submission {
     millis_left: Vec<u32>,
     /// The highest timestamp that each one's caller has seen. Missing means none.
     seen: Vec<Timestamp>,
-    /// Its part of what its token may have under way.
-    share: Option<OwnedSemaphorePermit>,
+    /// Its part of what its role, and its token, may have under way.
+    shares: Vec<OwnedSemaphorePermit>,
 }
 
 enum Caller {
@@ -66,7 +66,7 @@ impl Submission {
             caller,
             weight: requests.iter().map(Request::weight).sum(),
             has_heavy: requests.iter().any(Requests::is_heavy),
-            share: None,
+            shares: Vec::new(),
             requests,
             arrived: Instant::now(),
             expects_company: true,
@@ -93,8 +93,9 @@ impl Submission {
     }
 
     /// The permits go back bit by bit, as the requests are answered.
-    pub fn limited_by(self, share: OwnedSemaphorePermit) -> Self {
-        Self { share: Some(share), ..self }
+    pub fn limited_by(mut self, share: OwnedSemaphorePermit) -> Self {
+        self.shares.push(share);
+        self
     }
 
     /// About the memory that it takes. A unit of weight is four legs or four wallets.
@@ -133,7 +134,7 @@ pub struct Callers {
 struct Waiting {
     arrived: Instant,
     reply_to: ReplyTo,
-    share: Option<OwnedSemaphorePermit>,
+    shares: Vec<OwnedSemaphorePermit>,
 }
 
 enum ReplyTo {
@@ -161,9 +162,9 @@ impl Callers {
                 ReplyTo::Stream { slot, unanswered: tags.len(), tags }
             }
         };
-        let (arrived, share) = (submission.arrived, submission.share);
-        let is_limited = share.is_some();
-        let key = self.waiting.insert(Waiting { arrived, reply_to, share });
+        let (arrived, shares) = (submission.arrived, submission.shares);
+        let is_limited = !shares.is_empty();
+        let key = self.waiting.insert(Waiting { arrived, reply_to, shares });
 
         let sent = now.1 - Span::from(now.0 - arrived) - submission.transit;
         // A wait for its token's turn is no reason to refuse it.
@@ -204,7 +205,7 @@ impl Callers {
             prefetch_end(&stream.replies);
             stream.replies.push((tags[ticket as u32 as usize], reply));
             // One read that waits for a lost group must not keep the share of all the others.
-            if let Some(share) = &mut waiting.share {
+            for share in &mut waiting.shares {
                 drop(share.split(share.num_permits() / *unanswered));
             }
             *unanswered -= 1;

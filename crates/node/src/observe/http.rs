@@ -86,7 +86,7 @@ impl Site {
         let token = request.headers().get(header::AUTHORIZATION).and_then(token_of);
         self.node.expire_due_tokens();
         let permit = self.node.access.permit_for(token.as_deref());
-        if let Err(why) = permit.map(|it| place.identify(it.role.budget())) {
+        if let Err(why) = permit.map(|it| place.identify(it.role.budget(), it.id)) {
             place.deny();
             let mut response = respond(StatusCode::UNAUTHORIZED, TEXT, format!("{why}\n"));
             let challenge = "Basic realm=\"Meridian: the password is the auditor's token\"";

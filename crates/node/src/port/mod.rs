@@ -31,6 +31,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
 use places::{Key, Places};
+pub use places::{TokenId, heaviest};
 pub use refusals::Refusals;
 use screen::{Queued, Screen};
 pub use socket::{Connection, Socket, adopt, buffered, secure};
@@ -85,6 +86,7 @@ pub struct Place {
     calls_denied: AtomicU32,
     /// Of the first token that it showed.
     role: OnceLock<Role>,
+    token: AtomicU64,
     /// The thread that it has moved to.
     home: OnceLock<Arc<Handle>>,
     /// `None` once it is closing, so that no other is closed for what this one is about to free.
@@ -148,6 +150,7 @@ impl Port {
                 is_costly: false.into(),
                 calls_denied: 0.into(),
                 role: OnceLock::new(),
+                token: 0.into(),
                 home: OnceLock::new(),
                 usage: Mutex::new(Some(Usage::default())),
                 used_at: self.millis().into(),
@@ -183,7 +186,7 @@ impl Port {
         self.places.lock().strangers()
     }
 
-    /// A token's connections, and the memory that they are charged.
+    /// A role's connections, and the memory that they are charged.
     pub fn use_by(&self, role: Role) -> (usize, usize) {
         (self.places.lock().of(role).len(), self.token_bytes[role as usize].load(Relaxed))
     }
@@ -202,9 +205,11 @@ impl Port {
                 place.bytes() as u64
                     * (100 + now.saturating_sub(place.used_at.load(Relaxed)).min(1_000))
             };
-            let Some(worst) = self.places.lock().of(role).max_by_key(burden).cloned() else {
-                return;
-            };
+            let places = self.places.lock();
+            let token = heaviest(places.of(role).map(|it| (it.token(), it.bytes() as u64)));
+            let own = places.of(role).filter(|it| Some(it.token()) == token);
+            let Some(worst) = own.max_by_key(burden).cloned() else { return };
+            drop(places);
             worst.close(Limit::TokenMemory);
         }
     }
@@ -287,21 +292,27 @@ impl Place {
     }
 
     /// A call has come with a valid token.
-    pub fn identify(&self, role: Role) {
+    pub fn identify(&self, role: Role, token: TokenId) {
         if self.role.set(role).is_ok() {
+            self.token.store(token, Relaxed);
             match role {
                 // Its token must not make a flood from its address dearer for payers elsewhere.
                 Role::Auditor => self.stop_being_strange(),
                 _ => self.trust(),
             }
             let used_at = |place: &Arc<Place>| place.used_at.load(Relaxed);
-            let displaced = self.port.places.lock().identify(self.key, role, used_at);
+            let displaced =
+                self.port.places.lock().identify(self.key, role, |it| it.token(), used_at);
             displaced.inspect(|idlest| idlest.close(Limit::Connections));
         }
         self.note_use();
     }
 
-    /// A call has come without one.
+    fn token(&self) -> TokenId {
+        self.token.load(Relaxed)
+    }
+
+    /// A call has come without a valid token.
     pub fn deny(self: &Arc<Self>) {
         self.note_costly();
         self.calls_denied.fetch_add(1, Relaxed);

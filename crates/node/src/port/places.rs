@@ -35,6 +35,16 @@ impl Key {
     }
 }
 
+/// Tells the tokens of one role apart.
+pub type TokenId = u64;
+
+/// The token that has the most of something. A role's tokens share its budget, and that one gives way.
+pub fn heaviest(uses: impl Iterator<Item = (TokenId, u64)>) -> Option<TokenId> {
+    let mut totals = BTreeMap::<_, u64>::new();
+    uses.for_each(|(token, amount)| *totals.entry(token).or_default() += amount);
+    totals.into_iter().max_by_key(|it| it.1).map(|it| it.0)
+}
+
 pub struct Places<T> {
     most: usize,
     strangers: BTreeMap<IpAddr, BTreeMap<u64, T>>,
@@ -88,9 +98,15 @@ impl<T> Places<T> {
 
     /// A stranger has shown a token. Returns the connection that must go, if too many have.
     ///
-    /// That is the longest idle of the weakest token that has more than its reserved share. Only a
-    /// token that has less than its own share may displace a stronger one.
-    pub fn identify(&mut self, key: Key, role: Role, used_at: impl Fn(&T) -> u64) -> Option<T> {
+    /// That is the longest idle of the token with the most, in the weakest role that has more than its
+    /// reserved share. Only a role that has less than its own share may displace a stronger one.
+    pub fn identify(
+        &mut self,
+        key: Key,
+        role: Role,
+        token_of: impl Fn(&T) -> TokenId,
+        used_at: impl Fn(&T) -> u64,
+    ) -> Option<T> {
         let newcomer = self.remove_stranger(key)?;
         let (reserved, mut displaced) = (self.most / RESERVED_SHARE, None);
         let for_strangers = reserved.max(HANDSHAKES);
@@ -100,7 +116,11 @@ impl<T> Places<T> {
             };
             let (other, known) =
                 self.known.iter().enumerate().find(gives_way).expect("the shares leave room");
-            let idlest = known.iter().min_by_key(|(key, it)| (used_at(it), key.1)).map(|it| *it.0);
+            let token = heaviest(known.values().chain([&newcomer]).map(|it| (token_of(it), 1)));
+            let idlest = known
+                .iter()
+                .min_by_key(|(key, it)| (Some(token_of(it)) != token, used_at(it), key.1))
+                .map(|it| *it.0);
             displaced = idlest.and_then(|idlest| self.known[other].remove(&idlest));
         }
         self.known[role as usize].insert(key, newcomer);
@@ -161,7 +181,7 @@ mod tests {
             for _ in 0..count {
                 serial += 1;
                 assert_eq!(places.arrive(key(1, serial), serial), None);
-                places.identify(key(1, serial), role, |&serial| serial);
+                places.identify(key(1, serial), role, |_| 0, |&serial| serial);
             }
             Role::MAIN.map(|role| places.of(role).len())
         };
@@ -175,7 +195,7 @@ mod tests {
     fn an_address_stays_known_after_its_caller_has_left() {
         let mut places = Places::new(32);
         [key(1, 0), key(2, 1)].into_iter().for_each(|key| _ = places.arrive(key, 0));
-        places.identify(key(1, 0), Role::Payer, |_| 0);
+        places.identify(key(1, 0), Role::Payer, |_| 0, |_| 0);
         places.remember(key(1, 0).address());
         places.leave(key(1, 0));
         assert!(places.knows(key(1, 0).address()) && !places.knows(key(2, 1).address()));
@@ -186,7 +206,7 @@ mod tests {
         let mut places = Places::new(32);
         for serial in 0..100 {
             places.arrive(key(1, serial), serial);
-            places.identify(key(1, serial), Role::Auditor, |&serial| serial);
+            places.identify(key(1, serial), Role::Auditor, |_| 0, |&serial| serial);
         }
         assert!((100..104).all(|serial| places.arrive(key(1, serial), serial).is_none()));
     }

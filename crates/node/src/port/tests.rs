@@ -216,7 +216,7 @@ fn a_payers_or_an_operators_token_makes_its_address_familiar_and_an_auditors_doe
             let serve = move |_: Socket, accepted: Accepted| {
                 let served = served.clone();
                 async move {
-                    accepted.place.identify(role);
+                    accepted.place.identify(role, 0);
                     drop(accepted);
                     served.notify_one();
                 }

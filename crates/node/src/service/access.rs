@@ -18,8 +18,9 @@ use rustc_hash::FxHashMap;
 use tokio::sync::watch;
 use tonic::Status;
 
-use super::meters::Caller;
+use super::meters::{Caller, Share};
 use super::scope::{Scope, WalletSet};
+use crate::port::TokenId;
 
 /// Why a call has no permit, or has one no longer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -50,7 +51,9 @@ impl From<Denial> for Status {
 pub struct Permit {
     /// The token's, or the node's.
     pub name: String,
+    pub id: TokenId,
     pub role: Role,
+    pub share: Share,
     /// Of the token, if it has one.
     pub hash: Option<TokenHash>,
     scope: Option<Scope>,
@@ -62,10 +65,16 @@ pub struct Permit {
     has_ended: AtomicBool,
 }
 
+fn id_of(name: &str) -> TokenId {
+    TokenId::from_le_bytes(*hash_of(name.as_bytes()).first_chunk().expect("a hash is longer"))
+}
+
 impl Permit {
     pub fn unlimited(name: String, role: Role) -> Arc<Self> {
         let (is_privileged, end) = (role == Role::Operator, watch::Sender::new(None));
         Arc::new(Self {
+            id: id_of(&name),
+            share: Share::default(),
             name,
             role,
             hash: None,
@@ -85,6 +94,8 @@ impl Permit {
         };
         Arc::new(Self {
             name: grant.name.clone(),
+            id: id_of(&grant.name),
+            share: Share::default(),
             role: grant.role,
             hash: grant.hash(),
             scope: grant.debits.as_ref().map(scope),

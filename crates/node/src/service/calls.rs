@@ -186,7 +186,7 @@ impl Calls {
         let permit = permit.map_or_else(|| api.node.access.permit_for(head.token()), Ok);
         let permit = permit.inspect_err(|_| place.deny())?;
         let role = permit.role.budget();
-        place.identify(role);
+        place.identify(role, permit.id);
         place.move_to(|| match role {
             Role::Auditor => api.auditors_thread.clone(),
             _ => api.thread_for_a_payer(),

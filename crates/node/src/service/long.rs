@@ -217,7 +217,7 @@ impl LongReads {
         wallet: Option<WalletId>,
         at: ReadAt,
     ) -> Result<LongRead, Status> {
-        let reader = caller.as_ref().map(|it| self.readers[it.role as usize].admit(&it.place));
+        let reader = caller.as_ref().map(|it| self.readers[it.role as usize].admit(it));
         let reader = reader.transpose().map_err(|limit| status_of(Refusal::OverLimit(limit)))?;
         let began = Instant::now();
         // Every part names the timestamp, and none may do so before it has passed.

@@ -1,8 +1,7 @@
-//! Lets each token's reads and wide transfers into the lanes no faster than its limits allow.
-//! Tokens of one role count as one.
+//! Lets each role's reads and wide transfers into the lanes no faster than its limits allow.
 //!
 //! What is over a limit waits here, where it costs the lanes nothing, and is refused if its turn
-//! does not come soon. The connections of one token take turns.
+//! does not come soon. The tokens of one role take turns, as do the connections of one token.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
@@ -48,7 +47,7 @@ impl Rate {
     }
 }
 
-/// One token's requests of one kind.
+/// One role's requests of one kind.
 struct Allowance {
     limit: Meter,
     under_way: Arc<Semaphore>,
@@ -76,18 +75,18 @@ impl Allowance {
         Some(permit)
     }
 
-    /// Waits behind the connection's other requests, and then for the token's turn. `None` if that
+    /// Waits in the connection's line, in the token's, and then for the role's turn. `None` if that
     /// does not come within the limit's patience. Such a request has spent nothing of the rate:
     /// otherwise refusals would keep the token in debt for as long as they were sent again.
     async fn take(
         &self,
-        line: &tokio::sync::Mutex<()>,
+        [connection, token]: [&tokio::sync::Mutex<()>; 2],
         weight: usize,
         time: Duration,
     ) -> Option<OwnedSemaphorePermit> {
         let deadline = Instant::now() + self.limit.patience;
         let room = async {
-            let first = line.lock().await;
+            let first = (connection.lock().await, token.lock().await);
             (first, self.under_way.clone().acquire_many_owned(self.permits(weight)).await)
         };
         let (_first, permit) = tokio::time::timeout_at(deadline.into(), room).await.ok()?;
@@ -104,7 +103,7 @@ impl Allowance {
     }
 }
 
-/// One token's rows of journals and listings.
+/// One role's rows of journals and listings.
 struct RowRate {
     /// Pages wait in order, and only the first looks at the rate, so it gains by what is given back.
     line: tokio::sync::Mutex<()>,
@@ -128,9 +127,23 @@ impl RowRate {
     }
 }
 
-/// One connection's waiting requests, by kind. Only the first of each waits with the token's others.
+/// One connection's or token's waiting requests, by kind. Only the first of each waits with those of others.
 #[derive(Default)]
 pub struct Queues([(tokio::sync::Mutex<()>, AtomicUsize); KINDS]);
+
+/// What keeps one token from taking all of its role's limits, however many connections it has.
+pub struct Share {
+    queues: Queues,
+    rows: tokio::sync::Mutex<()>,
+    future: Arc<Semaphore>,
+}
+
+impl Default for Share {
+    fn default() -> Self {
+        let future = Semaphore::new(limits::FUTURE_WEIGHT_PER_TOKEN).into();
+        Self { queues: Queues::default(), rows: ().into(), future }
+    }
+}
 
 /// What all the connections of a node share.
 pub struct Meters {
@@ -233,8 +246,7 @@ impl Caller {
         mut reply: oneshot::Receiver<Reply>,
     ) -> Reply {
         let (kind, weight) = (Metered::Page, submission.weight);
-        let line = &self.queues.0[kind as usize].0;
-        let permit = self.allowance(kind).take(line, weight, Duration::ZERO).await;
+        let permit = self.allowance(kind).take(self.lines(kind), weight, Duration::ZERO).await;
         match permit {
             Some(_) => self.meters.lanes.submit(lane, submission),
             None => self.refuse(kind.limit().name, submission),
@@ -247,21 +259,34 @@ impl Caller {
     /// Every request gets a reply. What is under way counts until then, even if the caller has gone.
     ///
     /// If they are refused at once, it returns how long they would have taken at the token's rate.
-    pub fn submit(&self, kind: Metered, lane: usize, submission: Submission) -> Duration {
+    pub fn submit(&self, kind: Metered, lane: usize, mut submission: Submission) -> Duration {
         let (allowance, weight) = (self.allowance(kind), submission.weight);
         let (own, patience) =
             (self.queues.0[kind as usize].1.load(Relaxed), allowance.limit.patience);
         let has_payers = self.meters.lanes.payments.per_second(Instant::now()).is_some();
         let Meter { per_second, beside_payers, .. } = allowance.limit;
         let time = time_for(weight, if has_payers { beside_payers } else { per_second });
+        if kind == Metered::Future {
+            let share = self.permit.share.future.clone();
+            let Ok(permit) =
+                share.try_acquire_many_owned(weight.min(limits::FUTURE_WEIGHT_PER_TOKEN) as u32)
+            else {
+                self.refuse(allowance.limit.name, submission);
+                return time;
+            };
+            submission = submission.limited_by(permit);
+        }
         if own == 0
             && let Some(permit) = allowance.take_now(weight, time)
         {
             self.meters.lanes.submit(lane, submission.limited_by(permit));
             return Duration::ZERO;
         }
-        // The first of a connection always may wait, or the others could keep it out altogether.
-        let is_full = own > 0 && allowance.waiting.load(Relaxed) + weight > limits::WAITING_WEIGHT;
+        // A connection's first and a token's first few always may wait, or others could keep them out altogether.
+        let of_token = self.permit.share.queues.0[kind as usize].1.load(Relaxed);
+        let is_full = own > 0
+            && of_token > limits::WAITING_WEIGHT / limits::RESERVED_SHARE
+            && allowance.waiting.load(Relaxed) + weight > limits::WAITING_WEIGHT;
         if is_full || patience.is_zero() {
             self.refuse(allowance.limit.name, submission);
             return time;
@@ -270,8 +295,7 @@ impl Caller {
         // The memory is the connection's until the turn comes, whatever becomes of the call.
         let (this, charge) = (self.clone(), self.place.charge(TASK_BYTES + submission.bytes()));
         tokio::spawn(async move {
-            let line = &this.queues.0[kind as usize].0;
-            let permit = this.allowance(kind).take(line, weight, time).await;
+            let permit = this.allowance(kind).take(this.lines(kind), weight, time).await;
             this.count_waiting(kind, weight.wrapping_neg());
             drop(charge);
             match permit {
@@ -289,6 +313,7 @@ impl Caller {
         let payments = self.meters.lanes.payments.per_second(Instant::now());
         let per_second = payments.map(|payments| limits::rows_beside_payers(payments, nodes));
         if let Some(per_second) = per_second {
+            let _first = self.permit.share.rows.lock().await;
             rows.take(time_for(most, per_second)).await;
         }
         move |had| {
@@ -302,9 +327,14 @@ impl Caller {
         &self.meters.allowances[self.role as usize][kind as usize]
     }
 
+    fn lines(&self, kind: Metered) -> [&tokio::sync::Mutex<()>; 2] {
+        [&*self.queues, &self.permit.share.queues].map(|it| &it.0[kind as usize].0)
+    }
+
     fn count_waiting(&self, kind: Metered, change: usize) {
         self.allowance(kind).waiting.fetch_add(change, Relaxed);
         self.queues.0[kind as usize].1.fetch_add(change, Relaxed);
+        self.permit.share.queues.0[kind as usize].1.fetch_add(change, Relaxed);
     }
 
     fn refuse(&self, limit: Limit, submission: Submission) {
@@ -328,11 +358,29 @@ fn a_rate_lets_a_burst_through_and_then_keeps_its_pace() {
 fn a_request_that_is_refused_after_waiting_leaves_no_debt() {
     let (patience, time) = (Duration::from_millis(50), Duration::from_millis(20));
     let allowance = Allowance::new(Meter { patience, ..Metered::WideTransfer.limit() });
-    let lines: [tokio::sync::Mutex<()>; 4] = Default::default();
+    let lines: [tokio::sync::Mutex<()>; 5] = Default::default();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
-    let ask = async |number: usize| allowance.take(&lines[number % 4], 251, time).await.is_some();
+    let ask = async |number: usize| {
+        allowance.take([&lines[number % 4], &lines[4]], 251, time).await.is_some()
+    };
     let served = runtime.block_on(futures_util::future::join_all((0..500).map(ask)));
     assert!(served.contains(&false));
     // However slow the machine, only the last request that was let through is still to be paid for.
     assert!(allowance.rate.lock().wait(Instant::now()) <= time);
+}
+
+#[cfg(test)]
+#[tokio::test]
+async fn tokens_take_turns_however_many_connections_each_has() {
+    let limit = Meter { patience: Duration::from_secs(600), ..Metered::Wide.limit() };
+    let (allowance, served) = (Allowance::new(limit), Mutex::new(Vec::new()));
+    let tokens: [tokio::sync::Mutex<()>; 2] = Default::default();
+    let ask = async |token: usize| {
+        let _all =
+            allowance.take([&().into(), &tokens[token]], limit.under_way, Duration::ZERO).await;
+        served.lock().push(token);
+        tokio::task::yield_now().await;
+    };
+    futures_util::future::join_all([0; 20].into_iter().chain([1]).map(ask)).await;
+    assert!(served.lock()[..3].contains(&1), "{served:?}");
 }

@@ -1,20 +1,23 @@
-//! The places for one token's statements, journals, audits and feeds.
+//! The places for one role's statements, journals, audits and feeds.
 
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Instant;
 
 use meridian_model::limits::{self, Limit};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::port::Place;
+use super::meters::Caller;
+use crate::port::{Place, TokenId, heaviest};
 
 /// A long read keeps its place for as long as it keeps this.
 pub struct Reader {
     pub place: Arc<Place>,
+    token: TokenId,
     /// Since when a part has been waiting for the caller to read.
     stalled_since: Mutex<Option<Instant>>,
     displaced: Notify,
+    displaced_for: OnceLock<Limit>,
 }
 
 impl Reader {
@@ -28,7 +31,8 @@ impl Reader {
         };
         *self.stalled_since.lock() = None;
         self.place.note_use();
-        taken.ok_or(Limit::ReaderTime).inspect_err(|&limit| self.place.refuse(limit, 1))
+        let limit = self.displaced_for.get().copied().unwrap_or(Limit::ReaderTime);
+        taken.ok_or(limit).inspect_err(|&limit| self.place.refuse(limit, 1))
     }
 }
 
@@ -36,26 +40,41 @@ impl Reader {
 pub struct Readers(Mutex<Vec<Weak<Reader>>>);
 
 impl Readers {
-    /// When all places are taken, the reader that has stalled for longest gives up its own.
-    pub fn admit(&self, place: &Arc<Place>) -> Result<Arc<Reader>, Limit> {
+    pub fn admit(&self, caller: &Caller) -> Result<Arc<Reader>, Limit> {
+        let (place, token) = (caller.place.clone(), caller.permit.id);
         let mut kept = self.0.lock();
         let mut readers: Vec<_> = kept.iter().filter_map(Weak::upgrade).collect();
-        let own = readers.iter().filter(|reader| Arc::ptr_eq(&reader.place, place)).count();
-        let stalled = (readers.iter().enumerate())
-            .filter_map(|(at, reader)| Some((reader.stalled_since.lock().as_ref()?.elapsed(), at)))
-            .max()
-            .filter(|&(stalled_for, _)| stalled_for >= limits::READER_TIME_WHEN_FULL);
+        let own = readers.iter().filter(|reader| Arc::ptr_eq(&reader.place, &place)).count();
         let is_full = readers.len() >= limits::LONG_READS;
-        if own >= limits::LONG_READS_PER_CONNECTION || is_full && stalled.is_none() {
+        let leaver = is_full.then(|| stalled(&readers).or_else(|| surplus(&readers, token)));
+        if own >= limits::LONG_READS_PER_CONNECTION || leaver == Some(None) {
             place.refuse(Limit::LongReads, 1);
             return Err(Limit::LongReads);
         }
-        if let Some((_, at)) = stalled.filter(|_| is_full) {
-            readers.swap_remove(at).displaced.notify_one();
+        if let Some((at, limit)) = leaver.flatten() {
+            let leaver = readers.remove(at);
+            leaver.displaced_for.get_or_init(|| limit);
+            leaver.displaced.notify_one();
         }
-        let (place, stalled_since) = (place.clone(), Mutex::new(None));
-        let reader = Arc::new(Reader { place, stalled_since, displaced: Notify::new() });
+        let (stalled_since, displaced, displaced_for) = Default::default();
+        let reader = Arc::new(Reader { place, token, stalled_since, displaced, displaced_for });
         *kept = readers.iter().chain([&reader]).map(Arc::downgrade).collect();
         Ok(reader)
     }
+}
+
+/// The reader that has stalled for longest, if that is too long.
+fn stalled(readers: &[Arc<Reader>]) -> Option<(usize, Limit)> {
+    let (stalled_for, at) = (readers.iter().enumerate())
+        .filter_map(|(at, reader)| Some((reader.stalled_since.lock().as_ref()?.elapsed(), at)))
+        .max()?;
+    (stalled_for >= limits::READER_TIME_WHEN_FULL).then_some((at, Limit::ReaderTime))
+}
+
+/// The newest reader of the token that has the most, if that would still have as many as the newcomer's.
+fn surplus(readers: &[Arc<Reader>], newcomer: TokenId) -> Option<(usize, Limit)> {
+    let count = |token| readers.iter().filter(|it| it.token == token).count();
+    let token = heaviest(readers.iter().map(|it| (it.token, 1)))?;
+    let at = readers.iter().rposition(|it| it.token == token)?;
+    (count(token) > count(newcomer) + 1).then_some((at, Limit::LongReads))
 }
