@@ -94,7 +94,7 @@ fn secrets_are_private_and_never_printed() {
     assert_eq!(tokens[1].hash(), Some(meridian_cluster::hash_of(payer.expose().as_bytes())));
     assert!(!std::fs::read_to_string(&cluster.path).unwrap().contains(payer.expose()));
     assert!(!format!("{tokens:?} {payer:?}").contains(payer.expose()));
-    assert_eq!(format!("{:?}", secrets.ntp_key().unwrap().bytes), "<secret>");
+    assert_eq!(format!("{:?}", secrets.ntp_keys().unwrap()[0].bytes), "<secret>");
 
     let exposed = std::fs::Permissions::from_mode(0o644);
     std::fs::set_permissions(folder.path().join("secrets/payer.token"), exposed).unwrap();

@@ -50,13 +50,16 @@ impl Canvass {
             files.sort_by_key(|(node, theirs)| (theirs.as_ref().ok().map(|it| it.epoch), *node));
             canvass.take(&files, verifier.as_ref(), &followers);
         }
+        canvass.answered.retain(|&node| !canvass.newest.is_node_revoked(node));
         Ok(canvass)
     }
 
     /// Returns the files that differ from ours, each with the nodes that have it.
     fn ask(&mut self, nodes: Range<NodeId>) -> Result<BTreeMap<String, Vec<NodeId>>> {
         let courier = Courier::new(&self.newest, Role::Auditor, FETCH_WAIT)?;
-        let ask = nodes.clone().map(|node| courier.fetch(node, &self.newest));
+        // Whoever has a revoked node's key and address would be sent our token.
+        let nodes = Vec::from_iter(nodes.filter(|&node| !self.newest.is_node_revoked(node)));
+        let ask = nodes.iter().map(|&node| courier.fetch(node, &self.newest));
         let mut texts = BTreeMap::<_, Vec<_>>::new();
         let answers = block_on(join_all(ask));
         // One node may be wrong about a token. If most deny it, they must not pass for silent.
@@ -71,14 +74,13 @@ impl Canvass {
                  weakest token in its folder of secrets. Replace or remove that one."
             );
         }
-        for (id, answer) in nodes.zip(answers) {
+        for (id, answer) in nodes.into_iter().zip(answers) {
             if matches!(answer, Err(Cause::Connection(_))) {
                 self.stopped.push(id);
             }
             let Ok(text) = answer else { continue };
             self.answered.push(id);
-            // Whoever has a revoked key could claim a parted file, and so stop every change.
-            if let Some(text) = text.filter(|_| !self.newest.is_node_revoked(id)) {
+            if let Some(text) = text {
                 texts.entry(text).or_default().push(id);
             }
         }

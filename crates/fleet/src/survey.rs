@@ -48,6 +48,7 @@ pub struct Surveyor {
     cluster: ClusterFile,
     topology: Topology,
     client: Client,
+    asks_revoked: bool,
 }
 
 pub struct Survey<'a> {
@@ -63,7 +64,17 @@ impl Surveyor {
             cluster,
             Options { deadline: ANSWER_WAIT, seen: None, ..Options::default() },
         )?;
-        Ok(Self { cluster: cluster.clone(), topology: cluster.topology(), client })
+        Ok(Self {
+            cluster: cluster.clone(),
+            topology: cluster.topology(),
+            client,
+            asks_revoked: false,
+        })
+    }
+
+    /// For a recovery, in which a revoked node may have the best copy. Whoever has its key and address is sent our token.
+    pub fn with_revoked(self) -> Self {
+        Self { asks_revoked: true, ..self }
     }
 
     pub fn client(&self) -> &Client {
@@ -72,6 +83,9 @@ impl Surveyor {
 
     pub fn survey(&self) -> Survey<'_> {
         let ask = async |node: NodeId| {
+            if !self.asks_revoked && self.cluster.is_node_revoked(node) {
+                return Err("its certificate is revoked, so it was not asked".into());
+            }
             let mut status = self.client.status(node, true).await.map_err(|it| it.to_string())?;
             // A successor may have the address of a retired node, under the same name or another.
             if status.name != self.cluster.nodes[usize::from(node)].name {

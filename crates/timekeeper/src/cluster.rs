@@ -8,7 +8,7 @@ use meridian_clock::Fault;
 use meridian_clock::ntp::Key;
 use meridian_clock::protection::{Inquiry, Protection};
 use meridian_clock::reference::Message;
-use meridian_cluster::{Address, ClusterFile, Role};
+use meridian_cluster::{Address, ClusterFile, Role, hash_of};
 use meridian_time::Span;
 
 use crate::{
@@ -151,8 +151,18 @@ pub fn reference_sources(cluster: &ClusterFile) -> Result<Vec<TimeSource>> {
 }
 
 fn key(cluster: &ClusterFile) -> Result<Option<Key>> {
-    let key = cluster.secrets().map(|secrets| secrets.ntp_key()).transpose()?;
-    Ok(key.map(|key| Key::new(key.id, *key.bytes.expose())))
+    let keys = cluster.secrets().map(|secrets| secrets.ntp_keys()).transpose()?;
+    let keys = keys.into_iter().flatten().map(|key| Key::new(key.id, *key.bytes.expose()));
+    Ok(keys.reduce(Key::also_accepting))
+}
+
+/// The `operator.token` that this host has now, unless its cluster file has revoked that.
+fn fault_token(cluster: &ClusterFile) -> Option<Vec<u8>> {
+    let Some(secrets) = cluster.secrets() else { return Some(Vec::new()) };
+    let token = secrets.token(Role::Operator).ok()?.expose().clone().into_bytes();
+    let file = ClusterFile::load(&cluster.path).unwrap_or_else(|_| cluster.clone());
+    let grant = file.tokens.iter().find(|it| it.hash() == Some(hash_of(&token)));
+    grant.is_none_or(|it| !file.revoked_tokens().contains(&*it.name)).then_some(token)
 }
 
 fn fault_port(
@@ -165,8 +175,8 @@ fn fault_port(
 ) -> Result<Option<FaultPort>> {
     let Some(control) = control.filter(|_| cluster.settings.allow_faults) else { return Ok(None) };
     let listen = cluster.listen_address(control, bind, insecure)?;
-    let token = cluster.secrets().map(|secrets| secrets.token(Role::Operator)).transpose()?;
-    let token = token.as_ref().map_or("", |token| token.expose());
-    let port = FaultPort::open(listen, name, token.as_bytes(), target);
+    cluster.secrets().map(|secrets| secrets.token(Role::Operator)).transpose()?;
+    let cluster = cluster.clone();
+    let port = FaultPort::open(listen, name, move || fault_token(&cluster), target);
     Ok(Some(port.with_context(|| format!("cannot bind the fault port {listen}"))?))
 }

@@ -80,15 +80,16 @@ pub struct FaultPort {
 }
 
 impl FaultPort {
+    /// `token` is asked for each order, so that it can be replaced or revoked.
     pub fn open(
         listen: SocketAddr,
         name: &str,
-        token: &[u8],
+        token: impl Fn() -> Option<Vec<u8>> + Send + 'static,
         target: impl FaultTarget + Send + 'static,
     ) -> io::Result<Self> {
         let mut socket = StampedSocket::bind(listen)?;
         let address = socket.local_address()?;
-        let (seal, name) = (Seal::new(token), name.to_owned());
+        let name = name.to_owned();
         let worker = Worker::spawn("fault-port", move |bell| {
             let mut desk = Desk { name, challenge: os::random(), done: Vec::new() };
             while !bell.stopping() {
@@ -96,6 +97,7 @@ impl FaultPort {
                     bell.wait(Some(socket.as_fd()), Span::from_secs(3_600));
                     continue;
                 };
+                let Some(seal) = token().map(|it| Seal::new(&it)) else { continue };
                 let Some(order) = seal.open::<Order>(arrival.bytes()) else { continue };
                 let (verdict, due) = desk.judge(&order, &target);
                 let receipt = seal.close(&Receipt { id: order.id, verdict });
@@ -205,7 +207,9 @@ mod tests {
     #[test]
     fn an_order_takes_effect_once_and_only_with_the_token() {
         let (target, injected) = channel();
-        let port = FaultPort::open(([127, 0, 0, 1], 0).into(), "n0", b"token", target).unwrap();
+        let port =
+            FaultPort::open(([127, 0, 0, 1], 0).into(), "n0", || Some(b"token".into()), target)
+                .unwrap();
         let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
         socket.connect(port.address()).unwrap();
         let seal = Seal::new(b"token");

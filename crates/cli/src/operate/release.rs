@@ -64,7 +64,7 @@ pub fn run(args: Args) -> Result<()> {
     if args.accept_data_loss {
         canvass.spread()?;
     }
-    let surveyor = Surveyor::new(&canvass.newest)?;
+    let surveyor = Surveyor::new(&canvass.newest)?.with_revoked();
     let survey = surveyor.survey();
     // A leader vouches for its replicas safely by itself, so a group with one is never released.
     let mut stuck = BTreeSet::from_iter(survey.groups_short_of(Goal::Led));

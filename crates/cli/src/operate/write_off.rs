@@ -31,7 +31,7 @@ pub fn run(args: &Args, lost: &[String]) -> Result<()> {
     let request = Request { lost, groups: Vec::from_iter(crate::numbers::all(&args.groups)) };
     canvass.spread()?;
 
-    let surveyor = Surveyor::new(&canvass.newest)?;
+    let surveyor = Surveyor::new(&canvass.newest)?.with_revoked();
     let survey = survey_once_noticed(&surveyor, &request);
     let plan = request.plan(survey.cluster, &answers(&survey));
     let plan =
@@ -81,7 +81,7 @@ fn survey_once_noticed<'a>(surveyor: &'a Surveyor, request: &Request) -> Survey<
 
 /// Returns a surveyor that has the newest cluster file.
 fn carry_out(command: &mut Command, canvass: &Canvass, lost: &[NodeId]) -> Result<Surveyor> {
-    let (mut surveyor, began) = (Surveyor::new(&canvass.newest)?, Instant::now());
+    let (mut surveyor, began) = (Surveyor::new(&canvass.newest)?.with_revoked(), Instant::now());
     loop {
         let survey = surveyor.survey();
         let elapsed = Span::from_nanos(began.elapsed().as_nanos() as i64);
@@ -92,7 +92,7 @@ fn carry_out(command: &mut Command, canvass: &Canvass, lost: &[NodeId]) -> Resul
                 let (next, _) = canvass.publish_by(&change, Quorum::Without(lost))?;
                 // A change is not handed to revoked nodes.
                 Canvass::of(&next)?.spread()?;
-                surveyor = Surveyor::new(&next)?;
+                surveyor = Surveyor::new(&next)?.with_revoked();
             }
             Step::Wait => std::thread::sleep(POLL_PERIOD),
             Step::Done => return Ok(surveyor),

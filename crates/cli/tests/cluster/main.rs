@@ -39,6 +39,7 @@ mod memory;
 mod misleading;
 mod observe;
 mod old_files;
+mod old_keys;
 mod operators;
 mod payments;
 mod raw;

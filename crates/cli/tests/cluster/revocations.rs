@@ -8,7 +8,7 @@ use crate::harness::eventually;
 use crate::hosts::{Hosts, OPERATOR, layout};
 
 /// By the book, so that `old` is revoked. It goes on running.
-fn replace_and_revoke(hosts: &mut Hosts, old: &str, new: &str) {
+pub fn replace_and_revoke(hosts: &mut Hosts, old: &str, new: &str) {
     hosts.replace(old, new);
     hosts.wait_for(Goal::Settled);
     hosts.run(OPERATOR, &format!("cert revoke {old}")).succeeds();

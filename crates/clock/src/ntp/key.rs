@@ -13,11 +13,17 @@ pub(crate) const TRAILER_LEN: usize = 4 + 16;
 pub struct Key {
     id: u32,
     secret: [u8; 16],
+    /// One whose signatures pass too, while the key is being replaced.
+    other: Option<Box<Self>>,
 }
 
 impl Key {
     pub fn new(id: u32, secret: [u8; 16]) -> Self {
-        Self { id, secret }
+        Self { id, secret, other: None }
+    }
+
+    pub fn also_accepting(self, other: Self) -> Self {
+        Self { other: Some(other.into()), ..self }
     }
 
     pub(crate) fn sign(&self, header: &[u8]) -> [u8; TRAILER_LEN] {
@@ -30,6 +36,7 @@ impl Key {
     pub(crate) fn signed(&self, header: &[u8], trailer: &[u8]) -> bool {
         let tag = trailer.strip_prefix(&self.id.to_be_bytes());
         tag.is_some_and(|tag| self.mac(header).verify_slice(tag).is_ok())
+            || self.other.as_ref().is_some_and(|it| it.signed(header, trailer))
     }
 
     fn mac(&self, header: &[u8]) -> Cmac<Aes128> {

@@ -197,14 +197,18 @@ impl Secrets {
         }
     }
 
-    pub fn ntp_key(&self) -> Result<NtpKey> {
+    /// The first signs. A second is only accepted, so that one can replace the other.
+    pub fn ntp_keys(&self) -> Result<Vec<NtpKey>> {
         let parse = |text: &str| {
             let (id, digits) = text.trim().split_once(" AES128 HEX:")?;
             let bytes = Secret(hex::decode(digits).ok()?.try_into().ok()?);
             Some(NtpKey { id: id.parse().ok()?, bytes })
         };
-        parse(&self.read_private("ntp.key")?)
-            .ok_or_else(|| self.unusable("ntp.key", "expected `<id> AES128 HEX:<32 digits>`"))
+        let keys: Option<Vec<_>> =
+            self.read_private("ntp.key")?.trim().lines().map(parse).collect();
+        keys.filter(|it| matches!(it.len(), 1 | 2)).ok_or_else(|| {
+            self.unusable("ntp.key", "expected one or two lines of `<id> AES128 HEX:<32 digits>`")
+        })
     }
 
     fn write(&self, file: &str, text: &str) -> Result<()> {

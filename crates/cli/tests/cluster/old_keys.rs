@@ -1,0 +1,110 @@
+//! What can still be done with the keys of a retired host, or with a revoked token beside the API.
+
+use std::net::TcpListener;
+
+use meridian_client::{Client, Options};
+use meridian_cluster::Role;
+use meridian_fleet::{Goal, PATIENCE, block_on};
+use meridian_timekeeper::cluster::ask_protections;
+
+use crate::access::token;
+use crate::harness::{Cluster, eventually};
+use crate::hosts::{Hosts, OPERATOR, layout};
+use crate::revocations::replace_and_revoke;
+use crate::tokens::{add, run_with};
+
+/// node2 goes on running.
+fn with_a_revoked_node() -> Hosts {
+    let mut hosts = Hosts::start(&layout(1));
+    replace_and_revoke(&mut hosts, "node2", "node3");
+    hosts
+}
+
+#[test]
+fn commands_take_no_token_to_a_revoked_nodes_address() {
+    let hosts = with_a_revoked_node();
+    let (mut file, old_host) = (hosts.file(OPERATOR), TcpListener::bind("127.0.0.1:0").unwrap());
+    file.nodes[2].api = old_host.local_addr().unwrap().to_string().parse().unwrap();
+    file.save().unwrap();
+    old_host.set_nonblocking(true).unwrap();
+    for line in ["status --wait whole", "token revoke payer", "cert status", "upgrade finalize"] {
+        hosts.run(OPERATOR, line).succeeds();
+        assert!(old_host.accept().is_err(), "`{line}` called the revoked node");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a revoked key was sent a client's token")]
+fn known_bug_a_client_takes_a_revoked_key_at_an_active_nodes_address() {
+    let answer = {
+        let hosts = with_a_revoked_node();
+        // As if its traffic for node1 were diverted.
+        let mut file = hosts.file(OPERATOR);
+        file.nodes[1].api = file.nodes[2].api.clone();
+        let options = Options { deadline: PATIENCE, ..Options::default() };
+        block_on(Client::new(&file, options).unwrap().status(1, false))
+    };
+    assert!(answer.is_err(), "a revoked key was sent a client's token");
+}
+
+#[test]
+fn the_time_key_is_replaced_one_process_at_a_time_and_the_old_one_stops_working() {
+    let mut cluster = Cluster::start_with(&layout(1));
+    cluster.open(2, 100);
+    let (file, path) = (cluster.fleet.cluster().clone(), cluster.folder().join("secrets/ntp.key"));
+    let old = &*std::fs::read_to_string(&path).unwrap();
+    let new = &*format!("2 AES128 HEX:{}\n", "5a".repeat(16));
+    let sources = file.masters.len() + file.references.len();
+    for (id, keys) in (1..).zip([[old, new], [new, old], [new, ""]]) {
+        std::fs::write(&path, keys.concat()).unwrap();
+        eventually("the next step talks with this one", || {
+            ask_protections(&file).unwrap().len() == sources
+        });
+        for name in cluster.fleet.names() {
+            cluster.fleet.stop(&name).unwrap();
+            cluster.fleet.start(&name).unwrap();
+            cluster.fleet.wait_for(Goal::Whole).unwrap();
+        }
+        cluster.pay(id, &[(1, -1), (2, 1)]);
+    }
+    eventually("all have started", || ask_protections(&file).unwrap().len() == sources);
+    std::fs::write(&path, old).unwrap();
+    assert!(ask_protections(&file).unwrap().is_empty());
+}
+
+/// The key is symmetric, so whoever is answered with it can also answer.
+#[test]
+#[should_panic(expected = "a revoked host has the masters' key")]
+fn known_bug_a_revoked_host_keeps_the_key_of_every_master() {
+    let has_it = {
+        let hosts = with_a_revoked_node();
+        (0..100).any(|_| !ask_protections(&hosts.file("node2")).unwrap().is_empty())
+    };
+    assert!(!has_it, "a revoked host has the masters' key");
+}
+
+#[test]
+fn a_fault_port_drops_a_revoked_token_and_takes_the_one_that_replaces_it() {
+    let cluster = Cluster::start();
+    let (old, new) = (token(&cluster, Role::Operator), add(&cluster, "ada --role operator"));
+    let [path, kept] =
+        ["operator.token", "kept"].map(|it| cluster.folder().join("secrets").join(it));
+    std::fs::copy(&path, &kept).unwrap();
+    run_with(&cluster, &new, "token revoke operator").succeeds();
+    std::fs::rename(kept, &path).unwrap();
+    run_with(&cluster, &old, "fault master0 drift 1ppm").fails(1, "token is wrong");
+    std::fs::write(&path, &new).unwrap();
+    run_with(&cluster, &new, "fault master0 drift 1ppm").succeeds();
+}
+
+#[test]
+#[should_panic(expected = "a master obeyed a revoked token")]
+fn known_bug_a_master_on_a_host_with_no_node_takes_faults_from_a_revoked_token() {
+    let is_obeyed = {
+        let hosts = Hosts::start(&layout(1));
+        hosts.run(OPERATOR, "token add ada --role operator").succeeds();
+        hosts.run(OPERATOR, "token revoke operator").succeeds();
+        hosts.cluster.run("fault master0 drift 1ppm").0.status.success()
+    };
+    assert!(!is_obeyed, "a master obeyed a revoked token");
+}
