@@ -236,9 +236,23 @@ impl Canvass {
 
     /// Offers the newest file to every node that answered. The next survey shows who took it.
     pub fn spread(&self) -> Result<()> {
-        let courier = Courier::new(&self.newest, Role::Operator, OFFER_WAIT)?;
+        self.offer_to(&self.answered, OFFER_WAIT)
+    }
+
+    /// For a recovery, which may need a revoked node that no living peer would tell. Most are long gone.
+    pub fn spread_with_revoked(&self) -> Result<()> {
+        let nodes = (0..).take(self.newest.nodes.len());
+        self.spread()?;
+        self.offer_to(
+            &Vec::from_iter(nodes.filter(|&it| self.newest.is_node_revoked(it))),
+            FETCH_WAIT,
+        )
+    }
+
+    fn offer_to(&self, nodes: &[NodeId], patience: Duration) -> Result<()> {
+        let courier = Courier::new(&self.newest, Role::Operator, patience)?;
         let text = with_authority(self.newest.clone()).to_text()?;
-        block_on(join_all(self.answered.iter().map(|&node| courier.offer(node, &text))));
+        block_on(join_all(nodes.iter().map(|&node| courier.offer(node, &text))));
         Ok(())
     }
 }

@@ -62,7 +62,7 @@ pub fn run(args: Args) -> Result<()> {
     // Only the newest file names every node that may hold a copy.
     let canvass = Canvass::of(&args.cluster.load()?)?;
     if args.accept_data_loss {
-        canvass.spread()?;
+        canvass.spread_with_revoked()?;
     }
     let surveyor = Surveyor::new(&canvass.newest)?.with_revoked();
     let survey = surveyor.survey();

@@ -29,7 +29,7 @@ pub fn run(args: &Args, lost: &[String]) -> Result<()> {
     let lost = lost.iter().map(|name| Ok(canvass.newest.node(name)?.0));
     let lost = Vec::from_iter(lost.collect::<Result<BTreeSet<_>>>()?);
     let request = Request { lost, groups: Vec::from_iter(crate::numbers::all(&args.groups)) };
-    canvass.spread()?;
+    canvass.spread_with_revoked()?;
 
     let surveyor = Surveyor::new(&canvass.newest)?.with_revoked();
     let survey = survey_once_noticed(&surveyor, &request);
