@@ -73,7 +73,10 @@ fn a_token_that_has_every_long_read_does_not_shut_out_the_backup() {
     });
     let refusal = block_on(follow()).unwrap_err();
     assert_eq!(failure_of(&refusal), Some(Refusal::OverLimit(Limit::LongReads).into()));
-    cluster.run(&format!("backup --to {}", cluster.folder().join("backup").display())).succeeds();
+    block_on(async {
+        let mut backup = connect(&cluster, &token(&cluster, Role::Auditor)).await;
+        backup.feed(pb::FeedRequest::default()).await.unwrap();
+    });
 }
 
 /// Sends the flood until a reply shows that it has met a limit, and then the other token's batch. Returns its replies.
@@ -100,7 +103,7 @@ fn a_token_leaves_some_reads_of_the_future_to_others() {
     let cluster = Cluster::start();
     let (quiet, greedy) = (add(&cluster, "quiet --role auditor"), token(&cluster, Role::Auditor));
     let refused = Reply::Failed(Refusal::OverLimit(Limit::FutureReads).into());
-    eventually("they are served beside the flood", || {
+    eventually("the flood meets the limit", || {
         let at = block_on(cluster.client.now()).unwrap().earliest + Span::from_millis(1_950);
         let reads = |count| {
             let mut batch = pb::Batch::default();
@@ -109,7 +112,7 @@ fn a_token_leaves_some_reads_of_the_future_to_others() {
         };
         let callers = [(&*greedy, reads(25)), (&*quiet, reads(600))];
         let replies = block_on(beside_a_flood(&cluster, callers, |it| *it == refused));
-        replies.is_some_and(|it| !it.contains(&refused))
+        replies.inspect(|it| assert!(!it.contains(&refused))).is_some()
     });
 }
 
