@@ -5,7 +5,7 @@ use meridian_api::pb::ledger_client::LedgerClient;
 use meridian_api::{Bearer, MESSAGE_BYTES_MAX, failure_of, pb};
 use meridian_cluster::Role;
 use meridian_fleet::block_on;
-use meridian_model::limits::{LONG_READS, Limit};
+use meridian_model::limits::{BURST, LONG_READS, Limit};
 use meridian_model::{Failure, ReadAt, Refusal, Reply};
 use meridian_time::Span;
 use tonic::service::interceptor::InterceptedService;
@@ -17,10 +17,9 @@ use crate::limits::Confined;
 use crate::raw::*;
 use crate::tokens::add;
 
-async fn connect(
-    cluster: &Cluster,
-    token: &str,
-) -> LedgerClient<InterceptedService<Channel, Bearer>> {
+type Ledger = LedgerClient<InterceptedService<Channel, Bearer>>;
+
+async fn connect(cluster: &Cluster, token: &str) -> Ledger {
     LedgerClient::with_interceptor(channel(cluster).await, Bearer::new(token).unwrap())
 }
 
@@ -79,41 +78,34 @@ fn a_token_that_has_every_long_read_does_not_shut_out_the_backup() {
     });
 }
 
-/// Sends the flood until a reply shows that it has met a limit, and then the other token's batch. Returns its replies.
-async fn beside_a_flood(
-    cluster: &Cluster,
-    [(greedy, flood), (quiet, batch)]: [(&str, pb::Batch); 2],
-    is_limit: impl Fn(&Reply) -> bool,
-) -> Option<Vec<Reply>> {
-    let (mut greedy, mut quiet) = (connect(cluster, greedy).await, connect(cluster, quiet).await);
-    let mut flood = greedy.exchange(stream::iter(vec![flood; 200])).await.unwrap().into_inner();
-    let (mut is_met, mut replies) = (false, Vec::new());
-    while !is_met {
-        flood.message().await.ok()??.for_each_reply(|_, it| is_met |= is_limit(&it)).unwrap();
-    }
-    let mut answers = quiet.exchange(stream::iter([batch])).await.unwrap().into_inner();
+async fn replies_to(ledger: &mut Ledger, batch: pb::Batch) -> Vec<Reply> {
+    let mut answers = ledger.exchange(stream::iter([batch])).await.unwrap().into_inner();
+    let mut replies = Vec::new();
     while let Some(answers) = answers.message().await.unwrap() {
         answers.for_each_reply(|_, reply| replies.push(reply)).unwrap();
     }
-    Some(replies)
+    replies
 }
 
 #[test]
 fn a_token_leaves_some_reads_of_the_future_to_others() {
     let cluster = Cluster::start();
     let (quiet, greedy) = (add(&cluster, "quiet --role auditor"), token(&cluster, Role::Auditor));
-    let refused = Reply::Failed(Refusal::OverLimit(Limit::FutureReads).into());
-    eventually("the flood meets the limit", || {
-        let at = block_on(cluster.client.now()).unwrap().earliest + Span::from_millis(1_950);
-        let reads = |count| {
-            let mut batch = pb::Batch::default();
-            (0..count).for_each(|tag| batch.push_read(tag, &[], ReadAt::Timestamp(at)));
-            batch
-        };
-        let callers = [(&*greedy, reads(25)), (&*quiet, reads(600))];
-        let replies = block_on(beside_a_flood(&cluster, callers, |it| *it == refused));
-        replies.inspect(|it| assert!(!it.contains(&refused))).is_some()
+    let replies = block_on(async {
+        let (mut quiet, mut greedy) =
+            (connect(&cluster, &quiet).await, connect(&cluster, &greedy).await);
+        let at = cluster.client.now().await.unwrap().earliest + Span::from_millis(1_950);
+        let mut reads = pb::Batch { ping: true, ..Default::default() };
+        (0..256).for_each(|tag| reads.push_read(tag, &[], ReadAt::Timestamp(at)));
+        for _ in 0..20 {
+            let answers = greedy.exchange(stream::iter([reads.clone()])).await.unwrap();
+            answers.into_inner().message().await.unwrap();
+            // The ping's answer shows that they were taken. By the end of this the rate has been paid.
+            tokio::time::sleep(BURST).await;
+        }
+        replies_to(&mut quiet, reads).await
     });
+    assert!(!replies.contains(&Reply::Failed(Refusal::OverLimit(Limit::FutureReads).into())));
 }
 
 #[test]
@@ -135,11 +127,18 @@ fn known_bug_a_payers_flood_of_ordinary_transfers_overloads_the_node_for_other_p
         }
         batch
     };
-    let is_harmed = (0..30).any(|_| {
-        let callers = [(&*greedy, payments(1_000, 1)), (&*quiet, payments(1, 1))];
-        block_on(beside_a_flood(&cluster, callers, is_shed))
-            .is_some_and(|it| it.iter().any(is_shed))
-    });
+    let mut beside_a_flood = async || {
+        let (mut quiet, mut greedy) =
+            (connect(&cluster, &quiet).await, connect(&cluster, &greedy).await);
+        let flood = Vec::from_iter((0..200).map(|_| payments(1_000, 1)));
+        let (mut flood, mut is_full) =
+            (greedy.exchange(stream::iter(flood)).await.ok()?.into_inner(), false);
+        while !is_full {
+            flood.message().await.ok()??.for_each_reply(|_, it| is_full |= is_shed(&it)).unwrap();
+        }
+        replies_to(&mut quiet, payments(1, 1)).await.into_iter().find(is_shed)
+    };
+    let is_harmed = (0..30).any(|_| block_on(beside_a_flood()).is_some());
     drop(cluster);
     assert!(!is_harmed, "one payer's flood has another's transfers refused");
 }
