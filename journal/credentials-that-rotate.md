@@ -47,5 +47,5 @@ The tests are in `cli/tests/cluster/revocations.rs`.
 ## What is left
 - Limits are for each role, not for each token. A lane's room for transfers is proved from three budgets.
 - Who gave a command is only in the nodes' logs, which can drop lines.
-- Clients do not check revocations, and `ntp.key` does not rotate.
+- Clients do not check revocations: see [old keys](bugs/old-keys.md).
 - A node that is cut off accepts a revoked token until it has reached a peer and fetched the file. With an operator's token, that [was enough](bugs/forged-cluster-file.md) to give it a false file.

@@ -32,4 +32,4 @@ It takes a key for each pair, or NTS, and so another way to hand out keys. That 
 - Who gave a command is only in the nodes' logs. To keep it in the ledger is a new field in every stored posting.
 - A huge ballot blocks changes for 35 minutes. That takes a valid operator's token, which could as well revoke all the others. A revoked one reaches only the votes on an epoch that is over.
 
-All these tests are in `crates/cli/tests/cluster/old_keys.rs`, with a `known_bug_` for each part that is left.
+All these tests are in `crates/cli/tests/cluster/old_keys.rs`, with a `known_bug_` for what is left in each of the first three sections. The last two items have none.
