@@ -34,3 +34,5 @@ Keeping held money in the writer would have made each start wait until it had re
   The series then has both histories. The cure is for each page to name the event before it, which changes the frames. The test is `known_bug_a_group_that_is_put_back_with_no_stall_to_be_seen_stays_in_its_series`.
 - **Two writers around a loss.** If one has an upload under way while the cluster loses history and the other reconnects, both may store the same times in one series. Either is a history that the cluster had. A conditional write would settle it.
 - **A backup of 0.3.0** has no notes, so the loss of an old series' last segments is not seen in it.
+- **A series that loses both its `.since` and its `.pruned` object** answers for the instants of the pruned one. Seed 1521 of the backup's test does that, alone among the first 1,522.
+  The cure is to repeat that time in the head. The test is `known_bug_a_series_that_has_lost_its_notes_answers_for_a_pruned_one`.

@@ -193,3 +193,17 @@ async fn a_first_backup_that_misses_a_freeze_fails_and_restores_no_earlier_time_
     assert!(matches!(world.back_up().await, Err(Error::Unsound(_))));
     assert!(matches!(world.restore(START + Span::from_secs(2)).await, Err(Error::Unsound(_))));
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "another history was restored")]
+async fn known_bug_a_series_that_has_lost_its_notes_answers_for_a_pruned_one() {
+    let world = World::new(13);
+    world.follow(10_000).await;
+    let at = world.last_reported();
+    world.cluster.state().put_back(Span::from_secs(5));
+    world.follow(10_000).await;
+    assert_eq!(world.repository.prune(Span::ZERO).await.unwrap().series_deleted, 1);
+    let is_note = |name: &str| name.ends_with(".since") || name.ends_with(".pruned");
+    world.store.state().objects.retain(|name, _| !is_note(name));
+    assert!(world.restore(at).await.is_err(), "another history was restored");
+}
