@@ -174,6 +174,8 @@ pub struct Client {
     sources: Vec<Source>,
     rng: SmallRng,
     estimate: Option<Estimate>,
+    /// The one that is in the estimate. The options may already have another.
+    offset: Span,
     /// All the agreements since the last step, taken together. The newest alone would not do: while
     /// sources step one by one, it can widen to cover both lines and then narrow to the new one.
     line: Option<Estimate>,
@@ -205,6 +207,8 @@ pub struct Client {
     /// Sources from this place on are yet to be asked in the current round.
     next_source: usize,
     last_round: Monotonic,
+    /// For an agreement in that round, of the sources that answer.
+    are_too_few_due: bool,
     next_round: Monotonic,
     retry: Span,
     resyncs: u64,
@@ -219,6 +223,7 @@ impl Client {
         Self {
             rng: SmallRng::seed_from_u64(options.seed),
             estimate: None,
+            offset: options.offset,
             line: None,
             runs: Runs::default(),
             cover: Cover::default(),
@@ -236,6 +241,7 @@ impl Client {
             counter: now,
             next_source: sources.len(),
             last_round: now,
+            are_too_few_due: false,
             next_round: now,
             retry: RETRY_MIN.min(options.poll),
             resyncs: 0,
@@ -294,7 +300,7 @@ impl Client {
             apart: self.apart(),
             holdover: self.options.drift.holdover(),
             line_id: self.line_id,
-            offset: self.options.offset,
+            offset: self.offset,
         }
     }
 
@@ -324,7 +330,11 @@ impl Client {
         if self.next_source == self.sources.len() && now >= self.next_round {
             self.begin_round(now);
         }
-        while self.sources.get_mut(self.next_source).is_some_and(|it| !it.restraint.admit(now)) {
+        // One that owes an answer is asked all the same, or we would never learn that it is back.
+        let admit = |it: &mut Source| {
+            it.restraint.admit(self.last_round, self.are_too_few_due && !it.owes_answer())
+        };
+        while self.sources.get_mut(self.next_source).is_some_and(|it| !admit(it)) {
             self.next_source += 1;
         }
         let place = if self.next_source < self.sources.len() {
@@ -421,6 +431,8 @@ impl Client {
         let jitter = period.as_nanos() / 100 * i64::from(self.options.jitter_percent);
         self.next_round = now + period + Span::from_nanos(self.rng.random_range(-jitter..=jitter));
         self.last_round = now;
+        let due = self.sources.iter().filter(|it| it.restraint.is_due(now) && !it.owes_answer());
+        self.are_too_few_due = due.count() <= self.options.liars;
         self.next_source = 0;
     }
 
@@ -548,7 +560,7 @@ impl Client {
         if let Some(by) = step.filter(|&by| !self.explains(leap, by)) {
             (self.steps, self.last_step) = (self.steps + 1, Some(by));
             let (time, undone) = (agreed.interval.earliest, self.undo_rise(by, agreed.at));
-            if self.pause_ends.is_none() {
+            if self.pause_ends.is_none() || self.risen_to - time > STEP_MAX {
                 self.risen_to = Timestamp::ZERO;
             }
             if undone > Span::ZERO {
@@ -562,6 +574,7 @@ impl Client {
         } else if step.is_some() || has_aged || self.line.is_none() {
             self.witnesses_from = self.end_of_pause(agreed.at);
         }
+        self.offset = self.options.offset;
         let interval = overlap(line, agreed.interval).unwrap_or(agreed.interval);
         (self.estimate, self.line) = (Some(agreed), Some(Estimate { interval, ..agreed }));
     }

@@ -3,7 +3,9 @@
 use futures_util::{StreamExt, TryStreamExt, stream};
 use meridian_api::{Lines, Period, RowCursors, pb, statement_part};
 use meridian_model::limits::PAGE_ROWS;
-use meridian_model::{Failure, Found, Identity, Position, Reply, Request, Rows, Scan, WalletId};
+use meridian_model::{
+    Failure, Format, Found, Identity, Position, Reply, Request, Rows, Scan, WalletId,
+};
 use tonic::Status;
 
 use super::ledger::failure;
@@ -18,6 +20,7 @@ impl LongRead {
         wallet: WalletId,
         Period { after, cursor, .. }: Period,
         wanted: Lines,
+        format: Format,
         mut cursors: RowCursors,
         out: Out<pb::StatementPart>,
     ) -> Result<(), Status> {
@@ -26,7 +29,10 @@ impl LongRead {
             .before
             .map_or(Position::end_of(meridian_time::Timestamp::MAX), |it| it.position());
         let (most, mut rows) = (wanted.limit.map_or(u64::MAX, u64::from), 0);
+        let between = Scan::StatementBetween { wallet, after, before };
+        let bounded = Request::Scan { group: 0, at: self.at, scan: between, limit: 1 };
         let mut next = Some(match wanted.newest_first {
+            true if format >= bounded.format() => between,
             true => Scan::StatementBefore { wallet, before },
             false => Scan::Statement { wallet, after },
         });
