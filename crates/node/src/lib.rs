@@ -11,6 +11,7 @@
 //! A node that is told to stop hands over its leads, and then ends as in a crash, which must be safe.
 
 mod archive;
+mod copied;
 mod crew;
 mod folder;
 mod forked;

@@ -72,6 +72,8 @@ impl MarkFile {
                 tracing::info!(%why, "the disk may be an old one, so the replicas recover");
                 if why == Unproved::Restored {
                     restore.write().context("cannot record that this machine was restored")?;
+                } else if why == Unproved::ShortLog {
+                    restore.write_incomplete().context("cannot record that the log is short")?;
                 }
                 Mark::new(random() as u32, generation, store.log_position())
             }
@@ -81,9 +83,7 @@ impl MarkFile {
         let taken = Self {
             file,
             mark: mark.into(),
-            rollback_evidence: ArcSwap::from_pointee(
-                remembered.rollback_evidence(restore.stands()),
-            ),
+            rollback_evidence: ArcSwap::from_pointee(restore.evidence_beside(&remembered)),
             remembered: remembered.into(),
             past,
             store: store.clone(),
@@ -132,7 +132,7 @@ impl MarkFile {
         drop(mark);
         self.remember(|it| it.note_saved(saved));
         let restore = self.store.restore_record();
-        if restore.stands() && self.has_caught_up() {
+        if (restore.stands() || restore.may_lack_writes()) && self.has_caught_up() {
             match restore.clear() {
                 Ok(()) => tracing::info!("the replicas have caught up since the restore"),
                 Err(error) => tracing::warn!(%error, "cannot clear the record of a restore"),
@@ -154,7 +154,7 @@ impl MarkFile {
     fn remember(&self, change: impl FnOnce(&mut Remembered)) {
         let remembered = &mut *self.remembered.lock();
         change(remembered);
-        let rollback_evidence = remembered.rollback_evidence(self.store.restore_record().stands());
+        let rollback_evidence = self.store.restore_record().evidence_beside(remembered);
         if rollback_evidence != self.rollback_evidence() {
             self.rollback_evidence.store(rollback_evidence.into());
         }

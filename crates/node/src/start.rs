@@ -90,6 +90,8 @@ pub fn run(
     let generation = generation::at_start();
     (store.restore_record().note_start(generation))
         .context("cannot record that this machine was restored")?;
+    crate::copied::note_start(&folder, || store.restore_record().write_incomplete())
+        .context("cannot record whether the data folder is a copy")?;
     let mark =
         MarkFile::take((&cluster, id), options.ignores_mark, generation, &store, past.read())?;
     clock.carry_reminders_of(Arc::<MarkFile>::downgrade(&mark));

@@ -93,6 +93,7 @@ impl Remembered {
             masters_remember: self.masters.fewest > 0,
             may_be_rewound: whole_at.is_none_or(|it| it > self.whole_at.own),
             is_restored,
+            may_lack_writes: false,
         }
     }
 

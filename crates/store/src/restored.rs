@@ -1,7 +1,8 @@
 //! The durable record that this machine was restored from a snapshot, or cloned.
 //!
 //! It is an empty file, so no damage to its contents can take it back. While it stands, the disk is known
-//! to be an old one: no mark proves it, and no operator can release it.
+//! to be an old one: no mark proves it, and no operator can release it. A second such file does only the
+//! latter, for a disk that may have lost writes in another way.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -9,21 +10,26 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 
+use meridian_engine::RollbackEvidence;
 use meridian_time::Generation;
 use parking_lot::Mutex;
 
+use crate::Remembered;
 use crate::host::Host;
 
 const FILE: &str = "restored";
 const LAST_GENERATION: &str = "generation";
 /// Beside it if a peer found the restore. The process had run on until then, so its log may hold second entries.
 const FORKED: &str = "forked";
+/// The log ended in a bad frame or before the mark, or the folder is a copy.
+const INCOMPLETE: &str = "incomplete";
 
 pub struct RestoreRecord {
     host: Arc<dyn Host>,
     folder: PathBuf,
     stands: AtomicBool,
     was_forked: bool,
+    may_lack_writes: AtomicBool,
     /// Set once this process has itself been restored. It is locked while the file changes.
     is_final: Mutex<bool>,
 }
@@ -33,12 +39,40 @@ impl RestoreRecord {
     pub(crate) fn open(host: Arc<dyn Host>, folder: &Path) -> io::Result<Self> {
         let was_forked = host.exists(&folder.join(FORKED))?;
         let stands = (was_forked || host.exists(&folder.join(FILE))?).into();
-        Ok(Self { host, folder: folder.into(), stands, was_forked, is_final: false.into() })
+        let may_lack_writes = host.exists(&folder.join(INCOMPLETE))?.into();
+        Ok(Self {
+            host,
+            folder: folder.into(),
+            stands,
+            was_forked,
+            may_lack_writes,
+            is_final: false.into(),
+        })
     }
 
     /// It costs no access to the disk.
     pub fn stands(&self) -> bool {
         self.stands.load(SeqCst)
+    }
+
+    pub fn may_lack_writes(&self) -> bool {
+        self.may_lack_writes.load(SeqCst)
+    }
+
+    /// What these records show, with what the node's masters remember.
+    pub fn evidence_beside(&self, remembered: &Remembered) -> RollbackEvidence {
+        RollbackEvidence {
+            may_lack_writes: self.may_lack_writes(),
+            ..remembered.rollback_evidence(self.stands())
+        }
+    }
+
+    /// For a start that has found a sign of lost writes. The record is durable when this returns.
+    pub fn write_incomplete(&self) -> io::Result<()> {
+        let _changing = self.is_final.lock();
+        self.may_lack_writes.store(true, SeqCst);
+        self.host.write_synced(&self.folder.join(INCOMPLETE), &[])?;
+        self.host.sync_folder(&self.folder)
     }
 
     /// Writes the record if the folder's last start had another generation ID. A mark cannot show that
@@ -87,13 +121,14 @@ impl RestoreRecord {
     /// For when every replica has caught up. It waits for the disk only if there is a record.
     pub fn clear(&self) -> io::Result<()> {
         let is_final = self.is_final.lock();
-        if self.stands() && !*is_final {
-            for path in [FORKED, FILE].map(|name| self.folder.join(name)) {
+        if (self.stands() || self.may_lack_writes()) && !*is_final {
+            for path in [INCOMPLETE, FORKED, FILE].map(|name| self.folder.join(name)) {
                 if self.host.exists(&path)? {
                     self.host.remove_file(&path)?;
                 }
             }
             self.stands.store(false, SeqCst);
+            self.may_lack_writes.store(false, SeqCst);
             self.host.sync_folder(&self.folder)?;
         }
         Ok(())

@@ -1,5 +1,8 @@
 //! A group that restarts cannot rule out that it has moved to a node which is gone.
 
+use std::fs;
+use std::path::Path;
+
 use meridian_api::pb::group_status::Role;
 use meridian_cluster::{Change, LOOPBACK, LocalLayout};
 use meridian_fleet::{Goal, disk};
@@ -149,4 +152,52 @@ fn with_trusted_disks_two_of_three_serve_unaided_after_a_power_cut() {
     cut_the_power(&mut cluster, &["node1".into(), "node2".into()], "node0");
     cluster.run("status --wait led").succeeds();
     assert_eq!(cluster.balances(&[1, 2]), [90, 110]);
+}
+
+/// node1 and node2 start beside a dead node0, after `change` was done to the folder of node1.
+fn is_neither_trusted_nor_released(change: impl Fn(&Path)) {
+    let mut layout = LocalLayout { nodes: 3, lanes: 1, ..small() };
+    layout.shape.settings.trust_disks = true;
+    let mut cluster = Cluster::start_with(&layout);
+    cluster.open(2, 100);
+    cluster.pay(1, &[(1, -10), (2, 10)]);
+    cluster.fleet.wait_for(Goal::Whole).unwrap();
+    ["node0", "node1"].into_iter().for_each(|name| cluster.fleet.kill(name).unwrap());
+    let folder = cluster.fleet.data_dir("node1").unwrap();
+    change(&folder);
+    cluster.fleet.start("node1").unwrap();
+    let (surveyor, groups) = (cluster.surveyor(), cluster.fleet.cluster().groups);
+    eventually("node1 has listened for long enough to trust its disk", || {
+        let survey = surveyor.survey();
+        let replicas = Vec::from_iter((0..groups).filter_map(|group| survey.replica(1, group)));
+        assert!(replicas.iter().all(|it| it.role() == Role::Held), "the disk was trusted");
+        !replicas.is_empty() && replicas.iter().all(|it| it.stalled)
+    });
+    cluster.run("release --accept-data-loss").fails(1, "may lack writes");
+    cluster.fleet.start("node0").unwrap();
+    eventually("node1 has caught up", || !folder.join("incomplete").exists());
+    assert_eq!(cluster.balances(&[1, 2]), [90, 110]);
+}
+
+#[test]
+fn a_disk_with_rot_in_its_last_write_is_neither_trusted_nor_released() {
+    is_neither_trusted_nor_released(|folder| {
+        let files = fs::read_dir(folder.join("log")).unwrap().map(|it| it.unwrap().path());
+        let files = files.map(|path| (fs::read(&path).unwrap(), path));
+        let end = |bytes: &[u8]| bytes.iter().rposition(|&it| it != 0);
+        // After one start, only the newest file has more than the founding states.
+        let (mut bytes, path) = files.max_by_key(|it| end(&it.0)).unwrap();
+        let last = end(&bytes).unwrap();
+        bytes[last] ^= 1;
+        fs::write(path, bytes).unwrap();
+    });
+}
+
+#[test]
+fn a_folder_that_was_put_back_from_a_copy_is_neither_trusted_nor_released() {
+    is_neither_trusted_nor_released(|folder| {
+        let copy = folder.with_extension("copy");
+        disk::copy(folder, &copy).unwrap();
+        disk::copy(&copy, folder).unwrap();
+    });
 }

@@ -119,6 +119,11 @@ impl pb::admin_server::Admin for Admin {
                 "its machine was restored from a snapshot, so its disk is an old one; bring back \
                  the missing nodes or write them off",
             ));
+        } else if lost.is_empty() && self.0.mark.rollback_evidence().may_lack_writes {
+            return Err(Status::permission_denied(
+                "its disk may lack writes, since its folder is a copy, or its log ends early or in \
+                 a bad write; bring back the missing nodes or write them off",
+            ));
         }
         let mut views: BTreeMap<_, _> = replicas.iter().map(|it| (it.group, it.view)).collect();
         let (id, mut undecided, mut released) = (rand::random(), Vec::new(), Vec::new());

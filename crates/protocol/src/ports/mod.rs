@@ -116,6 +116,8 @@ pub struct RollbackEvidence {
     pub may_be_rewound: bool,
     /// Its host has reported a restore, and its replicas have not all caught up since.
     pub is_restored: bool,
+    /// The same for a sign of lost writes: its log ended in a bad frame or before the mark, or its folder is a copy.
+    pub may_lack_writes: bool,
 }
 
 impl RollbackEvidence {
@@ -123,6 +125,8 @@ impl RollbackEvidence {
     pub fn reason_to_refuse_release(self) -> Option<&'static str> {
         if self.is_restored {
             Some("not released: its machine was restored, and its replicas have yet to catch up")
+        } else if self.may_lack_writes {
+            Some("not released: its disk may lack writes, and its replicas have yet to catch up")
         } else if self.may_be_rewound {
             Some(
                 "not released: the time masters have heard from a later state of this disk, or do not answer",

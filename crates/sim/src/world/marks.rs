@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use meridian_engine::KeptNonces;
+use meridian_engine::RollbackEvidence;
 use meridian_model::{Endpoint, NodeId};
 use meridian_store::{Mark, Rememberers, RestoreRecord, Unproved};
 use meridian_time::{Generation, Span};
@@ -49,6 +50,10 @@ impl World {
             Err(Unproved::Restored) if !self.change_record(id, RestoreRecord::write) => {
                 Mark::new(random, before, log)
             }
+            Err(Unproved::ShortLog) => {
+                self.change_record(id, RestoreRecord::write_incomplete);
+                Mark::new(random, generation, log)
+            }
             Err(_) => Mark::new(random, generation, log),
         }
     }
@@ -79,10 +84,12 @@ impl World {
         self.advance_mark(me.node);
         self.remind_masters(me.node);
         let is_restored = self.is_restore_recorded(me.node);
+        let may_lack_writes = self.may_lack_writes(me.node);
         let Process { remembered, lanes, .. } = self.process(me.node);
-        lanes[usize::from(me.lane)]
-            .engine
-            .set_rollback_evidence(remembered.rollback_evidence(is_restored));
+        lanes[usize::from(me.lane)].engine.set_rollback_evidence(RollbackEvidence {
+            may_lack_writes,
+            ..remembered.rollback_evidence(is_restored)
+        });
     }
 
     pub(super) fn advance_mark(&mut self, node: NodeId) {

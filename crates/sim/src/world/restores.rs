@@ -84,6 +84,11 @@ impl World {
         running.is_some_and(|it| it.store.restore_record().stands())
     }
 
+    pub(super) fn may_lack_writes(&self, node: NodeId) -> bool {
+        let running = self.real_store(node).and_then(|it| it.running());
+        running.is_some_and(|it| it.store.restore_record().may_lack_writes())
+    }
+
     /// Returns false if the disk has failed it.
     pub(super) fn change_record(
         &self,
@@ -96,7 +101,9 @@ impl World {
 
     /// For when the node has saved a proof of what is past.
     pub(super) fn clear_record_once_caught_up(&mut self, node: NodeId) {
-        if self.is_restore_recorded(node) && self.process(node).remembered.has_caught_up() {
+        if (self.is_restore_recorded(node) || self.may_lack_writes(node))
+            && self.process(node).remembered.has_caught_up()
+        {
             self.count("records of a restore cleared");
             self.change_record(node, RestoreRecord::clear);
         }

@@ -64,3 +64,22 @@ fn known_bug_written_off_voters_form_a_second_group_if_every_master_has_forgotte
     (0..5).for_each(|master| story.then(Fault::WipeMaster { region: 0, master }));
     stay_held(story, lost).unwrap();
 }
+
+/// The command cannot tell a paused node from a dead one, and the two need no other to go on.
+#[test]
+#[should_panic(expected = "check: One")]
+fn known_bug_voters_that_are_written_off_while_only_paused_go_on_as_a_second_group() {
+    let tell = || {
+        let mut story = Story::begin(4, 3, Options::default())?;
+        let [survivor, paused @ ..] = story.nodes::<3>();
+        for node in paused {
+            story.then(Fault::StaleFile { node, length: LONG });
+            story.then(Fault::Pause { node, length: secs(12) });
+        }
+        story.part(&paused, &[survivor, 3]);
+        story.wait(secs(7))?;
+        assert!(story.write_off(&paused)?);
+        story.wait(secs(15))
+    };
+    tell().unwrap();
+}

@@ -58,7 +58,28 @@ fn a_disk_that_the_masters_know_to_be_old_is_not_trusted() {
     assert!(forget_beside_a_dead_node(false, Loss::SinceBackup).unwrap());
 }
 
+/// A snapshot of the whole volume leaves no trace of being put back.
 #[test]
-fn limit_a_trusted_disk_that_is_put_back_loses_a_transfer_under_stock_servers() {
-    assert!(forget_beside_a_dead_node(true, Loss::SinceBackup).is_err());
+#[should_panic(expected = "check: OneLog")]
+fn known_bug_a_trusted_disk_that_is_put_back_loses_a_transfer_under_stock_servers() {
+    forget_beside_a_dead_node(true, Loss::SinceBackup).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "check: OneLog")]
+fn known_bug_a_release_of_a_volume_that_was_put_back_loses_a_transfer_under_stock_servers() {
+    let tell = || {
+        let mut story = Story::begin_in(one_group_among(3, true), Options::default())?;
+        let [a, b, c] = story.nodes();
+        story.then(Fault::BackUp { node: b });
+        story.part(&[c], &[a, b]);
+        assert!(story.pay(a, 2, secs(2))?);
+        story.stop(a);
+        story.restart(b, Loss::SinceBackup);
+        story.then(Fault::Mend);
+        story.wait(secs(7))?;
+        story.then(Fault::Release { node: b, group: 0 });
+        story.wait(secs(5))
+    };
+    tell().unwrap();
 }

@@ -202,3 +202,24 @@ fn a_forked_leader_drops_an_entry_that_no_peer_can_contradict() -> Ending {
     story.wait(secs(5))?;
     story.end(&[])
 }
+
+/// The third replica has heard nothing of the undone time, so to it and to the restored machine this is a pause.
+#[test]
+#[should_panic(expected = "check: OneLog")]
+fn known_bug_a_restore_that_neither_host_nor_peer_reports_loses_a_transfer() {
+    let tell = || {
+        let (mut story, restored) = with_a_snapshot(|| {
+            let mut story = begin(silent(stock(3)))?;
+            let [leader, second, third] = story.nodes();
+            story.part(&[third], &[leader, second]);
+            Ok((story, second))
+        })?;
+        let leader = story.voters()[0];
+        assert!(story.pay(leader, 2, secs(1))?);
+        story.stop(leader);
+        story.revert_and_set_forward(restored);
+        story.then(Fault::Mend);
+        story.wait(secs(10))
+    };
+    tell().unwrap();
+}

@@ -166,6 +166,28 @@ fn a_torn_write_is_found_whole_or_not_at_all() {
     assert!(life.log.index.lock().oldest > 150, "old files were not given up");
 }
 
+#[test]
+fn a_flip_in_any_byte_of_the_last_frame_is_recorded_as_a_possible_loss() {
+    let vote = LogWrite::State(ReplicaState { term: 1, vote: 1, ..ReplicaState::default() });
+    for place in (0..24).map(Some).chain([None]) {
+        let folder = formatted();
+        let life = Life::start(folder.path());
+        life.writer.persist(batch(vote.clone()), Duration::ZERO, Arc::new(drop));
+        life.writer.close();
+        let (file, offset) = life.log.index.lock().newest;
+        let path = life.log.index.lock().files[&file].path.clone();
+        let mut bytes = fs::read(&path).unwrap();
+        place.into_iter().for_each(|it| bytes[offset as usize + it] ^= 0x10);
+        fs::write(path, bytes).unwrap();
+        (0..2).for_each(|_| Life::start(folder.path()).writer.close());
+        let record = || crate::RestoreRecord::open(linux(), folder.path()).unwrap();
+        assert_eq!(record().may_lack_writes(), place.is_some());
+        record().clear().unwrap();
+        Life::start(folder.path()).writer.close();
+        assert!(!record().may_lack_writes(), "the bad frame counts only once");
+    }
+}
+
 fn no_damage(_: GroupId, error: std::io::Error) {
     panic!("{error}");
 }

@@ -163,6 +163,13 @@ fn checksum(file: FileName, frame: &[u8]) -> u32 {
     xxh3_64_with_seed(&frame[HEADER_BYTES..], seed) as u32
 }
 
+/// Whether a frame's stamp is at `offset`, but for a byte's worth of bits. Other bytes pass for it once in 2^31 times.
+pub fn was_begun_at(file: FileName, contents: &[u8], offset: usize) -> bool {
+    let stamp = contents.get(offset..).and_then(<[u8]>::first_chunk);
+    stamp
+        .is_some_and(|it| (u64::from_le_bytes(*it) ^ file.secret ^ offset as u64).count_ones() <= 8)
+}
+
 /// The frame at `offset` of a file, if one was written there whole in this use of the file.
 pub fn frame_at(file: FileName, contents: &[u8], offset: usize) -> Option<&[u8]> {
     let rest = contents.get(offset..)?;

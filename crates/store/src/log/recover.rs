@@ -4,6 +4,7 @@
 //! Each file says how long the one before it is, so an older file cannot lose its end unnoticed.
 //! In the newest, a bad frame with a sound one behind it is damage. A bad *last* frame is taken for
 //! a torn write. If it was damage, the disk is as it once was, and rule 4 makes that harmless.
+//! So it is recorded, and no operator's word excuses the disk from that rule.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -16,9 +17,10 @@ use meridian_model::GroupId;
 
 use super::files::{FileName, FileNumber, LogFile};
 use super::index::Index;
-use super::record::{ALIGNMENT, Record, frame_at, records};
+use super::record::{ALIGNMENT, Record, frame_at, records, was_begun_at};
 use super::writer::{Tail, Writer};
 use super::{LogFiles, LogPosition, LogSize};
+use crate::RestoreRecord;
 use crate::cache::{Bypass, PAGE_BYTES, Patience};
 use crate::failure::{Outcome, damaged, ensure, is_damage};
 use crate::host::Host;
@@ -123,11 +125,14 @@ impl LogFiles {
         ensure(longest <= u32::MAX.into(), "a file of the log is too long")?;
         // A map is aligned for the device, and goes back to the kernel afterwards.
         let (mut buffer, mut newest) = (MmapMut::map_anon(longest as usize + PAGE_BYTES)?, None);
+        let mut ends_badly = false;
         for file in files {
             let FileName { number, secret } = file.name();
             let is_last = Some(&file.name()) == names.last();
             let previous_bytes = newest.map(|(_, bytes)| bytes);
-            let bytes = self.replay_file(&file, &mut buffer, previous_bytes).in_file(&file.path)?;
+            let (bytes, is_bad) =
+                self.replay_file(&file, &mut buffer, previous_bytes).in_file(&file.path)?;
+            ends_badly = is_bad || ends_badly && bytes == 0;
             if bytes > 0 {
                 newest = Some((number, bytes));
                 self.found.lock().push(LogPosition { secret, bytes });
@@ -136,16 +141,21 @@ impl LogFiles {
                 ensure(is_last, "the file has no sound frame").in_file(&file.path)?;
             }
         }
+        if ends_badly {
+            RestoreRecord::open(self.host.clone(), &self.folder)?
+                .write_incomplete()
+                .writing(&self.folder)?;
+        }
         Ok(newest)
     }
 
-    /// Returns the length of the file's frames.
+    /// Returns the length of the file's frames, and whether a bad one follows.
     fn replay_file(
         &self,
         file: &LogFile,
         buffer: &mut [u8],
         previous_bytes: Option<u32>,
-    ) -> io::Result<u32> {
+    ) -> io::Result<(u32, bool)> {
         let bytes = file.bytes()? as usize;
         Bypass::open(&*self.host, &file.path, false)?.read(buffer, 0, bytes)?;
         let contents = &buffer[..bytes];
@@ -161,7 +171,7 @@ impl LogFiles {
         let mut beyond = (offset..contents.len()).step_by(ALIGNMENT);
         let is_end = beyond.all(|later| frame_at(file.name(), contents, later).is_none());
         ensure(is_end, "a frame fails its checksum")?;
-        Ok(offset as u32)
+        Ok((offset as u32, was_begun_at(file.name(), contents, offset)))
     }
 
     /// Terms never fall, so a stretch whose ends agree needs no more reading.
