@@ -146,6 +146,7 @@ pub fn run(
         wallets_max,
         is_leaving: false.into(),
         following: ().into(),
+        followers: Default::default(),
         files_refused: 0.into(),
         last_survey: observe::Latest::new(),
         last_serving: observe::Latest::new(),
@@ -260,6 +261,10 @@ impl Receiver for Inbound {
 
     fn export(&self, group: GroupId, stream: &mut dyn Duplex) -> io::Result<()> {
         self.store.send_copy(group, stream)
+    }
+
+    fn answer_about_archive(&self, question: &[u8]) -> io::Result<Vec<u8>> {
+        self.store.answer(question)
     }
 
     fn is_sick(&self) -> bool {

@@ -28,9 +28,10 @@
 //! or those name a line that is known to have been [served](served_line). The first is waived if all have [excluded](super::exclusion) the missing machine.
 //! An operator's release makes a memory sound, unless the masters know better. A write-off gives up what the lost remember.
 //!
-//! Soon after a run begins the sources may still be apart, by a step that hides in a slow answer. A lane
-//! that joins on such answers has a *doubt*, which is how far the other lines may be from its own. It waits
-//! that much longer before each stamp and each reply, until it would also join on answers that hide nothing.
+//! Soon after a run begins the sources may still be apart, by a step that hides in an answer, and the clock's cover
+//! does not yet reach back to when they were together. So a lane that joins has a *doubt*, which is how far the
+//! others' intervals may reach beyond its own. It widens its interval by a small doubt, and waits out the rest before
+//! each stamp and each reply, until it would also join on answers that hide nothing.
 //!
 //! The second rule needs both machines to remember an answer after a restart. So a lane stamps and
 //! witnesses only what its node's saved proof covers, or those of two other machines if its disk lags.
@@ -60,6 +61,8 @@ use super::support::{Epochs, Supporters};
 
 /// In a large cluster only so many nodes ask all others. The rest join by two that have joined.
 const ANCHORS: usize = 6;
+/// So much of a doubt goes into the interval, where replication overlaps its cost. It is enough within a region.
+const WIDENING_MAX: Span = Span::from_millis(3);
 
 /// A node's answer to the newest of our questions that it has answered.
 struct Heard {
@@ -161,6 +164,15 @@ impl Joining {
         self.has_joined && self.doubt == Span::ZERO
     }
 
+    /// A doubt that outlasts the sources' parting only waits for answers, which a cut may keep from it for good.
+    fn is_on_the_line(&self, turn: &Turn) -> bool {
+        self.is_sure() || self.has_joined && turn.now - self.run_began >= self.run.apart
+    }
+
+    fn widen(&self, own: Interval) -> Interval {
+        own.widened(self.doubt.min(WIDENING_MAX))
+    }
+
     fn leave(&mut self) {
         (self.has_joined, self.doubt, self.asking_since) = (false, Span::ZERO, None);
         self.heard.clear();
@@ -193,6 +205,7 @@ impl TimeOrder {
             joining.line_named_at = reading.counter;
         }
         joining.run = reading.run;
+        self.leap.watch(reading, self.has_joined(turn));
         // The others do not wait for a retired node, so it must notice a step within their pause.
         let may_have_missed_a_line = self.may_have_missed_a_line(turn);
         if may_have_missed_a_line && (was_deaf || self.joining.has_joined) {
@@ -210,7 +223,7 @@ impl TimeOrder {
         let has_support = self.joining.supporters.keep_joined(reading.counter);
         if self.joining.has_joined && (may_have_missed_a_line || !has_support) {
             turn.counters.support_lost += 1;
-            if self.joining.is_sure() {
+            if self.joining.is_on_the_line(turn) {
                 self.joining.lapsed_in = Some(self.joining.epochs.established());
             }
             self.joining.leave();
@@ -221,6 +234,7 @@ impl TimeOrder {
         {
             self.note_line_served(turn);
         }
+        self.clock = self.clock.map(|own| self.joining.widen(own));
         if !self.has_joined(turn) {
             self.clock = self.clock.and(Err(ClockRefusal::NotJoined));
         } else if !self.needs_joining(turn) {
@@ -259,14 +273,14 @@ impl TimeOrder {
     /// How much longer each stamp and each reply must wait. It is zero but for some seconds after joining.
     #[inline]
     pub fn clock_doubt(&self) -> Span {
-        self.joining.doubt
+        (self.joining.doubt - WIDENING_MAX).max(Span::ZERO)
     }
 
     fn is_fresh(&self, turn: &Turn) -> bool {
         turn.counter() < self.joining.run.fresh_until
     }
 
-    fn has_kept_line(&self) -> bool {
-        self.joining.is_sure() || self.joining.lapsed_in.is_some()
+    fn has_kept_line(&self, turn: &Turn) -> bool {
+        self.joining.is_on_the_line(turn) || self.joining.lapsed_in.is_some()
     }
 }

@@ -5,6 +5,7 @@ mod exclusion;
 mod gate;
 mod haste;
 mod joining;
+mod leap;
 mod newcomers;
 mod past;
 mod support;
@@ -20,19 +21,24 @@ use meridian_time::{ClockRefusal, Interval, Monotonic, Timestamp};
 use exclusion::Excluding;
 use gate::Gate;
 use joining::Joining;
+use leap::Leap;
 use past::Past;
 use third_clock::ThirdClockRule;
 
 /// A lane's clock, judged against what other machines have said of theirs.
 pub struct TimeOrder {
-    /// This turn's reading. It is replaced at every turn, so no verdict outlives a wait.
+    /// This turn's reading, widened to the lines that other clocks may be on. It is replaced at
+    /// every turn, so no verdict outlives a wait.
     pub clock: Result<Interval, ClockRefusal>,
+    /// Its upper end before it was widened.
+    pub true_latest: Timestamp,
     may_witness: bool,
     pub clock_well_at: Monotonic,
     haste_after: Monotonic,
     pub gate: Gate,
     pub past: Past,
     pub joining: Joining,
+    pub leap: Leap,
     excluding: Excluding,
     /// Whether the last reading was below the time that is proved past.
     is_behind: bool,
@@ -47,12 +53,14 @@ impl Default for TimeOrder {
     fn default() -> Self {
         Self {
             clock: Err(ClockRefusal::Unsynchronised),
+            true_latest: Timestamp::ZERO,
             may_witness: false,
             clock_well_at: Monotonic::ZERO,
             haste_after: Monotonic::ZERO,
             gate: Gate::default(),
             past: Past::default(),
             joining: Joining::default(),
+            leap: Leap::default(),
             excluding: Excluding::default(),
             is_behind: false,
             has_other_machines: true,
@@ -64,7 +72,12 @@ impl Default for TimeOrder {
 
 impl TimeOrder {
     /// Judges this turn's reading, and so sets [`Self::clock`].
-    pub fn begin_turn(&mut self, turn: &mut Turn, peers: &Peers, reading: Reading) {
+    pub fn begin_turn(&mut self, turn: &mut Turn, peers: &Peers, mut reading: Reading) {
+        if let Ok(own) = &mut reading.interval {
+            assert!(own.error_bound() <= meridian_time::ERROR_BOUND_MAX, "P4: {own:?}");
+            self.true_latest = own.latest;
+            *own = own.hull(reading.cover.unwrap_or(*own));
+        }
         self.third_clock.watch(reading);
         self.past.watch(reading, peers.links.next_sequence());
         (self.clock, self.may_witness) = (reading.interval, reading.may_witness);
@@ -78,8 +91,7 @@ impl TimeOrder {
         let is_behind = reading.interval.is_ok_and(|own| own.latest < self.past.proved());
         turn.counters.clock_behind += u64::from(is_behind && !self.is_behind);
         self.is_behind = is_behind;
-        if let Ok(interval) = self.clock {
-            assert!(interval.error_bound() <= meridian_time::ERROR_BOUND_MAX, "P4: {interval:?}");
+        if self.clock.is_ok() {
             self.clock_well_at = turn.now;
         }
     }
@@ -119,7 +131,9 @@ impl TimeOrder {
         if self.clock.is_ok() {
             self.gate.hear(heard, earliest);
         }
-        self.past.hear(machine, heard, earliest);
+        if self.leap.size.is_none() {
+            self.past.hear(machine, heard, earliest);
+        }
     }
 
     /// Rule 2 for a request that arrived before frame `since` left: all below this has truly passed.

@@ -3,6 +3,7 @@
 
 mod access;
 mod agreeing;
+mod archive;
 mod backup;
 mod backup_s3;
 mod bad_input;
@@ -21,6 +22,7 @@ mod exchange;
 mod far_ahead;
 mod faults;
 mod feed;
+mod forged_files;
 mod full_disk;
 mod half_applied;
 mod harness;
@@ -55,6 +57,7 @@ mod sources;
 mod spreading;
 mod strangers;
 mod tokens;
+mod truthful;
 mod unary;
 mod upgrade;
 mod write_off;

@@ -128,11 +128,14 @@ impl RunArchive {
         }
         let Manifest { hasher, state, runs } = borsh::from_slice(manifest)?;
         let open = |(number, summary): (u64, Summary)| {
-            Run::new(folder.claim(group, number, summary.bytes)?, summary, folder).map(Arc::new)
+            Run::new(folder.claim(group, number, summary.bytes)?, summary, hasher.seed(), folder)
+                .map(Arc::new)
         };
         let runs = runs.into_iter().map(open).collect::<io::Result<_>>()?;
         let (union, unopened) = Default::default();
-        Ok(Self { folder: folder.clone(), group, hasher, state, runs, union, unopened })
+        let archive = Self { folder: folder.clone(), group, hasher, state, runs, union, unopened };
+        archive.stubs().for_each(|(custody, _)| custody.note_found_at_start());
+        Ok(archive)
     }
 
     /// Data that is not kept is deleted when the last archive that uses it is dropped.
