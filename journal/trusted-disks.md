@@ -17,4 +17,4 @@ Nor is a folder that has moved to another machine.
 **The model** is `RELEASES` in `models/rejoin.pml`, which releases any replica on a good disk at any time. The seeds do not draw the switch, since their faults put disks back.
 
 ## What an attack found
-Nothing within the operator's statement, by reading. But rot in the log's last write looks like a torn write, and such a disk is trusted though it has lost what it acknowledged. The promises now say so.
+Nothing within the operator's statement, by reading. But rot in the log's last write looks like a torn write, and such a disk was trusted though it had lost what it acknowledged. That is [mended](bugs/disks-that-were-wrongly-trusted.md).

@@ -25,9 +25,12 @@ Masters that `follows=` the same servers avoid that. A region with no node up ho
 **The tests.** `second_groups.rs` in `sim/tests/membership`, and the four stories at their old sizes, which end in `_under_stock_servers`. Each failed without its rule.
 
 ## What is left
-Both have the two runs that look alike, so only a wait could mend them.
+Each has two runs that look alike, so only a wait could mend it.
 
 - **Every master that knew has lost its disk, or was replaced while the old ones came back.** The nodes see just what they would after a power cut beside a dead node. To wait would give every cluster the cost above.
   `known_bug_written_off_voters_form_a_second_group_if_every_master_has_forgotten` shows it.
 - **No machine of the old file is left that knows,** and no master does. That is a power cut on the day of the backup, and no wait helps. A write-off that is given the old file, and names the nodes that know as lost, is the same.
   `known_bug_a_former_cluster_restored_with_its_old_file_serves_an_old_ledger` shows it.
+- **One of two voters is put back with its old file, beside a twin of the other, under stock servers.** In the safe run B is dead and dropped, C pauses, and A reboots. In the other, a second process of C took B back and replaced A while the first was paused.
+  A and that first process have the same disks and messages in both, so they serve in both or in neither. To wait would make every reboot beside a dropped node need an operator, which is what dropping is there to prevent. We did not.
+  `known_bug_one_of_two_voters_put_back_with_its_file_joins_a_twin_under_stock_servers` shows it.

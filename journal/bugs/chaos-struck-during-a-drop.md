@@ -7,3 +7,6 @@ That is the first of [the cases that need an operator](../../docs/promises.md#wh
 
 **The fix.** It waits until the cluster is whole again before it kills. A group looks whole while a drop is only proposed, so it also waits until all that was logged is decided, there and at the end of every round.
 The faults, their order and the limits are as before.
+
+**The same fault in `status`.** A review found that `status --wait whole`, which the rolling restart goes by, had not got that rule. The wait itself now has it, and `chaos` has none of its own.
+The test is `a_group_is_waited_for_until_all_that_its_leader_has_proposed_is_decided`. Under load the wait takes one more survey.

@@ -1,6 +1,6 @@
 # A starved leader dropped a healthy voter
 
-This is open, and has no scripted test. No answer was wrong.
+The simulator found it. No answer was wrong.
 
 **How it shows.** In seeds 94044754 and 94069834 at `52a7e510`, one node is starved of CPU so badly that its frames queue for seconds. Both have `heal_after_s = 1`. Requests to a group that it led had no answer after 30 s.
 
@@ -9,4 +9,12 @@ A voter stops counting once its drop is proposed, so the group then needed the s
 
 **When it can happen.** By reading, the default takes 20 s of silence from one voter while another is heard, or 2 s while a voter is being shut down. Neither was seen.
 
-**A likely mend** is that a leader proposes no drop while its own frames queue up. It was not tried.
+**The fix.** A silence counts only beyond twice the lag of the promptest other voter. If all answers are late, the queue may be the leader's own.
+
+| what was tried | runs of 180 with a drop |
+|---|---|
+| No drop while the node says that it is sick. | 11 |
+| Count only the time in which the lane ran. | the same 11 |
+| Discount the other voters' lag. | 0 |
+
+**The test** is `a_starved_leader_drops_no_healthy_voter`. **The cost** is that a dead voter is dropped later while its peers lag, by twice that lag.

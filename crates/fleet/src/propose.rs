@@ -15,7 +15,7 @@ use meridian_cluster::{Change, ClusterFile, Electorate, EpochSignature, Vote};
 use meridian_model::NodeId;
 
 use crate::publish::{is_beside, parted, with_authority};
-use crate::{Canvass, Surveyor, block_on, running};
+use crate::{Canvass, Survey, Surveyor, block_on, running};
 
 /// For nodes that are just starting.
 const MAJORITY_WAIT: Duration = Duration::from_secs(5);
@@ -127,7 +127,7 @@ impl Proposer<'_> {
                     electorate.strike_out(|node| !is_present(node) && lost.contains(&node));
                 }
                 Quorum::Majority if electorate.nodes().any(is_present) => {
-                    let gone = self.written_off()?;
+                    let gone = Surveyor::new(self.base)?.survey().written_off();
                     electorate.strike_out(|node| !is_present(node) && gone.contains(&node));
                 }
                 Quorum::Majority => {}
@@ -156,18 +156,6 @@ impl Proposer<'_> {
                 && is_beside(self.base, id)
         });
         here.map(|it| it.0).collect()
-    }
-
-    /// The nodes that an operator has declared lost, and that some group still does without.
-    fn written_off(&self) -> Result<BTreeSet<NodeId>> {
-        let surveyor = Surveyor::new(self.base)?;
-        let survey = surveyor.survey();
-        let leaders = (0..self.base.groups).filter_map(|group| Some(survey.elected(group)?.1));
-        // One voter too few is a drop, and that node may have come back since its write-off, and be only cut off.
-        let short = leaders.filter(|it| it.voters.len() + 1 < self.base.replicas as usize);
-        let gone =
-            short.flat_map(|it| it.written_off.iter().filter(|node| !it.voters.contains(node)));
-        Ok(gone.map(|&node| node as NodeId).collect())
     }
 
     /// One phase. It returns the votes of a majority as soon as it has them.
@@ -240,5 +228,33 @@ impl Proposer<'_> {
         let more = if failures.len() > NAMES_MAX { " and others" } else { "" };
         let example = failures.values().next().map_or("", String::as_str);
         format!("{names}{more} did not vote ({example})")
+    }
+}
+
+impl Survey<'_> {
+    /// The nodes that an operator has declared lost, as long as nothing shows that they have come back since.
+    /// One that has may now be only cut off, and must keep its vote.
+    fn written_off(&self) -> BTreeSet<NodeId> {
+        let groups =
+            (0..self.cluster.groups).filter_map(|group| Some((group, self.elected(group)?.1)));
+        let leaders = BTreeMap::from_iter(groups);
+        let retired_in = |node: NodeId| self.cluster.nodes[usize::from(node)].retired;
+        let mut gone = BTreeSet::new();
+        for fence in &self.cluster.write_offs {
+            let leaders = || fence.groups.iter().filter_map(|it| leaders.get(it));
+            let votes = |node: NodeId| leaders().any(|it| it.voters.contains(&node.into()));
+            // One voter too few is a drop.
+            let is_short = leaders().any(|it| it.voters.len() + 1 < self.cluster.replicas as usize);
+            let is_back =
+                |&it: &NodeId| retired_in(it).is_none() && self.nodes[usize::from(it)].is_ok();
+            let is_being_replaced =
+                fence.nodes.iter().any(|&it| retired_in(it) > Some(fence.epoch))
+                    && leaders().next().is_some()
+                    && !fence.nodes.iter().any(is_back);
+            gone.extend(
+                fence.nodes.iter().filter(|&&it| (is_short || is_being_replaced) && !votes(it)),
+            );
+        }
+        gone
     }
 }

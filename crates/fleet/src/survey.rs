@@ -371,19 +371,26 @@ impl Survey<'_> {
             && voters().count() < needed
     }
 
-    /// How far each group's leader has committed.
-    fn log_ends(&self) -> Vec<u64> {
-        let end = |group| self.leader(group).map_or(0, |(_, leader)| leader.applied_index);
+    /// The term and index of each leader's last entry. That may be a drop, which leaves the group looking whole
+    /// until it is committed.
+    fn log_ends(&self) -> Vec<(u64, u64)> {
+        let end =
+            |group| self.leader(group).map_or((0, 0), |(_, it)| (it.last_term, it.last_index));
         (0..self.cluster.groups).map(end).collect()
     }
 
     /// A group with a replica whose disk is short of `log_ends`, in words. A power cut would take
     /// back a move or a catching up that it has only in memory.
-    fn laggard(&self, log_ends: &[u64], gone: &[NodeId]) -> Option<String> {
+    fn laggard(&self, log_ends: &[(u64, u64)], gone: &[NodeId]) -> Option<String> {
         let (group, _) = (0..).zip(log_ends).find(|&(group, &end)| {
             let wanted = self.topology.placement[group as usize].wanted.iter();
             let mut wanted = wanted.filter(|node| !gone.contains(node));
-            wanted.any(|&node| self.replica(node, group).is_none_or(|it| it.saved_index < end))
+            // A later leader may have a shorter log.
+            let is_short = |it: &GroupStatus| {
+                (it.applied_term, it.applied_index) < end
+                    || it.saved_index < end.1.min(it.applied_index)
+            };
+            wanted.any(|&node| self.replica(node, group).is_none_or(is_short))
         })?;
         Some(format!("a replica is behind in {}", self.describe(group)))
     }
@@ -457,6 +464,23 @@ mod tests {
             node(Role::Follower, 5, false),
         ];
         Survey { cluster: &cluster, topology: &cluster.topology(), nodes }.leader(0).map(|it| it.0)
+    }
+
+    #[test]
+    fn a_group_is_waited_for_until_all_that_its_leader_has_proposed_is_decided() {
+        let cluster = LocalLayout::default().found(".".as_ref(), 1000);
+        for (applied_index, is_awaited) in [(8, true), (9, false)] {
+            let group = GroupStatus {
+                role: Role::Leader.into(),
+                last_index: 9,
+                saved_index: 9,
+                applied_index,
+                ..GroupStatus::default()
+            };
+            let nodes = vec![Ok(NodeStatus { groups: vec![group], ..NodeStatus::default() }); 3];
+            let survey = Survey { cluster: &cluster, topology: &cluster.topology(), nodes };
+            assert_eq!(survey.laggard(&survey.log_ends()[..1], &[]).is_some(), is_awaited);
+        }
     }
 
     #[test]

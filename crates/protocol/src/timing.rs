@@ -105,6 +105,8 @@ pub const CLOCK_GRACE: Span = ms(500);
 pub const ORPHANED: Span = ms(2_000);
 /// While a voter's node is stopping, a member that has been silent for this long is dropped.
 pub const DROP_BEFORE_STOP: Span = ms(2_000);
+/// That node then stays until this long after it was told to stop, in case the member returns.
+pub const STOP_DELAY_MAX: Span = ms(4_500);
 /// For this long after it was last told that a peer does not know its node, a lane leaves the lead to others.
 /// It outlasts one question to that peer that gets no answer.
 pub const UNKNOWN_TO_PEER: Span = ms(5_000);

@@ -129,6 +129,32 @@ fn nodes_that_never_started_or_were_written_off_do_not_block_a_change() {
     assert_eq!(hosts.balances(OPERATOR), [90, 110]);
 }
 
+/// One has been dropped before the write-off, and one has never had a replica.
+#[test]
+fn written_off_nodes_that_were_no_members_are_replaced_without_their_votes() {
+    let mut layout = layout(1);
+    (layout.nodes, layout.shape.settings.heal_after_s) = (4, 1);
+    let mut hosts = Hosts::start(&layout);
+    hosts.cluster.open(2, 100);
+    hosts.pay(1);
+    hosts.wait_for(Goal::Whole);
+    ["node3", "node2"].into_iter().for_each(|node| hosts.destroy(node));
+    let surveyor = hosts.surveyor();
+    eventually("node2 is dropped", || {
+        surveyor
+            .survey()
+            .replica(0, 0)
+            .is_some_and(|it| it.voters.len() == 2 && it.voters.contains(&1))
+    });
+    hosts.destroy("node1");
+    hosts.run(OPERATOR, "release --write-off node1,node2,node3 --accept-data-loss").succeeds();
+    for (old, new) in [("node1", "node4"), ("node2", "node5"), ("node3", "node6")] {
+        hosts.replace(old, new);
+    }
+    hosts.wait_for(Goal::Whole);
+    assert_eq!(hosts.balances(OPERATOR), [90, 110]);
+}
+
 #[test]
 fn a_node_that_has_returned_from_a_write_off_keeps_its_vote_when_it_is_dropped() {
     let mut layout = layout(4);

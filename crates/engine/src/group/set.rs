@@ -268,6 +268,10 @@ impl<D: Disk> Groups<D> {
                     "dropping a blank replica that its leader does not know",
                 );
             }
+            // Our node has been added again, and the answers tell us under which id.
+            ReplicaMessage::Raft(raft) if raft.0.msg_type == MessageType::MsgHeartbeat => {
+                replica.poll(&mut lane.for_replica())
+            }
             ReplicaMessage::Saved { to, end } if to == me => replica.leader_saved(end),
             ReplicaMessage::ConfirmTerm { to, round } if to == me => {
                 replica.confirm_term(&mut lane.for_replica(), from.node, ReadRound::Leader(round))

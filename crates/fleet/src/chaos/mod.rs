@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use meridian_cluster::{Change, LOOPBACK};
-use meridian_model::{GroupId, NodeId};
+use meridian_model::NodeId;
 use meridian_timekeeper::Fault;
 use meridian_timekeeper::cluster::{ask_references, inject};
 use rand::rngs::SmallRng;
@@ -130,29 +130,9 @@ impl Chaos<'_> {
         self.check_all_running().map(|()| recovery)
     }
 
-    /// A group looks whole while the drop of a node that was silent is only proposed. The next fault would then
-    /// take one of its two voters, so this also waits until all that the leaders have logged is decided.
     fn wait_until_whole(&self) -> Result<()> {
         let surveyor = Surveyor::new(self.fleet.cluster())?;
-        surveyor.wait_for(Goal::Whole, PATIENCE, |_| self.check_all_running())?;
-        let (before, began) = (surveyor.survey(), Instant::now());
-        loop {
-            let survey = surveyor.survey();
-            let is_decided = |&group: &GroupId| {
-                let logged = before.replicas(group).map(|(_, it)| (it.last_term, it.last_index));
-                survey.leader(group).map(|(_, it)| (it.applied_term, it.applied_index))
-                    >= logged.max()
-            };
-            let Some(group) = (0..survey.cluster.groups).find(|it| !is_decided(it)) else {
-                return surveyor.wait_for(Goal::Whole, PATIENCE, |_| self.check_all_running());
-            };
-            ensure!(
-                began.elapsed() < PATIENCE,
-                "entries stay undecided in {}",
-                survey.describe(group)
-            );
-            sleep(Duration::from_millis(20));
-        }
+        surveyor.wait_for(Goal::Whole, PATIENCE, |_| self.check_all_running())
     }
 
     fn check_all_running(&self) -> Result<()> {

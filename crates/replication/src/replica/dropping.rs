@@ -11,6 +11,7 @@ use meridian_model::NodeId;
 use meridian_protocol::ports::Safeguard;
 use meridian_protocol::timing;
 use meridian_protocol::wire::{Members, ReplicaId};
+use meridian_time::Span;
 use raft::StateRole;
 use raft::eraftpb::{ConfChangeType, Message, MessageType};
 
@@ -47,13 +48,22 @@ impl Replica {
             || !lane.turn.keeps(Safeguard::Announcements)
     }
 
+    pub(super) fn drop_after(&self, lane: View) -> Span {
+        let limits = &lane.turn.config.limits;
+        limits.heal_after.map_or(limits.drop_after, |it| it.min(limits.drop_after))
+    }
+
     /// The member to drop now, if we have led for long enough to have missed its answers.
     pub(super) fn next_drop(&self, lane: View) -> Option<ReplicaId> {
-        let limits = &lane.turn.config.limits;
-        let after = limits.heal_after.map_or(limits.drop_after, |it| it.min(limits.drop_after));
+        let after = self.drop_after(lane);
         let is_urgent = self.stop_asked_since(lane).is_some();
         let after = if is_urgent { after.min(timing::DROP_BEFORE_STOP) } else { after };
-        let is_due = |it: &ReplicaId| self.silence_of(lane, it.node()) > after;
+        // If those that do answer are late, the queue may be our own, with the missing answers in it.
+        let is_due = |&member: &ReplicaId| {
+            let others = self.electorate().filter(|&it| it != member && it != self.id);
+            let lag = others.map(|it| self.lag_of(lane, it)).min().unwrap_or(Span::ZERO);
+            self.silence_of(lane, member.node()) > after + lag * 2
+        };
         let mut due = self.members.all().filter(is_due);
         due.find(|&it| self.has_led_steadily(lane) && self.may_drop(lane, it))
     }

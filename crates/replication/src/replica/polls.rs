@@ -72,7 +72,7 @@ impl Replica {
         committed - self.applied.index <= REPLAY_LAG_MAX && self.changes_up_to(committed).is_empty()
     }
 
-    pub(super) fn poll(&mut self, lane: &mut Context) {
+    pub fn poll(&mut self, lane: &mut Context) {
         if lane.replication.awaits_book(self.group) {
             return;
         }

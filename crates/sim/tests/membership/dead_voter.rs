@@ -1,8 +1,8 @@
 //! One node is dead, and another has an everyday fault. Each story is told on a good disk and on an old one.
 
-use meridian_engine::{Damage, Role, Safeguard};
+use meridian_engine::{Damage, Limits, Role, Safeguard};
 use meridian_model::NodeId;
-use meridian_sim::{Fault, Loss, Options, Shape, Step, Violation};
+use meridian_sim::{Fault, Loss, Moment, Options, Shape, Step, Violation, World};
 use meridian_time::Span;
 
 use crate::story::*;
@@ -375,4 +375,51 @@ fn five_replicas_drop_one_dead_voter_and_no_second() -> Ending {
     assert_eq!(story.replica(b).unwrap().role, Role::Recovering);
     [d, e].into_iter().for_each(|node| story.start(node));
     story.end(&[])
+}
+
+/// One node pauses for so long just as another is shut down. Returns whether the two that are up then serve.
+fn serves_after_a_pause_beside_a_shutdown(
+    length: Span,
+    stock_masters: bool,
+) -> Result<bool, Violation> {
+    PLACES.into_iter().try_fold(true, |has_served, places| {
+        let mut story = Story::begin_in(one_group_among(3, stock_masters), Options::default())?;
+        let [paused, stopped, third] = story.cast(places);
+        story.then(Fault::Pause { node: paused, length });
+        story.shut_down(stopped)?;
+        story.wait(length)?;
+        Ok(has_served && story.pays_within(third, (1, 2), secs(5))?)
+    })
+}
+
+#[test]
+fn a_node_that_is_shut_down_stays_to_take_back_a_voter_that_had_only_paused() -> Ending {
+    for (millis, stock_masters) in [(2_200, false), (2_500, true), (3_500, false), (3_500, true)] {
+        let length = Span::from_millis(millis);
+        assert!(
+            serves_after_a_pause_beside_a_shutdown(length, stock_masters)?,
+            "{millis} {stock_masters}"
+        );
+    }
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "two of three are up, and do not serve")]
+fn known_bug_a_pause_that_outlasts_another_nodes_shutdown_stops_the_group_until_that_returns() {
+    let serves = serves_after_a_pause_beside_a_shutdown(secs(8), false).unwrap();
+    assert!(serves, "two of three are up, and do not serve");
+}
+
+#[test]
+fn a_starved_leader_drops_no_healthy_voter() -> Ending {
+    let limits = Limits { heal_after: Some(secs(1)), ..Limits::default() };
+    for (seed, micros) in (0..60).flat_map(|seed| [300, 1_000, 3_000].map(|it| (seed, it))) {
+        let shape = Shape { limits, groups: 6, real_store: false, ..Shape::default() };
+        let mut story = Story::open(World::new(shape, seed, Options::default()))?;
+        story.then(Fault::Starve { node: 0, per_byte: Span::from_micros(micros), length: LONG });
+        let drops_another = |it: Moment| it.node == 0 && matches!(it.step, Step::Removes(_));
+        assert_eq!(story.world.run_to(secs(10), drops_another)?, None, "{seed} {micros}");
+    }
+    Ok(())
 }

@@ -904,6 +904,6 @@ fn one_of_two_voters_waits_for_a_cluster_file_that_its_masters_know_of() -> Endi
 
 #[test]
 #[should_panic(expected = "check: One")]
-fn limit_one_of_two_voters_put_back_with_its_file_joins_a_twin_under_stock_servers() {
+fn known_bug_one_of_two_voters_put_back_with_its_file_joins_a_twin_under_stock_servers() {
     put_back_beside_a_twin(true, true, Loss::SinceBackup).unwrap();
 }

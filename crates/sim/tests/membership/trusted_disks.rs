@@ -58,6 +58,21 @@ fn a_disk_that_the_masters_know_to_be_old_is_not_trusted() {
     assert!(forget_beside_a_dead_node(false, Loss::SinceBackup).unwrap());
 }
 
+#[test]
+fn a_log_that_ends_before_its_mark_is_not_trusted() -> Ending {
+    let mut story = begin(true)?;
+    let [a, b, c] = story.nodes();
+    story.then(Fault::BackUp { node: b });
+    story.part(&[c], &[a, b]);
+    assert!(story.pay(a, 2, secs(2))?);
+    story.stop(a);
+    story.then(Fault::Kill { node: b, loss: Loss::SinceBackup, length: secs(1) });
+    story.then(Fault::Mend);
+    story.wait(secs(10))?;
+    story.start(a);
+    story.end(&[])
+}
+
 /// A snapshot of the whole volume leaves no trace of being put back.
 #[test]
 #[should_panic(expected = "check: OneLog")]
