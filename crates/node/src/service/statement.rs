@@ -1,9 +1,11 @@
 //! One wallet's postings, oldest or newest first.
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use meridian_api::{Cursors, Lines, pb, statement_part};
+use meridian_api::{Lines, Period, RowCursors, pb, statement_part};
 use meridian_model::limits::PAGE_ROWS;
-use meridian_model::{Failure, Found, Identity, Position, Reply, Request, Rows, Scan, WalletId};
+use meridian_model::{
+    Failure, Format, Found, Identity, Position, Reply, Request, Rows, Scan, WalletId,
+};
 use tonic::Status;
 
 use super::ledger::failure;
@@ -16,14 +18,21 @@ impl LongRead {
     pub async fn statement(
         self,
         wallet: WalletId,
-        after: Position,
+        Period { after, cursor, .. }: Period,
         wanted: Lines,
-        cursors: Option<Cursors>,
+        format: Format,
+        mut cursors: RowCursors,
         out: Out<pb::StatementPart>,
     ) -> Result<(), Status> {
-        let before = wanted.before.unwrap_or(Position::end_of(meridian_time::Timestamp::MAX));
+        cursors.losses = self.losses_known_to(cursors.partition, &[cursor, wanted.before]).await?;
+        let before = wanted
+            .before
+            .map_or(Position::end_of(meridian_time::Timestamp::MAX), |it| it.position());
         let (most, mut rows) = (wanted.limit.map_or(u64::MAX, u64::from), 0);
+        let between = Scan::StatementBetween { wallet, after, before };
+        let bounded = Request::Scan { group: 0, at: self.at, scan: between, limit: 1 };
         let mut next = Some(match wanted.newest_first {
+            true if format >= bounded.format() => between,
             true => Scan::StatementBefore { wallet, before },
             false => Scan::Statement { wallet, after },
         });
@@ -37,7 +46,7 @@ impl LongRead {
             lines.retain(|line| after < line.position && line.position < before);
             next = page.next.filter(|_| lines.len() == read);
             rows += lines.len() as u64;
-            let mut part = statement_part(self.at, &lines, cursors);
+            let mut part = statement_part(self.at, &lines, &cursors);
             if wanted.with_references {
                 let lookups =
                     stream::iter(lines).map(|line| self.reference(line.position.identity));
@@ -46,6 +55,7 @@ impl LongRead {
             }
             out.send(part).await?;
         }
+        self.check_no_new_loss(cursors.partition, &cursors.losses).await?;
         let (timestamp, end) = (self.at.as_nanos(), Some(pb::End { rows }));
         out.send(pb::StatementPart { timestamp, end, ..Default::default() }).await
     }
