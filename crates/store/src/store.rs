@@ -277,6 +277,11 @@ impl Store {
         self.0.services.space()
     }
 
+    /// A copy that has begun may use the reserve, since its group may need that replica to serve reads.
+    pub fn bytes_for_copies(&self) -> u64 {
+        self.0.services.runs.free_bytes()
+    }
+
     pub fn disk(&self) -> Disk {
         Disk(self.0.clone())
     }
@@ -511,8 +516,8 @@ impl meridian_engine::Disk for Disk {
         self.0.copy_progress(group)
     }
 
-    fn free_bytes(&self) -> u64 {
-        self.0.services.runs.free_bytes()
+    fn spare_bytes(&self) -> u64 {
+        self.0.services.space().spare_bytes()
     }
 
     fn room(&self) -> Room {

@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use meridian_client::{Client, Error, Options};
+use meridian_cluster::LocalLayout;
 use meridian_fleet::disk::DiskFault;
 use meridian_fleet::{Goal, block_on};
 use meridian_model::Refusal;
 
-use crate::harness::{Cluster, eventually, transfer};
+use crate::harness::{Cluster, eventually, small, transfer};
 use crate::observe::once_it_shows;
 
 fn disk(cluster: &Cluster, node: usize) -> serde_json::Value {
@@ -89,4 +90,12 @@ fn new_nodes_take_over_from_full_ones() {
     cluster.run("replace node0").succeeds();
     cluster.run("replace node1").succeeds();
     cluster.run("transfer --id 1 1:-5 2:5").succeeds();
+}
+
+#[test]
+fn a_drain_is_refused_if_its_replicas_fit_only_in_a_reserve() {
+    let cluster = Cluster::start_with(&LocalLayout { nodes: 4, ..small() });
+    cluster.fleet.wait_for(Goal::Whole).unwrap();
+    (0..3).for_each(|node| make_disk(&cluster, node, "low"));
+    cluster.run("drain node3 --no-wait").fails(1, "has room for 0 more bytes");
 }

@@ -32,9 +32,9 @@ impl<B: Book> Group<B> {
 }
 
 impl<D: Disk> Groups<D> {
-    /// The free disk that is not needed for what this lane may have yet to save.
+    /// The spare disk that is not needed for what this lane may have yet to save.
     pub(super) fn disk_room(&self, lane: &Lane) -> u64 {
-        self.disk().free_bytes().saturating_sub(lane.turn.config.limits.unsaved_bytes)
+        self.disk().spare_bytes().saturating_sub(lane.turn.config.limits.unsaved_bytes)
     }
 
     /// If so, no other group is given room until this one has had time to come.
@@ -51,10 +51,10 @@ impl<D: Disk> Groups<D> {
         let lanes = u64::from(lane.turn.config.topology.nodes[usize::from(me)].lanes);
         let others = self.iter().filter(|it| it.id() != id);
         let wallets: u64 = others.map(|it| u64::from(it.ledger.book.wallets())).sum();
-        // A full disk stops a node. Each of its lanes may be taking a copy, which merges write once more.
+        // Each of the node's lanes may be taking a copy, which merges write once more.
         let bytes = size.bytes.saturating_mul(2).saturating_add(limits.unsaved_bytes);
         let has_room = wallets + u64::from(size.wallets) <= limits.wallets / lanes
-            && bytes <= self.disk().free_bytes() / lanes;
+            && bytes <= self.disk().spare_bytes() / lanes;
         if has_room {
             self.offered = Some((id, lane.turn.now + timing::LIVENESS_CHECK * 2));
         } else {

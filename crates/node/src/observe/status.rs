@@ -260,7 +260,8 @@ impl Node {
             ..master_status(source, &clock)
         };
         let trust = self.keys().map(|keys| keys.trust.clone()).unwrap_or_default();
-        let free_bytes = self.store.disk().free_bytes();
+        let free_bytes = self.store.bytes_for_copies();
+        let spare_bytes = self.store.disk().spare_bytes();
         let group_status = |(it, stalled): (&GroupStatus, bool)| {
             let copy = self.store.copy_progress(it.group);
             group_status(it, stalled, copy.map(|copy| copy_status(copy, free_bytes)))
@@ -284,7 +285,7 @@ impl Node {
             format_max: meridian_model::FORMAT,
             restore_protection: generation::protection().map_or("", |it| it.name()).into(),
             wallets_max: self.wallets_max,
-            disk_room_bytes: Some(free_bytes.saturating_sub(Limits::default().unsaved_bytes)),
+            disk_room_bytes: Some(spare_bytes.saturating_sub(Limits::default().unsaved_bytes)),
             disk_hung: disk.is_hung(),
             disk_space: Some(self.disk_space()),
             authorities: trust.authorities,

@@ -440,8 +440,8 @@ pub trait Disk: Send + 'static {
     fn preserve_quarantined(&mut self, group: GroupId);
     /// It outlasts a restart, and a reset too.
     fn copy_progress(&self, group: GroupId) -> Option<CopyProgress>;
-    /// What copies may take.
-    fn free_bytes(&self) -> u64;
+    /// What it can take before it has no room for new transfers.
+    fn spare_bytes(&self) -> u64;
     fn room(&self) -> Room;
 }
 

@@ -11,8 +11,10 @@ use meridian_protocol::wire::ReplicaId;
 use raft::eraftpb::Message;
 
 use super::Replica;
-use super::log::LAG_MAX;
 use crate::View;
+
+/// A voter that has missed no more entries than this can soon be part of a majority.
+const MISSED_MAX: u64 = 1_024;
 
 impl Replica {
     /// As that node last told it.
@@ -36,7 +38,7 @@ impl Replica {
         let matched = raft.prs().get(voter.0).map_or(0, |it| it.matched);
         lane.turn.now - self.led_since < timing::STEADY
             || self.heard_within(lane, voter, timing::STEADY)
-                && matched + 16 * LAG_MAX >= raft.raft_log.committed
+                && matched + MISSED_MAX >= raft.raft_log.committed
     }
 
     /// Whether new transfers would have to be saved on a disk that is short of room.
@@ -56,6 +58,6 @@ impl Replica {
     pub(super) fn would_fill_disk(&self, lane: View, message: &Message) -> bool {
         !message.entries.is_empty()
             && self.room_of(lane, ReplicaId(message.to).node()) == Room::Full
-            && (message.index + LAG_MAX < message.commit || !self.lacks_disk_room(lane))
+            && (message.index + MISSED_MAX < message.commit || !self.lacks_disk_room(lane))
     }
 }

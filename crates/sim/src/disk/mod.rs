@@ -310,7 +310,7 @@ impl Disk for MemoryDisk {
         self.0.lock().room
     }
 
-    fn free_bytes(&self) -> u64 {
+    fn spare_bytes(&self) -> u64 {
         u64::MAX
     }
 

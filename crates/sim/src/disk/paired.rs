@@ -360,8 +360,8 @@ impl Disk for NodeDisk {
         real.unwrap_or_default().max(self.model.room())
     }
 
-    fn free_bytes(&self) -> u64 {
-        self.running().map_or(u64::MAX, |(_, it)| it.disk.lock().free_bytes())
+    fn spare_bytes(&self) -> u64 {
+        self.running().map_or(u64::MAX, |(_, it)| it.disk.lock().spare_bytes())
     }
 
     /// The model's, because it is there that a copy takes time.

@@ -79,7 +79,7 @@ fn a_late_copy_of_a_refused_opening_opens_no_wallet() -> Ending {
 /// The one that is left with the leader has been sent nothing for as long as the other kept up.
 #[test]
 fn a_full_voter_beside_a_dead_one_loses_nothing_and_serves_once_it_has_room() -> Ending {
-    for missed in [10, 3_000] {
+    for missed in [10, 800, 3_000] {
         let mut story = Story::begin(1)?;
         let [payer, payee] = story.open(0, [10_000, 0]);
         let ([_, dead, full], legs) = (story.nodes(0), [(payer, -1), (payee, 1)]);
@@ -88,7 +88,7 @@ fn a_full_voter_beside_a_dead_one_loses_nothing_and_serves_once_it_has_room() ->
         assert!((0..missed).all(|_| story.pays(&legs)));
         story.stop(&[dead]);
         story.wait(SECOND * 5)?;
-        if missed == 10 {
+        if missed <= 800 {
             let call = story.send(&legs);
             assert_eq!(story.reply(call), REFUSED);
             assert_eq!(story.balances(&[payee]), [missed]);
@@ -102,4 +102,17 @@ fn a_full_voter_beside_a_dead_one_loses_nothing_and_serves_once_it_has_room() ->
         story.world.judge()?;
     }
     Ok(())
+}
+
+#[test]
+#[should_panic(expected = "no balances, but")]
+fn known_bug_a_full_voter_that_is_far_behind_stops_strong_reads_beside_a_dead_one() {
+    let mut story = Story::begin(1).unwrap();
+    let ([payer, payee], [_, dead, full]) = (story.open(0, [10_000, 0]), story.nodes(0));
+    set_room(&mut story, &[full], Room::Full);
+    story.wait(SECOND).unwrap();
+    assert!((0..1_500).all(|_| story.pays(&[(payer, -1), (payee, 1)])));
+    story.stop(&[dead]);
+    story.wait(SECOND * 5).unwrap();
+    assert_eq!(story.balances(&[payee]), [1_500]);
 }

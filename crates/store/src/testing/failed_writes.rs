@@ -87,3 +87,17 @@ fn a_copy_waits_while_the_disk_has_no_room_for_it() {
     let last = decisions_of(0).pop().unwrap();
     assert_eq!(copy.decision(last.transfer.identity), Ok(Some(last)));
 }
+
+/// Stand-ins, vacancies and the commands that move replicas are all judged by this figure.
+#[test]
+fn the_room_for_new_replicas_ends_where_transfers_stop() {
+    use meridian_engine::{Disk as _, Room};
+    let (folder, host) = (founded(), Watched::new());
+    let (store, _book) = host.start(folder.path(), Options::default()).unwrap();
+    let free = 1 << 40;
+    host.watch.lock().free_bytes = Some(free);
+    let taken = store.disk().spare_bytes();
+    host.watch.lock().free_bytes = Some(free - taken + 1);
+    assert!(taken > free / 2);
+    assert_eq!(store.disk().room(), Room::Ample);
+}
