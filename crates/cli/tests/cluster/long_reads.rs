@@ -112,6 +112,13 @@ fn no_part_names_a_timestamp_that_has_not_passed() {
     assert!(named <= latest, "it is {} ns ahead", named - latest);
 }
 
+#[test]
+#[should_panic(expected = "no part came while it waited")]
+fn known_bug_a_long_answer_is_silent_until_a_timestamp_ahead_has_passed() {
+    let (ahead, _, latest) = first_part_of_an_audit_ahead();
+    assert!(latest < ahead, "no part came while it waited");
+}
+
 /// A short read that came first is the clock: the node must still be waiting with that one.
 #[test]
 fn a_long_answer_whose_timestamp_cannot_be_proved_past_is_refused_and_not_silent() {

@@ -306,7 +306,7 @@ fn a_clone_of_a_running_reference_behind_a_partition_makes_no_second_line() {
 /// It shows that the story above rests on the host's signal.
 #[test]
 #[should_panic(expected = "said had passed")]
-fn a_clone_of_a_reference_makes_a_second_line_if_restores_never_is_false() {
+fn known_bug_an_unreported_clone_of_a_reference_makes_a_second_line() {
     tell(1, |run| clone_behind_a_partition(run, [0, 1, 2], false));
 }
 

@@ -78,7 +78,7 @@ fn after_writing_off_two_that_told_the_time() -> (Bank, Timestamp) {
 
 #[test]
 #[should_panic(expected = "time goes back after a write-off")]
-fn limit_a_write_off_of_two_machines_forgets_the_time_that_they_told_another_client() {
+fn known_bug_a_write_off_of_two_machines_forgets_the_time_that_they_told_another_client() {
     let (mut bank, said) = after_writing_off_two_that_told_the_time();
     let told = bank.try_for(ms(20_000), 2, &Request::Now).unwrap();
     assert!(told.is_none_or(|it| it > said), "time goes back after a write-off");

@@ -142,6 +142,30 @@ fn known_bug_under_real_servers_a_large_cluster_excludes_no_dead_node() {
     assert!(time_within(&mut bank, 10_000, A).is_some(), "the clocks wait");
 }
 
+/// The groups have dropped C, and the clocks have yet to exclude it.
+#[test]
+#[should_panic(expected = "the clocks wait")]
+fn known_bug_under_real_servers_a_crash_just_after_a_drop_stops_the_clocks() {
+    let mut bank = three(true).unwrap();
+    bank.kill([C]);
+    bank.world.run_for(ms(21_500)).unwrap();
+    assert!(bank.world.replicas_on(A).iter().all(|it| !it.voters.contains(&C)), "C still votes");
+    reboot(&mut bank, B, Loss::Unsynced, ms(1)).unwrap();
+    assert!(time_within(&mut bank, 70_000, A).is_some(), "the clocks wait");
+}
+
+#[test]
+#[should_panic(expected = "the clocks wait")]
+fn known_bug_under_real_servers_an_excluded_node_cannot_take_the_place_of_a_dead_one() {
+    let mut bank = three(true).unwrap();
+    bank.end_processes([C]);
+    bank.world.run_for(ms(30_000)).unwrap();
+    bank.end_processes([A]);
+    bank.world.inject(Fault::Start { node: C, loss: Loss::Unsynced });
+    bank.world.run_for(ms(5_000)).unwrap();
+    assert!(time_within(&mut bank, 70_000, B).is_some(), "the clocks wait");
+}
+
 /// A is frozen for as long as the sources step back, so it sees no step and stays joined under the new id.
 #[test]
 fn a_node_that_was_frozen_through_a_step_does_not_pass_on_the_new_id() -> Ending {
@@ -374,8 +398,8 @@ fn an_id_that_returns_with_an_offset_does_not_shorten_the_wait_for_two_cut_off_n
     Ok(())
 }
 
-/// A was down while B and C used an offset. Then C dies, and B returns without the offset, which the operator
-/// is assumed not to do. Returns how far the time goes back.
+/// A was down while B and C used an offset. Then C dies, and B returns without the offset.
+/// Returns how far the time goes back.
 fn lose_the_offset(loss: Loss) -> Result<Option<Span>, Violation> {
     let mut bank = three(false)?;
     bank.world.run_for(ms(2_000))?;
@@ -392,12 +416,35 @@ fn lose_the_offset(loss: Loss) -> Result<Option<Span>, Violation> {
 }
 
 #[test]
-fn limit_an_offset_that_is_lost_with_a_disk_beside_a_dead_node_lets_time_go_back() -> Ending {
+fn an_offset_that_is_taken_back_beside_a_dead_node_gives_no_time() -> Ending {
     assert_eq!(lose_the_offset(Loss::Unsynced)?, None);
-    for loss in [Loss::SinceBackup, Loss::Everything] {
-        assert!(lose_the_offset(loss)? > Some(ms(3_500_000)));
-    }
     Ok(())
+}
+
+#[test]
+#[should_panic(expected = "time goes back by the offset")]
+fn known_bug_an_offset_that_is_lost_with_an_old_disk_lets_time_go_back() {
+    let back = lose_the_offset(Loss::SinceBackup).unwrap();
+    assert!(back < Some(Span::ZERO), "time goes back by the offset: {back:?}");
+}
+
+#[test]
+#[should_panic(expected = "time goes back by the offset")]
+fn known_bug_an_offset_that_is_lost_with_an_empty_disk_lets_time_go_back() {
+    let back = lose_the_offset(Loss::Everything).unwrap();
+    assert!(back < Some(Span::ZERO), "time goes back by the offset: {back:?}");
+}
+
+/// To the nodes it is as if two references had jumped back alike.
+#[test]
+#[should_panic(expected = "time goes back")]
+fn known_bug_a_step_that_keeps_the_lines_id_lets_an_old_disk_forget_a_time() {
+    let mut bank = three(false).unwrap();
+    bank.world.inject(Fault::BackUp { node: B });
+    let said = tell_apart(&mut bank).expect("two machines serve");
+    bank.step_all_back(ms(6_000));
+    restore_b(&mut bank, None).unwrap();
+    assert!(time_within(&mut bank, 10_000, B).is_none_or(|it| it > said), "time goes back");
 }
 
 /// Node 0 is frozen through a step that hides in the round trip to region 2, whose nodes hear no more from their masters.

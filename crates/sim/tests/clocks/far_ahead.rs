@@ -104,3 +104,42 @@ fn a_pause_for_an_undone_step_follows_the_sources_both_ways() -> Result<(), Viol
     }
     Ok(())
 }
+
+/// Every clock is right again.
+fn assert_payments_resume(mut bank: Bank) {
+    bank.world.run_for(ms(1_000)).unwrap();
+    let paid = bank.try_for(ms(70_000), 2, &bank.payment(1, 2)).unwrap();
+    assert!(paid.is_some(), "the ledger waits for the wrong time");
+}
+
+#[test]
+#[should_panic(expected = "the ledger waits for the wrong time")]
+fn known_bug_sources_that_are_hours_ahead_for_a_moment_stop_the_ledger() {
+    let mut bank = Bank::open(Shape::default(), None).unwrap();
+    bank.step(HOURS);
+    bank.world.run_for(ms(3_000)).unwrap();
+    bank.step(Span::ZERO);
+    assert_payments_resume(bank);
+}
+
+#[test]
+#[should_panic(expected = "the ledger waits for the wrong time")]
+fn known_bug_nodes_that_restart_while_the_sources_are_years_ahead_stop_the_ledger() {
+    let mut bank = Bank::open(Shape::default(), None).unwrap();
+    bank.step(YEAR);
+    bank.restart(0..3).unwrap();
+    bank.world.run_for(ms(5_000)).unwrap();
+    bank.step(Span::ZERO);
+    assert_payments_resume(bank);
+}
+
+#[test]
+#[should_panic(expected = "the ledger waits for the wrong time")]
+fn known_bug_two_clocks_that_are_years_ahead_alike_stop_the_ledger() {
+    let mut bank = Bank::open(Shape::default(), None).unwrap();
+    for node in 0..2 {
+        bank.world.inject(Fault::Delusion { node, by: YEAR, length: ms(2_000) });
+    }
+    bank.world.run_for(ms(2_000)).unwrap();
+    assert_payments_resume(bank);
+}

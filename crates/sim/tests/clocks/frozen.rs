@@ -431,7 +431,7 @@ pub fn with_three_frozen() -> (Bank, NodeId, Timestamp) {
 
 #[test]
 #[should_panic(expected = "a later transfer has a lower timestamp")]
-fn limit_three_frozen_machines_misorder_the_transfers_of_two_clients() {
+fn known_bug_three_frozen_machines_misorder_the_transfers_of_two_clients() {
     let (mut bank, node, first) = with_three_frozen();
     let second = bank.try_for(ms(1), node, &bank.payment_in(0)).unwrap();
     assert!(second.is_none_or(|it| it > first), "a later transfer has a lower timestamp");

@@ -1,8 +1,9 @@
-//! Faults of time that are still open. Each test asserts what should happen.
+//! Stops of the clocks that are still open. Each test asserts what should happen.
 
 use meridian_model::Request;
+use meridian_sim::{Fault, Shape};
 
-use crate::bank::ms;
+use crate::bank::{Bank, ms};
 
 /// Every active node is up, and they agree. But the two could have been only cut off, and have told a time by themselves.
 #[test]
@@ -11,4 +12,31 @@ fn known_bug_a_step_after_two_dead_machines_were_replaced_stops_the_clocks() {
     let (mut bank, _) = crate::retiring::after_a_step_since_two_were_replaced(false).unwrap();
     let told = bank.try_for(ms(65_000), 0, &Request::Now).unwrap();
     assert!(told.is_some(), "the clocks wait for the replaced machines");
+}
+
+#[test]
+#[should_panic(expected = "the clocks wait for the retired node")]
+fn known_bug_under_real_servers_restarts_just_after_a_replacement_stop_the_clocks() {
+    let mut bank = Bank::open(Shape { stock_masters: true, ..Shape::default() }, None).unwrap();
+    bank.kill([2]);
+    bank.world.inject(Fault::AddNode { region: 0 });
+    bank.world.inject(Fault::Retire { node: 2 });
+    for node in 0..2 {
+        bank.world.run_for(ms(100)).unwrap();
+        bank.restart_processes([node]).unwrap();
+    }
+    let told = bank.try_for(ms(65_000), 0, &Request::Now).unwrap();
+    assert!(told.is_some(), "the clocks wait for the retired node");
+}
+
+/// The silent one may have let them in.
+#[test]
+#[should_panic(expected = "the clocks wait for the successors")]
+fn known_bug_a_drain_before_the_successors_start_stops_the_clocks_beside_a_silent_node() {
+    let mut bank = crate::isolated_minority::before_the_successors(1).unwrap();
+    bank.insist(0, &Request::Now).unwrap();
+    bank.kill([2]);
+    bank.world.run_for(ms(5_000)).unwrap();
+    let told = bank.try_for(ms(65_000), 0, &Request::Now).unwrap();
+    assert!(told.is_some(), "the clocks wait for the successors");
 }

@@ -18,6 +18,7 @@ mod small_steps;
 mod step_downtime;
 mod time_sources;
 mod two_node_region;
+mod wrong_times;
 
 /// Their stories are played twice, since the minimum timestamp must also hold by itself.
 #[path = "."]

@@ -9,6 +9,7 @@ mod feed_pages;
 mod full_disks;
 mod half_applied;
 mod invalid;
+mod known_bugs;
 mod lost_votes;
 mod missed_aborts;
 mod operations;

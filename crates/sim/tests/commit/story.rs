@@ -21,7 +21,11 @@ impl Story {
     }
 
     pub fn begin_within(limits: Limits, seed: u64) -> Result<Self, Violation> {
-        let shape = Shape { nodes: 9, groups: 3, limits, ..Shape::default() };
+        Self::begin_as(Shape { limits, ..Shape::default() }, seed)
+    }
+
+    pub fn begin_as(shape: Shape, seed: u64) -> Result<Self, Violation> {
+        let shape = Shape { nodes: 9, groups: 3, ..shape };
         let mut story = Self { world: World::new(shape, seed, Options::default()), transfers: 0 };
         story.wait(SECOND * 5)?;
         Ok(story)

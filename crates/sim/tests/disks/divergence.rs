@@ -2,6 +2,7 @@
 //! group has anything to do. Only one that is known to be wrong may be replaced.
 
 mod catching_up;
+mod known_bugs;
 
 use meridian_engine::{GroupStatus, Limits, Role, Rule};
 use meridian_model::*;

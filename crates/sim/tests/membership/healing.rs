@@ -286,3 +286,38 @@ fn a_node_that_sends_and_hears_nothing_gets_a_stand_in() -> Ending {
     }
     Ok(())
 }
+
+#[test]
+#[should_panic(expected = "it gets no stand-in")]
+fn known_bug_a_second_dead_node_gets_no_stand_in() {
+    let mut story = begin(9).unwrap();
+    let [_, b, c] = story.nodes();
+    story.lose(c).unwrap();
+    story.stop(b);
+    story.wait(AMPLE * 3).unwrap();
+    assert_eq!(story.count("stand_ins_added"), 2, "it gets no stand-in");
+}
+
+#[test]
+#[should_panic(expected = "it gets no stand-in")]
+fn known_bug_a_full_voter_gets_no_stand_in() {
+    let mut story = begin(4).unwrap();
+    let [_, _, c] = story.nodes();
+    story.world.set_disk_room(c, meridian_engine::Room::Full);
+    story.wait(AMPLE * 3).unwrap();
+    assert_eq!(story.count("stand_ins_added"), 1, "it gets no stand-in");
+}
+
+#[test]
+#[should_panic(expected = "the replica does not move")]
+fn known_bug_a_dead_node_is_not_replaced_while_a_third_of_the_machines_are_silent() {
+    let mut story = begin(12).unwrap();
+    let voters @ [_, _, c] = story.nodes();
+    let away = story.world.node_ids().rev().filter(|it| !voters.contains(it)).take(3);
+    away.chain([c]).for_each(|node| story.stop(node));
+    story.replace(c);
+    story.wait(AMPLE * 3).unwrap();
+    let mut wanted = story.nodes::<3>();
+    wanted.sort_unstable();
+    assert_eq!(story.voters_of(0), wanted, "the replica does not move");
+}

@@ -9,6 +9,7 @@ mod forgotten_votes;
 mod former_leaders;
 mod healing;
 mod interrupted_write_offs;
+mod known_stops;
 mod missed_moves;
 mod new_ids;
 mod new_replicas;

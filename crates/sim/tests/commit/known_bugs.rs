@@ -1,0 +1,66 @@
+//! Requests that still get no answer. Each test asserts what should happen.
+
+use meridian_model::*;
+use meridian_sim::Shape;
+
+use crate::story::{SECOND, Story};
+
+fn reads(story: &mut Story, node: NodeId, wallet: WalletId, at: ReadAt) -> bool {
+    let read = Request::Balances { wallets: Few::from_iter([wallet]), at };
+    let call = story.world.ask(Endpoint { node, lane: 0 }, read).unwrap();
+    matches!(story.reply(call), Reply::Balances { .. })
+}
+
+/// Its log does not show that nothing happened until the others died.
+#[test]
+#[should_panic(expected = "the stale read is refused")]
+fn known_bug_the_last_replica_of_an_idle_group_serves_no_stale_read() {
+    let mut story = Story::begin(1).unwrap();
+    let ([wallet], [leader, follower, survivor]) = (story.open(0, [100]), story.nodes(0));
+    story.wait(SECOND * 16).unwrap();
+    story.stop(&[leader, follower]);
+    story.wait(SECOND * 2).unwrap();
+    assert!(
+        reads(&mut story, survivor, wallet, ReadAt::Stale(SECOND * 14)),
+        "the stale read is refused"
+    );
+}
+
+/// Each claims its own debit, so the other's credit may or may not overflow. Both give way, and try again in step.
+#[test]
+#[should_panic(expected = "it is not decided")]
+fn known_bug_two_full_wallets_that_pay_each_other_get_no_answer() {
+    for seed in 1..=5 {
+        let mut story = Story::begin_as(Shape { regions: 3, ..Shape::default() }, seed).unwrap();
+        let ([a], [b]) = (story.open(0, [i64::MAX]), story.open(1, [i64::MAX]));
+        story.wait(SECOND).unwrap();
+        for call in [(a, b), (b, a)].map(|(from, to)| story.send(&[(from, -1_000), (to, 1_000)])) {
+            assert_ne!(story.reply(call), Reply::Failed(Failure::Unknown), "it is not decided");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "the merchant cannot be read")]
+fn known_bug_a_stopped_payers_group_blocks_the_strong_reads_of_a_healthy_merchant() {
+    let mut story = Story::begin(1).unwrap();
+    let ([payer], [merchant]) = (story.open(0, [100]), story.open(1, [50]));
+    let ([_, followers @ ..], [front, ..]) = (story.nodes(0), story.nodes(1));
+    story.stop(&followers);
+    story.send(&[(payer, -7), (merchant, 7)]);
+    story.wait(SECOND * 30).unwrap();
+    assert!(reads(&mut story, front, merchant, ReadAt::Strong), "the merchant cannot be read");
+}
+
+#[test]
+#[should_panic(expected = "the group is read-only")]
+fn known_bug_a_written_off_group_takes_no_transfer_while_an_unrelated_one_is_down() {
+    let mut story = Story::begin(1).unwrap();
+    let ([payer, payee], [_, lost @ ..]) = (story.open(0, [100, 0]), story.nodes(0));
+    story.stop(&lost);
+    story.begin_write_off(&lost, "write_offs").unwrap();
+    story.stop(&story.nodes(1)[..2]);
+    story.wait(SECOND * 30).unwrap();
+    assert_eq!(story.balances(&[payer]), [100]);
+    assert!(story.pays(&[(payer, -1), (payee, 1)]), "the group is read-only");
+}
