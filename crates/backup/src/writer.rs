@@ -4,30 +4,45 @@
 //! write-off. And the cluster's audit must give the fingerprint that the copied events add up to. That
 //! is compared on each new connection, at the end of a single backup, and once a minute. It finds a
 //! cluster that was put back to old disks, which knows of no loss. What that lost may have moved no money,
-//! so on each connection the feed must also still have the last event of the series.
+//! so on each connection, and after each stall of the feed, every group must also still have its [`Landmarks`].
+//!
+//! The audit's held money and changed terms take the whole series to compare. So a reader does that
+//! beside the writer, and copying never waits for it.
+//!
+//! Such evidence only stops a series from growing. What has been stored stays restorable.
 
-use std::collections::VecDeque;
+use std::time::Duration;
 
-use futures_util::FutureExt;
 use futures_util::future::{Fuse, FusedFuture, OptionFuture};
-use meridian_model::Position;
-use meridian_model::feed::{Event, Kind, Query};
+use futures_util::{FutureExt, StreamExt};
+use meridian_model::feed::{BACKDATED_MAX, Event, Query};
+use meridian_model::{Position, Sharding, WalletId};
 use meridian_time::{Span, Timestamp};
+use tokio::time::Instant;
 
-use crate::catalog::Extent;
+use crate::cutter::Cutter;
+use crate::head::Head;
+use crate::landmarks::Landmarks;
 use crate::segment::{Header, Segment};
-use crate::{Audited, Error, HalfApplied, Record, Repository, Result, Series, SeriesId, Sums};
+use crate::series::{Extent, Note};
+use crate::{
+    Audited, Error, HalfApplied, Reader, Record, Repository, Result, Series, SeriesId, Sums,
+};
 
-/// With the feed's delay and one upload, this is what the loss of the whole cluster costs.
-const SEGMENT_SPAN: Span = Span::from_secs(1);
 const AUDIT_PERIOD: Span = Span::from_secs(60);
+/// A call to the feed outlasts the restart of a whole group on other nodes, and is silent meanwhile.
+const STALL: Duration = Duration::from_millis(300);
 
 /// The cluster.
 pub trait Source {
     fn cluster_id(&self) -> &str;
+    fn sharding(&self) -> Sharding;
+    /// By this host's clock, which the ledger's may be far ahead of. It only tells the backup's age.
+    fn host_time(&self) -> Timestamp;
     /// Without a timestamp, it picks one above all that has been confirmed.
     fn audit(&self, at: Option<Timestamp>) -> impl Future<Output = Result<Audited>>;
     fn feed(&self, query: Query) -> impl Feed;
+    fn has_posting(&self, wallet: WalletId, at: Position) -> impl Future<Output = Result<bool>>;
     /// In order.
     fn half_applied(&self, until: Timestamp) -> impl Future<Output = Result<Vec<HalfApplied>>>;
 }
@@ -43,12 +58,18 @@ struct Tail {
     id: SeriesId,
     /// Of the last segment that is known to be stored.
     stored: Header,
-    /// The last event up to there.
-    last_event: Option<Position>,
+    /// Up to there. A gap needs none, since the sums at its end cover every event.
+    landmarks: Landmarks,
     /// The last time at which the cluster agreed with the series, if it has since this was read.
     agreed_at: Option<Timestamp>,
     /// If this is the start of a gap: the sums at its end.
     gap_end: Option<Sums>,
+}
+
+impl Tail {
+    fn new(id: SeriesId, (stored, landmarks): (Header, Landmarks)) -> Self {
+        Self { id, stored, landmarks, agreed_at: None, gap_end: None }
+    }
 }
 
 pub struct Writer<'a, S> {
@@ -56,15 +77,61 @@ pub struct Writer<'a, S> {
     source: &'a S,
     /// It outlasts a failure, so that trying again needs no listing.
     tail: Option<Tail>,
+    checker: Option<Reader>,
+    /// It doubles with each series that is given up, so that a lasting fault does not fill the store with copies.
+    check_period: Duration,
 }
 
 impl<'a, S: Source> Writer<'a, S> {
     pub fn new(repository: &'a Repository, source: &'a S) -> Self {
-        Self { repository, source, tail: None }
+        Self {
+            repository,
+            source,
+            tail: None,
+            checker: None,
+            check_period: AUDIT_PERIOD.to_duration(),
+        }
     }
 
     /// Backs up all that has been confirmed, and returns the audit at the backup's end.
     pub async fn catch_up(&mut self) -> Result<Audited> {
+        let mut audited = self.copy_all().await?;
+        if let Err(error) = check_newest(self.repository, &mut self.checker).await {
+            let Error::Unsound(_) = error else { return Err(error) };
+            self.tail = None;
+            audited = self.copy_all().await?;
+            check_newest(self.repository, &mut self.checker).await?;
+        }
+        Ok(audited)
+    }
+
+    /// Goes on until something fails, and tells `stored` each new time that can be restored.
+    pub async fn follow(&mut self, stored: impl FnMut(Timestamp)) -> Error {
+        let (repository, period, mut checker) =
+            (self.repository, self.check_period, self.checker.take());
+        let check = async {
+            loop {
+                tokio::time::sleep(period).await;
+                match check_newest(repository, &mut checker).await {
+                    Err(error @ Error::Unsound(_)) => return error,
+                    Err(error) => tracing::warn!(%error, "cannot read the backup back"),
+                    Ok(()) => {}
+                }
+            }
+        };
+        let error = tokio::select! {
+            biased;
+            error = self.copy_on(stored) => error,
+            error = check => error,
+        };
+        self.checker = checker;
+        if let Error::Unsound(_) = error {
+            (self.tail, self.check_period) = (None, period * 2);
+        }
+        error
+    }
+
+    async fn copy_all(&mut self) -> Result<Audited> {
         let is_loss = |it: &Result<_>| matches!(it, Err(Error::HistoryLost | Error::Mismatch(_)));
         self.check_tail().await?;
         let extended = self.extend().await;
@@ -106,8 +173,7 @@ impl<'a, S: Source> Writer<'a, S> {
         self.copy(Some(goal), |_| ()).await.map(|()| goal)
     }
 
-    /// Goes on until something fails, and tells `stored` each new time that can be restored.
-    pub async fn follow(&mut self, mut stored: impl FnMut(Timestamp)) -> Error {
+    async fn copy_on(&mut self, mut stored: impl FnMut(Timestamp)) -> Error {
         if let Err(error) = self.check_tail().await {
             return error;
         }
@@ -116,7 +182,7 @@ impl<'a, S: Source> Writer<'a, S> {
         let mut goes_on = self.tail.as_ref().is_some_and(is_whole);
         loop {
             if !std::mem::take(&mut goes_on) {
-                match self.catch_up().await {
+                match self.copy_all().await {
                     Ok(audited) => stored(audited.at),
                     Err(error) => return error,
                 }
@@ -128,10 +194,19 @@ impl<'a, S: Source> Writer<'a, S> {
         }
     }
 
-    /// The series may have been pruned while this writer was cut off.
+    /// While this writer was cut off, another may have gone further, or the series may have been pruned.
     async fn check_tail(&mut self) -> Result<()> {
+        if let Some(Tail { id, stored, gap_end: None, .. }) = &self.tail
+            && let Some(head) = self.repository.head().await?
+            && head.until > stored.end.until
+            && head.until >= id.began
+        {
+            let state = self.repository.state_at(&head)?;
+            self.tail = Some(Tail::new(head.series, state));
+        }
         if let Some(Tail { id, stored, .. }) = &self.tail {
-            match self.repository.read(id, Extent::of(stored)).await {
+            let last = self.repository.read(id, Extent::of(stored));
+            match tokio::try_join!(last, self.repository.check_alive(id)) {
                 Ok(_) => {}
                 Err(error @ Error::Store(_)) => return Err(error),
                 Err(_) => self.tail = None,
@@ -147,25 +222,27 @@ impl<'a, S: Source> Writer<'a, S> {
         let losses = self.source.feed(query).next().await?[0].history.0;
         // This timestamp is picked after those losses, so all that they left half applied is below it.
         let now = self.source.audit(None).await?;
-        let after_loss = (is_after_loss || losses != 0).then_some(losses);
+        let catalog = self.repository.catalog().await?;
+        let after_loss =
+            (is_after_loss || catalog.newest().is_ok() || losses != 0).then_some(losses);
         let id = SeriesId { began: now.at, cluster: self.source.cluster_id().into(), after_loss };
         tracing::info!(series = %id, "copying the ledger from its first event");
-        self.tail = Some(Tail {
-            id,
-            stored: Header::default(),
-            last_event: None,
-            agreed_at: None,
-            gap_end: None,
-        });
+        if let Some(taken) = catalog.taken_before(&id) {
+            self.repository.objects.put(id.note_name(Note::Since(taken)), vec![]).await?;
+        }
+        self.tail = Some(Tail::new(id, Default::default()));
         Ok(now)
     }
 
     async fn find_tail(&self) -> Result<Option<Tail>> {
-        let catalog = self.repository.catalog().await?;
+        let (head, catalog) = (self.repository.head().await?, self.repository.catalog().await?);
         catalog.check_cluster(self.source.cluster_id())?;
         let Some(mut series) = catalog.series.into_iter().max_by_key(Series::last_active) else {
             return Ok(None);
         };
+        let head = head.filter(|it| it.series == series.id);
+        let state = head.map(|it| self.repository.state_at(&it)).transpose()?;
+        let (Header { end: known, .. }, landmarks) = state.unwrap_or_default();
         loop {
             let last = series.chain(Timestamp::ZERO).pop().map(|it| it.extent);
             let reached = last.map_or(Timestamp::ZERO, |it| it.until);
@@ -174,38 +251,53 @@ impl<'a, S: Source> Writer<'a, S> {
             let stored = self.header(&mut series, last).await?.unwrap_or_default();
             let gap_end = self.header(&mut series, next).await?.map(|it| it.start);
             if series.segments.len() == count {
-                let last_event = self.last_event(&series, stored.end.records).await?;
-                let tail = Tail { id: series.id, stored, last_event, agreed_at: None, gap_end };
-                return Ok(series.ends.is_empty().then_some(tail));
+                let gap_end = gap_end.or((known.until > reached).then_some(known));
+                let landmarks = match gap_end {
+                    Some(_) => Landmarks::default(),
+                    None => self.landmarks(&series, known.until, landmarks).await?,
+                };
+                let goes_on = !series.notes.iter().any(|it| matches!(it, Note::End(_)));
+                return Ok(
+                    goes_on.then(|| Tail { gap_end, ..Tail::new(series.id, (stored, landmarks)) })
+                );
             }
         }
     }
 
-    /// Of a chain with so many records. An idle ledger's ends in any number of empty segments.
-    async fn last_event(&self, series: &Series, records: u64) -> Result<Option<Position>> {
-        let (chain, mut last) = (series.chain(Timestamp::ZERO), None);
-        let mut links = &chain[..];
-        while let (earlier, [link, later @ ..]) = links.split_at(links.len() / 2) {
-            links = later;
-            match self.repository.read(&series.id, link.extent).await {
-                Ok(segment) => {
-                    last = last.max(segment.last_event_by(link.until));
-                    if segment.header.start.records >= records {
-                        links = earlier;
-                    }
-                }
-                Err(Error::Damaged { .. } | Error::Deleted(_)) => {}
-                Err(error) => return Err(error),
+    /// Brings those at `after` up to the series' end.
+    async fn landmarks(
+        &self,
+        series: &Series,
+        after: Timestamp,
+        mut landmarks: Landmarks,
+    ) -> Result<Landmarks> {
+        let sharding = self.source.sharding();
+        let note = move |landmarks: &mut Landmarks, record: &Record, _| {
+            if let Record::Event(event) = record {
+                landmarks.add(sharding, event);
+            }
+        };
+        let mut pieces = self.repository.pieces(&series.id, series.chain(after), note);
+        while let Some((_, piece)) = pieces.next().await {
+            match piece {
+                Err(Error::Damaged { .. } | Error::Setup(_)) => {}
+                piece => landmarks.extend(piece?.index),
             }
         }
-        Ok(last)
+        Ok(landmarks)
     }
 
     /// A segment that cannot be used is taken out of the listing.
     async fn header(&self, series: &mut Series, extent: Option<Extent>) -> Result<Option<Header>> {
         let Some(extent) = extent else { return Ok(None) };
-        match self.repository.read(&series.id, extent).await {
-            Err(error @ (Error::Damaged { .. } | Error::Deleted(_))) => {
+        let read = self.repository.read(&series.id, extent).await;
+        // Damage to the envelope looks like another key or format, unless another segment opens.
+        if let Err(Error::Setup(_)) = read {
+            let other = series.segments.keys().copied().find(|&it| it != extent);
+            self.repository.read(&series.id, other.unwrap_or(extent)).await?;
+        }
+        match read {
+            Err(error @ (Error::Damaged { .. } | Error::Deleted(_) | Error::Setup(_))) => {
                 tracing::warn!(%error, "copying its events again");
                 series.segments.remove(&extent);
                 Ok(None)
@@ -222,41 +314,67 @@ impl<'a, S: Source> Writer<'a, S> {
     ) -> Result<()> {
         let (repository, source) = (self.repository, self.source);
         let tail = self.tail.as_mut().expect("the caller has found it");
-        let (id, start) = (&tail.id.clone(), tail.stored.end);
-        let mut cutter = Cutter::new(source, tail).await?;
-        let (history, until) = (Some(tail.stored.history), goal.map(|it| it.at));
-        let mut feed = source.feed(Query { history, until, ..Query::after_time(start.until) });
-        let mut events = VecDeque::from(feed.next().await?);
+        let (id, start, gap_end) = (&tail.id.clone(), tail.stored.end, tail.gap_end);
+        let mut cutter = Cutter::new(source, id, tail.stored, tail.landmarks.clone()).await?;
+        let until = goal.map(|it| it.at);
+        let mut feed = source.feed(Query {
+            history: Some(tail.stored.history),
+            until: until.map(|it| it + BACKDATED_MAX),
+            ..Query::after_time(start.until)
+        });
+        cutter.ahead.extend(feed.next().await?);
         // After the connection is made, so that both speak of one history.
         if start.until > Timestamp::ZERO {
-            OptionFuture::from(tail.last_event.map(|it| check_kept(source, it)))
-                .await
-                .transpose()?;
-            tail.agreed_at = Some(compare(source, start).await?.at);
+            let checks = tokio::try_join!(compare(source, start), tail.landmarks.check(source, id));
+            tail.agreed_at = Some(checks?.0.at);
         }
-        let mut last_cut = tail.last_event;
+        let store = async |segment: Segment, landmarks: Landmarks| {
+            repository.write(id, segment).await.map(|header| (header, landmarks))
+        };
+        // A time is reported only once the head has it. The next upload does not wait for that.
+        let publish = async |header: Header, landmarks: Landmarks, is_first: bool| {
+            let head = repository.write_head(id, &header, &landmarks, source.host_time(), is_first);
+            let is_end = gap_end.is_none() && header.end.until >= id.began;
+            let head = OptionFuture::from(is_end.then_some(head)).map(Option::transpose);
+            tokio::try_join!(head, repository.check_alive(id)).map(|_| header.end.until)
+        };
+        let (mut publishing, mut published) = (Box::pin(Fuse::terminated()), start.until);
         let mut reading = Box::pin(next_of(feed));
         let (mut upload, mut audit) = (Box::pin(Fuse::terminated()), Box::pin(Fuse::terminated()));
-        loop {
-            let must_cut = cutter.take(&mut events, until, repository.segment_bytes)?;
+        let error = loop {
+            let must_cut = match cutter.take(until, repository.segment_bytes) {
+                Ok(must_cut) => must_cut,
+                Err(error) => break error,
+            };
             if upload.is_terminated() && (must_cut || goal.is_none() && cutter.is_due()) {
-                let segment = cutter.cut(goal)?;
+                let mut segment = cutter.cut();
                 let end = segment.header.end;
-                last_cut = cutter.last_event.or(last_cut);
+                // The segment that reaches the goal is not stored unless the two agree.
+                if let Some(goal) = goal.filter(|it| it.at == end.until) {
+                    segment.header.audited = Some(agreeing(goal, end)?);
+                    if gap_end.is_some_and(|it| it.until == end.until && it != end) {
+                        return Err(Error::HistoryLost);
+                    }
+                }
                 let is_due = tail.agreed_at.is_some_and(|it| end.until - it >= AUDIT_PERIOD);
                 if goal.is_none() && is_due && audit.is_terminated() {
                     audit.set(compare(source, end).fuse());
                 }
-                upload.set(repository.write(id, segment).fuse());
+                upload.set(store(segment, cutter.landmarks.clone()).fuse());
                 continue;
             }
-            let has_all = cutter.is_complete && Some(cutter.open.header.end.until) == until;
+            if publishing.is_terminated() && published < tail.stored.end.until {
+                let is_first = published == start.until || published < id.began;
+                publishing.set(publish(tail.stored, tail.landmarks.clone(), is_first).fuse());
+            }
+            let needs_more = cutter.needs_more() && !until.is_some_and(|it| cutter.has_read(it));
             tokio::select! {
                 biased;
-                header = &mut upload => {
-                    (tail.stored, tail.last_event) = (header?, last_cut);
-                    stored(tail.stored.end.until);
-                    if Some(tail.stored.end.until) == until {
+                uploaded = &mut upload => (tail.stored, tail.landmarks) = uploaded?,
+                at = &mut publishing => {
+                    published = at?;
+                    stored(published);
+                    if Some(published) == until {
                         return Ok(());
                     }
                 }
@@ -264,135 +382,62 @@ impl<'a, S: Source> Writer<'a, S> {
                     Ok(audited) => {
                         (tail.agreed_at, cutter.open.header.audited) = (Some(audited.at), Some(audited));
                     }
-                    Err(error @ Error::Mismatch(_)) => {
-                        let at = tail.agreed_at.expect("an audit is due only after another");
-                        tracing::error!(%error, series = %id, "the series ends at {at}");
-                        repository.objects.put(id.end_name(at), vec![]).await?;
-                        return Err(error);
-                    }
-                    Err(error) => return Err(error),
+                    Err(error) => break error,
                 },
-                (feed, more) = &mut reading, if events.is_empty() && !has_all => {
-                    // If the cluster is gone, this is the last that is saved of it.
-                    if more.is_err() && !upload.is_terminated() {
-                        (tail.stored, tail.last_event) = (upload.as_mut().await?, last_cut);
-                        stored(tail.stored.end.until);
+                (feed, more, silence) = &mut reading, if needs_more => {
+                    if more.is_ok()
+                        && silence >= STALL
+                        && let Err(error) = cutter.newest_landmarks().check(source, id).await
+                    {
+                        break error;
                     }
-                    events = more?.into();
+                    match more {
+                        Ok(more) => cutter.ahead.extend(more),
+                        Err(error) => break error,
+                    }
                     reading.set(next_of(feed));
                 }
             }
+        };
+        drop(publishing);
+        // If the cluster is gone, this is the last that is saved of it.
+        if !upload.is_terminated() {
+            (tail.stored, tail.landmarks) = upload.await?;
         }
+        if published < tail.stored.end.until {
+            stored(publish(tail.stored, tail.landmarks.clone(), true).await?);
+        }
+        Err(error)
     }
 }
 
+/// Reads the newest series back, and gives it up if it does not have its audit's whole fingerprint.
+async fn check_newest(repository: &Repository, reader: &mut Option<Reader>) -> Result<()> {
+    let Some(Head { series, .. }) = repository.head().await? else { return Ok(()) };
+    reader.take_if(|it| *it.series() != series);
+    let new = || Reader::new(repository, &Series::empty(series.clone()));
+    let checked = reader.get_or_insert_with(new).check_newest().await;
+    if let Err(Error::Unsound(at)) = checked {
+        repository.objects.put(series.note_name(Note::End(at)), vec![]).await?;
+    }
+    checked
+}
+
 /// It owns the feed, so that it can be left half-way while an upload ends, and taken up again.
-async fn next_of<F: Feed>(mut feed: F) -> (F, Result<Vec<Event>>) {
-    let events = feed.next().await;
-    (feed, events)
+/// It also tells how long that has all taken.
+fn next_of<F: Feed>(mut feed: F) -> impl Future<Output = (F, Result<Vec<Event>>, Duration)> {
+    let began = Instant::now();
+    async move {
+        let events = feed.next().await;
+        (feed, events, began.elapsed())
+    }
 }
 
 async fn compare(source: &impl Source, sums: Sums) -> Result<Audited> {
     agreeing(source.audit(Some(sums.until)).await?, sums)
 }
 
-async fn check_kept(source: &impl Source, position: Position) -> Result<()> {
-    let at = position.timestamp;
-    let mut feed =
-        source.feed(Query { until: Some(at), ..Query::after_time(at - Span::NANOSECOND) });
-    loop {
-        if let Some(next) = feed.next().await?.iter().find(|it| it.position >= position) {
-            return (next.position == position).then_some(()).ok_or(Error::HistoryLost);
-        }
-    }
-}
-
 fn agreeing(audited: Audited, sums: Sums) -> Result<Audited> {
     let is_same = audited.fingerprint.posted == sums.posted;
     is_same.then_some(audited).ok_or(Error::Mismatch(audited.at))
-}
-
-/// Gathers events into segments, each of which ends between two timestamps.
-struct Cutter {
-    id: SeriesId,
-    open: Segment,
-    /// Whether the open segment has all the events of its last timestamp.
-    is_complete: bool,
-    last_event: Option<Position>,
-    /// Those that are yet to come.
-    half_applied: VecDeque<HalfApplied>,
-}
-
-impl Cutter {
-    async fn new(source: &impl Source, Tail { id, stored, .. }: &Tail) -> Result<Self> {
-        let mut half_applied = VecDeque::new();
-        if id.after_loss.is_some() && stored.end.until < id.began {
-            half_applied.extend(source.half_applied(id.began).await?);
-            half_applied.retain(|it| it.position.timestamp > stored.end.until);
-        }
-        Ok(Self {
-            id: id.clone(),
-            open: Segment::after(*stored),
-            is_complete: true,
-            last_event: None,
-            half_applied,
-        })
-    }
-
-    /// Returns whether it stopped because the segment is full, or has reached `until`.
-    fn take(
-        &mut self,
-        events: &mut VecDeque<Event>,
-        until: Option<Timestamp>,
-        bytes_max: usize,
-    ) -> Result<bool> {
-        while let Some(next) = events.front() {
-            let (at, end) = (next.position.timestamp, self.open.header.end.until);
-            if at < end || at == end && self.is_complete && next.kind != Kind::Complete {
-                return Err(Error::Cluster("its feed is out of order".into()));
-            }
-            // Transfers that a later loss left half applied would not be listed.
-            let is_listed = self.id.after_loss.is_some() && at < self.id.began;
-            if next.history.0 != self.id.after_loss.unwrap_or(0) && !is_listed {
-                return Err(Error::HistoryLost);
-            }
-            if at > end && self.open.records.len() >= bytes_max {
-                self.is_complete = true;
-                return Ok(true);
-            }
-            self.push(events.pop_front().expect("it was just seen"));
-        }
-        let Header { start, end, .. } = self.open.header;
-        Ok(self.is_complete && Some(end.until) == until && start.until < end.until)
-    }
-
-    fn push(&mut self, event: Event) {
-        let Event { position: position @ Position { timestamp, .. }, history, .. } = event;
-        while let Some(half) = self.half_applied.pop_front_if(|it| it.position <= position) {
-            self.open.push(&Record::HalfApplied(half));
-        }
-        self.is_complete = matches!(event.kind, Kind::Complete);
-        if !self.is_complete {
-            self.last_event = Some(position);
-            self.open.push(&Record::Event(event));
-        }
-        (self.open.header.end.until, self.open.header.history) = (timestamp, history);
-    }
-
-    fn is_due(&self) -> bool {
-        self.is_complete
-            && self.open.header.end.until - self.open.header.start.until >= SEGMENT_SPAN
-    }
-
-    /// The segment that reaches the goal is not stored unless the two agree.
-    fn cut(&mut self, goal: Option<Audited>) -> Result<Segment> {
-        let Header { end, history, .. } = self.open.header;
-        // A half-applied transfer may be the last record of its timestamp.
-        self.push(Event { position: Position::end_of(end.until), history, kind: Kind::Complete });
-        if let Some(goal) = goal.filter(|it| it.at == end.until) {
-            self.open.header.audited = Some(agreeing(goal, self.open.header.end)?);
-        }
-        let next = Segment::after(self.open.header);
-        Ok(std::mem::replace(&mut self.open, next))
-    }
 }

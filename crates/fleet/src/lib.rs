@@ -1,6 +1,9 @@
 //! A cluster seen from outside: starting and stopping its processes on one Linux host, asking its
 //! nodes how they are, and breaking it on purpose. Commands and tests share this code.
 
+#[macro_use(eprintln)]
+extern crate meridian_stderr;
+
 mod chaos;
 mod demo;
 pub mod disk;
@@ -25,6 +28,6 @@ pub use network::LinkFault;
 pub use ports::Ports;
 pub use process::{Lifetime, Process, running, spawn};
 pub use propose::Quorum;
-pub use publish::Canvass;
+pub use publish::{Canvass, hand_to_most};
 pub use survey::{Goal, Survey, Surveyor, block_on};
 pub use traffic::{Audits, Findings, Load, Measured, Traffic, Workload};

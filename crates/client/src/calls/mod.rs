@@ -53,9 +53,15 @@ struct Inner {
 }
 
 impl Client {
-    /// Reads the keys that the file names. It connects to a node only when a request needs it.
+    /// Reads the keys that the file names. It follows changes of the nodes from now on, or, if it is
+    /// made outside a runtime, from its first call.
     pub fn new(cluster: &ClusterFile, options: Options) -> Result<Self, SetupError> {
-        Self::with(cluster, Keyring::of(cluster, Holder::Client(options.role))?, options)
+        let keyring = Keyring::of(cluster, Holder::Client(options.role))?;
+        let client = Self::with(cluster, keyring, options)?;
+        if tokio::runtime::Handle::try_current().is_ok() {
+            client.keep_following();
+        }
+        Ok(client)
     }
 
     /// For one of the cluster's nodes, which shows its certificate. It may only ask for statuses.
@@ -231,6 +237,9 @@ impl Client {
         let found = found.await?;
         found.outcome.inspect(|it| self.0.seen.raise(Timestamp::from_nanos(it.timestamp)));
         let timestamp = Timestamp::from_nanos(found.timestamp);
+        if found.state() == pb::lookup_reply::State::Nothing {
+            self.0.seen.raise(timestamp);
+        }
         let found = Found::try_from(found).map_err(|malformed| Error::Refused(malformed.into()))?;
         Ok((found, timestamp))
     }
@@ -258,6 +267,8 @@ impl Client {
         node: NodeId,
         request: pb::ReleaseRequest,
     ) -> Result<Vec<u32>, Error> {
+        let countersignature = self.0.dialer.countersignature();
+        let request = pb::ReleaseRequest { countersignature, ..request };
         let reply = self.call_once(node, Effect::Writes, |mut to| async move {
             to.admin.release(request).await
         });
@@ -266,6 +277,8 @@ impl Client {
 
     /// Gives `node` the orders of one step of a write-off.
     pub async fn write_off(&self, node: NodeId, request: pb::WriteOffRequest) -> Result<(), Error> {
+        let countersignature = self.0.dialer.countersignature();
+        let request = pb::WriteOffRequest { countersignature, ..request };
         let reply = self.call_once(node, Effect::Writes, |mut to| async move {
             to.admin.write_off(request).await
         });
@@ -274,8 +287,9 @@ impl Client {
 
     /// Lets the replica of `group` on `node` take transfers again, after one of them broke a rule.
     pub async fn resume(&self, node: NodeId, group: u32) -> Result<(), Error> {
+        let countersignature = self.0.dialer.countersignature();
         let reply = self.call_once(node, Effect::Writes, |mut to| async move {
-            to.admin.resume(pb::ResumeRequest { group }).await
+            to.admin.resume(pb::ResumeRequest { group, countersignature }).await
         });
         reply.await.map(drop)
     }

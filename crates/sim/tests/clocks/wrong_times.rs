@@ -29,7 +29,6 @@ fn stays_in_order(bank: &mut Bank, nodes: &[NodeId], length: Span) -> bool {
         told.extend(nodes.iter().filter_map(|&it| bank.try_for(ms(1), it, &Request::Now).unwrap()));
         bank.world.run_for(ms(50)).unwrap();
     }
-    print!("n={} ", told.len());
     told.is_sorted()
 }
 
@@ -106,47 +105,18 @@ fn known_bug_a_frozen_machine_bears_out_one_that_missed_a_step() {
 #[test]
 #[should_panic(expected = "time goes back")]
 fn known_bug_clocks_that_hear_no_master_are_left_behind_by_steps_that_no_clock_sees() {
-    for (regions, nodes) in [(3, 9), (1, 5)] {
-        for cut in [false, true] {
-            for (w, st) in
-                [(250, 75), (250, -75), (1000, 75), (1000, -75), (1000, 120), (1000, -120)]
-            {
-                let shape = Shape {
-                    regions,
-                    nodes,
-                    groups: regions.into(),
-                    clock_width: Span::from_micros(w),
-                    ..Shape::default()
-                };
-                let mut bank = Bank::open(shape, None).unwrap();
-                bank.world.run_for(ms(8_000)).unwrap();
-                let deaf: &[NodeId] = if regions == 3 { &[0, 3, 6] } else { &[3, 4] };
-                for node in bank.world.node_ids() {
-                    bank.world.inject(Fault::Wander {
-                        node,
-                        ppb: if deaf.contains(&node) == (st > 0) { -200_000 } else { 200_000 },
-                    });
-                }
-                silence_masters(&mut bank, deaf);
-                if cut {
-                    let rest =
-                        Vec::from_iter(bank.world.node_ids().filter(|it| !deaf.contains(it)));
-                    bank.part(deaf, &rest, LONG);
-                }
-                for stair in 1..=250 {
-                    bank.step_regions(
-                        &[0, 1, 2][..regions.into()],
-                        Span::from_micros(st) * stair,
-                        ms(200) * stair,
-                    );
-                }
-                println!(
-                    "{regions} {cut} {w} {st} {}",
-                    stays_in_order(&mut bank, &[1, 3, 1], ms(50_000))
-                );
-            }
-        }
+    let mut bank = Bank::with_two_spare_nodes(None).unwrap();
+    let deaf = [3, 4];
+    silence_masters(&mut bank, &deaf);
+    // The fast counters hide the stairs, and the slow ones use up the holdover's allowance.
+    for node in bank.world.node_ids() {
+        let ppb = if deaf.contains(&node) { -200_000 } else { 200_000 };
+        bank.world.inject(Fault::Wander { node, ppb });
     }
+    for stair in 1..=250 {
+        bank.step_regions(&[0], Span::from_micros(75) * stair, ms(200) * stair);
+    }
+    assert!(stays_in_order(&mut bank, &[1, 3], ms(50_000)), "time goes back");
 }
 
 /// The step hides in the round trip between regions.

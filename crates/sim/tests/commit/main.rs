@@ -10,6 +10,8 @@ mod full_disks;
 mod half_applied;
 mod invalid;
 mod known_bugs;
+mod late_decline;
+mod lost_holds;
 mod lost_votes;
 mod missed_aborts;
 mod operations;
