@@ -64,3 +64,16 @@ fn known_bug_a_written_off_group_takes_no_transfer_while_an_unrelated_one_is_dow
     assert_eq!(story.balances(&[payer]), [100]);
     assert!(story.pays(&[(payer, -1), (payee, 1)]), "the group is read-only");
 }
+
+#[test]
+#[should_panic(expected = "the small payment waits")]
+fn known_bug_an_undecided_credit_that_would_fill_a_wallet_holds_up_small_ones() {
+    let mut story = Story::begin(1).unwrap();
+    let ([rich], [merchant], [payer]) =
+        (story.open(0, [i64::MAX]), story.open(1, [0]), story.open(2, [100]));
+    story.stop(&story.nodes(0)[1..]);
+    let amount = i64::MAX;
+    story.send(&[(rich, -amount), (merchant, amount)]);
+    story.wait(SECOND).unwrap();
+    assert!(story.pays(&[(payer, -1), (merchant, 1)]), "the small payment waits");
+}
