@@ -257,6 +257,34 @@ fn an_excluded_node_takes_the_place_of_a_dead_one_once_that_is_written_off() -> 
     Ok(())
 }
 
+/// A ends C's exclusion, which a fourth node never hears, and is switched off. Returns whether an old disk
+/// and a step back then leave the time in order.
+fn outlasts_the_machine_that_ended_an_exclusion(is_drained: bool) -> bool {
+    let shape = Shape { nodes: 4, groups: 1, stock_masters: true, ..Shape::default() };
+    let mut bank = Bank::open(shape, None).unwrap();
+    bank.end_processes([C]);
+    bank.world.run_for(ms(26_000)).unwrap();
+    bank.world.inject(Fault::BackUp { node: B });
+    bank.part(&[3], &[C], ms(600_000));
+    bank.world.inject(Fault::Start { node: C, loss: Loss::Unsynced });
+    bank.world.run_for(ms(4_000)).unwrap();
+    if is_drained {
+        bank.world.inject(Fault::Retire { node: A });
+    }
+    bank.world.run_for(ms(4_000)).unwrap();
+    bank.kill([A]);
+    let said = tell_apart(&mut bank).expect("two machines serve");
+    restore_b(&mut bank, Some(ms(-6_000))).unwrap();
+    time_within(&mut bank, 10_000, B).is_none_or(|it| it > said)
+}
+
+#[test]
+#[should_panic(expected = "time goes back")]
+fn known_bug_an_old_disk_forgets_a_time_once_the_machine_that_ended_an_exclusion_is_drained() {
+    assert!(outlasts_the_machine_that_ended_an_exclusion(false));
+    assert!(outlasts_the_machine_that_ended_an_exclusion(true), "time goes back");
+}
+
 /// The seeds' outages are too short for an exclusion, so this draws long ones. Only B's disk is ever put back.
 #[test]
 fn no_mixture_of_long_outages_old_disks_and_steps_lets_time_go_back() {
