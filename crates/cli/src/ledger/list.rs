@@ -101,23 +101,24 @@ impl Statement {
         let (client, _) = self.session.connect(Role::Auditor)?;
         let mut period = self.session.explain(self.period.resolve(&client).await)?;
         let newest_first = self.newest.is_some();
-        let goes_on = newest_first && matches!(self.period.after, Some(Start::Cursor(_)));
         let limit = self.newest.or(self.limit);
         let lines = Lines {
             newest_first,
             // One more shows whether the limit has cut it short.
             limit: limit.map(|it| it.saturating_add(1)),
-            before: goes_on.then(|| std::mem::replace(&mut period.after, Period::all().after)),
+            before: period.cursor.filter(|_| newest_first),
             with_references: newest_first || self.references,
         };
+        if lines.before.is_some() {
+            period = Period { until: period.until, ..Period::all() };
+        }
         let header =
             format!("{:30}  {:>14}  {:>16}  {:>10}  id", "time", "change", "balance", "owner");
         let mut listing = Listing::new(&self.session, "postings", self.period.header(&header));
-        let row = |row: (StatementLine, String)| {
-            self.period.row(client.cursor(row.0.position), Posting::from(row))
-        };
+        let row =
+            |(line, reference, cursor)| self.period.row(cursor, Posting::from((line, reference)));
         let mut left_out = None;
-        let each = |rows: Vec<(StatementLine, String)>| {
+        let each = |rows: Vec<(StatementLine, String, Cursor)>| {
             let room = limit.map_or(usize::MAX, |it| (it.get() - listing.rows) as usize);
             left_out = left_out.or(rows.get(room).map(|it| it.0.position.timestamp));
             listing.add(rows.into_iter().take(room).map(row));
@@ -144,13 +145,13 @@ impl Journal {
         let period = self.session.explain(self.period.resolve(&client).await)?;
         let header = self.period.header(&format!("{:30}  transfer", "time"));
         let mut listing = Listing::new(&self.session, "commits", header);
-        let each = |commits: Vec<Commit>| {
-            listing.add(commits.iter().map(|commit| {
+        let each = |commits: Vec<(Commit, Cursor)>| {
+            listing.add(commits.iter().map(|(commit, cursor)| {
                 let entry = Entry { ts: commit.timestamp, content: (&commit.transfer).into() };
-                self.period.row(client.cursor(commit.position()), entry)
+                self.period.row(*cursor, entry)
             }));
         };
-        let until = client.journal(period, each).await;
+        let until = client.journal_with_cursors(period, each).await;
         listing.finish(until.map(|ts| Ending { ts, more: false }))
     }
 }
