@@ -3,9 +3,9 @@
 //! A broken oscillator excuses the clocks on its machine until nothing that they measured with it
 //! is left in their windows. Every other reading must hold true time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use meridian_clock::ntp::Datagram;
+use meridian_clock::ntp::{Datagram, Packet};
 use meridian_clock::{
     Client, ClientOptions, Drift, Estimate, Master, Moment, Oscillator, Role, SourceOptions,
     reminders,
@@ -153,6 +153,8 @@ pub struct NodeClock {
     pub(super) client: Client,
     wake: Timestamp,
     taint: Taint,
+    /// The masters whose next answer to it is a RATE kiss.
+    kissers: BTreeSet<usize>,
 }
 
 impl World {
@@ -192,7 +194,7 @@ impl World {
         }
         let broken = self.now <= self.machines[self.machine_of(node)].broken_until;
         let taint = if broken { self.fresh_taint() } else { Taint::None };
-        NodeClock { client, wake: Timestamp::MAX, taint }
+        NodeClock { client, wake: Timestamp::MAX, taint, kissers: BTreeSet::new() }
     }
 
     fn fresh_taint(&self) -> Taint {
@@ -432,6 +434,11 @@ impl World {
         }
     }
 
+    /// Each of its masters tells the node once to ask only every 8 s, as a stock server may.
+    pub fn send_rate_kisses(&mut self, node: NodeId) {
+        self.process(node).clock.kissers = (0..=2 * self.shape.liars).collect();
+    }
+
     fn ask_master(&mut self, node: NodeId, master: usize, request: &[u8]) {
         let (mut there, mut back) = (self.lan_delay(), self.lan_delay());
         let (lag, until) = self.nodes[usize::from(node)].time_lag;
@@ -443,7 +450,13 @@ impl World {
             back += self.dice.up_to(weather.delay);
         }
         let region = usize::from(self.topology.nodes[usize::from(node)].region);
-        let answer = self.masters[region][master].answer(request, node, self.now + there);
+        let mut answer = self.masters[region][master].answer(request, node, self.now + there);
+        if let Some(answer) = &mut answer
+            && self.process(node).clock.kissers.remove(&master)
+        {
+            let packet = Packet::decode(answer, None).expect("it is not damaged");
+            *answer = Packet { stratum: 0, reference_id: *b"RATE", poll: 3, ..packet }.encode(None);
+        }
         if let Some(answer) = answer.filter(|_| !self.dice.percent(weather.lost)) {
             for _ in 0..1 + usize::from(self.dice.percent(weather.repeated)) {
                 self.schedule_for(node, self.now + there + back, Event::Time { master, answer });
