@@ -84,7 +84,12 @@ impl Catalog {
         }
         let mut reaching = self.series.iter().filter(|it| it.newest() >= Some(at));
         let heir = reaching.clone().find(|it| it.shared().any(|it| it.0 < at && at <= it.1));
-        heir.or(reaching.next().filter(|it| it.since() < Some(at))).ok_or(Error::SeriesGone(at))
+        let series = heir.or(reaching.next().filter(|it| it.since() < Some(at)));
+        let series = series.ok_or(Error::SeriesGone(at))?;
+        series
+            .given_up_at()
+            .filter(|&end| end < at)
+            .map_or(Ok(series), |end| Err(Error::Mixed(end)))
     }
 
     /// Fails if anything is missing that was not pruned.

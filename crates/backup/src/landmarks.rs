@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use meridian_model::feed::{Event, Kind, Partition, Query};
+use meridian_model::feed::{BACKDATED_MAX, Event, Kind, Partition, Query};
 use meridian_model::{GroupId, Position, Sharding, Verdict, WalletId};
 use meridian_time::Span;
 
@@ -57,7 +57,11 @@ impl Landmarks {
         // A loss before the series began may have left a leg unposted.
         let was_posted =
             |it: &&(_, Position)| series.after_loss.is_none() || it.1.timestamp > series.began;
-        let legs = stream::iter(self.legs.values().filter(was_posted));
+        // A group that has a later event has the leg too, which by now may be only in the archive.
+        let is_last = |(group, (_, leg)): &(&GroupId, &(_, Position))| {
+            self.events.get(group).is_none_or(|it| it.timestamp <= leg.timestamp + BACKDATED_MAX)
+        };
+        let legs = stream::iter(self.legs.iter().filter(is_last).map(|it| it.1).filter(was_posted));
         legs.map(Ok).try_for_each_concurrent(CALLS_AT_ONCE, check_leg).await
     }
 }

@@ -80,6 +80,11 @@ pub enum Error {
     HeadGone(Timestamp),
     #[error("the backup's events do not add up to the fingerprint that the cluster had at {0}")]
     Unsound(Timestamp),
+    #[error(
+        "this series failed an audit, and may mix two histories after {0}; restore up to that time, \
+         or pick a series with `--series`"
+    )]
+    Mixed(Timestamp),
     #[error("the cluster's history is no longer the one that was backed up")]
     HistoryLost,
     #[error("the cluster's balances at {0} are not those that its feed adds up to")]

@@ -85,7 +85,7 @@ pub(crate) enum Note {
     Pruned(Timestamp),
     /// A pruned series had the same history as this one at these times of its own.
     Shared { after: Timestamp, until: Timestamp },
-    /// A writer gave the series up. Its segments count all the same.
+    /// A writer gave the series up. After this time it may mix two histories, so only `--series` restores those.
     End(Timestamp),
 }
 
@@ -147,6 +147,10 @@ pub struct Series {
 }
 
 impl Series {
+    pub(crate) fn given_up_at(&self) -> Option<Timestamp> {
+        self.notes.iter().find_map(|it| if let Note::End(at) = *it { Some(at) } else { None })
+    }
+
     pub(crate) fn empty(id: SeriesId) -> Self {
         Self { id, segments: BTreeMap::new(), notes: BTreeSet::new(), head: None }
     }

@@ -9,13 +9,14 @@
 //! The audit's held money and changed terms take the whole series to compare. So a reader does that
 //! beside the writer, and copying never waits for it.
 //!
-//! Such evidence only stops a series from growing. What has been stored stays restorable.
+//! Such evidence stops a series from growing. Only if an audit fails that no reported loss explains can the
+//! series already have two histories, and its times since the last good audit are then refused.
 
 use std::time::Duration;
 
 use futures_util::future::{Fuse, FusedFuture, OptionFuture};
 use futures_util::{FutureExt, StreamExt};
-use meridian_model::feed::{BACKDATED_MAX, Event, Query};
+use meridian_model::feed::{BACKDATED_MAX, Event, History, Query};
 use meridian_model::{Position, Sharding, WalletId};
 use meridian_time::{Span, Timestamp};
 use tokio::time::Instant;
@@ -217,9 +218,7 @@ impl<'a, S: Source> Writer<'a, S> {
 
     /// Starts a new series, and returns the audit that it must reach.
     async fn begin(&mut self, is_after_loss: bool) -> Result<Audited> {
-        let at = self.source.audit(None).await?.at;
-        let query = Query { until: Some(at), ..Query::after_time(at - Span::NANOSECOND) };
-        let losses = self.source.feed(query).next().await?[0].history.0;
+        let losses = present_history(self.source).await?.0;
         // This timestamp is picked after those losses, so all that they left half applied is below it.
         let now = self.source.audit(None).await?;
         let catalog = self.repository.catalog().await?;
@@ -256,7 +255,7 @@ impl<'a, S: Source> Writer<'a, S> {
                     Some(_) => Landmarks::default(),
                     None => self.landmarks(&series, known.until, landmarks).await?,
                 };
-                let goes_on = !series.notes.iter().any(|it| matches!(it, Note::End(_)));
+                let goes_on = series.given_up_at().is_none();
                 return Ok(
                     goes_on.then(|| Tail { gap_end, ..Tail::new(series.id, (stored, landmarks)) })
                 );
@@ -400,6 +399,12 @@ impl<'a, S: Source> Writer<'a, S> {
             }
         };
         drop(publishing);
+        // The feed ends at a reported loss, so it has given nothing of the history after that.
+        if let (Error::Mismatch(_), Some(agreed_at)) = (&error, tail.agreed_at)
+            && !present_history(source).await.is_ok_and(|it| it != tail.stored.history)
+        {
+            repository.objects.put(id.note_name(Note::End(agreed_at)), vec![]).await?;
+        }
         // If the cluster is gone, this is the last that is saved of it.
         if !upload.is_terminated() {
             (tail.stored, tail.landmarks) = upload.await?;
@@ -431,6 +436,12 @@ fn next_of<F: Feed>(mut feed: F) -> impl Future<Output = (F, Result<Vec<Event>>,
         let events = feed.next().await;
         (feed, events, began.elapsed())
     }
+}
+
+async fn present_history(source: &impl Source) -> Result<History> {
+    let at = source.audit(None).await?.at;
+    let query = Query { until: Some(at), ..Query::after_time(at - Span::NANOSECOND) };
+    Ok(source.feed(query).next().await?[0].history)
 }
 
 async fn compare(source: &impl Source, sums: Sums) -> Result<Audited> {

@@ -35,7 +35,7 @@ pub struct State {
     /// Each history that it has given up, and when.
     pub former: Vec<(Vec<Record>, Timestamp)>,
     losses: Vec<Loss>,
-    touched: Vec<WalletId>,
+    pub touched: Vec<WalletId>,
     /// Audits add it, though no event accounts for it.
     pub stray: Fingerprint,
     /// Raising it breaks every connection.

@@ -180,7 +180,7 @@ async fn a_series_that_misses_a_freeze_of_its_audit_is_refused_from_then_on_and_
     };
     tokio::join!(world.follow(150_000), freeze);
     let [sound, spoiled, anew] = [20, 70, 140].map(|it| START + Span::from_secs(it));
-    assert!(matches!(world.restore(spoiled).await, Err(Error::Unsound(_))));
+    assert!(matches!(world.restore(spoiled).await, Err(Error::Mixed(_))));
     assert_eq!(world.catalog().await.series.len(), 2);
     world.assert_restores_the_cluster(sound).await;
     world.assert_restores_the_cluster(anew).await;
@@ -206,4 +206,18 @@ async fn known_bug_a_series_that_has_lost_its_notes_answers_for_a_pruned_one() {
     let is_note = |name: &str| name.ends_with(".since") || name.ends_with(".pruned");
     world.store.state().objects.retain(|name, _| !is_note(name));
     assert!(world.restore(at).await.is_err(), "another history was restored");
+}
+
+/// The cluster would need its archive to find the old leg. Here it cannot find it at all.
+#[tokio::test(start_paused = true)]
+async fn an_old_leg_is_not_looked_for_once_its_group_has_later_events() {
+    let world = World::new(14);
+    let events = async {
+        world.after(2_000, |it| it.touch(QUIET[1], QUIET[0])).await;
+        world.after(3_000, |it| it.decline(QUIET[0], Span::ZERO)).await;
+    };
+    tokio::join!(world.follow(10_000), events);
+    world.cluster.state().touched.clear();
+    world.back_up().await.unwrap();
+    assert_eq!(world.catalog().await.series.len(), 1);
 }

@@ -89,8 +89,12 @@ async fn history_lost_with_no_sign_ends_the_series_at_the_next_audit() {
     let first = &world.repository.catalog().await.unwrap().series[0];
     assert!(first.newest().unwrap() < START + Span::from_secs(125));
     world.assert_restores_the_cluster(START + Span::from_secs(125)).await;
-    let (at, lost) = (START + Span::from_secs(88), world.cluster.state().former[0].0.clone());
-    assert!(world.restore(at).await.unwrap() == told_by(&lost, at));
+    world.assert_restores_the_cluster(START + Span::from_secs(55)).await;
+    let mixed = START + Span::from_secs(100);
+    assert!(world.restore(mixed).await.is_err(), "two histories were restored as one");
+    assert!(
+        world.repository.catalog().await.unwrap().only(&first.id).unwrap().covering(mixed).is_ok()
+    );
 }
 
 #[tokio::test(start_paused = true)]
