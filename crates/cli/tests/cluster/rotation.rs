@@ -8,7 +8,7 @@ use meridian_fleet::{Goal, PATIENCE, block_on, disk};
 use tonic::Code;
 
 use crate::access::{call, curl, token};
-use crate::harness::{Cluster, eventually};
+use crate::harness::{Cluster, Ran, eventually};
 use crate::hosts::{Hosts, OPERATOR, layout};
 use crate::observe::once_it_shows;
 
@@ -87,6 +87,14 @@ fn replacing_every_token_certificate_and_the_authority_under_load_misses_and_den
     hosts.run(OPERATOR, "status --wait whole").succeeds();
 }
 
+fn await_one_authority(run: impl Fn(&str) -> Ran) {
+    eventually("each founder trusts one authority", || {
+        let status = run("cert status --json").json();
+        (0..3)
+            .all(|node| status["nodes"][node]["trusts"].as_array().is_some_and(|it| it.len() == 1))
+    });
+}
+
 #[test]
 fn a_console_that_was_open_sees_every_node_after_the_authority_is_replaced() {
     let cluster = Cluster::start();
@@ -99,11 +107,7 @@ fn a_console_that_was_open_sees_every_node_after_the_authority_is_replaced() {
     for step in ["new-authority", "renew", "drop-old-authorities"] {
         eventually(step, || cluster.run(&format!("cert {step}")).0.status.success());
     }
-    eventually("each trusts one authority", || {
-        let status = cluster.run("cert status --json").json();
-        (0..3)
-            .all(|node| status["nodes"][node]["trusts"].as_array().is_some_and(|it| it.len() == 1))
-    });
+    await_one_authority(|line| cluster.run(line));
     eventually("the console still sees every node", sees_all);
 }
 
@@ -139,6 +143,7 @@ fn the_authority_is_replaced_on_a_node_that_is_still_being_drained_too() {
     copy_keys("node0");
     eventually("all have new certificates", || run("cert drop-old-authorities").0.status.success());
     NODES.iter().for_each(|node| copy("ca.pem", node));
+    await_one_authority(run);
     fetch_as(&hosts.file("node0"), 0).unwrap();
     hosts.pay(1);
 }
