@@ -15,7 +15,8 @@ One region then served the new line and another the old, and [timestamps were ou
 | Counting the cover in the error bound | A clock with an honest bound of 9 ms would refuse for good, and one wide agreement would stop a node for 7 s. |
 | Waiting out the cover at the front, as with a doubt | The wait would not overlap replication, and a witness's reading would not be covered. |
 
-**What it costs.** An interval is about 2.8 ms wider, and so is commit-wait. A wide agreement lengthens commit-wait for 7 s, where it did so only while it lasted.
+**What it costs.** An interval is about 2.8 ms wider, and commit-wait about as much longer. In three runs each, a lone caller's median went from 1.2–1.3 ms to 3.6–3.8 ms.
+At 120,000 a second, transfers' went from 5.2–6.3 ms to 6.3–6.5 ms, and reads' from 4.3–5.6 ms to 6.3–6.4 ms. The CPU did not change. That build had other fixes too, so this one was not timed alone. A wide agreement lengthens commit-wait for 7 s, where it did so only while it lasted.
 One wrong clock can put a stamp 80 ms ahead, where it could put one 40 ms ahead.
 
 **What is left.** A cover holds only the lines that its clock has heard of. So clocks that hear no master for over a second, through a step that the others cannot see, may be left behind by up to that step.

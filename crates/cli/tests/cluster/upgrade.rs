@@ -11,6 +11,7 @@ use meridian_model::{FORMAT, Format, RELEASE};
 use crate::harness::{BINARY, Cluster, Ran, eventually};
 
 const PREVIOUS_FORMAT: Format = 26;
+const NEW_FEATURE: &str = "token add shop --role payer --debits 1 --owners 2";
 
 /// A cluster whose processes start through a link, as if from one place where releases are installed.
 struct Hosts {
@@ -70,6 +71,7 @@ fn nodes_upgrade_and_go_back_under_load_until_it_is_final() {
             hosts.restart_on(binary, name);
         }
         hosts.cluster.run("upgrade finalize").fails(1, &format!("install {RELEASE} on node0"));
+        hosts.cluster.run(NEW_FEATURE).fails(2, "upgrade finalize");
         for name in ["node0", "master0", "reference0"] {
             hosts.restart_on(new, name);
         }
@@ -100,6 +102,7 @@ fn nodes_upgrade_and_go_back_under_load_until_it_is_final() {
     }
     cluster.fleet.start("node0").unwrap();
     cluster.fleet.wait_for(Goal::Whole).unwrap();
+    cluster.run(NEW_FEATURE).succeeds();
 }
 
 /// Its successor is never started, so it stays a voter. Finalizing would shut it out if its release were old.
