@@ -51,5 +51,6 @@ On real processes, `a_release_ends_the_wait_of_the_clocks…` changes the offset
 - **The references themselves wait** if one has rebooted while another is dead, and `--create` then changes the id. So if the dead machine had a reference, a power cut still needs `--create` and `release`. The same exclusion among the references would end that.
 - Under stock servers only one machine is excluded, and none with over 64 nodes, since every lane pings every node. A set of machines, spread by the six nodes that ask all others, would do for large clusters.
 - The 22 s and 2 s follow the groups' drops by their values alone. A cluster of three whose groups do not drop still excludes.
-- By argument: the third machine that ended an exclusion may later be retired and switched off, while a fourth never heard the excluded one return. One old disk is then enough again.
+- The third machine that ended an exclusion may later be retired and switched off, while a fourth never heard the excluded one return. One old disk is then enough again.
+  `known_bug_an_old_disk_forgets_a_time_once…` shows it when four machines are drained to three. With five, or with a replacement, 36 tellings kept the order. No mend was tried.
 - The seeds reach an exclusion only through a clean stop. `no_mixture_of_long_outages…` draws the long ones, and `STORIES` sets how many.

@@ -4,22 +4,25 @@ The bugs that have been shown, and are not mended, are [the known issues](../doc
 This page has the rest. Most of it comes from reading the code or from one run, and has not been tried again since its entry was written.
 
 ## Could give a wrong answer, by argument
-Each takes several faults, or a broken assumption.
+None of these has been tried.
 
-- Both machines that gave a timestamp [come back on old disks](bugs/old-disk-begins-a-line.md#what-is-suspected), and the sources have stepped back.
-- The machine that ended a dead node's exclusion [is later retired](clock-beside-a-dead-node.md#what-is-left), while another never heard that node return. One old disk is then enough to forget a time.
-- A machine is restored with no signal, and [meets no peer that can tell](forks.md#what-is-left).
-- A clone takes a write-off [while its original is only paused](host-signal.md#what-is-left).
-- A group whose disks were all put back [takes transfers until its first comparison](groups-disagree.md#what-is-left), and some such losses are never seen.
+- A successor that is let in on an old cluster file [is not waited for](bugs/drained-tellers.md#what-is-left), so a step back could forget its time.
+- An entry that goes wrong in its leader's memory is [copied to a follower unnoticed](bugs/copies-are-no-votes.md). A leader that misses a breach takes transfers until a follower has applied it.
+- `release` may take a disk that was emptied, half refilled and rebooted.
+- A lossy write-off may commit a deposed leader's last entries, after a lookup had said "nothing".
+- `clockbound` does not read VMClock, so its bound may be false after a restore.
+- Servers that smear a leap second in different ways may stay apart for longer than is assumed.
 
 ## Could stop or slow something
-- One undecided credit of over three quarters of a wallet's room can delay other payments, and large credits can delay large ones.
+- 65,536 ordinary elections may pass for a write-off, and over 600,000 currencies may be too many for an audit.
+- While the archive's store is down, a copy [takes names that it could not read](archive-copies.md). Requests for a lost object wait while its group has only two voters.
+- A voter that was dropped while a cluster file cannot spread may stay out.
+- `chaos --seed 31` missed 442 requests, and one run of the archive 226,558 on an overloaded host. Transfers once waited 9 s beside a damaged archive, and a read got no answer as disks filled. None was traced.
 - With thousands of currencies, audits that wait [keep the totals of their scans](bugs/one-line-for-all-audits.md), which count against no limit. A lane also adds up a page in time that grows with the square of its currencies.
 - Checking a cluster file takes time in proportion to its nodes times its pins. A long file is hashed for each `Status` and `GetClusterFile`, on a thread that may carry payments.
 - A change of the cluster file is offered only to the nodes that answered its first question. If that timed out for all, [none has the file](bugs/two-tests-on-a-busy-machine.md) until it is offered again.
 - A lane asks for the free room on its disk itself, which could block on a network file system that hangs. Another program can [fill the disk faster than a node looks](disks-that-fill.md#what-is-left).
 - Seconds after a starved leader has lost its group, a node can still [refuse a lone request](bugs/ever-later-leader.md) for a `slow_leader`.
-- A node refuses most requests for a leader whose group has two disks at over 400 ms a sync, however light the load.
 - Two nodes that are over 1.2 s of round trip apart [make no new connection](bugs/slow-handshakes-in-the-simulator.md). The simulator has no such limit.
 - After a loss of hours in a large ledger, a group [stays read-only for minutes](half-applied.md#what-is-left) while it finds its half-applied transfers.
 - A hot payee near its limit is [slow to recover](commit-by-the-batch.md#what-is-left), and a hot group [never leaves a slow machine](health.md#not-solved) that it fills by itself.
@@ -27,10 +30,22 @@ Each takes several faults, or a broken assumption.
 - [An aged ledger](aged-ledger.md) is slow for its first seconds after a start, and probably after a change of leader.
 
 ## Could mislead an operator
+- The second `replace` after a write-off once printed a write-off that named the new, live node.
+- `status` once said "Every group is whole" beside a full node that no longer followed, and blamed the network for a voter that had no replica.
+- `bench --workload contended-cards` counts invalid answers as missed. `OVERFLOW` and `LEGS_NEEDED` come in more cases than the documents say. A master claims stratum 1 whatever it follows.
 - A refused write-off can suggest one that names nodes which are up. It does say that they must be switched off, or have lost their data.
 - `init` spreads the references over regions without a warning, although they need a round trip of under 8 ms.
 
+## Tried again, and not seen
+| what was reported | what was tried |
+|---|---|
+| A ring of six across regions waits over 1.18 s, in 7 seeds of 40. | Seeds 1 to 80 of that test waited 1.04 to 1.10 s. |
+| On disks that take over 0.5 s to sync, a strong read or a valid transfer never ends. | Its two seeds pass, though they may tell other stories by now. At 660 ms, in one region and in three, all of 120 transfers of five legs and 120 strong reads were answered at the first try. No cause was found or mended. |
+| A node refuses most requests for a group with two disks at over 400 ms. | At 500 ms, twelve transfers in turn were all confirmed. |
+| Strong journals and audits are refused if regions are over 200 ms apart. | On real processes 300 ms apart, all six were answered. |
+
 ## Checks that are missing or weak
+- No master has followed a real PTP device.
 - `.ci/run` plays only those episodes of the audit that judge no waits. `checkers/audit/at-once` plays all.
 - The simulator does a store's background work at once, so no seed crashes between an install and the batch behind it. [Scripted tests](bugs/hang-during-an-install.md) do.
 - The simulator [founds no group on a restored backup](backup.md#not-done). Only the tests on real processes do.

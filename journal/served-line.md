@@ -31,6 +31,6 @@ The model had missed both, since it takes ids to be unique and has no round trip
 
 ## What is left
 - The returning id gave a wrong `Now` before this change too: A is down while B and C use an offset, C dies, and B returns on an old disk and without the offset. An empty disk now does the same.
-  It is a stated limit (`limit_an_offset_that_is_lost…`). The masters would have to remember the offset to end it.
+  It is a known bug (`known_bug_an_offset_that_is_lost…`). The masters would have to remember the offset to end it.
 - Real servers name no line, so there an empty or old disk among three still waits. The survivor could tell the other what its disk had shown of their exclusion. That was not built.
 - A reference that reboots beside a dead one still waits. An exclusion among the references would change their packets and their file, and one that has lost the time would still need a cold start of 22 s.

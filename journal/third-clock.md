@@ -28,7 +28,7 @@ A region that is down to two machines pays as in the last row. Two machines that
 
 **A region of under three machines** was left out at first, since a far third clock doubled its latency and broke two fault tests. It [now asks its masters](bugs/third-clock-from-a-master.md).
 
-**Three frozen machines** have the same two runs again (`limit_three_frozen_machines_misorder_the_transfers_of_two_clients`), and so has any fixed number.
+**Three frozen machines** have [the same two runs](bugs/three-frozen-machines.md) again (`known_bug_three_frozen_machines_misorder_the_transfers_of_two_clients`), and so has any fixed number.
 Only machines that any two transfers share keep the order however many are frozen, such as a majority of the cluster. Every transfer would ask those at its start and tell them at its end, and a shard with a majority of its own would stop without them.
 
 `Now` and the timestamp of a strong read still take two clocks.

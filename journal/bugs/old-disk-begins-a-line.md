@@ -39,7 +39,7 @@ To establish a file only with a node to spare was weighed. It mends only the sec
 `status` names the silent nodes, the disks in doubt, and the commands.
 
 ## What is suspected
-Neither has a test. If both machines that told a time come back on old disks, and nobody is missing, that looks like a power cut. And where no master remembers the node, `release` trusts one that has its replicas, but whose `proved-past` is damaged.
+If both machines that told a time come back on old disks, and nobody is missing, that looks like a power cut. That has since been shown (`known_bug_two_old_disks_and_a_step_back_forget_a_time`). And where no master remembers the node, `release` trusts one that has its replicas, but whose `proved-past` is damaged.
 
 ## The tests
 They are in `sim/tests/clocks/old_disks.rs`, from `a_node_on_an_old_or_empty_disk_begins_no_line_beside_a_missing_one` on, and the command's in `cli/tests/cluster/write_off.rs`. `models/memory.pml` finds the bug with `OLD_DISK_COUNTS` and `REPLICAS_CLEAR_A_DISK`, and `models/sponsor.pml` with `OLD_DISK_SPONSORS`.

@@ -22,8 +22,10 @@ A node that always takes over 0.9 s to get a timestamp gives no long answers. Th
 
 We keep the first. The caller chose the time, and so knows how long the silence will be. A new field could let it ask for something else, but would mend nothing for the callers that there are.
 
-**The tests** are `known_bug_a_long_answer_shows_life_while_it_waits_for_its_timestamp`, for what is left, and `an_audit_that_waits_for_another_ones_scan_shows_life`, in `crates/cli/tests/cluster/long_reads.rs`.
+**The tests** are `known_bug_a_long_answer_is_silent_until_a_timestamp_ahead_has_passed`, for what is left, and `an_audit_that_waits_for_another_ones_scan_shows_life`, in `crates/cli/tests/cluster/long_reads.rs`.
 The refusal is in `a_long_answer_whose_timestamp_cannot_be_proved_past_is_refused_and_not_silent`.
 
 **It is no longer listed as a bug, and the behaviour is the same.** The four rules cannot all hold, so the first was wrong. `docs/api.md` already said that parts begin once the timestamp has passed, and `ledger.proto` now says so too.
 The test of the known bug asserted the opposite of `no_part_names_a_timestamp_that_has_not_passed`, and is gone.
+
+**It is listed again in 0.4.0,** since a weaker promise is no fix. The new test asks only for some part before that time.

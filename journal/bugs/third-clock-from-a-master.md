@@ -47,3 +47,4 @@ The first ring has a tail that its four seeds do not show, with or without a thi
 
 **The attack** found nothing. `sim/tests/clocks/hurried.rs` sends transfers and reads to regions of two while all sources step by 3 ms to 2 s either way, and while one front's clock is wrong by 2 ms to 40 s.
 A stamp that one clock raises after the check only lengthens commit-wait, which still takes two. The retired node that a lane has never heard was not tried.
+It has been since, and does misorder a transfer (`known_bug_two_frozen_machines_that_never_heard_a_retired_one…`). The mend is to count every retired machine until it is revoked, which was not built.

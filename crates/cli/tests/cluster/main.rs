@@ -29,6 +29,7 @@ mod harness;
 mod healing;
 mod hosts;
 mod import;
+mod known_bugs;
 mod ledger;
 mod limits;
 mod links;
