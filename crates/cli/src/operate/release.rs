@@ -62,9 +62,9 @@ pub fn run(args: Args) -> Result<()> {
     // Only the newest file names every node that may hold a copy.
     let canvass = Canvass::of(&args.cluster.load()?)?;
     if args.accept_data_loss {
-        canvass.spread()?;
+        canvass.spread_with_revoked()?;
     }
-    let surveyor = Surveyor::new(&canvass.newest)?;
+    let surveyor = Surveyor::new(&canvass.newest)?.with_revoked();
     let survey = surveyor.survey();
     // A leader vouches for its replicas safely by itself, so a group with one is never released.
     let mut stuck = BTreeSet::from_iter(survey.groups_short_of(Goal::Led));
