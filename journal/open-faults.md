@@ -10,6 +10,7 @@ None of these has been tried.
 - An entry that goes wrong in its leader's memory is [copied to a follower unnoticed](bugs/copies-are-no-votes.md). A leader that misses a breach takes transfers until a follower has applied it.
 - `release` may take a disk that was emptied, half refilled and rebooted.
 - A lossy write-off may commit a deposed leader's last entries, after a lookup had said "nothing".
+- `LEDGER_FULL` is answered with no logged rejection, so a late copy could open the wallets if room grows within 5 s.
 - `clockbound` does not read VMClock, so its bound may be false after a restore.
 - Servers that smear a leap second in different ways may stay apart for longer than is assumed.
 
@@ -32,6 +33,7 @@ None of these has been tried.
 ## Could mislead an operator
 - The second `replace` after a write-off once printed a write-off that named the new, live node.
 - `status` once said "Every group is whole" beside a full node that no longer followed, and blamed the network for a voter that had no replica.
+- `token add` may add a token whose secret is lost, if its standard output cannot be written.
 - `bench --workload contended-cards` counts invalid answers as missed. `OVERFLOW` and `LEGS_NEEDED` come in more cases than the documents say. A master claims stratum 1 whatever it follows.
 - A refused write-off can suggest one that names nodes which are up. It does say that they must be switched off, or have lost their data.
 - `init` spreads the references over regions without a warning, although they need a round trip of under 8 ms.
@@ -42,7 +44,6 @@ None of these has been tried.
 | A ring of six across regions waits over 1.18 s, in 7 seeds of 40. | Seeds 1 to 80 of that test waited 1.04 to 1.10 s. |
 | On disks that take over 0.5 s to sync, a strong read or a valid transfer never ends. | Its two seeds pass, though they may tell other stories by now. At 660 ms, in one region and in three, all of 120 transfers of five legs and 120 strong reads were answered at the first try. No cause was found or mended. |
 | A node refuses most requests for a group with two disks at over 400 ms. | At 500 ms, twelve transfers in turn were all confirmed. |
-| Strong journals and audits are refused if regions are over 200 ms apart. | On real processes 300 ms apart, all six were answered. |
 
 ## Checks that are missing or weak
 - No master has followed a real PTP device.
