@@ -14,7 +14,7 @@ Every other reader of a request's legs was checked:
 | rule | finding |
 |---|---|
 | Admission: which leader's window a request counts against, and whether that leader is too slow | A request without legs counted against none. It now counts against its owner's and its original's. This has no test of its own. |
-| Weights and the limit on wide transfers | The same mistake, which is a bug of its own. |
+| Weights and the limit on wide transfers | The same mistake, which is [a bug of its own](wide-captures.md). |
 | Which wallets a token must be allowed to debit | Right: for a capture or void that is the hold's owner. |
 | Stamps from two clocks without a witness | Right: no operation takes that path. |
 

@@ -226,7 +226,7 @@ fn encode_invalid(invalid: Invalid) -> pb::Invalid {
         Invalid::LegNotAllowed { wallet } => naming(Kind::LegNotAllowed, wallet),
         Invalid::LegsNeeded => plain(Kind::LegsNeeded),
         Invalid::Malformed { .. } => plain(Kind::Malformed),
-        Invalid::DiskFull => plain(Kind::Unspecified),
+        Invalid::DiskFull | Invalid::OverLimit => plain(Kind::Unspecified),
         Invalid::LedgerFull { wallets_max } => {
             pb::Invalid { count: wallets_max, ..plain(Kind::LedgerFull) }
         }

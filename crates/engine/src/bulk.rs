@@ -109,7 +109,7 @@ impl BulkReads {
         at: Timestamp,
         query: &Query,
     ) -> bool {
-        let past = || groups.get(group)?.safe_at(at);
+        let past = || groups.get(group)?.safe_at(at, query);
         match query {
             Query::Balances { wallets, .. } if wallets.len() > BULK_WALLETS => true,
             _ if query.is_strong() => false,
@@ -174,7 +174,7 @@ impl BulkReads {
             return self.finish(job, Some(Answer::Again));
         }
         let Some(group) = groups.get(job.group) else { return self.finish(job, None) };
-        let ledger = group.safe_at(job.at).filter(|_| !job.query.is_strong());
+        let ledger = group.safe_at(job.at, &job.query).filter(|_| !job.query.is_strong());
         let Some(ledger) = ledger else { return self.finish(job, None) };
         let how = if let Query::Balances { how, .. } = job.query { how } else { ReadMode::Waiting };
         let done = job.balances.len() / how.width();

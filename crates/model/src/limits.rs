@@ -186,7 +186,7 @@ impl Request {
     #[inline]
     pub fn weight(&self) -> usize {
         1 + match self {
-            Self::Transfer(transfer) => transfer.legs.len() / 4,
+            Self::Transfer(transfer) => transfer.legs.len() / LEGS_PER_WEIGHT,
             Self::Balances { .. } if self.asks_every_group() => EVERY_GROUP_WEIGHT - 1,
             Self::Balances { wallets, .. } => wallets.len() / 4,
             Self::Wallets { wallets, .. } | Self::Settled { wallets } => wallets.len() / 4,
@@ -216,6 +216,7 @@ impl Request {
     }
 }
 
+pub const LEGS_PER_WEIGHT: usize = 4;
 pub const PAGE_WEIGHT: usize = 16;
 /// Such a read is a wide one. As many fit in that limit as a token may have long reads, and few more.
 const EVERY_GROUP_WEIGHT: usize = 128;

@@ -452,4 +452,7 @@ pub enum Invalid {
         #[borsh(skip)]
         why: &'static str,
     },
+    /// Since format 27, and only between nodes. The caller gets a refusal.
+    #[error("too many captures, voids and refunds have originals of many legs")]
+    OverLimit,
 }

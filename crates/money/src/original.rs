@@ -57,6 +57,10 @@ impl Original {
         Some(Self { legs: legs.collect(), expiry, drawn, reserved: BTreeMap::new() })
     }
 
+    pub fn leg_count(&self) -> usize {
+        self.legs.len()
+    }
+
     pub(crate) fn leg(&self, wallet: WalletId) -> Option<ResolvedLeg> {
         self.legs.binary_search_by_key(&wallet, |leg| leg.wallet).ok().map(|at| self.legs[at])
     }

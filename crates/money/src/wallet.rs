@@ -38,6 +38,11 @@ impl ActionKind {
         matches!(self, Self::Amend | Self::Close)
     }
 
+    #[inline]
+    pub fn overrides_terms(self) -> bool {
+        self.amends() || self == Self::PostPrivileged
+    }
+
     /// A capture may too, since its money may have been charged back, or the limit lowered.
     pub fn may_pass_limit(self) -> bool {
         matches!(self, Self::PostPrivileged | Self::Capture | Self::Release)

@@ -72,6 +72,8 @@ counters! {
     refused_disk_full
     /// Requests refused because they need an upgrade that is not finalized.
     refused_not_finalized
+    /// Captures, voids and refunds that were refused because their originals had too many legs.
+    refused_wide_draws
 
     // Work and latency.
     /// Batches of requests that the lanes started.
@@ -374,7 +376,8 @@ impl Counters {
             Refusal::Unavailable => &mut self.refused_unavailable,
             Refusal::DiskFull => &mut self.refused_disk_full,
             Refusal::NotFinalized => &mut self.refused_not_finalized,
-            Refusal::OverLimit(_) => unreachable!("the node applies those before the engine"),
+            // The node applies the other limits before the engine.
+            Refusal::OverLimit(_) => &mut self.refused_wide_draws,
         }
     }
 }

@@ -8,6 +8,7 @@ pub mod sizes;
 pub mod terms;
 pub mod timing;
 mod turn;
+pub mod wide_draws;
 pub mod wire;
 
 pub use counters::Counters;

@@ -11,6 +11,7 @@ use crate::ports::{
     Config, Effect, Load, LogBatch, LogWrite, Note, Reading, RollbackEvidence, Safeguard,
 };
 use crate::timing::{self, Profile};
+use crate::wide_draws::WideDraws;
 use crate::wire::CallId;
 
 /// Where an answer goes.
@@ -35,6 +36,7 @@ pub struct Turn {
     pub is_forked: bool,
     pub rng: SmallRng,
     pub batching: Batching,
+    pub wide_draws: WideDraws,
     pub load: Load,
     pub batch: LogBatch,
     pub effects: Vec<Effect>,
@@ -60,6 +62,7 @@ impl Turn {
             tick_at: Monotonic::ZERO,
             is_forked: false,
             batching: Batching::new(config.topology.sharding.regions),
+            wide_draws: WideDraws::default(),
             load: Load::default(),
             batch: LogBatch { number: 1, writes: vec![], sync: false },
             effects: vec![],

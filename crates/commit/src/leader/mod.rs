@@ -528,6 +528,8 @@ impl<B: Book> Leader<'_, B> {
             (self.lane.turn.now, time),
             &mut self.lane.turn.counters,
         );
+        let overriding = self.leadership.escrow.overriding_waiters(slot);
+        overriding.into_iter().for_each(|waiter| self.retry(waiter));
         let (horizon, mut after) = (self.horizon(), None);
         while let Some(turn) = self.leadership.escrow.next_affordable(wallet, slot, horizon, after)
         {

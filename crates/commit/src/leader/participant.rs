@@ -29,9 +29,10 @@ const LEFT_OUT: &str =
     "left out a committed transfer that spends a lost one: run `meridian audit --transfers`";
 
 fn claim_request<'a>(prepare: &Prepare, postings: &'a [Posting]) -> ClaimRequest<'a> {
-    let age = Age::new(prepare.since, prepare.identity);
+    let age = Age::new(prepare.since, prepare.identity, postings);
     ClaimRequest {
         postings,
+        kind: None,
         age,
         stamp: prepare.stamp,
         may_ride: prepare.may_ride,
@@ -324,7 +325,7 @@ impl<B: Book> Leader<'_, B> {
             return None;
         };
         let ParkedPrepare { row, postings, .. } = &mut *parked;
-        let age = Age::new(row.since, row.identity);
+        let age = Age::new(row.since, row.identity, postings);
         // Its credits are yet to be sent, and must pass younger drains as an owner's would.
         if row.is_careful {
             row.since = self.inherited_age(postings, row.since);

@@ -56,9 +56,10 @@ pub struct TransferView<'a> {
 impl<'a> TransferView<'a> {
     #[inline(always)]
     pub fn claim_request(&self) -> ClaimRequest<'a> {
-        let (age, may_ride) = (Age::new(self.since, self.transfer.identity), self.may_ride());
+        let age = Age::new(self.since, self.transfer.identity, self.postings);
+        let (kind, stamp, may_ride) = (self.transfer.kind(), self.stamp, self.may_ride());
         let (postings, is_backed) = (self.postings, self.backing == FundsCheck::Shown);
-        ClaimRequest { postings, age, stamp: self.stamp, may_ride, is_backed, is_watched: false }
+        ClaimRequest { postings, kind, age, stamp, may_ride, is_backed, is_watched: false }
     }
 
     #[inline]

@@ -12,12 +12,13 @@ use std::collections::BTreeMap;
 
 use meridian_links::Sent;
 use meridian_model::{
-    Currency, Endpoint, GroupId, GroupPlan, Identity, Invalid, Kind, Reason, Transfer, WalletId,
+    Currency, Endpoint, Format, GroupId, GroupPlan, Identity, Invalid, Kind, Reason, Transfer,
+    WalletId,
 };
-use meridian_money::Planned;
+use meridian_money::{Original, Planned};
 use meridian_protocol::ports::Book;
-use meridian_protocol::timing;
 use meridian_protocol::wire::{Answer, AttemptId, LedgerMessage, PlanAnswer, PlanRequest, Prepare};
+use meridian_protocol::{Turn, timing};
 use meridian_time::{Monotonic, Timestamp};
 
 use super::hashing::{IdentityMap, identity_map};
@@ -27,6 +28,8 @@ use crate::ledger::Record;
 
 /// Further answers are dropped, and asked for again.
 const ANSWERS_MAX: usize = 1_024;
+/// The first that has [`Invalid::OverLimit`]. Until then such a request is told to come again.
+const OVER_LIMIT_FORMAT: Format = 27;
 
 #[derive(Clone, Copy)]
 pub enum Draw {
@@ -119,7 +122,7 @@ impl<B: Book> Leader<'_, B> {
                 }
                 planned
             }
-            _ => self.plan_here(stamp, request, currency)?,
+            _ => self.plan_within_limit(stamp, request, currency)?,
         };
         // This only spares it an attempt. What counts is the check of its final timestamp.
         match (planned.transfer.too_late_at(stamp), planned.decline) {
@@ -137,12 +140,37 @@ impl<B: Book> Leader<'_, B> {
         Ok(self.ledger.book.account(self.slot_of(wallet, stamp, &mut None)?).terms.currency)
     }
 
-    /// `currency` is that of the owner's wallet.
+    /// See [`wide_draws`](meridian_protocol::wide_draws).
+    fn plan_within_limit(
+        &mut self,
+        stamp: Timestamp,
+        request: &Transfer,
+        currency: Currency,
+    ) -> Result<Planned, LookupError> {
+        let Turn { ref config, now, ref wide_draws, .. } = *self.lane.turn;
+        let lanes = config.topology.nodes[usize::from(config.me.node)].lanes.into();
+        let over_limit = match config.topology.format {
+            OVER_LIMIT_FORMAT.. => LookupError::Invalid(Invalid::OverLimit),
+            _ => LookupError::NotYet,
+        };
+        let (original, asked, mut read) = (request.original(), request.legs.len(), 0);
+        if original.is_some_and(|it| wide_draws.refuses(it, asked, now)) {
+            return Err(over_limit);
+        }
+        let planned = self.plan_here(stamp, request, currency, &mut read);
+        let legs = [asked, read, planned.as_ref().map_or(0, |it| it.transfer.legs.len())];
+        let is_admitted =
+            original.is_none_or(|it| self.lane.turn.wide_draws.admits(it, legs, lanes, now));
+        if is_admitted { planned } else { Err(over_limit) }
+    }
+
+    /// `currency` is that of the owner's wallet. It sets `legs_read` to those of the original.
     fn plan_here(
         &mut self,
         stamp: Timestamp,
         request: &Transfer,
         currency: Currency,
+        legs_read: &mut usize,
     ) -> Result<Planned, LookupError> {
         let mut found = None;
         if let Some(original) = request.original() {
@@ -173,6 +201,7 @@ impl<B: Book> Leader<'_, B> {
                 hold.reserved.clone_from(amounts);
             }
         }
+        *legs_read = found.as_ref().map_or(0, Original::leg_count);
         meridian_money::plan(request, currency, found.as_ref()).map_err(LookupError::Invalid)
     }
 
@@ -228,7 +257,7 @@ impl<B: Book> Leader<'_, B> {
         to: Endpoint,
         &PlanRequest { ref transfer, stamp, currency }: &PlanRequest,
     ) {
-        let (transfer, decline) = match self.plan_here(stamp, transfer, currency) {
+        let (transfer, decline) = match self.plan_within_limit(stamp, transfer, currency) {
             Ok(planned) => (planned.transfer, Ok(planned.decline)),
             Err(LookupError::Invalid(why)) => (transfer.clone(), Err(why)),
             Err(LookupError::NotYet) => return,
@@ -274,7 +303,7 @@ impl<B: Book> Leader<'_, B> {
         };
         let again = draw
             .currency_of(draw.identity.owner)
-            .and_then(|it| self.plan_here(stamp, draw, it).ok());
+            .and_then(|it| self.plan_here(stamp, draw, it, &mut 0).ok());
         let is_current = again.is_some_and(|it| it.decline.is_none() && it.transfer == *draw);
         self.leadership.note_remote_draw(draw.original().filter(|_| is_current), attempt);
         is_current

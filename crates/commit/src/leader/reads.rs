@@ -370,8 +370,16 @@ impl<B: Book> Leader<'_, B> {
         let at = read.at;
         let leased = at <= self.readable() || !self.lane.turn.keeps(Safeguard::Lease);
         match query {
-            // A scan reads every wallet, so it waits for the safe time.
-            Query::Scan { .. } if at <= self.ledger.safe_time() => Err(Obstacle::Bulk),
+            Query::Scan { scan, .. } => {
+                let slot = scan.wallet().and_then(|wallet| self.ledger.book.find(wallet));
+                let is_claimed =
+                    |&slot: &Slot| self.leadership.escrow.claims_up_to(slot, at).next().is_some();
+                Err(match slot.filter(is_claimed) {
+                    Some(slot) => Obstacle::Claim(slot),
+                    None if self.ledger.is_safe_for(*scan, at) => Obstacle::Bulk,
+                    None => Obstacle::Other,
+                })
+            }
             Query::Balances { wallets, how } if leased => {
                 Ok((at, self.balances(wallets, at, *how)?))
             }

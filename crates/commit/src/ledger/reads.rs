@@ -8,7 +8,7 @@ use meridian_protocol::ports::{Account, Book, Slot, Unreadable};
 use meridian_protocol::wire::{Answer, ReadMode};
 use meridian_time::Timestamp;
 
-use super::Ledger;
+use super::{Ledger, Prepared};
 
 impl<B: Book> Ledger<B> {
     /// A wallet does not exist before its opening, so this verdict holds for good.
@@ -49,6 +49,19 @@ impl<B: Book> Ledger<B> {
         let Some(decision) = self.book.decision(identity)? else { return Ok(None) };
         let found = Found::Final(Box::new((decision.transfer, decision.outcome)));
         Ok(Some((decision.outcome.timestamp, Answer::Found(found))))
+    }
+
+    /// Whether the scan's rows up to `at` can never change. Beyond the safe time that takes a look at the open
+    /// Prepares, so that one whose owner's group has stopped holds up only the scans that would list it.
+    pub fn is_safe_for(&self, scan: Scan, at: Timestamp) -> bool {
+        let slot = scan.wallet().map(|wallet| self.book.find(wallet));
+        let may_list = |prepared: &Prepared| match (scan, slot) {
+            (_, Some(slot)) => prepared.body.postings().iter().any(|it| Some(it.slot) == slot),
+            (Scan::Feed { .. } | Scan::Journal { .. }, _) => prepared.attempt.owner == self.group,
+            _ => true,
+        };
+        let open = self.state.prepared.iter().map(|(_, prepared)| prepared);
+        at <= self.state.closed && !open.take_while(|it| it.stamp <= at).any(may_list)
     }
 
     pub fn scan(&self, scan: Scan, at: Timestamp, limit: u32) -> Result<Answer, Unreadable> {

@@ -15,6 +15,7 @@ mod sharing;
 mod stale;
 mod witness;
 
+use meridian_model::limits::Limit;
 use meridian_model::{
     CommitWait, Endpoint, Failure, Few, GroupId, Invalid, OPEN_WALLETS_MAX, Overload,
     READ_WALLETS_MAX, ReadAt, Refusal, Reply, Request, SettledBalance, Sharding, Verdict,
@@ -459,6 +460,9 @@ impl Front {
                 Reply::Failed(Refusal::Unavailable.into())
             }
             Answer::Invalid(Invalid::DiskFull) => Reply::Failed(Refusal::DiskFull.into()),
+            Answer::Invalid(Invalid::OverLimit) => {
+                Reply::Failed(Refusal::OverLimit(Limit::WideTransfers).into())
+            }
             Answer::Invalid(invalid) => Reply::Failed(invalid.into()),
             Answer::Outcome(outcome) => {
                 // One that was decided before it was asked tells nothing of how long commits take.

@@ -225,12 +225,15 @@ impl<B: Book> Group<B> {
         }
     }
 
-    /// The ledger, if nothing in it can change at or below `at`. Any replica may serve that past,
+    /// The ledger, if the answer cannot change at or below `at`. Any replica may serve that past,
     /// with no lease and no clock.
     #[inline]
-    pub fn safe_at(&self, at: Timestamp) -> Option<&Ledger<B>> {
-        (self.is_sound() && at <= self.closed() && at <= self.ledger.safe_time())
-            .then_some(&self.ledger)
+    pub fn safe_at(&self, at: Timestamp, query: &Query) -> Option<&Ledger<B>> {
+        let is_safe = || match *query {
+            Query::Scan { scan, .. } => self.ledger.is_safe_for(scan, at),
+            _ => at <= self.ledger.safe_time(),
+        };
+        (self.is_sound() && at <= self.closed() && is_safe()).then_some(&self.ledger)
     }
 
     #[inline]
@@ -249,8 +252,11 @@ impl<B: Book> Group<B> {
         let (None, &Query::Balances { ref wallets, how }) = (&self.leadership, query) else {
             return None;
         };
-        let answer =
-            self.safe_at(at).filter(|_| !query.is_strong())?.balances(wallets, at, how).ok()?;
+        let answer = self
+            .safe_at(at, query)
+            .filter(|_| !query.is_strong())?
+            .balances(wallets, at, how)
+            .ok()?;
         lane.turn.counters.reads_from_followers += 1;
         Some(answer)
     }

@@ -67,7 +67,7 @@ fn first(words: &[u64]) -> TallyKey {
     padded(words, 0)
 }
 
-/// Above every key that starts with these words.
+/// Above every other key that starts with these words.
 fn beyond(words: &[u64]) -> TallyKey {
     padded(words, u64::MAX)
 }
@@ -192,7 +192,10 @@ impl TallyRange {
 
     pub fn draws_by(slot: Slot, by: Position) -> Self {
         let start = Tally::draw(slot, by, 0, 0).key();
-        Self { keys: start..beyond(&start[..3]), after: EVER }
+        // These keys use every word, so the last of them is not below `beyond`.
+        let (by, carry) = start[2].overflowing_add(1);
+        let end = first(&[start[0], start[1].saturating_add(carry.into()), by]);
+        Self { keys: start..end.max(start), after: EVER }
     }
 
     pub fn held_after(slot: Slot, at: Timestamp) -> Self {
@@ -245,4 +248,11 @@ fn pages_of_tallied_wallets_leave_none_out() {
         from = end;
     }
     assert_eq!(listed, Vec::from_iter((0..4_000).filter(|slot| slot % 7 == 0 || slot % 3 == 0)));
+}
+
+#[test]
+fn the_draws_of_a_commit_include_the_largest_original_and_wallet() {
+    let by = Position { timestamp: Timestamp::ZERO, identity: Identity { owner: 1, id: 2 } };
+    let last = Tally::draw(3, by, TransferId::MAX, WalletId::MAX);
+    assert!(TallyRange::draws_by(3, by).keys.contains(&last.key()));
 }

@@ -1,9 +1,10 @@
 //! A payer's group stops for good, and leaves a Prepare open on a healthy merchant.
 
 use meridian_model::*;
-use meridian_sim::Fault;
+use meridian_sim::{Fault, Violation};
 use meridian_time::Span;
 
+use crate::operations::{chargeback, limit, set};
 use crate::story::*;
 
 #[test]
@@ -75,5 +76,79 @@ fn the_last_replica_of_a_stopped_group_tells_of_a_commit_that_the_merchant_misse
     story.stop(&[leader, follower]);
     assert_eq!((story.status(1).open_prepares, story.world.leader_of(1)), (1, Some(merchants[0])));
     assert_eq!(story.balances(&[merchant]), [57]);
+    Ok(())
+}
+
+/// The first group stops with this change to a merchant undecided. Returns the merchant, who has 50, and
+/// a customer in the same healthy group.
+fn strand(change: i64) -> Result<(Story, [WalletId; 2]), Violation> {
+    let mut story = Story::begin(1)?;
+    let ([payer], wallets @ [merchant, _]) = (story.open(0, [100]), story.open(1, [50, 50]));
+    let [leader, followers @ ..] = story.nodes(0);
+    story.stop(&followers);
+    story.send(&[(payer, -change), (merchant, change)]);
+    story.wait(MOMENT * 20)?;
+    story.stop(&[leader]);
+    story.wait(SECOND * 2)?;
+    assert_eq!(story.status(1).open_prepares, 1);
+    Ok((story, wallets))
+}
+
+fn pays_promptly(story: &mut Story, legs: &[(WalletId, i64)]) -> bool {
+    let began = story.world.now();
+    story.pays(legs) && story.world.now() - began < SECOND
+}
+
+#[test]
+fn a_change_of_terms_waits_for_no_undecided_leg_that_it_does_not_affect() -> Ending {
+    for (change, status) in [(7, WalletStatus::DebitsFrozen), (-7, WalletStatus::CreditsFrozen)] {
+        let (mut story, [merchant, _]) = strand(change)?;
+        let statuses = [status, WalletStatus::Open].map(|it| set(merchant, it));
+        for kind in [limit(merchant, 500), limit(merchant, 0)].into_iter().chain(statuses) {
+            let call = story.apply(merchant, kind);
+            assert_eq!(story.verdict(call), Verdict::Confirmed);
+        }
+        let closure = story.apply(merchant, set(merchant, WalletStatus::Closed));
+        assert_eq!(story.verdict(closure), Verdict::Declined { wallet: merchant });
+    }
+    Ok(())
+}
+
+#[test]
+fn a_freeze_or_chargeback_that_waits_for_a_stopped_group_holds_back_only_what_it_would_stop()
+-> Ending {
+    let (mut story, [merchant, customer]) = strand(-7)?;
+    let [bank] = story.open(2, [0]);
+    let waiting = [
+        story.apply(merchant, set(merchant, WalletStatus::DebitsFrozen)),
+        story.apply(merchant, chargeback(&[(merchant, -99), (customer, -1), (bank, 100)])),
+    ];
+    for _ in 0..10 {
+        story.wait(MOMENT * 40)?;
+        assert!(pays_promptly(&mut story, &[(customer, -1), (merchant, 1)]));
+    }
+    assert_eq!(waiting.map(|it| story.world.calls()[it].reply()), [None; 2]);
+    Ok(())
+}
+
+fn scan_now(story: &mut Story, scan: Scan) -> Reply {
+    let call = story.ask(1, Request::Scan { group: 1, at: story.world.now(), scan, limit: 9 });
+    story.reply(call)
+}
+
+#[test]
+fn an_undecided_leg_holds_up_the_pages_of_its_own_wallet_alone() -> Ending {
+    let (mut story, [merchant, customer]) = strand(7)?;
+    assert!(story.pays(&[(customer, -1), (merchant, 1)]));
+    let after = Position::end_of(meridian_time::Timestamp::ZERO);
+    let of_wallet = |wallet| [Scan::Statement { wallet, after }, Scan::Holds { wallet, after }];
+    for scan in
+        of_wallet(customer).into_iter().chain([Scan::Feed { after }, Scan::Journal { after }])
+    {
+        assert!(matches!(scan_now(&mut story, scan), Reply::Page(_)), "{scan:?}");
+    }
+    for scan in of_wallet(merchant).into_iter().chain([Scan::Totals { from: 0 }]) {
+        assert!(matches!(scan_now(&mut story, scan), Reply::Failed(_)), "{scan:?}");
+    }
     Ok(())
 }

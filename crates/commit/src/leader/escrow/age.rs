@@ -5,18 +5,25 @@ use meridian_protocol::timing;
 use meridian_time::{Monotonic, Timestamp};
 
 use crate::leader::hashing::{IdentityMap, identity_map};
+use crate::ledger::Posting;
 
 /// Lower is older. A transfer keeps its age across attempts, so it ends up the oldest.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Age {
+    /// Changes of terms and privileged postings count as older than all others, whose senders can
+    /// choose their ids and keep an old age alive.
+    pub(super) is_ordinary: bool,
     pub(super) since: Timestamp,
     tie_break: u64,
 }
 
 impl Age {
-    pub fn new(stamp: Timestamp, identity: Identity) -> Self {
+    /// `postings` are those that the transfer has in this group.
+    #[inline]
+    pub fn new(stamp: Timestamp, identity: Identity, postings: &[Posting]) -> Self {
+        let is_ordinary = !postings.iter().any(|it| it.kind.overrides_terms());
         let id = identity.id as u64 ^ (identity.id >> 64) as u64;
-        Self { since: stamp, tie_break: scatter(identity.owner) ^ id }
+        Self { is_ordinary, since: stamp, tie_break: scatter(identity.owner) ^ id }
     }
 }
 

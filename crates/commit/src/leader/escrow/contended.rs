@@ -197,7 +197,7 @@ impl ContendedWallet {
     /// Whether a claim or a waiter may keep even a plain posting out.
     #[inline]
     pub fn is_restricted(&self) -> bool {
-        self.operations.amendments > 0 || self.queue.has_exclusive()
+        self.operations.amendments > 0 || self.queue.has_overrides()
     }
 
     /// Whether waiters go strictly by age.

@@ -21,7 +21,7 @@ mod waiting;
 
 use std::collections::{BTreeSet, VecDeque};
 
-use meridian_model::{Identity, Reason, WalletId, WalletStatus};
+use meridian_model::{Identity, Kind, Reason, WalletId, WalletStatus};
 use meridian_money::ActionKind;
 use meridian_protocol::ports::{Book, Slot};
 use meridian_protocol::wire::AttemptId;
@@ -50,6 +50,8 @@ pub enum Waiter {
 #[derive(Clone, Copy)]
 pub struct ClaimRequest<'a> {
     pub postings: &'a [Posting],
+    /// Of an operation of our own.
+    pub kind: Option<&'a Kind>,
     pub age: Age,
     /// Its request's stamp, below which it cannot be declined.
     pub stamp: Timestamp,
@@ -238,7 +240,7 @@ impl Escrow {
                 || wallet.status != WalletStatus::Open
                 || contended.is_some_and(ContendedWallet::is_restricted))
                 && let Some(found) =
-                    operations::rule((account.wallet, wallet), posting, claims, claim_request.age)
+                    operations::rule((account.wallet, wallet), posting, claims, claim_request)
             {
                 ruling = ruling.max(found);
                 continue;

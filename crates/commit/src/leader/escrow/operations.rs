@@ -1,14 +1,15 @@
 //! What escrow does about steps other than plain postings, and about wallets that have such steps undecided.
 //!
-//! **A change of terms has its wallet to itself,** since any other claim could commit on either side of
-//! it. A privileged debit that passes the limit waits for undecided debits in the same way, or it could
-//! commit below one and spend what that was promised. While either waits, the younger steps that would
-//! keep it waiting yield. They never wait for it, so it is part of no deadlock.
+//! An undecided claim can commit on either side of a change of terms. So **a change waits for the claims that
+//! it would not allow.** A privileged debit that passes the limit waits for undecided debits in the same way, or
+//! it could commit below one and spend what that was promised. While either waits, the new steps that would keep
+//! it waiting yield. They never wait for it, so it is part of no deadlock. `models/terms.pml` has the argument.
 
-use meridian_model::{Reason, WalletId, WalletState};
+use meridian_model::{Amendment, Kind, Reason, WalletId, WalletState, WalletStatus};
 use meridian_money::{ActionKind, forbids};
 
-use super::{Age, Claims, EscrowVerdict};
+use super::contended::Claim;
+use super::{ClaimRequest, Claims, EscrowVerdict};
 use crate::ledger::Posting;
 use crate::money::{Fit, Funds, Undecided};
 
@@ -34,13 +35,68 @@ impl OperationClaims {
     }
 }
 
+/// What a change of terms or a privileged debit would do to a wallet.
+#[derive(Clone, Copy)]
+pub enum Override {
+    Terms(Amendment),
+    Debit(i64),
+}
+
+impl Override {
+    pub fn of(posting: Posting, operation: Option<&Kind>) -> Option<Self> {
+        match operation {
+            Some(&Kind::Amend { amendment, .. }) => Some(Self::Terms(amendment)),
+            _ => {
+                (posting.kind == ActionKind::PostPrivileged).then_some(Self::Debit(-posting.change))
+            }
+        }
+    }
+
+    /// Whether it could not go ahead beside this step. `debits` is the sum of the wallet's other undecided ones.
+    fn waits_for(self, wallet: WalletState, debits: i128, kind: ActionKind, change: i64) -> bool {
+        let is_short = |wallet, debits| {
+            let fit = Funds::of(wallet, Undecided { debits, credits: 0 }).fit(change);
+            change < 0 && !kind.may_pass_limit() && fit != Fit::Fits
+        };
+        match self {
+            Self::Debit(amount) => is_short(wallet, debits + i128::from(amount)),
+            Self::Terms(Amendment::OverdraftLimit(overdraft_limit)) => {
+                overdraft_limit < wallet.overdraft_limit
+                    && is_short(WalletState { overdraft_limit, ..wallet }, debits)
+            }
+            Self::Terms(Amendment::Status(WalletStatus::Closed)) => true,
+            Self::Terms(Amendment::Status(status)) => {
+                forbids(WalletState { status, ..wallet }, kind, change).is_some()
+            }
+        }
+    }
+
+    fn waits_for_any(self, wallet: WalletState, claims: &Claims) -> bool {
+        let waits_for = |it: &Claim| {
+            let others = claims.whole_debits() + i128::from(it.change.min(0));
+            it.is_open && (it.kind.amends() || self.waits_for(wallet, others, it.kind, it.change))
+        };
+        match claims {
+            Claims::Lone(claim) => waits_for(claim),
+            Claims::Contended(contended) => contended.claims.iter().any(waits_for),
+        }
+    }
+}
+
+impl Claims {
+    /// Riders count in full, whatever they have drawn from credits.
+    fn whole_debits(&self) -> i128 {
+        self.contended().map_or(self.undecided().debits, |contended| contended.debits)
+    }
+}
+
 /// The ruling on a step, or `None` if it is up to the wallet's funds alone.
 #[cold]
 pub(super) fn rule(
     (id, wallet): (WalletId, WalletState),
-    Posting { slot, change, kind }: Posting,
+    posting @ Posting { slot, change, kind }: Posting,
     claims: Option<&Claims>,
-    age: Age,
+    ClaimRequest { age, kind: operation, .. }: ClaimRequest,
 ) -> Option<EscrowVerdict> {
     let contended = claims.and_then(Claims::contended);
     let others = contended.map_or_else(OperationClaims::default, |contended| contended.operations);
@@ -48,13 +104,23 @@ pub(super) fn rule(
     let is_claimed = claims.and_then(Claims::oldest).is_some();
     let out_of_range = if is_claimed { EscrowVerdict::Wait } else { EscrowVerdict::Overflow(slot) };
     let fits = Funds::of(wallet, undecided).fit(change) == Fit::Fits;
+    let debits = claims.map_or(0, Claims::whole_debits);
+    let may_be_empty = (-undecided.credits..=debits).contains(&wallet.posted.into());
+    let must_wait = || {
+        let both = Override::of(posting, operation).zip(claims);
+        both.is_some_and(|(this, claims)| this.waits_for_any(wallet, claims))
+    };
+    let mut waiting = contended.into_iter().flat_map(|it| it.queue.overrides());
     Some(match (kind, forbids(wallet, kind, change)) {
         (_, Some(Reason::Closed)) => EscrowVerdict::Forbidden(id, Reason::Closed),
-        _ if kind.amends() && is_claimed => EscrowVerdict::Wait,
+        (ActionKind::Close, _) if !may_be_empty => EscrowVerdict::Forbidden(id, Reason::NotEmpty),
+        _ if kind.amends() && must_wait() => EscrowVerdict::Wait,
         _ if others.amendments > 0 => EscrowVerdict::Yield,
         (_, Some(reason)) => EscrowVerdict::Forbidden(id, reason),
         (ActionKind::Amend | ActionKind::Close, _) => EscrowVerdict::Claim,
-        _ if contended.is_some_and(|contended| contended.queue.holds_back(age, change < 0)) => {
+        _ if waiting
+            .any(|(turn, it)| turn.0 < age && it.waits_for(wallet, debits, kind, change)) =>
+        {
             EscrowVerdict::Yield
         }
         (ActionKind::Release, _)
@@ -65,10 +131,7 @@ pub(super) fn rule(
         // Held money is the hold's already, so no limit applies.
         (ActionKind::Capture | ActionKind::Release | ActionKind::Expect, _) => EscrowVerdict::Claim,
         (ActionKind::PostPrivileged, _) if change < 0 && !fits => {
-            // Riders count in full, whatever they have drawn from credits.
-            if contended.map_or(undecided.debits, |contended| contended.debits)
-                > others.unlimited_debits
-            {
+            if debits > others.unlimited_debits {
                 EscrowVerdict::Wait
             } else if Funds::unlimited(wallet, undecided).fit(change) == Fit::Fits {
                 EscrowVerdict::Claim

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 
-use meridian_money::ActionKind;
 use meridian_time::{Monotonic, Timestamp};
 
+use super::operations::Override;
 use super::{Age, Waiter};
 
 /// A waiter's place in the order of age.
@@ -17,52 +17,58 @@ pub struct Queued {
     /// Its request's stamp, and what it would take from this wallet.
     pub stamp: Timestamp,
     pub amount: i128,
-    pub kind: ActionKind,
+    pub overrides: Option<Override>,
     pub may_ride: bool,
     pub is_watched: bool,
 }
 
 #[derive(Default)]
 pub struct Queue {
+    /// The ordinary debits.
     by_age: BTreeMap<Turn, Queued>,
     by_amount: BTreeSet<(i128, Turn)>,
-    /// Those that hold back younger steps: changes of terms, and privileged debits.
-    exclusive: BTreeMap<Turn, ActionKind>,
+    /// Changes of terms and privileged debits. They wait for no money, and so have no part in a drain.
+    overriding: BTreeMap<Turn, Queued>,
     pub watched: usize,
 }
 
 impl Queue {
     #[inline]
     pub fn is_empty(&self) -> bool {
-        self.by_age.is_empty()
+        self.by_age.is_empty() && !self.has_overrides()
     }
 
     pub fn insert(&mut self, turn: Turn, queued: Queued) {
-        self.by_age.insert(turn, queued);
-        self.by_amount.insert((queued.amount, turn));
-        if queued.kind.amends() || queued.kind == ActionKind::PostPrivileged {
-            self.exclusive.insert(turn, queued.kind);
+        if queued.overrides.is_some() {
+            self.overriding.insert(turn, queued);
+        } else {
+            self.by_age.insert(turn, queued);
+            self.by_amount.insert((queued.amount, turn));
         }
         self.watched += usize::from(queued.is_watched);
     }
 
     pub fn remove(&mut self, turn: Turn) {
-        let queued = self.by_age.remove(&turn).expect("it was parked");
+        let queued = self.by_age.remove(&turn).or_else(|| self.overriding.remove(&turn));
+        let queued = queued.expect("it was parked");
         self.by_amount.remove(&(queued.amount, turn));
-        self.exclusive.remove(&turn);
         self.watched -= usize::from(queued.is_watched);
     }
 
     #[inline]
-    pub fn has_exclusive(&self) -> bool {
-        !self.exclusive.is_empty()
+    pub fn has_overrides(&self) -> bool {
+        !self.overriding.is_empty()
     }
 
-    pub fn holds_back(&self, age: Age, is_debit: bool) -> bool {
-        let mut older = self.exclusive.iter().take_while(|(turn, _)| turn.0 < age);
-        older.any(|(_, kind)| is_debit || kind.amends())
+    pub fn overrides(&self) -> impl Iterator<Item = (Turn, Override)> {
+        self.overriding.iter().filter_map(|(&turn, queued)| Some((turn, queued.overrides?)))
     }
 
+    pub fn all(&self) -> impl Iterator<Item = (Turn, &Queued)> {
+        self.overriding.iter().map(|(&turn, queued)| (turn, queued)).chain(self.oldest_first())
+    }
+
+    /// Of the ordinary debits, as is all that follows.
     pub fn oldest_first(&self) -> impl Iterator<Item = (Turn, &Queued)> {
         self.by_age.iter().map(|(&turn, queued)| (turn, queued))
     }

@@ -18,6 +18,7 @@ use meridian_time::{Monotonic, Timestamp};
 
 use super::contended::Drain;
 use super::lows::LowBalances;
+use super::operations::Override;
 use super::queue::{Queued, Turn};
 use super::{Age, CHAIN_MAX, ClaimRequest, Claims, Escrow, Horizon, Waiter};
 use crate::ledger::Posting;
@@ -46,13 +47,13 @@ impl Escrow {
         came: Monotonic,
         floor: Timestamp,
     ) {
-        let ClaimRequest { age, stamp, may_ride, is_watched, .. } = claim_request;
-        for Posting { slot, change, kind } in debits(claim_request.postings) {
+        let ClaimRequest { kind, age, stamp, may_ride, is_watched, .. } = claim_request;
+        for posting @ Posting { slot, change, .. } in debits(claim_request.postings) {
             let empty = || Claims::Contended(self.spare_contended.reused());
             let claims = self.wallets.entry(slot).0.get_or_insert_with(empty);
             let contended = claims.as_contended(&mut self.spare_contended);
-            let queued =
-                Queued { came, stamp, amount: -i128::from(change), kind, may_ride, is_watched };
+            let (amount, overrides) = (-i128::from(change), Override::of(posting, kind));
+            let queued = Queued { came, stamp, amount, overrides, may_ride, is_watched };
             contended.queue.insert((age, waiter), queued);
             contended.lows.get_or_insert_with(|| Box::new(LowBalances::new(floor))).is_wanted =
                 true;
@@ -86,7 +87,7 @@ impl Escrow {
             contended.wake(slot, &mut self.woken);
             if contended.is_empty() {
                 self.wallets.remove(&slot);
-            } else if contended.queue.is_empty() {
+            } else if contended.queue.oldest_first().next().is_none() {
                 contended.drain = None;
             }
         }
@@ -192,7 +193,7 @@ impl Escrow {
     /// All who have been parked since before `moment`.
     pub fn parked_before(&self, moment: Monotonic) -> BTreeSet<Waiter> {
         let crowds = self.wallets.values().filter_map(Claims::contended);
-        let parked = crowds.flat_map(|contended| contended.queue.oldest_first());
+        let parked = crowds.flat_map(|contended| contended.queue.all());
         parked.filter(|(_, queued)| queued.came < moment).map(|(turn, _)| turn.1).collect()
     }
 
@@ -209,6 +210,12 @@ impl Escrow {
         drains.fold(since, |since, drain| since.min(drain.since))
     }
 
+    /// The changes of terms and privileged debits that wait for this wallet.
+    pub fn overriding_waiters(&self, slot: Slot) -> Vec<Waiter> {
+        let overrides = self.contended(slot).into_iter().flat_map(|it| it.queue.overrides());
+        overrides.map(|(turn, _)| turn.1).collect()
+    }
+
     pub fn first_waiter(&self, slot: Slot) -> Option<Waiter> {
         self.contended(slot)?.queue.oldest_first().next().map(|(turn, _)| turn.1)
     }
@@ -220,7 +227,7 @@ impl Escrow {
             return vec![];
         };
         let lets_wait = contended.lets_wait();
-        let watched = contended.queue.oldest_first().filter_map(|(turn, queued)| match turn {
+        let watched = contended.queue.all().filter_map(|(turn, queued)| match turn {
             (age, Waiter::RemoteAttempt(attempt)) if queued.is_watched => Some((age, attempt)),
             _ => None,
         });

@@ -1,5 +1,6 @@
 //! Holds, refunds, exchanges, changes of terms and deadlines, among three groups that share no node.
 
+mod fairness;
 mod features;
 mod full_batches;
 mod races;
@@ -30,7 +31,7 @@ pub fn refund(original: Identity, changes: &[(WalletId, i64)]) -> Kind {
     Kind::Transfer { legs: legs(changes), refunds: Some(original), is_privileged: false }
 }
 
-fn chargeback(changes: &[(WalletId, i64)]) -> Kind {
+pub fn chargeback(changes: &[(WalletId, i64)]) -> Kind {
     Kind::Transfer { legs: legs(changes), refunds: None, is_privileged: true }
 }
 
@@ -42,11 +43,11 @@ pub fn capture(hold: Identity, changes: &[(WalletId, i64)], keeps_rest: bool) ->
     Kind::Capture { hold, legs: legs(changes), keeps_rest }
 }
 
-fn set(wallet: WalletId, status: WalletStatus) -> Kind {
+pub fn set(wallet: WalletId, status: WalletStatus) -> Kind {
     Kind::Amend { wallet, amendment: Amendment::Status(status) }
 }
 
-fn limit(wallet: WalletId, limit: i64) -> Kind {
+pub fn limit(wallet: WalletId, limit: i64) -> Kind {
     Kind::Amend { wallet, amendment: Amendment::OverdraftLimit(limit) }
 }
 

@@ -1,0 +1,79 @@
+//! No caller's operations keep another's from their turn.
+
+use meridian_model::limits::Limit;
+use meridian_sim::Sickness;
+
+use super::*;
+
+/// A thief debits a wallet every millisecond, with ids that win every tie, and the payee's group is slow.
+/// Returns how many debits were paid that were sent after `stop`.
+fn debits_paid_after(stop: impl Fn(&mut Bank) -> CallId) -> usize {
+    let mut bank = Bank::open();
+    let [a, b, _] = bank.euros;
+    bank.ids = 1 << 40;
+    bank.confirms(limit(a, 10_000));
+    for node in bank.world.topology().placement[1].wanted.clone() {
+        bank.world.inject(Fault::Sick {
+            node,
+            sickness: Sickness::Late(ms(25)),
+            length: ms(5_000),
+        });
+    }
+    let (mut debits, mut stopping) = (vec![], None);
+    for step in 0..2_000 {
+        let id = 1 << 64 | u128::from(scatter(a) ^ step);
+        let debit = Transfer::of_kind(id, None, pay(&[(a, -1), (b, 1)]), None, "".into());
+        debits.push(bank.call(Request::Transfer(debit.unwrap())));
+        stopping = stopping.or_else(|| (step == 500).then(|| stop(&mut bank)));
+        bank.wait(ms(1));
+    }
+    assert_eq!(bank.outcome(stopping.unwrap()).reason, None);
+    let paid = debits[501..].iter().filter(|&&it| bank.outcome(it).reason.is_none()).count();
+    bank.end();
+    paid
+}
+
+#[test]
+fn no_later_debit_passes_a_freeze_that_waits_for_a_slow_group() {
+    assert_eq!(debits_paid_after(|it| it.send(set(it.euros[0], WalletStatus::DebitsFrozen))), 0);
+}
+
+#[test]
+fn no_later_debit_passes_a_lower_limit_that_waits_for_a_slow_group() {
+    assert_eq!(debits_paid_after(|it| it.send(limit(it.euros[0], 0))), 0);
+}
+
+#[test]
+fn no_later_debit_passes_a_chargeback_that_waits_for_a_slow_group() {
+    for owner in [0, 2] {
+        let paid = debits_paid_after(|bank| {
+            let [a, _, c] = bank.euros;
+            bank.send_as(bank.euros[owner], chargeback(&[(a, -20_000), (c, 20_000)]))
+        });
+        assert_eq!(paid, 0);
+    }
+}
+
+#[test]
+fn captures_and_voids_count_against_the_limit_by_the_legs_of_their_holds() {
+    let mut bank = Bank::open();
+    let (shop, sharding) = (bank.euros[0], bank.world.topology().sharding);
+    let wallets = Vec::from_iter((1_000..).filter(|&it| sharding.group_of(it) == 1).take(999));
+    let changes = Vec::from_iter(wallets.iter().map(|&it| (it, -1)).chain([(shop, 999)]));
+    let terms = Terms { currency: EUR, opening_balance: 100, overdraft_limit: 0 };
+    let first = wallets[0];
+    bank.ask(Request::Open { terms, wallets });
+    let holds = [(); 60].map(|()| bank.confirms(hold(&changes, ms(600_000))).identity);
+    let draws = Vec::from_iter(holds.iter().enumerate().map(|(turn, &hold)| match turn % 3 {
+        0 => bank.send(capture(hold, &[], false)),
+        1 => bank.send(capture(hold, &[(first, -1), (shop, 1)], false)),
+        _ => bank.send(Kind::Void { hold }),
+    }));
+    bank.wait(ms(500));
+    let over = Reply::Failed(Refusal::OverLimit(Limit::WideTransfers).into());
+    let refused = draws.iter().filter(|&&it| bank.world.calls()[it].reply() == Some(&over)).count();
+    assert!(refused >= 40, "only {refused} were refused");
+    draws.into_iter().for_each(|call| assert_eq!(bank.outcome(call).reason, None));
+    assert_eq!(bank.posted_and_held(first), (60, 0));
+    bank.end();
+}

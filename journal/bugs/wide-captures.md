@@ -1,0 +1,19 @@
+# One batch of captures stopped all other payers
+
+**Who found it.** An independent test of callers' limits, on real processes.
+
+**How it showed.** A payer sent 4,096 captures without legs, in 200 kB. Each hold had 1,000 legs. Other payers waited for up to 15 s, and a node grew by 1.7 GiB.
+
+**The cause.** The limit on wide transfers counts the legs of a request. A full capture, a void, and a capture that frees the rest get theirs from the hold. Any draw, a refund too, also reads its whole original.
+
+**The fix.** The lane that plans a draw charges the legs that the request did not show, at the rate of that limit beside payers (`protocol/src/wide_draws.rs`). Beyond it the draw is refused as `wide_transfers`.
+The refusal is logged like a rejection, so no copy of the request takes effect. It is new in format 27, and until then the request is told to come again.
+
+| option | why not |
+|---|---|
+| The node charges each draw as the widest | Ordinary card captures would be held to 125 a second. |
+| The leader queues what is over the limit | The requests would fill their front's window for that leader, and keep other payers out. |
+
+**The test.** `captures_and_voids_count_against_the_limit_by_the_legs_of_their_holds`.
+
+**The cost.** A node plans about 125 draws a second on holds of 1,000 legs. A leader does not know the token, so one caller can use that up for the others. Originals of up to 64 legs are not limited.
