@@ -226,7 +226,9 @@ fn encode_invalid(invalid: Invalid) -> pb::Invalid {
         Invalid::LegNotAllowed { wallet } => naming(Kind::LegNotAllowed, wallet),
         Invalid::LegsNeeded => plain(Kind::LegsNeeded),
         Invalid::Malformed { .. } => plain(Kind::Malformed),
-        Invalid::DiskFull | Invalid::OverLimit => plain(Kind::Unspecified),
+        Invalid::DiskFull | Invalid::OverLimit | Invalid::AlreadyOpened { .. } => {
+            plain(Kind::Unspecified)
+        }
         Invalid::LedgerFull { wallets_max } => {
             pb::Invalid { count: wallets_max, ..plain(Kind::LedgerFull) }
         }

@@ -466,4 +466,7 @@ pub enum Invalid {
     /// Since format 27, and only between nodes. The caller gets a refusal.
     #[error("too many captures, voids and refunds have originals of many legs")]
     OverLimit,
+    /// Since format 27, and only in a group's log. It stops copies of an opening, which get the first answer.
+    #[error("the request has already opened {created} wallets")]
+    AlreadyOpened { created: u32 },
 }

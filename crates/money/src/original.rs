@@ -70,7 +70,7 @@ impl Original {
     }
 
     /// How much of the wallet's leg has not been drawn. Captures may have paid it more than that leg.
-    fn undrawn(&self, wallet: WalletId) -> i64 {
+    pub(crate) fn undrawn(&self, wallet: WalletId) -> i64 {
         let drawn = self.drawn.get(&wallet).map_or(0, |&drawn| drawn as u64);
         self.change_of(wallet).unsigned_abs().saturating_sub(drawn) as i64
     }

@@ -218,8 +218,11 @@ fn imbalances(legs: &[ResolvedLeg]) -> impl Iterator<Item = (Currency, i128)> + 
 /// The legs of a capture that gave none. Earlier captures may have paid other wallets than the hold's.
 /// The hold's one credit in that currency then gets less. With several, only the caller can say which does.
 fn rest_of(hold: &Original) -> Result<Vec<ResolvedLeg>, Invalid> {
+    // The debits of an exchange, or of a shared bill, belong together. So none is cut to what is reserved.
+    let is_shared = hold.legs.iter().filter(|leg| leg.change < 0).count() > 1;
+    let left = if is_shared { Original::undrawn } else { Original::left };
     let rest = |leg: &ResolvedLeg| ResolvedLeg {
-        change: leg.change.signum() * hold.left(leg.wallet),
+        change: leg.change.signum() * left(hold, leg.wallet),
         ..*leg
     };
     let mut legs: Vec<_> = hold.legs.iter().map(rest).collect();
@@ -234,4 +237,22 @@ fn rest_of(hold: &Original) -> Result<Vec<ResolvedLeg>, Invalid> {
     }
     legs.retain(|leg| leg.change != 0);
     Ok(legs)
+}
+
+#[test]
+fn a_capture_without_legs_takes_no_side_of_an_exchange_whose_other_side_is_not_reserved() {
+    let [euros, dollars] = [*b"EUR", *b"USD"].map(Currency);
+    let legs = [(1, -10, euros), (2, 10, euros), (3, -11, dollars), (4, 11, dollars)];
+    let legs = legs.map(|(wallet, change, it)| AskedLeg { wallet, change, currency: Some(it) });
+    let request = |kind| Transfer::of_kind(1, None, kind, None, "".into()).unwrap();
+    let hold = request(Kind::Hold { legs: legs.into(), expiry: Expiry::At(Timestamp::MAX) });
+    let hold = plan(&hold, euros, None).unwrap().transfer;
+    let capture = request(Kind::Capture { hold: hold.identity, legs: vec![], keeps_rest: false });
+    let decline = |reserved| {
+        let mut original = Original::new(&hold, Timestamp::ZERO, euros, BTreeMap::new()).unwrap();
+        original.reserved.insert(1, reserved);
+        plan(&capture, euros, Some(&original)).unwrap().decline
+    };
+    let exceeded = Some((1, Reason::Exceeded));
+    assert_eq!([0, 9, 10].map(decline), [exceeded, exceeded, None]);
 }

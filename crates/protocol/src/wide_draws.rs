@@ -3,10 +3,11 @@
 //! A capture, void or refund of a few bytes can have an original of a thousand legs. The node that takes it
 //! cannot know that, so the lane that plans it keeps this limit, for all callers together.
 
+use std::collections::BTreeSet;
+
 use meridian_model::Identity;
 use meridian_model::limits::{LEGS_PER_WEIGHT, Meter, Metered, SMALL_TRANSFER_LEGS};
 use meridian_time::{Monotonic, Span};
-use std::collections::BTreeSet;
 
 use crate::sizes::REQUESTS_MAX;
 
@@ -38,27 +39,28 @@ impl WideDraws {
         self.paid_until - now > time_for(LIMIT.under_way * LEGS_PER_WEIGHT)
     }
 
-    /// Whether a draw may go on, by the legs of its request, its original and its plan. If so it is charged.
-    /// Each of the node's `lanes` has an equal share.
+    /// Whether a draw may be planned, by the legs of its request and of its original.
     pub fn admits(
         &mut self,
         original: Identity,
-        [asked, read, planned]: [usize; 3],
-        lanes: usize,
+        [asked, read]: [usize; 2],
         now: Monotonic,
     ) -> bool {
-        let hidden = planned.max(read / READS_PER_LEG).saturating_sub(asked);
-        if read <= SMALL_TRANSFER_LEGS || hidden == 0 {
+        if read <= SMALL_TRANSFER_LEGS.max(asked) {
             return true;
         }
         if self.paid_until < now || self.originals.len() >= REQUESTS_MAX {
             self.originals.clear();
         }
         self.originals.insert(original);
-        let has_room = !self.is_spent(now);
-        if has_room {
+        !self.is_spent(now)
+    }
+
+    /// By the legs of its plan too. Each of the node's `lanes` has an equal share of the limit.
+    pub fn charge(&mut self, [asked, read, planned]: [usize; 3], lanes: usize, now: Monotonic) {
+        if read > SMALL_TRANSFER_LEGS.max(asked) {
+            let hidden = planned.max(read / READS_PER_LEG).saturating_sub(asked);
             self.paid_until = self.paid_until.max(now) + time_for(hidden * lanes);
         }
-        has_room
     }
 }

@@ -31,6 +31,7 @@ mod stopped;
 mod strong;
 mod tables;
 mod transfers;
+mod turns;
 mod wallet_check;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -65,6 +66,7 @@ use remote_attempts::{RemoteAttempt, RemoteAttempts};
 use reservations::Reservations;
 use strong::{Overshoots, Unconfirmed};
 use tables::Spares;
+use turns::Turns;
 use wallet_check::PendingWalletCheck;
 
 /// So many Prepares of an entry are followed up together, and their cache misses overlap.
@@ -127,6 +129,7 @@ pub struct Leadership {
     seniority: RetryAges,
     transfers: Transfers,
     planning: Planning,
+    turns: Turns,
     reservations: Reservations,
     /// Transfers that will be declined in a moment, and the debit that each cannot pay.
     deferred_declines: Vec<(Identity, Posting)>,
@@ -210,6 +213,7 @@ impl Leadership {
             transfers: Transfers::new(lane.turn.config.seed),
             planning: Planning::new(lane.turn.config.seed),
             reservations: Reservations::new(lane.turn.config.seed),
+            turns: Turns::default(),
             deferred_declines: vec![],
             wallet_checks: BTreeMap::new(),
             attempts: Attempts::new(Serial { term, sequence: next_sequence }),
@@ -497,6 +501,8 @@ impl<B: Book> Leader<'_, B> {
                 self.ride_ended(rider);
             } else if let Some(slot) = self.leadership.escrow.woken.pop() {
                 self.serve_queue(slot);
+            } else if let Some(original) = self.leadership.turns.next_due() {
+                self.serve_turns(original);
             } else if !self.review_deferred_declines() {
                 break;
             }
@@ -563,6 +569,7 @@ impl<B: Book> Leader<'_, B> {
         self.leadership.overshoots.forget(self.ledger.safe_time());
         self.apply_deferred_wait_die();
         self.retry_after_backoff();
+        self.sweep_turns();
         self.search_history();
         if thorough {
             self.sweep_attempts();

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use meridian_model::{Invalid, OPEN_WALLETS_MAX, Terms, WalletId};
+use meridian_model::{Format, Invalid, OPEN_WALLETS_MAX, Terms, WalletId};
 use meridian_protocol::Caller;
 use meridian_protocol::ports::{Book, Config};
 use meridian_protocol::wire::Answer;
@@ -15,6 +15,8 @@ use crate::ledger::Record;
 const OPENINGS_MAX: usize = 128;
 const WALLETS_MAX: usize = 16 * OPEN_WALLETS_MAX;
 const PREFETCH_AHEAD: usize = 16;
+/// The first that has [`Invalid::AlreadyOpened`].
+const ALREADY_OPENED_FORMAT: Format = 27;
 
 /// The openings that are proposed or rejected, but not applied, oldest first, each with its wallets sorted.
 #[derive(Default)]
@@ -83,8 +85,12 @@ impl<B: Book> Leader<'_, B> {
         if openings.are_full() || openings.overlap(&wallets) || self.is_full() {
             return self.answer(caller, stamp, Answer::Again);
         }
-        if let Some(answer) = self.ledger.state.rejections.recall(stamp, caller.call) {
-            return self.answer(caller, stamp, answer);
+        match self.ledger.state.rejections.recall(stamp, caller.call) {
+            Some(Answer::Invalid(Invalid::AlreadyOpened { created })) => {
+                return self.answer(caller, self.ledger.state.closed, Answer::Opened { created });
+            }
+            Some(answer) => return self.answer(caller, stamp, answer),
+            None => {}
         }
         let (asked_at, stamp) = (stamp, self.leadership.stamp_above_floor(stamp));
         let book = &self.ledger.book;
@@ -119,11 +125,21 @@ impl<B: Book> Leader<'_, B> {
         if let Err(full) = self.check_room_for(wallets.len()) {
             return self.answer(caller, stamp, Answer::Invalid(full));
         }
-        let opened = Answer::Opened { created: wallets.len() as u32 };
+        let created = wallets.len() as u32;
+        let opened = Answer::Opened { created };
         if !wallets.is_empty() {
             self.leadership.openings.0.push_back((stamp, wallets.clone()));
             self.leadership
                 .log_then(&Record::Open { stamp, terms, wallets }, RareAfterCommit::Opened);
+            if self.lane.turn.config.topology.format >= ALREADY_OPENED_FORMAT {
+                let (serial, why) = (self.next_serial(), Invalid::AlreadyOpened { created });
+                self.leadership.attach(&Record::Reject {
+                    serial,
+                    stamp: asked_at,
+                    call: caller.call,
+                    why,
+                });
+            }
         }
         self.leadership
             .log_then(&Record::Close(stamp), RareAfterCommit::Answer(caller, stamp, opened));

@@ -68,6 +68,14 @@ impl<'a> TransferView<'a> {
     }
 }
 
+/// Why an operation that is under way has no plan, and so no postings.
+#[derive(Clone, Copy)]
+pub enum Unplanned {
+    Invalid(Invalid),
+    /// It waits for its [turn](super::turns) on this original.
+    Waiting(Identity),
+}
+
 /// A transfer that is parked or being attempted. There is one at a time for an identity.
 pub struct PendingTransfer {
     /// None if an earlier tenure began it.
@@ -88,8 +96,7 @@ pub struct PendingTransfer {
     hash: u64,
     /// Set if planning has found that it must be declined.
     pub forbidden: Option<(WalletId, Reason)>,
-    /// Set if planning has found that it must be rejected. It then has no plan and no postings.
-    pub invalid: Option<Invalid>,
+    pub unplanned: Option<Unplanned>,
     pub currency: Option<Currency>,
     pub postings: Few<Posting>,
     /// Other requests with this identity. Their content conflicts only with a final outcome.
@@ -118,7 +125,7 @@ impl PendingTransfer {
             transfer,
             hash: key.hash,
             forbidden: None,
-            invalid: None,
+            unplanned: None,
             currency: None,
             postings,
             joiners: vec![],

@@ -2,7 +2,7 @@
 //!
 //! The plan of a capture, void or refund rests on what is left of its original. **Only one draw on an
 //! original is under way at a time in the group that keeps it,** so no plan is out of date when it commits.
-//! The others are turned away and not made to wait, so no two can wait for each other.
+//! The others wait for their [turns](super::turns).
 //!
 //! A draw mostly has its original's owner. Otherwise its own leader asks the original's for the plan, and
 //! uses the answer when the front asks again. That binds nobody: the original's group takes part in the
@@ -68,15 +68,21 @@ impl Leadership {
     pub(super) fn is_under_way(&mut self, draw: Draw) -> bool {
         let remote = &mut self.remote_attempts;
         match draw {
-            Draw::Own(identity) => self.transfers.contains_key(&identity),
+            Draw::Own(identity) => {
+                self.transfers.contains_key(&identity)
+                    && self.transfers.get(&identity).is_none_or(|it| it.unplanned.is_none())
+            }
             Draw::Remote(it) => remote.find(it).is_some() || remote.unprepared.contains_key(&it),
         }
     }
 
     /// Whether the original itself is under way, or a draw on it.
     fn may_change(&mut self, original: Identity) -> bool {
-        let draws = [Some(Draw::Own(original)), self.planning.draws.get(&original).copied()];
-        draws.into_iter().flatten().any(|draw| self.is_under_way(draw))
+        self.is_under_way(Draw::Own(original)) || self.is_drawn_on(original)
+    }
+
+    pub(super) fn is_drawn_on(&mut self, original: Identity) -> bool {
+        self.planning.draws.get(&original).copied().is_some_and(|draw| self.is_under_way(draw))
     }
 
     pub(super) fn sweep_planning(&mut self, now: Monotonic) {
@@ -140,7 +146,7 @@ impl<B: Book> Leader<'_, B> {
         Ok(self.ledger.book.account(self.slot_of(wallet, stamp, &mut None)?).terms.currency)
     }
 
-    /// See [`wide_draws`](meridian_protocol::wide_draws).
+    /// `currency` is that of the owner's wallet. The limit is in [`meridian_protocol::wide_draws`].
     fn plan_within_limit(
         &mut self,
         stamp: Timestamp,
@@ -153,56 +159,56 @@ impl<B: Book> Leader<'_, B> {
             OVER_LIMIT_FORMAT.. => LookupError::Invalid(Invalid::OverLimit),
             _ => LookupError::NotYet,
         };
-        let (original, asked, mut read) = (request.original(), request.legs.len(), 0);
-        if original.is_some_and(|it| wide_draws.refuses(it, asked, now)) {
+        let plan =
+            |found| meridian_money::plan(request, currency, found).map_err(LookupError::Invalid);
+        let Some(original) = request.original() else { return plan(None) };
+        let asked = request.legs.len();
+        if wide_draws.refuses(original, asked, now) {
             return Err(over_limit);
         }
-        let planned = self.plan_here(stamp, request, currency, &mut read);
-        let legs = [asked, read, planned.as_ref().map_or(0, |it| it.transfer.legs.len())];
-        let is_admitted =
-            original.is_none_or(|it| self.lane.turn.wide_draws.admits(it, legs, lanes, now));
-        if is_admitted { planned } else { Err(over_limit) }
+        if matches!(request.kind(), Some(Kind::Void { .. }))
+            && self.ledger.state.agreement.half_applied.contains_key(&original)
+            && !self.keeps(request.identity)
+        {
+            return Ok(Planned::void_of_lost_hold(request, currency));
+        }
+        let found = self.read_original(original, stamp)?;
+        let read = found.as_ref().map_or(0, Original::leg_count);
+        if !self.lane.turn.wide_draws.admits(original, [asked, read], now) {
+            return Err(over_limit);
+        }
+        let planned = plan(found.as_ref());
+        let legs = planned.as_ref().map_or(0, |it| it.transfer.legs.len());
+        self.lane.turn.wide_draws.charge([asked, read, legs], lanes, now);
+        planned
     }
 
-    /// `currency` is that of the owner's wallet. It sets `legs_read` to those of the original.
-    fn plan_here(
+    fn read_original(
         &mut self,
+        original: Identity,
         stamp: Timestamp,
-        request: &Transfer,
-        currency: Currency,
-        legs_read: &mut usize,
-    ) -> Result<Planned, LookupError> {
-        let mut found = None;
-        if let Some(original) = request.original() {
-            if self.leadership.may_change(original) {
-                return Err(LookupError::NotYet);
+    ) -> Result<Option<Original>, LookupError> {
+        if self.leadership.may_change(original) {
+            return Err(LookupError::NotYet);
+        }
+        // If it cannot be read, the leadership is about to end.
+        let read = self.ledger.original(original, self.currency_of(original.owner, stamp)?);
+        match read.or(Err(LookupError::NotYet))? {
+            None if matches!(self.uncertain_lookup_answer(original), Some(Answer::Again)) => {
+                Err(LookupError::NotYet)
             }
-            if matches!(request.kind(), Some(Kind::Void { .. }))
-                && self.ledger.state.agreement.half_applied.contains_key(&original)
-                && !self.keeps(request.identity)
-            {
-                return Ok(Planned::void_of_lost_hold(request, currency));
+            None => Ok(None),
+            // Like a wallet, it does not exist below its timestamp, where a decline could be dated.
+            Some((_, timestamp)) if timestamp >= stamp => {
+                Err(LookupError::Invalid(Invalid::FutureTimestamp { timestamp }))
             }
-            // If it cannot be read, the leadership is about to end.
-            let read = self.ledger.original(original, self.currency_of(original.owner, stamp)?);
-            match read.or(Err(LookupError::NotYet))? {
-                None if matches!(self.uncertain_lookup_answer(original), Some(Answer::Again)) => {
-                    return Err(LookupError::NotYet);
-                }
-                // Like a wallet, it does not exist below its timestamp, where a decline could be dated.
-                Some((_, timestamp)) if timestamp >= stamp => {
-                    return Err(LookupError::Invalid(Invalid::FutureTimestamp { timestamp }));
-                }
-                read => found = read.map(|(original, _)| original),
-            }
-            if let Some((hold, amounts)) =
-                found.as_mut().zip(self.leadership.reservations.reported(original))
-            {
-                hold.reserved.clone_from(amounts);
+            Some((mut found, _)) => {
+                found
+                    .reserved
+                    .extend(self.leadership.reservations.reported(original).into_iter().flatten());
+                Ok(Some(found))
             }
         }
-        *legs_read = found.as_ref().map_or(0, Original::leg_count);
-        meridian_money::plan(request, currency, found.as_ref()).map_err(LookupError::Invalid)
     }
 
     /// Each answer is used once, so an attempt whose plan was out of date gets a new one.
@@ -257,12 +263,23 @@ impl<B: Book> Leader<'_, B> {
         to: Endpoint,
         &PlanRequest { ref transfer, stamp, currency }: &PlanRequest,
     ) {
-        let (transfer, decline) = match self.plan_within_limit(stamp, transfer, currency) {
+        let original = transfer.original().expect("only a draw is asked about");
+        let place = (stamp, transfer.identity);
+        let planned = match self.leadership.turns.has_own_before(original, place) {
+            true => Err(LookupError::NotYet),
+            false => self.plan_within_limit(stamp, transfer, currency),
+        };
+        let (transfer, decline) = match planned {
             Ok(planned) => (planned.transfer, Ok(planned.decline)),
             Err(LookupError::Invalid(why)) => (transfer.clone(), Err(why)),
-            Err(LookupError::NotYet) => return,
+            Err(LookupError::NotYet) => {
+                return self.leadership.turns.add_remote(original, place, self.lane.turn.now);
+            }
         };
-        let reported = transfer.original().and_then(|it| self.leadership.reservations.reported(it));
+        if decline != Ok(None) {
+            self.leadership.turns.remove_remote(&transfer, stamp, self.lane.turn.now);
+        }
+        let reported = self.leadership.reservations.reported(original);
         let answer =
             Box::new(PlanAnswer { transfer, stamp, decline, drawn_by: self.leadership.closing });
         if decline.is_ok() && reported.is_none() {
@@ -301,11 +318,15 @@ impl<B: Book> Leader<'_, B> {
         else {
             return true;
         };
+        let found = draw.original().and_then(|it| self.read_original(it, stamp).ok()?);
         let again = draw
             .currency_of(draw.identity.owner)
-            .and_then(|it| self.plan_here(stamp, draw, it, &mut 0).ok());
+            .and_then(|it| meridian_money::plan(draw, it, found.as_ref()).ok());
         let is_current = again.is_some_and(|it| it.decline.is_none() && it.transfer == *draw);
         self.leadership.note_remote_draw(draw.original().filter(|_| is_current), attempt);
+        if is_current {
+            self.leadership.turns.remove_remote(draw, stamp, self.lane.turn.now);
+        }
         is_current
     }
 }

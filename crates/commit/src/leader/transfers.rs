@@ -12,7 +12,7 @@ use meridian_time::{Span, Timestamp};
 
 use super::escrow::{EscrowVerdict, Waiter};
 use super::packed::{PackedTransfer, Subject};
-use super::pending::{FundsCheck, PendingTransfer, RIDING_LOSSES_MAX, TransferView};
+use super::pending::{FundsCheck, PendingTransfer, RIDING_LOSSES_MAX, TransferView, Unplanned};
 use super::{Leader, LookupError, RareAfterCommit};
 use crate::Context;
 use crate::ledger::Record;
@@ -105,8 +105,21 @@ impl<B: Book> Leader<'_, B> {
             self.answer(caller, stamp, Answer::Again);
             return None;
         }
+        let since = self.leadership.seniority.since(identity, stamp);
         let planned;
         let (transfer, forbidden) = if transfer.operation.is_some() {
+            let unplanned = |why| {
+                let (transfer, postings) = (transfer.clone(), Few::default());
+                let mut underway =
+                    PendingTransfer::new(key, Some(caller), stamp, transfer, postings);
+                (underway.since, underway.unplanned) = (since, Some(why));
+                Some(Box::new(underway))
+            };
+            if let Some(original) = transfer.original().filter(|&it| self.keeps(it))
+                && self.leadership.must_wait_for_turn(original, (since, identity))
+            {
+                return unplanned(Unplanned::Waiting(original));
+            }
             planned = match self.plan(stamp, transfer) {
                 Ok(planned) => planned,
                 Err(LookupError::NotYet) => {
@@ -114,13 +127,7 @@ impl<B: Book> Leader<'_, B> {
                     return None;
                 }
                 // What is left of the original may change, and no copy may take effect even then.
-                Err(LookupError::Invalid(why)) => {
-                    let (transfer, postings) = (transfer.clone(), Few::default());
-                    let mut underway =
-                        PendingTransfer::new(key, Some(caller), stamp, transfer, postings);
-                    underway.invalid = Some(why);
-                    return Some(Box::new(underway));
-                }
+                Err(LookupError::Invalid(why)) => return unplanned(Unplanned::Invalid(why)),
             };
             (&planned.transfer, planned.decline)
         } else {
@@ -132,7 +139,6 @@ impl<B: Book> Leader<'_, B> {
         let (plan, mut currency) = (transfer.plan_for(group, sharding), transfer.currency);
         match self.look_up(own_legs, plan.as_deref(), stamp, &mut currency) {
             Ok(ref postings) => {
-                let since = self.leadership.seniority.since(identity, stamp);
                 let (backing, losses) = (FundsCheck::of(transfer, postings), 0);
                 let view = TransferView {
                     transfer,
@@ -228,16 +234,20 @@ impl<B: Book> Leader<'_, B> {
             match waiter {
                 Waiter::RemoteAttempt(attempt) => self.evict_remote(attempt),
                 Waiter::Own(identity) => {
-                    let mut underway = self.unpark_own(identity);
-                    // Starting afresh here would park them for as long again.
-                    for (caller, stamp, _) in std::mem::take(&mut underway.joiners) {
-                        self.answer(caller, stamp, Answer::Again);
-                    }
-                    let stamp = underway.stamp;
-                    self.reply(underway, stamp, Answer::Again);
+                    let underway = self.unpark_own(identity);
+                    self.send_back(underway);
                 }
             }
         }
+    }
+
+    /// With its joiners, which would wait for as long again if they started afresh here.
+    pub(super) fn send_back(&mut self, mut underway: Box<PendingTransfer>) {
+        for (caller, stamp, _) in std::mem::take(&mut underway.joiners) {
+            self.answer(caller, stamp, Answer::Again);
+        }
+        let stamp = underway.stamp;
+        self.reply(underway, stamp, Answer::Again);
     }
 
     pub(super) fn schedule_own(&mut self, mut underway: Box<PendingTransfer>) {
@@ -247,8 +257,15 @@ impl<B: Book> Leader<'_, B> {
         if self.has_too_much_unfinished(1) {
             return self.reply(underway, stamp, Answer::Again);
         }
-        if let Some(why) = underway.invalid {
-            self.reject(&underway, underway.stamp, why);
+        if let Some(unplanned) = underway.unplanned {
+            match unplanned {
+                Unplanned::Invalid(why) => self.reject(&underway, underway.stamp, why),
+                Unplanned::Waiting(original) => self.leadership.turns.add_own(
+                    original,
+                    (underway.since, identity),
+                    self.lane.turn.now,
+                ),
+            }
             return self.leadership.transfers.insert(underway);
         }
         let may_defer_decline = std::mem::take(&mut underway.may_defer_decline);
@@ -447,11 +464,18 @@ impl<B: Book> Leader<'_, B> {
             // Only the try of the newest can answer them all.
             underway.joiners.sort_by_key(|it| std::cmp::Reverse(it.1));
         }
-        let mut joiners = std::mem::take(&mut underway.joiners).into_iter();
+        let joiners = std::mem::take(&mut underway.joiners);
         if let Some(caller) = underway.caller {
             self.answer(caller, after, answer);
         }
+        self.leadership.turns.end(&underway.transfer);
         self.leadership.spare_transfers.give_back(underway);
+        self.take_afresh(joiners);
+    }
+
+    /// For requests with one identity, which is not under way.
+    pub(super) fn take_afresh(&mut self, requests: Vec<(Caller, Timestamp, Transfer)>) {
+        let mut joiners = requests.into_iter();
         while let Some((caller, stamp, transfer)) = joiners.next() {
             if let Some(mut next) = self.take_transfer(caller, stamp, None, &transfer, false) {
                 (next.early_joiners, next.joiners) = (joiners.len(), joiners.collect());

@@ -14,6 +14,11 @@ fn back_up(story: &mut Story, group: GroupId) -> Ending {
 }
 
 fn restore(story: &mut Story, group: GroupId) -> Ending {
+    put_back(story, group)?;
+    story.wait(SECOND * 15)
+}
+
+fn put_back(story: &mut Story, group: GroupId) -> Ending {
     story.wait(SECOND * 3)?;
     let nodes = story.nodes(group as usize);
     story.stop(&nodes);
@@ -21,7 +26,7 @@ fn restore(story: &mut Story, group: GroupId) -> Ending {
     for node in nodes {
         story.world.inject(Fault::Start { node, loss: Loss::SinceBackup });
     }
-    story.wait(SECOND * 15)
+    Ok(())
 }
 
 /// Group 0 goes down as soon as group 1 has prepared its transfer.
@@ -168,4 +173,20 @@ fn groups_that_have_agreed_log_nothing_while_they_are_idle() -> Ending {
     story.wait(SECOND * 100)?;
     assert_eq!(work(&story), before);
     Ok(())
+}
+
+#[test]
+#[should_panic(expected = "the resend was paid")]
+fn known_bug_a_resend_before_a_restored_groups_first_comparison_pays_twice() {
+    let mut story = Story::begin(1).unwrap();
+    let ([alice], [bob]) = (story.open(0, [100]), story.open(1, [0]));
+    back_up(&mut story, 0).unwrap();
+    let payment = story.send(&[(alice, -9), (bob, 9)]);
+    assert_eq!(story.verdict(payment), Verdict::Confirmed);
+    put_back(&mut story, 0).unwrap();
+    for _ in 0..3_000 {
+        story.ask(2, story.world.calls()[payment].request.clone());
+        story.wait(Span::from_millis(5)).unwrap();
+    }
+    assert_eq!(story.balances(&[bob]), [9], "the resend was paid");
 }

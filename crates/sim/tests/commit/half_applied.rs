@@ -2,7 +2,8 @@
 
 use meridian_engine::Limits;
 use meridian_model::{Failure, Found, Reply, Verdict, WalletId};
-use meridian_sim::{ArchiveFault, CallId, Violation};
+use meridian_sim::{ArchiveFault, CallId, Fault, Shape, Violation};
+use meridian_time::Span;
 
 use crate::story::{Ending, MOMENT, SECOND, Story};
 
@@ -194,4 +195,40 @@ fn a_transfer_whose_participant_was_written_off_keeps_its_outcome_and_stops_nobo
     assert_eq!(story.balances(&[alice, bob]), [90, 1]);
     assert_eq!((story.count("disagreements"), story.world.unsettled()), (0, None));
     Ok(())
+}
+
+#[test]
+#[should_panic(expected = "a confirmed transfer lacks a leg")]
+fn known_bug_a_transfer_that_only_a_participant_has_lost_stays_confirmed_without_that_leg() {
+    let mut story = Story::begin(1).unwrap();
+    let ([alice], [bob], [b1, b2, b3]) = (story.open(0, [100]), story.open(1, [0]), story.nodes(1));
+    story.wait(SECOND).unwrap();
+    story.stop(&[b3]);
+    let payment = story.send(&[(alice, -9), (bob, 9)]);
+    story.wait(SECOND * 3).unwrap();
+    story.stop(&[b1, b2]);
+    story.write_off(&[b1, b2]).unwrap();
+    let is_confirmed = story.repeat(payment) == story.reply(payment);
+    assert!(!is_confirmed || story.balances(&[bob]) == [9], "a confirmed transfer lacks a leg");
+}
+
+/// A sole voter with a learner skips terms as it starts, and a skip is all that shows a loss.
+#[test]
+#[should_panic(expected = "the restart is taken for a loss")]
+fn known_bug_a_sole_voters_restart_during_a_move_is_taken_for_a_write_off() {
+    let mut story = Story::begin_as(Shape { replicas: 1, ..Shape::default() }, 1).unwrap();
+    let [alice, ada] = story.open(0, [100, 0]);
+    let leaders @ [node, unrelated, _] = [0, 1, 2].map(|it| story.world.leader_of(it).unwrap());
+    let next = story.world.node_ids().find(|it| !leaders.contains(it)).unwrap();
+    story.world.inject(Fault::Pin { group: 0, node: next });
+    while story.status(0).learners.is_empty() {
+        story.wait(Span::from_micros(20)).unwrap();
+    }
+    story.world.inject(Fault::SlowDisk { node: next, length: SECOND });
+    story.wait(MOMENT * 20).unwrap();
+    story.world.inject(Fault::Kill { node, loss: meridian_sim::Loss::Unsynced, length: MOMENT });
+    story.stop(&[unrelated]);
+    story.wait(SECOND * 30).unwrap();
+    assert!(story.status(0).reconciling.is_none(), "the restart is taken for a loss");
+    assert!(story.pays(&[(alice, -1), (ada, 1)]));
 }

@@ -189,3 +189,15 @@ fn known_bug_a_refund_that_its_originals_group_has_lost_does_not_count() {
     it.lose(SHOPS, |it| it.confirms(whole.clone())).unwrap();
     assert!(it.reason(it.shop, whole).is_some(), "the refunds exceed their original");
 }
+
+/// The hold's group is the payer's too, so both counts are lost. The shop's keeps none for a credit.
+#[test]
+#[should_panic(expected = "the captures exceed their hold")]
+fn known_bug_a_capture_that_both_the_holds_and_the_payers_group_have_lost_does_not_count() {
+    let mut it = Shop::open(Story::begin(1).unwrap());
+    let placed = it.story.apply(it.payer, hold(&it.legs(1_000), SECOND * 10_000));
+    assert_eq!(it.story.verdict(placed), Verdict::Confirmed);
+    let whole = capture(it.story.identity(placed), &it.legs(1_000), false);
+    it.lose(PAYERS, |it| it.confirms(whole.clone())).unwrap();
+    assert!(it.reason(it.shop, whole).is_some(), "the captures exceed their hold");
+}

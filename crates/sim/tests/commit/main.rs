@@ -13,6 +13,7 @@ mod late_decline;
 mod lost_holds;
 mod lost_votes;
 mod missed_aborts;
+mod openings;
 mod operations;
 mod orphaned_prepare;
 mod overflow;

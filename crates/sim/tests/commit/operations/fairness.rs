@@ -77,3 +77,48 @@ fn captures_and_voids_count_against_the_limit_by_the_legs_of_their_holds() {
     assert_eq!(bank.posted_and_held(first), (60, 0));
     bank.end();
 }
+
+/// Each of these owners keeps one capture of the same hold under way, for 3 s. Returns the most that
+/// were confirmed while one waited.
+fn most_passed(owners: impl Fn(&Bank) -> Vec<WalletId>) -> usize {
+    let mut bank = Bank::open();
+    let [shop, payer, courier] = bank.euros;
+    bank.confirms(limit(payer, 1 << 20));
+    let hold = bank.request(hold(&[(payer, -1 << 20), (shop, 1 << 20)], ms(60_000)), None);
+    let hold = Transfer { identity: Identity { owner: shop, ..hold.identity }, ..hold };
+    bank.ask(Request::Transfer(hold.clone()));
+    let draw = capture(hold.identity, &[(payer, -1), (courier, 1)], true);
+    let (end, mut confirmed, mut most) = (bank.world.now() + ms(3_000), 0, 0);
+    let mut callers =
+        Vec::from_iter(owners(&bank).into_iter().map(|it| (it, bank.send_as(it, draw.clone()), 0)));
+    while bank.world.now() < end {
+        bank.wait(Span::from_micros(100));
+        for (owner, call, before) in &mut callers {
+            most = most.max(confirmed - *before);
+            if bank.world.calls()[*call].reply().is_some() {
+                assert_eq!(bank.outcome(*call).reason, None);
+                confirmed += 1;
+                (*call, *before) = (bank.send_as(*owner, draw.clone()), confirmed);
+            }
+        }
+    }
+    assert!(confirmed > 200, "only {confirmed} were confirmed");
+    bank.end();
+    most
+}
+
+#[test]
+fn captures_of_one_hold_take_turns_by_age() {
+    for guests in [0, 1] {
+        let passed = most_passed(|it| [vec![it.euros[0]; 16], vec![it.euros[2]; guests]].concat());
+        assert!(passed <= 32, "one was passed by {passed}");
+    }
+}
+
+/// They ask the hold's group for a plan again and again, and have no order among themselves.
+#[test]
+#[should_panic(expected = "one was passed by")]
+fn known_bug_captures_whose_owners_are_in_another_group_than_their_holds_can_starve() {
+    let passed = most_passed(|it| vec![it.euros[2]; 16]);
+    assert!(passed <= 32, "one was passed by {passed}");
+}
