@@ -9,6 +9,7 @@ mod feed_pages;
 mod full_disks;
 mod half_applied;
 mod invalid;
+mod known_bugs;
 mod late_decline;
 mod lost_holds;
 mod lost_votes;
