@@ -17,3 +17,5 @@ The refusal is logged like a rejection, so no copy of the request takes effect. 
 **The test.** `captures_and_voids_count_against_the_limit_by_the_legs_of_their_holds`.
 
 **The cost.** A node plans about 125 draws a second on holds of 1,000 legs. A leader does not know the token, so one caller can use that up for the others. Originals of up to 64 legs are not limited.
+
+**What is left.** A leader must read a hold once to learn that it is wide. For the 4,096 holds that still made another payer wait 1.2 to 2.0 s, in the dev profile, with three nodes on three cores of a busy machine. No node grew by over 10 MiB.
