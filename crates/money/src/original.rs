@@ -57,6 +57,10 @@ impl Original {
         Some(Self { legs: legs.collect(), expiry, drawn, reserved: BTreeMap::new() })
     }
 
+    pub fn leg_count(&self) -> usize {
+        self.legs.len()
+    }
+
     pub(crate) fn leg(&self, wallet: WalletId) -> Option<ResolvedLeg> {
         self.legs.binary_search_by_key(&wallet, |leg| leg.wallet).ok().map(|at| self.legs[at])
     }
@@ -66,7 +70,7 @@ impl Original {
     }
 
     /// How much of the wallet's leg has not been drawn. Captures may have paid it more than that leg.
-    fn undrawn(&self, wallet: WalletId) -> i64 {
+    pub(crate) fn undrawn(&self, wallet: WalletId) -> i64 {
         let drawn = self.drawn.get(&wallet).map_or(0, |&drawn| drawn as u64);
         self.change_of(wallet).unsigned_abs().saturating_sub(drawn) as i64
     }

@@ -56,15 +56,24 @@ pub struct TransferView<'a> {
 impl<'a> TransferView<'a> {
     #[inline(always)]
     pub fn claim_request(&self) -> ClaimRequest<'a> {
-        let (age, may_ride) = (Age::new(self.since, self.transfer.identity), self.may_ride());
+        let age = Age::new(self.since, self.transfer.identity, self.postings);
+        let (kind, stamp, may_ride) = (self.transfer.kind(), self.stamp, self.may_ride());
         let (postings, is_backed) = (self.postings, self.backing == FundsCheck::Shown);
-        ClaimRequest { postings, age, stamp: self.stamp, may_ride, is_backed, is_watched: false }
+        ClaimRequest { postings, kind, age, stamp, may_ride, is_backed, is_watched: false }
     }
 
     #[inline]
     pub fn may_ride(&self) -> bool {
         self.losses < RIDING_LOSSES_MAX
     }
+}
+
+/// Why an operation that is under way has no plan, and so no postings.
+#[derive(Clone, Copy)]
+pub enum Unplanned {
+    Invalid(Invalid),
+    /// It waits for its [turn](super::turns) on this original.
+    Waiting(Identity),
 }
 
 /// A transfer that is parked or being attempted. There is one at a time for an identity.
@@ -87,8 +96,7 @@ pub struct PendingTransfer {
     hash: u64,
     /// Set if planning has found that it must be declined.
     pub forbidden: Option<(WalletId, Reason)>,
-    /// Set if planning has found that it must be rejected. It then has no plan and no postings.
-    pub invalid: Option<Invalid>,
+    pub unplanned: Option<Unplanned>,
     pub currency: Option<Currency>,
     pub postings: Few<Posting>,
     /// Other requests with this identity. Their content conflicts only with a final outcome.
@@ -117,7 +125,7 @@ impl PendingTransfer {
             transfer,
             hash: key.hash,
             forbidden: None,
-            invalid: None,
+            unplanned: None,
             currency: None,
             postings,
             joiners: vec![],

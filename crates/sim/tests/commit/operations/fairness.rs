@@ -1,0 +1,124 @@
+//! No caller's operations keep another's from their turn.
+
+use meridian_model::limits::Limit;
+use meridian_sim::Sickness;
+
+use super::*;
+
+/// A thief debits a wallet every millisecond, with ids that win every tie, and the payee's group is slow.
+/// Returns how many debits were paid that were sent after `stop`.
+fn debits_paid_after(stop: impl Fn(&mut Bank) -> CallId) -> usize {
+    let mut bank = Bank::open();
+    let [a, b, _] = bank.euros;
+    bank.ids = 1 << 40;
+    bank.confirms(limit(a, 10_000));
+    for node in bank.world.topology().placement[1].wanted.clone() {
+        bank.world.inject(Fault::Sick {
+            node,
+            sickness: Sickness::Late(ms(25)),
+            length: ms(5_000),
+        });
+    }
+    let (mut debits, mut stopping) = (vec![], None);
+    for step in 0..2_000 {
+        let id = 1 << 64 | u128::from(scatter(a) ^ step);
+        let debit = Transfer::of_kind(id, None, pay(&[(a, -1), (b, 1)]), None, "".into());
+        debits.push(bank.call(Request::Transfer(debit.unwrap())));
+        stopping = stopping.or_else(|| (step == 500).then(|| stop(&mut bank)));
+        bank.wait(ms(1));
+    }
+    assert_eq!(bank.outcome(stopping.unwrap()).reason, None);
+    let paid = debits[501..].iter().filter(|&&it| bank.outcome(it).reason.is_none()).count();
+    bank.end();
+    paid
+}
+
+#[test]
+fn no_later_debit_passes_a_freeze_that_waits_for_a_slow_group() {
+    assert_eq!(debits_paid_after(|it| it.send(set(it.euros[0], WalletStatus::DebitsFrozen))), 0);
+}
+
+#[test]
+fn no_later_debit_passes_a_lower_limit_that_waits_for_a_slow_group() {
+    assert_eq!(debits_paid_after(|it| it.send(limit(it.euros[0], 0))), 0);
+}
+
+#[test]
+fn no_later_debit_passes_a_chargeback_that_waits_for_a_slow_group() {
+    for owner in [0, 2] {
+        let paid = debits_paid_after(|bank| {
+            let [a, _, c] = bank.euros;
+            bank.send_as(bank.euros[owner], chargeback(&[(a, -20_000), (c, 20_000)]))
+        });
+        assert_eq!(paid, 0);
+    }
+}
+
+#[test]
+fn captures_and_voids_count_against_the_limit_by_the_legs_of_their_holds() {
+    let mut bank = Bank::open();
+    let (shop, sharding) = (bank.euros[0], bank.world.topology().sharding);
+    let wallets = Vec::from_iter((1_000..).filter(|&it| sharding.group_of(it) == 1).take(999));
+    let changes = Vec::from_iter(wallets.iter().map(|&it| (it, -1)).chain([(shop, 999)]));
+    let terms = Terms { currency: EUR, opening_balance: 100, overdraft_limit: 0 };
+    let first = wallets[0];
+    bank.ask(Request::Open { terms, wallets });
+    let holds = [(); 60].map(|()| bank.confirms(hold(&changes, ms(600_000))).identity);
+    let draws = Vec::from_iter(holds.iter().enumerate().map(|(turn, &hold)| match turn % 3 {
+        0 => bank.send(capture(hold, &[], false)),
+        1 => bank.send(capture(hold, &[(first, -1), (shop, 1)], false)),
+        _ => bank.send(Kind::Void { hold }),
+    }));
+    bank.wait(ms(500));
+    let over = Reply::Failed(Refusal::OverLimit(Limit::WideTransfers).into());
+    let refused = draws.iter().filter(|&&it| bank.world.calls()[it].reply() == Some(&over)).count();
+    assert!(refused >= 40, "only {refused} were refused");
+    draws.into_iter().for_each(|call| assert_eq!(bank.outcome(call).reason, None));
+    assert_eq!(bank.posted_and_held(first), (60, 0));
+    bank.end();
+}
+
+/// Each of these owners keeps one capture of the same hold under way, for 3 s. Returns the most that
+/// were confirmed while one waited.
+fn most_passed(owners: impl Fn(&Bank) -> Vec<WalletId>) -> usize {
+    let mut bank = Bank::open();
+    let [shop, payer, courier] = bank.euros;
+    bank.confirms(limit(payer, 1 << 20));
+    let hold = bank.request(hold(&[(payer, -1 << 20), (shop, 1 << 20)], ms(60_000)), None);
+    let hold = Transfer { identity: Identity { owner: shop, ..hold.identity }, ..hold };
+    bank.ask(Request::Transfer(hold.clone()));
+    let draw = capture(hold.identity, &[(payer, -1), (courier, 1)], true);
+    let (end, mut confirmed, mut most) = (bank.world.now() + ms(3_000), 0, 0);
+    let mut callers =
+        Vec::from_iter(owners(&bank).into_iter().map(|it| (it, bank.send_as(it, draw.clone()), 0)));
+    while bank.world.now() < end {
+        bank.wait(Span::from_micros(100));
+        for (owner, call, before) in &mut callers {
+            most = most.max(confirmed - *before);
+            if bank.world.calls()[*call].reply().is_some() {
+                assert_eq!(bank.outcome(*call).reason, None);
+                confirmed += 1;
+                (*call, *before) = (bank.send_as(*owner, draw.clone()), confirmed);
+            }
+        }
+    }
+    assert!(confirmed > 200, "only {confirmed} were confirmed");
+    bank.end();
+    most
+}
+
+#[test]
+fn captures_of_one_hold_take_turns_by_age() {
+    for guests in [0, 1] {
+        let passed = most_passed(|it| [vec![it.euros[0]; 16], vec![it.euros[2]; guests]].concat());
+        assert!(passed <= 32, "one was passed by {passed}");
+    }
+}
+
+/// They ask the hold's group for a plan again and again, and have no order among themselves.
+#[test]
+#[should_panic(expected = "one was passed by")]
+fn known_bug_captures_whose_owners_are_in_another_group_than_their_holds_can_starve() {
+    let passed = most_passed(|it| vec![it.euros[2]; 16]);
+    assert!(passed <= 32, "one was passed by {passed}");
+}
