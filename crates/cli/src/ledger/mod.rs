@@ -172,7 +172,10 @@ fn explain(error: Error) -> anyhow::Error {
             "Give the same --part as before, or start from the time of a watermark."
         }
         Error::Invalid(_) => "Nothing changed.",
-        Error::Conflict => "`meridian lookup` shows that transfer. Give this one a new --id.",
+        Error::Conflict => {
+            "`meridian lookup` shows that transfer. If it is this payment written another way, it stands, \
+             and another id would pay twice. Only a different payment needs its own id."
+        }
         Error::HalfApplied { .. } => {
             "Do not send it again under a new id. `meridian audit --transfers` names its legs."
         }

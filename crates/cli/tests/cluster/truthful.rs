@@ -100,3 +100,15 @@ fn the_console_says_when_its_own_node_hangs() {
         document_at(&url, "--timeout=8000")
     });
 }
+
+#[test]
+fn a_retry_that_only_adds_the_currency_is_not_told_to_use_a_new_id() {
+    let cluster = Cluster::start();
+    cluster.run("open 1-2 --currency EUR --balance 100").succeeds();
+    cluster.run("transfer --id 1 1:-1 2:1").succeeds();
+    let said = cluster.run("transfer --id 1 --currency EUR 1:-1 2:1").said();
+    assert!(
+        !said.contains("a new --id") && said.contains("pay twice"),
+        "a new id is advised: {said}"
+    );
+}

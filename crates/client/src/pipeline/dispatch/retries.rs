@@ -3,6 +3,7 @@
 use std::mem;
 
 use meridian_model::{Failure, NodeId, Overload, Refusal};
+use meridian_time::Span;
 use rand::Rng;
 
 use super::{Dispatcher, NO_ROOM, Pending};
@@ -125,7 +126,10 @@ impl<T> Dispatcher<T> {
                 self.courtesy.first_try_refused();
             }
         }
-        let hopeless = cause.is_permanent() || self.now >= pending.deadline;
+        // Room is unlikely to come in the last moments, and a try that the deadline cuts short leaves a doubt.
+        let is_full = cause == Cause::Node(Refusal::DiskFull.into());
+        let needed = if is_full { wait * 2 } else { Span::ZERO };
+        let hopeless = cause.is_permanent() || self.now + needed >= pending.deadline;
         // A try that the deadline cut short says less than the failure before it. So does a node of
         // the old release, which can only end the stream, once another has said that the request is too new.
         let says_less = match (&cause, pending.last_cause.as_deref()) {

@@ -272,6 +272,20 @@ fn a_request_that_needs_an_upgrade_says_so_whichever_node_was_asked_last() {
 }
 
 #[test]
+fn a_full_disk_ends_as_a_refusal_whenever_the_deadline_falls() {
+    let full = || Failure::from(Refusal::DiskFull);
+    for millis in (1_000..2_000).step_by(10) {
+        let deadline = std::time::Duration::from_millis(millis);
+        let mut world =
+            World::with(LocalLayout::default(), Options { deadline, ..Options::default() });
+        world.on_the_way.resize_with(30, Vec::new);
+        world.set_all(Mood::Failing(full()));
+        world.submit(world.transfer_to(0));
+        assert_eq!(world.result().err(), Some(Error::Refused(Cause::Node(full()))), "{millis} ms");
+    }
+}
+
+#[test]
 fn a_read_stays_in_the_callers_region() {
     let mut layout = LocalLayout { nodes: 9, ..LocalLayout::default() };
     layout.shape.regions = 3;
