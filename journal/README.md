@@ -78,6 +78,7 @@ Every reviewer or outsider that an entry mentions was a language model that had 
 - [seen](seen.md): a caller keeps its own order against any number of wrong clocks.
 - [clock-beside-a-dead-node](clock-beside-a-dead-node.md): the id of the references' line, and excluding a silent machine under stock servers.
 - [served-line](served-line.md): a node on an old disk learns its time line's id from a peer.
+- [cover](cover.md): keeping order across a step that no clock sees.
 
 **Replication and recovery**
 - [crash-vectors](crash-vectors.md): eight ways to lose confirmed money in a restart or a move, and the one design that ended them.
@@ -110,6 +111,8 @@ Every reviewer or outsider that an entry mentions was a language model that had 
 - [disks-that-fill](disks-that-fill.md): all nodes exited together when their disks were full.
 - [backup](backup.md): why a backup copies events and not files, and the bugs that its seeds found.
 - [archive](archive.md): moving old runs to an object store, and what must stay on the disk.
+- [archive-copies](archive-copies.md): three replicas, three copies of the archive.
+- [exact-restores](exact-restores.md): a restore gives exactly the ledger at its time, or is refused.
 
 **The node**
 - [engine-in-parts](engine-in-parts.md): the engine as six crates, and what each may borrow of a lane.
@@ -147,6 +150,7 @@ Every reviewer or outsider that an entry mentions was a language model that had 
 - [local-cluster](local-cluster.md): starting, killing and finding processes on one host.
 - [upgrades](upgrades.md): one format for folders and frames, and how it is frozen.
 - [credentials-that-rotate](credentials-that-rotate.md): changing a token failed payments, and any payer could mint money.
+- [signed-epochs](signed-epochs.md): an epoch of the cluster file must prove that it was chosen.
 
 **Clients**
 - [stream-shape](stream-shape.md): why the stream carries batches of columns.

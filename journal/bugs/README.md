@@ -16,6 +16,12 @@ One entry each: how it showed, the cause, the fix, its cost and the test. Read t
 - [rejection-across-regions](rejection-across-regions.md) †: on slow disks across regions a rejection did not reach its caller.
 - [bounded-entries](bounded-entries.md): one entry larger than a frame, which stopped its group for good.
 - [denials](denials.md): why a lease cannot say that a transfer has no outcome.
+- [draws-starved](draws-starved.md): captures of one hold starved. †
+- [freezes-and-the-queue](freezes-and-the-queue.md): debits held off a freeze, and a change of terms stopped a merchant. †
+- [invalid-but-paid](invalid-but-paid.md): a capture was called invalid, and was paid.
+- [last-draw-left-out](last-draw-left-out.md): `Draws` left out the row of the largest wallet and id.
+- [opening-miscounted](opening-miscounted.md): an opening said that its own wallets had existed before.
+- [pages-behind-a-stopped-group](pages-behind-a-stopped-group.md): a stopped group stopped healthy groups' feeds and statements. †
 
 ## The store
 - [two-bits-in-a-filter](two-bits-in-a-filter.md): two flipped bits in a filter paid a transfer twice.
@@ -33,6 +39,30 @@ One entry each: how it showed, the cause, the fix, its cost and the test. Read t
 - [copies-are-no-votes](copies-are-no-votes.md): a copy and its source count as one vote, and the loser's book is kept.
 - [slow-disk-no-repair](slow-disk-no-repair.md): no repair finished on a slow disk under load.
 - [first-checkpoint-hangs](first-checkpoint-hangs.md): a leader whose first checkpoint hung blocked a move.
+- [another-books-filter](another-books-filter.md): another replica's run made old ids new.
+- [ids-that-seemed-to-rise](ids-that-seemed-to-rise.md): new transfers waited for the archive.
+- [newest-log-file-missing](newest-log-file-missing.md): a log without its newest file passed for a power cut.
+- [one-object-for-all-replicas](one-object-for-all-replicas.md): one bad object lost the history of all three replicas.
+- [page-larger-than-the-cache](page-larger-than-the-cache.md): an audit of a large archived run never ended.
+- [quarantine-across-mounts](quarantine-across-mounts.md): a damaged log on a mount of its own kept the node from starting.
+- [recent-statement-needed-the-archive](recent-statement-needed-the-archive.md): a statement of the last second waited for the archive.
+- [replicas-took-the-reserve](replicas-took-the-reserve.md): new replicas took the disks' reserve.
+- [unmounted-archive](unmounted-archive.md): one host's missing mount lost the history of all three replicas.
+- [waiting-for-the-archive](waiting-for-the-archive.md): three waits for the archive that are still open. †
+
+## Backups, restores and cursors
+- [audit-shortened-a-series](audit-shortened-a-series.md): a write-off during an audit cut a minute off the backup.
+- [backup-lost-its-end-unseen](backup-lost-its-end-unseen.md): a backup without its last segments looked whole.
+- [backup-waited-for-the-archive](backup-waited-for-the-archive.md): the backup stood still while the archive's store was away. †
+- [feed-page-without-its-start](feed-page-without-its-start.md): the feed skipped thousands of confirmed transfers.
+- [opening-shared-a-cursor](opening-shared-a-cursor.md): an opening and a decline could share a cursor.
+- [restore-does-not-fence-the-old-cluster](restore-does-not-fence-the-old-cluster.md): the old cluster can take payments beside a restored one. †
+- [restore-forgot-a-decline](restore-forgot-a-decline.md): a restore lacked a decline, and its retry was paid.
+- [restore-gave-another-history](restore-gave-another-history.md): a missing or pruned series was replaced by another history.
+- [row-cursors-from-lost-history](row-cursors-from-lost-history.md): a journal's or statement's cursor outlived its history. †
+- [small-faults-of-the-backup](small-faults-of-the-backup.md): three small faults of the backup's commands.
+- [too-many-currencies-for-an-audit](too-many-currencies-for-an-audit.md): with 50,000 currencies, no audit or backup worked.
+- [verify-passed-what-did-not-restore](verify-passed-what-did-not-restore.md): `verify` passed a backup that could not be restored.
 
 ## The references, and one machine's clock
 For the rules as they stand, see [clock.md](../../docs/clock.md#the-references).
@@ -51,6 +81,7 @@ For the rules as they stand, see [clock.md](../../docs/clock.md#the-references).
 - [stale-rise](stale-rise.md): an old step forward stayed recent.
 - [jump-hidden-by-a-wide-agreement](jump-hidden-by-a-wide-agreement.md): a wide agreement hid a jump of the counter.
 - [cloned-reference](cloned-reference.md): a clone of a running reference made a second line.
+- [clockbound-slew](clockbound-slew.md): the bound of `clockbound` grew too slowly under slewing.
 
 ## Order across a step of the sources, or a freeze
 For the rules as they stand, see [Joining](../../docs/design.md#joining).
@@ -75,6 +106,11 @@ For the rules as they stand, see [Joining](../../docs/design.md#joining).
 - [forgetful-sponsors](forgetful-sponsors.md): a sponsor that forgets lets the time go back.
 - [operator-and-the-founding-entry](operator-and-the-founding-entry.md) †: the simulated operator passed over a replica that had only the founding entry.
 - [step-in-a-quick-answer](step-in-a-quick-answer.md): a step hid in a quick answer between near regions.
+- [leap-second-in-holdover](leap-second-in-holdover.md): a clock in holdover was a second off after a leap second.
+- [run-with-an-empty-cover](run-with-an-empty-cover.md): a clock that had been too wide joined with neither a doubt nor a cover.
+- [step-that-no-clock-sees](step-that-no-clock-sees.md): a step that no clock saw put timestamps out of order.
+- [step-within-an-interval](step-within-an-interval.md): a clock that had seen a step joined the old line with no doubt.
+- [three-frozen-machines](three-frozen-machines.md): three frozen machines misorder a transfer. †
 
 ## Clocks that did not serve
 - [time-far-ahead](time-far-ahead.md): a step far forward and back stopped all payments until that time.
@@ -85,6 +121,10 @@ For the rules as they stand, see [Joining](../../docs/design.md#joining).
 - [lane-below-a-rising-bar](lane-below-a-rising-bar.md): a lane stayed below a bar that another lane kept raising.
 - [polls-that-kept-a-queue](polls-that-kept-a-queue.md) †: starved nodes kept their own queue full, and never joined.
 - [undone-step-on-wide-clocks](undone-step-on-wide-clocks.md) †: a step that was undone stopped a wide clock for six seconds.
+- [kisses-out-of-phase](kisses-out-of-phase.md): kisses for the rate stopped all clocks. †
+- [leap-of-years](leap-of-years.md): sources that were years ahead for a moment stopped the ledger for good. †
+- [socket-of-the-first-lookup](socket-of-the-first-lookup.md): a clock that started during a DNS outage never reached an IPv6 source.
+- [zero-timestamp](zero-timestamp.md): a source's timestamps of zero were read as 2036.
 
 ## A restored machine that went unnoticed
 For the rules as they stand, see [Restored machines](../../docs/replication.md#restored-machines).
@@ -169,6 +209,7 @@ For the rules as they stand, see [Moving](../../docs/replication.md#moving).
 - [removed-voter](removed-voter.md): a voter that committed its own removal, and took commits with it.
 - [two-late-seeds](two-late-seeds.md): a plan was asked of a dead leader, and a replica changed between two ids.
 - [needless-search](needless-search.md): a start searched for a group that could not have moved.
+- [disks-that-were-wrongly-trusted](disks-that-were-wrongly-trusted.md): a release, or `trust_disks`, took a disk that had lost writes. †
 
 ## Write-offs that left two groups, or passed over a copy
 For the rules as they stand, see [The operator's word](../../docs/replication.md#operator-commands).
@@ -191,6 +232,11 @@ For the rules as they stand, see [The operator's word](../../docs/replication.md
 - [step-that-a-counter-hides](step-that-a-counter-hides.md): a counter hid a step back, and with it an absence.
 - [step-that-both-missed](step-that-both-missed.md): two written-off nodes both missed a step back.
 - [second-group](second-group.md): written-off voters went on by a census, beside a survivor.
+- [census-passed-over-the-survivor](census-passed-over-the-survivor.md): a census passed over the one node that had gone on. †
+- [damaged-copy-erased-early](damaged-copy-erased-early.md): a damaged copy was erased while only one other had its last entries.
+- [freezes-that-raced](freezes-that-raced.md): a write-off that was run again could refuse its own freeze.
+- [sole-voter-erased-a-commit](sole-voter-erased-a-commit.md): a sole voter erased a transfer that it had confirmed.
+- [written-off-nodes-had-to-vote](written-off-nodes-had-to-vote.md): `replace` needed the vote of a node that was written off.
 
 ## What a write-off left behind
 - [rider-after-write-off](rider-after-write-off.md): a write-off that cost a whole group.
@@ -207,6 +253,9 @@ For the rules as they stand, see [The operator's word](../../docs/replication.md
 - [survivor-that-was-written-off](survivor-that-was-written-off.md) †: a survivor that its own log had written off kept the only copy, and then set it aside.
 - [survivor-under-a-new-id](survivor-under-a-new-id.md): a survivor waited for the vote of its own former self.
 - [leader-that-was-to-be-removed](leader-that-was-to-be-removed.md) †: a survivor ignored a leader that it had yet to remove.
+- [holds-after-a-write-off](holds-after-a-write-off.md): after a write-off, holds released money that they did not reserve. †
+- [losses-that-stay-open](losses-that-stay-open.md): three open bugs about lost history. †
+- [resent-capture-paid-twice](resent-capture-paid-twice.md): a resent capture was paid twice after a write-off.
 
 ## Changing the cluster
 - [parted-twins](parted-twins.md): two hosts were given one node number.
@@ -240,6 +289,17 @@ For the rules as they stand, see [The operator's word](../../docs/replication.md
 - [start-limit](start-limit.md): systemd could give up on a node.
 - [advice-that-misled](advice-that-misled.md): four messages of the commands misled.
 - [release-by-a-few](release-by-a-few.md): a release that succeeded beside groups with no leader.
+- [advice-of-a-new-id](advice-of-a-new-id.md): the advice after a conflict could pay twice.
+- [closed-called-open](closed-called-open.md): `open` said that a closed wallet was open.
+- [commands-skipped-draining-nodes](commands-skipped-draining-nodes.md): commands skipped nodes that were still being drained.
+- [console-stayed-green](console-stayed-green.md): the console stayed green while its node hung.
+- [import-line-ends](import-line-ends.md): `import` rewrote references, and named the wrong lines.
+- [import-open-quote](import-open-quote.md): an unclosed quote swallowed the later rows of an import.
+- [import-two-contents](import-two-contents.md): `import` said that a paid row had moved no money.
+- [import-wide-rows](import-wide-rows.md): an import of wide rows never ended.
+- [statement-cut-short](statement-cut-short.md): a statement that was cut short called itself complete.
+- [times-without-a-date](times-without-a-date.md): two timestamps could not survive a JSON parser.
+- [unwritable-stderr](unwritable-stderr.md): commands aborted when stderr could not be written.
 
 ## Slow disks
 - [slow-disks-stop](slow-disks-stop.md): slow disks stopped all commits.
@@ -269,6 +329,7 @@ For the rules as they stand, see [The operator's word](../../docs/replication.md
 - [slow-answer-slows-a-failover](slow-answer-slows-a-failover.md) †: one slow answer made a later failover slow.
 - [returning-follower](returning-follower.md): a follower that came back and got nothing for 48 s.
 - [starved-client](starved-client.md): why a client of 600 nodes fell behind for good, and the one line that cured it.
+- [pause-beside-a-shutdown](pause-beside-a-shutdown.md): a pause beside a clean shutdown stopped payments. †
 
 ## Sick and overloaded nodes
 For the rules as they stand, see [policy.md](../../docs/policy.md#a-sick-node).
@@ -285,6 +346,20 @@ For the rules as they stand, see [policy.md](../../docs/policy.md#a-sick-node).
 - [distance-taken-for-delay](distance-taken-for-delay.md): far regions were taken for an overload.
 - [overload-taken-for-distance](overload-taken-for-distance.md): an overload was taken for distance.
 - [starved-leader-drops](starved-leader-drops.md) †: a badly starved leader dropped a healthy voter.
+
+## Credentials
+- [console-after-a-new-authority](console-after-a-new-authority.md): after a new authority, the console showed a total outage.
+- [debits-with-commas](debits-with-commas.md): `--debits 1,000-1,999` granted the issuer's wallet.
+- [expiry-after-a-pause](expiry-after-a-pause.md): a node that woke from a pause took an expired token. †
+- [first-list-of-tokens](first-list-of-tokens.md): the first `token add` could revive a replaced token.
+- [forged-cluster-file](forged-cluster-file.md): a revoked token, or one node's key, made an operator's token.
+- [old-keys](old-keys.md): what a retired host's keys, and a revoked token, could still do. †
+- [one-token-took-its-roles-budget](one-token-took-its-roles-budget.md): one token could use up its role's limits, and shut out the backup. †
+- [payer-took-anothers-ids](payer-took-anothers-ids.md): a limited payer could use up another wallet's ids.
+- [revocation-behind-a-hung-disk](revocation-behind-a-hung-disk.md): a node whose disk hung went on paying for a revoked token.
+- [revocation-reached-no-node](revocation-reached-no-node.md): `token revoke` succeeded, and no node was told.
+- [stale-node-serves-a-revoked-token](stale-node-serves-a-revoked-token.md): a node that missed a revocation serves the token until it has the file. †
+- [token-named-too-low-an-epoch](token-named-too-low-an-epoch.md): a token that lost a race named too low an epoch.
 
 ## Callers
 For the rules as they stand, see [api.md](../../docs/api.md#limits).
@@ -306,6 +381,11 @@ For the rules as they stand, see [api.md](../../docs/api.md#limits).
 - [totals-for-every-audit](totals-for-every-audit.md): an auditor could run a node out of memory with audits of many currencies.
 - [file-for-every-caller](file-for-every-caller.md): an auditor could run a node out of memory by asking for a long cluster file.
 - [one-line-for-all-audits](one-line-for-all-audits.md): an auditor's flood could hold up an operator's audit.
+- [clients-that-hung](clients-that-hung.md): clients hung, or gave up when they could have gone on.
+- [denied-but-done](denied-but-done.md): a client said "denied" of something that had happened.
+- [last-try-on-a-full-disk](last-try-on-a-full-disk.md): a refusal for a full disk sometimes ended as unknown.
+- [values-that-clients-altered](values-that-clients-altered.md): clients altered or dropped values at the edges.
+- [wide-captures](wide-captures.md): one batch of captures stopped all other payers. †
 
 ## Faults in the checks themselves
 - [model-of-the-log](model-of-the-log.md): the simulator's model followed the wrong log after a crash.
