@@ -105,6 +105,19 @@ fn known_bug_a_write_off_that_loses_nothing_ends_a_feed() {
 }
 
 #[test]
+#[should_panic(expected = "history that the cluster has lost")]
+fn known_bug_a_statements_cursor_from_after_a_write_off_starts_no_journal() {
+    let (mut cluster, [one, two, survivor], bob) = start_with_groups_apart();
+    cluster.fleet.kill(&survivor).unwrap();
+    write_off(&mut cluster, [&one, &two], &survivor);
+    cluster.open(PAYER, 100);
+    cluster.pay(9, &[(PAYER, -1), (bob, 1)]);
+    let statement = cluster.run(&format!("statement {bob} --newest 1 --json --timeout 2m")).json();
+    let cursor = statement["postings"][0]["cursor"].as_str().unwrap();
+    cluster.run(&format!("journal --timeout 2m --after {cursor}")).succeeds();
+}
+
+#[test]
 fn every_call_refuses_a_cursor_from_the_history_that_a_write_off_lost() {
     let (mut cluster, [one, two, survivor], bob) = start_with_groups_apart();
     let feed = |cluster: &Cluster, after: &str| {
