@@ -12,3 +12,6 @@ To count all wallets opened since the request's stamp would need no record, but 
 **The test.** `an_opening_whose_answer_is_lost_with_its_leader_counts_the_wallets_that_it_created`.
 
 **The cost.** One small record for each opening.
+
+**What is left.** An independent test of this fix stalled a group for 6 s, and the count was 0 again. The request ends `unknown` after 5 s, and the node's `open_wallets` then sends a new one, which no record matches.
+To end the call as `unknown` there should mend it. That was not tried, and this case has no test.
