@@ -14,3 +14,5 @@
 
 **What is left.** Other groups' draws have no order among themselves: `known_bug_captures_whose_owners_are_in_another_group_than_their_holds_can_starve`.
 Each turn takes two of its front's retries, which come up to 600 ms apart. A strict order would leave the hold idle for that long, so the owner's leader would first have to act on a plan by itself.
+
+An independent test measured a cost on a busy host. Beside 16 callers from another group, the hold's own draws took a median of 300 ms, where they had taken 6 ms.

@@ -152,3 +152,20 @@ fn an_undecided_leg_holds_up_the_pages_of_its_own_wallet_alone() -> Ending {
     }
     Ok(())
 }
+
+/// The old leader may have confirmed the transfer, and only the stopped group knows.
+#[test]
+#[should_panic(expected = "the healthy group's feed waits")]
+fn known_bug_a_new_leaders_feed_waits_for_a_stopped_payees_group() {
+    let mut story = Story::begin(1).unwrap();
+    let ([payee], [payer, customer, merchant]) = (story.open(0, [0]), story.open(1, [50, 50, 0]));
+    story.stop(&story.nodes(0));
+    story.send(&[(payer, -7), (payee, 7)]);
+    story.wait(MOMENT * 20).unwrap();
+    story.stop(&story.nodes(1)[..1]);
+    story.wait(SECOND * 3).unwrap();
+    assert!(story.pays(&[(customer, -1), (merchant, 1)]));
+    let after = Position::end_of(meridian_time::Timestamp::ZERO);
+    let page = scan_now(&mut story, Scan::Feed { after });
+    assert!(matches!(page, Reply::Page(_)), "the healthy group's feed waits");
+}
