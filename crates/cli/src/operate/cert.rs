@@ -1,6 +1,6 @@
 //! `meridian cert`: the steps that replace the nodes' certificates and their authority.
 //!
-//! Each changes only the operator's folder of secrets, from which files are then copied to the hosts.
+//! Each changes the operator's folder of secrets, from which files are then copied to the hosts.
 //! A step that would cut off a running node, because the last has not reached it, is refused.
 
 use std::collections::BTreeSet;
@@ -58,6 +58,11 @@ pub fn run(Args { command, common }: Args) -> Result<()> {
             let lack = "no certificate from the new authority yet: run `meridian cert renew`, and copy the keys";
             check_nodes(&cluster, |node| node.certificate_issuer == signer, lack)?;
             secrets.drop_old_authorities()?;
+            if let Err(error) = sign_afresh(&cluster) {
+                eprintln!(
+                    "Old copies of the cluster file cannot catch up until its next change: {error:#}"
+                );
+            }
             done(&common, &signer, "Copy ca.pem to every node and client.")
         }
         Command::Revoke { nodes } => {
@@ -71,6 +76,15 @@ pub fn run(Args { command, common }: Args) -> Result<()> {
             common.output().print(&result, |_| format!("Revoked {}.", nodes.join(", ")))
         }
     }
+}
+
+/// The file's signatures end with the old authority. So the new one signs an epoch that changes nothing.
+fn sign_afresh(cluster: &ClusterFile) -> Result<()> {
+    let canvass = Canvass::of(cluster)?;
+    if !canvass.newest.signatures.is_empty() {
+        publish(canvass, &Change::default())?;
+    }
+    Ok(())
 }
 
 /// For the end of a drain, which has done its work even if this fails.

@@ -96,6 +96,18 @@ fn await_one_authority(run: impl Fn(&str) -> Ran) {
 }
 
 #[test]
+fn an_old_copy_of_the_file_is_proved_the_newest_after_the_authority_is_replaced() {
+    let cluster = Cluster::start();
+    cluster.run("token add shop --role payer").succeeds();
+    for step in ["new-authority", "renew", "drop-old-authorities"] {
+        eventually(step, || cluster.run(&format!("cert {step}")).0.status.success());
+    }
+    let old = cluster.fleet.cluster();
+    let (new, verifier) = (ClusterFile::load(&old.path), old.secrets().unwrap().verifier());
+    old.extended_on_proof(&new.unwrap(), Some(&verifier.unwrap()), &Default::default()).unwrap();
+}
+
+#[test]
 fn a_console_that_was_open_sees_every_node_after_the_authority_is_replaced() {
     let cluster = Cluster::start();
     let bearer = ["--oauth2-bearer", &token(&cluster, Role::Auditor)];
