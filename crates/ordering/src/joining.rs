@@ -63,6 +63,9 @@ use super::support::{Epochs, Supporters};
 const ANCHORS: usize = 6;
 /// So much of a doubt goes into the interval, where replication overlaps its cost. It is enough within a region.
 const WIDENING_MAX: Span = Span::from_millis(3);
+/// How far the sources can lead another clock in our holdover, with no step that it sees: the width of
+/// its line, the drift that it allows for, and that of its counter. `models/deaf.pml` has the sum.
+const UNSEEN_MAX: Span = Span::from_nanos(4 * meridian_time::ERROR_BOUND_MAX.as_nanos());
 
 /// A node's answer to the newest of our questions that it has answered.
 struct Heard {
@@ -100,6 +103,7 @@ pub struct Joining {
     run_began: Monotonic,
     /// A run counts only from its first reading that was narrow enough for the cover.
     has_cover: bool,
+    has_gap_in_cover: bool,
     /// When we were first past our pause and above our minimum timestamp in this run.
     settled_at: Option<Monotonic>,
     has_joined: bool,
@@ -203,6 +207,7 @@ impl TimeOrder {
         if !had_cover {
             joining.run_began = turn.now;
         }
+        joining.has_gap_in_cover = reading.counter >= reading.run.covered_until;
         let was_deaf = reading.counter >= joining.run.fresh_until;
         if was_deaf {
             (joining.deaf_at, joining.was_deaf_since_joining) = (reading.counter, true);
@@ -276,10 +281,12 @@ impl TimeOrder {
         self.joining.settled_at.map_or(Span::ZERO, |at| turn.now - at)
     }
 
-    /// How much longer each stamp and each reply must wait. It is zero but for some seconds after joining.
+    /// How much longer each stamp and each reply must wait. It is zero but for some seconds after joining,
+    /// and while the clock's cover has a gap.
     #[inline]
     pub fn clock_doubt(&self) -> Span {
-        (self.joining.doubt - WIDENING_MAX).max(Span::ZERO)
+        let unheard = if self.joining.has_gap_in_cover { UNSEEN_MAX } else { Span::ZERO };
+        (self.joining.doubt - WIDENING_MAX).max(Span::ZERO) + unheard
     }
 
     fn is_fresh(&self, turn: &Turn) -> bool {

@@ -203,6 +203,8 @@ pub struct Run {
     pub step: Span,
     /// Until then the masters have been heard within the last few polls.
     pub fresh_until: Monotonic,
+    /// From then on its cover may lack a line that the sources took while it did not hear them.
+    pub covered_until: Monotonic,
     /// Masters that were asked at this reading of the counter or later, one of them honest, have shown that
     /// the clock is not behind. So a restore from a snapshot before then has had its effect on the time.
     pub checked_at: Monotonic,

@@ -4,6 +4,9 @@
 //! But sources are never apart for long, so every clock has lately had an agreement on one same line.
 //! Each carries its agreements on, aged by its counter's drift, so all covers hold that line, and any two overlap.
 //! `models/cover.pml` has the rule.
+//!
+//! A clock that goes without an agreement for long may miss that line. Its cover then has a *gap*, until the
+//! sources must have met again, and the ledger waits out the distance that others can have gone unawares (`models/deaf.pml`).
 
 use std::collections::VecDeque;
 
@@ -20,12 +23,20 @@ pub(super) struct Cover {
     slices: VecDeque<(Monotonic, Estimate)>,
     last: Option<Estimate>,
     pub whole: Option<Estimate>,
+    /// The next agreement must come by then, or leaves a gap.
+    due: Option<Monotonic>,
+    gap_ended: Option<Monotonic>,
 }
 
 impl Cover {
     /// Adds an agreement that is narrow enough to serve, and forgets those that were replaced over `kept` ago.
-    pub fn add(&mut self, agreed: Estimate, kept: Span) {
+    pub fn add(&mut self, agreed: Estimate, kept: Span, silence_max: Span) {
         let now = agreed.at;
+        // The other clocks keep the common line for so much longer than it can take to reach us.
+        if self.due.replace(now + silence_max).is_some_and(|due| due < now) {
+            self.gap_ended = Some(now);
+        }
+        self.gap_ended.take_if(|ended| now - *ended > kept);
         let given = hull(self.last.replace(agreed).unwrap_or(agreed), agreed);
         match self.slices.back_mut() {
             Some((began, slice)) if now - *began < SLICE => {
@@ -38,6 +49,11 @@ impl Cover {
                 self.whole = self.slices.iter().map(|&(_, slice)| slice).reduce(hull);
             }
         }
+    }
+
+    /// See [`Run::covered_until`](meridian_time::Run::covered_until).
+    pub fn has_no_gap_until(&self) -> Monotonic {
+        self.gap_ended.or(self.due).unwrap_or(Monotonic::MAX)
     }
 }
 
@@ -57,10 +73,24 @@ fn a_line_is_covered_until_it_was_left_long_enough_ago() {
         // The counter is as slow as it may be.
         let at = Monotonic::ZERO + ms(now) - Span::from_nanos(now * 200);
         let interval = Interval { earliest: time, latest: time };
-        cover.add(Estimate { at, interval, drift: Drift::UNDER_REFERENCES }, ms(6_000));
+        cover.add(Estimate { at, interval, drift: Drift::UNDER_REFERENCES }, ms(6_000), ms(1_000));
         let whole = cover.whole.unwrap().project(at);
         assert!(whole.contains(time));
         assert!(now > 7_000 || whole.contains(old_line), "after {now} ms");
         assert!(now < 7_300 || whole.width() < ms(3), "after {now} ms");
+    }
+}
+
+#[test]
+fn a_silence_leaves_a_gap_until_the_sources_must_have_met_again() {
+    use meridian_time::{Interval, Timestamp};
+    let (ms, mut cover) = (Span::from_millis, Cover::default());
+    let interval = Interval { earliest: Timestamp::ZERO, latest: Timestamp::ZERO };
+    for now in (0..12_000).step_by(100) {
+        let at = Monotonic::ZERO + ms(now);
+        if !(1_100..3_000).contains(&now) {
+            cover.add(Estimate { at, interval, drift: Drift::UNDER_SERVERS }, ms(6_000), ms(1_000));
+        }
+        assert_eq!(at >= cover.has_no_gap_until(), (2_000..=9_000).contains(&now), "at {now} ms");
     }
 }

@@ -296,6 +296,7 @@ impl Client {
             number: if is_node { self.runs.number } else { 0 },
             step: if is_node { self.runs.step } else { Span::MAX },
             fresh_until: self.estimate.map_or(Monotonic::ZERO, |it| it.at + self.freshness()),
+            covered_until: self.cover.has_no_gap_until(),
             checked_at: self.checked_at,
             apart: self.apart(),
             holdover: self.options.drift.holdover(),
@@ -555,7 +556,8 @@ impl Client {
         }
         if !is_wide(agreed.interval) {
             // The agreements of the common line may come a window after the sources have met on it.
-            self.cover.add(agreed, self.apart() + self.options.window());
+            let window = self.options.window();
+            self.cover.add(agreed, self.apart() + window, window + self.freshness());
         }
         if let Some(by) = step.filter(|&by| !self.explains(leap, by)) {
             (self.steps, self.last_step) = (self.steps + 1, Some(by));

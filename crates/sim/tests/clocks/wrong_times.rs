@@ -103,8 +103,7 @@ fn known_bug_a_frozen_machine_bears_out_one_that_missed_a_step() {
 }
 
 #[test]
-#[should_panic(expected = "time goes back")]
-fn known_bug_clocks_that_hear_no_master_are_left_behind_by_steps_that_no_clock_sees() {
+fn clocks_that_hear_no_master_are_not_left_behind_by_steps_that_no_clock_sees() {
     let mut bank = Bank::with_two_spare_nodes(None).unwrap();
     let deaf = [3, 4];
     silence_masters(&mut bank, &deaf);

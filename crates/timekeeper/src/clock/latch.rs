@@ -10,7 +10,7 @@ use meridian_time::{Interval, LineId, Monotonic, Run, Span, Timestamp};
 
 use crate::os::counter::raw_counter;
 
-const WORDS: usize = 21;
+const WORDS: usize = 22;
 
 #[derive(Default)]
 #[repr(align(64))]
@@ -46,14 +46,24 @@ impl Latch {
         sync_state: SyncState,
     ) {
         let ([a, b, c], d) = (oscillator.to_words(), sync_state.may_witness.into());
-        let Run { number, step, fresh_until, checked_at, apart, holdover, line_id, offset } =
-            sync_state.run;
+        let Run {
+            number,
+            step,
+            fresh_until,
+            covered_until,
+            checked_at,
+            apart,
+            holdover,
+            line_id,
+            offset,
+        } = sync_state.run;
         let [step, apart, holdover, offset] = [step, apart, holdover, offset].map(Span::as_nanos);
         let line_id = line_id.map_or(0, |it| it.0.as_nanos());
         let [fresh_until, checked_at] = [fresh_until, checked_at].map(Monotonic::as_nanos);
         let run = [
             number as i64,
             fresh_until,
+            covered_until.as_nanos(),
             checked_at,
             line_id,
             sync_state.leap.into(),
@@ -91,13 +101,23 @@ impl Latch {
             }
             let [estimate, cover] = [[e0, e1, e2, e3], [c0, c1, c2, c3]].map(from_words);
             let oscillator = Oscillator::from_words([a, b, c]);
-            let [checked_at, line_id, leap, spans @ ..] = rest;
+            let [covered_until, checked_at, line_id, leap, spans @ ..] = rest;
             let line_id = (line_id != 0).then_some(LineId(Timestamp::from_nanos(line_id)));
             let [step, apart, holdover, offset] = spans.map(Span::from_nanos);
-            let checked_at = Monotonic::from_nanos(checked_at);
+            let [covered_until, checked_at] =
+                [covered_until, checked_at].map(Monotonic::from_nanos);
             let (number, fresh_until) = (number as u64, Monotonic::from_nanos(fresh));
-            let run =
-                Run { number, step, fresh_until, checked_at, apart, holdover, line_id, offset };
+            let run = Run {
+                number,
+                step,
+                fresh_until,
+                covered_until,
+                checked_at,
+                apart,
+                holdover,
+                line_id,
+                offset,
+            };
             let sync_state =
                 SyncState { may_witness: may_witness != 0, run, cover, leap: leap as u8 };
             return View { raw, oscillator, estimate, sync_state };
