@@ -18,6 +18,8 @@ use crate::fleet::PATIENCE;
 use crate::{Fleet, Lifetime, Surveyor, block_on, spawn};
 
 const AUDIT_PERIOD: Duration = Duration::from_millis(500);
+/// A request that has no answer for so long is missed.
+pub(crate) const DEADLINE: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug)]
 pub enum Workload {
@@ -56,6 +58,15 @@ pub struct Measured {
     /// Transfers with no final outcome, and wallets unread, even after the faults had ended.
     pub unsettled: u64,
     pub violations: u64,
+    #[serde(skip_serializing)]
+    pub(crate) timeline: Vec<Second>,
+}
+
+/// The requests that were sent in one second of the load.
+#[derive(Clone, Debug, Deserialize)]
+pub(crate) struct Second {
+    pub second: u64,
+    pub missed: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize)]
@@ -86,6 +97,7 @@ impl Traffic {
             Workload::ContendedCards => "contended-cards",
         };
         let mut command = fleet.command("bench");
+        command.args(["--deadline", &DEADLINE.as_secs().to_string()]);
         command.args(flags.split(' ')).args(["--workload", workload, "--json", "--history"]);
         command.arg(folder.join("history.jsonl")).stdout(File::create(folder.join("bench.json"))?);
         command.stderr(File::create(fleet.log_path("bench"))?);

@@ -73,13 +73,14 @@ pub fn chaos(mut args: ChaosArgs) -> Result<()> {
         args.output.print(&report, |report| {
             let faults = report.faults.iter().map(|(kind, count)| format!("{count} {kind}"));
             format!(
-                "Faults: {}.\nThe longest recovery took {} ms.\n{}",
+                "Faults: {}.\nThe longest recovery took {} ms. Cold starts of the time explain {} missed requests.\n{}",
                 faults.collect::<Vec<_>>().join(", "),
                 report.longest_recovery_ms,
+report.misses.in_cold_starts,
                 report.findings
             )
         })?;
-        report.findings.verdict()
+        report.verdict()
     })
 }
 

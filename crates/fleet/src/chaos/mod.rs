@@ -2,9 +2,10 @@
 //!
 //! A round starts a few troubles, keeps them up for a while, ends them in a random order, and waits
 //! until the cluster is whole. A run fails if a promise is broken, if the cluster does not recover,
-//! or if a process stops that had no reason to. The seed fixes the faults, though not the instants
+//! or if a request is missed or a process stops for no known reason. The seed fixes the faults, though not the instants
 //! at which they meet the load.
 
+mod misses;
 mod plan;
 
 use std::collections::BTreeMap;
@@ -23,7 +24,9 @@ use rand::{Rng, SeedableRng};
 use serde::Serialize;
 
 use crate::fleet::PATIENCE;
+use crate::traffic::DEADLINE;
 use crate::{Findings, Fleet, Goal, LinkFault, Load, Surveyor, Traffic, disk};
+use misses::{Misses, Round};
 use plan::{Loss, Trouble};
 
 /// A clock that was wrong stays so while its samples do, which is for eight polls.
@@ -36,8 +39,22 @@ pub struct ChaosReport {
     pub faults: BTreeMap<&'static str, u32>,
     /// From the end of a round's faults until every replica voted again.
     pub longest_recovery_ms: u128,
+    pub misses: Misses,
     #[serde(flatten)]
     pub findings: Findings,
+}
+
+impl ChaosReport {
+    pub fn verdict(&self) -> Result<()> {
+        self.findings.verdict()?;
+        let unexplained = self.findings.measured.missed.saturating_sub(self.misses.in_cold_starts);
+        let rounds = self.misses.unexplained_in.join("`, `");
+        ensure!(
+            unexplained == 0,
+            "{unexplained} requests had no answer within {DEADLINE:?}, from the rounds `{rounds}`"
+        );
+        Ok(())
+    }
 }
 
 struct Chaos<'a> {
@@ -58,6 +75,7 @@ pub fn chaos(fleet: &mut Fleet, load: Load) -> Result<ChaosReport> {
         rotten: None,
     };
     let (mut faults, mut longest_recovery) = (BTreeMap::new(), Duration::ZERO);
+    let mut rounds = vec![];
     while !traffic.remaining().is_zero() {
         let references = ask_references(chaos.fleet.cluster())?;
         let active = references.iter().position(|it| it.is_some_and(|(active, _)| active));
@@ -65,14 +83,22 @@ pub fn chaos(fleet: &mut Fleet, load: Load) -> Result<ChaosReport> {
         round.iter().for_each(|trouble| *faults.entry(trouble.kind()).or_default() += 1);
         let names = round.iter().map(Trouble::to_string).collect::<Vec<_>>().join(" + ");
         chaos.say(&names);
+        let began = chaos.started.elapsed();
+        let may_need_cold_start = plan::may_need_cold_start(&round, chaos.fleet.cluster());
         let recovery = chaos.round(round).with_context(|| format!("in the round `{names}`"))?;
         chaos.say(&format!("  whole after {:.1} s", recovery.as_secs_f64()));
         longest_recovery = longest_recovery.max(recovery);
+        rounds.push(Round {
+            troubles: names,
+            lasted: began..chaos.started.elapsed(),
+            may_need_cold_start,
+        });
     }
     let findings = traffic.finish()?;
     chaos.check_all_running()?;
     let longest_recovery_ms = longest_recovery.as_millis();
-    Ok(ChaosReport { seed: load.seed, faults, longest_recovery_ms, findings })
+    let misses = misses::explain(&findings.measured.timeline, &rounds);
+    Ok(ChaosReport { seed: load.seed, faults, longest_recovery_ms, misses, findings })
 }
 
 impl Chaos<'_> {

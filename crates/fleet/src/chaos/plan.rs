@@ -90,6 +90,13 @@ pub fn draw(rng: &mut SmallRng, cluster: &ClusterFile, active: Option<usize>) ->
     round
 }
 
+/// Whether the round strikes more than the one reference that the time can do without.
+pub fn may_need_cold_start(round: &[Trouble], cluster: &ClusterFile) -> bool {
+    let struck =
+        round.iter().filter_map(Trouble::process).filter(|it| cluster.reference(it).is_ok());
+    round.contains(&Trouble::KillEverything) || struck.count() > 1
+}
+
 fn draw_one(
     rng: &mut SmallRng,
     cluster: &ClusterFile,
