@@ -13,6 +13,8 @@
 //! A connection costs a handshake, and while a large cluster starts most relays are late. So frames leave
 //! the grid for only so many new links a second, and those are closed again once they are idle.
 //!
+//! Where machines are short of CPU, all links are late. Seeks and new connections would make them later, so both are rationed.
+//!
 //! When a way changes, frames may be lost or overtaken. Their receivers allow for both.
 
 mod grid;
@@ -39,6 +41,8 @@ const _: () = assert!(
 );
 /// TCP alone would retry into a cut ever more rarely, and so outlast it by minutes.
 const HANG_UP_TICKS: u32 = 50;
+/// A new connection cures no peer that is only slow. So each that has not helped doubles that time, up to so often.
+const HANG_UP_DOUBLINGS: u32 = 4;
 /// Between two tries of a late link that frames avoid, and between seeks that go on failing.
 const RETRY_TICKS: u32 = 10;
 /// Between two knocks on a relay, so that the grid is connected before a load needs it.
@@ -52,6 +56,9 @@ const SHORTCUTS_MAX: u32 = 64;
 const IDLE_TICKS: u32 = 400;
 /// How many neighbours are tried at once.
 const SEEKS: usize = 4;
+/// A node earns so many seeks in each tick, and can save up so many.
+const SEEKS_EARNED: usize = 6;
+const SEEKS_SAVED_MAX: usize = 1_024;
 /// The longest way through the grid has two relays, and each end may need a detour.
 const RELAYS_MAX: u8 = 4;
 
@@ -117,6 +124,8 @@ struct Link {
     /// The ticks since we began to wait for a receipt, and to owe one.
     awaited: Option<u32>,
     owed: Option<u32>,
+    /// Since the last receipt that came in time.
+    hang_ups: u32,
     direct_until: u32,
     is_relay: bool,
     /// Frames may leave the grid for it.
@@ -128,6 +137,7 @@ struct Link {
     /// gets no more, so those that seeks give rise to die out.
     wanted: u8,
     unanswered_seeks: u32,
+    sought_at: u32,
     seek_at: u32,
 }
 
@@ -151,6 +161,7 @@ pub struct Router {
     tried: usize,
     /// The ticks up to this one have been spent on shortcuts.
     spent_until: u32,
+    seeks_spent: usize,
     /// For the driver to set before each tick.
     pub is_sick: bool,
 }
@@ -268,6 +279,9 @@ impl Router {
         let now = self.ticks;
         let link = self.link(peer);
         if has_receipt {
+            if !link.is_late {
+                link.hang_ups = 0;
+            }
             (link.is_late, link.awaited, link.detour) = (false, None, None);
             (link.wanted, link.unanswered_seeks, link.seek_at) = (0, 0, 0);
         }
@@ -307,14 +321,18 @@ impl Router {
     /// Every [`LINK_TICK`]. Returns what to do, and on the link to which neighbour.
     pub fn tick(&mut self) -> Vec<(NodeId, LinkAction)> {
         let mut errands = vec![];
+        let mut sought = vec![];
         self.ticks += 1;
+        self.seeks_spent = self.seeks_spent.saturating_sub(SEEKS_EARNED);
         for at in 0..self.neighbours.len() {
             let (peer, now) = (self.neighbours[at], self.ticks);
             let is_spare = self.is_spare(peer, IDLE_TICKS);
             let link = self.link(peer);
             [&mut link.awaited, &mut link.owed].into_iter().flatten().for_each(|it| *it += 1);
             link.is_late |= link.awaited >= Some(LATE_TICKS);
-            if link.is_connected && (is_spare || link.awaited >= Some(HANG_UP_TICKS)) {
+            let patience = HANG_UP_TICKS << link.hang_ups;
+            if link.is_connected && (is_spare || link.awaited >= Some(patience)) {
+                link.hang_ups = (link.hang_ups + 1).min(HANG_UP_DOUBLINGS);
                 errands.push((peer, LinkAction::HangUp));
                 self.broke(peer);
                 continue;
@@ -333,6 +351,12 @@ impl Router {
             }
             let link = self.link(peer);
             if link.is_late && link.wanted > 0 && now >= link.seek_at {
+                sought.push((link.sought_at, peer));
+            }
+        }
+        sought.sort_by_key(|it| it.0);
+        for (_, peer) in sought {
+            if self.seeks_spent < SEEKS_SAVED_MAX {
                 self.seek(peer, &mut errands);
             }
         }
@@ -349,7 +373,7 @@ impl Router {
         if link.detour.take_if(|through| is_stale || !ways.contains(through)).is_some() {
             link.unanswered_seeks = 0;
         }
-        link.unanswered_seeks += 1;
+        (link.unanswered_seeks, link.sought_at) = (link.unanswered_seeks + 1, now);
         link.seek_at = now + if link.unanswered_seeks < RETRY_TICKS { 1 } else { RETRY_TICKS };
         let relays = std::mem::take(&mut link.wanted);
         if let Some(through) = link.detour {
@@ -358,6 +382,7 @@ impl Router {
             ways = ways.iter().cycle().skip(tried % ways.len()).take(SEEKS).copied().collect();
             self.tried += SEEKS;
         }
+        self.seeks_spent += ways.len();
         for through in ways {
             errands.push((through, self.signal(through, peer, relays, Signal::Seek { through })));
         }

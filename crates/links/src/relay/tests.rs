@@ -189,3 +189,44 @@ fn a_link_outside_the_grid_is_not_idle_while_frames_come_by_it() {
         assert_eq!(net.router(0).connected_peers(), grid + usize::from(has_frames));
     }
 }
+
+/// Node 0 of 600, whose first ten neighbours are well. The other forty take 3 s for a receipt, on any connection.
+/// Returns its hang-ups and its seeks in each of two minutes.
+fn beside_slow_neighbours() -> [(usize, usize); 2] {
+    let mut router = Router::default();
+    router.lay_out(0, relays(&[Some(0); 600], 0, DIRECT_PEERS_MAX));
+    let mut waited = [0; 51];
+    [(); 2].map(|()| {
+        let (mut hang_ups, mut seeks) = (0, 0);
+        for _ in 0..1_200 {
+            for peer in 1..=50 {
+                let waited = &mut waited[usize::from(peer)];
+                if *waited == 0 {
+                    router.connected(peer);
+                }
+                router.route(0, peer, &mut RelayHeader::new(true));
+                *waited = (*waited + 1) % if peer <= 10 { 1 } else { 60 };
+                router.read(peer, *waited == 0, false);
+            }
+            for (peer, errand) in router.tick() {
+                match errand {
+                    LinkAction::HangUp => (hang_ups, waited[usize::from(peer)]) = (hang_ups + 1, 0),
+                    LinkAction::Signal { signal: Signal::Seek { .. }, .. } => seeks += 1,
+                    _ => {}
+                }
+            }
+        }
+        (hang_ups, seeks)
+    })
+}
+
+#[test]
+fn a_node_does_not_go_on_hanging_up_on_neighbours_that_are_only_slow() {
+    assert_eq!(beside_slow_neighbours().map(|it| it.0), [40, 0]);
+}
+
+#[test]
+fn a_node_seeks_no_more_for_having_many_slow_neighbours() {
+    let [_, (_, seeks)] = beside_slow_neighbours();
+    assert!(seeks <= 1_201 * SEEKS_EARNED, "{seeks}");
+}
