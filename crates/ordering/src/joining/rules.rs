@@ -30,8 +30,11 @@ impl TimeOrder {
         let (asked, run) = (answer.question.asker, self.joining.run);
         let theirs = answer.reading_if_alike(own)?;
         let took = turn.counter() - answer.question.asked_at;
-        let are_fresh = answer.is_fresh && self.is_fresh(turn);
-        let has_lasted = turn.now - took - self.joining.run_began >= run.apart;
+        let lasted = turn.now - took - self.joining.run_began;
+        let has_lasted = lasted >= run.apart;
+        // A clock that still has a reading after a whole holdover has heard its masters since.
+        let has_heard_masters = answer.is_fresh || lasted >= run.apart + run.holdover;
+        let are_fresh = has_heard_masters && self.is_fresh(turn);
         let is_quick = took <= timing::QUICK_ANSWER;
         if has_lasted && (are_fresh || is_quick && took <= own.width()) {
             return Some(Span::ZERO);

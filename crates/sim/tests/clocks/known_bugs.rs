@@ -40,23 +40,3 @@ fn known_bug_a_drain_before_the_successors_start_stops_the_clocks_beside_a_silen
     let told = bank.try_for(ms(65_000), 0, &Request::Now).unwrap();
     assert!(told.is_some(), "the clocks wait for the successors");
 }
-
-/// A slow answer counts only while both clocks have just asked their servers, and those moments never meet.
-#[test]
-#[should_panic(expected = "the clocks wait for each other")]
-fn known_bug_regions_whose_servers_limit_the_rate_do_not_join_after_a_step() {
-    let shape = Shape { regions: 3, wan_delay: ms(20), stock_masters: true, ..Shape::default() };
-    let mut bank = Bank::open(shape, None).unwrap();
-    for node in 0..3 {
-        bank.world.send_rate_kisses(node);
-        bank.world.run_for(ms(3_000)).unwrap();
-    }
-    bank.world.run_for(ms(20_000)).unwrap();
-    bank.insist(0, &Request::Now).unwrap();
-    bank.step(ms(-1_000));
-    bank.world.run_for(ms(25_000)).unwrap();
-    assert!(
-        bank.try_for(ms(60_000), 0, &Request::Now).unwrap().is_some(),
-        "the clocks wait for each other"
-    );
-}

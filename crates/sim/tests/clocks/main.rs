@@ -12,6 +12,7 @@ mod leaps;
 mod missed_step;
 mod old_disks;
 mod partial_steps;
+mod rate_limits;
 mod retiring;
 mod second_clock;
 mod slow_links;
