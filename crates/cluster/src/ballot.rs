@@ -16,11 +16,20 @@ const VOTES: &str = "votes";
 /// Whoever has the lock may be paused, so nobody waits for it for long.
 const LOCK_TRIES: u32 = 100;
 const LOCK_PAUSE: Duration = Duration::from_millis(20);
+const RANDOM_BITS: u32 = 40;
+const RISE_BITS: u32 = 30;
 
 /// Callers are to stay below 2^63, and commands need room above that to outbid them. A fixed limit could
 /// itself be promised, and never outbid, so it rises with the date. A wrong date can only cost a wait.
 fn ballot_max(since_1970: Duration) -> u64 {
-    (1 << 63) + (since_1970.as_secs().min(u32::MAX.into()) << 30)
+    (1 << 63) + (since_1970.as_secs().min(u32::MAX.into()) << RISE_BITS)
+}
+
+/// A command's next ballot. It is random, so that no two commands use the same. Above 2^63 it takes no more
+/// room than the limit gains in a second.
+pub fn ballot_above(highest: u64, random: u64) -> u64 {
+    let bits = if highest < 1 << 63 { RANDOM_BITS } else { RISE_BITS };
+    highest.saturating_add(1 + random % (1 << bits))
 }
 
 /// A node's vote on what is to follow one epoch.
@@ -97,7 +106,7 @@ impl ClusterFile {
             cause: std::io::Error::other(problem),
         };
         if ballot > ballot_max(UNIX_EPOCH.elapsed().unwrap_or_default()) {
-            return Err(faulty(format!("the ballot {ballot} is too high; try again in an hour")));
+            return Err(faulty(format!("the ballot {ballot} is too high for the date of this host")));
         }
         let extend =
             |vote: &mut Vote, rest: Rest| vote.change.get_or_insert_default().extend(rest.change);
@@ -146,10 +155,11 @@ fn lock(folder: &Path) -> std::io::Result<File> {
 }
 
 #[test]
-fn the_highest_ballot_that_is_taken_can_be_outbid_within_the_hour() {
+fn the_highest_ballot_that_is_taken_can_be_outbid_a_second_later() {
     for seconds in [0, 1_800_000_000, 1_800_000_999, 4_000_000_000] {
-        let [now, later] = [0, 3_600].map(|it| ballot_max(Duration::from_secs(seconds + it)));
-        // A command takes the next count, with 40 random bits below it.
-        assert!(((now >> 40) + 2) << 40 <= later, "at {seconds} s");
+        let [now, later] = [0, 1].map(|it| ballot_max(Duration::from_secs(seconds + it)));
+        for ballot in [0, u64::MAX].map(|random| ballot_above(now, random)) {
+            assert!(now < ballot && ballot <= later, "at {seconds} s");
+        }
     }
 }

@@ -21,7 +21,7 @@ mod validate;
 pub mod write_off;
 
 pub use address::Address;
-pub use ballot::{Electorate, Vote};
+pub use ballot::{Electorate, Vote, ballot_above};
 pub use change::{Change, Lead};
 pub use file::*;
 pub use fixed::{FileVersion, Roster};

@@ -6,12 +6,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use meridian_api::pb::VoteOnChangeRequest;
 use meridian_client::{Cause, Courier};
-use meridian_cluster::{Change, ClusterFile, Electorate, EpochSignature, Vote};
+use meridian_cluster::{Change, ClusterFile, Electorate, EpochSignature, Secrets, Vote, ballot_above};
 use meridian_model::NodeId;
 
 use crate::publish::{is_beside, parted, with_authority};
@@ -22,8 +22,6 @@ const MAJORITY_WAIT: Duration = Duration::from_secs(5);
 const RETRY_PAUSE_MS: std::ops::Range<u64> = 20..300;
 /// How often a command lets itself be outbid by others.
 const BIDS_MAX: u32 = 30;
-/// A ballot is a count, and below it so many random bits, so that no two commands use the same.
-const RANDOM_BITS: u32 = 40;
 
 /// Who must take a change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,11 +65,8 @@ impl Proposer<'_> {
     ) -> Result<Option<(Change, ClusterFile)>> {
         let mut assembly = self.assemble(canvass)?;
         let (deadline, mut bids) = (Instant::now() + MAJORITY_WAIT, 0);
-        let (mut highest, mut is_proposed) = (0, false);
+        let (mut ballot, mut is_proposed) = (ballot_above(0, rand::random()), false);
         while assembly.electorate.nodes().next().is_some() {
-            let count = (highest >> RANDOM_BITS) + 1;
-            let ballot = count << RANDOM_BITS | rand::random_range(0..1 << RANDOM_BITS);
-            highest = ballot;
             let setback = match self.ask(&assembly, ballot, None)? {
                 Ok(promises) => {
                     let latest = promises.into_iter().max_by_key(|vote| vote.accepted);
@@ -79,7 +74,11 @@ impl Proposer<'_> {
                     is_proposed |= change.repeats(ours);
                     match self.ask(&assembly, ballot, Some(&change))? {
                         Ok(votes) => return self.conclude(change, votes).map(Some),
-                        Err(setback) => setback,
+                        Err(setback) => {
+                            // No ballot may be used for two changes.
+                            ballot = ballot_above(ballot, rand::random());
+                            setback
+                        }
                     }
                 }
                 Err(setback) => setback,
@@ -96,7 +95,7 @@ impl Proposer<'_> {
                         "others keep proposing changes of the cluster file: try again.\n{outcome}"
                     )
                 }
-                Setback::Outbid(theirs) => (highest, bids) = (theirs, bids + 1),
+                Setback::Outbid(theirs) => (ballot, bids) = (ballot_above(theirs, rand::random()), bids + 1),
                 Setback::TooFew(why) if Instant::now() > deadline => bail!(
                     "a change of the cluster file needs a majority of the nodes, and {}.\n{outcome} \
                      Start those nodes, or mend the network. If they are gone for good, see the runbook.",
@@ -127,7 +126,7 @@ impl Proposer<'_> {
                     electorate.strike_out(|node| !is_present(node) && lost.contains(&node));
                 }
                 Quorum::Majority if electorate.nodes().any(is_present) => {
-                    let gone = Surveyor::new(self.base)?.survey().written_off();
+                    let gone = canvass.written_off()?;
                     electorate.strike_out(|node| !is_present(node) && gone.contains(&node));
                 }
                 Quorum::Majority => {}
@@ -137,13 +136,30 @@ impl Proposer<'_> {
             if let Some(secrets) =
                 self.base.secrets().filter(|_| goes_on && self.base.wants_proof())
             {
-                secrets.authority_signer().context(
+                self.check_authority(&secrets).context(
                     "most nodes do not answer, and the others take a change without them only if \
                      `ca.key` has signed it",
                 )?;
             }
         }
         Ok(Assembly { electorate, by_folder })
+    }
+
+    /// Fails unless `ca.key` is at hand, and every voter that answers would take its signature.
+    fn check_authority(&self, secrets: &Secrets) -> Result<()> {
+        let (signer, surveyor) = (secrets.check_authority()?, Surveyor::new(self.base)?);
+        let answers = surveyor.survey().nodes;
+        let distrusts = |node: NodeId| {
+            answers[usize::from(node)].as_ref().is_ok_and(|it| !it.authorities.contains(&signer))
+        };
+        let names = self.base.active_nodes().filter(|it| distrusts(it.0));
+        let names = Vec::from_iter(names.map(|it| it.1.name.as_str())).join(", ");
+        ensure!(
+            names.is_empty(),
+            "{names}: its authority is not trusted there yet. Copy ca.pem, wait a second, and repeat \
+             this command"
+        );
+        Ok(())
     }
 
     /// The silent nodes of a cluster on this host whose data folders are beside our file, and which
@@ -234,7 +250,7 @@ impl Proposer<'_> {
 impl Survey<'_> {
     /// The nodes that an operator has declared lost, as long as nothing shows that they have come back since.
     /// One that has may now be only cut off, and must keep its vote.
-    fn written_off(&self) -> BTreeSet<NodeId> {
+    pub(crate) fn written_off(&self) -> BTreeSet<NodeId> {
         let groups =
             (0..self.cluster.groups).filter_map(|group| Some((group, self.elected(group)?.1)));
         let leaders = BTreeMap::from_iter(groups);

@@ -16,7 +16,7 @@ use meridian_cluster::{Change, ClusterFile, Error, Followers, TOKEN_VARIABLE, Ve
 use meridian_model::NodeId;
 
 use crate::propose::Proposer;
-use crate::{Quorum, block_on};
+use crate::{Quorum, Surveyor, block_on};
 
 const FETCH_WAIT: Duration = Duration::from_secs(2);
 /// It takes two syncs, on a disk that may be busy.
@@ -126,6 +126,16 @@ impl Canvass {
         self.stopped.binary_search(&node).is_ok()
     }
 
+    /// The silent voters that a change can do without, if it must, since an operator has declared them lost.
+    pub fn written_off(&self) -> Result<BTreeSet<NodeId>> {
+        if self.newest.electorate().has_majority(|node| self.has_answered(node)) {
+            return Ok(BTreeSet::new());
+        }
+        let mut gone = Surveyor::new(&self.newest)?.survey().written_off();
+        gone.retain(|&node| !self.has_answered(node));
+        Ok(gone)
+    }
+
     pub fn check_none_parted(&mut self) -> Result<()> {
         self.parted.take().map_or(Ok(()), Err)
     }
@@ -138,7 +148,7 @@ impl Canvass {
     }
 
     /// Makes the next epoch, and gives it to the nodes. Returns it, and the names of those that did not
-    /// take it. They will fetch it from a peer, unless none did.
+    /// take it. They will fetch it from a peer, unless none is running.
     pub fn publish(&self, change: &Change) -> Result<(ClusterFile, Vec<String>)> {
         self.publish_by(change, Quorum::Majority)
     }
@@ -199,7 +209,7 @@ impl Canvass {
         }
     }
 
-    /// Returns the names of the nodes of `base` that did not take `next`.
+    /// Returns the names of the nodes of `base` that did not take `next`. It fails if some run, and none took it.
     fn hand_out(
         &self,
         base: &ClusterFile,
@@ -223,13 +233,24 @@ impl Canvass {
             false => Err(Cause::NoAnswer),
         };
         let answers = block_on(join_all(nodes().map(|(id, _)| offer(id))));
-        let mut missed = Vec::new();
-        for ((_, node), answer) in nodes().zip(answers) {
+        let (mut missed, mut is_taken, mut refusal) = (Vec::new(), false, None);
+        for ((id, node), answer) in nodes().zip(answers) {
+            is_taken |= is_beside(next, id) || has_taken(&answer);
             match answer {
                 Ok(None) => {}
                 Ok(Some(why)) => return Err(parted(&node.name, &why)),
-                Err(_) => missed.push(node.name.clone()),
+                Err(cause) => {
+                    missed.push(node.name.clone());
+                    refusal = refusal.or(self.has_answered(id).then_some(cause));
+                }
             }
+        }
+        if let Some(cause) = refusal.filter(|_| !is_taken) {
+            bail!(
+                "the change is epoch {} of {}, but no node has taken it ({cause}). Copy that file to each",
+                next.epoch,
+                next.path.display()
+            );
         }
         Ok(missed)
     }
@@ -257,16 +278,20 @@ impl Canvass {
     }
 }
 
+/// By its answer to an offer. A node denies us if the file has revoked our own token.
+fn has_taken(answer: &Result<Option<String>, Cause>) -> bool {
+    matches!(answer, Ok(None) | Err(Cause::Denied(_)))
+}
+
 /// Returns once most voters have saved the file. Until then, a token that it revokes could still win their votes.
-pub fn hand_to_most(file: &ClusterFile) -> Result<()> {
+pub fn hand_to_most(file: &ClusterFile, written_off: &BTreeSet<NodeId>) -> Result<()> {
     let (courier, text) = (Courier::new(file, Role::Operator, OFFER_WAIT)?, file.to_text()?);
     let offer = async |node| {
-        // A node denies us if the file has revoked our own token.
-        let has_it = is_beside(file, node)
-            || matches!(courier.offer(node, &text).await, Ok(None) | Err(Cause::Denied(_)));
+        let has_it = is_beside(file, node) || has_taken(&courier.offer(node, &text).await);
         has_it.then_some(node)
     };
-    let (voters, mut holders) = (file.electorate(), BTreeSet::new());
+    let (mut voters, mut holders) = (file.electorate(), BTreeSet::new());
+    voters.strike_out(|node| written_off.contains(&node));
     let mut answers: FuturesUnordered<_> = voters.nodes().map(offer).collect();
     while !voters.has_majority(|node| holders.contains(&node)) {
         let Some(answer) = block_on(answers.next()) else {

@@ -162,14 +162,15 @@ fn publish_for(
     canvass: Canvass,
     change_of: impl FnMut(&ClusterFile) -> Result<Change>,
 ) -> Result<ClusterFile> {
-    let before = canvass.newest.epoch;
+    // The change may revoke the token with which we ask.
+    let (before, written_off) = (canvass.newest.epoch, canvass.written_off()?);
     let (cluster, missed) = canvass.catch_up()?.publish_for(change_of, Quorum::Majority)?;
     for it in cluster.tokens.iter().filter(|it| (before + 1..cluster.epoch).contains(&it.epoch)) {
         eprintln!("Epoch {} has added the {} token `{}`.", it.epoch, it.role, it.name);
     }
     eprintln!("Wrote epoch {} of {}.", cluster.epoch, cluster.path.display());
     if !missed.is_empty() {
-        hand_to_most(&cluster)?;
+        hand_to_most(&cluster, &written_off)?;
         eprintln!("{} did not confirm it, and will fetch it from a peer.", missed.join(", "));
     }
     Ok(cluster)
@@ -224,7 +225,7 @@ fn revoke(RevokeArgs { names }: RevokeArgs, common: Common) -> Result<()> {
     let change = Change { tokens, revoke, ..Change::default() };
     let cluster = if change.revoke.is_empty() {
         canvass.spread()?;
-        hand_to_most(&canvass.newest)?;
+        hand_to_most(&canvass.newest, &canvass.written_off()?)?;
         canvass.newest
     } else {
         let next = canvass.newest.with(&change)?;

@@ -145,6 +145,54 @@ fn a_change_without_a_majority_takes_the_authoritys_key() {
 }
 
 #[test]
+fn a_change_without_a_majority_waits_until_the_nodes_trust_a_new_authority() {
+    let mut hosts = Hosts::start(&layout(1));
+    ["node1", "node2"].into_iter().for_each(|node| hosts.power_off(node));
+    hosts.run(OPERATOR, "cert new-authority").succeeds();
+    let line = "replace node2 --without-majority --no-wait";
+    hosts.run(OPERATOR, line).fails(1, "node0: its authority is not trusted there yet");
+    assert_eq!(hosts.file(OPERATOR).epoch, 0);
+    let [from, to] = [OPERATOR, "node0"].map(|it| hosts.home(it).join("secrets/ca.pem"));
+    std::fs::copy(from, to).unwrap();
+    eventually("the change is made", || hosts.run(OPERATOR, line).0.status.success());
+    assert_eq!(hosts.file("node0").epoch, 1);
+}
+
+#[test]
+fn a_change_that_no_running_node_takes_fails() {
+    let hosts = Hosts::start(&layout(1));
+    let locks = ["node0", "node1", "node2"].map(|it| hosts.file(it).path.with_extension("lock"));
+    locks.iter().for_each(|it| std::fs::create_dir(it).unwrap());
+    hosts.run(OPERATOR, "add-node --no-wait").fails(1, "no node has taken it");
+}
+
+#[test]
+fn tokens_are_added_and_revoked_after_most_nodes_are_written_off() {
+    let mut hosts = Hosts::start(&layout(1));
+    hosts.cluster.open(2, 100);
+    ["node1", "node2"].into_iter().for_each(|node| hosts.destroy(node));
+    let write_off = "release --write-off node1,node2 --accept-data-loss";
+    eventually("the write-off is taken", || hosts.run(OPERATOR, write_off).0.status.success());
+    assert!(hosts.run(OPERATOR, "token add shop --role payer --json").json()["token"].is_string());
+    (0..2).for_each(|_| drop(hosts.run(OPERATOR, "token revoke payer").succeeds()));
+    assert!(hosts.file("node0").revoked_tokens().contains("payer"));
+}
+
+#[test]
+fn the_highest_ballot_that_nodes_take_does_not_hold_off_a_revocation() {
+    let hosts = Hosts::start(&layout(1));
+    let file = hosts.file(OPERATOR);
+    let courier = Courier::new(&file, Role::Operator, PATIENCE).unwrap();
+    let ballot = (1 << 63) + (std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() << 30);
+    for node in 0..3 {
+        let base = file.to_text().unwrap();
+        let vote = block_on(courier.vote(VoteOnChangeRequest { node, base, ballot, change: None }));
+        assert_eq!(vote.unwrap().promised, ballot);
+    }
+    hosts.run(OPERATOR, "token revoke payer").succeeds();
+}
+
+#[test]
 fn a_revocation_is_not_reported_done_until_most_nodes_have_saved_it() {
     let hosts = Hosts::start(&layout(1));
     let locks = ["node1", "node2"].map(|it| hosts.file(it).path.with_extension("lock"));
