@@ -21,9 +21,14 @@ Now those from another address got one within 30 ms, and those from the flood's 
 **What it costs.** While an unfamiliar flood is held back, new connections from other addresses wait with it, and some have to try again.
 At a familiar flood's own address a caller may wait for 1,024 handshakes. Where the kernel refuses the filter, the queue is bounded only by the port's places.
 
-**What is still wrong.** A flood that opens connections far faster than the node can answer them, never waits for one, and keeps thousands open, can keep out new connections from its own address. Those that are open go on.
+**A flood that kept its connections open** kept that filter on, and so kept out every caller at its address, which behind a NAT is everyone. The filter cannot tell callers apart, but their greetings can.
+The port now peeks at each, and an address has a queue for each fingerprint: the ClientHello's versions, length and cipher suites. A newcomer to a full queue is closed at once, in the accepting loop, and the other queues go on.
+The filter comes on only after a whole queue's worth has been turned away without the kernel's queue ever being empty. A first try left it on nearly always: the runtime let that loop accept only 64 in a turn.
+The cost is an accept, a peek and a close for each connection that the filter used to drop, which was not measured. A caller whose greeting looks like the flood's is now reset, where TCP used to try again for it.
+
+**What is still wrong.** A flood that opens connections far faster than the node can answer them, and keeps thousands open, can keep out new connections from its own address if it copies their greetings, or is too fast even to accept. Those that are open go on.
 Take two runs in which the same greetings come from one address, and the honest one is the first in one run and the last in the other. The node sees the same bytes in both until it answers, since a token is sent only after the handshake.
 It cannot answer all, so in some such run it passes over the honest one. Waiting does not help, since the greetings that wait grow without end. Only a credential in the greeting would, which ordinary gRPC clients cannot send.
 
 **The tests** are in `crates/node/src/port/tests.rs`, and `a_flood_from_many_addresses_does_not_bury_a_familiar_one` is beside the lines.
-What is still wrong is `known_bug_a_flood_that_keeps_its_connections_open_keeps_out_callers_at_its_own_address`.
+What is still wrong is `known_bug_a_flood_of_greetings_like_a_callers_own_keeps_it_out_at_their_address`.

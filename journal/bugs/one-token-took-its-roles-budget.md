@@ -12,7 +12,6 @@ Reads, pages and wide transfers take turns by token first. Reads of the future d
 
 **What it costs.** One more lock for a request that has to wait, and a count by token when a budget is full. Neither was measured. A running feed can now be ended for another token's sake, and resumes from its cursor.
 
-**What is left.** Ordinary transfers meet no limit before a lane's admission, which does not know whose they are. So one payer's flood has others' refused as overload.
-The fix is for admission to shed the heaviest token first, on the leader too, which needs the token in the frames between nodes. That was not tried.
+Ordinary transfers were [mended later](flood-refused-other-payers.md).
 
-**The tests** are in `crates/cli/tests/cluster/shares.rs`, with a `known_bug_` for what is left, and `tokens_take_turns_however_many_connections_each_has` in `crates/node/src/service/meters.rs`.
+**The tests** are in `crates/cli/tests/cluster/shares.rs`, and `tokens_take_turns_however_many_connections_each_has` in `crates/node/src/service/meters.rs`.

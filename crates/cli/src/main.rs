@@ -6,7 +6,6 @@ extern crate meridian_stderr;
 mod backup;
 mod clock;
 mod common;
-mod heap;
 mod ledger;
 mod measure;
 mod node;
@@ -145,7 +144,7 @@ fn run(command: Command) -> anyhow::Result<()> {
 }
 
 fn main() -> ExitCode {
-    heap::keep_freed_memory();
+    meridian_heap::keep_freed_memory();
     let cli = Cli::try_parse().unwrap_or_else(|error| common::with_cluster_tip(error).exit());
     common::start_logging();
     match run(cli.command) {

@@ -72,8 +72,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let (location, backup) = (locate(args.archive)?, locate(args.show_backup)?);
     let age = args.archive_after.map(Into::into);
     let archive = location.map(|location| ArchiveOptions { location, key, age });
-    crate::heap::warm_up(cluster.node(&args.name)?.1.lanes);
-    crate::heap::watch_growth()?;
+    meridian_heap::warm_up(cluster.node(&args.name)?.1.lanes);
+    meridian_heap::watch_growth()?;
+    if let Err(error) = meridian_heap::buffers::reserve() {
+        tracing::warn!(%error, "with no addresses for a heap of their own, callers can keep more memory than their limits");
+    }
     LogOutput::start_queue()?;
     let Err(error) = meridian_node::run(cluster, &args.name, options, archive, backup);
     LogOutput::drain();

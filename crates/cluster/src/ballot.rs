@@ -106,7 +106,9 @@ impl ClusterFile {
             cause: std::io::Error::other(problem),
         };
         if ballot > ballot_max(UNIX_EPOCH.elapsed().unwrap_or_default()) {
-            return Err(faulty(format!("the ballot {ballot} is too high for the date of this host")));
+            return Err(faulty(format!(
+                "the ballot {ballot} is too high for the date of this host"
+            )));
         }
         let extend =
             |vote: &mut Vote, rest: Rest| vote.change.get_or_insert_default().extend(rest.change);

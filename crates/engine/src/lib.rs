@@ -32,7 +32,6 @@ pub mod probe;
 mod restore;
 
 pub use meridian_links::relay;
-pub use meridian_protocol::Counters;
 pub use meridian_protocol::batching::Period;
 pub use meridian_protocol::ports::{self, *};
 pub use meridian_protocol::sizes::FRAME_BYTES_MAX;
@@ -41,6 +40,7 @@ pub use meridian_protocol::timing::{
 };
 #[cfg(feature = "sabotage")]
 use meridian_protocol::wire;
+pub use meridian_protocol::{Counters, FairQueue};
 
 pub use engine::Engine;
 pub use restore::RestoredGroup;

@@ -11,7 +11,9 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use meridian_api::pb::VoteOnChangeRequest;
 use meridian_client::{Cause, Courier};
-use meridian_cluster::{Change, ClusterFile, Electorate, EpochSignature, Secrets, Vote, ballot_above};
+use meridian_cluster::{
+    Change, ClusterFile, Electorate, EpochSignature, Secrets, Vote, ballot_above,
+};
 use meridian_model::NodeId;
 
 use crate::publish::{is_beside, parted, with_authority};
@@ -95,7 +97,9 @@ impl Proposer<'_> {
                         "others keep proposing changes of the cluster file: try again.\n{outcome}"
                     )
                 }
-                Setback::Outbid(theirs) => (ballot, bids) = (ballot_above(theirs, rand::random()), bids + 1),
+                Setback::Outbid(theirs) => {
+                    (ballot, bids) = (ballot_above(theirs, rand::random()), bids + 1)
+                }
                 Setback::TooFew(why) if Instant::now() > deadline => bail!(
                     "a change of the cluster file needs a majority of the nodes, and {}.\n{outcome} \
                      Start those nodes, or mend the network. If they are gone for good, see the runbook.",

@@ -156,7 +156,7 @@ impl Ports {
 /// Beyond this a connection is closed.
 pub const CONNECTION_BYTES: usize = 128 * MIB;
 /// Beyond this its new calls and messages are refused, which leaves room for what is on its way.
-pub const ADMITTED_BYTES: usize = CONNECTION_BYTES - WINDOW_BYTES;
+pub const ADMITTED_BYTES: usize = CONNECTION_BYTES - charge_for_frames(WINDOW_BYTES);
 /// Beyond this the token's connection that has held the most for the longest is closed.
 pub const TOKEN_BYTES: usize = 512 * MIB;
 pub const CALLS_PER_CONNECTION: u32 = 4_096;
@@ -178,6 +178,12 @@ const _: () = assert!(CALLS_PER_CONNECTION as usize * CALL_BYTES + WINDOW_BYTES 
 const _: () = assert!(2 * UNANSWERED_ITEMS * ITEM_BYTES + 2 * WINDOW_BYTES < CONNECTION_BYTES);
 const _: () = assert!(4 * CONNECTION_BYTES <= TOKEN_BYTES);
 const _: () = assert!(API_CONNECTIONS * CALL_BYTES < TOKEN_BYTES);
+
+/// Unread frames count for half as much again. Calls that have ended can leave a quarter of their charge in the
+/// allocator's pages, and there must be room for that beside whatever comes next.
+pub const fn charge_for_frames(bytes: usize) -> usize {
+    bytes + bytes / 2
+}
 
 // Reads and wide transfers. Their cost is counted in weight, of which an ordinary transfer has one.
 

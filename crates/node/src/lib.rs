@@ -63,6 +63,7 @@ pub use meridian_engine::relay::DIRECT_PEERS_MAX;
 pub use meridian_store::{EXIT_DISK_FAILED, OpenError};
 pub use observe::resident_bytes;
 pub use restore::{Founders, GroupBuilder};
+pub use service::thread_serves_callers;
 pub use start::{create, run};
 
 /// How one process runs. Nodes of a cluster may differ in all of it.

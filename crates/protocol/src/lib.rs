@@ -3,6 +3,7 @@
 
 pub mod batching;
 mod counters;
+mod fair_queue;
 pub mod ports;
 pub mod sizes;
 pub mod terms;
@@ -12,4 +13,5 @@ pub mod wide_draws;
 pub mod wire;
 
 pub use counters::Counters;
+pub use fair_queue::FairQueue;
 pub use turn::{Caller, Turn};

@@ -448,8 +448,7 @@ fn most_resident(cluster: &Cluster) -> usize {
 
 /// A page of the allocator has blocks of one size, and is free only when all of them are.
 #[test]
-#[should_panic(expected = "one token's calls took")]
-fn known_bug_a_few_calls_of_each_size_keep_the_pages_of_many() {
+fn a_few_calls_of_each_size_do_not_keep_the_pages_of_many() {
     const PAGE: usize = 512 << 10;
     let cluster = start();
     let (before, mut crowd) = (resident(&cluster), Vec::<Raw>::new());
@@ -483,6 +482,58 @@ fn known_bug_a_few_calls_of_each_size_keep_the_pages_of_many() {
         }
         crowd.push(raw);
         crowd.iter_mut().for_each(|raw| raw.settle().unwrap());
+    }
+    let grown = resident(&cluster).saturating_sub(before);
+    assert!(grown < TOKEN_BYTES, "one token's calls took {} MiB", grown >> 20);
+}
+
+#[test]
+fn a_few_unread_frames_of_each_size_do_not_keep_the_pages_of_many() {
+    let cluster = start();
+    let (before, mut crowd) = (resident(&cluster), Vec::<Raw>::new());
+    let head = head(&cluster, Role::Auditor, EXCHANGE);
+    for bytes in [5_000, 6_000, 7_000, 8_000] {
+        let first = crowd.len();
+        for _ in 0..14 {
+            let mut raw = Raw::connect(&cluster, 0);
+            streams(2).try_for_each(|it| stall(&mut raw, it, &head)).unwrap();
+            for stream in [1, 3, 3, 3, 3, 3, 3].into_iter().cycle().take((14 << 20) / bytes) {
+                raw.data(stream, &message(&field(15, &vec![0; bytes]))).unwrap();
+            }
+            raw.settle().unwrap();
+            crowd.push(raw);
+        }
+        let cancel = frame(RST_STREAM, 0, 3, &CANCEL);
+        crowd[first..].iter_mut().for_each(|raw| raw.send(&cancel).unwrap());
+        crowd.iter_mut().for_each(|raw| raw.settle().unwrap());
+    }
+    let grown = resident(&cluster).saturating_sub(before);
+    assert!(grown < TOKEN_BYTES, "one token's calls took {} MiB", grown >> 20);
+}
+
+#[test]
+fn a_few_idle_calls_do_not_keep_the_pages_of_many() {
+    let cluster = start();
+    let (before, mut crowd) = (resident(&cluster), Vec::<Raw>::new());
+    let head = head(&cluster, Role::Auditor, EXCHANGE);
+    let settle = |crowd: &mut [Raw]| crowd.iter_mut().for_each(|raw| raw.settle().unwrap());
+    for _ in 0..5 {
+        let mut raw = Raw::connect(&cluster, 0);
+        streams(4_000).try_for_each(|it| raw.begin(it, &head).and_then(|()| raw.settle())).unwrap();
+        crowd.push(raw);
+        settle(&mut crowd);
+    }
+    let most = streams(4_000).filter(|it| it % 8 > 1);
+    let cancel = Vec::from_iter(most.flat_map(|it| frame(RST_STREAM, 0, it, &CANCEL)));
+    crowd.iter_mut().for_each(|raw| raw.send(&cancel).unwrap());
+    let charged = || metric(&cluster, "token_bytes{token=\"auditor\"}");
+    eventually("they are cancelled", || charged() < TOKEN_BYTES / 3);
+    while charged() < TOKEN_BYTES - SLACK {
+        let mut raw = Raw::connect(&cluster, 0);
+        stall(&mut raw, 1, &head).and_then(|()| raw.wait_for(|it| it.kind == HEADERS)).unwrap();
+        raw.data(1, &message(&field(15, &[0; 1 << 10])).repeat(14 << 10)).unwrap();
+        crowd.push(raw);
+        settle(&mut crowd);
     }
     let grown = resident(&cluster).saturating_sub(before);
     assert!(grown < TOKEN_BYTES, "one token's calls took {} MiB", grown >> 20);

@@ -109,8 +109,7 @@ fn a_token_leaves_some_reads_of_the_future_to_others() {
 }
 
 #[test]
-#[should_panic(expected = "one payer's flood has another's transfers refused")]
-fn known_bug_a_payers_flood_of_ordinary_transfers_overloads_the_node_for_other_payers() {
+fn a_payers_flood_of_ordinary_transfers_does_not_overload_the_node_for_other_payers() {
     let cluster = Cluster::start();
     cluster.open(4, 1_000_000_000);
     let (quiet, greedy) = (add(&cluster, "quiet --role payer"), token(&cluster, Role::Payer));

@@ -5,7 +5,7 @@ use meridian_model::{
     Few, GroupId, ReadAt, Reply, Request, Rows, Scan, Sharding, Transfer, WalletId, fill_vacant,
     prefetch_whole,
 };
-use meridian_protocol::ports::Ticket;
+use meridian_protocol::ports::{Ticket, TokenId};
 use meridian_protocol::wire::{Answer, CallId, FrontRound, MovedUp, Query, ReadMode, Sequence};
 use meridian_time::{Monotonic, Timestamp};
 use smallvec::SmallVec;
@@ -26,6 +26,7 @@ pub struct Call {
     pub seen: Timestamp,
     /// The window that it has a place in, until its leaders have answered.
     pub window: Option<GroupId>,
+    pub token: TokenId,
     /// The first frame to leave after it arrived. Only readings from after that count for it.
     pub since: Sequence,
     /// The witnessed stamp, or for a read the timestamp that it reads at.

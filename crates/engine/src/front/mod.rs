@@ -21,7 +21,7 @@ use meridian_model::{
     READ_WALLETS_MAX, ReadAt, Refusal, Reply, Request, SettledBalance, Sharding, Verdict,
     WalletState,
 };
-use meridian_protocol::ports::{Effect, RequestTime, Safeguard, Ticket};
+use meridian_protocol::ports::{Effect, RequestTime, Safeguard, Ticket, TokenId};
 use meridian_protocol::timing;
 use meridian_protocol::wire::{Answer, CallId};
 use meridian_time::{ERROR_BOUND_MAX, Interval, Monotonic, Span, Timestamp};
@@ -139,16 +139,18 @@ impl Front {
             Ok(own) => own.latest + (time.deadline - counter),
         };
         let (now, window) = (lane.turn.now, leaders::window_for(lane, &request));
-        if leaders::are_too_slow(lane, &request, || self.admission.is_full(now, window)) {
+        let token = time.token;
+        let standing = || [self.admission.is_full(now, window), self.admission.is_light(token)];
+        if leaders::are_too_slow(lane, &request, standing) {
             return refuse(lane, ticket, Overload::SlowLeader.refusal());
         }
         let waited = (counter - time.sent).max(Span::ZERO);
         let arrival = Arrival { ticket, request, deadline, seen: time.seen };
-        match self.admission.decide(lane.turn.now, window, waited, self.calls.len()) {
-            AdmissionDecision::Start => self.admit(lane, window, arrival),
+        match self.admission.decide(now, window, token, waited, self.calls.len()) {
+            AdmissionDecision::Start => self.admit(lane, window, token, arrival),
             AdmissionDecision::Queue => {
                 lane.turn.counters.queued += 1;
-                self.admission.queue(lane.turn.now, window, waited, arrival);
+                self.admission.queue(now - waited, window, token, arrival);
             }
             AdmissionDecision::Refuse(cause) => refuse(lane, ticket, cause.refusal()),
         }
@@ -165,8 +167,8 @@ impl Front {
                 RequestTime { sent: Monotonic::MAX, ..time },
             );
         }
-        while let Some((window, arrival)) = self.admission.next(lane.turn.now) {
-            self.admit(lane, window, arrival);
+        while let Some((window, token, arrival)) = self.admission.next(lane.turn.now) {
+            self.admit(lane, window, token, arrival);
             if lane.peers.inbox.len() >= messages_max {
                 return true;
             }
@@ -175,7 +177,7 @@ impl Front {
     }
 
     #[inline(always)]
-    fn admit(&mut self, lane: &mut Lane, window: GroupId, arrival: Arrival) {
+    fn admit(&mut self, lane: &mut Lane, window: GroupId, token: TokenId, arrival: Arrival) {
         let Arrival { ticket, request, deadline, seen } = arrival;
         let own = match lane.order.clock {
             Err(why) => return refuse(lane, ticket, why.into()),
@@ -185,7 +187,7 @@ impl Front {
             }
             Ok(own) => own,
         };
-        self.admission.start(lane.turn.now, window);
+        self.admission.start(lane.turn.now, window, token);
         let past = read_at(&request).filter(|&at| at < lane.order.proved_past(&lane.turn));
         let (arrived, stamp, stage) = (lane.turn.now, Timestamp::ZERO, Stage::Stamping);
         let is_hasty = self.may_hasten(lane, &request);
@@ -200,6 +202,7 @@ impl Front {
             deadline,
             seen,
             window: Some(window),
+            token,
             since,
             stamp,
             is_hasty,
@@ -312,7 +315,7 @@ impl Front {
     fn start_once_past(&mut self, lane: &mut Lane, id: CallId, at: Timestamp) {
         let Some(call) = self.calls.get(id) else { return };
         (call.stamp, call.stage) = (at, Stage::Early);
-        call.window.take().inspect(|&window| self.admission.finish(lane.turn.now, window));
+        call.window.take().inspect(|&it| self.admission.finish(lane.turn.now, it, call.token));
         lane.order.gate.enqueue(at, call.since, id);
     }
 
@@ -329,7 +332,7 @@ impl Front {
                 }
                 _ => Some(Reply::Balances { timestamp: stamp, balances: Few::default() }),
             };
-            call.window.take().inspect(|&window| self.admission.finish(lane.turn.now, window));
+            call.window.take().inspect(|&it| self.admission.finish(lane.turn.now, it, call.token));
             return to_gate(lane, call, stamp, reply);
         }
         let known = call.highest.take().filter(|(_, moved)| moved.at == stamp);
@@ -481,7 +484,7 @@ impl Front {
             Answer::Found(found) => Reply::Lookup(found),
             Answer::Page(page) => Reply::Page(page),
         };
-        call.window.take().inspect(|&window| self.admission.finish(lane.turn.now, window));
+        call.window.take().inspect(|&it| self.admission.finish(lane.turn.now, it, call.token));
         // Commit-wait is usually over by now, and then the queue at the gate is a detour.
         let frontier = lane.order.frontier(&lane.turn, call.since);
         if lane.order.clock.is_ok() && wait_ends(lane, after) < frontier {
@@ -604,8 +607,8 @@ impl Front {
     }
 
     fn fail(&mut self, lane: &mut Lane, id: CallId, failure: Failure) {
-        if let Some(window) = self.calls.get(id).and_then(|call| call.window) {
-            self.admission.abandon(window);
+        if let Some(&mut Call { window: Some(window), token, .. }) = self.calls.get(id) {
+            self.admission.abandon(window, token);
         }
         reply(lane, self.calls.finish(id).0, Reply::Failed(failure));
     }

@@ -2,8 +2,10 @@
 
 use std::collections::VecDeque;
 
-/// Small frames are joined into pieces of up to this size.
+/// Frames are joined into pieces. A first one of up to this size is no larger than it must be.
 pub const PIECE_BYTES: usize = 8 << 10;
+/// The others all have this room, so that a client cannot spread its bytes over the allocator's classes of size.
+const LATER_PIECE_BYTES: usize = 64 << 10;
 
 #[derive(Default)]
 pub struct Inbox {
@@ -27,19 +29,22 @@ impl Inbox {
         self.pieces.front().map_or(&[], Vec::as_slice)
     }
 
-    pub fn push(&mut self, bytes: &[u8]) {
+    pub fn push(&mut self, mut bytes: &[u8]) {
         self.length += bytes.len();
-        match self.pieces.back_mut() {
-            _ if bytes.is_empty() => {}
-            Some(last) if last.len() + bytes.len() <= PIECE_BYTES => {
-                self.capacity -= last.capacity();
-                last.extend_from_slice(bytes);
-                self.capacity += last.capacity();
+        while !bytes.is_empty() {
+            let room = |piece: &Vec<u8>| piece.capacity().max(PIECE_BYTES) - piece.len();
+            if self.pieces.back().is_none_or(|last| room(last) == 0) {
+                let is_small = self.pieces.is_empty() && bytes.len() <= PIECE_BYTES;
+                let size = if is_small { bytes.len() } else { LATER_PIECE_BYTES };
+                self.pieces.push_back(Vec::with_capacity(size));
+                self.capacity += size;
             }
-            _ => {
-                self.pieces.push_back(bytes.to_vec());
-                self.capacity += bytes.len();
-            }
+            let last = self.pieces.back_mut().expect("one has room");
+            let (taken, rest) = bytes.split_at(room(last).min(bytes.len()));
+            self.capacity -= last.capacity();
+            last.extend_from_slice(taken);
+            self.capacity += last.capacity();
+            bytes = rest;
         }
     }
 

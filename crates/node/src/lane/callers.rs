@@ -5,7 +5,7 @@
 
 use std::time::Instant;
 
-use meridian_engine::{RequestTime, Requests, Ticket};
+use meridian_engine::{RequestTime, Requests, Ticket, TokenId};
 use meridian_model::{Reply, Request, prefetch, prefetch_end};
 use meridian_time::{Monotonic, Span, Timestamp};
 use rustc_hash::FxHashMap;
@@ -28,6 +28,7 @@ pub struct Outlet {
 /// Requests of one caller for one lane.
 pub struct Submission {
     caller: Caller,
+    pub(super) token: TokenId,
     pub(super) requests: Vec<Request>,
     /// The work it is, in units of an ordinary transfer.
     pub weight: usize,
@@ -64,6 +65,7 @@ impl Submission {
     fn new(caller: Caller, requests: Vec<Request>) -> Self {
         Self {
             caller,
+            token: 0,
             weight: requests.iter().map(Request::weight).sum(),
             has_heavy: requests.iter().any(Requests::is_heavy),
             shares: Vec::new(),
@@ -74,6 +76,10 @@ impl Submission {
             millis_left: Vec::new(),
             seen: Vec::new(),
         }
+    }
+
+    pub fn by(self, token: TokenId) -> Self {
+        Self { token, ..self }
     }
 
     pub fn within(self, millis_left: Vec<u32>) -> Self {
@@ -175,7 +181,7 @@ impl Callers {
             let left = millis_left.next().filter(|&millis| millis > 0);
             let deadline = left.map_or(Monotonic::MAX, |it| sent + Span::from_millis(it.into()));
             let seen = seen.next().unwrap_or(Timestamp::ZERO);
-            RequestTime { sent: sent_for_wait, deadline, seen }
+            RequestTime { sent: sent_for_wait, deadline, seen, token: submission.token }
         };
         Requests {
             first_ticket: (key as Ticket) << 32,

@@ -1,12 +1,10 @@
 //! What waits for a lane's next turn.
 //!
 //! Requests and frames are bounded separately, and a turn takes every frame but only so many
-//! requests, so clients can never crowd out replication.
-
-use std::collections::VecDeque;
+//! requests, so clients can never crowd out replication. Their tokens take turns.
 
 use bytes::BytesMut;
-use meridian_engine::Input;
+use meridian_engine::{FairQueue, Input};
 use meridian_model::Endpoint;
 use parking_lot::Mutex;
 
@@ -14,7 +12,8 @@ use super::callers::Submission;
 
 /// In units of [`Submission::weight`]: about a turn's worth, which takes a few milliseconds.
 const WEIGHT_PER_TURN: usize = 2_048;
-/// A request behind more than this would be too late anyway.
+/// A request behind more than this would be too late anyway. One token may have so much waiting, and all
+/// together under twice that: each only as much as is then left for the others.
 const WEIGHT_MAX: usize = 16 * WEIGHT_PER_TURN;
 const FRAME_BYTES_MAX: usize = 128 << 20;
 /// A buffer that one burst made larger than this is not kept.
@@ -27,8 +26,7 @@ pub struct Inbox<B> {
 struct State<B> {
     inputs: Vec<Input<B>>,
     frames: Frames,
-    submissions: VecDeque<Submission>,
-    weight: usize,
+    submissions: FairQueue<Submission>,
     status_wanted: bool,
 }
 
@@ -77,8 +75,7 @@ impl<B> Default for Inbox<B> {
         let state = State {
             inputs: Vec::new(),
             frames: Frames::default(),
-            submissions: VecDeque::new(),
-            weight: 0,
+            submissions: FairQueue::default(),
             status_wanted: false,
         };
         Self { state: Mutex::new(state) }
@@ -90,11 +87,11 @@ impl<B> Inbox<B> {
     #[expect(clippy::result_large_err, reason = "it is what was passed in")]
     pub fn submit(&self, submission: Submission) -> Result<(), Submission> {
         let mut state = self.state.lock();
-        if state.weight >= WEIGHT_MAX {
+        let (queue, token) = (&mut state.submissions, submission.token);
+        if queue.weight() + queue.weight_of(token) >= 2 * WEIGHT_MAX {
             return Err(submission);
         }
-        state.weight += submission.weight;
-        state.submissions.push_back(submission);
+        queue.push(token, submission.weight, submission);
         Ok(())
     }
 
@@ -130,13 +127,12 @@ impl<B> Inbox<B> {
         mail.status_wanted = std::mem::take(&mut state.status_wanted);
         let mut taken = 0;
         while taken < WEIGHT_PER_TURN
-            && let Some(submission) = state.submissions.pop_front()
+            && let Some((_, submission)) = state.submissions.pop()
         {
             taken += submission.weight;
             mail.submissions.push(submission);
         }
-        state.weight -= taken;
-        !state.submissions.is_empty()
+        state.submissions.weight() > 0
     }
 }
 
@@ -165,6 +161,16 @@ mod tests {
             matches!(&frames[..], [Input::Frame { from: PEER, frame }] if frame == "heartbeat")
         );
         assert!(inbox.submit(Submission::one(Request::Now).0).is_ok());
+    }
+
+    #[test]
+    fn one_tokens_flood_neither_keeps_out_another_nor_holds_it_up() {
+        let (inbox, mut mail) = (Inbox::<()>::default(), Mail::default());
+        let submit = |token| inbox.submit(Submission::one(Request::Now).0.by(token)).is_ok();
+        while submit(1) {}
+        assert!(submit(2));
+        inbox.collect(&mut mail);
+        assert!(mail.submissions.iter().any(|it| it.token == 2));
     }
 
     #[test]

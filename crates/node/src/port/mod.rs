@@ -26,6 +26,7 @@ use bytes::Bytes;
 use meridian_cluster::Role;
 use meridian_model::limits::{self, Limit};
 use parking_lot::Mutex;
+use rustix::event::PollFlags;
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
@@ -33,7 +34,7 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use places::{Key, Places};
 pub use places::{TokenId, heaviest};
 pub use refusals::Refusals;
-use screen::{Queued, Screen};
+use screen::{Fingerprint, Queued, Screen};
 pub use socket::{Connection, Socket, adopt, buffered, secure};
 use turns::{Origin, Stage, Turns};
 use usage::Usage;
@@ -79,6 +80,8 @@ pub struct Place {
     pub address: SocketAddr,
     /// When it came, a payer or a peer had lately called from its address.
     is_familiar: bool,
+    /// Of one that has waited in a queue.
+    greeting: OnceLock<Fingerprint>,
     is_stranger: AtomicBool,
     /// The node has sent its side of the handshake.
     is_greeted: AtomicBool,
@@ -135,16 +138,42 @@ impl Port {
         F: Future<Output = ()> + Send + 'static,
     {
         let (screen, serve) = (Screen::new(listener, self.queue_max), Arc::new(serve));
+        // How many have been turned away since the kernel's queue was last seen empty.
+        let mut behind = 0;
         for serial in 0.. {
-            let descriptor = self.descriptors.clone().acquire_owned().await;
-            let (stream, address) = accept(&screen.listener).await;
+            let next = async {
+                (self.descriptors.clone().acquire_owned().await, accept(&screen.listener).await)
+            };
+            // To turn one away is cheap, so the kernel's queue is emptied before any more are greeted.
+            let (descriptor, (stream, address)) = match (1..self.queue_max).contains(&behind) {
+                true => tokio::task::coop::unconstrained(next).await,
+                false => next.await,
+            };
             let key = Key::new(address.ip(), serial);
             let is_familiar = self.places.lock().knows(key.address());
+            let origin = Origin { address: key.address(), is_familiar, greeting: None };
+            let is_crowded = self.turns.is_crowded(origin);
+            let must_queue = is_familiar && (is_crowded || screen.has_queue(origin.address));
+            if behind > 0 && !socket::is_ready(&screen.listener, PollFlags::IN) {
+                behind = 0;
+            }
+            // One whose greeting has come already is turned away before it costs more.
+            let greeting = must_queue.then(|| socket::fingerprint_of(&stream)).flatten();
+            let queued = greeting.and_then(|it| screen.enqueue(origin.address, it));
+            if greeting.is_some() && queued.is_none() {
+                self.refusals.count(Limit::Strangers, 1, (self.name, address, None));
+                behind += 1;
+                if behind >= self.queue_max {
+                    screen.filter_out(origin.address);
+                }
+                continue;
+            }
             let place = Arc::new(Place {
                 port: self.clone(),
                 key,
                 address,
                 is_familiar,
+                greeting: OnceLock::new(),
                 is_stranger: true.into(),
                 is_greeted: false.into(),
                 is_costly: false.into(),
@@ -160,17 +189,12 @@ impl Port {
             });
             let displaced = self.places.lock().arrive(place.key, place.clone());
             displaced.inspect(|stranger| stranger.close(Limit::Strangers));
-            let socket = Socket::new(stream, place.clone());
+            let mut socket = Socket::new(stream, place.clone());
             let _descriptor = descriptor.expect("the semaphore is never closed");
             let accepted = Accepted { place: place.clone(), _descriptor };
-            let (origin, serve) = (place.origin(), serve.clone());
-            let is_crowded = self.turns.is_crowded(origin);
-            let queued = (is_familiar && (is_crowded || screen.has_queue(origin.address)))
-                .then(|| screen.enqueue(origin.address));
+            let (screen, serve) = (screen.clone(), serve.clone());
             tokio::spawn(async move {
-                if let Some(queued) = queued
-                    && !place.wait_in_queue(&socket, queued).await
-                {
+                if must_queue && !place.wait_in_queue(&mut socket, &screen, queued).await {
                     return;
                 }
                 place.in_turns(Box::pin(serve(socket, accepted))).await;
@@ -232,8 +256,22 @@ impl Place {
     /// The queue moves no faster than handshakes are answered, so that none is buried in its line.
     /// Returns whether it is still to be served. One whose caller has left costs the queue nothing,
     /// and a flood that waits for nothing must soon close what it has opened.
-    async fn wait_in_queue(&self, socket: &Socket, _queued: Queued) -> bool {
+    async fn wait_in_queue(
+        &self,
+        socket: &mut Socket,
+        screen: &Arc<Screen>,
+        mut queued: Option<Queued>,
+    ) -> bool {
         let turn = async {
+            if queued.is_none() {
+                let Some(greeting) = socket.fingerprint().await else { return false };
+                queued = screen.enqueue(self.key.address(), greeting);
+            }
+            let Some(queued) = queued else {
+                self.close(Limit::Strangers);
+                return false;
+            };
+            self.greeting.get_or_init(|| queued.greeting());
             let _turn = self.port.turns.come_first(self.origin(), Stage::Queued).await;
             let is_wanted = !socket.has_ended();
             if is_wanted {
@@ -267,7 +305,11 @@ impl Place {
     }
 
     fn origin(&self) -> Origin {
-        Origin { address: self.key.address(), is_familiar: self.is_familiar }
+        Origin {
+            address: self.key.address(),
+            is_familiar: self.is_familiar,
+            greeting: self.greeting.get().copied(),
+        }
     }
 
     pub fn is_stranger(&self) -> bool {

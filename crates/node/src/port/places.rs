@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::{IpAddr, Ipv6Addr};
 
 use meridian_cluster::Role;
+pub use meridian_engine::TokenId;
 use meridian_model::limits::RESERVED_SHARE;
 
 /// A small port keeps room for so many strangers, or a few honest callers who came at the same
@@ -34,9 +35,6 @@ impl Key {
         self.0
     }
 }
-
-/// Tells the tokens of one role apart.
-pub type TokenId = u64;
 
 /// The token that has the most of something. A role's tokens share its budget, and that one gives way.
 pub fn heaviest(uses: impl Iterator<Item = (TokenId, u64)>) -> Option<TokenId> {

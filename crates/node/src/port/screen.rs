@@ -1,10 +1,13 @@
 //! Keeps a flood from a familiar address out of the kernel's queue, which all addresses share.
 //!
-//! The port goes on accepting, and that address's connections wait in a queue of their own. While
-//! that is full, a packet filter drops its requests to connect, as the kernel does when its own is.
-//! TCP tries again, and a flood that waits for its connections stalls meanwhile.
+//! The port goes on accepting, and that address's connections wait in queues, one for each *fingerprint* of a
+//! greeting. Only a queue that is full turns its newcomers away, so other programs at that address still get in.
+//!
+//! If the port cannot even accept as fast as they come, a packet filter drops the address's requests to connect,
+//! as the kernel does when its own queue is full. TCP tries again.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::net::IpAddr;
 use std::sync::Arc;
 
@@ -15,19 +18,44 @@ use tokio::net::TcpListener;
 
 pub struct Screen {
     pub listener: TcpListener,
-    /// How many from one address fill its queue. It is let in again at half of that.
+    /// How many fill a queue. An address's queues hold under twice that: each only as many as are then left for
+    /// the others. One that is filtered is let in again at half of it.
     most: usize,
     queues: Mutex<Queues>,
 }
 
 #[derive(Default)]
 struct Queues {
-    lengths: BTreeMap<IpAddr, usize>,
-    full: BTreeSet<IpAddr>,
+    addresses: BTreeMap<IpAddr, usize>,
+    lengths: BTreeMap<(IpAddr, Fingerprint), usize>,
+    filtered: BTreeSet<IpAddr>,
 }
 
-/// Counts in its address's queue until it is dropped.
-pub struct Queued(Arc<Screen>, IpAddr);
+/// What all the greetings of one program have in common.
+pub type Fingerprint = u64;
+
+/// Of a TLS ClientHello: its versions, its length and its cipher suites. Anything else goes by its first bytes.
+pub fn fingerprint(greeting: &[u8]) -> Fingerprint {
+    const HEADER_BYTES: usize = 11;
+    const RANDOM_BYTES: usize = 32;
+    let suites = || {
+        let (&session, rest) = greeting.get(HEADER_BYTES + RANDOM_BYTES..)?.split_first()?;
+        let (&length, rest) = rest.get(session.into()..)?.split_first_chunk()?;
+        rest.get(..u16::from_be_bytes(length).into())
+    };
+    let header = &greeting[..greeting.len().min(HEADER_BYTES)];
+    BuildHasherDefault::<DefaultHasher>::new().hash_one((header, suites()))
+}
+
+/// Returns what is left.
+fn count_down<K: Ord>(counts: &mut BTreeMap<K, usize>, key: K) -> usize {
+    let left = counts.remove(&key).expect("it was counted") - 1;
+    counts.extend((left > 0).then_some((key, left)));
+    left
+}
+
+/// Counts in its queue until it is dropped.
+pub struct Queued(Arc<Screen>, IpAddr, Fingerprint);
 
 impl Screen {
     pub fn new(listener: TcpListener, most: usize) -> Arc<Self> {
@@ -35,17 +63,27 @@ impl Screen {
     }
 
     pub fn has_queue(&self, address: IpAddr) -> bool {
-        self.queues.lock().lengths.contains_key(&address)
+        self.queues.lock().addresses.contains_key(&address)
     }
 
-    pub fn enqueue(self: &Arc<Self>, address: IpAddr) -> Queued {
-        let queues = &mut *self.queues.lock();
-        let length = queues.lengths.entry(address).or_default();
-        *length += 1;
-        if *length >= self.most && queues.full.insert(address) {
-            self.keep_out(&queues.full);
+    /// `None` if that queue is full.
+    pub fn enqueue(self: &Arc<Self>, address: IpAddr, greeting: Fingerprint) -> Option<Queued> {
+        let Queues { addresses, lengths, .. } = &mut *self.queues.lock();
+        let counts = [addresses.get(&address), lengths.get(&(address, greeting))];
+        if counts.into_iter().flatten().sum::<usize>() >= 2 * self.most {
+            return None;
         }
-        Queued(self.clone(), address)
+        *addresses.entry(address).or_default() += 1;
+        *lengths.entry((address, greeting)).or_default() += 1;
+        Some(Queued(self.clone(), address, greeting))
+    }
+
+    /// For an address whose flood is too fast to be accepted. It lasts until its queues have shrunk.
+    pub fn filter_out(&self, address: IpAddr) {
+        let queues = &mut *self.queues.lock();
+        if queues.addresses.contains_key(&address) && queues.filtered.insert(address) {
+            self.keep_out(&queues.filtered);
+        }
     }
 
     fn keep_out(&self, addresses: &BTreeSet<IpAddr>) {
@@ -57,14 +95,20 @@ impl Screen {
     }
 }
 
+impl Queued {
+    pub fn greeting(&self) -> Fingerprint {
+        self.2
+    }
+}
+
 impl Drop for Queued {
     fn drop(&mut self) {
-        let Self(screen, address) = self;
+        let Self(ref screen, address, greeting) = *self;
         let queues = &mut *screen.queues.lock();
-        let length = queues.lengths.remove(address).expect("it was counted") - 1;
-        queues.lengths.extend((length > 0).then_some((*address, length)));
-        if length <= screen.most / 2 && queues.full.remove(address) {
-            screen.keep_out(&queues.full);
+        count_down(&mut queues.lengths, (address, greeting));
+        let left = count_down(&mut queues.addresses, address);
+        if left <= screen.most / 2 && queues.filtered.remove(&address) {
+            screen.keep_out(&queues.filtered);
         }
     }
 }

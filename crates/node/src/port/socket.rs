@@ -1,6 +1,7 @@
 //! An accepted socket, which keeps a stranger to its limits and tells its place what passes.
 
 use std::io::{self, IoSlice};
+use std::os::fd::AsFd;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -11,11 +12,13 @@ use meridian_model::limits::{
     PLAIN_STRANGER_BYTES, STRANGER_BYTES, STRANGER_CALLS, STRANGER_READ_BYTES,
 };
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::net::{RecvFlags, recv};
 use rustls::ServerConfig;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, BufReader, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsAcceptor;
 
+use super::screen::{Fingerprint, fingerprint};
 use super::{Charge, Place};
 
 const BUFFER_BYTES: usize = 64 << 10;
@@ -52,6 +55,17 @@ pub fn adopt(listener: std::net::TcpListener) -> io::Result<TcpListener> {
     super::congestion::avoid_bbr(&listener, listener.local_addr()?);
     listener.set_nonblocking(true)?;
     TcpListener::from_std(listener)
+}
+
+pub(super) fn is_ready(socket: impl AsFd, flags: PollFlags) -> bool {
+    poll(&mut [PollFd::new(&socket, flags)], Some(&Timespec::default())).is_ok_and(|it| it > 0)
+}
+
+/// Of what has come so far, if anything has.
+pub(super) fn fingerprint_of(stream: &TcpStream) -> Option<Fingerprint> {
+    let mut start = [0; 256];
+    let (length, _) = recv(stream, &mut start, RecvFlags::PEEK).ok()?;
+    Some(fingerprint(&start[..length]))
 }
 
 pub struct Socket {
@@ -93,10 +107,13 @@ impl Socket {
 
     /// Whether the caller has closed its end, whatever is still to be read.
     pub(super) fn has_ended(&self) -> bool {
-        self.stream.as_ref().is_none_or(|stream| {
-            let mut asked = [PollFd::new(stream, PollFlags::RDHUP)];
-            poll(&mut asked, Some(&Timespec::default())).is_ok_and(|ready| ready > 0)
-        })
+        self.stream.as_ref().is_none_or(|stream| is_ready(stream, PollFlags::RDHUP))
+    }
+
+    /// Waits for its greeting, and leaves that to be read.
+    pub(super) async fn fingerprint(&mut self) -> Option<Fingerprint> {
+        self.first_byte().await.ok()?;
+        fingerprint_of(self.stream.as_ref()?)
     }
 
     fn stream(&mut self) -> io::Result<Pin<&mut TcpStream>> {

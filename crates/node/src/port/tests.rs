@@ -166,8 +166,7 @@ fn a_greeting_that_waits_behind_a_crowd_is_not_answered_if_its_caller_has_left()
 }
 
 #[test]
-#[should_panic(expected = "its own address had no room")]
-fn known_bug_a_flood_that_keeps_its_connections_open_keeps_out_callers_at_its_own_address() {
+fn a_flood_that_keeps_its_connections_open_leaves_room_for_callers_at_its_own_address() {
     play(async |mut scene| {
         scene.become_familiar().await;
         scene.flood(200).await;
@@ -181,6 +180,56 @@ fn known_bug_a_flood_that_keeps_its_connections_open_keeps_out_callers_at_its_ow
     });
 }
 
+/// Of 50 callers that come one at a time from the address of a flood, each after a random part of a round.
+async fn served_amid(scene: &mut Scene, flood: u8) -> usize {
+    scene.become_familiar().await;
+    let mut served = 0;
+    for caller in 0..60 {
+        (0..rand::random_range(0..48)).for_each(|_| _ = scene.greet(1, flood));
+        while !scene.greet(1, HONEST) {
+            scene.breathe().await;
+        }
+        let own = scene.open.pop_back().unwrap();
+        // The port closes one that it has served, and resets one whose greeting it has not read.
+        let end = loop {
+            (0..48).for_each(|_| _ = scene.greet(1, flood));
+            scene.breathe().await;
+            match own.peek(&mut [0]).map_err(|it| it.kind()) {
+                Err(std::io::ErrorKind::WouldBlock) => {}
+                end => break end,
+            }
+        };
+        // The first ten let the flood build up.
+        served += usize::from(caller >= 10 && end == Ok(0));
+    }
+    served
+}
+
+#[test]
+fn a_flood_keeps_out_no_caller_at_its_own_address_whose_greeting_is_unlike_its_own() {
+    play(async |mut scene| assert_eq!(served_amid(&mut scene, 0).await, 50));
+}
+
+#[test]
+#[should_panic(expected = "a flood of like greetings kept out")]
+fn known_bug_a_flood_of_greetings_like_a_callers_own_keeps_it_out_at_their_address() {
+    play(async |mut scene| {
+        let served = served_amid(&mut scene, HONEST).await;
+        assert!(served == 50, "a flood of like greetings kept out {} of 50", 50 - served);
+    });
+}
+
+#[test]
+fn greetings_have_one_fingerprint_only_if_they_offer_the_same_ciphers() {
+    let hello = |random: u8, suites: [u8; 4]| {
+        let header = [0x16, 3, 1, 2, 0, 1, 0, 1, 0xfc, 3, 3];
+        let parts = [&header[..], &[random; 32], &[32], &[random; 32], &[0, 4], &suites, &[random]];
+        screen::fingerprint(&parts.concat())
+    };
+    assert_eq!(hello(1, [0x13, 1, 0x13, 2]), hello(2, [0x13, 1, 0x13, 2]));
+    assert_ne!(hello(1, [0x13, 1, 0x13, 2]), hello(1, [0x13, 2, 0x13, 1]));
+}
+
 #[test]
 fn a_full_queue_keeps_out_new_connections_of_either_family_and_spares_those_that_are_open() {
     play(async |_| {
@@ -190,7 +239,12 @@ fn a_full_queue_keeps_out_new_connections_of_either_family_and_spares_those_that
             let (to, screen) = (listener.local_addr().unwrap(), Screen::new(listener, 2));
             let connect =
                 |millis| std::net::TcpStream::connect_timeout(&to, Duration::from_millis(millis));
-            let fill = |address| [(); 2].map(|()| screen.enqueue(Key::new(address, 0).address()));
+            let fill = |address| {
+                let address = Key::new(address, 0).address();
+                let queued = [(); 2].map(|()| screen.enqueue(address, 0).unwrap());
+                screen.filter_out(address);
+                queued
+            };
             let _others = ["192.0.2.1", "2001:db8::1"].map(|it| fill(it.parse().unwrap()));
             let mut open = connect(60_000).unwrap();
             let full = fill(to.ip());

@@ -12,6 +12,8 @@ use std::task::{Poll, Waker};
 
 use parking_lot::Mutex;
 
+use super::screen::Fingerprint;
+
 /// Addresses that fall in one line wait for each other. More lines would make a round longer.
 const LINES: usize = 32;
 /// A line of so many is a flood, or a crowd that will take a while.
@@ -27,6 +29,8 @@ const PERIOD_MILLIS: u64 = 1_700;
 pub struct Origin {
     pub address: IpAddr,
     pub is_familiar: bool,
+    /// Only of one that came in a crowd from a familiar address.
+    pub greeting: Option<Fingerprint>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -80,7 +84,7 @@ pub struct Turns {
 impl Turns {
     fn line(&self, from: Origin, stage: Stage) -> &Mutex<Line> {
         let lines = &self.lines[usize::from(from.is_familiar)][stage as usize];
-        &lines[self.hasher.hash_one(from.address) as usize % LINES]
+        &lines[self.hasher.hash_one((from.address, from.greeting)) as usize % LINES]
     }
 
     pub fn is_crowded(&self, from: Origin) -> bool {
@@ -141,7 +145,14 @@ fn a_newcomer_does_not_wait_for_a_crowd_of_handshakes_or_costly_ones_from_its_ow
         tokio::spawn(async move {
             for &stage in steps {
                 turns
-                    .wait(Origin { address: [192, 0, 2, 1].into(), is_familiar: false }, stage)
+                    .wait(
+                        Origin {
+                            address: [192, 0, 2, 1].into(),
+                            is_familiar: false,
+                            greeting: None,
+                        },
+                        stage,
+                    )
                     .await;
             }
             served.fetch_add(1, Relaxed)
@@ -166,7 +177,7 @@ fn a_flood_from_many_addresses_does_not_bury_a_familiar_one() {
     let turns = std::sync::Arc::new(Turns::default());
     let arrive = |host: u16, is_familiar| {
         let (turns, [high, low]) = (turns.clone(), host.to_be_bytes());
-        let from = Origin { address: [10, 0, high, low].into(), is_familiar };
+        let from = Origin { address: [10, 0, high, low].into(), is_familiar, greeting: None };
         tokio::spawn(async move { turns.wait(from, Stage::Greeting).await })
     };
     let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();

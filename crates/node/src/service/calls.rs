@@ -93,7 +93,8 @@ impl Calls {
             state.http.stop_reading(id);
             drop(state);
             let respond = Outgoing(self.session.clone(), id);
-            desk.leave(request, millis_left, Waiting { method, respond, charge: call.charge });
+            let (token, charge) = (call.permit.id, call.charge);
+            desk.leave(request, millis_left, Waiting { method, token, respond, charge });
         } else {
             drop(state);
             self.prove_long(id, method, call);

@@ -192,7 +192,7 @@ impl Exchange {
                 (Sort::Wide(_), Some(wide)) => &wide.replies.outlet,
                 _ => &replies.outlet,
             };
-            let submission = pile.into_submission(outlet).after(transit);
+            let submission = pile.into_submission(outlet, caller.permit.id).after(transit);
             match sort {
                 Sort::Prompt => lanes.submit(lane, submission),
                 Sort::Limited(kind) | Sort::Wide(kind) => {

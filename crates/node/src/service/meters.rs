@@ -224,8 +224,8 @@ impl Caller {
     pub async fn ask_within(&self, request: Request, deadline: Deadline, seen: i64) -> Reply {
         let (kind, lane) = (self.sorter()(&request), self.meters.lanes.of_request(&request));
         let (submission, reply) = Submission::one(request);
-        let Some(submission) = deadline.apply(submission.above(vec![Timestamp::from_nanos(seen)]))
-        else {
+        let submission = submission.by(self.permit.id).above(vec![Timestamp::from_nanos(seen)]);
+        let Some(submission) = deadline.apply(submission) else {
             return Reply::Failed(Refusal::Expired.into());
         };
         match kind {

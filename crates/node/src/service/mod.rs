@@ -33,6 +33,7 @@ mod totals;
 mod unary;
 mod wallets;
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -62,6 +63,15 @@ pub const LANES_PER_API_THREAD: usize = 3;
 const CONNECTIONS_PER_THREAD: usize = 128;
 const HEALTH_PERIOD: Duration = Duration::from_millis(500);
 
+thread_local! {
+    static SERVES_CALLERS: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Whether callers choose the sizes of what this thread allocates. It is safe to ask from within an allocator.
+pub fn thread_serves_callers() -> bool {
+    SERVES_CALLERS.get()
+}
+
 struct Api {
     node: Arc<Node>,
     routes: TowerToHyperService<Routes>,
@@ -75,7 +85,8 @@ pub fn start(node: &Arc<Node>, listener: std::net::TcpListener) -> anyhow::Resul
     let acceptor = spawn_runtime("api-accept".into(), Default::default)?;
     let paced = |name| {
         let period = node.lanes.period.clone();
-        spawn_runtime(name, move || period.get().client_pace())
+        let thread = spawn_runtime(name, move || period.get().client_pace());
+        thread.inspect(|it| drop(it.spawn(async { SERVES_CALLERS.set(true) })))
     };
     let under_way = Arc::default();
     let payers = (0..node.lanes.count().max(2)).map(|number| {

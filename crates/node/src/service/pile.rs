@@ -1,5 +1,6 @@
 //! Requests for one lane that will be submitted together.
 
+use meridian_engine::TokenId;
 use meridian_model::Request;
 use meridian_time::Timestamp;
 
@@ -36,9 +37,9 @@ impl Pile {
         self.requests.push(request);
     }
 
-    pub fn into_submission(self, outlet: &Outlet) -> Submission {
+    pub fn into_submission(self, outlet: &Outlet, token: TokenId) -> Submission {
         let Self { tags, requests, millis_left, seen, .. } = self;
-        Submission::batch(outlet.clone(), tags, requests).within(millis_left).above(seen)
+        Submission::batch(outlet.clone(), tags, requests).by(token).within(millis_left).above(seen)
     }
 }
 

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use hyper::header::HeaderMap;
 use hyper::{Response, StatusCode};
 use meridian_http2::{Limits, Reset, Server, StreamId};
-use meridian_model::limits::{CALLS_PER_CONNECTION, FRAME_BYTES, WINDOW_BYTES};
+use meridian_model::limits::{CALLS_PER_CONNECTION, FRAME_BYTES, WINDOW_BYTES, charge_for_frames};
 use parking_lot::Mutex;
 use tonic::Status;
 
@@ -52,7 +52,7 @@ impl Session {
 
     pub fn recharge(&self) {
         let state = self.state.lock();
-        let bytes = state.http.memory();
+        let bytes = charge_for_frames(state.http.memory());
         self.place.account(|usage| usage.buffers = bytes.next_multiple_of(CHARGE_STEP_BYTES));
     }
 

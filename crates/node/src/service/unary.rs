@@ -30,7 +30,7 @@ use super::pile::Pile;
 use super::session::Outgoing;
 use super::tell_if_sick;
 use crate::lane::Lanes;
-use crate::port::Charge;
+use crate::port::{Charge, TokenId};
 
 /// The bytes of a call are decoded here only up to this many.
 pub const BYTES_MAX: usize = 512;
@@ -99,6 +99,7 @@ pub struct Decoded {
 /// cancelled it, which is what bounds a desk.
 pub struct Waiting {
     pub method: Method,
+    pub token: TokenId,
     pub respond: Outgoing,
     pub charge: Charge,
 }
@@ -131,27 +132,34 @@ async fn serve(
     let (mut came, mut piles) = (Vec::new(), vec![Pile::default(); lanes.count()]);
     loop {
         tokio::select! {
-                    1.. = calls.recv_many(&mut came, SUBMISSION_WEIGHT) => {
-                        let are_many = under_way.fetch_add(came.len(), Relaxed) + came.len() > FEW_CALLS;
-                        let (lane_for, share) = (lanes.dealer(), came.len() / lanes.count() * 3 / 2);
-                        for (Decoded { request, seen }, millis_left, call) in came.drain(..) {
-                            let pile = &mut piles[lane_for(&request)];
-        if pile.is_empty() { pile.reserve(share); }
-        pile.push(waiting.insert(call) as u64, request, millis_left, seen);
+            1.. = calls.recv_many(&mut came, SUBMISSION_WEIGHT) => {
+                let are_many = under_way.fetch_add(came.len(), Relaxed) + came.len() > FEW_CALLS;
+                let lane_for = lanes.dealer();
+                came.sort_by_key(|it| it.2.token);
+                while let Some(token) = came.last().map(|it| it.2.token) {
+                    let own = came.drain(came.partition_point(|it| it.2.token < token)..);
+                    let share = own.len() / lanes.count() * 3 / 2;
+                    for (Decoded { request, seen }, millis_left, call) in own {
+                        let pile = &mut piles[lane_for(&request)];
+                        if pile.is_empty() {
+                            pile.reserve(share);
                         }
-                        for (lane, pile) in piles.iter_mut().enumerate().filter(|it| !it.1.is_empty()) {
-        let submission = std::mem::take(pile).into_submission(&replies.outlet);
-                            lanes.submit(lane, submission.expecting_company(are_many));
-                        }
+                        pile.push(waiting.insert(call) as u64, request, millis_left, seen);
                     }
-                    Some(answered) = replies.receiver.recv() => {
-                        under_way.fetch_sub(answered.len(), Relaxed);
-                        let is_sick = lanes.are_best_avoided();
-                        for (tag, reply) in answered {
-                            waiting.remove(tag as usize).answer(reply, is_sick);
-                        }
+                    for (lane, pile) in piles.iter_mut().enumerate().filter(|it| !it.1.is_empty()) {
+                        let submission = std::mem::take(pile).into_submission(&replies.outlet, token);
+                        lanes.submit(lane, submission.expecting_company(are_many));
                     }
                 }
+            }
+            Some(answered) = replies.receiver.recv() => {
+                under_way.fetch_sub(answered.len(), Relaxed);
+                let is_sick = lanes.are_best_avoided();
+                for (tag, reply) in answered {
+                    waiting.remove(tag as usize).answer(reply, is_sick);
+                }
+            }
+        }
     }
 }
 

@@ -38,6 +38,9 @@ pub use tally_index::*;
 /// Chosen by the driver to match a reply with its request. Each request gets exactly one reply.
 pub type Ticket = u64;
 
+/// Tells callers' tokens apart, within one node. The node's own requests have 0.
+pub type TokenId = u64;
+
 /// Of one core's time.
 pub type Percent = u16;
 
@@ -204,7 +207,7 @@ impl Requests {
     }
 }
 
-/// Moments in the life of a request. The first two are by the counter of [`Reading`].
+/// Moments in the life of a request, and whose it is. The first two are by the counter of [`Reading`].
 #[derive(Clone, Copy, Debug)]
 pub struct RequestTime {
     /// When its client sent it, as near as the node can tell.
@@ -213,12 +216,13 @@ pub struct RequestTime {
     pub deadline: Monotonic,
     /// The highest timestamp that its caller has seen, which it is not started before. It may be false.
     pub seen: Timestamp,
+    pub token: TokenId,
 }
 
 impl Default for RequestTime {
     /// It has not waited, and has no deadline.
     fn default() -> Self {
-        Self { sent: Monotonic::MAX, deadline: Monotonic::MAX, seen: Timestamp::ZERO }
+        Self { sent: Monotonic::MAX, deadline: Monotonic::MAX, seen: Timestamp::ZERO, token: 0 }
     }
 }
 

@@ -44,14 +44,18 @@ pub fn window_for(lane: &Lane, request: &Request) -> GroupId {
     group.unwrap_or(sharding.groups)
 }
 
-/// `is_full` tells whether the request's window is.
+/// `standing` tells whether the request's window is full, and whether its token is light.
 #[inline]
-pub fn are_too_slow(lane: &mut Lane, request: &Request, is_full: impl FnOnce() -> bool) -> bool {
-    lane.peers.links.lags.any_unbearable(lane.turn.now) && draw(lane, request, is_full())
+pub fn are_too_slow(
+    lane: &mut Lane,
+    request: &Request,
+    standing: impl FnOnce() -> [bool; 2],
+) -> bool {
+    lane.peers.links.lags.any_unbearable(lane.turn.now) && draw(lane, request, standing())
 }
 
 #[cold]
-fn draw(lane: &mut Lane, request: &Request, is_full: bool) -> bool {
+fn draw(lane: &mut Lane, request: &Request, [is_full, is_light]: [bool; 2]) -> bool {
     let delay_of = |wallet: WalletId| {
         let group = lane.turn.config.topology.sharding.group_of(wallet);
         lane.peers.check_route(&lane.turn, group);
@@ -70,6 +74,10 @@ fn draw(lane: &mut Lane, request: &Request, is_full: bool) -> bool {
     // Where all disks are slow, a leader is late by a sync however little it is asked.
     let delay =
         (worst.unwrap_or(Span::ZERO) - lane.replication.disk_wait(&lane.turn)).max(Span::ZERO);
+    // The heavier tokens are shed until this one is no longer light.
+    if is_light {
+        return delay > timing::DELAY_HOPELESS;
+    }
     // A share alone swings: the delay is old news by the time that it is heard.
     if is_full && delay > timing::DELAY_BEARABLE {
         return true;

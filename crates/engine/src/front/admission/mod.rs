@@ -4,8 +4,11 @@
 //! throughput collapses. So each leader has a [window], and the rest wait for it, unstamped and at
 //! no cost. A queue is right for a burst. One that lasts only makes everything late, so after
 //! [`WAIT_MAX`] the lane counts as overloaded, and keeps none.
+//!
+//! Tokens take turns in each queue, and one that has [little](shares) beside another is spared that one's overload.
 
 pub mod leaders;
+mod shares;
 #[cfg(test)]
 mod tests;
 mod window;
@@ -13,9 +16,12 @@ mod window;
 use std::collections::VecDeque;
 
 use meridian_model::{GroupId, Overload};
+use meridian_protocol::FairQueue;
+use meridian_protocol::ports::TokenId;
 use meridian_protocol::timing::Profile;
 use meridian_time::{Monotonic, Span};
 
+use shares::Shares;
 use window::Window;
 
 /// A lane with fewer than this under way starts a request whatever its window says, because a
@@ -36,8 +42,8 @@ const OUTAGE_SHARE: usize = 4;
 /// Its backlog comes all at once when they are back, and has this long to be worked off, as in the Rust client.
 const AFTERMATH: Span = Span::from_secs(2);
 
-/// The places that an empty queue keeps of those that a burst gave it.
-const QUEUE_KEPT: usize = 64;
+/// A token may hold up to so many times the room that is left in the lane, so some is always left for a lighter one.
+const HELD_PER_ROOM: usize = 16;
 
 pub enum AdmissionDecision {
     Start,
@@ -51,11 +57,12 @@ pub struct Admission<T> {
     free_in_window: usize,
     /// Both by group. Each request is queued with the time at which its client sent it.
     windows: Vec<Window>,
-    queues: Vec<VecDeque<(Monotonic, T)>>,
+    queues: Vec<FairQueue<(Monotonic, T)>>,
     /// The groups that have a queue. They take turns.
     waiting: VecDeque<GroupId>,
     under_way: usize,
     queued: usize,
+    shares: Shares,
     /// The time for which there has been a queue, less the time for which there has been none. So a
     /// short lull buys only a short grace, and a load right at capacity does not get a whole new one.
     strain: Span,
@@ -74,10 +81,11 @@ impl<T> Admission<T> {
             requests_max,
             free_in_window: (FREE_FOR_A_LEADER / lanes.max(1)).max(FREE_IN_WINDOW_MIN),
             windows: (0..groups).map(|_| Window::default()).collect(),
-            queues: (0..groups).map(|_| VecDeque::new()).collect(),
+            queues: (0..groups).map(|_| FairQueue::default()).collect(),
             waiting: VecDeque::new(),
             under_way: 0,
             queued: 0,
+            shares: Shares::default(),
             strain: Span::ZERO,
             swept_at: Monotonic::ZERO,
             excused_until: Monotonic::ZERO,
@@ -99,49 +107,62 @@ impl<T> Admission<T> {
         &mut self,
         now: Monotonic,
         group: GroupId,
+        token: TokenId,
         waited: Span,
         kept: usize,
     ) -> AdmissionDecision {
         let (queued, room) = (
-            self.queues[group as usize].len(),
+            self.queues[group as usize].weight(),
             self.requests_max.saturating_sub(kept + self.queued),
         );
         if waited > WAIT_MAX {
             return AdmissionDecision::Refuse(Overload::Waited);
         }
         // The rest of the room is for leaders that work.
-        if queued >= room && self.is_stalled(now, group) {
+        if queued >= room && self.is_stalled(now, group) && !self.is_light(token) {
             return AdmissionDecision::Refuse(Overload::SlowLeader);
         }
-        if room == 0 {
+        if self.shares.of(token).held() >= room * HELD_PER_ROOM {
             return AdmissionDecision::Refuse(Overload::Full);
         }
-        if queued == 0 && self.has_room(now, group) {
+        if queued == 0 && self.has_room(now, group) || self.may_pass(group, token) {
             AdmissionDecision::Start
         } else {
             AdmissionDecision::Queue
         }
     }
 
-    pub fn queue(&mut self, now: Monotonic, group: GroupId, waited: Span, item: T) {
+    pub fn is_light(&self, token: TokenId) -> bool {
+        self.shares.is_light(token)
+    }
+
+    /// What one token has under way does not hold up the others, until they have a third as many.
+    fn may_pass(&self, group: GroupId, token: TokenId) -> bool {
+        self.shares.is_crowded_out(token, self.under_way)
+            && self.queues[group as usize].weight_of(token) == 0
+    }
+
+    pub fn queue(&mut self, sent: Monotonic, group: GroupId, token: TokenId, item: T) {
         let queue = &mut self.queues[group as usize];
-        if queue.is_empty() {
+        if queue.weight() == 0 {
             self.waiting.push_back(group);
         }
-        queue.push_back((now - waited, item));
+        queue.push(token, 1, (sent, item));
         self.queued += 1;
+        self.shares.change(token, |it| it.queued += 1);
     }
 
     /// A queued request that may now start.
-    pub fn next(&mut self, now: Monotonic) -> Option<(GroupId, T)> {
+    pub fn next(&mut self, now: Monotonic) -> Option<(GroupId, TokenId, T)> {
         for _ in 0..self.waiting.len() {
             let group = self.waiting.pop_front()?;
-            let has_room = self.has_room(now, group);
-            let next = self.queues[group as usize].pop_front_if(|_| has_room);
+            let next =
+                if self.has_room(now, group) { self.queues[group as usize].pop() } else { None };
             self.end_turn_of(group);
-            if let Some((_, item)) = next {
+            if let Some((token, (_, item))) = next {
                 self.queued -= 1;
-                return Some((group, item));
+                self.shares.change(token, |it| it.queued -= 1);
+                return Some((group, token, item));
             }
         }
         None
@@ -181,11 +202,14 @@ impl<T> Admission<T> {
                 (false, false) => Overload::Waited,
             };
             is_strained |= cause != Overload::SlowLeader && !is_excused;
-            let is_over =
-                |it: &mut (Monotonic, T)| cause == Overload::Lasting || now - it.0 > WAIT_MAX;
-            while let Some((_, item)) = self.queues[group as usize].pop_front_if(is_over) {
-                self.queued -= 1;
-                refuse(item, cause);
+            for token in Vec::from_iter(self.queues[group as usize].tokens()) {
+                let is_shed = cause == Overload::Lasting && !self.is_light(token);
+                let is_over = |it: &(Monotonic, T)| is_shed || now - it.0 > WAIT_MAX;
+                for (_, item) in self.queues[group as usize].drain_while(token, is_over) {
+                    self.queued -= 1;
+                    self.shares.change(token, |it| it.queued -= 1);
+                    refuse(item, cause);
+                }
             }
             self.end_turn_of(group);
         }
@@ -202,33 +226,35 @@ impl<T> Admission<T> {
     fn is_outage_of(&self, is_gone: impl Fn(GroupId) -> bool) -> bool {
         let gone = self.waiting.iter().filter(|&&group| is_gone(group));
         let held = |&group: &GroupId| {
-            self.windows[group as usize].under_way() + self.queues[group as usize].len()
+            self.windows[group as usize].under_way() + self.queues[group as usize].weight()
         };
         gone.map(held).sum::<usize>() * OUTAGE_SHARE > self.under_way + self.queued
     }
 
     fn end_turn_of(&mut self, group: GroupId) {
-        match &mut self.queues[group as usize] {
-            queue if queue.is_empty() => queue.shrink_to(QUEUE_KEPT),
-            _ => self.waiting.push_back(group),
+        if self.queues[group as usize].weight() > 0 {
+            self.waiting.push_back(group);
         }
     }
 
     #[inline]
-    pub fn start(&mut self, now: Monotonic, group: GroupId) {
+    pub fn start(&mut self, now: Monotonic, group: GroupId, token: TokenId) {
+        self.shares.change(token, |it| it.under_way += 1);
         self.windows[group as usize].start(now);
         self.under_way += 1;
     }
 
     /// Its leaders have done their part. A wait for the clocks costs nothing, however long it is.
     #[inline]
-    pub fn finish(&mut self, now: Monotonic, group: GroupId) {
+    pub fn finish(&mut self, now: Monotonic, group: GroupId, token: TokenId) {
+        self.shares.change(token, |it| it.under_way -= 1);
         self.windows[group as usize].finish(now, self.profile.admitted_latency);
         self.under_way -= 1;
     }
 
     /// It leaves the window, and says nothing of what the leader can do.
-    pub fn abandon(&mut self, group: GroupId) {
+    pub fn abandon(&mut self, group: GroupId, token: TokenId) {
+        self.shares.change(token, |it| it.under_way -= 1);
         self.windows[group as usize].abandon();
         self.under_way -= 1;
     }

@@ -4,6 +4,7 @@ use super::*;
 
 const MILLISECOND: Span = Span::from_millis(1);
 const REQUESTS_MAX: usize = 32_768;
+const QUIET: TokenId = 9;
 
 struct Scene {
     now: Monotonic,
@@ -12,7 +13,12 @@ struct Scene {
     capacity: [usize; 2],
     /// The least that a request takes.
     commit: Span,
-    under_way: [VecDeque<(Monotonic, Monotonic)>; 2],
+    under_way: [VecDeque<(Monotonic, Monotonic, TokenId)>; 2],
+    /// So many tokens share the load that is offered.
+    tokens: usize,
+    /// What [`QUIET`] sends each leader besides in a millisecond, and how many of those it has seen served.
+    quiet: [usize; 2],
+    quiet_served: usize,
     /// The group and how long it took, since the last run began.
     served: Vec<(GroupId, Span)>,
     refused: Vec<(GroupId, Span, Overload)>,
@@ -26,14 +32,17 @@ impl Scene {
             capacity: [50, 50],
             commit: MILLISECOND * 5,
             under_way: Default::default(),
+            tokens: 1,
+            quiet: [0; 2],
+            quiet_served: 0,
             served: vec![],
             refused: vec![],
         }
     }
 
-    fn start(&mut self, group: GroupId, came: Monotonic) {
-        self.admission.start(self.now, group);
-        self.under_way[group as usize].push_back((came, self.now + self.commit));
+    fn start(&mut self, group: GroupId, token: TokenId, came: Monotonic) {
+        self.admission.start(self.now, group, token);
+        self.under_way[group as usize].push_back((came, self.now + self.commit, token));
     }
 
     fn run(&mut self, millis: u32, offered: [usize; 2]) {
@@ -44,15 +53,20 @@ impl Scene {
             for group in 0..2 {
                 for _ in 0..self.capacity[group as usize] {
                     let under_way = &mut self.under_way[group as usize];
-                    let Some((came, _)) = under_way.pop_front_if(|it| it.1 <= now) else { break };
-                    self.admission.finish(now, group);
+                    let Some((came, _, token)) = under_way.pop_front_if(|it| it.1 <= now) else {
+                        break;
+                    };
+                    self.admission.finish(now, group, token);
+                    self.quiet_served += usize::from(token == QUIET);
                     self.served.push((group, now - came));
                 }
-                for _ in 0..offered[group as usize] {
-                    match self.admission.decide(now, group, waited, self.admission.under_way) {
-                        AdmissionDecision::Start => self.start(group, now),
+                let loud = (0..self.tokens as TokenId).cycle().take(offered[group as usize]);
+                for token in loud.chain(std::iter::repeat_n(QUIET, self.quiet[group as usize])) {
+                    match self.admission.decide(now, group, token, waited, self.admission.under_way)
+                    {
+                        AdmissionDecision::Start => self.start(group, token, now),
                         AdmissionDecision::Queue => {
-                            self.admission.queue(now, group, waited, (group, now))
+                            self.admission.queue(now, group, token, (group, now))
                         }
                         AdmissionDecision::Refuse(cause) => {
                             self.refused.push((group, Span::ZERO, cause))
@@ -60,8 +74,8 @@ impl Scene {
                     }
                 }
             }
-            while let Some((group, (_, came))) = self.admission.next(now) {
-                self.start(group, came);
+            while let Some((group, token, (_, came))) = self.admission.next(now) {
+                self.start(group, token, came);
             }
             if millisecond % 10 == 0 {
                 let refuse = |(group, came), cause| self.refused.push((group, now - came, cause));
@@ -91,6 +105,29 @@ fn lasting_overload_is_served_at_capacity_and_the_excess_is_refused_promptly() {
         scene.run(1_000, [30; 2]);
         assert_eq!((scene.slowest(0), scene.refused.len()), (MILLISECOND * 5, 0));
     }
+}
+
+#[test]
+fn a_token_that_asks_for_less_than_its_share_is_refused_nothing_beside_a_flood() {
+    for flood in [[150, 0], [150; 2], [5_000, 0], [5_000; 2]] {
+        for (tokens, quiet, commit) in [(1, [5; 2], 5), (3, [2; 2], 5), (1, [1; 2], 200)] {
+            let mut scene = Scene { tokens, quiet, commit: MILLISECOND * commit, ..Scene::new() };
+            scene.run(3_000, flood);
+            assert!(!scene.refused.is_empty());
+            scene.quiet = [0; 2];
+            scene.run(1_000, flood);
+            assert_eq!(scene.quiet_served, 6_000 * quiet[0], "{flood:?} by {tokens}, {commit} ms");
+        }
+    }
+}
+
+#[test]
+fn an_overload_by_several_tokens_alike_is_refused_promptly() {
+    let mut scene = Scene { tokens: 5, ..Scene::new() };
+    scene.run(3_000, [150; 2]);
+    scene.run(1_000, [150; 2]);
+    assert!(scene.served.len() >= 99_000 && scene.slowest(0) <= MILLISECOND * 80);
+    assert!(scene.refused.iter().all(|it| it.1 <= MILLISECOND * 50));
 }
 
 #[test]
@@ -191,7 +228,7 @@ fn a_queue_is_no_overload_just_after_a_third_of_the_groups_have_changed_leader()
         admission.count_new_leaders(at(0), new_leaders[0]);
         admission.count_new_leaders(at(10), new_leaders[1]);
         for now in (10..1_500).step_by(10).map(at) {
-            admission.queue(now, 0, Span::ZERO, ());
+            admission.queue(now, 0, 0, ());
             admission.sweep(now, |(), _| {});
         }
         admission.is_overloaded()

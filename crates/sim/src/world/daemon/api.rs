@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_api::{AnswersBuilder, Transit, pb};
 use meridian_client::{Cause, Event};
-use meridian_engine::{RequestTime, Standing};
+use meridian_engine::{RequestTime, Standing, TokenId};
 use meridian_model::{NodeId, NodeInfo, Reply, Request};
 use meridian_node::policy;
 use meridian_time::Span;
@@ -124,6 +124,7 @@ impl World {
                             RequestTime {
                                 sent,
                                 seen,
+                                token: stream.client as TokenId,
                                 deadline: sent + Span::from_millis(left.into()),
                             }
                         });

@@ -1,5 +1,7 @@
 //! The allocator, set up so that it never does slow work on a thread that a request is waiting for.
 
+pub mod buffers;
+
 use std::ffi::c_long;
 use std::time::Duration;
 
@@ -18,7 +20,7 @@ const WATCH_PERIOD: Duration = Duration::from_millis(20);
 
 /// Nodes allocate on one thread and free on another, which the system allocator does slowly.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: buffers::Allocator = buffers::Allocator;
 
 /// By default, whichever thread happens to free something also hands seconds' worth of freed
 /// memory back to the kernel, which can take it 30 ms. Now only [`watch_growth`] does.

@@ -1,0 +1,53 @@
+//! How many of a lane's requests each token has, so that an overload falls on those that cause it.
+
+use meridian_protocol::ports::TokenId;
+use rustc_hash::FxHashMap;
+
+/// Counts up to this say nothing of who causes an overload.
+const FEW: usize = 8;
+
+#[derive(Clone, Copy, Default)]
+pub struct Share {
+    pub under_way: usize,
+    pub queued: usize,
+}
+
+impl Share {
+    pub fn held(self) -> usize {
+        self.under_way + self.queued
+    }
+}
+
+#[derive(Default)]
+pub struct Shares {
+    /// A cluster has only so many tokens, so none is ever taken out.
+    tokens: FxHashMap<TokenId, Share>,
+    /// If its share falls below another's, that one takes its place with its next change.
+    heaviest: (TokenId, Share),
+}
+
+impl Shares {
+    #[inline]
+    pub fn of(&self, token: TokenId) -> Share {
+        self.tokens.get(&token).copied().unwrap_or_default()
+    }
+
+    #[inline]
+    pub fn change(&mut self, token: TokenId, change: impl FnOnce(&mut Share)) {
+        let share = self.tokens.entry(token).or_default();
+        change(share);
+        if token == self.heaviest.0 || share.held() > self.heaviest.1.held() {
+            self.heaviest = (token, *share);
+        }
+    }
+
+    /// Whether another token holds over twice as many.
+    pub fn is_light(&self, token: TokenId) -> bool {
+        2 * (self.of(token).held() + FEW) < self.heaviest.1.held()
+    }
+
+    /// Whether it is light, beside a token that has over three quarters of all that is under way.
+    pub fn is_crowded_out(&self, token: TokenId, under_way: usize) -> bool {
+        self.is_light(token) && 4 * self.heaviest.1.under_way > 3 * under_way
+    }
+}
