@@ -18,7 +18,7 @@ use meridian_links::Sent;
 use meridian_model::{Endpoint, GroupId};
 use meridian_protocol::ports::Book;
 use meridian_protocol::terms::may_have_gone_back;
-use meridian_protocol::wire::{AgreementMessage, LedgerMessage, Listing, Sum};
+use meridian_protocol::wire::{AgreementMessage, LedgerMessage, Listing, RestartCheck, Sum};
 use meridian_time::{Monotonic, Span, Timestamp};
 use rustc_hash::FxHashMap;
 
@@ -43,6 +43,8 @@ const BASELINE_GAP: Second = 60;
 /// What to do once a record is committed.
 pub enum AgreementStep {
     CompareAfresh,
+    BeginChecks,
+    AnswerCheck(Endpoint, GroupId, RestartCheck),
     Answer(Endpoint, GroupId, Sum),
     List(Endpoint, GroupId, Listing),
     Tell(GroupId, AgreementMessage),
@@ -89,7 +91,7 @@ impl SumChecks {
 }
 
 impl Leadership {
-    pub fn compare_urgently(&mut self) {
+    pub(super) fn compare_urgently(&mut self) {
         self.comparisons = SumChecks { begins_urgently: true, ..SumChecks::default() };
     }
 
@@ -103,7 +105,7 @@ impl Leadership {
         self.log_agreement_then(record, AgreementStep::Nothing);
     }
 
-    fn log_agreement_then(&mut self, record: AgreementRecord, then: AgreementStep) {
+    pub(super) fn log_agreement_then(&mut self, record: AgreementRecord, then: AgreementStep) {
         self.log_then(&Record::Agreement(record), RareAfterCommit::Agreement(Box::new(then)));
     }
 }
@@ -149,6 +151,10 @@ impl<B: Book> Leader<'_, B> {
                 }
             }
             AgreementMessage::Compared(theirs) => self.judge_answer(peer, theirs),
+            AgreementMessage::Check(asked) => {
+                self.close_then(Timestamp::ZERO, AgreementStep::AnswerCheck(from, peer, asked))
+            }
+            AgreementMessage::Checked { asked, is_lost } => self.record_check(peer, asked, is_lost),
             AgreementMessage::List(listing) => self.list_once_confirmed(from, peer, listing),
             AgreementMessage::Listed { asked, ref found, next } => {
                 self.record_list(peer, asked, found, next)
@@ -162,6 +168,8 @@ impl<B: Book> Leader<'_, B> {
     pub(super) fn follow_up_agreement(&mut self, step: AgreementStep) {
         match step {
             AgreementStep::CompareAfresh => self.leadership.compare_urgently(),
+            AgreementStep::BeginChecks => self.leadership.restart_checks.is_unlogged = false,
+            AgreementStep::AnswerCheck(to, peer, asked) => self.answer_check(to, peer, asked),
             AgreementStep::Answer(to, peer, theirs) => self.answer_sum(to, peer, theirs),
             AgreementStep::List(to, peer, listing) => self.list(to, peer, listing),
             AgreementStep::Tell(peer, message) => {
@@ -184,9 +192,15 @@ impl<B: Book> Leader<'_, B> {
         if !is_explained
             && !std::mem::replace(&mut self.leadership.comparisons.has_heard_of_lost_term, true)
         {
-            let at = second_at_or_above(self.leadership.floor).max(agreement.valid_from);
-            self.leadership.log_agreement(AgreementRecord::Disagreed { peer, at });
+            self.log_disagreement(peer);
         }
+    }
+
+    /// For a loss that the peer's word shows, and no sum.
+    pub(super) fn log_disagreement(&mut self, peer: GroupId) {
+        let valid_from = self.ledger.state.agreement.valid_from;
+        let at = second_at_or_above(self.leadership.floor).max(valid_from);
+        self.leadership.log_agreement(AgreementRecord::Disagreed { peer, at });
     }
 
     /// The operator's command: it ends a disagreement, or else a wait for groups that are silent.

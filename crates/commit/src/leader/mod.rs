@@ -27,6 +27,7 @@ mod recall;
 mod reconcile;
 mod remote_attempts;
 mod reservations;
+mod restart_check;
 mod stopped;
 mod strong;
 mod tables;
@@ -64,6 +65,8 @@ use recall::Search;
 use reconcile::Lists;
 use remote_attempts::{RemoteAttempt, RemoteAttempts};
 use reservations::Reservations;
+pub use restart_check::Restart;
+use restart_check::RestartChecks;
 use strong::{Overshoots, Unconfirmed};
 use tables::Spares;
 use turns::Turns;
@@ -103,6 +106,8 @@ impl RareAfterCommit {
 
 pub struct Leadership {
     term: u64,
+    /// See [`Restart::unskipped_term`].
+    unskipped_term: u64,
     /// The highest term that another group knows ours by, and the highest that we have committed an entry after.
     term_heard_of: u64,
     pub term_to_pass: Option<u64>,
@@ -140,6 +145,7 @@ pub struct Leadership {
     remote_attempts: RemoteAttempts,
     searches: VecDeque<Search>,
     comparisons: SumChecks,
+    restart_checks: RestartChecks,
     lists: Lists,
     listings: Listings,
     spare_transfers: Spares<PendingTransfer>,
@@ -183,7 +189,12 @@ pub struct Leader<'a, B> {
 }
 
 impl Leadership {
-    pub fn begin<B: Book>(term: u64, ledger: &mut Ledger<B>, lane: Context) -> Box<Self> {
+    pub fn begin<B: Book>(
+        term: u64,
+        restart: Option<Restart>,
+        ledger: &mut Ledger<B>,
+        lane: Context,
+    ) -> Box<Self> {
         let state = &ledger.state;
         let leased =
             if lane.turn.keeps(Safeguard::Lease) { state.lease_end } else { Timestamp::ZERO };
@@ -191,6 +202,7 @@ impl Leadership {
             if state.next_serial.term == term { state.next_serial.sequence } else { 0 };
         let mut leadership = Box::new(Self {
             term,
+            unskipped_term: term,
             term_heard_of: term,
             term_to_pass: None,
             floor: state.closed.max(leased),
@@ -221,6 +233,7 @@ impl Leadership {
             remote_attempts: RemoteAttempts::new(lane.turn.now, state.prepared.next_number()),
             searches: VecDeque::new(),
             comparisons: SumChecks::default(),
+            restart_checks: RestartChecks::default(),
             lists: Lists::default(),
             listings: Listings::new(),
             spare_transfers: Spares::default(),
@@ -246,7 +259,11 @@ impl Leadership {
             unapplied_bytes: 0,
             then: VecDeque::new(),
         });
-        Leader { leadership: &mut leadership, ledger, lane }.inherit();
+        let mut leader = Leader { leadership: &mut leadership, ledger, lane };
+        if let Some(restart) = restart {
+            leader.log_restart(restart);
+        }
+        leader.inherit();
         leadership
     }
 

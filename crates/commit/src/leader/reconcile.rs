@@ -37,7 +37,9 @@ impl Leadership {
     /// Whether it follows a write-off that the ledger has yet to hear of. A lone group has nobody to ask.
     #[inline]
     pub fn has_unlogged_loss<B>(&self, ledger: &Ledger<B>) -> bool {
-        may_have_lost_entries(ledger.state.agreement.term, self.term) && ledger.sharding.groups > 1
+        // A tenure logs its loss before any attempt. Without this, ordinary elections would add up to a skip.
+        let logged = ledger.state.agreement.term.max(ledger.state.next_serial.term);
+        may_have_lost_entries(logged, self.unskipped_term) && ledger.sharding.groups > 1
     }
 }
 

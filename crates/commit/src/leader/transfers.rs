@@ -183,6 +183,7 @@ impl<B: Book> Leader<'_, B> {
         let has_begun = view.transfer.operation.is_none()
             && (view.since, view.backing) == (stamp, FundsCheck::Shown)
             && !self.leadership.lacks_disk_room
+            && self.check_groups_of(view.transfer)
             && self.rule(view.claim_request()) == EscrowVerdict::Claim
             && self.begin(
                 view,
@@ -267,6 +268,12 @@ impl<B: Book> Leader<'_, B> {
                 ),
             }
             return self.leadership.transfers.insert(underway);
+        }
+        if !self.check_groups_of(&underway.transfer) {
+            // Told to try again, a front would take the quick way to be failing.
+            let is_hasty = underway.second_clock.is_some();
+            let answer = if is_hasty { Answer::NeedsWitness } else { Answer::Again };
+            return self.reply(underway, stamp, answer);
         }
         let may_defer_decline = std::mem::take(&mut underway.may_defer_decline);
         let forbidden =

@@ -13,7 +13,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_model::feed::Loss;
 use meridian_model::{GroupId, Identity, Position};
-use meridian_protocol::ports::{Book, Disagreement, Reconciling};
+use meridian_protocol::ports::{Book, Disagreement, Reconciling, Serial};
 use meridian_time::Timestamp;
 use rustc_hash::FxHashMap;
 
@@ -21,6 +21,7 @@ use super::Ledger;
 use super::pairs::{
     Baseline, Pair, Second, commit_hash, leg_hash, second_at_or_above, timestamp_of,
 };
+use super::unchecked::Unchecked;
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub enum AgreementRecord {
@@ -55,6 +56,14 @@ pub enum AgreementRecord {
     },
     /// An operator lets the group take the transfers that have no leg in a group that it still awaits.
     Waived,
+    /// Since format 27. The first record of a leader that has followed no other since its start.
+    Restarted {
+        term: u64,
+    },
+    /// Since format 27. This peer knows of no attempt that the group lost before it restarted.
+    Checked {
+        peer: GroupId,
+    },
 }
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -70,7 +79,7 @@ pub struct Agreement {
     pub valid_from: Second,
     /// The first that an operator has yet to accept.
     pub disagreement: Option<Disagreement>,
-    /// Of the last [`AgreementRecord::HistoryLost`].
+    /// Of the last [`AgreementRecord::HistoryLost`] or [`AgreementRecord::Restarted`].
     pub term: u64,
     /// A disagreement has been accepted, and the group has yet to skip terms as a write-off does.
     /// Other groups may know attempts by the terms that it has lost, and would take new ones for those.
@@ -84,19 +93,29 @@ pub struct Agreement {
     pub half_applied: BTreeMap<Identity, Timestamp>,
     /// Kept for ever too, so that the feed can refuse a cursor from before one.
     pub losses: Vec<Loss>,
+    #[borsh(skip)]
+    pub unchecked: Unchecked,
 }
 
 impl Agreement {
-    /// A checkpoint of format 24 ends before it. So it is written as an `Option`, which may be missing.
+    /// A checkpoint of format 24 ends before it. It begins with the number of its parts, and only format 27 has two.
     pub fn read(reader: &mut impl io::Read) -> io::Result<Self> {
-        if reader.read(&mut [0])? == 0 {
+        let mut parts = [0];
+        if reader.read(&mut parts)? == 0 {
             return Ok(Self { known_from: Second::MAX, are_sums_spoiled: true, ..Self::default() });
         }
-        Self::deserialize_reader(reader)
+        let mut agreement = Self::deserialize_reader(reader)?;
+        if parts == [2] {
+            agreement.unchecked = Unchecked::deserialize_reader(reader)?;
+        }
+        Ok(agreement)
     }
 
     pub fn write(&self, writer: &mut impl io::Write) -> io::Result<()> {
-        Some(self).serialize(writer)
+        match self.unchecked.may_have_any() {
+            true => (2u8, self, &self.unchecked).serialize(writer),
+            false => (1u8, self).serialize(writer),
+        }
     }
 
     pub fn pair(&self, peer: GroupId) -> Pair {
@@ -125,6 +144,8 @@ impl Agreement {
             self.awaited.entry(peer).and_modify(|it| *it = after.min(*it)).or_insert(after);
         }
         (self.round, self.is_waived) = (self.round + 1, false);
+        // They may know of lost attempts, and that is no longer a reason to stop.
+        self.unchecked = Unchecked::default();
     }
 }
 
@@ -205,6 +226,13 @@ impl<B: Book> Ledger<B> {
                 agreement.awaited.remove(&peer);
             }
             AgreementRecord::Waived => agreement.is_waived = true,
+            AgreementRecord::Restarted { term } => {
+                // What was lost before that term has been reconciled, or is still unchecked.
+                let settled = Serial { term: agreement.term, sequence: 0 };
+                agreement.unchecked.restart(self.state.next_serial.max(settled));
+                agreement.term = term;
+            }
+            AgreementRecord::Checked { peer } => agreement.unchecked.clear(peer),
             // It was on its way when a later record made it void.
             AgreementRecord::Disagreed { .. } | AgreementRecord::Reconciled { .. } => {}
         }

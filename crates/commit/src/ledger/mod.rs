@@ -24,6 +24,7 @@ mod restore;
 mod rides;
 mod ring;
 mod tallies;
+mod unchecked;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_model::{GroupId, Sharding, prefetch_together};

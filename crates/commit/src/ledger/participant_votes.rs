@@ -98,6 +98,12 @@ impl ParticipantVotes {
         self.ranges.get(&owner).map(|it| it.newest.max(it.watermark)).unwrap_or_default()
     }
 
+    /// How many of this owner's attempts, from that one on, have our vote and are open or posted.
+    pub fn count_unaborted(&mut self, owner: GroupId, since: Serial) -> usize {
+        let later = self.file_of(owner).iter().filter(|it| it.0 >= since);
+        later.filter(|it| matches!(it.1, VoteState::Prepared(_))).count()
+    }
+
     /// Hints that this owner's attempt is about to be recalled.
     #[inline]
     pub fn prefetch(&self, owner: GroupId) {

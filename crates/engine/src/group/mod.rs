@@ -12,7 +12,7 @@ mod quarantine;
 mod room;
 mod set;
 
-use meridian_commit::leader::{Leader, Leadership, vote_for_leader};
+use meridian_commit::leader::{Leader, Leadership, Restart, vote_for_leader};
 use meridian_commit::ledger::{Draft, Ledger};
 use meridian_model::limits::BULK_WALLETS;
 use meridian_model::{Endpoint, GroupId, NodeId, WalletId, WriteOffOrder};
@@ -53,8 +53,9 @@ pub struct Group<B> {
     /// Whether the ledger's breach has been counted and noted.
     has_reported_breach: bool,
     has_reported_disagreement: bool,
-    /// Where its log ended at this start, until it has led or has applied a record beyond that.
-    loaded_until: Option<u64>,
+    /// Since this start it has applied a record of a leader that it has heard, or its own. Until then, all that
+    /// it knows may come from disks that were put back together.
+    has_met_a_tenure: bool,
     /// How many records the ledger had applied when the lane last looked at its health.
     records_seen: u64,
     /// Lanes that are looking for the leader. They are told the moment that we start to serve.
@@ -367,15 +368,18 @@ impl<B: Book> Group<B> {
         {
             lane.turn.counters.tenures += 1;
             lane.peers.routes.learn(self.id(), lane.turn.config.me);
+            let is_first = !self.has_met_a_tenure;
             if lane.order.clock.is_ok() {
-                let is_first = self.loaded_until.is_some();
                 lane.peers.announce(&lane.turn, self.id(), self.replica.term(), is_first);
             }
-            let mut leadership =
-                Leadership::begin(self.replica.term(), &mut self.ledger, lane.for_leader());
-            if self.loaded_until.take().is_some() {
-                leadership.compare_urgently();
-            }
+            let restart =
+                is_first.then(|| Restart { unskipped_term: self.replica.unskipped_term() });
+            let leadership = Leadership::begin(
+                self.replica.term(),
+                restart,
+                &mut self.ledger,
+                lane.for_leader(),
+            );
             self.leadership.insert(leadership).lacks_disk_room =
                 self.replica.lacks_disk_room(lane.view());
         }
@@ -394,7 +398,8 @@ impl<B: Book> Group<B> {
                     let first = self.ledger.state.prepared.next_number();
                     self.checkpoints.unsaved_bytes += UNPACKING * self.ledger.apply(&entry.data);
                     self.take_digest_if_due(closed);
-                    self.loaded_until.take_if(|loaded| entry.index > *loaded);
+                    self.has_met_a_tenure |=
+                        entry.term == self.replica.term() && self.replica.leader().is_some();
                     if let Some(mut leader) = self.leader(lane) {
                         leader.applied();
                     } else {

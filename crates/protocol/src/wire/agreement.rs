@@ -7,7 +7,7 @@ use meridian_model::{GroupId, Identity, LEGS_MAX, Position, Sharding, WalletId};
 use meridian_time::Timestamp;
 
 use super::validation::is_stamp;
-use crate::ports::Slot;
+use crate::ports::{Serial, Slot};
 
 /// Since the epoch. A posting belongs to the first whole second at or above its timestamp.
 pub type Second = u32;
@@ -32,6 +32,20 @@ pub enum AgreementMessage {
         hold: Identity,
         amounts: BTreeMap<WalletId, i64>,
     },
+    /// Since format 27: "we have restarted. Do you know of an attempt that our log has lost?"
+    Check(RestartCheck),
+    Checked {
+        asked: RestartCheck,
+        is_lost: bool,
+    },
+}
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct RestartCheck {
+    /// The asker's.
+    pub term: u64,
+    /// From this attempt on, its log has none with a leg in the group that is asked.
+    pub since: Serial,
 }
 
 /// Of all that the sender has posted together with the receiver, up to a second that is safe in its log.
@@ -68,7 +82,11 @@ impl AgreementMessage {
             Self::Reserved { hold, amounts } => {
                 is_ours(*hold) && amounts.len() <= LEGS_MAX && amounts.values().all(|&it| it >= 0)
             }
-            Self::Compare(_) | Self::Compared(_) | Self::List(_) => true,
+            Self::Compare(_)
+            | Self::Compared(_)
+            | Self::List(_)
+            | Self::Check(_)
+            | Self::Checked { .. } => true,
         }
     }
 }

@@ -117,6 +117,8 @@ pub struct Replica {
     read_index: ReadIndex,
     /// The last term that we led.
     led: u64,
+    /// Where our last skip of terms began, if nothing suggested a loss: see `terms`.
+    term_before_precaution: Option<u64>,
     started_at: Monotonic,
     beat_at: Monotonic,
     polled_at: Monotonic,
@@ -224,6 +226,7 @@ impl Replica {
             early_commit: EarlyCommit::default(),
             read_index: ReadIndex::new(first),
             led,
+            term_before_precaution: None,
             started_at: lane.turn.now,
             beat_at: lane.turn.now,
             polled_at: lane.turn.now,

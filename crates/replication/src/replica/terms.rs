@@ -27,9 +27,21 @@ impl Replica {
             if lane.turn.rough_time().is_none() {
                 return false;
             }
-            self.skip_past(lane, self.term());
+            // With one replica an old disk is beyond the assumptions, so only a sign of one counts as a loss.
+            let is_precaution = self.wanted_nodes(lane.view()).len() == 1
+                && !members.is_newer_than(&self.members)
+                && lane.turn.rollback_evidence.reason_to_refuse_release().is_none();
+            let before = self.term();
+            self.skip_past(lane, before);
+            self.term_before_precaution = is_precaution.then_some(before);
         }
         true
+    }
+
+    /// Our term, as far as it tells whether the group has lost entries.
+    pub fn unskipped_term(&self) -> u64 {
+        let before = self.term_before_precaution;
+        before.filter(|&it| generation_of(it) == self.generation()).unwrap_or(self.term())
     }
 
     /// An earlier skip may have begun at the same term, and left no trace here. The time puts us above it.
@@ -39,5 +51,6 @@ impl Replica {
         let from = seen.max(first + micros.min(SKIP_FROM_MAX));
         let term = from + TERMS_SKIPPED + lane.turn.rng.random_range(0..TERMS_SKIPPED);
         self.raft.raft.become_follower(term, INVALID_ID);
+        self.term_before_precaution = None;
     }
 }

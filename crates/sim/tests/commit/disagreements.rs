@@ -176,8 +176,7 @@ fn groups_that_have_agreed_log_nothing_while_they_are_idle() -> Ending {
 }
 
 #[test]
-#[should_panic(expected = "the resend was paid")]
-fn known_bug_a_resend_before_a_restored_groups_first_comparison_pays_twice() {
+fn a_resend_before_a_restored_groups_first_comparison_is_not_paid_again() {
     let mut story = Story::begin(1).unwrap();
     let ([alice], [bob]) = (story.open(0, [100]), story.open(1, [0]));
     back_up(&mut story, 0).unwrap();
@@ -189,4 +188,47 @@ fn known_bug_a_resend_before_a_restored_groups_first_comparison_pays_twice() {
         story.wait(Span::from_millis(5)).unwrap();
     }
     assert_eq!(story.balances(&[bob]), [9], "the resend was paid");
+}
+
+/// No sums can be compared meanwhile, and the leader that followed the restore is long gone.
+#[test]
+fn a_resend_is_not_paid_again_by_a_group_that_was_down_when_its_owner_was_restored() -> Ending {
+    let mut story = Story::begin(1)?;
+    let ([alice, ada], [bob]) = (story.open(0, [100, 0]), story.open(1, [0]));
+    back_up(&mut story, 0)?;
+    let payment = story.send(&[(alice, -9), (bob, 9)]);
+    assert_eq!(story.verdict(payment), Verdict::Confirmed);
+    put_back(&mut story, 0)?;
+    story.stop(&story.nodes(1)[..2]);
+    story.wait(SECOND * 15)?;
+    assert!(story.pays(&[(alice, -1), (ada, 1)]));
+    story.stop(&[story.world.leader_of(0).unwrap()]);
+    story.wait(SECOND * 5)?;
+    story.start_all(&[]);
+    for _ in 0..3_000 {
+        story.ask(2, story.world.calls()[payment].request.clone());
+        story.wait(Span::from_millis(5))?;
+    }
+    assert_eq!((story.balances(&[bob]), peers(&story)[0]), (vec![9], Some(1)));
+    Ok(())
+}
+
+/// Its open Prepare holds back the payee's safe time, so the other two cannot compare their sums.
+#[test]
+fn a_restarted_group_pays_another_beside_a_third_that_has_stopped() -> Ending {
+    let mut story = Story::begin(1)?;
+    let ([alice], [bob], [carol]) =
+        (story.open(0, [100]), story.open(1, [0]), story.open(2, [100]));
+    story.stop(&story.nodes(0)[1..]);
+    story.send(&[(alice, -9), (bob, 9)]);
+    story.wait(SECOND * 5)?;
+    assert!(story.pays(&[(carol, -1), (bob, 1)]));
+    story.stop(&story.nodes(2));
+    for node in story.nodes(2) {
+        story.world.inject(Fault::Start { node, loss: Loss::Unsynced });
+    }
+    story.wait(SECOND * 15)?;
+    assert_eq!(story.status(1).open_prepares, 1);
+    assert!(story.pays(&[(carol, -1), (bob, 1)]));
+    Ok(())
 }

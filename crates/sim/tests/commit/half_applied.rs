@@ -212,10 +212,9 @@ fn known_bug_a_transfer_that_only_a_participant_has_lost_stays_confirmed_without
     assert!(!is_confirmed || story.balances(&[bob]) == [9], "a confirmed transfer lacks a leg");
 }
 
-/// A sole voter with a learner skips terms as it starts, and a skip is all that shows a loss.
+/// A sole voter with a learner skips terms as it starts, as a write-off does.
 #[test]
-#[should_panic(expected = "the restart is taken for a loss")]
-fn known_bug_a_sole_voters_restart_during_a_move_is_taken_for_a_write_off() {
+fn a_sole_voters_restart_during_a_move_is_not_taken_for_a_write_off() {
     let mut story = Story::begin_as(Shape { replicas: 1, ..Shape::default() }, 1).unwrap();
     let [alice, ada] = story.open(0, [100, 0]);
     let leaders @ [node, unrelated, _] = [0, 1, 2].map(|it| story.world.leader_of(it).unwrap());
