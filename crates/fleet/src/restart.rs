@@ -1,4 +1,6 @@
-//! When a rolling restart may go on beside nodes that are down.
+//! When a rolling restart may go on.
+
+use std::time::Duration;
 
 use meridian_api::pb::group_status::Role;
 use meridian_model::{GroupId, NodeId};
@@ -12,6 +14,29 @@ impl Survey<'_> {
         self.node_trouble(Goal::Whole, gone).or_else(|| {
             let group = groups.find(|&group| !self.is_whole_without(group, gone))?;
             Some(format!("a replica or a leader is lacking in {}", self.describe(group)))
+        })
+    }
+
+    /// A group with a voter that has not answered its leader in that time, in words. Roles and terms outlast a cut.
+    pub(crate) fn unheard_for(&self, time: Duration) -> Option<String> {
+        let group = (0..self.cluster.groups).find(|&group| {
+            let silence = self.leader(group).map_or(0, |it| it.1.voters_heard_nanos_ago);
+            Duration::from_nanos(silence.unsigned_abs()) > time
+        })?;
+        Some(format!("a voter has yet to answer its leader in {}", self.describe(group)))
+    }
+
+    /// Two voters of a group that reach each other only through a third node, in words.
+    pub(crate) fn cut_between_voters(&self) -> Option<String> {
+        let leaders = (0..self.cluster.groups).filter_map(|group| self.leader(group));
+        let mut pairs = leaders.flat_map(|(_, it)| {
+            it.voters.iter().flat_map(|&from| it.voters.iter().map(move |&to| (from, to)))
+        });
+        pairs.find_map(|(from, to)| {
+            let (from, to) =
+                (self.nodes.get(from as usize)?.as_ref().ok()?, self.name(to as NodeId));
+            let through = from.detours.get(to)?;
+            Some(format!("{} reaches {to} only through {through}", from.name))
         })
     }
 

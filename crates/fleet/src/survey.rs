@@ -16,6 +16,8 @@ use crate::Canvass;
 
 /// A node that takes longer than this to say how it is counts as silent.
 const ANSWER_WAIT: Duration = Duration::from_secs(3);
+/// For every voter to answer a heartbeat.
+const FRESH_ANSWER_WAIT: Duration = Duration::from_secs(1);
 const POLL_PERIOD: Duration = Duration::from_millis(100);
 /// A large cluster is asked less often, so that the asking does not slow its start.
 const POLL_PERIOD_PER_NODE: Duration = Duration::from_millis(2);
@@ -115,12 +117,20 @@ impl Surveyor {
         patience: Duration,
         watch: impl FnMut(&Survey) -> Result<()>,
     ) -> Result<()> {
-        self.wait(goal, &[], patience, watch)
+        self.wait(goal, &[], patience, |survey| survey.shortfall(goal), watch)
     }
 
     /// Surveys until the groups have dropped the nodes that are `gone`, and are otherwise whole.
+    /// An operator stops a node on this word, so no voters may need a third node to reach each other.
     pub fn wait_for_whole_without(&self, gone: &[NodeId], patience: Duration) -> Result<()> {
-        self.wait(Goal::Whole, gone, patience, |_| Ok(()))
+        let shortfall = |survey: &Survey| {
+            let shortfall = match gone {
+                [] => survey.shortfall(Goal::Whole),
+                _ => survey.shortfall_without(gone),
+            };
+            shortfall.or_else(|| survey.cut_between_voters())
+        };
+        self.wait(Goal::Whole, gone, patience, shortfall, |_| Ok(()))
     }
 
     fn wait(
@@ -128,33 +138,35 @@ impl Surveyor {
         goal: Goal,
         gone: &[NodeId],
         patience: Duration,
+        shortfall: impl Fn(&Survey) -> Option<String>,
         mut watch: impl FnMut(&Survey) -> Result<()>,
     ) -> Result<()> {
         let mut successor = None;
-        let deadline = Instant::now() + patience;
+        let began = Instant::now();
         // Under load no follower is ever level with its leader. So it must reach where the leader
         // was when all else began to look well. After a relapse there is more to save: a stand-in
         // may have come and gone.
         let mut log_ends = None;
         loop {
             let surveyor = successor.as_ref().unwrap_or(self);
-            let survey = surveyor.survey();
+            let (waited, survey) = (began.elapsed(), surveyor.survey());
             if let Some(next) = surveyor.successor(&survey)? {
                 (successor, log_ends) = (Some(next), None);
                 continue;
             }
-            let shortfall = if gone.is_empty() {
-                survey.shortfall(goal)
-            } else {
-                survey.shortfall_without(gone)
-            };
-            let shortfall = shortfall.inspect(|_| log_ends = None);
+            let shortfall = shortfall(&survey).inspect(|_| log_ends = None);
             let laggard =
                 || survey.laggard(log_ends.get_or_insert_with(|| survey.log_ends()), gone);
             let shortfall = shortfall.or_else(|| (goal >= Goal::Whole).then(laggard)?);
-            let Some(shortfall) = shortfall else { return Ok(()) };
+            // The first survey cannot show an answer from after its own start, however short the patience is.
+            let limit =
+                if shortfall.is_some() { patience } else { patience.max(FRESH_ANSWER_WAIT) };
+            let unheard = || {
+                (goal == Goal::Healed || goal >= Goal::Whole).then(|| survey.unheard_for(waited))?
+            };
+            let Some(shortfall) = shortfall.or_else(unheard) else { return Ok(()) };
             watch(&survey)?;
-            if Instant::now() >= deadline {
+            if began.elapsed() >= limit {
                 bail!("after {} s, {shortfall}", patience.as_secs());
             }
             std::thread::sleep(POLL_PERIOD.max(POLL_PERIOD_PER_NODE * survey.nodes.len() as u32));

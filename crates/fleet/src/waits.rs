@@ -115,21 +115,31 @@ impl Survey<'_> {
 
     fn holds(&self) -> Option<String> {
         let (mut groups, mut holders, mut awaited) = (0, BTreeSet::new(), BTreeSet::new());
+        let mut may_release = false;
         for group in (0..self.cluster.groups).filter(|&it| self.leader(it).is_none()) {
             let waits = |it: &GroupStatus| it.role() == Role::Held && !it.waiting_for.is_empty();
             let held: Vec<_> = self.replicas(group).filter(|it| waits(it.1)).collect();
             groups += usize::from(!held.is_empty());
+            may_release |= held.iter().any(|it| !it.1.refuses_release);
             holders.extend(held.iter().map(|it| u32::from(it.0)));
             awaited.extend(held.iter().flat_map(|it| &it.1.waiting_for));
         }
         let (remedy, stock) = (self.remedy(&awaited), self.stock_servers());
         let (holders, awaited) = (self.names(holders), self.names(awaited));
+        let release = match may_release {
+            true => {
+                "If you cannot, and no held disk was emptied or restored from an older copy, \
+                 `meridian release` ends the wait. If one was, or if that is refused,"
+            }
+            false => {
+                "No held replica would take a plain release now, though that can change in the \
+                 first seconds after a start. If the wait lasts,"
+            }
+        };
         (groups > 0).then(|| {
             format!(
                 "{groups} groups are held on {holders}, and wait for {awaited}, which may know of later \
-                 transfers. {remedy}: that is always \
-                 safe. If you cannot, and no held disk was emptied or restored from an older copy, \
-                 `meridian release` ends the wait. If one was, or if that is refused, it takes \
+                 transfers. {remedy}: that is always safe. {release} it takes \
                  `meridian release --write-off` of the nodes that are switched off or have lost their \
                  data.{stock}"
             )

@@ -11,6 +11,31 @@ use tonic_health::pb::health_check_response::ServingStatus;
 use crate::harness::*;
 use crate::raw::metric;
 
+#[test]
+fn a_wait_for_whole_fails_from_the_first_moment_of_a_cut_and_on_a_detour() {
+    let mut layout = LocalLayout { nodes: 4, lanes: 1, ..small() };
+    (layout.shape.shards, layout.shape.groups) = (1, Some(1));
+    let cluster = Cluster::start_with(&layout);
+    cluster.fleet.wait_for(Goal::Settled).unwrap();
+    cluster.run("fault node0 cut node1").succeeds();
+    let surveyor = cluster.surveyor();
+    eventually("the group is whole by a detour", || {
+        let survey = surveyor.survey();
+        let has_detour = survey.nodes[0].as_ref().is_ok_and(|it| it.detours.contains_key("node1"));
+        has_detour && survey.shortfall(Goal::Whole).is_none()
+    });
+    cluster.run("status --wait whole --timeout-s 1").fails(1, "after 1 s");
+    cluster.run("fault node0 heal").succeeds();
+    cluster.run("status --wait whole").succeeds();
+
+    for node in [0, 1] {
+        let (drop_to, drop_from) = (vec![2, 3], vec![2, 3]);
+        let cut = CutLinksRequest { drop_to, drop_from, ..CutLinksRequest::default() };
+        block_on(cluster.client.cut_links(node, cut)).unwrap();
+    }
+    cluster.run("status --wait whole --timeout-s 1").fails(1, "after 1 s");
+}
+
 /// The fourth node is the cut-off voter's witness, so every node serves.
 #[test]
 fn a_voter_that_is_cut_off_keeps_its_group_from_being_whole() {

@@ -543,6 +543,8 @@ impl<B: Book> Group<B> {
             stand_ins: replica.stand_ins(lane.view()).map(|it| it.replica.node()).collect(),
             written_off: replica.written_off_nodes(),
             unheard_voters: replica.unheard_voters(lane.view()),
+            voters_heard_within: replica.voters_heard_within(lane.view()),
+            refuses_release: replica.refuses_release(lane.view()),
             lost_voter: replica.lost_voter(lane.view()),
             logged_epoch: replica.members.epoch,
             waiting_for: replica.waiting_for(lane.view()),

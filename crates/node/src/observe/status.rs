@@ -414,6 +414,8 @@ fn group_status(
         stand_ins: widen(&group.stand_ins),
         written_off: widen(&group.written_off),
         unheard_voters: widen(&group.unheard_voters),
+        voters_heard_nanos_ago: group.voters_heard_within.as_nanos(),
+        refuses_release: group.refuses_release,
         lost_voter: group.lost_voter.map(Into::into),
         logged_epoch: group.logged_epoch,
         disputed: group.is_disputed,

@@ -413,6 +413,16 @@ impl Replica {
         self.members.voters.iter().filter(is_unheard).map(|it| it.node()).collect()
     }
 
+    /// Zero unless we lead.
+    pub fn voters_heard_within(&self, lane: View) -> Span {
+        let silence = |voter| {
+            let heard = self.heard.iter().find(|it| it.0 == voter);
+            heard.map_or(Span::MAX, |it| lane.turn.now - it.1)
+        };
+        let others = self.electorate().filter(|&it| self.leads() && it != self.id);
+        others.map(silence).max().unwrap_or(Span::ZERO)
+    }
+
     fn election_rank(&self, lane: View) -> i64 {
         let succession = lane.turn.config.topology.succession(self.group);
         let leader = self.awaited().map(ReplicaId::node);

@@ -12,13 +12,18 @@ use meridian_protocol::ports::{CommandResult, Release};
 use meridian_protocol::timing;
 
 use super::{Disk, Replica};
-use crate::Context;
+use crate::{Context, View};
 
 impl Replica {
     pub fn release(&mut self, lane: &mut Context, Release { id, view }: Release) {
-        let applies = self.view == view && !self.is_blank() && !self.has_withdrawn();
-        let has_acted = applies && !self.is_frozen() && self.trust_own_disk(lane);
+        let has_acted = self.view == view && self.trust_own_disk(lane);
         self.ruling = Some(CommandResult { release: id, has_acted });
+    }
+
+    /// For the advice that an operator gets.
+    pub fn refuses_release(&self, lane: View) -> bool {
+        let is_doubted = lane.turn.rollback_evidence.reason_to_refuse_release().is_some();
+        !self.has_rejoined() && (is_doubted || !self.may_be_released(lane))
     }
 
     pub(super) fn rejoin_if_disk_is_trusted(&mut self, lane: &mut Context) {
