@@ -42,6 +42,11 @@ init {
             if
             :: n > 0 -> has_silent[region] = true; missed++
             :: is_cleared[region] = remembers[region] && !(has_gone_on && region == survivors_region)
+#ifdef AN_OLD_WORD_IS_PASSED_ON
+            :: n > 0 -> is_cleared[region] = remembers[region]
+#endif
+            /* It answers, and has not heard its masters since, or is of a release that does not say. */
+            :: skip
             fi;
             region = 0
         }

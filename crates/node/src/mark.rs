@@ -151,20 +151,20 @@ impl MarkFile {
         self.store.keep_log_from(mark.log);
     }
 
-    fn remember(&self, change: impl FnOnce(&mut Remembered)) {
+    fn remember<T>(&self, change: impl FnOnce(&mut Remembered) -> T) -> T {
         let remembered = &mut *self.remembered.lock();
-        change(remembered);
+        let result = change(remembered);
         let rollback_evidence = self.store.restore_record().evidence_beside(remembered);
         if rollback_evidence != self.rollback_evidence() {
             self.rollback_evidence.store(rollback_evidence.into());
         }
+        result
     }
 }
 
 impl Reminding for MarkFile {
     fn reminders(&self, now: Monotonic) -> Option<([Reminder; 2], Vec<String>)> {
-        let remembered = &mut *self.remembered.lock();
-        Some((remembered.reminders(now)?, remembered.masters.names.clone()))
+        self.remember(|it| Some((it.reminders(now)?, it.masters.names.clone())))
     }
 
     fn hear(&self, master: &str, answer: Reminder) {

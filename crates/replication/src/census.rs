@@ -33,6 +33,8 @@ pub struct Census {
     epochs: BTreeMap<Endpoint, u32>,
     /// What each lane has said that its masters remember.
     remembered: BTreeMap<Endpoint, Option<u32>>,
+    /// The boot of each lane that has asked us, and our last round of questions to the masters when it first did.
+    askers: BTreeMap<Endpoint, (u64, u64)>,
     /// Replicas on nodes that our file does not list for them, as one that had parted from it may have.
     strays: BTreeSet<(GroupId, NodeId)>,
 }
@@ -60,14 +62,22 @@ impl Replication {
     }
 
     fn has_heard_enough(&self, turn: &Turn, group: GroupId) -> bool {
+        self.uncleared_regions(turn, group).is_some_and(|it| it.is_empty())
+    }
+
+    /// Those with a silent node for which their masters have yet to speak. None while too many are silent for that to help.
+    fn uncleared_regions(&self, turn: &Turn, group: GroupId) -> Option<BTreeSet<u16>> {
         let nodes = &turn.config.topology.nodes;
         let silent = self.epochs(turn, group).filter(|it| it.1.is_none());
         let silent = silent.map(|it| &nodes[usize::from(it.0.node)]);
         let silent = Vec::from_iter(silent.filter(|it| !it.retired));
-        let mut regions = BTreeSet::from_iter(silent.iter().map(|it| it.region)).into_iter();
-        count_machines(silent.into_iter())
-            <= missed_max(count_machines(nodes.iter().filter(|it| !it.retired)))
-            && regions.all(|it| self.do_masters_clear(turn, it))
+        let mut regions = BTreeSet::from_iter(silent.iter().map(|it| it.region));
+        let are_few = count_machines(silent.into_iter())
+            <= missed_max(count_machines(nodes.iter().filter(|it| !it.retired)));
+        are_few.then(|| {
+            regions.retain(|&it| !self.do_masters_clear(turn, it));
+            regions
+        })
     }
 
     /// Whether the masters of that region speak for its silent nodes. If our own know more, we wait for that anyway.
@@ -112,8 +122,10 @@ impl Replication {
     pub fn take_census(&mut self, turn: &Turn, peers: &mut Peers, group: GroupId) {
         let is_asked = |node| !turn.is_retired(node);
         let topology = &turn.config.topology;
-        let owes_masters = |peer| {
-            topology.format >= MASTERS_HEARD_FORMAT && !self.census.remembered.contains_key(&peer)
+        let uncleared = self.uncleared_regions(turn, group).unwrap_or_default();
+        let owes_masters = |peer: Endpoint| {
+            turn.region_of(peer.node).is_some_and(|it| uncleared.contains(&it))
+                && !self.census.remembered.contains_key(&peer)
         };
         let differing = self
             .epochs(turn, group)
@@ -128,22 +140,29 @@ impl Replication {
         }
     }
 
-    /// `groups` are those that this lane has replicas of.
+    /// `groups` are those that this lane has replicas of. What the masters said before the asker's start may be
+    /// older than the file that it lacks, so it must ask again until they have answered us anew.
     pub fn answer_census(
-        &self,
+        &mut self,
         turn: &Turn,
         peers: &mut Peers,
         to: Endpoint,
-        groups: Vec<GroupId>,
+        mut groups: Vec<GroupId>,
     ) {
         let (topology, evidence) = (&turn.config.topology, turn.rollback_evidence);
-        if topology.format >= MASTERS_HEARD_FORMAT
-            && let Some(epoch) = evidence.newest_epoch
-        {
-            peers.send(
-                to,
-                Message::MastersHeard { epoch: evidence.masters_remember.then_some(epoch) },
-            );
+        let asked = (peers.links.boot_of(to), evidence.round_asked);
+        let first = self.census.askers.entry(to).or_insert(asked);
+        if first.0 != asked.0 {
+            *first = asked;
+        }
+        let is_fresh = evidence.round_answered > first.1 || !evidence.masters_remember;
+        if let Some(epoch) = evidence.newest_epoch.filter(|_| is_fresh) {
+            let epoch = evidence.masters_remember.then_some(epoch);
+            if topology.format >= MASTERS_HEARD_FORMAT {
+                peers.send(to, Message::MastersHeard { epoch });
+            } else if epoch.is_some_and(|it| it <= topology.epoch) {
+                groups.extend(groups.first().copied());
+            }
         }
         peers.send(to, Message::Counted { epoch: topology.epoch, groups });
     }
@@ -154,6 +173,9 @@ impl Replication {
 
     pub fn count_in(&mut self, turn: &Turn, peer: Endpoint, epoch: u32, groups: &[GroupId]) {
         self.census.epochs.insert(peer, epoch);
+        if matches!(groups, [first, .., last] if first == last) {
+            self.count_masters_of(peer, Some(epoch));
+        }
         let placement = &turn.config.topology.placement;
         let is_stray = |it: &&GroupId| placement[**it as usize].listed().all(|it| it != peer.node);
         self.census.strays.extend(groups.iter().filter(is_stray).map(|&group| (group, peer.node)));

@@ -91,6 +91,8 @@ impl Remembered {
         RollbackEvidence {
             newest_epoch: epoch.map(|it| it.try_into().unwrap_or(u32::MAX)),
             masters_remember: self.masters.fewest > 0,
+            round_asked: self.round - self.first_round,
+            round_answered: self.epoch.last_round.map_or(0, |it| it - self.first_round),
             may_be_rewound: whole_at.is_none_or(|it| it > self.whole_at.own),
             is_restored,
             may_lack_writes: false,
@@ -136,16 +138,22 @@ struct Count {
     /// How many of the present masters have answered, and the highest of their counts.
     answers: usize,
     highest: u64,
+    /// Enough of them have answered this round or a later one.
+    last_round: Option<u64>,
 }
 
 impl Count {
     fn new(id: u64, own: u64) -> Self {
-        Self { id, own, heard: BTreeMap::new(), answers: 0, highest: 0 }
+        Self { id, own, heard: BTreeMap::new(), answers: 0, highest: 0, last_round: None }
     }
 
     fn tally(&mut self, masters: &Rememberers) {
-        let counts = masters.names.iter().filter_map(|name| self.heard.get(name)).map(|it| it.1);
-        (self.answers, self.highest) = (counts.clone().count(), counts.max().unwrap_or(0));
+        let mut heard =
+            Vec::from_iter(masters.names.iter().filter_map(|name| self.heard.get(name)));
+        heard.sort_unstable();
+        (self.answers, self.highest) =
+            (heard.len(), heard.iter().map(|it| it.1).max().unwrap_or(0));
+        self.last_round = heard.iter().nth_back(masters.fewest.saturating_sub(1)).map(|it| it.0);
     }
 
     /// None until enough have answered.
@@ -184,6 +192,17 @@ mod tests {
         assert_eq!(second.rollback_evidence(false).newest_epoch, Some(1));
         second.hear("c", Reminder { count: 4, ..epoch });
         assert_eq!(second.rollback_evidence(false).newest_epoch, Some(4));
+    }
+
+    #[test]
+    fn a_round_counts_as_answered_once_enough_masters_have_answered_it() {
+        let mut it = start(&["a", "b", "c"], 1_000);
+        for (second, masters, answered) in [(0, &["a", "b"][..], 1), (1, &["a"], 1), (2, &["c"], 2)]
+        {
+            let [epoch, _] = it.reminders(Monotonic::ZERO + TELLING * second).unwrap();
+            masters.iter().for_each(|master| it.hear(master, epoch));
+            assert_eq!(it.rollback_evidence(false).round_answered, answered);
+        }
     }
 
     #[test]

@@ -114,6 +114,9 @@ pub struct RollbackEvidence {
     pub newest_epoch: Option<u32>,
     /// Whether it has enough masters that remember anything, which stock NTP servers do not.
     pub masters_remember: bool,
+    /// How often this process has asked them, and the last of those rounds that enough have answered.
+    pub round_asked: u64,
+    pub round_answered: u64,
     /// Its masters have heard of a later [`ProvedPast::whole_at`] than the disk has, or are yet to say.
     pub may_be_rewound: bool,
     /// Its host has reported a restore, and its replicas have not all caught up since.

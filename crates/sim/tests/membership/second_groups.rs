@@ -54,6 +54,13 @@ fn written_off_voters_wait_for_a_dropped_voter_that_is_alone_in_its_region() -> 
     stay_held(story, lost)
 }
 
+#[test]
+fn written_off_voters_wait_for_another_regions_survivor_before_an_upgrade_is_final() -> Ending {
+    let shape = Shape { regions: 2, groups: 4, is_upgrading: true, ..one_group_among(4, false) };
+    let (story, lost) = go_on_from_a_dropped_voter(shape)?;
+    stay_held(story, lost)
+}
+
 /// Every process that they reach is as it would be after a power cut beside a dead node.
 #[test]
 #[should_panic(expected = "check: One")]
