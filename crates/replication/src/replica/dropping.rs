@@ -68,7 +68,7 @@ impl Replica {
         due.find(|&it| self.has_led_steadily(lane) && self.may_drop(lane, it))
     }
 
-    fn may_drop(&self, lane: View, member: ReplicaId) -> bool {
+    pub(super) fn may_drop(&self, lane: View, member: ReplicaId) -> bool {
         let rest = self.electorate().filter(|&it| it != member);
         let live = rest.filter(|&it| it == self.id || self.is_caught_up(lane, it)).count();
         self.members.learners.contains(&member)

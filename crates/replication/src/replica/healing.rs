@@ -4,13 +4,16 @@
 //! A wrong guess about the silence costs only a copy. When the wanted node or its replacement is a voter
 //! again, the stand-in is the voter too many.
 //!
+//! A voter whose disk stays full takes no entries, and gets a stand-in too. It is dropped only once that has caught up,
+//! and is not taken back until it has ample room.
+//!
 //! Requests and starts look for a group where the file wants it. So the log marks the stand-ins, and they
 //! stay a minority.
 
 use std::borrow::Cow;
 
 use meridian_model::NodeId;
-use meridian_protocol::ports::{BookSize, Safeguard};
+use meridian_protocol::ports::{BookSize, Room, Safeguard};
 use meridian_protocol::timing;
 use meridian_protocol::wire::{Message, ReplicaId, ReplicaMessage, StandIn};
 use meridian_time::{Monotonic, Span};
@@ -24,7 +27,7 @@ use crate::{Context, View};
 pub struct Healing {
     ask_at: Monotonic,
     asked: usize,
-    /// Since when we have been calling for a wanted node that is no voter.
+    /// Since when we have been calling for a wanted node that is no voter, or have had a voter that is full.
     short_since: Option<Monotonic>,
     offer: Option<(NodeId, Monotonic)>,
     /// The learners that are not started, for want of memory or disk on their nodes.
@@ -82,7 +85,8 @@ impl Replica {
         let (members, wanted) = (&self.members, self.wanted_nodes(lane));
         let is_draining = members.voters.iter().any(|it| lane.turn.is_retired(it.node()));
         let is_vacant = |&node: &NodeId| {
-            let lacks_room = self.healing.without_room.iter().any(|it| it.node() == node);
+            let lacks_room = self.healing.without_room.iter().any(|it| it.node() == node)
+                || self.is_kept_out_for_room(lane, node);
             let places = wanted.len() + usize::from(is_draining && members.left.contains(&node));
             members.voters.len() < places
                 && members.voters.iter().all(|it| it.node() != node)
@@ -96,24 +100,43 @@ impl Replica {
         })
     }
 
+    /// The one voter that is short of room, if it is full, and the group is otherwise in place.
+    fn full_voter(&self, lane: View) -> Option<ReplicaId> {
+        let mut short = self.electorate().filter(|it| self.room_of(lane, it.node()) > Room::Ample);
+        let (voter, wanted) = (short.next()?, self.wanted_nodes(lane));
+        let is_relievable = short.next().is_none()
+            && voter != self.id
+            && self.room_of(lane, voter.node()) == Room::Full
+            && wanted.contains(&voter.node())
+            && self.members.voters.len() == wanted.len()
+            && self.is_in_place(lane, &self.members);
+        is_relievable.then_some(voter)
+    }
+
+    /// For a wanted node that is no member. As a learner it would only displace a stand-in.
+    pub(super) fn is_kept_out_for_room(&self, lane: View, node: NodeId) -> bool {
+        self.room_of(lane, node) > Room::Ample && self.stand_ins(lane).next().is_some()
+    }
+
     fn voting_stand_ins(&self, lane: View) -> impl Iterator<Item = ReplicaId> {
         self.electorate().filter(move |&it| self.is_stand_in(lane, it))
     }
 
     /// The wanted node that is due for a stand-in.
     pub(super) fn node_to_relieve(&self, lane: View) -> Option<NodeId> {
-        let has_called = lane.turn.now - self.healing.short_since? > timing::STEADY;
-        let after = lane.turn.config.limits.heal_after?;
-        self.vacancy(lane, after).filter(|it| {
-            self.has_led_steadily(lane) && (has_called || self.members.left.last() == Some(it))
-        })
+        let waited = lane.turn.now - self.healing.short_since?;
+        let after = lane.turn.config.limits.heal_after.filter(|_| self.has_led_steadily(lane))?;
+        let is_due = |it: &NodeId| waited > timing::STEADY || self.members.left.last() == Some(it);
+        let full = || self.full_voter(lane).filter(|_| waited > after).map(ReplicaId::node);
+        self.vacancy(lane, after).filter(is_due).or_else(full)
     }
 
-    /// That node, or a voter that has been silent for as long and could not be dropped.
+    /// That node if it is gone, or a voter that has been silent for as long and could not be dropped.
     pub fn lost_voter(&self, lane: View) -> Option<NodeId> {
         let after = lane.turn.config.limits.heal_after.filter(|_| self.has_led_steadily(lane))?;
         let mut voters = self.electorate().map(ReplicaId::node);
-        self.node_to_relieve(lane).or_else(|| voters.find(|&it| self.silence_of(lane, it) > after))
+        let gone = self.node_to_relieve(lane).filter(|_| self.full_voter(lane).is_none());
+        gone.or_else(|| voters.find(|&it| self.silence_of(lane, it) > after))
     }
 
     /// Whether the node has returned, or its replacement has started, and will soon be a voter.
@@ -134,7 +157,7 @@ impl Replica {
     /// Whether this learner is a stand-in that is still worth filling.
     pub(super) fn is_needed(&self, lane: View, learner: ReplicaId) -> bool {
         self.is_stand_in(lane, learner)
-            && self.vacancy(lane, timing::QUORUM).is_some()
+            && (self.vacancy(lane, timing::QUORUM).is_some() || self.full_voter(lane).is_some())
             && self.spares(lane).contains(&learner.node())
             && !self.expects_a_wanted_voter(lane)
     }
@@ -149,10 +172,13 @@ impl Replica {
     /// The voters must be well, and enough of them no stand-ins to be a majority by themselves.
     fn may_relieve(&self, lane: View) -> bool {
         let stand_ins = self.voting_stand_ins(lane).count() + 1;
+        let full = self.full_voter(lane);
         self.members.voters.len() >= self.fewest_voters(lane)
             && (2 * stand_ins < self.wanted_nodes(lane).len()
                 || !lane.turn.keeps(Safeguard::FewStandIns))
-            && self.electorate().all(|it| it == self.id || self.is_caught_up(lane, it))
+            && self
+                .electorate()
+                .all(|it| it == self.id || Some(it) == full || self.is_caught_up(lane, it))
             && !self.expects_a_wanted_voter(lane)
     }
 
@@ -174,7 +200,9 @@ impl Replica {
     /// spare at a time, since one that agrees turns other groups away for a while.
     pub fn prepare_relief(&mut self, lane: &mut Context, size: impl FnOnce() -> BookSize) {
         let votes = |node: &NodeId| self.electorate().any(|it| it.node() == *node);
-        if self.wanted_nodes(lane.view()).iter().all(votes) {
+        if self.wanted_nodes(lane.view()).iter().all(votes)
+            && self.full_voter(lane.view()).is_none()
+        {
             self.healing.short_since = None;
             return;
         }
@@ -223,8 +251,13 @@ impl Replica {
                 (ConfChangeType::AddLearnerNode, ReplicaId::new(self.log_end().index + 1, spare))
             }
         };
-        (self.may_relieve(lane) && self.other_voters_list(lane, replica.node()))
-            .then_some((change, replica))
+        if !self.may_relieve(lane) || !self.other_voters_list(lane, replica.node()) {
+            return None;
+        }
+        match self.full_voter(lane).filter(|_| change == ConfChangeType::AddNode) {
+            Some(full) => self.may_drop(lane, full).then_some((ConfChangeType::RemoveNode, full)),
+            None => Some((change, replica)),
+        }
     }
 
     /// Those in the lost voter's region, on machines that have no replica of the group.

@@ -247,7 +247,9 @@ impl Replica {
         if let Some(&learner) = members.learners.iter().find(is_ready) {
             return Some((ConfChangeType::AddNode, learner));
         }
-        let node = self.missing_nodes(lane).find(|&it| !self.is_absent(lane, it))?;
+        let node = self
+            .missing_nodes(lane)
+            .find(|&it| !self.is_absent(lane, it) && !self.is_kept_out_for_room(lane, it))?;
         Some((ConfChangeType::AddLearnerNode, ReplicaId::new(self.log_end().index + 1, node)))
     }
 

@@ -1,7 +1,7 @@
 //! A node is gone, and a spare stands in for it.
 
 use meridian_cluster::write_off::Refusal;
-use meridian_engine::{Limits, Role, Safeguard};
+use meridian_engine::{Limits, Role, Room, Safeguard};
 use meridian_model::NodeId;
 use meridian_sim::{Check, Fault, Loss, Options, Shape, Step, Violation};
 use meridian_time::Span;
@@ -299,13 +299,45 @@ fn known_bug_a_second_dead_node_gets_no_stand_in() {
 }
 
 #[test]
-#[should_panic(expected = "it gets no stand-in")]
-fn known_bug_a_full_voter_gets_no_stand_in() {
+fn a_full_voter_gets_a_stand_in() {
     let mut story = begin(4).unwrap();
     let [_, _, c] = story.nodes();
     story.world.set_disk_room(c, meridian_engine::Room::Full);
     story.wait(AMPLE * 3).unwrap();
     assert_eq!(story.count("stand_ins_added"), 1, "it gets no stand-in");
+}
+
+#[test]
+fn a_full_voters_stand_in_carries_payments_until_it_has_ample_room() -> Ending {
+    for place in 0..3 {
+        let mut story = begin(4)?;
+        let (wanted, spare) = (story.voters_of(0), story.spares()[0]);
+        let [full, other, third] = [0, 1, 2].map(|it| wanted[(place + it) % 3]);
+        for room in [Room::Full, Room::Low] {
+            story.world.set_disk_room(full, room);
+            story.wait(AMPLE)?;
+            let voters = story.voters_of(0);
+            assert!(voters.len() == 3 && voters.contains(&spare) && !voters.contains(&full));
+        }
+        story.stop(other);
+        story.wait(secs(3))?;
+        assert!(story.pay(third, 2, secs(2))?);
+        story.start(other);
+        story.world.set_disk_room(full, Room::Ample);
+        story.wait(AMPLE)?;
+        assert_eq!((story.voters_of(0), story.count("stand_ins_added")), (wanted, 1));
+        story.end(&[])?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_full_voter_keeps_its_vote_where_no_node_can_stand_in() -> Ending {
+    let mut story = begin(3)?;
+    story.world.set_disk_room(story.nodes::<3>()[2], Room::Full);
+    story.wait(AMPLE)?;
+    assert_eq!(story.voters_of(0).len(), 3);
+    Ok(())
 }
 
 #[test]
