@@ -32,7 +32,7 @@ Under `peak`, all of `Ledger::apply`, in which the sums are added, was 2.9% of t
 - **Every new leader asked its peers at once,** and searched for the silent ones. That added searches to each failover, which `orphaned_prepare.rs` caught. Only the first leader after a start hurries now.
 
 ## What is left
-- Transfers are taken between a restored group's election and its first comparison. A resend in that time pays twice, and a new transfer may be half applied by a reused name. The groups then stop all the same.
+- Transfers are taken between a restored group's election and its first comparison. A resend in that time paid twice, until [a check after each restart](bugs/resend-to-a-restored-group.md) was added.
 - A Prepare whose owner is down pins its group's safe time, and that group is not compared until the owner is back.
 - A loss that shares nothing with another group, or that all groups made at one point of their common history, is not seen.
 - A group that begins its sums again forgives all that came before. So a restore is missed if a write-off of either group comes before their first comparison.

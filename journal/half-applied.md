@@ -10,7 +10,7 @@ survivor's safe time. Each listed transfer that has no outcome is logged as half
 |---|---|
 | The command runs `audit --transfers` and sends the identities to the group | It needs the command to live to the end, and every group to be safe at one timestamp. The simulator would run a copy of the logic. A release can lose entries too. |
 | A participant looks for the identity before each vote | A change of the commit protocol and an index in every book, for a case beyond the assumptions. |
-| The owner refuses only the transfers that have a leg in a group that is yet to answer | No resend pays twice, and no operator is needed beside a dead group. But a lost id could be used again for other legs. It is what `resume --group` now allows. |
+| The owner refuses only the transfers that have a leg in a group that is yet to answer | No resend pays twice, and no operator is needed beside a dead group. But a lost id could be used again for other legs. It is what `resume --group` allows, and [has since become the rule](bugs/read-only-beside-a-stopped-group.md) beside a stopped group. |
 
 So it runs in the leaders, and the only hook in the takeover is the one that `recall.rs` already used: a tenure whose term has skipped may follow a loss. A later takeover need only replace `may_have_lost_entries`.
 The lister keeps nothing between pages, so neither side's failover needs code of its own. A resume after a [disagreement](groups-disagree.md) takes the same path.

@@ -36,6 +36,22 @@ fn a_wait_for_whole_fails_from_the_first_moment_of_a_cut_and_on_a_detour() {
     cluster.run("status --wait whole --timeout-s 1").fails(1, "after 1 s");
 }
 
+#[test]
+fn no_release_is_advised_that_every_held_replica_would_refuse() {
+    let mut cluster = Cluster::start();
+    cluster.fleet.wait_for(Goal::Settled).unwrap();
+    ["node2", "node1", "node0"].iter().for_each(|node| cluster.fleet.kill(node).unwrap());
+    ["node0", "node1"].iter().for_each(|node| cluster.fleet.start(node).unwrap());
+    let surveyor = cluster.surveyor();
+    eventually("both have long been held", || {
+        let survey = surveyor.survey();
+        (0..2).all(|node| survey.replica(node, 0).is_some_and(|it| it.stalled))
+    });
+    let said = cluster.run("status").fails(1, "`meridian release --write-off`");
+    assert!(!said.contains("`meridian release` ends the wait"), "{said}");
+    cluster.run("release --accept-data-loss").fails(1, "--write-off node2");
+}
+
 /// The fourth node is the cut-off voter's witness, so every node serves.
 #[test]
 fn a_voter_that_is_cut_off_keeps_its_group_from_being_whole() {

@@ -5,6 +5,8 @@
 //! loss can have begun. **Each listed transfer that has no outcome here is logged as half applied,
 //! and that is the answer to every later resend or lookup of it.**
 //!
+//! If only groups with no leader are left, it takes the transfers that have no leg in those. None of them is such a resend.
+//!
 //! The [lister](super::listing) keeps nothing between pages, and the log says which groups have finished. So either
 //! side may change its leader at any moment.
 
@@ -15,6 +17,7 @@ use meridian_model::{GroupId, Identity, Position, Transfer};
 use meridian_protocol::ports::Book;
 use meridian_protocol::terms::may_have_lost_entries;
 use meridian_protocol::wire::{AgreementMessage, Answer, Cursor, Listing};
+use meridian_time::{Monotonic, Span};
 
 use super::agreement::PATIENCE;
 use super::{Leader, Leadership};
@@ -22,6 +25,8 @@ use crate::ledger::{AgreementRecord, Ledger};
 
 /// So many groups are asked at a time. Every asker takes them in the same order, and so shares their pages.
 const ASKING_MAX: usize = 64;
+/// Longer than an election. The wait only lets the operator's command report all that was lost.
+const LEADERLESS_WAIT: Span = Span::from_secs(3);
 const FOUND: &str = "another group has posted transfers that this one has lost. They are recorded as \
                      half applied: run `meridian audit --transfers`";
 
@@ -30,6 +35,8 @@ const FOUND: &str = "another group has posted transfers that this one has lost. 
 pub struct Lists {
     round: u64,
     has_noted: bool,
+    /// Since when none of the awaited groups has had a leader.
+    leaderless_since: Option<Monotonic>,
     pages: BTreeMap<GroupId, Option<(Listing, Option<Sent>)>>,
 }
 
@@ -109,6 +116,24 @@ impl<B: Book> Leader<'_, B> {
             }
         }
         self.leadership.lists.pages = pages;
+        self.go_on_beside_stopped_groups();
+    }
+
+    fn go_on_beside_stopped_groups(&mut self) {
+        let (agreement, now) = (&self.ledger.state.agreement, self.lane.turn.now);
+        let is_stuck = agreement.reconciling().is_some_and(|it| !it.is_waived)
+            && agreement.awaited.keys().all(|&it| self.lane.peers.routes.leader(it).is_none());
+        let since = &mut self.leadership.lists.leaderless_since;
+        *since = is_stuck.then(|| since.unwrap_or(now));
+        if since.take_if(|it| now - *it > LEADERLESS_WAIT).is_some() {
+            self.leadership.log_agreement(AgreementRecord::Waived);
+        }
+    }
+
+    /// For a request that differs from its id's outcome. It may be the lost one, whose id was used again meanwhile.
+    pub(super) fn conflict_answer(&self, identity: Identity) -> Answer {
+        let lost = self.ledger.state.agreement.half_applied.get(&identity);
+        lost.map_or(Answer::Conflict, |&at| Answer::HalfApplied(at))
     }
 
     fn ask_for_page(&mut self, peer: GroupId, listing: Listing) -> Option<Sent> {
@@ -136,7 +161,9 @@ impl<B: Book> Leader<'_, B> {
             let Ok(decision) = self.ledger.book.decision(position.identity) else { return };
             let is_known =
                 self.ledger.state.agreement.half_applied.contains_key(&position.identity);
-            lost.extend((decision.is_none() && !is_known).then_some(position));
+            let mut legs = decision.iter().flat_map(|it| it.transfer.legs.iter());
+            let is_decided = legs.any(|leg| self.ledger.sharding.group_of(leg.wallet) == peer);
+            lost.extend((!is_decided && !is_known).then_some(position));
         }
         if !lost.is_empty() {
             self.lane.turn.counters.half_applied_legs += lost.len() as u64;

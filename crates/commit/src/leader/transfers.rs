@@ -88,7 +88,11 @@ impl<B: Book> Leader<'_, B> {
         if let Some(decision) = decided {
             self.lane.turn.counters.replays += 1;
             let same = decision.transfer.is_same_request(transfer);
-            let answer = if same { Answer::Outcome(decision.outcome) } else { Answer::Conflict };
+            let answer = if same {
+                Answer::Outcome(decision.outcome)
+            } else {
+                self.conflict_answer(identity)
+            };
             self.answer(caller, decision.outcome.timestamp, answer);
             return None;
         }

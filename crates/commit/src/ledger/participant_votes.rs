@@ -100,6 +100,9 @@ impl ParticipantVotes {
 
     /// How many of this owner's attempts, from that one on, have our vote and are open or posted.
     pub fn count_unaborted(&mut self, owner: GroupId, since: Serial) -> usize {
+        if !self.ranges.contains_key(&owner) {
+            return 0;
+        }
         let later = self.file_of(owner).iter().filter(|it| it.0 >= since);
         later.filter(|it| matches!(it.1, VoteState::Prepared(_))).count()
     }
@@ -217,6 +220,12 @@ mod tests {
     use rand::{Rng, SeedableRng};
 
     use super::*;
+
+    #[test]
+    fn a_question_about_an_owner_with_no_attempt_leaves_nothing_to_prune() {
+        let mut votes = ParticipantVotes::default();
+        assert_eq!((votes.count_unaborted(7, Serial::default()), votes.prune()), (0, 0));
+    }
 
     #[test]
     fn all_above_the_watermarks_is_recalled_and_little_else_is_kept() {

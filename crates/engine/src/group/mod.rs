@@ -565,7 +565,10 @@ impl<B: Book> Group<B> {
             disagreement: self.ledger.state.agreement.disagreement,
             reconciling: self.reconciling(),
             half_applied: self.ledger.state.agreement.half_applied.len(),
-            is_comparing: self.leadership.as_ref().is_some_and(|it| it.is_comparing()),
+            is_comparing: self
+                .leadership
+                .as_ref()
+                .is_some_and(|it| it.is_comparing() || self.reconciling().is_some()),
             is_stalled: match &self.leadership {
                 Some(leadership) => leadership.backlog(lane.turn.now) > timing::COMMIT_OVERDUE,
                 None => replica.is_unled(lane.view()),

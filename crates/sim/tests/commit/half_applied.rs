@@ -1,7 +1,7 @@
 //! Two of the owner's three disks are lost, and with them all that its group knew of some transfers.
 
 use meridian_engine::Limits;
-use meridian_model::{Failure, Found, Reply, Verdict, WalletId};
+use meridian_model::{Failure, Found, Reply, Request, Verdict, WalletId};
 use meridian_sim::{ArchiveFault, CallId, Fault, Shape, Violation};
 use meridian_time::Span;
 
@@ -130,7 +130,7 @@ fn two_groups_that_fell_behind_at_different_times_each_find_their_own_lost_trans
 }
 
 #[test]
-fn a_group_that_was_written_off_is_read_only_until_every_other_has_answered() -> Ending {
+fn a_group_that_was_written_off_pays_no_group_that_has_yet_to_answer() -> Ending {
     let Loss { mut story, wallets: [alice, ada, bob, carol], payments } = lose_payments(1)?;
     let ([a1, a2, _], payment) = (story.nodes(0), payments[0]);
     story.begin_write_off(&[a1, a2], "write_offs")?;
@@ -138,11 +138,7 @@ fn a_group_that_was_written_off_is_read_only_until_every_other_has_answered() ->
     story.wait(SECOND * 10)?;
     assert_eq!(story.status(0).reconciling.map(|it| (it.first, it.groups)), Some((1, 1)));
     assert_eq!(story.balances(&[alice]), [10_000]);
-    assert!(!story.pays(&[(alice, -1), (ada, 1)]));
-    assert!(matches!(story.look_up(payment), Reply::Failed(Failure::Refused(_))));
-
-    // The operator may end that wait, but not for transfers that have a leg in the silent group.
-    story.resume(0)?;
+    assert!(story.pays(&[(alice, -1), (ada, 1)]));
     assert!(story.pays(&[(alice, -1), (carol, 1)]));
     assert!(matches!(story.look_up(payment), Reply::Failed(Failure::Refused(_))));
     story.start_all(&[]);
@@ -157,6 +153,38 @@ fn a_group_that_was_written_off_is_read_only_until_every_other_has_answered() ->
     }
     assert_eq!(story.repeat(payment), story.half_applied(payment));
     assert_eq!(story.balances(&[bob]), [1]);
+    Ok(())
+}
+
+#[test]
+fn a_written_off_group_takes_transfers_while_an_unrelated_one_is_down() {
+    let mut story = Story::begin(1).unwrap();
+    let ([payer, payee], [_, lost @ ..]) = (story.open(0, [100, 0]), story.nodes(0));
+    story.stop(&lost);
+    story.begin_write_off(&lost, "write_offs").unwrap();
+    story.stop(&story.nodes(1)[..2]);
+    story.wait(SECOND * 30).unwrap();
+    assert_eq!(story.balances(&[payer]), [100]);
+    assert!(story.pays(&[(payer, -1), (payee, 1)]), "the group is read-only");
+}
+
+#[test]
+fn a_lost_transfer_is_half_applied_although_its_id_was_used_again_meanwhile() -> Ending {
+    let Loss { mut story, wallets: [alice, ada, bob, _], payments } = lose_payments(1)?;
+    let ([a1, a2, _], payment) = (story.nodes(0), payments[0]);
+    story.begin_write_off(&[a1, a2], "write_offs")?;
+    story.stop(&story.nodes(1));
+    story.wait(SECOND * 10)?;
+    let Request::Transfer(mut other) = story.world.calls()[payment].request.clone() else {
+        unreachable!("it is a payment")
+    };
+    other.legs.iter_mut().filter(|it| it.wallet == bob).for_each(|it| it.wallet = ada);
+    let other = story.ask(2, Request::Transfer(other));
+    assert_eq!(story.verdict(other), Verdict::Confirmed);
+    story.start_all(&[]);
+    story.wait(SECOND * 15)?;
+    assert_eq!(story.repeat(payment), story.half_applied(payment));
+    assert_eq!(story.balances(&[alice, ada, bob]), [9_999, 1, 1]);
     Ok(())
 }
 

@@ -53,19 +53,6 @@ fn known_bug_a_stopped_payers_group_blocks_the_strong_reads_of_a_healthy_merchan
 }
 
 #[test]
-#[should_panic(expected = "the group is read-only")]
-fn known_bug_a_written_off_group_takes_no_transfer_while_an_unrelated_one_is_down() {
-    let mut story = Story::begin(1).unwrap();
-    let ([payer, payee], [_, lost @ ..]) = (story.open(0, [100, 0]), story.nodes(0));
-    story.stop(&lost);
-    story.begin_write_off(&lost, "write_offs").unwrap();
-    story.stop(&story.nodes(1)[..2]);
-    story.wait(SECOND * 30).unwrap();
-    assert_eq!(story.balances(&[payer]), [100]);
-    assert!(story.pays(&[(payer, -1), (payee, 1)]), "the group is read-only");
-}
-
-#[test]
 #[should_panic(expected = "the small payment waits")]
 fn known_bug_an_undecided_credit_that_would_fill_a_wallet_holds_up_small_ones() {
     let mut story = Story::begin(1).unwrap();
