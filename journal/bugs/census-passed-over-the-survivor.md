@@ -20,7 +20,7 @@ A node now also tells masters that are too few for it to go by, since others may
 | Ask every region's masters directly. | Nodes need not reach those, and a region whose nodes are all silent is mostly a third anyway. |
 
 **The cost,** reasoned and not measured. Under stock servers, voters that start together wait for every active node, and so does each restart with one replica. So after a power cut one dead node holds all groups, until it is retired or an operator releases them or writes it off.
-Masters that `follows=` the same servers avoid that. A region with no node up holds them too. Until `upgrade finalize`, so did any silent node of another region, which is [mended](masters-word-in-the-census.md).
+Masters that `follows=` the same servers avoid that. A region with no node up holds them too. Until `upgrade finalize`, so does any silent node of another region, which [stays open](masters-word-in-the-census.md).
 
 **The tests.** `second_groups.rs` in `sim/tests/membership`, and the four stories at their old sizes, which end in `_under_stock_servers`. Each failed without its rule.
 

@@ -1,18 +1,17 @@
-# The masters' word in a census: missing before an upgrade was final, and of any age after
+# The masters' word in a census: missing before an upgrade is final, and of any age after
 
 A census [does without a silent node](census-passed-over-the-survivor.md) only on the word of that region's masters, which a node there passes on.
 
-## Missing
+## Missing, which is still so
 **Who found it.** An independent test of the upgrade. After a power cut, one dead node held every group of every region, where 0.3.0 served in 2 s.
 
 **The cause.** The word had a frame of its own, which is not sent until `upgrade finalize`.
 
-**The fix.** Until then, a node whose masters know of no newer file repeats the first of the groups that its answer lists. Release 0.3.0 reads that list as a set and never repeats one, and nothing is stored.
-To put the word in the answer's epoch would not do: 0.3.0 would count that as a file which had spread.
+**What was tried.** A node whose masters knew of no newer file repeated the first of the groups that its answer lists, which 0.3.0 reads as a set. The test passed.
+We took it out: it gives an old frame a new meaning, and whatever nodes newly send must wait for the new format.
 
-**What is left.** Nodes of 0.3.0 do not tell, nor does a lane with no replica. So a region needs one upgraded node that has replicas.
-
-**The tests** are `before_an_upgrade_is_final_one_missing_node_stops_no_other_group_after_a_power_cut`, and `written_off_voters_wait_for_another_regions_survivor_before_an_upgrade_is_final` for the other side.
+**Why it stays.** In one run node Z is dead. In the other it has survived a write-off of all the rest, is cut off, and has told its own region's masters. The frames of format 26 between the other nodes are the same in both.
+`release` or `upgrade finalize` ends the wait. `known_bug_until_an_upgrade_is_final…` shows it, and `written_off_voters_wait_for_another_regions_survivor_before_an_upgrade_is_final` the other run.
 
 ## Of any age
 **Who found it.** A reading of the first fix. It was not shown on real processes.

@@ -124,7 +124,8 @@ impl Replication {
         let topology = &turn.config.topology;
         let uncleared = self.uncleared_regions(turn, group).unwrap_or_default();
         let owes_masters = |peer: Endpoint| {
-            turn.region_of(peer.node).is_some_and(|it| uncleared.contains(&it))
+            topology.format >= MASTERS_HEARD_FORMAT
+                && turn.region_of(peer.node).is_some_and(|it| uncleared.contains(&it))
                 && !self.census.remembered.contains_key(&peer)
         };
         let differing = self
@@ -147,7 +148,7 @@ impl Replication {
         turn: &Turn,
         peers: &mut Peers,
         to: Endpoint,
-        mut groups: Vec<GroupId>,
+        groups: Vec<GroupId>,
     ) {
         let (topology, evidence) = (&turn.config.topology, turn.rollback_evidence);
         let asked = (peers.links.boot_of(to), evidence.round_asked);
@@ -156,13 +157,13 @@ impl Replication {
             *first = asked;
         }
         let is_fresh = evidence.round_answered > first.1 || !evidence.masters_remember;
-        if let Some(epoch) = evidence.newest_epoch.filter(|_| is_fresh) {
-            let epoch = evidence.masters_remember.then_some(epoch);
-            if topology.format >= MASTERS_HEARD_FORMAT {
-                peers.send(to, Message::MastersHeard { epoch });
-            } else if epoch.is_some_and(|it| it <= topology.epoch) {
-                groups.extend(groups.first().copied());
-            }
+        if topology.format >= MASTERS_HEARD_FORMAT
+            && let Some(epoch) = evidence.newest_epoch.filter(|_| is_fresh)
+        {
+            peers.send(
+                to,
+                Message::MastersHeard { epoch: evidence.masters_remember.then_some(epoch) },
+            );
         }
         peers.send(to, Message::Counted { epoch: topology.epoch, groups });
     }
@@ -173,9 +174,6 @@ impl Replication {
 
     pub fn count_in(&mut self, turn: &Turn, peer: Endpoint, epoch: u32, groups: &[GroupId]) {
         self.census.epochs.insert(peer, epoch);
-        if matches!(groups, [first, .., last] if first == last) {
-            self.count_masters_of(peer, Some(epoch));
-        }
         let placement = &turn.config.topology.placement;
         let is_stray = |it: &&GroupId| placement[**it as usize].listed().all(|it| it != peer.node);
         self.census.strays.extend(groups.iter().filter(is_stray).map(|&group| (group, peer.node)));

@@ -237,8 +237,6 @@ pub enum Message {
     /// The answer: the epoch of the sender's file, and the groups that its lane has replicas of.
     Counted {
         epoch: u32,
-        /// Before format 27, the first is repeated at the end if the sender's masters know of no newer epoch.
-        /// Release 0.3.0 takes these as a set, and repeats none.
         groups: Vec<GroupId>,
     },
     /// Before an urgent [`ClockAnswer`], from format 26: a clock had joined on this line, with that cluster file.

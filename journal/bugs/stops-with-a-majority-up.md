@@ -1,0 +1,46 @@
+# Groups that stop with a majority up on good disks
+
+Independent tests of restarts, and a review of the documented waits, listed these. Plain Raft would go on in each, since it assumes that no disk is ever put back and has no write-off.
+The aim was that after kills, pauses and cuts alone, any majority serves. None of them is fixed. The arguments below are on paper, and their options were not built.
+A, B and C keep the group. Each case has a `known_bug_` test in `sim/tests/membership`.
+
+## Two runs that look alike
+In each row the nodes that are up have the same disks and get the same messages. So they serve in both runs or in neither, and the second loses a confirmed transfer.
+
+| test | the run that waits | the other run |
+|---|---|---|
+| `a_power_cut_that_one_voter…`, `a_reboot_soon_after…` | C dies, and B reboots. | B and C first confirm a transfer that A misses, and B comes back on a disk from before it. |
+| `two_processes_that_restart…` | C is dead and dropped. A and B are killed, and start again. | In between, both are written off and C goes on, with new nodes and masters beyond a cut. The marks prove the disks, and say nothing of that. |
+| `a_power_cut_during_a_move…` | N is a learner in C's place, and dies in the power cut. | B was cut off, N was promoted, and C removed. A and N confirm a transfer. A and C come back on old disks, of which only A's still counts. |
+| `the_sole_survivor…` | B and C are written off, and A reboots. | B and C had returned and been promoted, and are now cut off. A's disk is from before that. |
+
+The masters often know of the second run, and larger clusters already [go by them](census-passed-over-the-survivor.md). But they may be replaced or lose their disks, which is a known loss. To go by them here would widen it.
+
+## A dropped voter that returns
+`a_dropped_voter_that_returns…`: C is dropped, B is lost, and C returns. A has every commit, so A and C could safely go on. But only at the price of another promise:
+
+1. B was only cut off. A and C go on without it, and confirm a transfer. C dies, A's disk is put back, and the cut heals.
+2. C never returned. A reboots, and the cut heals.
+
+A and B cannot tell these apart, since B took no part in what A and C did. The second is the promise that a node may reboot beside a dropped one. So one of the two stories must wait.
+We keep the reboot, since among many machines one is nearly always dead. A lease would tell the runs apart, but durability trusts no clock.
+
+## A pause that outlasts a shutdown
+`a_pause_that_outlasts…`: A is shut down while B is silent, so [B is dropped](pause-beside-a-shutdown.md). This one is not impossible. Three ways were weighed:
+
+| way | what it gives up |
+|---|---|
+| No drop at a shutdown | A clean reboot within 20 s of a death would need an operator. Today's wait ends when A is back. |
+| For a while, every quorum must contain C | A new kind of quorum in elections, commits, read rounds and write-offs. |
+| A seals its disk and leaves a token with C, and its next start must hear C | A new way out of recovery. A proved start and a release must honour the seal too, or an old disk redeems the token. |
+
+Under real time servers the clocks exclude B at the same moment, and would need the same change.
+
+## An interrupted write-off
+`an_interrupted_write_off…`: A is frozen, and B and C return. A may not thaw, since it cannot tell an interrupted command from a slow one that has yet to fence the others.
+With every voter back, the replicas could finish it themselves. That takes the command's plan, fence and install inside the engine, and was not attempted. `status` says to run the command again.
+
+## Replicas that are not remade
+- **`a_second_dead_node…`.** Starts and requests look for a group on its wanted nodes, so those must stay a majority of its voters. Without that rule `models/stand_in.pml` fails (`ANY_NUMBER_STAND_IN`), and [7 of 900 seeds failed](../self-healing.md#how-it-was-checked).
+  A start would have to wait for the spares, which trades this for a stop after each power cut beside a dead spare. `replace` mends it.
+- **`a_dead_node_is_not_replaced…`.** A census does without a third of the machines. If a group could move by a file that another third lacks, then restoring the last third would hide the move, where it now takes half (`models/census.pml`).
