@@ -1,7 +1,7 @@
 //! A place in the commit order, as text that a reader can save and give back.
 //!
-//! The first letter names the form, and fixed-width hexadecimal follows. Form `p` is a position with no
-//! loss of history below it. Form `f` adds the groups that were read, as a partition of the feed, and the
+//! The first letter names the form, and fixed-width hexadecimal follows. Form `p` is only a position, which
+//! is what release 0.3.0 gave rows. Form `f` adds the groups that were read, as a partition of the feed, and the
 //! digest of their losses. Both end in a checksum that is seeded by the cluster's id.
 //! So a cursor that was cut short, altered or made by another cluster is refused, and never misread.
 
@@ -26,28 +26,45 @@ impl Cursor {
         self.position
     }
 
-    /// The groups that its reader has read, if they had lost any history below it.
-    pub fn losses(self) -> Option<(Partition, History)> {
-        self.feed.filter(|it| it.1 != History::default())
+    /// The groups that its reader has read, and the digest of their losses below it.
+    pub fn origin(self) -> Option<(Partition, History)> {
+        self.feed.map(|(groups, word)| (groups, statements_history(word).unwrap_or(word)))
     }
+}
+
+/// A digest is zero or odd. An even word marks a statement's cursor, in a form that release 0.3.0 takes too.
+fn statements_word(history: History) -> History {
+    History(if history.0 == 0 { 2 } else { history.0 - 1 })
+}
+
+fn statements_history(word: History) -> Option<History> {
+    let history = History(if word.0 == 2 { 0 } else { word.0 | 1 });
+    (word.0 != 0 && word.0.is_multiple_of(2)).then_some(history)
 }
 
 /// Makes the cursors of one statement or journal.
 pub struct RowCursors {
     pub cursors: Cursors,
+    /// A statement's is its wallet's group.
     pub partition: Partition,
     /// Those of its groups, sorted.
     pub losses: Vec<Loss>,
-    /// Leaves out each that [`Cursors::at`] would give.
+    /// Leaves out each that differs from the last of its part only by its position.
     pub is_terse: bool,
 }
 
 impl RowCursors {
-    pub fn text(&self, position: Position) -> String {
-        match History::below(&self.losses, position) {
-            History(0) if self.is_terse => String::new(),
-            History(0) => self.cursors.at(position).to_string(),
-            history => self.cursors.sealed(position, Some((self.partition, history))).to_string(),
+    /// For the rows of one part, in order. [`Cursors::reader`] reads them.
+    pub fn writer(&self) -> impl FnMut(Position) -> String {
+        let mut last = None;
+        move |position| {
+            let history = History::below(&self.losses, position);
+            if last.replace(history) == Some(history) && self.is_terse {
+                return String::new();
+            }
+            let word =
+                if self.partition == Partition::WHOLE { history } else { statements_word(history) };
+            self.cursors.sealed(position, Some((self.partition, word))).to_string()
         }
     }
 }
@@ -63,7 +80,18 @@ impl Cursors {
         Self { seed: xxh3_64(id.as_bytes()) }
     }
 
-    /// For a row with no loss below it.
+    /// For the rows of one part, in order, each with the text that came with it.
+    pub fn reader(self) -> impl FnMut(Position, &str) -> Result<Cursor, Invalid> {
+        let mut feed = None;
+        move |position, text| {
+            if text.is_empty() {
+                return Ok(self.sealed(position, feed));
+            }
+            text.parse().inspect(|cursor: &Cursor| feed = cursor.feed)
+        }
+    }
+
+    /// It says nothing of the history below it.
     pub fn at(self, position: Position) -> Cursor {
         self.sealed(position, None)
     }
@@ -72,7 +100,7 @@ impl Cursors {
     pub fn of_feed(self, query: Query) -> Cursor {
         self.sealed(
             query.after,
-            query.history.map(|history| (query.coarser.unwrap_or(query.partition), history)),
+            query.history.map(|history| (query.origin.unwrap_or(query.partition), history)),
         )
     }
 
@@ -86,17 +114,20 @@ impl Cursors {
         if is_ours { Ok(cursor) } else { Err(Invalid::Cursor) }
     }
 
-    /// A feed can be split further at a cursor.
+    /// A feed can be split further at a cursor. A row's starts any partition.
     pub fn feed_after(self, cursor: Cursor, partition: Partition) -> Result<Query, Invalid> {
         let after = self.checked(cursor)?.position;
-        let (own, history) = cursor.feed.unwrap_or((partition, History::default()));
-        if !own.contains(partition) {
+        let fits = |(own, word): (Partition, _)| {
+            own.contains(partition) || statements_history(word).is_some()
+        };
+        if !cursor.feed.is_none_or(fits) {
             return Err(Invalid::OtherPartition);
         }
-        // No row has such a position. It is how the Rust client starts from a time.
-        let is_time = cursor.feed.is_none() && after == Position::end_of(after.timestamp);
-        let coarser = cursor.losses().map(|it| it.0).filter(|&it| it != partition);
-        Ok(Query { partition, after, history: (!is_time).then_some(history), coarser, until: None })
+        let origin = cursor.feed.filter(|it| {
+            it.0 != partition && it.1 != History(0) || statements_history(it.1).is_some()
+        });
+        let (history, origin) = (cursor.feed.map(|it| it.1), origin.map(|it| it.0));
+        Ok(Query { partition, after, history, origin, until: None })
     }
 }
 
@@ -171,6 +202,25 @@ mod tests {
     }
 
     #[test]
+    fn a_rows_cursor_names_its_groups_and_their_losses_and_starts_any_partition() {
+        let (cursors, part) = (Cursors::of_cluster("a1"), |i, n| Partition::new(i, n).unwrap());
+        let positions = [1, 2, 3, 4].map(|it| Position::end_of(Timestamp::from_nanos(it)));
+        let losses = vec![Loss { after: positions[1].timestamp, group: 1, term: 7 }];
+        for (partition, is_terse) in [(part(0, 1), true), (part(1, 3), true), (part(1, 3), false)] {
+            let rows = RowCursors { cursors, partition, losses: losses.clone(), is_terse };
+            let (texts, mut read) = (positions.map(rows.writer()), cursors.reader());
+            assert_eq!(texts.each_ref().map(String::is_empty), [false, is_terse, false, is_terse]);
+            for (position, text) in positions.into_iter().zip(texts) {
+                let cursor = read(position, &text).unwrap();
+                assert_eq!(cursor.origin(), Some((partition, History::below(&losses, position))));
+                for to in [part(0, 1), part(1, 3), part(2, 3)] {
+                    assert_eq!(cursors.feed_after(cursor, to).unwrap().after, position);
+                }
+            }
+        }
+    }
+
+    #[test]
     fn a_feeds_cursor_starts_only_a_partition_that_it_has_read_whole() {
         let (cursors, part) = (Cursors::of_cluster("a1"), |i, n| Partition::new(i, n).unwrap());
         let resume = |history, to| {
@@ -178,8 +228,8 @@ mod tests {
             let query = Query { partition, history, ..Query::after_time(Timestamp::from_nanos(7)) };
             let text = cursors.of_feed(query).to_string();
             let found = cursors.feed_after(text.parse()?, to)?;
-            let coarser = (to != partition && history != Some(History(0))).then_some(partition);
-            assert_eq!(found, Query { partition: to, coarser, ..query });
+            let origin = (to != partition && history != Some(History(0))).then_some(partition);
+            assert_eq!(found, Query { partition: to, origin, ..query });
             assert_eq!(cursors.feed_after(cursors.of_feed(found), to), Ok(found));
             Ok(())
         };

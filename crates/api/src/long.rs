@@ -128,11 +128,12 @@ pub fn statement_part(
     lines: &[StatementLine],
     cursors: &RowCursors,
 ) -> pb::StatementPart {
+    let mut cursor = cursors.writer();
     let line = |&StatementLine { position, change, balance_after }| pb::StatementLine {
         position: Some(position.into()),
         change,
         balance_after,
-        cursor: cursors.text(position),
+        cursor: cursor(position),
         reference: String::new(),
     };
     let lines = lines.iter().map(line).collect();
@@ -178,17 +179,18 @@ pub fn journal_parts(
 ) -> Vec<pb::JournalPart> {
     let mut parts: Vec<pb::JournalPart> = Vec::new();
     let mut bytes = MESSAGE_BYTES_FULL;
+    let mut cursor = None;
     for commit in commits {
+        if bytes >= MESSAGE_BYTES_FULL {
+            parts.push(pb::JournalPart { timestamp: timestamp.as_nanos(), ..Default::default() });
+            (bytes, cursor) = (0, cursors.map(RowCursors::writer));
+        }
         let commit = pb::Commit {
             timestamp: commit.timestamp.as_nanos(),
             transfer: Some((&commit.transfer).into()),
             operation: pb::RecordedOperation::of(&commit.transfer),
-            cursor: cursors.map(|it| it.text(commit.position())).unwrap_or_default(),
+            cursor: cursor.as_mut().map(|text| text(commit.position())).unwrap_or_default(),
         };
-        if bytes >= MESSAGE_BYTES_FULL {
-            parts.push(pb::JournalPart { timestamp: timestamp.as_nanos(), ..Default::default() });
-            bytes = 0;
-        }
         bytes += commit.encoded_len();
         parts.last_mut().expect("one was pushed first").commits.push(commit);
     }

@@ -71,8 +71,8 @@ pub struct Query {
     pub after: Position,
     /// That of the event at `after`. The feed is refused if the cluster's is another by now.
     pub history: Option<History>,
-    /// Set if `history` is that of a partition which contains this one.
-    pub coarser: Option<Partition>,
+    /// Set if `history` is that of another read: of a partition which contains this one, or of a statement.
+    pub origin: Option<Partition>,
     /// The feed ends with this watermark.
     pub until: Option<Timestamp>,
 }
@@ -81,12 +81,12 @@ impl Query {
     /// Every event above this timestamp, for ever.
     pub fn after_time(timestamp: Timestamp) -> Self {
         let after = Position::end_of(timestamp);
-        Self { partition: Partition::WHOLE, after, history: None, coarser: None, until: None }
+        Self { partition: Partition::WHOLE, after, history: None, origin: None, until: None }
     }
 
     /// What is left once `event` has been handled.
     pub fn resumed(self, event: &Event) -> Self {
-        Self { after: event.position, history: Some(event.history), coarser: None, ..self }
+        Self { after: event.position, history: Some(event.history), origin: None, ..self }
     }
 
     pub fn is_finished(&self) -> bool {
@@ -102,6 +102,10 @@ pub struct Loss {
     /// Tells apart two losses that kept the same log.
     pub term: u64,
 }
+
+/// A page of the feed from here is empty. It leaves out the losses that were over before its timestamp, so that no
+/// reader can have come that far in the history which they took. Release 0.3.0 leaves out none, which is safe.
+pub const LOSSES_ACROSS: Position = Position::end_of(Timestamp::MAX);
 
 /// A digest of the [`Loss`]es of a partition's groups below some timestamp. Zero if they had none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -245,7 +249,7 @@ pub fn unpack(packed: &[u8]) -> Option<Vec<Event>> {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct GroupEvents {
     pub events: Vec<Event>,
-    /// All that the group has had, whatever their time.
+    /// All that the group has had, whatever their time, except at [`LOSSES_ACROSS`].
     pub losses: Vec<Loss>,
 }
 

@@ -247,7 +247,7 @@ pub struct Position {
 
 impl Position {
     /// Above every commit at or below `timestamp`, and below every later one.
-    pub fn end_of(timestamp: Timestamp) -> Self {
+    pub const fn end_of(timestamp: Timestamp) -> Self {
         Self { timestamp, identity: Identity { owner: WalletId::MAX, id: TransferId::MAX } }
     }
 }

@@ -4,10 +4,11 @@ use std::collections::BTreeSet;
 
 use futures_util::future::join_all;
 use meridian_client::{Error, Period};
-use meridian_fleet::block_on;
+use meridian_fleet::{Goal, block_on};
 use meridian_model::{Invalid, Position, ReadAt};
 use meridian_time::Span;
 
+use crate::half_applied::{start_with_groups_apart, write_off};
 use crate::harness::*;
 
 #[test]
@@ -116,4 +117,33 @@ fn a_statement_pages_from_its_newest_line_with_the_references_of_other_groups() 
     all.retain(|it| it["ts"].as_i64() > since);
     assert_eq!(rows(&format!("--newest 2000 --after {}", since.unwrap())), all);
     cluster.run("statement 1 --newest 0").fails(2, "--newest");
+}
+
+/// Such a cursor is only a position.
+#[test]
+fn a_cursor_of_release_0_3_0_is_refused_only_if_it_can_be_from_a_lost_history() {
+    let (mut cluster, [one, two, survivor], bob) = start_with_groups_apart();
+    let pay = |cluster: &Cluster, id| {
+        let legs = [(1, -1), (bob, 1)];
+        let (timestamp, identity) =
+            (cluster.pay(id, &legs).timestamp, transfer(id, &legs).identity);
+        meridian_api::Cursors::of_cluster(&cluster.fleet.cluster().id)
+            .at(Position { timestamp, identity })
+    };
+    cluster.fleet.kill(&survivor).unwrap();
+    let lost = pay(&cluster, 1);
+    write_off(&mut cluster, [&one, &two], &survivor);
+    cluster.fleet.start_missing().unwrap();
+    cluster.fleet.wait_for(Goal::Whole).unwrap();
+    let [sound, _] = [2, 3].map(|id| pay(&cluster, id));
+    let statement = cluster.run("statement 1 --newest 2 --json --timeout 2m").json();
+    for read in ["journal", "statement 1", "feed --until now"] {
+        let run =
+            |cursor: &str| cluster.run(&format!("{read} --json --timeout 2m --after {cursor}"));
+        run(&lost.to_string()).fails(1, "history that the cluster has lost");
+        for cursor in [&sound.to_string(), statement["postings"][1]["cursor"].as_str().unwrap()] {
+            let rows = run(cursor).succeeds().replace(' ', "");
+            assert!(rows.contains(r#""id":"3""#) && !rows.contains(r#""id":"2""#), "{rows}");
+        }
+    }
 }

@@ -105,8 +105,7 @@ fn known_bug_a_write_off_that_loses_nothing_ends_a_feed() {
 }
 
 #[test]
-#[should_panic(expected = "history that the cluster has lost")]
-fn known_bug_a_statements_cursor_from_after_a_write_off_starts_no_journal() {
+fn a_statements_cursor_from_after_a_write_off_starts_a_journal() {
     let (mut cluster, [one, two, survivor], bob) = start_with_groups_apart();
     cluster.fleet.kill(&survivor).unwrap();
     write_off(&mut cluster, [&one, &two], &survivor);

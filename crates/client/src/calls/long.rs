@@ -52,13 +52,7 @@ fn decode_all<W, Row: TryFrom<W>>(wire: Vec<W>) -> Result<Vec<Row>, Row::Error> 
     wire.into_iter().map(Row::try_from).collect()
 }
 
-/// A node leaves out a cursor that follows from its row's position.
-fn cursor_of(text: &str, position: Position, cursors: Cursors) -> Result<Cursor, Malformed> {
-    match text {
-        "" => Ok(cursors.at(position)),
-        text => text.parse().or(Err(Malformed("a row's cursor cannot be read"))),
-    }
-}
+const BAD_CURSOR: Malformed = Malformed("a row's cursor cannot be read");
 
 trait Long {
     type Row;
@@ -70,10 +64,11 @@ trait Long {
 impl Long for pb::StatementPart {
     type Row = (StatementLine, String, Cursor);
     fn decode(self, cursors: Cursors) -> Result<Part<Self::Row>, Malformed> {
+        let mut cursor = cursors.reader();
         let row = |mut line: pb::StatementLine| {
             let reference = std::mem::take(&mut line.reference);
             let (text, line) = (std::mem::take(&mut line.cursor), StatementLine::try_from(line)?);
-            Ok((line, reference, cursor_of(&text, line.position, cursors)?))
+            Ok((line, reference, cursor(line.position, &text).or(Err(BAD_CURSOR))?))
         };
         let rows = self.lines.into_iter().map(row).collect::<Result<_, _>>()?;
         Ok(Part {
@@ -92,9 +87,10 @@ impl Long for pb::StatementPart {
 impl Long for pb::JournalPart {
     type Row = (Commit, Cursor);
     fn decode(self, cursors: Cursors) -> Result<Part<Self::Row>, Malformed> {
+        let mut cursor = cursors.reader();
         let row = |mut wire: pb::Commit| {
             let (text, commit) = (std::mem::take(&mut wire.cursor), Commit::try_from(wire)?);
-            cursor_of(&text, commit.position(), cursors).map(|cursor| (commit, cursor))
+            cursor(commit.position(), &text).or(Err(BAD_CURSOR)).map(|cursor| (commit, cursor))
         };
         let rows = self.commits.into_iter().map(row).collect::<Result<_, _>>()?;
         Ok(Part {

@@ -1,12 +1,13 @@
 //! A page of the feed: the group's decisions and openings, in the order of their positions.
 
-use meridian_model::feed::{Event, GroupEvents, Kind};
+use meridian_model::feed::{BACKDATED_MAX, Event, GroupEvents, Kind, LOSSES_ACROSS, Loss};
 use meridian_model::limits::PAGE_ROWS;
-use meridian_model::{Page, Position, Rows, Scan};
+use meridian_model::{PAGE_ROWS_MAX, Page, Position, Rows, Scan, generation_of};
 use meridian_protocol::ports::{Account, Book, Decision, JournalPage, Slot, Unreadable};
+use meridian_protocol::timing::REQUEST_DEADLINE;
 use meridian_time::{Span, Timestamp};
 
-use super::Ledger;
+use super::{Ledger, timestamp_of};
 
 impl<B: Book> Ledger<B> {
     pub(super) fn events(
@@ -15,6 +16,10 @@ impl<B: Book> Ledger<B> {
         at: Timestamp,
         limit: usize,
     ) -> Result<Page, Unreadable> {
+        if after == LOSSES_ACROSS {
+            let rows = GroupEvents { losses: self.losses_across(at)?, ..GroupEvents::default() };
+            return Ok(Page { rows: Rows::Feed(rows), next: None });
+        }
         let JournalPage { decisions, full_at } = self.book.journal(after, at, limit)?;
         let until = full_at.unwrap_or(Position::end_of(at));
         let is_at_opening = self.openings(after.timestamp, after.timestamp).next().is_some();
@@ -58,6 +63,37 @@ impl<B: Book> Ledger<B> {
         let end = events.last().filter(|_| rows >= limit).map(|last| last.position).or(full_at);
         let rows = Rows::Feed(GroupEvents { events, losses: self.state.agreement.losses.clone() });
         Ok(Page { rows, next: end.map(|after| Scan::Feed { after }) })
+    }
+
+    /// The losses whose lost history may have reached `at`.
+    fn losses_across(&self, at: Timestamp) -> Result<Vec<Loss>, Unreadable> {
+        let (agreement, mut across) = (&self.state.agreement, vec![]);
+        // The sums begin again above all that the group has lost.
+        let has_restarted = !agreement.are_sums_spoiled && !agreement.must_skip_terms;
+        let restart =
+            Some(timestamp_of(agreement.valid_from)).filter(|&it| has_restarted && it < at);
+        // One of term zero came with a restore, and so before any cursor of this cluster.
+        for &loss in agreement.losses.iter().filter(|it| it.after < at && it.term > 0) {
+            let is_reconciled = self.sharding.groups > 1
+                && generation_of(loss.term) <= generation_of(agreement.term);
+            let is_over = is_reconciled && restart > Some(loss.after);
+            if !is_over && !self.has_decided_since(loss, at)? {
+                across.push(loss);
+            }
+        }
+        Ok(across)
+    }
+
+    /// Whether a leader that came after a write-off had begun an attempt by `at`.
+    fn has_decided_since(&self, loss: Loss, at: Timestamp) -> Result<bool, Unreadable> {
+        // Its request may have been stamped while it waited for that leader.
+        let until = at - REQUEST_DEADLINE - BACKDATED_MAX;
+        if generation_of(loss.term) == 0 || until <= loss.after {
+            return Ok(false);
+        }
+        let first =
+            self.book.journal(Position::end_of(loss.after), until, PAGE_ROWS_MAX as usize)?;
+        Ok(first.decisions.iter().any(|it| it.1.attempt.term >= loss.term))
     }
 
     /// Slots are in the order of opening. Only in a restored group do openings share a timestamp, and

@@ -7,7 +7,7 @@ use meridian_api::{failure_of, pb, status_of};
 use meridian_engine::feed::{Feed, in_pages};
 use meridian_model::feed::{Event, History, Kind, Query};
 use meridian_model::limits::{JOURNAL_ROW_BYTES, PAGE_ROWS, merged_page_rows};
-use meridian_model::{Failure, Invalid, ReadAt, Refusal, Reply, Request};
+use meridian_model::{Failure, Invalid, Position, ReadAt, Refusal, Reply, Request};
 use meridian_time::Span;
 use tokio::time::Instant;
 use tonic::Status;
@@ -39,7 +39,9 @@ pub async fn begin(
         |_| Default::default(),
         async move |mut read, out| {
             let mut query = query;
-            if query.coarser.is_some() {
+            // No row has such a position. It is how a feed starts from a time.
+            let is_time = query.after == Position::end_of(query.after.timestamp);
+            if query.origin.is_some() || query.history.is_none() && !is_time {
                 // A replica that has come this far knows every loss below the cursor.
                 read.at = query.after.timestamp;
                 let losses =

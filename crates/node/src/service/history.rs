@@ -7,8 +7,9 @@ use std::collections::BTreeSet;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use meridian_api::{Cursor, status_of};
-use meridian_model::feed::{History, Loss, Partition};
+use meridian_model::feed::{History, LOSSES_ACROSS, Loss, Partition};
 use meridian_model::{GroupId, Position, Reply, Request, Rows, Scan};
+use meridian_time::Timestamp;
 use tonic::Status;
 
 use super::ledger::failure;
@@ -22,17 +23,31 @@ impl LongRead {
         cursors: &[Option<Cursor>],
     ) -> Result<Vec<Loss>, Status> {
         let groups = BTreeSet::from_iter(partition.groups(self.sharding.groups));
-        let losses = self.losses(groups.clone()).await?;
+        let losses = self.losses(groups.clone(), self.at, Position::end_of(self.at)).await?;
         for cursor in cursors.iter().flatten() {
-            // A cursor without losses is as good for any groups, so its own need not be up.
-            let (own, history) = cursor.losses().unwrap_or((partition, History::default()));
-            let others = own.groups(self.sharding.groups).filter(|it| !groups.contains(it));
-            let others = BTreeSet::from_iter(others);
-            let mut all = [losses.clone(), self.losses(others).await?].concat();
-            all.sort_unstable();
+            let Some((own, history)) = cursor.origin() else {
+                self.check_bare_position(&losses, cursor.position().timestamp).await?;
+                continue;
+            };
+            // Its reader has had nothing from any other group.
+            let own = BTreeSet::from_iter(own.groups(self.sharding.groups));
+            let mut all =
+                Vec::from_iter(losses.iter().copied().filter(|it| own.contains(&it.group)));
+            // A cursor without losses holds for each group by itself, so the rest need not be up.
+            if history != History::default() {
+                all.extend(self.losses(&own - &groups, self.at, Position::end_of(self.at)).await?);
+                all.sort_unstable();
+            }
             history.check(&all, cursor.position()).map_err(status_of)?;
         }
         Ok(losses)
+    }
+
+    /// For a cursor that does not say which losses it knows. Each group must show that its own came first.
+    async fn check_bare_position(&self, losses: &[Loss], at: Timestamp) -> Result<(), Status> {
+        let groups = losses.iter().filter(|it| it.after < at).map(|it| it.group).collect();
+        let across = self.losses(groups, at, LOSSES_ACROSS).await?;
+        History::default().check(&across, Position::end_of(at)).map_err(status_of)
     }
 
     pub async fn check_no_new_loss(
@@ -46,8 +61,13 @@ impl LongRead {
     }
 
     /// An empty page of a group's feed has them.
-    async fn losses(&self, groups: BTreeSet<GroupId>) -> Result<Vec<Loss>, Status> {
-        let (at, scan) = (self.at, Scan::Feed { after: Position::end_of(self.at) });
+    async fn losses(
+        &self,
+        groups: BTreeSet<GroupId>,
+        at: Timestamp,
+        after: Position,
+    ) -> Result<Vec<Loss>, Status> {
+        let scan = Scan::Feed { after };
         let of_group = |group| async move {
             match self.ask_unmetered(Request::Scan { group, at, scan, limit: 1 }).await {
                 Reply::Page(page) => match page.rows {
