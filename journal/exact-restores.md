@@ -30,9 +30,8 @@ Keeping held money in the writer would have made each start wait until it had re
 
 ## What is left
 
-- **A group that goes back during one call of the feed** shows no sign but its silence. The writer checks after any 300 ms without events. If buffered events hide the pause, a lost posting, hold or freeze is found by the next audit, and a lost decline never.
-  The series then has both histories. The cure is for each page to name the event before it, which changes the frames. The test is `known_bug_a_group_that_is_put_back_with_no_stall_to_be_seen_stays_in_its_series`.
-- **Two writers around a loss.** If one has an upload under way while the cluster loses history and the other reconnects, both may store the same times in one series. Either is a history that the cluster had. A conditional write would settle it.
-- **A backup of 0.3.0** has no notes, so the loss of an old series' last segments is not seen in it.
-- **A series that loses both its `.since` and its `.pruned` object** answers for the instants of the pruned one. Seed 1521 of the backup's test does that, alone among the first 1,522.
-  The cure is to repeat that time in the head. The test is `known_bug_a_series_that_has_lost_its_notes_answers_for_a_pruned_one`.
+[Four more ways](bugs/two-histories-in-one-series.md) were mended later. These have no fix:
+
+- **A store that is put back whole** passes for a shorter backup. In one run the writer stops at noon. In another it goes on, and the store is put back to noon. The objects are the same, and a restore has nothing else.
+  It does give exactly the ledger at the time that it prints. The test is `known_bug_a_store_that_is_put_back_whole_passes_for_a_shorter_backup`.
+- **A backup of 0.3.0** has no head, so the same goes for the loss of its last segments. It never stored a decline that was filed after its end.

@@ -20,5 +20,4 @@ Both are then destroyed. C's disk and the consumer's watermark are the same in b
 Only a cursor with a digest of every event could tell them apart, and no group keeps one for past times. A write-off that is known to be harmless could log no loss, which was not tried.
 The test is `known_bug_a_write_off_that_loses_nothing_ends_a_feed`.
 
-An independent test of the fix found a new false refusal, which is open. A statement's cursor names only its own group's losses, so a journal cannot tell whether another group's came before or after it.
-The test is `known_bug_a_statements_cursor_from_after_a_write_off_starts_no_journal`.
+The fix also [refused sound cursors](sound-cursors-called-lost.md).

@@ -1862,7 +1862,8 @@ type Period struct {
 	After isPeriod_After `protobuf_oneof:"after"`
 	// Where it ends, inclusive. A timestamp before the start is invalid, and the node picks none that is.
 	Until *ReadAt `protobuf:"bytes,3,opt,name=until,proto3" json:"until,omitempty"`
-	// Leaves the rows' cursors empty, which nearly halves the answer. Rows above a write-off keep theirs.
+	// Leaves the rows' cursors empty, which nearly halves the answer. The first row of a part keeps its own,
+	// and so does the first past a write-off.
 	WithoutCursors bool `protobuf:"varint,5,opt,name=without_cursors,json=withoutCursors,proto3" json:"without_cursors,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -2456,8 +2457,10 @@ type FeedPart struct {
 	Timestamp int64    `protobuf:"fixed64,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	Events    []*Event `protobuf:"bytes,2,rep,name=events,proto3" json:"events,omitempty"`
 	// Only a feed with `until` ends.
-	End           *End   `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
-	Packed        []byte `protobuf:"bytes,4,opt,name=packed,proto3" json:"packed,omitempty"`
+	End    *End   `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	Packed []byte `protobuf:"bytes,4,opt,name=packed,proto3" json:"packed,omitempty"`
+	// With `packed`: it rises whenever the call begins to read from a process that it has not read from before.
+	NewSources    uint32 `protobuf:"varint,5,opt,name=new_sources,json=newSources,proto3" json:"new_sources,omitempty"`
 	Stalled       bool   `protobuf:"varint,15,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2519,6 +2522,13 @@ func (x *FeedPart) GetPacked() []byte {
 		return x.Packed
 	}
 	return nil
+}
+
+func (x *FeedPart) GetNewSources() uint32 {
+	if x != nil {
+		return x.NewSources
+	}
+	return 0
 }
 
 func (x *FeedPart) GetStalled() bool {
@@ -3149,12 +3159,14 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\x121\n" +
 	"\btransfer\x18\x02 \x01(\v2\x15.meridian.v1.TransferR\btransfer\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12<\n" +
-	"\toperation\x18\x04 \x01(\v2\x1e.meridian.v1.RecordedOperationR\toperation\"\xaa\x01\n" +
+	"\toperation\x18\x04 \x01(\v2\x1e.meridian.v1.RecordedOperationR\toperation\"\xcb\x01\n" +
 	"\bFeedPart\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\x12*\n" +
 	"\x06events\x18\x02 \x03(\v2\x12.meridian.v1.EventR\x06events\x12\"\n" +
 	"\x03end\x18\x03 \x01(\v2\x10.meridian.v1.EndR\x03end\x12\x16\n" +
-	"\x06packed\x18\x04 \x01(\fR\x06packed\x12\x18\n" +
+	"\x06packed\x18\x04 \x01(\fR\x06packed\x12\x1f\n" +
+	"\vnew_sources\x18\x05 \x01(\rR\n" +
+	"newSources\x12\x18\n" +
 	"\astalled\x18\x0f \x01(\bR\astalled\"\x97\x02\n" +
 	"\fPostingsPart\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\x12=\n" +

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use meridian_time::Timestamp;
 
 use crate::head::Head;
-use crate::series::{Extent, Note};
+use crate::series::{Extent, LATE_SUFFIX, Note};
 use crate::{Error, Result, Series, SeriesId};
 
 pub struct Catalog {
@@ -32,6 +32,8 @@ impl Catalog {
             };
             if let Some(extent) = Extent::parse(file) {
                 all.entry(id).or_insert_with_key(empty).segments.insert(extent, bytes);
+            } else if let Some(extent) = file.strip_suffix(LATE_SUFFIX).and_then(Extent::parse) {
+                all.entry(id).or_insert_with_key(empty).late.insert(extent);
             } else if let Some(note) = Note::parse(file) {
                 all.entry(id).or_insert_with_key(empty).notes.insert(note);
             } else if name == id.tombstone_name() {
@@ -39,6 +41,9 @@ impl Catalog {
             }
         }
         let written = head.as_ref().map(|it| it.written);
+        for (id, series) in &mut all {
+            series.was_noted = head.as_ref().map_or(lacks_head, |it| id.began <= it.until);
+        }
         if let Some(Head { series, until, .. }) = head {
             all.entry(series).or_insert_with_key(empty).head = Some(until);
         }
@@ -76,6 +81,11 @@ impl Catalog {
         self.series.iter().filter(|it| it.id <= *id).filter_map(taken).max()
     }
 
+    /// The name of the note that says so.
+    pub(crate) fn since_note(&self, id: &SeriesId) -> String {
+        id.note_name(Note::Since(self.taken_before(id).unwrap_or(Timestamp::ZERO)))
+    }
+
     /// The first series that reached `at`, whole or not. That is the history which clients saw then.
     pub fn covering(&self, at: Timestamp) -> Result<&Series> {
         let newest = self.newest()?.1;
@@ -94,10 +104,10 @@ impl Catalog {
 
     /// Fails if anything is missing that was not pruned.
     pub fn check_unbroken(&self) -> Result<()> {
-        let mut reached = None;
+        let mut reached = Some(Timestamp::ZERO);
         for series in &self.series {
             series.check_unbroken()?;
-            if let Some(since) = series.since().filter(|&it| Some(it) > reached)
+            if let Some(since) = series.noted_since().filter(|&it| Some(it) > reached)
                 && !series.follows_pruned()
             {
                 return Err(Error::SeriesGone(since));
@@ -114,6 +124,7 @@ impl Catalog {
             return Err(Error::Setup(format!("there is no series {id} here")));
         }
         self.series[0].notes.clear();
+        self.series[0].was_noted = false;
         Ok(self)
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! <cluster>-<began>/<after>-<until>.segment     the events above `after`, up to `until`
+//! <cluster>-<began>/<segment's name>.late       its late declines, before format 27
 //! <cluster>-<began>/<time>.since                times up to this one belong to earlier series
 //! head                                          where the backup ends
 //! ```
@@ -20,6 +21,7 @@
 mod archive;
 mod catalog;
 mod cutter;
+mod forks;
 mod head;
 mod landmarks;
 mod objects;
@@ -85,6 +87,10 @@ pub enum Error {
          or pick a series with `--series`"
     )]
     Mixed(Timestamp),
+    #[error(
+        "the cluster lost history during an upload, so {name} and another segment differ at {at}; restore an earlier or a later time"
+    )]
+    Forked { at: Timestamp, name: String },
     #[error("the cluster's history is no longer the one that was backed up")]
     HistoryLost,
     #[error("the cluster's balances at {0} are not those that its feed adds up to")]

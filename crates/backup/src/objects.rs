@@ -6,19 +6,19 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::TryStreamExt;
 use futures_util::future::BoxFuture;
-use futures_util::{FutureExt, TryStreamExt};
 use object_store::aws::{AmazonS3Builder, Checksum};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{BackoffConfig, ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{BackoffConfig, ListResult, ObjectStore, ObjectStoreExt, RetryConfig};
 use url::Url;
 
-use crate::{Error, Result};
+use crate::{Error, Result, SeriesId};
 
 pub trait Objects: Send + Sync {
-    /// Every name, with its size.
+    /// Every name at the top or in a series' folder, with its size.
     fn list(&self) -> BoxFuture<'_, Result<Vec<(String, u64)>>>;
     /// Fails with [`Error::Deleted`] if there is none.
     fn get(&self, name: String) -> BoxFuture<'_, Result<Vec<u8>>>;
@@ -137,8 +137,19 @@ fn failed(error: object_store::Error) -> Error {
 
 impl Objects for Location {
     fn list(&self) -> BoxFuture<'_, Result<Vec<(String, u64)>>> {
-        let listing = self.0.list(None).map_ok(|it| (it.location.to_string(), it.size));
-        listing.map_err(failed).try_collect().boxed()
+        Box::pin(async {
+            let ListResult { mut objects, common_prefixes, .. } =
+                self.0.list_with_delimiter(None).await.map_err(failed)?;
+            // Any other folder may be closed to us, as a disk's `lost+found` is.
+            for series in common_prefixes {
+                if series.as_ref().parse::<SeriesId>().is_ok() {
+                    objects.append(
+                        &mut self.0.list(Some(&series)).try_collect().await.map_err(failed)?,
+                    );
+                }
+            }
+            Ok(objects.into_iter().map(|it| (it.location.to_string(), it.size)).collect())
+        })
     }
 
     fn get(&self, name: String) -> BoxFuture<'_, Result<Vec<u8>>> {
@@ -179,4 +190,20 @@ fn a_bucket_is_refused_unless_its_server_and_credentials_are_named() {
         assert!(error.to_string().contains(missing), "{error}");
     }
     assert!(Location::parse("ftp://bucket", |_| None).is_err());
+}
+
+/// Root may enter any folder, so a loop of links stands for a closed one.
+#[cfg(test)]
+#[tokio::test]
+async fn a_folder_that_cannot_be_walked_and_is_no_series_spoils_no_listing() {
+    let place = tempfile::tempdir().unwrap();
+    let other = place.path().join("lost+found");
+    std::fs::create_dir(&other).unwrap();
+    std::os::unix::fs::symlink(&other, other.join("loop")).unwrap();
+    let location = Location::parse(place.path().to_str().unwrap(), |_| None).unwrap();
+    let objects = ["head", "c-0000000000000000007/tombstone"].map(|it| (it.to_owned(), 1));
+    for (name, _) in objects.clone() {
+        location.put(name, vec![0]).await.unwrap();
+    }
+    assert_eq!(location.list().await.unwrap(), objects);
 }

@@ -131,7 +131,7 @@ impl Repository {
         let Some(link) = series.chain(Timestamp::ZERO).into_iter().find(|it| it.until >= at) else {
             return Ok(None);
         };
-        let Segment { header, records, .. } = match self.read(&series.id, link.extent).await {
+        let Segment { header, records, .. } = match self.read_link(&series.id, link).await {
             Err(Error::Damaged { .. } | Error::Setup(_)) => return Ok(None),
             segment => segment?,
         };
@@ -154,7 +154,8 @@ impl Repository {
     async fn delete_series(&self, series: &Series) -> Result<()> {
         let segments = series.segments.keys().map(|&it| series.id.segment_name(it));
         let notes = series.notes.iter().map(|&it| series.id.note_name(it));
-        for name in Vec::from_iter(segments.chain(notes)) {
+        let late = series.late.iter().map(|&it| series.id.late_name(it));
+        for name in Vec::from_iter(segments.chain(late).chain(notes)) {
             self.objects.delete(name).await?;
         }
         Ok(())
@@ -171,14 +172,21 @@ impl Repository {
         if covered.is_empty() {
             return Ok(());
         }
-        let mut kept = first.extent;
+        let others = covered
+            .iter()
+            .copied()
+            .filter(|&it| run.iter().all(|link| link.extent != it || link.until < it.until));
+        let (mut kept, others) = (first.extent, others.collect());
         if run.len() > 1 {
             kept = Extent::of(&self.write(id, self.concatenate(id, run).await?).await?);
             pruned.segments_written += 1;
         }
-        self.read(id, kept).await?;
-        for extent in covered {
+        let forks = self.forks_of(id, &self.read(id, kept).await?, others).await?;
+        for extent in covered.into_iter().filter(|it| !forks.contains(it)) {
             self.objects.delete(id.segment_name(extent)).await?;
+            if series.late.contains(&extent) {
+                self.objects.delete(id.late_name(extent)).await?;
+            }
             pruned.segments_deleted += 1;
         }
         Ok(())
@@ -190,11 +198,12 @@ impl Repository {
         while let Some((_, piece)) = pieces.next().await {
             let piece = piece?;
             let empty = || Segment::after(Header { end: piece.start, ..Header::default() });
-            let Segment { header, records, .. } = merged.get_or_insert_with(empty);
+            let Segment { header, records, embeds_late, .. } = merged.get_or_insert_with(empty);
             let Piece { segment, range, end, late, .. } = joined(id, header.end, piece)?;
             let audited = segment.header.audited.filter(|it| it.at <= end.until).or(header.audited);
             *header = Header { start: header.start, end, audited, ..segment.header };
             records.extend_from_slice(&segment.records[range]);
+            *embeds_late |= segment.embeds_late;
             last_late = late;
         }
         let mut merged = merged.expect("a run is not empty");

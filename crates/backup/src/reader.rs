@@ -90,7 +90,7 @@ impl Repository {
         let tasks = chain.into_iter().map(move |link @ Link { extent, .. }| {
             let (repository, id) = (self.clone(), id.clone());
             let read = async move {
-                let piece = Piece::of(repository.read(&id, extent).await?, link, note);
+                let piece = Piece::of(repository.read_link(&id, link).await?, link, note);
                 let why = "its records do not add up to what its header says";
                 piece.ok_or_else(|| Error::Damaged { name: id.segment_name(extent), why })
             };
@@ -177,6 +177,7 @@ impl Reader {
             self.compare(audit)?;
         }
         self.read(at, note, each).await?;
+        self.repository.check_unforked(&self.series, self.sums).await?;
         let mut cut = self.cut();
         match self.read_rest(audit, &mut cut.late).await {
             Ok(()) | Err(Error::Gap { .. }) => {}
@@ -283,7 +284,8 @@ impl Reader {
     async fn list_again(&mut self) -> Result<()> {
         let mut all = self.repository.catalog().await?.series.into_iter();
         let found = all.find(|it| it.id == self.series.id);
-        self.series.segments = found.map(|it| it.segments).unwrap_or_default();
+        (self.series.segments, self.series.late) =
+            found.map(|it| (it.segments, it.late)).unwrap_or_default();
         self.series.segments.retain(|extent, _| !self.unusable.contains(extent));
         Ok(())
     }

@@ -65,6 +65,10 @@ pub fn seal_with_late(key: Option<&Key>, name: &str, parts: [&[u8]; 2]) -> Vec<u
     seal_as(VERSION_WITH_LATE, key, name, parts)
 }
 
+pub fn has_late(object: &[u8]) -> bool {
+    object.get(MAGIC.len()) == Some(&VERSION_WITH_LATE)
+}
+
 fn seal_as(version: u8, key: Option<&Key>, name: &str, parts: [&[u8]; 2]) -> Vec<u8> {
     let mut object = Vec::with_capacity(parts[0].len() + parts[1].len() + 80);
     object.extend(MAGIC.iter().chain(&[version, key.is_some().into()]));

@@ -128,8 +128,10 @@ pub struct Header {
 pub struct Segment {
     pub header: Header,
     pub records: Vec<u8>,
-    /// Whether [`Segment::append_late`] has added any.
-    pub is_extended: bool,
+    /// How many of those bytes [`Segment::append_late`] has added.
+    pub late_bytes: usize,
+    /// Whether its own object may have late declines. Release 0.3.0 cannot read one that does.
+    pub embeds_late: bool,
 }
 
 impl Segment {
@@ -140,10 +142,11 @@ impl Segment {
 
     /// Nothing may be pushed afterwards.
     pub fn append_late<'a>(&mut self, declines: impl IntoIterator<Item = &'a Event>) {
+        let start = self.records.len();
         for decline in declines {
             Record::Event(decline.clone()).put(&mut self.records);
-            self.is_extended = true;
         }
+        self.late_bytes = self.records.len() - start;
     }
 
     pub fn push(&mut self, record: &Record) {

@@ -4,10 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::str::FromStr;
 
-use meridian_time::Timestamp;
+use meridian_time::{Span, Timestamp};
 
 use crate::segment::Header;
 use crate::{Error, Result};
+
+pub(crate) const LATE_SUFFIX: &str = ".late";
 
 /// Timestamps have a fixed width, so that listings come in order.
 fn digits(timestamp: Timestamp) -> String {
@@ -57,6 +59,10 @@ impl SeriesId {
     pub(crate) fn segment_name(&self, extent: Extent) -> String {
         let flag = if extent.is_audited { "-audited" } else { "" };
         format!("{self}/{}-{}{flag}.segment", digits(extent.after), digits(extent.until))
+    }
+
+    pub(crate) fn late_name(&self, extent: Extent) -> String {
+        self.segment_name(extent) + LATE_SUFFIX
     }
 
     /// An empty object that stays when the series is pruned, so that no late writer brings it back.
@@ -132,6 +138,7 @@ impl Extent {
 #[derive(Clone, Copy)]
 pub(crate) struct Link {
     pub extent: Extent,
+    pub has_late_object: bool,
     pub after: Timestamp,
     pub until: Timestamp,
 }
@@ -141,7 +148,11 @@ pub struct Series {
     pub id: SeriesId,
     /// With their sizes.
     pub(crate) segments: BTreeMap<Extent, u64>,
+    /// The segments whose late declines have an object of their own.
+    pub(crate) late: BTreeSet<Extent>,
     pub(crate) notes: BTreeSet<Note>,
+    /// A writer has made sure that it has a [`Note::Since`] if it follows a loss. Release 0.3.0 wrote none.
+    pub(crate) was_noted: bool,
     /// Where the backup's head says that it ends, if the head is in it.
     pub(crate) head: Option<Timestamp>,
 }
@@ -152,7 +163,8 @@ impl Series {
     }
 
     pub(crate) fn empty(id: SeriesId) -> Self {
-        Self { id, segments: BTreeMap::new(), notes: BTreeSet::new(), head: None }
+        let (segments, late, notes) = Default::default();
+        Self { id, segments, late, notes, was_noted: false, head: None }
     }
 
     /// The newest time that it should be able to restore. A series that is not yet complete has none.
@@ -161,8 +173,13 @@ impl Series {
         newest.filter(|&it| it >= self.id.began)
     }
 
-    /// The times up to this one belong to earlier series.
+    /// The times up to this one belong to earlier series. If its note is lost, any before it began may.
     pub(crate) fn since(&self) -> Option<Timestamp> {
+        let needs_note = self.was_noted && self.id.after_loss.is_some();
+        self.noted_since().or(needs_note.then(|| self.id.began - Span::NANOSECOND))
+    }
+
+    pub(crate) fn noted_since(&self) -> Option<Timestamp> {
         let times = self.notes.iter().filter_map(|note| match *note {
             Note::Since(at) | Note::Pruned(at) => Some(at),
             _ => None,
@@ -211,11 +228,15 @@ impl Series {
         while until > after {
             let across = widest[widest.partition_point(|it| it.until < until)];
             let extent = by_end.get(&until).copied().unwrap_or(across);
-            chain.push(Link { extent, after: extent.after.max(after), until });
+            chain.push(self.link(extent, extent.after.max(after), until));
             until = extent.after;
         }
         chain.reverse();
         chain
+    }
+
+    pub(crate) fn link(&self, extent: Extent, after: Timestamp, until: Timestamp) -> Link {
+        Link { extent, has_late_object: self.late.contains(&extent), after, until }
     }
 
     fn unbroken_until(&self) -> Timestamp {

@@ -4,7 +4,8 @@
 //! write-off. And the cluster's audit must give the fingerprint that the copied events add up to. That
 //! is compared on each new connection, at the end of a single backup, and once a minute. It finds a
 //! cluster that was put back to old disks, which knows of no loss. What that lost may have moved no money,
-//! so on each connection, and after each stall of the feed, every group must also still have its [`Landmarks`].
+//! so every group must also still have its [`Landmarks`]. A group is put back only by restarting its nodes, so
+//! all that is checked again before anything is taken from a process that the connection has not read from yet.
 //!
 //! The audit's held money and changed terms take the whole series to compare. So a reader does that
 //! beside the writer, and copying never waits for it.
@@ -17,7 +18,7 @@ use std::time::Duration;
 use futures_util::future::{Fuse, FusedFuture, OptionFuture};
 use futures_util::{FutureExt, StreamExt};
 use meridian_model::feed::{BACKDATED_MAX, Event, History, Query};
-use meridian_model::{Position, Sharding, WalletId};
+use meridian_model::{Format, Position, Sharding, WalletId};
 use meridian_time::{Span, Timestamp};
 use tokio::time::Instant;
 
@@ -31,17 +32,22 @@ use crate::{
 };
 
 const AUDIT_PERIOD: Span = Span::from_secs(60);
-/// A call to the feed outlasts the restart of a whole group on other nodes, and is silent meanwhile.
+const RETRY_PERIOD: Duration = Duration::from_millis(500);
+/// A node of release 0.3.0 tells of no restarts. Its feed is silent while a whole group restarts.
 const STALL: Duration = Duration::from_millis(300);
 
 /// The cluster.
 pub trait Source {
     fn cluster_id(&self) -> &str;
     fn sharding(&self) -> Sharding;
+    /// It may have a later one by now.
+    fn format(&self) -> Format;
     /// By this host's clock, which the ledger's may be far ahead of. It only tells the backup's age.
     fn host_time(&self) -> Timestamp;
     /// Without a timestamp, it picks one above all that has been confirmed.
     fn audit(&self, at: Option<Timestamp>) -> impl Future<Output = Result<Audited>>;
+    /// Whether a transfer above this time has lost some of its legs, as far as the totals of money show.
+    fn is_torn_after(&self, at: Timestamp) -> impl Future<Output = Result<bool>>;
     fn feed(&self, query: Query) -> impl Feed;
     fn has_posting(&self, wallet: WalletId, at: Position) -> impl Future<Output = Result<bool>>;
     /// In order.
@@ -52,6 +58,8 @@ pub trait Source {
 pub trait Feed {
     /// At least one event. It is not called after the query's last watermark.
     fn next(&mut self) -> impl Future<Output = Result<Vec<Event>>>;
+    /// It rises with the first events that are read after a process that serves them has started.
+    fn restarts(&self) -> u32;
 }
 
 /// Where a series goes on.
@@ -70,6 +78,25 @@ struct Tail {
 impl Tail {
     fn new(id: SeriesId, (stored, landmarks): (Header, Landmarks)) -> Self {
         Self { id, stored, landmarks, agreed_at: None, gap_end: None }
+    }
+
+    /// Fails unless the cluster still has what is stored, and what it has since can follow that.
+    async fn check(&self, source: &impl Source, landmarks: &Landmarks) -> Result<()> {
+        let end = self.stored.end;
+        let audits = async {
+            if end.until > Timestamp::ZERO {
+                // Nothing of the other history has been stored.
+                match compare(source, end).await {
+                    Err(Error::Mismatch(_)) => return Err(Error::HistoryLost),
+                    compared => compared?,
+                };
+            }
+            // The feed gives a transfer with all its legs, even if another group has lost one.
+            let is_torn = self.gap_end.is_none()
+                && source.is_torn_after(end.until.max(self.id.began)).await?;
+            if is_torn { Err(Error::HistoryLost) } else { Ok(()) }
+        };
+        tokio::try_join!(audits, landmarks.check(source, &self.id)).map(drop)
     }
 }
 
@@ -226,8 +253,8 @@ impl<'a, S: Source> Writer<'a, S> {
             (is_after_loss || catalog.newest().is_ok() || losses != 0).then_some(losses);
         let id = SeriesId { began: now.at, cluster: self.source.cluster_id().into(), after_loss };
         tracing::info!(series = %id, "copying the ledger from its first event");
-        if let Some(taken) = catalog.taken_before(&id) {
-            self.repository.objects.put(id.note_name(Note::Since(taken)), vec![]).await?;
+        if after_loss.is_some() {
+            self.repository.objects.put(catalog.since_note(&id), vec![]).await?;
         }
         self.tail = Some(Tail::new(id, Default::default()));
         Ok(now)
@@ -236,6 +263,12 @@ impl<'a, S: Source> Writer<'a, S> {
     async fn find_tail(&self) -> Result<Option<Tail>> {
         let (head, catalog) = (self.repository.head().await?, self.repository.catalog().await?);
         catalog.check_cluster(self.source.cluster_id())?;
+        // Those that release 0.3.0 has begun.
+        for series in
+            catalog.series.iter().filter(|it| it.id.after_loss.is_some() && it.since().is_none())
+        {
+            self.repository.objects.put(catalog.since_note(&series.id), vec![]).await?;
+        }
         let Some(mut series) = catalog.series.into_iter().max_by_key(Series::last_active) else {
             return Ok(None);
         };
@@ -324,9 +357,10 @@ impl<'a, S: Source> Writer<'a, S> {
         cutter.ahead.extend(feed.next().await?);
         // After the connection is made, so that both speak of one history.
         if start.until > Timestamp::ZERO {
-            let checks = tokio::try_join!(compare(source, start), tail.landmarks.check(source, id));
-            tail.agreed_at = Some(checks?.0.at);
+            tail.check(source, &tail.landmarks).await?;
+            tail.agreed_at = Some(start.until);
         }
+        let mut restarts = feed.restarts();
         let store = async |segment: Segment, landmarks: Landmarks| {
             repository.write(id, segment).await.map(|header| (header, landmarks))
         };
@@ -346,7 +380,7 @@ impl<'a, S: Source> Writer<'a, S> {
                 Err(error) => break error,
             };
             if upload.is_terminated() && (must_cut || goal.is_none() && cutter.is_due()) {
-                let mut segment = cutter.cut();
+                let mut segment = Segment { embeds_late: source.format() >= 27, ..cutter.cut() };
                 let end = segment.header.end;
                 // The segment that reaches the goal is not stored unless the two agree.
                 if let Some(goal) = goal.filter(|it| it.at == end.until) {
@@ -384,13 +418,13 @@ impl<'a, S: Source> Writer<'a, S> {
                     Err(error) => break error,
                 },
                 (feed, more, silence) = &mut reading, if needs_more => {
-                    if more.is_ok()
-                        && silence >= STALL
-                        && let Err(error) = cutter.newest_landmarks().check(source, id).await
-                    {
-                        break error;
-                    }
-                    match more {
+                    let has_restarted = std::mem::replace(&mut restarts, feed.restarts()) != restarts;
+                    let checked = match more {
+                        Ok(_) if has_restarted => tail.check(source, &cutter.newest_landmarks()).await,
+                        Ok(_) if silence >= STALL => cutter.newest_landmarks().check(source, id).await,
+                        _ => Ok(()),
+                    };
+                    match checked.and(more) {
                         Ok(more) => cutter.ahead.extend(more),
                         Err(error) => break error,
                     }
@@ -399,11 +433,9 @@ impl<'a, S: Source> Writer<'a, S> {
             }
         };
         drop(publishing);
-        // The feed ends at a reported loss, so it has given nothing of the history after that.
-        if let (Error::Mismatch(_), Some(agreed_at)) = (&error, tail.agreed_at)
-            && !present_history(source).await.is_ok_and(|it| it != tail.stored.history)
-        {
-            repository.objects.put(id.note_name(Note::End(agreed_at)), vec![]).await?;
+        if let (Error::Mismatch(_), Some(agreed_at)) = (&error, tail.agreed_at) {
+            let note = id.note_name(Note::End(agreed_at));
+            note_unless_explained(repository, source, note, tail.stored.history).await;
         }
         // If the cluster is gone, this is the last that is saved of it.
         if !upload.is_terminated() {
@@ -435,6 +467,36 @@ fn next_of<F: Feed>(mut feed: F) -> impl Future<Output = (F, Result<Vec<Event>>,
     async move {
         let events = feed.next().await;
         (feed, events, began.elapsed())
+    }
+}
+
+/// After a failed audit. The feed ends at a reported loss, so it has given nothing of the history after that.
+/// The note stands for as long as the cluster cannot be asked, and no failure of the store may drop it.
+async fn note_unless_explained(
+    repository: &Repository,
+    source: &impl Source,
+    note: String,
+    history: History,
+) {
+    let mut may_exist = false;
+    loop {
+        let present = present_history(source).await;
+        let is_explained = present.as_ref().is_ok_and(|&it| it != history);
+        may_exist |= !is_explained;
+        let written = match is_explained {
+            true if may_exist => repository.objects.delete(note.clone()).await,
+            true => Ok(()),
+            false => repository.objects.put(note.clone(), vec![]).await,
+        };
+        match present.and(written) {
+            Ok(()) => return,
+            // A writer need not be allowed to delete.
+            Err(error) if is_explained => return tracing::warn!(%error, "delete {note}"),
+            Err(error) => {
+                tracing::warn!(%error, "an audit has failed, and that is not yet settled")
+            }
+        }
+        tokio::time::sleep(RETRY_PERIOD).await;
     }
 }
 

@@ -251,6 +251,8 @@ pub struct GroupEvents {
     pub events: Vec<Event>,
     /// All that the group has had, whatever their time, except at [`LOSSES_ACROSS`].
     pub losses: Vec<Loss>,
+    /// The boot of the lane that served it, from the frame that brought it. Zero if none did.
+    pub source: u64,
 }
 
 impl BorshSerialize for GroupEvents {
@@ -262,7 +264,11 @@ impl BorshSerialize for GroupEvents {
 impl BorshDeserialize for GroupEvents {
     fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
         let (packed, losses): (Vec<u8>, _) = BorshDeserialize::deserialize_reader(reader)?;
-        Ok(Self { events: unpack(&packed).ok_or(std::io::ErrorKind::InvalidData)?, losses })
+        Ok(Self {
+            events: unpack(&packed).ok_or(std::io::ErrorKind::InvalidData)?,
+            losses,
+            source: 0,
+        })
     }
 }
 

@@ -40,6 +40,11 @@ pub struct State {
     pub stray: Fingerprint,
     /// Raising it breaks every connection.
     pub restarts: u32,
+    /// Those of a group's nodes, which break no connection to another node.
+    group_restarts: u32,
+    pub format: Format,
+    /// Until then it cannot tell the present time.
+    pub timeless_until: Timestamp,
     /// Until then the feed is silent.
     pub stalled_until: Timestamp,
     /// The next audit finds that so much has just been written off.
@@ -119,6 +124,13 @@ impl State {
     pub fn put_back_group_of(&mut self, wallet: WalletId) {
         self.records.retain(|it| it.position().identity.owner != wallet);
         self.touched.retain(|&it| it != wallet);
+        self.group_restarts += 1;
+    }
+
+    /// As [`State::write_off`], but by old disks, so that no loss is reported.
+    pub fn put_back_a_payer(&mut self, span: Span) {
+        self.tear(span, false);
+        self.group_restarts += 1;
     }
 
     /// Gives up the last `span`, and returns the time after which it did, with what was lost.
@@ -135,8 +147,16 @@ impl State {
 
     /// The payer 0 loses its recent transfers, whose credits stay.
     pub fn write_off(&mut self, span: Span) {
+        self.tear(span, true);
+    }
+
+    fn tear(&mut self, span: Span, is_reported: bool) {
         let (after, lost) = self.lose(span);
-        self.losses.push(Loss { after, group: 0, term: self.former.len() as u64 });
+        self.losses.extend(is_reported.then_some(Loss {
+            after,
+            group: 0,
+            term: self.former.len() as u64,
+        }));
         for mut record in lost {
             if let Record::Event(Event { position, history, kind }) = &mut record {
                 *history = self.history(position.timestamp);
@@ -171,6 +191,9 @@ impl Cluster {
             touched: vec![],
             stray: Fingerprint::default(),
             restarts: 0,
+            group_restarts: 0,
+            format: FORMAT,
+            timeless_until: START,
             stalled_until: START,
             write_off_in_audit: None,
         };
@@ -199,6 +222,14 @@ impl Source for Cluster {
         SHARDING
     }
 
+    fn format(&self) -> Format {
+        self.state().format
+    }
+
+    async fn is_torn_after(&self, at: Timestamp) -> Result<bool> {
+        Ok(self.half_applied(Timestamp::MAX).await?.iter().any(|it| it.position.timestamp > at))
+    }
+
     async fn has_posting(&self, wallet: WalletId, _: Position) -> Result<bool> {
         Ok(self.state().touched.contains(&wallet))
     }
@@ -208,6 +239,9 @@ impl Source for Cluster {
         let (mut state, mut balances) = (self.state(), BTreeMap::new());
         if let Some(span) = state.write_off_in_audit.take() {
             state.write_off(span);
+        }
+        if at.is_none() && state.now < state.timeless_until {
+            return Err(Error::Cluster("it cannot tell the time".into()));
         }
         let at = at.unwrap_or(state.now);
         for record in up_to(&state.records, at) {
@@ -228,7 +262,7 @@ impl Source for Cluster {
     }
 
     fn feed(&self, query: Query) -> impl Feed {
-        Connection { cluster: self, query, restarts: self.state().restarts }
+        Connection { cluster: self, query, restarts: self.state().restarts, group_restarts: 0 }
     }
 
     async fn half_applied(&self, until: Timestamp) -> Result<Vec<HalfApplied>> {
@@ -243,9 +277,14 @@ struct Connection<'a> {
     cluster: &'a Cluster,
     query: Query,
     restarts: u32,
+    group_restarts: u32,
 }
 
 impl Feed for Connection<'_> {
+    fn restarts(&self) -> u32 {
+        self.group_restarts
+    }
+
     async fn next(&mut self) -> Result<Vec<Event>> {
         assert!(!self.query.is_finished());
         sleep(Duration::from_millis(150)).await;
@@ -269,6 +308,7 @@ impl Feed for Connection<'_> {
         });
         let events: Vec<_> =
             events.chain([Event { position, history, kind: Kind::Complete }]).take(most).collect();
+        self.group_restarts = state.group_restarts;
         self.query = self.query.resumed(events.last().unwrap());
         Ok(events)
     }

@@ -28,7 +28,22 @@ impl World {
 
 #[tokio::test(start_paused = true)]
 async fn the_backups_end_has_the_declines_that_are_dated_up_to_it_and_come_later() {
+    restores_late_declines(&World::new(1)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn until_an_upgrade_is_final_late_declines_are_kept_in_the_format_of_release_0_3_0() {
     let world = World::new(1);
+    world.cluster.state().format = 26;
+    restores_late_declines(&world).await;
+    for name in world.names() {
+        assert!(world.store.state().objects[&name].starts_with(b"MRDNBKUP\x01"), "{name}");
+    }
+    let late = world.store.state().objects.keys().filter(|it| it.ends_with(".late")).count();
+    assert!(late <= world.names().len(), "pruning has left some behind");
+}
+
+async fn restores_late_declines(world: &World) {
     let declines = async {
         for _ in 0..50 {
             world.after(100, |it| it.decline(QUIET[0], BACKDATED_MAX)).await;
@@ -166,8 +181,7 @@ async fn a_group_that_is_put_back_while_the_feed_waits_for_it_begins_a_new_serie
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "two histories are joined")]
-async fn known_bug_a_group_that_is_put_back_with_no_stall_to_be_seen_stays_in_its_series() {
+async fn a_group_that_is_put_back_with_no_stall_to_be_seen_begins_a_new_series() {
     a_group_is_put_back_during_one_call(Span::ZERO).await;
 }
 
@@ -195,8 +209,7 @@ async fn a_first_backup_that_misses_a_freeze_fails_and_restores_no_earlier_time_
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "another history was restored")]
-async fn known_bug_a_series_that_has_lost_its_notes_answers_for_a_pruned_one() {
+async fn a_series_that_has_lost_its_notes_does_not_answer_for_a_pruned_one() {
     let world = World::new(13);
     world.follow(10_000).await;
     let at = world.last_reported();
@@ -220,4 +233,72 @@ async fn an_old_leg_is_not_looked_for_once_its_group_has_later_events() {
     world.cluster.state().touched.clear();
     world.back_up().await.unwrap();
     assert_eq!(world.catalog().await.series.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_series_that_has_lost_its_note_does_not_answer_for_the_lost_end_of_the_last() {
+    let world = World::new(15);
+    world.follow(10_000).await;
+    let (old, at) = (world.names(), world.last_reported());
+    world.cluster.state().put_back(Span::from_secs(5));
+    let newest = world.back_up().await.unwrap();
+    old.iter().rev().take(2).for_each(|name| world.delete(name));
+    world.store.state().objects.retain(|name, _| !name.ends_with(".since"));
+    assert!(matches!(world.restore(at).await, Err(Error::SeriesGone(_))));
+    world.assert_restores_the_cluster(newest).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_transfer_that_is_torn_before_the_writer_has_read_it_begins_a_new_series() {
+    let world = World::new(16);
+    let put_back = async {
+        world.after(5_000, |it| it.stalled_until = it.now + Span::from_secs(6)).await;
+        world.after(5_000, |it| it.put_back_a_payer(Span::from_secs(3))).await;
+    };
+    tokio::join!(world.follow(20_000), put_back);
+    world.assert_restores_the_cluster(world.last_reported()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_off_that_is_learnt_of_late_does_not_shorten_the_old_series() {
+    let world = World::new(5);
+    let loss = world.after(30_000, |it| {
+        it.write_off_in_audit = Some(Span::from_secs(20));
+        it.timeless_until = START + Span::from_secs(70);
+    });
+    tokio::join!(world.follow(80_000), loss);
+    let (at, lost) = (START + Span::from_secs(55), world.cluster.state().former[0].0.clone());
+    assert!(world.restore(at).await.unwrap() == told_by(&lost, at));
+}
+
+/// The first writer's last uploads land after a second has gone on without them.
+#[tokio::test(start_paused = true)]
+async fn times_for_which_one_series_has_two_histories_are_refused_even_after_pruning() {
+    let world = World::new(17);
+    world.follow(5_000).await;
+    let (shared, objects) = (world.last_reported(), world.store.state().objects.clone());
+    sleep(Duration::from_secs(5)).await;
+    let forked = world.back_up().await.unwrap();
+    let mut under_way = std::mem::replace(&mut world.store.state().objects, objects);
+    world.cluster.state().put_back(Span::from_secs(4));
+    world.follow(10_000).await;
+    under_way.remove("head");
+    world.store.state().objects.append(&mut under_way);
+    for _ in 0..2 {
+        assert!(matches!(world.restore(forked).await, Err(Error::Forked { .. })));
+        world.assert_restores_the_cluster(shared).await;
+        world.assert_restores_the_cluster(world.last_reported()).await;
+        world.repository.prune(Span::ZERO).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it passes for a shorter backup")]
+async fn known_bug_a_store_that_is_put_back_whole_passes_for_a_shorter_backup() {
+    let world = World::new(18);
+    world.follow(5_000).await;
+    let objects = world.store.state().objects.clone();
+    world.follow(5_000).await;
+    world.store.state().objects = objects;
+    assert!(world.catalog().await.check_unbroken().is_err(), "it passes for a shorter backup");
 }

@@ -1,9 +1,11 @@
 //! A running cluster, as the source of a backup.
 
+use std::collections::BTreeMap;
+
 use meridian_backup::{Audited, Error, Feed, HalfApplied, Result, Source};
 use meridian_client::{Client, Events, Period};
 use meridian_model::feed::{Event, Query};
-use meridian_model::{Invalid, Position, ReadAt, Sharding, WalletId};
+use meridian_model::{Format, Invalid, Position, ReadAt, Sharding, WalletId};
 use meridian_time::{Span, Timestamp};
 
 use super::lost_holds;
@@ -12,6 +14,7 @@ use crate::ledger::half_applied;
 pub struct Cluster {
     pub id: String,
     pub sharding: Sharding,
+    pub format: Format,
     pub client: Client,
 }
 
@@ -22,6 +25,15 @@ fn failed(error: meridian_client::Error) -> Error {
             Error::Setup(format!("{error}; a backup needs an auditor's token"))
         }
         error => Error::Cluster(error.to_string()),
+    }
+}
+
+impl Cluster {
+    /// Of each currency whose balances do not add up.
+    async fn surplus(&self, at: Timestamp) -> Result<BTreeMap<[u8; 3], i128>> {
+        let totals = self.client.audit(ReadAt::Timestamp(at)).await.map_err(failed)?.totals;
+        let all = totals.iter().map(|it| (it.currency.0, it.balance - it.opening_balance));
+        Ok(all.filter(|it| it.1 != 0).collect())
     }
 }
 
@@ -36,6 +48,16 @@ impl Source for Cluster {
 
     fn sharding(&self) -> Sharding {
         self.sharding
+    }
+
+    fn format(&self) -> Format {
+        self.format
+    }
+
+    async fn is_torn_after(&self, at: Timestamp) -> Result<bool> {
+        let now = self.client.now().await.map_err(failed)?.earliest;
+        let surplus = self.surplus(now.max(at)).await?;
+        Ok(!surplus.is_empty() && surplus != self.surplus(at).await?)
     }
 
     async fn audit(&self, at: Option<Timestamp>) -> Result<Audited> {
@@ -87,6 +109,10 @@ struct OneCall {
 }
 
 impl Feed for OneCall {
+    fn restarts(&self) -> u32 {
+        self.events.new_sources()
+    }
+
     async fn next(&mut self) -> Result<Vec<Event>> {
         let events = self.events.next().await.map_err(failed)?;
         let is_same = *self.call.get_or_insert(self.events.calls()) == self.events.calls();

@@ -564,6 +564,14 @@ impl meridian_backup::Source for Openings {
         Sharding { regions: 1, shards: 1, groups: 1 }
     }
 
+    fn format(&self) -> meridian_model::Format {
+        meridian_model::FORMAT
+    }
+
+    async fn is_torn_after(&self, _: Timestamp) -> meridian_backup::Result<bool> {
+        Ok(false)
+    }
+
     async fn has_posting(&self, _: WalletId, _: Position) -> meridian_backup::Result<bool> {
         Ok(false)
     }
@@ -585,6 +593,10 @@ impl meridian_backup::Source for Openings {
 }
 
 impl meridian_backup::Feed for Openings {
+    fn restarts(&self) -> u32 {
+        0
+    }
+
     async fn next(&mut self) -> meridian_backup::Result<Vec<Event>> {
         let opened = self.1.iter().map(|(terms, all)| Event::opened(self.0, *terms, all.clone()));
         let opened = opened.chain(self.2.clone());
@@ -656,4 +668,28 @@ fn a_decline_of_release_0_1_0_at_an_openings_position_has_a_cursor_of_its_own() 
     for (read, event) in (1..).zip(&all) {
         assert_eq!(after(event["cursor"].as_str().unwrap()), all[read..]);
     }
+}
+
+/// Only so can a group be put back to old disks while one call of the feed goes on.
+#[test]
+fn a_feed_tells_the_backup_when_it_reads_from_restarted_nodes() {
+    let mut layout = crate::harness::small();
+    layout.nodes = 7;
+    let mut cluster = Cluster::start_with(&layout);
+    cluster.open(200, 100);
+    cluster.fleet.wait_for(Goal::Whole).unwrap();
+    // A call that breaks needs no sign, so it may take several tries to restart only nodes that it does not end at.
+    let mut names = (0..7).cycle().map(|it| format!("node{it}"));
+    eventually("an unbroken call has told of a restart", || {
+        let mut feed = cluster.client.feed(Query::after_time(Timestamp::ZERO));
+        let mut read_until = |at: Timestamp| {
+            while block_on(feed.next()).unwrap().unwrap().last().unwrap().position.timestamp < at {}
+            (feed.calls(), feed.new_sources())
+        };
+        let (before, name) = (read_until(now(&cluster)), names.next().unwrap());
+        cluster.fleet.kill_process(&name).and_then(|()| cluster.fleet.start(&name)).unwrap();
+        cluster.fleet.wait_for(Goal::Whole).unwrap();
+        let after = read_until(now(&cluster));
+        after.0 == before.0 && after.1 > before.1
+    });
 }

@@ -123,13 +123,7 @@ fn a_statement_pages_from_its_newest_line_with_the_references_of_other_groups() 
 #[test]
 fn a_cursor_of_release_0_3_0_is_refused_only_if_it_can_be_from_a_lost_history() {
     let (mut cluster, [one, two, survivor], bob) = start_with_groups_apart();
-    let pay = |cluster: &Cluster, id| {
-        let legs = [(1, -1), (bob, 1)];
-        let (timestamp, identity) =
-            (cluster.pay(id, &legs).timestamp, transfer(id, &legs).identity);
-        meridian_api::Cursors::of_cluster(&cluster.fleet.cluster().id)
-            .at(Position { timestamp, identity })
-    };
+    let pay = |cluster: &Cluster, id| pay_for_old_cursor(cluster, id, bob);
     cluster.fleet.kill(&survivor).unwrap();
     let lost = pay(&cluster, 1);
     write_off(&mut cluster, [&one, &two], &survivor);
@@ -146,4 +140,25 @@ fn a_cursor_of_release_0_3_0_is_refused_only_if_it_can_be_from_a_lost_history() 
             assert!(rows.contains(r#""id":"3""#) && !rows.contains(r#""id":"2""#), "{rows}");
         }
     }
+}
+
+#[test]
+#[should_panic(expected = "history that the cluster has lost")]
+fn known_bug_a_cursor_of_release_0_3_0_from_just_after_a_write_off_is_refused() {
+    let mut layout = small();
+    layout.groups = Some(1);
+    let mut cluster = Cluster::start_with(&layout);
+    cluster.open(2, 10);
+    cluster.fleet.wait_for(Goal::Whole).unwrap();
+    cluster.fleet.kill("node2").unwrap();
+    write_off(&mut cluster, ["node0", "node1"], "node2");
+    let cursor = pay_for_old_cursor(&cluster, 1, 2);
+    cluster.run(&format!("journal --timeout 2m --after {cursor}")).succeeds();
+}
+
+fn pay_for_old_cursor(cluster: &Cluster, id: u128, payee: u64) -> meridian_api::Cursor {
+    let legs = [(1, -1), (payee, 1)];
+    let (timestamp, identity) = (cluster.pay(id, &legs).timestamp, transfer(id, &legs).identity);
+    meridian_api::Cursors::of_cluster(&cluster.fleet.cluster().id)
+        .at(Position { timestamp, identity })
 }

@@ -155,6 +155,7 @@ fn the_console_shows_whether_there_is_a_backup() {
     let bearer = ["--oauth2-bearer", &token(&cluster, Role::Auditor)];
     let overview = || curl(&cluster, "https", "/overview.json", &bearer).1;
     once_it_shows(&["there is no complete backup"], overview);
+    once_it_shows(&["the backup fails<"], || cluster.console());
     cluster.open(2, 5);
     cluster.run(&format!("backup --to {}", place.display())).succeeds();
     once_it_shows(&["behind_us"], overview);

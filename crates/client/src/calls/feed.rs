@@ -17,12 +17,13 @@ pub struct Events {
     rest: Query,
     stream: Option<(NodeId, Connection, Streaming<pb::FeedPart>)>,
     calls: u32,
+    new_sources: u32,
 }
 
 impl Client {
     /// Every event that `query` asks for, once and in order.
     pub fn feed(&self, query: Query) -> Events {
-        Events { client: self.clone(), rest: query, stream: None, calls: 0 }
+        Events { client: self.clone(), rest: query, stream: None, calls: 0, new_sources: 0 }
     }
 
     /// The place after an event of this query's feed, to be saved as text.
@@ -42,10 +43,15 @@ impl Events {
         self.calls
     }
 
+    /// As [`pb::FeedPart::new_sources`], for the last events.
+    pub fn new_sources(&self) -> u32 {
+        self.new_sources
+    }
+
     /// At least one event, or `None` after the watermark of [`Query::until`].
     /// If a call fails or is cancelled, the next goes on from the same place.
     pub async fn next(&mut self) -> Result<Option<Vec<Event>>, Error> {
-        let Self { client, rest, stream, calls } = self;
+        let Self { client, rest, stream, calls, new_sources } = self;
         if rest.is_finished() && stream.is_some() {
             return Ok(None);
         }
@@ -66,7 +72,10 @@ impl Events {
             let node = *node;
             let events = match tries.watch(node, connection, replies.message()).await {
                 Ok(Some(reply)) if reply.stalled => continue,
-                Ok(Some(reply)) => reply.unpack().map_err(Into::into),
+                Ok(Some(reply)) => {
+                    *new_sources = reply.new_sources;
+                    reply.unpack().map_err(Into::into)
+                }
                 Ok(None) if rest.is_finished() => return Ok(None),
                 Ok(None) => Err(Malformed("the feed ended early").into()),
                 Err(cause) => Err(cause),

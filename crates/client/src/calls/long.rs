@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use meridian_api::{Cursor, Cursors, Lines, Malformed, Period, pb};
 use meridian_model::{
-    Commit, Position, ReadAt, StatementLine, Total, WalletBalance, WalletId, WalletPosting,
+    Commit, ReadAt, StatementLine, Total, WalletBalance, WalletId, WalletPosting,
 };
 use meridian_time::Timestamp;
 use tonic::{Response, Status, Streaming};

@@ -61,7 +61,11 @@ impl<B: Book> Ledger<B> {
             events.push(event);
         }
         let end = events.last().filter(|_| rows >= limit).map(|last| last.position).or(full_at);
-        let rows = Rows::Feed(GroupEvents { events, losses: self.state.agreement.losses.clone() });
+        let rows = Rows::Feed(GroupEvents {
+            events,
+            losses: self.state.agreement.losses.clone(),
+            source: 0,
+        });
         Ok(Page { rows, next: end.map(|after| Scan::Feed { after }) })
     }
 

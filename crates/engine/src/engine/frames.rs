@@ -1,9 +1,9 @@
 //! Takes in a peer's frame: what is acted on at once, what goes to the inbox, and what is dropped.
 
-use meridian_model::Endpoint;
 use meridian_model::packing::Unpacker;
+use meridian_model::{Endpoint, Rows};
 use meridian_protocol::ports::{Disk, Safeguard};
-use meridian_protocol::wire::{self, Header, Message};
+use meridian_protocol::wire::{self, Answer, Header, Message};
 
 use super::{Engine, PREFETCH_BATCH};
 
@@ -54,12 +54,17 @@ impl<D: Disk> Engine<D> {
 
     #[inline(always)]
     fn take_unpacked(&mut self, from: Endpoint, header: &Header, fresh: bool) {
-        let (_, message) = self.lane.peers.inbox.last().expect("it was just pushed");
+        let (_, message) = self.lane.peers.inbox.last_mut().expect("it was just pushed");
+        if let Message::Answer { answer: Answer::Page(page), .. } = message
+            && let Rows::Feed(rows) = &mut page.rows
+        {
+            rows.source = header.from_boot;
+        }
         let is_for_the_inbox = matches!(message, Message::Ledger { .. } | Message::Answer { .. });
         if !is_for_the_inbox {
             let (_, message) = self.lane.peers.inbox.pop().expect("it was just pushed");
             self.take_at_once(from, header, fresh, message);
-        } else if self.lane.peers.inbox.len() * message.rows() >= PREFETCH_BATCH {
+        } else if message.rows() * self.lane.peers.inbox.len() >= PREFETCH_BATCH {
             self.empty_inbox();
         }
     }

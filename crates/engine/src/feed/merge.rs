@@ -74,6 +74,10 @@ impl<R: Row> Merge<R> {
         self.groups.insert(group, source);
     }
 
+    pub fn rewind_all(&mut self, after: Position) {
+        *self = Self::new(self.groups.keys().copied(), after, self.low_water);
+    }
+
     pub fn is_finished(&self) -> bool {
         self.groups.values().all(|it| it.read_to.is_none() && it.buffered.is_empty())
     }

@@ -6,10 +6,15 @@
 //!
 //! A write-off can change a group's past. So each event carries a digest of the losses below it, and
 //! the feed stops if the digest for the last event that was sent has changed. See `models/feed.pml`.
+//!
+//! A group that is put back to old disks knows of no loss, but its pages then come from new processes.
+//! So the feed counts those, and drops what it has not sent. A backup then checks what it was sent.
 
 mod merge;
 #[cfg(test)]
 mod tests;
+
+use std::collections::BTreeSet;
 
 pub use merge::{Merge, Row, in_pages};
 use meridian_model::feed::{Event, GroupEvents, History, Kind, Loss, Query};
@@ -25,13 +30,26 @@ pub struct Feed {
     at: Timestamp,
     /// Sorted.
     losses: Vec<Loss>,
+    /// Of every page so far.
+    sources: BTreeSet<u64>,
+    /// How many there were after the last round that had a page.
+    known_sources: usize,
+    new_sources: u32,
 }
 
 impl Feed {
     /// `groups` is the number in the cluster. It holds up to one and a half pages of each that it reads.
     pub fn new(query: Query, groups: u32, page_rows: u32) -> Self {
         let merge = Merge::new(query.partition.groups(groups), query.after, page_rows as usize / 2);
-        Self { rest: query, merge, at: Timestamp::ZERO, losses: vec![] }
+        Self {
+            rest: query,
+            merge,
+            at: Timestamp::ZERO,
+            losses: vec![],
+            sources: BTreeSet::new(),
+            known_sources: 0,
+            new_sources: 0,
+        }
     }
 
     pub fn is_finished(&self) -> bool {
@@ -41,6 +59,11 @@ impl Feed {
     /// Whether all is sent up to the time that the last round was given.
     pub fn has_caught_up(&self) -> bool {
         self.rest.after >= Position::end_of(self.at)
+    }
+
+    /// How many rounds, after the first, have had a page from a process that had served none.
+    pub fn new_sources(&self) -> u32 {
+        self.new_sources
     }
 
     pub fn buffered_rows(&self) -> usize {
@@ -61,11 +84,12 @@ impl Feed {
     }
 
     pub fn add(&mut self, group: GroupId, page: Page) {
-        let (GroupEvents { events, mut losses }, read_to) = match (page.rows, page.next) {
+        let (GroupEvents { events, mut losses, source }, read_to) = match (page.rows, page.next) {
             (Rows::Feed(rows), Some(Scan::Feed { after })) => (rows, after),
             (Rows::Feed(rows), None) => (rows, Position::end_of(self.at)),
             _ => panic!("a feed's page belongs to another scan"),
         };
+        self.sources.insert(source);
         losses.sort_unstable();
         if !self.losses.iter().filter(|it| it.group == group).eq(&losses) {
             self.losses.retain(|it| it.group != group);
@@ -79,6 +103,11 @@ impl Feed {
 
     /// The next events, in order. After an error the feed is over.
     pub fn take(&mut self) -> Result<Vec<Event>, Invalid> {
+        let known = std::mem::replace(&mut self.known_sources, self.sources.len());
+        if 0 < known && known < self.known_sources {
+            self.new_sources += 1;
+            self.merge.rewind_all(self.rest.after);
+        }
         let horizon = self.merge.horizon().unwrap_or(Position::end_of(self.at));
         // Some group may be yet to tell its losses.
         if horizon <= self.rest.after {

@@ -74,7 +74,7 @@ fn partitions_that_resume_anywhere_give_each_event_once_and_none_below_a_waterma
 fn group(times: &[i64], losses: &[i64]) -> GroupEvents {
     let loss = |&nanos| Loss { after: Timestamp::from_nanos(nanos), group: 0, term: 9 };
     let events = times.iter().map(|&nanos| event(nanos as u64, nanos)).collect();
-    GroupEvents { events, losses: losses.iter().map(loss).collect() }
+    GroupEvents { events, losses: losses.iter().map(loss).collect(), source: 0 }
 }
 
 #[test]
@@ -98,4 +98,16 @@ fn events_that_were_read_but_not_sent_before_a_loss_are_dropped() {
     let after = [group(&[25], &[20]), slow];
     let rest = [(); 2].map(|()| round(&mut feed, &after, END).unwrap()).concat();
     assert_eq!(without_watermarks(&rest), [event(5, 5).position, event(25, 25).position]);
+}
+
+#[test]
+fn nothing_that_was_read_before_a_new_process_served_is_sent_after_that_is_told() {
+    let slow = group(&[1, 2, 3, 4, 5], &[]);
+    let mut feed = Feed::new(Query::after_time(Timestamp::ZERO), 2, 4);
+    round(&mut feed, &[group(&[30], &[]), slow.clone()], Timestamp::from_nanos(50)).unwrap();
+    assert_eq!(feed.new_sources(), 0);
+    let after = [GroupEvents { source: 7, ..group(&[60], &[]) }, slow];
+    let rest = [(); 2].map(|()| round(&mut feed, &after, END).unwrap()).concat();
+    assert_eq!(without_watermarks(&rest), [event(5, 5).position, event(60, 60).position]);
+    assert_eq!(feed.new_sources(), 1);
 }

@@ -31,8 +31,8 @@ pub async fn begin(
     let query = request.checked(cursors)?;
     // Unlike a strong timestamp, this one needs no group outside the partition.
     let read = reads.begin(Some(caller.clone()), None, ReadAt::Unblocked).await?;
-    let reply = move |events: &[Event]| match is_packed {
-        true => pb::FeedPart::packed(events),
+    let reply = move |events: &[Event], new_sources| match is_packed {
+        true => pb::FeedPart { new_sources, ..pb::FeedPart::packed(events) },
         false => pb::FeedPart::listing(events, query, cursors),
     };
     Ok(read.stream(
@@ -72,7 +72,7 @@ async fn serve(
     mut read: LongRead,
     caller: &Caller,
     query: Query,
-    reply: impl Fn(&[Event]) -> pb::FeedPart,
+    reply: impl Fn(&[Event], u32) -> pb::FeedPart,
     out: Out<pb::FeedPart>,
 ) -> Result<(), Status> {
     let groups = read.sharding.groups;
@@ -95,7 +95,7 @@ async fn serve(
         let events = feed.take().map_err(status_of)?;
         rows += events.len() as u64;
         for events in in_pages(&events, PAGE_ROWS as usize) {
-            out.send(reply(events)).await?;
+            out.send(reply(events, feed.new_sources())).await?;
         }
         let is_idle = events.iter().all(|event| event.kind == Kind::Complete);
         period = if is_idle { IDLE_PERIOD.min(period + period / 8) } else { PERIOD };

@@ -545,7 +545,7 @@ impl Judge<'_> {
             Scan::Feed { after } => {
                 let events = (self.ledger.events[group as usize].iter())
                     .filter(|it| it.position > after && it.position.timestamp <= at);
-                Rows::Feed(GroupEvents { events: events.cloned().collect(), losses: vec![] })
+                Rows::Feed(GroupEvents { events: events.cloned().collect(), ..Default::default() })
             }
         }
     }

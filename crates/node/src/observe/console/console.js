@@ -228,7 +228,7 @@ function announce(text, colour) {
 }
 
 /** What to do about the most urgent trouble. The quoted titles are the runbook's. */
-function nextStep(nodes, clocks, stopped) {
+function nextStep(nodes, clocks, stopped, backup) {
   const steps = [
     [stopped, "start the nodes that the stopped shards wait for", "Shards have no leader"],
     [nodes.some((node) => !node.pid), "start the nodes that do not answer", "A node is down"],
@@ -238,14 +238,16 @@ function nextStep(nodes, clocks, stopped) {
     [clocks.some((clock) => clock.masters.some((master) => master.doubt)), "mend or stop the doubted masters", "A master is doubted"],
     [nodes.some((node) => node.cut_from?.length), "check the network between the two nodes", "A link is cut"],
   ];
+  const advice = backup ? "Next: run “meridian backup status”, and see that “meridian backup” runs." : "";
   const [, action, title] = steps.find(([applies]) => applies) ?? [];
-  return action ? `Next: run “meridian status”, and ${action}. See “${title}” in the runbook.` : "";
+  return action ? `Next: run “meridian status”, and ${action}. See “${title}” in the runbook.` : advice;
 }
 
-function drawVerdict({ nodes, clocks, epoch, served_by }, groups) {
+function drawVerdict({ nodes, clocks, epoch, served_by, backup }, groups) {
   const some = (number, noun, what) => (number ? [`${whole(number)} ${noun}${number > 1 ? "s" : ""} ${what}`] : []);
   const stopped = shardsThatAre(groups, "stopped");
   const cuts = [...new Set(nodes.flatMap((node) => (node.cut_from ?? []).map((peer) => [node.name, peer].sort().join(" and "))))];
+  const backupTroubles = backup?.trouble ? ["the backup fails"] : backup?.behind_us > 300e6 ? ["the backup is over 5 minutes behind"] : [];
   const troubles = [
     ...some(stopped, "shard", "unable to commit"),
     ...some(nodes.filter((node) => node.trouble).length, "node", "not serving"),
@@ -255,9 +257,10 @@ function drawVerdict({ nodes, clocks, epoch, served_by }, groups) {
     ...some(shardsThatAre(groups, "degraded"), "shard", "degraded"),
     ...some(clocks.flatMap((clock) => clock.masters).filter((master) => master.doubt).length, "master", "doubted"),
     ...some(cuts.length, "link", `cut, ${cuts.length > 1 ? "such as " : ""}between ${cuts[0]}`),
+    ...backupTroubles,
   ];
   announce(troubles.join(" · ") || "All is well", stopped ? "bad" : troubles.length ? "warn" : "good");
-  show("next", nextStep(nodes, clocks, stopped));
+  show("next", nextStep(nodes, clocks, stopped, backupTroubles.length));
   const shards = whole(sum(groups.map((group) => group.shards)));
   show("about", `${nodes.length} nodes · ${shards} shards in ${whole(groups.length)} groups · epoch ${epoch} · served by ${served_by}`);
 }
