@@ -59,7 +59,7 @@ pub trait Feed {
     /// At least one event. It is not called after the query's last watermark.
     fn next(&mut self) -> impl Future<Output = Result<Vec<Event>>>;
     /// It rises with the first events that are read after a process that serves them has started.
-    fn restarts(&self) -> u32;
+    fn new_sources(&self) -> u32;
 }
 
 /// Where a series goes on.
@@ -360,7 +360,7 @@ impl<'a, S: Source> Writer<'a, S> {
             tail.check(source, &tail.landmarks).await?;
             tail.agreed_at = Some(start.until);
         }
-        let mut restarts = feed.restarts();
+        let mut restarts = feed.new_sources();
         let store = async |segment: Segment, landmarks: Landmarks| {
             repository.write(id, segment).await.map(|header| (header, landmarks))
         };
@@ -418,7 +418,7 @@ impl<'a, S: Source> Writer<'a, S> {
                     Err(error) => break error,
                 },
                 (feed, more, silence) = &mut reading, if needs_more => {
-                    let has_restarted = std::mem::replace(&mut restarts, feed.restarts()) != restarts;
+                    let has_restarted = std::mem::replace(&mut restarts, feed.new_sources()) != restarts;
                     let checked = match more {
                         Ok(_) if has_restarted => tail.check(source, &cutter.newest_landmarks()).await,
                         Ok(_) if silence >= STALL => cutter.newest_landmarks().check(source, id).await,

@@ -246,13 +246,20 @@ pub fn unpack(packed: &[u8]) -> Option<Vec<Event>> {
 }
 
 /// A page of one group's events.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, Eq)]
 pub struct GroupEvents {
     pub events: Vec<Event>,
     /// All that the group has had, whatever their time, except at [`LOSSES_ACROSS`].
     pub losses: Vec<Loss>,
     /// The boot of the lane that served it, from the frame that brought it. Zero if none did.
     pub source: u64,
+}
+
+/// A page is the same whoever served it.
+impl PartialEq for GroupEvents {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.events, &self.losses) == (&other.events, &other.losses)
+    }
 }
 
 impl BorshSerialize for GroupEvents {

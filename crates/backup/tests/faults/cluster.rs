@@ -281,7 +281,7 @@ struct Connection<'a> {
 }
 
 impl Feed for Connection<'_> {
-    fn restarts(&self) -> u32 {
+    fn new_sources(&self) -> u32 {
         self.group_restarts
     }
 

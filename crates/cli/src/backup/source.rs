@@ -109,7 +109,7 @@ struct OneCall {
 }
 
 impl Feed for OneCall {
-    fn restarts(&self) -> u32 {
+    fn new_sources(&self) -> u32 {
         self.events.new_sources()
     }
 

@@ -593,7 +593,7 @@ impl meridian_backup::Source for Openings {
 }
 
 impl meridian_backup::Feed for Openings {
-    fn restarts(&self) -> u32 {
+    fn new_sources(&self) -> u32 {
         0
     }
 

@@ -146,12 +146,14 @@ fn a_cursor_of_release_0_3_0_is_refused_only_if_it_can_be_from_a_lost_history() 
 #[should_panic(expected = "history that the cluster has lost")]
 fn known_bug_a_cursor_of_release_0_3_0_from_just_after_a_write_off_is_refused() {
     let mut layout = small();
-    layout.groups = Some(1);
+    (layout.nodes, layout.shape.groups) = (5, Some(1));
     let mut cluster = Cluster::start_with(&layout);
     cluster.open(2, 10);
     cluster.fleet.wait_for(Goal::Whole).unwrap();
-    cluster.fleet.kill("node2").unwrap();
-    write_off(&mut cluster, ["node0", "node1"], "node2");
+    let nodes = cluster.fleet.cluster().topology().placement[0].wanted.clone();
+    let [one, two, survivor] = [0, 1, 2].map(|at| format!("node{}", nodes[at]));
+    cluster.fleet.kill(&survivor).unwrap();
+    write_off(&mut cluster, [&one, &two], &survivor);
     let cursor = pay_for_old_cursor(&cluster, 1, 2);
     cluster.run(&format!("journal --timeout 2m --after {cursor}")).succeeds();
 }
