@@ -10,7 +10,6 @@ None of these has been tried.
 - An entry that goes wrong in its leader's memory is [copied to a follower unnoticed](bugs/copies-are-no-votes.md). A leader that misses a breach takes transfers until a follower has applied it.
 - `release` may take a disk that was emptied, half refilled and rebooted.
 - A lossy write-off may commit a deposed leader's last entries, after a lookup had said "nothing".
-- `LEDGER_FULL` is answered with no logged rejection, so a late copy could open the wallets if room grows within 5 s.
 - `clockbound` does not read VMClock, so its bound may be false after a restore.
 - Servers that smear a leap second in different ways may stay apart for longer than is assumed.
 

@@ -13,5 +13,12 @@ To count all wallets opened since the request's stamp would need no record, but 
 
 **The cost.** One small record for each opening.
 
-**What is left.** An independent test of this fix stalled a group for 6 s, and the count was 0 again. The request ends `unknown` after 5 s, and the node's `open_wallets` then sends a new one, which no record matches.
-To end the call as `unknown` there should mend it. That was not tried, and this case has no test.
+## After a long stall
+An independent test of this fix stalled a group for 6 s, and the count was 0 again. The request ends `unknown` after 5 s, and the node's `open_wallets` then sent a new one, which no record matched.
+The call now ends as `unknown` there, and the clients repeat it. Their count may then be too low, as they document, so `open` says "at least".
+The test is `an_opening_that_outlasts_a_stall_never_says_that_its_own_wallets_had_existed`.
+
+## Two more, found by reading
+- `open 1-10 6-15` reported 20 wallets, of which five had existed. The Rust client now merges ranges first: `open_counts_a_wallet_once_however_many_ranges_name_it`.
+- `LEDGER_FULL` was answered with no logged rejection, so the front's copy of the request could open the wallets once there was room. It now takes the path of `DISK_FULL`, and costs one entry:
+  `a_late_copy_of_an_opening_that_found_the_ledger_full_opens_nothing`.

@@ -36,7 +36,7 @@ mod seen;
 
 use std::time::Duration;
 
-pub use calls::{Audit, Client, Events, Opened, SettledBalances, Wallets};
+pub use calls::{Audit, Client, Events, Opened, SettledBalances, Wallets, disjoint_ranges};
 pub use dial::Credentials;
 pub use error::{Cause, Error, SetupError};
 pub use files::Courier;

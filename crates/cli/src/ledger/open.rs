@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use meridian_client::Role;
+use meridian_client::{Opened, Role, disjoint_ranges};
 use meridian_model::{Currency, Terms, WalletId};
 use meridian_time::Timestamp;
 use serde::Serialize;
@@ -37,6 +37,8 @@ impl Open {
         struct Report {
             wallets: u64,
             created: u64,
+            #[serde(skip_serializing_if = "std::ops::Not::not")]
+            may_have_created_more: bool,
             #[serde(flatten, serialize_with = "ts_and_time")]
             ts: Timestamp,
         }
@@ -46,20 +48,25 @@ impl Open {
             opening_balance: self.balance,
             overdraft_limit: self.overdraft,
         };
-        let ranges = numbers::all(&self.wallets);
+        let ranges = disjoint_ranges(&numbers::all(&self.wallets));
         let sizes = ranges.iter().map(|range| (range.end() - range.start()).saturating_add(1));
         let wallets = sizes.fold(0, u64::saturating_add);
         let bar = progress("{bar:30} {human_pos} of {human_len} wallets, {eta} left");
         bar.set_length(wallets);
         let opened = client.open_wallets(terms, &ranges, |done| bar.set_position(done)).await;
         bar.finish_and_clear();
-        let opened = self.session.explain(opened)?;
-        let report = Report { wallets, created: opened.created, ts: opened.timestamp };
-        self.session.output.print(&report, |Report { wallets, created, ts }| {
+        let Opened { timestamp: ts, created, may_have_created_more } =
+            self.session.explain(opened)?;
+        let report = Report { wallets, created, may_have_created_more, ts };
+        self.session.output.print(&report, |Report { wallets, created, ts, .. }| {
             let (time, currency) = (date(*ts), terms.currency);
             let counts = format!("{wallets} {currency} wallets, {created} of them new");
             match created == wallets {
                 true => format!("open as of {time}: {counts}"),
+                false if may_have_created_more => format!(
+                    "present as of {time}: {wallets} {currency} wallets, at least {created} of them new\n\
+                     A call was repeated, and its first try may have opened the others."
+                ),
                 false => format!(
                     "present as of {time}: {counts}\n\
                      The others are unchanged, so any that was frozen or closed still is."

@@ -27,7 +27,7 @@ use crate::seen::Seen;
 use crate::{Answer, Cause, Completion, Error, Item, Options, Pipeline, SetupError, Snapshot};
 pub use feed::Events;
 pub use long::Audit;
-pub use open::Opened;
+pub use open::{Opened, disjoint_ranges};
 use tries::{Effect, Peer};
 pub use wallets::{SettledBalances, Wallets};
 

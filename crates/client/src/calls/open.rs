@@ -2,8 +2,8 @@
 
 use std::future::ready;
 use std::ops::RangeInclusive;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 
 use futures_util::{StreamExt, stream};
 use meridian_api::{OPEN_WALLETS_PER_CALL_MAX, pb};
@@ -27,8 +27,10 @@ const _: () = assert!(20 * WALLETS_PER_CALL as usize <= meridian_api::MESSAGE_BY
 pub struct Opened {
     /// All the wallets exist from here on.
     pub timestamp: Timestamp,
-    /// How many were new. After a retry it may be too low.
+    /// How many were new.
     pub created: u64,
+    /// `created` may be too low, since a call was repeated and its first try may have created some.
+    pub may_have_created_more: bool,
 }
 
 impl Client {
@@ -41,7 +43,8 @@ impl Client {
         mut progress: impl FnMut(u64),
     ) -> Result<Opened, Error> {
         terms.check()?;
-        let lengths = wallets.iter().filter(|it| !it.is_empty()).map(|it| it.end() - it.start());
+        let wallets = &disjoint_ranges(wallets);
+        let lengths = wallets.iter().map(|it| it.end() - it.start());
         let job =
             lengths.fold(0u64, |sum, less_one| sum.saturating_add(less_one).saturating_add(1));
         let is_denied = AtomicBool::new(false);
@@ -63,7 +66,7 @@ impl Client {
                     return Err(Error::Unknown(Cause::Denied(why.clone())));
                 }
             }
-            let (count, reply) = result.map_err(|error| match error {
+            let (count, part) = result.map_err(|error| match error {
                 // Other calls are under way or done, so "nothing changed" cannot be said.
                 Error::Refused(cause) if chunks(wallets).nth(1).is_some() => Error::Unknown(cause),
                 // Terms never change, so no earlier try can make this one untrue.
@@ -72,9 +75,10 @@ impl Client {
                 }
                 error => error,
             })?;
-            opened.timestamp = opened.timestamp.max(Timestamp::from_nanos(reply.timestamp));
+            opened.timestamp = opened.timestamp.max(part.timestamp);
             self.0.seen.raise(opened.timestamp);
-            opened.created += reply.created;
+            opened.created += part.created;
+            opened.may_have_created_more |= part.may_have_created_more;
             done += count;
             progress(done);
         }
@@ -86,7 +90,7 @@ impl Client {
         terms: Terms,
         ranges: Vec<pb::WalletRange>,
         job_wallets: u64,
-    ) -> Result<(u64, pb::OpenWalletsReply), Error> {
+    ) -> Result<(u64, Opened), Error> {
         let count = ranges.iter().map(|range| range.last - range.first + 1).sum();
         let first = ranges[0].first;
         let request = pb::OpenWalletsRequest {
@@ -98,20 +102,38 @@ impl Client {
             job_wallets,
             seen: self.0.seen.nanos(),
         };
+        let tries = AtomicU32::new(0);
         let reply = self.call_after_lookup(first, |mut to| {
+            tries.fetch_add(1, Relaxed);
             let request = request.clone();
             async move { to.ledger.open_wallets(request).await }
         });
-        Ok((count, reply.await?))
+        let pb::OpenWalletsReply { timestamp, created } = reply.await?;
+        let timestamp = Timestamp::from_nanos(timestamp);
+        let may_have_created_more = tries.into_inner() > 1 && created < count;
+        Ok((count, Opened { timestamp, created, may_have_created_more }))
     }
+}
+
+/// The same wallets, in order and once each.
+pub fn disjoint_ranges(wallets: &[RangeInclusive<WalletId>]) -> Vec<RangeInclusive<WalletId>> {
+    let mut ranges = Vec::from_iter(wallets.iter().filter(|it| !it.is_empty()).cloned());
+    ranges.sort_unstable_by_key(|it| *it.start());
+    ranges.dedup_by(|next, kept| {
+        let overlaps = next.start() <= kept.end();
+        if overlaps {
+            *kept = *kept.start()..=*kept.end().max(next.end());
+        }
+        overlaps
+    });
+    ranges
 }
 
 /// Cuts the ranges into lists of at most [`WALLETS_PER_CALL`] wallets, none of them empty.
 fn chunks(
     wallets: &[RangeInclusive<WalletId>],
 ) -> impl Iterator<Item = Vec<pb::WalletRange>> + use<> {
-    let mut rest: Vec<_> =
-        wallets.iter().rev().filter(|range| !range.is_empty()).cloned().collect();
+    let mut rest: Vec<_> = wallets.iter().rev().cloned().collect();
     std::iter::from_fn(move || {
         let (mut chunk, mut room) = (Vec::new(), WALLETS_PER_CALL);
         while room > 0

@@ -20,27 +20,34 @@ const ALREADY_OPENED_FORMAT: Format = 27;
 
 /// The openings that are proposed or rejected, but not applied, oldest first, each with its wallets sorted.
 #[derive(Default)]
-pub struct Openings(VecDeque<(Timestamp, Vec<WalletId>)>);
+pub struct Openings(VecDeque<Opening>);
+
+struct Opening {
+    stamp: Timestamp,
+    wallets: Vec<WalletId>,
+    is_rejected: bool,
+}
 
 impl Openings {
     pub fn any_by(&self, timestamp: Timestamp) -> bool {
-        self.0.front().is_some_and(|oldest| oldest.0 <= timestamp)
+        self.0.front().is_some_and(|oldest| oldest.stamp <= timestamp)
     }
 
     pub fn finish_oldest(&mut self) {
         self.0.pop_front();
     }
 
-    fn wallets(&self) -> usize {
-        self.0.iter().map(|it| it.1.len()).sum()
+    fn new_wallets(&self) -> usize {
+        self.0.iter().filter(|it| !it.is_rejected).map(|it| it.wallets.len()).sum()
     }
 
     fn are_full(&self) -> bool {
-        self.0.len() >= OPENINGS_MAX || self.wallets() >= WALLETS_MAX
+        self.0.len() >= OPENINGS_MAX
+            || self.0.iter().map(|it| it.wallets.len()).sum::<usize>() >= WALLETS_MAX
     }
 
     fn overlap(&self, sorted: &[WalletId]) -> bool {
-        self.0.iter().any(|(_, opening)| {
+        self.0.iter().any(|Opening { wallets: opening, .. }| {
             let apart = opening.last() < sorted.first() || sorted.last() < opening.first();
             let (few, many) = if sorted.len() < opening.len() {
                 (sorted, &opening[..])
@@ -56,6 +63,9 @@ impl<B: Book> Leader<'_, B> {
     /// An opening is replayed at every start, so one that a replica has no memory for would stop its
     /// node for good. Each group keeps to its shards' part of the smallest node that should hold it.
     fn check_room_for(&self, new: usize) -> Result<(), Invalid> {
+        if self.leadership.lacks_disk_room && new > 0 {
+            return Err(Invalid::DiskFull);
+        }
         let (Config { me, topology, limits, .. }, group) =
             (&self.lane.turn.config, self.ledger.group);
         let wanted = topology.placement[group as usize].wanted.iter();
@@ -65,7 +75,7 @@ impl<B: Book> Leader<'_, B> {
                 least.min(topology.wallets_max(peer.0, peer.1))
             });
         let share = topology.share_of(group, wallets_max);
-        let proposed = self.leadership.openings.wallets();
+        let proposed = self.leadership.openings.new_wallets();
         let total = u64::from(self.ledger.book.wallets()) + (proposed + new) as u64;
         // Slots have 32 bits.
         let fits = new == 0 || total <= share.min(u64::from(u32::MAX / 2));
@@ -112,23 +122,24 @@ impl<B: Book> Leader<'_, B> {
             }
         }
         let wallets = new;
-        if self.leadership.lacks_disk_room && !wallets.is_empty() {
+        if let Err(why) = self.check_room_for(wallets.len()) {
             // A copy of the request must not open them once there is room. Until the log says
             // so, it overlaps this one.
-            let (serial, why) = (self.next_serial(), Invalid::DiskFull);
+            let serial = self.next_serial();
             let rejection = Record::Reject { serial, stamp: asked_at, call: caller.call, why };
-            self.leadership.openings.0.push_back((stamp, wallets));
+            self.leadership.openings.0.push_back(Opening { stamp, wallets, is_rejected: true });
             self.leadership.log_then(&rejection, RareAfterCommit::Opened);
             let then = RareAfterCommit::Answer(caller, stamp, Answer::Invalid(why));
             return self.leadership.log_then(&Record::Close(stamp), then);
         }
-        if let Err(full) = self.check_room_for(wallets.len()) {
-            return self.answer(caller, stamp, Answer::Invalid(full));
-        }
         let created = wallets.len() as u32;
         let opened = Answer::Opened { created };
         if !wallets.is_empty() {
-            self.leadership.openings.0.push_back((stamp, wallets.clone()));
+            self.leadership.openings.0.push_back(Opening {
+                stamp,
+                wallets: wallets.clone(),
+                is_rejected: false,
+            });
             self.leadership
                 .log_then(&Record::Open { stamp, terms, wallets }, RareAfterCommit::Opened);
             if self.lane.turn.config.topology.format >= ALREADY_OPENED_FORMAT {

@@ -116,23 +116,22 @@ async fn ask(lanes: &Lanes, caller: Option<&Caller>, request: Request) -> Reply 
     }
 }
 
-/// For requests that are safe to repeat. It never says "refused" after an unknown outcome.
+/// Repeats a request while it is refused. One that may have taken effect is not repeated, since the next
+/// would not know what the first had done.
 pub async fn ask_patiently(lanes: &Lanes, caller: Option<&Caller>, request: Request) -> Reply {
     let deadline = Instant::now() + PATIENCE;
-    let mut unknown = false;
     loop {
         let reply = ask(lanes, caller, request.clone()).await;
         match &reply {
-            Reply::Failed(Failure::Unknown) => unknown = true,
             // Another node's clock may be better, and the client knows how to try one.
-            Reply::Failed(Failure::Refused(Refusal::Clock(_) | Refusal::DiskFull)) if !unknown => {
+            Reply::Failed(Failure::Refused(Refusal::Clock(_) | Refusal::DiskFull)) => {
                 return reply;
             }
             Reply::Failed(Failure::Refused(_)) => {}
             _ => return reply,
         }
         if Instant::now() > deadline {
-            return if unknown { Reply::Failed(Failure::Unknown) } else { reply };
+            return reply;
         }
         tokio::time::sleep(Duration::from_millis(50)).await;
     }

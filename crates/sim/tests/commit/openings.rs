@@ -1,8 +1,10 @@
 //! A front repeats an opening by itself, and the copy must get the answer of the first.
 
+use meridian_engine::Limits;
 use meridian_model::*;
+use meridian_sim::Fault;
 
-use crate::story::{Ending, MOMENT, Story};
+use crate::story::{Ending, MOMENT, SECOND, Story};
 
 /// Of so many wallets in the first group.
 fn opening(story: &Story, count: usize) -> Request {
@@ -26,5 +28,27 @@ fn an_opening_whose_answer_is_lost_with_its_leader_counts_the_wallets_that_it_cr
     story.stop(&[leader]);
     assert!(matches!(story.reply(call), Reply::Opened { created: 9, .. }));
     assert!(matches!(story.repeat(call), Reply::Opened { created: 0, .. }));
+    Ok(())
+}
+
+/// The leader's room is its share of its fullest node, from which another group then moves away.
+#[test]
+fn a_late_copy_of_an_opening_that_found_the_ledger_full_opens_nothing() -> Ending {
+    let mut story = Story::begin_within(Limits { wallets: 12, ..Limits::default() }, 1)?;
+    let ([leader, ..], [home, ..], [front, ..]) = (story.nodes(0), story.nodes(1), story.nodes(2));
+    story.world.inject(Fault::Pin { group: 1, node: leader });
+    story.wait(SECOND * 5)?;
+    story.delay(leader, front, MOMENT * 160);
+    let call = story.ask(2, opening(&story, 10));
+    story.wait(MOMENT * 4)?;
+    story.world.inject(Fault::Pin { group: 1, node: home });
+    let reply = story.reply(call);
+    assert!(
+        matches!(reply, Reply::Failed(Failure::Invalid(Invalid::LedgerFull { .. }))),
+        "{reply:?}"
+    );
+    story.wait(SECOND)?;
+    assert_eq!(story.status(0).wallets, 0);
+    assert!(matches!(story.repeat(call), Reply::Opened { created: 10, .. }));
     Ok(())
 }
