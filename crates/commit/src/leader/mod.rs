@@ -614,7 +614,8 @@ impl<B: Book> Leader<'_, B> {
         for front in fronts {
             self.tell_not_leading(front, handover_target);
         }
-        std::mem::take(&mut self.leadership.batch)
+        let last_records = std::mem::take(&mut self.leadership.batch);
+        if self.ledger.flaw().is_some() { Draft::default() } else { last_records }
     }
 
     /// Acts on a commit at once. Its record goes ahead of whatever is claimed because of it.
@@ -656,6 +657,9 @@ impl<B: Book> Leader<'_, B> {
     /// For a caller that knows the kind of answer, which then needs no dispatch and no copy.
     #[inline(always)]
     fn answer_inline(&mut self, caller: Caller, after: Timestamp, answer: Answer) {
+        if self.ledger.flaw().is_some() {
+            return self.tell_not_leading(caller.front, None);
+        }
         self.lane.order.answer(self.lane.peers, caller, self.ledger.group, after, answer);
     }
 

@@ -282,7 +282,7 @@ impl<B: Book> Leader<'_, B> {
         let reported = self.leadership.reservations.reported(original);
         let answer =
             Box::new(PlanAnswer { transfer, stamp, decline, drawn_by: self.leadership.closing });
-        if decline.is_ok() && reported.is_none() {
+        if decline.is_ok() && reported.is_none() && self.ledger.flaw().is_none() {
             return self.send_plan(to, answer);
         }
         // Committing the stamp proves that no newer leader has confirmed the original, or a draw that a report counts.

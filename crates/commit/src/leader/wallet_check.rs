@@ -77,6 +77,7 @@ impl<B: Book> Ledger<B> {
             .map(|leg| self.find_at(leg.wallet, wallet_check.stamp))
             .enumerate();
         found.all(|(at, it)| it.is_ok_and(|(_, account)| account.terms.currency == currency(at)))
+            && self.flaw().is_none()
     }
 }
 
@@ -129,6 +130,7 @@ impl<B: Book> Leader<'_, B> {
             wallet_check.stamp,
             &mut Some(wallet_check.currency),
         ) {
+            _ if self.ledger.flaw().is_some() => WalletCheckResult::Busy,
             Ok(_) => WalletCheckResult::Valid,
             Err(LookupError::NotYet) => WalletCheckResult::Busy,
             // Committing the stamp proves that no newer leader has opened the wallet.

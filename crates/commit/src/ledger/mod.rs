@@ -96,8 +96,7 @@ pub struct Ledger<B> {
     pub records_applied: u64,
     /// Of the bodies of the open Prepares.
     pub prepared_bytes: usize,
-    /// Once it is set, nothing more may be applied to the ledger, read from it or saved of it.
-    pub flaw: Option<Flaw>,
+    flaw: Option<Flaw>,
     /// Empty between entries.
     commits: Vec<(PrepareNumber, Timestamp)>,
 }
@@ -119,6 +118,12 @@ impl<B: Book> Ledger<B> {
 
     pub fn own(&self, serial: Serial) -> AttemptId {
         AttemptId { owner: self.group, serial }
+    }
+
+    /// Once it has one, nothing more may be applied to the ledger, told from it or saved of it.
+    #[inline]
+    pub fn flaw(&self) -> Option<Flaw> {
+        self.flaw.or(self.book.has_met_flipped_bit().then_some("a bit has flipped in its memory"))
     }
 
     /// Keeps the first flaw that is found.

@@ -20,6 +20,12 @@ impl<B: Book> Ledger<B> {
             .ok_or(Invalid::UnknownWallet { wallet })
     }
 
+    /// For an answer that has just been worked out.
+    #[inline]
+    fn if_sound(&self, answer: Answer) -> Result<Answer, Unreadable> {
+        self.flaw().map_or(Ok(answer), |_| Err(Unreadable))
+    }
+
     pub fn balances(
         &self,
         wallets: &[WalletId],
@@ -35,10 +41,10 @@ impl<B: Book> Ledger<B> {
                 Ok((slot, _)) if how == ReadMode::Settled => balances
                     .extend(SettledBalance::new(self.book.balance_at(slot, at)?, []).to_words()),
                 Ok((slot, _)) => balances.push(self.book.balance_at(slot, at)?),
-                Err(unknown) => return Ok(Answer::Invalid(unknown)),
+                Err(unknown) => return self.if_sound(Answer::Invalid(unknown)),
             }
         }
-        Ok(Answer::Balances(balances))
+        self.if_sound(Answer::Balances(balances))
     }
 
     /// A final outcome, which any replica may tell, with the timestamp that it names.
@@ -95,13 +101,13 @@ impl<B: Book> Ledger<B> {
             }
             Scan::Holds { wallet, after } => match self.find_at(wallet, at) {
                 Ok((slot, _)) => self.open_holds(slot, after, at, limit as usize)?,
-                Err(unknown) => return Ok(Answer::Invalid(unknown)),
+                Err(unknown) => return self.if_sound(Answer::Invalid(unknown)),
             },
             Scan::Draws { wallet, by: identity } => match self.find_at(wallet, at) {
                 Ok((slot, _)) => {
                     self.draws(slot, Position { timestamp: at, identity }, limit as usize)?
                 }
-                Err(unknown) => return Ok(Answer::Invalid(unknown)),
+                Err(unknown) => return self.if_sound(Answer::Invalid(unknown)),
             },
             Scan::Postings { since, from, after } => {
                 self.postings((since, at), (from, after), limit as usize)?
@@ -112,7 +118,7 @@ impl<B: Book> Ledger<B> {
             | Scan::StatementBetween { wallet, before: edge, .. } => {
                 let slot = match self.find_at(wallet, at) {
                     Ok((slot, _)) => slot,
-                    Err(unknown) => return Ok(Answer::Invalid(unknown)),
+                    Err(unknown) => return self.if_sound(Answer::Invalid(unknown)),
                 };
                 let rows = match scan {
                     Scan::Statement { .. } => self.book.statement(slot, edge, at, limit as usize),
@@ -128,7 +134,7 @@ impl<B: Book> Ledger<B> {
                 Page { rows: Rows::Statement(rows), next }
             }
         };
-        Ok(Answer::Page(Box::new(page)))
+        self.if_sound(Answer::Page(Box::new(page)))
     }
 
     /// Slots are in the order of opening, so the wallets open at `at` are a prefix.

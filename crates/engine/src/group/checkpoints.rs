@@ -121,7 +121,7 @@ impl<B: Book> Group<B> {
     }
 
     pub fn checkpoint(&mut self, now: Monotonic) {
-        if self.ledger.flaw.is_some() {
+        if self.ledger.flaw().is_some() {
             return;
         }
         let (base, sources) =

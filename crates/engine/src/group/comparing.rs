@@ -151,7 +151,7 @@ impl<B: Book> Group<B> {
     #[inline]
     pub(super) fn take_digest_if_due(&mut self, closed: Timestamp) {
         let period = |at: Timestamp| at.as_nanos() / timing::COMPARING.as_nanos();
-        if period(closed) != period(self.ledger.state.closed) && self.ledger.flaw.is_none() {
+        if period(closed) != period(self.ledger.state.closed) && self.ledger.flaw().is_none() {
             self.take_digest();
         }
     }

@@ -78,7 +78,7 @@ impl<B: Book> Group<B> {
 
     #[inline]
     fn leader<'a>(&'a mut self, lane: &'a mut Lane) -> Option<Leader<'a, B>> {
-        let leadership = self.leadership.as_mut().filter(|_| self.ledger.flaw.is_none())?;
+        let leadership = self.leadership.as_mut().filter(|_| self.ledger.flaw().is_none())?;
         leadership.announced_ahead = self.replica.announced_ahead();
         leadership.unconfirmed.note_rounds(self.replica.read_rounds());
         Some(Leader { leadership, ledger: &mut self.ledger, lane: lane.for_leader() })
@@ -87,7 +87,7 @@ impl<B: Book> Group<B> {
     /// Whether anything may be answered from its ledger.
     #[inline]
     fn is_trusted(&self) -> bool {
-        self.ledger.flaw.is_none() && !self.comparison.is_disputed
+        self.ledger.flaw().is_none() && !self.comparison.is_disputed
     }
 
     #[inline]
@@ -389,7 +389,7 @@ impl<B: Book> Group<B> {
         if self.replica.has_ready() {
             for entry in self.replica.advance(&mut lane.for_replica()) {
                 self.checkpoints.unsaved_bytes += replica::cost(entry.data.len());
-                if self.replica.apply(&entry) && self.ledger.flaw.is_none() {
+                if self.replica.apply(&entry) && self.ledger.flaw().is_none() {
                     let closed = self.ledger.state.closed;
                     let first = self.ledger.state.prepared.next_number();
                     self.checkpoints.unsaved_bytes += UNPACKING * self.ledger.apply(&entry.data);
@@ -440,6 +440,9 @@ impl<B: Book> Group<B> {
 
     /// The question for strong reads shares its frame with the entry, if there is one.
     pub fn propose(&mut self, lane: &mut Lane) {
+        if self.ledger.flaw().is_some() {
+            return self.dissolve(lane);
+        }
         if let Some(leadership) = &mut self.leadership
             && leadership.unconfirmed.needs_round
         {

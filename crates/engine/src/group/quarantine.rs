@@ -38,7 +38,7 @@ impl<B: Book> Group<B> {
         let in_log = || self.replica.log().is_damaged.get().then_some(Damage::Log);
         if let Some(damage) = self.ledger.book.damage().or_else(in_log) {
             self.quarantine(lane, damage);
-        } else if let Some(flaw) = self.ledger.flaw.filter(|_| self.damage.is_none()) {
+        } else if let Some(flaw) = self.ledger.flaw().filter(|_| self.damage.is_none()) {
             lane.turn.counters.flawed_ledgers += 1;
             lane.turn.note(self.id(), self.replica.term(), flaw);
             self.quarantine(lane, Damage::Diverged);

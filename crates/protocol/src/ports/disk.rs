@@ -317,6 +317,9 @@ pub trait Book {
     /// What a copy of that checkpoint takes on disk.
     fn saved_bytes(&self) -> u64;
 
+    /// Whether a wallet, a decision or an index has failed its parity as it was used. Whatever has
+    /// been read of the book may then be wrong, so this is asked before any of it is told or proposed.
+    fn has_met_flipped_bit(&self) -> bool;
     /// What has been found wrong with this replica's book or log, by anyone. It is asked at every
     /// turn. A book that is damaged at start may hold nothing but what [`Book::saved`] returns.
     fn damage(&self) -> Option<Damage>;

@@ -278,3 +278,13 @@ fn the_index_agrees_with_a_plain_sum_and_forgets_what_has_expired() {
     }
     assert!(index.parts[0].reserved.len() < 200 && index.is_intact(0..5));
 }
+
+/// Wallets and decisions have parity, which is tested at each use. These wait for [`TallyIndex::is_intact`].
+#[test]
+#[should_panic(expected = "held money can be spent")]
+fn known_bug_a_flipped_bit_in_held_money_counts_until_the_next_check() {
+    let (mut index, expiry) = (TallyIndex::default(), Timestamp::from_nanos(9));
+    index.restore(Tally::Expiring { expiry, slot: 1 }.key(), 1_024);
+    index.parts[0].held.get_mut(&1).unwrap().get_mut().amount ^= 1_024;
+    assert_eq!(index.held(1, expiry), 1_024, "held money can be spent");
+}

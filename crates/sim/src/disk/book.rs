@@ -66,6 +66,10 @@ struct Pages {
     is_copied: bool,
     /// See [`Corruption::Copies`].
     error_in_copies: Option<Corruption>,
+    /// What would fail its parity in the real store.
+    flipped_wallets: Vec<Slot>,
+    flipped_outcomes: Vec<Identity>,
+    has_met_flipped_bit: bool,
 }
 
 /// Clones are handles on one book: the engine writes through its own, and the world looks on.
@@ -119,13 +123,21 @@ impl MemoryBook {
     pub fn corrupt(&self, what: Corruption) {
         match what {
             Corruption::Balance { wallet, by } => {
+                self.corrupt(Corruption::Miscount { wallet, by });
+                let slot = self.find(wallet);
+                self.0.lock().flipped_wallets.extend(slot);
+            }
+            Corruption::Miscount { wallet, by } => {
                 let slot = self.find(wallet).expect("the book has the wallet");
                 self.contents().accounts[slot as usize].balance += by;
             }
             Corruption::Copies { wallet, by } => {
-                self.0.lock().error_in_copies = Some(Corruption::Balance { wallet, by });
+                self.0.lock().error_in_copies = Some(Corruption::Miscount { wallet, by });
             }
-            Corruption::Outcome(identity) => drop(self.contents().decisions.remove(&identity)),
+            Corruption::Outcome(identity) => {
+                self.contents().decisions.remove(&identity);
+                self.0.lock().flipped_outcomes.push(identity);
+            }
             Corruption::Log { .. } => unreachable!("the log is the disk's"),
         }
     }
@@ -252,7 +264,9 @@ impl Book for MemoryBook {
     }
 
     fn account(&self, slot: Slot) -> Account {
-        self.contents().accounts[slot as usize]
+        let pages = &mut *self.0.lock();
+        pages.has_met_flipped_bit |= pages.flipped_wallets.contains(&slot);
+        pages.live.accounts[slot as usize]
     }
 
     /// Once the book has a checkpoint, one read in eight is on disk, and takes up to eight turns.
@@ -413,7 +427,12 @@ impl Book for MemoryBook {
 
     fn decision(&self, identity: Identity) -> Result<Option<Decision>, Unreadable> {
         self.read_history()?;
-        Ok(self.contents().decisions.get(&identity).map(|decision| (**decision).clone()))
+        let pages = &mut *self.0.lock();
+        if pages.flipped_outcomes.contains(&identity) {
+            pages.has_met_flipped_bit = true;
+            return Err(Unreadable);
+        }
+        Ok(pages.live.decisions.get(&identity).map(|decision| (**decision).clone()))
     }
 
     fn journal(
@@ -450,6 +469,10 @@ impl Book for MemoryBook {
             None => {}
         }
         pages.saved.as_ref().map(|checkpoint| checkpoint.state.clone())
+    }
+
+    fn has_met_flipped_bit(&self) -> bool {
+        self.0.lock().has_met_flipped_bit
     }
 
     fn damage(&self) -> Option<Damage> {

@@ -250,6 +250,10 @@ impl Book for NodeBook {
         self.ask("the digest", |it| it.saved_history())
     }
 
+    fn has_met_flipped_bit(&self) -> bool {
+        self.ask("met a flipped bit:", |it| it.has_met_flipped_bit())
+    }
+
     fn damage(&self) -> Option<Damage> {
         if let Some(RealBook { book, group, store }) = self.real() {
             book.damage().inspect(|&damage| store.found_damage(*group, &self.model, damage));

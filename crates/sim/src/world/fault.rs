@@ -33,11 +33,13 @@ pub enum Loss {
 /// A change to one replica that no checksum notices.
 #[derive(Clone, Copy, Debug)]
 pub enum Corruption {
-    /// The balance in memory, as if a posting had been applied once more.
+    /// A bit of the balance flips in memory, which its parity shows at the next use.
     Balance { wallet: WalletId, by: i64 },
+    /// The balance in memory and its parity, as if a posting had been applied once more.
+    Miscount { wallet: WalletId, by: i64 },
     /// The same in every checkpoint that is copied from the replica, until `by` is zero again.
     Copies { wallet: WalletId, by: i64 },
-    /// The book forgets an outcome.
+    /// A flipped bit hides an outcome, which parity shows once that is looked for.
     Outcome(Identity),
     /// Bytes of the log's entries, which the next start applies.
     Log { from: &'static [u8], to: &'static [u8] },

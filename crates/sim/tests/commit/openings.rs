@@ -36,7 +36,7 @@ fn an_opening_whose_answer_is_lost_with_its_leader_counts_the_wallets_that_it_cr
 fn a_late_copy_of_an_opening_that_found_the_ledger_full_opens_nothing() -> Ending {
     let mut story = Story::begin_within(Limits { wallets: 12, ..Limits::default() }, 1)?;
     let ([leader, ..], [home, ..], [front, ..]) = (story.nodes(0), story.nodes(1), story.nodes(2));
-    story.world.inject(Fault::Pin { group: 1, node: leader });
+    (0..2).for_each(|group| story.world.inject(Fault::Pin { group, node: leader }));
     story.wait(SECOND * 5)?;
     story.delay(leader, front, MOMENT * 160);
     let call = story.ask(2, opening(&story, 10));

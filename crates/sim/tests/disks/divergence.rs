@@ -2,7 +2,7 @@
 //! group has anything to do. Only one that is known to be wrong may be replaced.
 
 mod catching_up;
-mod known_bugs;
+mod flipped_bits;
 
 use meridian_engine::{GroupStatus, Limits, Role, Rule};
 use meridian_model::*;
@@ -119,7 +119,7 @@ fn a_posting_applied_twice_is_caught_on_any_replica_of_an_idle_group() -> Result
     for seed in SEEDS {
         let mut scene = Scene::new(seed, Limits::default())?;
         let wrong = scene.nodes[seed as usize % 3];
-        scene.corrupt(wrong, Corruption::Balance { wallet: 2, by: 10 });
+        scene.corrupt(wrong, Corruption::Miscount { wallet: 2, by: 10 });
         scene.assert_repaired(wrong)?;
     }
     Ok(())
@@ -222,7 +222,7 @@ fn a_copy_with_a_wrong_balance_is_never_installed() -> Result<(), Violation> {
 fn a_committed_overdraft_stops_transfers_until_an_operator_resumes() -> Result<(), Violation> {
     let mut scene = Scene::new(1, Limits::default())?;
     let [leader, second, third] = scene.nodes;
-    scene.corrupt(leader, Corruption::Balance { wallet: 1, by: 1_000 });
+    scene.corrupt(leader, Corruption::Miscount { wallet: 1, by: 1_000 });
     assert_eq!(scene.pay(8, 500, "")?, Some(Verdict::Confirmed));
     scene.wait(20)?;
     assert_eq!(scene.nodes.map(|node| scene.count(node, "flawed_ledgers")), [1, 0, 0]);
@@ -248,9 +248,9 @@ fn a_committed_overdraft_stops_transfers_until_an_operator_resumes() -> Result<(
 fn a_breach_that_only_the_followers_have_found_stops_the_leader_too() -> Result<(), Violation> {
     let mut scene = Scene::new(1, Limits::default())?;
     let leader = scene.nodes[0];
-    scene.corrupt(leader, Corruption::Balance { wallet: 1, by: 1_000 });
+    scene.corrupt(leader, Corruption::Miscount { wallet: 1, by: 1_000 });
     assert_eq!(scene.pay(8, 500, "")?, Some(Verdict::Confirmed));
-    scene.corrupt(leader, Corruption::Balance { wallet: 1, by: -1_000 });
+    scene.corrupt(leader, Corruption::Miscount { wallet: 1, by: -1_000 });
     scene.wait(5)?;
     assert_eq!(scene.nodes.map(|node| scene.count(node, "flawed_ledgers")), [0; 3]);
     assert_eq!(scene.status(leader).role, Role::Leader);
@@ -271,9 +271,9 @@ fn a_breach_that_only_the_followers_have_found_stops_the_leader_too() -> Result<
 fn a_leader_that_missed_a_breach_hears_of_it_before_the_next_digests_are_due() {
     let mut scene = Scene::new(1, Limits::default()).unwrap();
     let leader = scene.nodes[0];
-    scene.corrupt(leader, Corruption::Balance { wallet: 1, by: 1_000 });
+    scene.corrupt(leader, Corruption::Miscount { wallet: 1, by: 1_000 });
     assert_eq!(scene.pay(8, 500, ""), Ok(Some(Verdict::Confirmed)));
-    scene.corrupt(leader, Corruption::Balance { wallet: 1, by: -1_000 });
+    scene.corrupt(leader, Corruption::Miscount { wallet: 1, by: -1_000 });
     scene.world.run_for(Span::from_millis(100)).unwrap();
     assert!(scene.status(scene.nodes[1]).breach.is_some());
     assert_eq!(scene.pay(9, -500, ""), Ok(None), "it goes on after an overdraft");
@@ -286,9 +286,9 @@ fn a_breach_that_the_only_live_follower_finds_stops_a_leader_with_the_same_diges
     let [leader, _, dead] = scene.nodes;
     scene.world.inject(Fault::Crash { node: dead, loss: Loss::Unsynced, length: Span::MAX });
     scene.wait(1)?;
-    scene.corrupt(leader, Corruption::Balance { wallet: 1, by: 1_000 });
+    scene.corrupt(leader, Corruption::Miscount { wallet: 1, by: 1_000 });
     assert_eq!(scene.pay(8, 500, "")?, Some(Verdict::Confirmed));
-    scene.corrupt(leader, Corruption::Balance { wallet: 1, by: -1_000 });
+    scene.corrupt(leader, Corruption::Miscount { wallet: 1, by: -1_000 });
     scene.wait(7)?;
     assert_eq!(scene.pay(9, -500, "")?, None);
     assert_eq!(scene.status(leader).breach.map(|breach| breach.wallet), Some(1));

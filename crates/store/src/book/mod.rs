@@ -182,9 +182,7 @@ impl meridian_engine::Book for Book {
 
     #[inline]
     fn prefetch(&self, slot: Slot) {
-        if slot < self.wallets.len() {
-            meridian_model::prefetch(self.wallets.get(slot));
-        }
+        self.wallets.prefetch_row(slot);
     }
 
     #[inline]
@@ -382,10 +380,11 @@ impl meridian_engine::Book for Book {
     fn decision(&self, identity: Identity) -> Result<Option<Decision>, Unreadable> {
         let Past { frozen, edition, bookmarks, .. } = &mut *self.past.borrow_mut();
         let in_frozen = |(frozen, guide): &mut (Arc<Memtable>, Guide)| {
-            guide.decisions.find(&frozen.decisions, identity)
+            guide.decisions.find(&frozen.decisions, identity).transpose()
         };
         let in_active = self.guide.borrow_mut().decisions.find(&self.active.decisions, identity);
-        match in_active.or_else(|| frozen.as_mut().and_then(in_frozen)) {
+        let in_memory = in_active.transpose().or_else(|| frozen.as_mut().and_then(in_frozen));
+        match self.wallets.note(in_memory.transpose()).ok_or(Unreadable)? {
             None => {
                 let earlier = || self.shelf.finding.lock().take().map(|finding| *finding);
                 let found =
@@ -405,8 +404,8 @@ impl meridian_engine::Book for Book {
         let mut firsts = Firsts::new(after, until, limit);
         let past = self.past.borrow();
         self.shelf.check(past.edition.archive.journal(&mut firsts))?;
-        past.frozen.as_ref().inspect(|(frozen, _)| frozen.decisions.journal(&mut firsts));
-        self.active.decisions.journal(&mut firsts);
+        let unsaved = past.memtables(&self.active).try_for_each(|it| it.decisions.journal(&mut firsts));
+        self.wallets.note(unsaved).ok_or(Unreadable)?;
         let decoded = firsts.into_rows().map(|(at, it)| Ok((at, codec::decision(at, &it)?)));
         Ok(JournalPage::of(self.shelf.check(decoded.collect::<io::Result<Vec<_>>>())?, limit))
     }
@@ -438,6 +437,11 @@ impl meridian_engine::Book for Book {
 
     fn saved_history(&self) -> u64 {
         self.past.borrow().edition.archive.history()
+    }
+
+    #[inline]
+    fn has_met_flipped_bit(&self) -> bool {
+        self.wallets.has_met_flip()
     }
 
     #[inline]

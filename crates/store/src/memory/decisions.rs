@@ -3,7 +3,7 @@
 use std::hash::BuildHasher;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytemuck::{Pod, Zeroable};
+use bytemuck::{Pod, Zeroable, bytes_of};
 use meridian_engine::{Decision, PackedDecision};
 use meridian_model::packing::Unpacker;
 use meridian_model::{Identity, Position, Verdict, prefetch};
@@ -12,6 +12,7 @@ use siphasher::sip::SipHasher13;
 
 use super::arena::Arena;
 use super::index::HashIndex;
+use super::parity::{Flipped, parity};
 use super::postings::{Link, Postings};
 use super::sort;
 use crate::book::{Encoded, Firsts};
@@ -54,12 +55,25 @@ struct Row {
     timestamp: i64,
     owner: u64,
     id: [u64; 2],
-    page: u32,
+    page: [u8; 3],
+    /// Of the row. That of its bytes in the page is at their `end`.
+    parity: u8,
     start: u16,
     end: u16,
 }
 
 impl Row {
+    #[inline]
+    fn page(&self) -> usize {
+        let [low, middle, high] = self.page;
+        u32::from_le_bytes([low, middle, high, 0]) as usize
+    }
+
+    #[inline]
+    fn is_intact(&self) -> bool {
+        parity(bytes_of(self)) == 0
+    }
+
     #[inline]
     fn position(&self) -> Position {
         Position {
@@ -86,13 +100,13 @@ impl Decisions {
     }
 
     pub fn content_bytes(&self) -> usize {
-        self.pages.iter().map(Vec::len).sum()
+        self.pages.iter().map(Vec::len).sum::<usize>() - self.len() as usize
     }
 
     #[inline]
     pub fn push(&mut self, decision: &PackedDecision, own_posting: Option<Link>) {
         self.own_postings.push(own_posting.unwrap_or(Link::MAX));
-        let room = codec::decision_bytes_max(decision);
+        let room = codec::decision_bytes_max(decision) + 1;
         assert!(room <= PAGE_BYTES, "a checked transfer is not this large");
         if self.pages.last().is_none_or(|page| page.len() + room > PAGE_BYTES) {
             // The first page grows by itself, since most of 2,000 small books never fill it.
@@ -104,18 +118,29 @@ impl Decisions {
         meridian_model::prefetch_end(page);
         codec::put_decision(page, decision);
         let Position { timestamp, identity } = decision.position;
-        let row = self.rows.push(Row {
+        let [low, middle, high, 0] = (number as u32).to_le_bytes() else {
+            panic!("a memtable holds under a terabyte")
+        };
+        let row = Row {
             timestamp: timestamp.as_nanos(),
             owner: identity.owner,
             id: bytemuck::cast(identity.id),
-            page: number as u32,
+            page: [low, middle, high],
+            parity: 0,
             start,
             end: page.len() as u16,
-        });
+        };
+        page.push(parity(&page[start.into()..]));
+        let row = self.rows.push(Row { parity: parity(bytes_of(&row)), ..row });
         match self.zones.get_mut((row / ZONE_ROWS) as usize) {
             Some(zone) => *zone = (zone.0.min(timestamp), zone.1.max(timestamp)),
             None => self.zones.push((timestamp, timestamp)),
         }
+    }
+
+    fn checked(&self, row: &Row) -> Result<PackedDecision<'_>, Flipped> {
+        let bytes = || &self.pages[row.page()][row.start.into()..=row.end.into()];
+        (row.is_intact() && parity(bytes()) == 0).then(|| self.packed(row)).ok_or(Flipped)
     }
 
     #[inline(always)]
@@ -126,22 +151,23 @@ impl Decisions {
     /// Its content runs on to `end` of the page. A number is much quicker to read with bytes behind it.
     #[inline(always)]
     fn packed_until(&self, row: &Row, end: usize) -> PackedDecision<'_> {
-        let page = &self.pages[row.page as usize];
+        let page = &self.pages[row.page()];
         let encoded = &page[row.start.into()..end.min(page.len())];
         codec::packed_decision(row.position(), encoded).expect("we encoded it")
     }
 
-    pub fn journal(&self, firsts: &mut Firsts<Encoded>) {
+    pub fn journal(&self, firsts: &mut Firsts<Encoded>) -> Result<(), Flipped> {
         for (zone, &(oldest, newest)) in (0..).zip(&self.zones) {
             if firsts.overlaps(oldest, newest) {
                 for row in zone * ZONE_ROWS..self.len().min((zone + 1) * ZONE_ROWS) {
                     let row = &self.rows[row];
-                    if firsts.wants(row.position()) {
-                        firsts.offer_decision(&self.packed(row));
+                    if firsts.wants(row.position()) || !row.is_intact() {
+                        firsts.offer_decision(&self.checked(row)?);
                     }
                 }
             }
         }
+        Ok(())
     }
 
     /// For each row its owner's posting, if that is among these and says just what the decision does.
@@ -167,7 +193,7 @@ impl Decisions {
             let ahead = |by| &self.rows[order[(at + by as usize).min(order.len() - 1)].1];
             prefetch(ahead(2 * PREFETCH_AHEAD));
             let soon = ahead(PREFETCH_AHEAD);
-            prefetch(&self.pages[soon.page as usize][usize::from(soon.start)]);
+            prefetch(&self.pages[soon.page()][usize::from(soon.start)]);
             (order[at].1 as usize, self.packed(ahead(0)))
         })
     }
@@ -198,21 +224,23 @@ impl DecisionIndex {
         self.hasher.hash_one((identity.owner, identity.id))
     }
 
-    fn catch_up(&mut self, decisions: &Decisions) {
+    fn catch_up(&mut self, decisions: &Decisions) -> Result<(), Flipped> {
         let (first, end) = (self.rows, decisions.len());
         self.index.reserve(end);
         let mut hashes = [0; PREFETCH_AHEAD as usize];
         for ahead in first..end + PREFETCH_AHEAD {
             let hash = &mut hashes[(ahead % PREFETCH_AHEAD) as usize];
             if ahead >= first + PREFETCH_AHEAD {
-                self.index.insert(*hash, ahead - PREFETCH_AHEAD);
+                self.index.insert(*hash, ahead - PREFETCH_AHEAD)?;
             }
             if ahead < end {
-                *hash = self.hash(decisions.rows[ahead].position().identity);
+                let row = Some(&decisions.rows[ahead]).filter(|it| it.is_intact()).ok_or(Flipped)?;
+                *hash = self.hash(row.position().identity);
                 self.index.prefetch(*hash);
             }
         }
         self.rows = end;
+        Ok(())
     }
 
     #[inline]
@@ -221,12 +249,35 @@ impl DecisionIndex {
     }
 
     #[inline]
-    pub fn find(&mut self, decisions: &Decisions, identity: Identity) -> Option<Decision> {
+    pub fn find(&mut self, decisions: &Decisions, identity: Identity) -> Result<Option<Decision>, Flipped> {
         if self.rows < decisions.len() {
-            self.catch_up(decisions);
+            self.catch_up(decisions)?;
         }
-        let is_wanted = |row| decisions.rows[row].position().identity == identity;
-        let row = &decisions.rows[self.index.find(self.hash(identity), is_wanted)?];
-        Some(codec::unpack(&decisions.packed(row)).expect("we encoded it"))
+        let may_be_wanted = |row: &Row| row.position().identity == identity || !row.is_intact();
+        let found = self.index.find(self.hash(identity), |row| may_be_wanted(&decisions.rows[row]))?;
+        let found = found.map(|row| decisions.checked(&decisions.rows[row])).transpose()?;
+        Ok(found.map(|it| codec::unpack(&it).expect("we encoded it")))
+    }
+}
+
+#[test]
+fn no_flipped_bit_hides_or_changes_a_decision() {
+    let legs = [(1, -5), (2, 5)].map(|(wallet, change)| meridian_model::Leg { wallet, change });
+    let transfer = meridian_model::Transfer::new(7, None, legs.into_iter().collect(), None, "rent".into());
+    let outcome = meridian_model::Outcome::confirmed(Timestamp::from_nanos(9));
+    let decision = Decision { transfer: transfer.unwrap(), outcome, attempt: Default::default() };
+    let identity = decision.transfer.identity;
+    for (bit, is_indexed) in (0..).flat_map(|bit| [(bit, false), (bit, true)]) {
+        let (mut decisions, mut index) = (Decisions::default(), DecisionIndex::default());
+        decisions.push(&decision.pack(&mut vec![]), None);
+        if is_indexed {
+            assert_eq!(index.find(&decisions, identity), Ok(Some(decision.clone())));
+        }
+        let row = bytemuck::bytes_of_mut(&mut decisions.rows[0]);
+        let Some(byte) = row.iter_mut().chain(&mut decisions.pages[0]).nth(bit / 8) else { break };
+        *byte ^= 1 << (bit % 8);
+        assert_eq!(index.find(&decisions, identity), Err(Flipped), "bit {bit}");
+        let mut firsts = Firsts::new(Position::end_of(Timestamp::ZERO), Timestamp::MAX, 9);
+        assert_eq!(decisions.journal(&mut firsts), Err(Flipped), "bit {bit}");
     }
 }

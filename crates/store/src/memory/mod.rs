@@ -5,6 +5,7 @@
 mod arena;
 mod decisions;
 mod index;
+pub mod parity;
 mod postings;
 mod summaries;
 mod tallies;

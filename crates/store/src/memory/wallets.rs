@@ -1,23 +1,28 @@
 //! Every wallet of a book, by slot, in 32 bytes each. A posting or a read of the present touches
-//! that one cache line and nothing else.
+//! that one cache line and nothing else, and tests its [parity](super::parity).
 
+use std::cell::Cell;
 use std::hash::BuildHasher;
 use std::hint::select_unpredictable;
 use std::io;
 use std::ops::Range;
 
-use bytemuck::{Pod, Zeroable};
+use bytemuck::{Pod, Zeroable, bytes_of};
 use meridian_engine::{Account, Slot};
 use meridian_model::{Currency, Position, Terms, Total, WalletId};
 use meridian_time::Timestamp;
 
 use super::arena::Arena;
 use super::index::HashIndex;
+use super::parity::{Flipped, parity};
 use super::postings::{BLOCK, Link, Postings};
 use crate::codec::Opening;
 use crate::failure::ensure;
 
-const COUNT_MASK: i64 = BLOCK as i64 - 1;
+/// The lowest byte is the row's parity.
+const COUNT_UNIT: i64 = 1 << u8::BITS;
+const COUNT_MASK: i64 = (BLOCK as i64 - 1) * COUNT_UNIT;
+const LOW_BITS: i64 = BLOCK as i64 * COUNT_UNIT - 1;
 const PREFETCH_AHEAD: usize = 8;
 
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -25,7 +30,8 @@ const PREFETCH_AHEAD: usize = 8;
 pub struct Wallet {
     pub id: WalletId,
     pub balance: i64,
-    /// The newest posting's timestamp, but for the low bits, which count postings modulo a block.
+    /// The newest posting's timestamp, but for the low bits, which count postings modulo a block
+    /// and hold the parity.
     newest_and_count: i64,
     terms: u32,
     /// The posting that came last, if a memtable still holds it.
@@ -36,17 +42,23 @@ impl Wallet {
     /// No posting is above this.
     #[inline]
     pub fn ceiling(&self) -> Timestamp {
-        Timestamp::from_nanos(self.newest_and_count | COUNT_MASK)
+        Timestamp::from_nanos(self.newest_and_count | LOW_BITS)
     }
 
     /// Returns whether this posting completes a block.
     #[inline]
     fn add(&mut self, timestamp: Timestamp, change: i64) -> bool {
-        let count = self.newest_and_count.wrapping_add(1) & COUNT_MASK;
-        self.newest_and_count = (self.ceiling().max(timestamp).as_nanos() & !COUNT_MASK) | count;
+        let count = self.newest_and_count.wrapping_add(COUNT_UNIT) & COUNT_MASK;
+        self.newest_and_count = (self.ceiling().max(timestamp).as_nanos() & !LOW_BITS) | count;
         // The ledger checks each posting. A run's total, which comes here too, may have wrapped.
         self.balance = self.balance.wrapping_add(change);
         count == 0
+    }
+
+    /// It is due after every change.
+    #[inline]
+    fn sealed(self) -> Self {
+        Self { newest_and_count: self.newest_and_count ^ i64::from(parity(bytes_of(&self))), ..self }
     }
 }
 
@@ -58,7 +70,8 @@ struct SharedTerms {
     opening_balance: i64,
     overdraft_limit: i64,
     currency: [u8; 3],
-    padding: [u8; 5],
+    parity: u8,
+    padding: [u8; 4],
 }
 
 #[derive(Default)]
@@ -68,6 +81,7 @@ pub struct Wallets {
     index: HashIndex,
     /// Seeded at random, because clients choose the ids.
     hasher: foldhash::quality::RandomState,
+    has_met_flip: Cell<bool>,
 }
 
 impl Wallets {
@@ -75,14 +89,40 @@ impl Wallets {
         self.rows.len()
     }
 
+    /// If so, anything that has been read since may be wrong.
+    #[inline]
+    pub fn has_met_flip(&self) -> bool {
+        self.has_met_flip.get()
+    }
+
+    #[inline]
+    pub fn note<T>(&self, read: Result<T, Flipped>) -> Option<T> {
+        read.inspect_err(|_| self.has_met_flip.set(true)).ok()
+    }
+
+    #[inline(always)]
+    fn checked<'a, T: Pod>(&self, row: &'a T) -> &'a T {
+        if parity(bytes_of(row)) != 0 {
+            self.has_met_flip.set(true);
+        }
+        row
+    }
+
     #[inline]
     pub fn get(&self, slot: Slot) -> &Wallet {
-        &self.rows[slot]
+        self.checked(&self.rows[slot])
+    }
+
+    #[inline]
+    pub fn prefetch_row(&self, slot: Slot) {
+        if slot < self.len() {
+            meridian_model::prefetch(&self.rows[slot]);
+        }
     }
 
     #[inline]
     pub fn find(&self, id: WalletId) -> Option<Slot> {
-        self.index.find(self.hasher.hash_one(id), |slot| self.rows[slot].id == id)
+        self.note(self.index.find(self.hasher.hash_one(id), |slot| self.get(slot).id == id))?
     }
 
     #[inline]
@@ -92,16 +132,16 @@ impl Wallets {
             self.index.prefetch(hash);
             return None;
         }
-        self.index
-            .find(hash, |_| true)
-            .inspect(|&likely| meridian_model::prefetch(&self.rows[likely]))
+        self.note(self.index.find(hash, |_| true))?.inspect(|&likely| self.prefetch_row(likely))
     }
 
     #[inline]
     pub fn account(&self, slot: Slot) -> Account {
-        let wallet = &self.rows[slot];
+        let wallet = self.get(slot);
+        // A flipped bit must cost this replica only, and not the process.
+        let terms = &self.terms[wallet.terms.min(self.terms.len() - 1)];
         let SharedTerms { opened_at, opening_balance, overdraft_limit, currency, .. } =
-            self.terms[wallet.terms];
+            *self.checked(terms);
         Account {
             wallet: wallet.id,
             terms: Terms { currency: Currency(currency), opening_balance, overdraft_limit },
@@ -121,7 +161,7 @@ impl Wallets {
     ) -> Total {
         let rows = self.rows.from(slots.start);
         let balance = |(wallet, slot): (&Wallet, Slot)| {
-            if wallet.ceiling() > at {
+            if self.checked(wallet).ceiling() > at {
                 changed.push(slot);
             }
             (wallet.id, wallet.balance)
@@ -132,27 +172,31 @@ impl Wallets {
 
     pub fn open(&mut self, opening: &Opening) {
         let Terms { currency, opening_balance: balance, overdraft_limit } = opening.terms;
-        let terms = self.terms.push(SharedTerms {
+        let terms = SharedTerms {
             opened_at: opening.at.as_nanos(),
             opening_balance: balance,
             overdraft_limit,
             currency: currency.0,
-            padding: [0; 5],
-        });
+            parity: 0,
+            padding: [0; 4],
+        };
+        let terms = self.terms.push(SharedTerms { parity: parity(bytes_of(&terms)), ..terms });
         for (number, &id) in opening.wallets.iter().enumerate() {
             if let Some(later) = opening.wallets.get(number + PREFETCH_AHEAD) {
                 self.index.prefetch(self.hasher.hash_one(later));
             }
             let wallet = Wallet { id, balance, newest_and_count: i64::MIN, terms, last: Link::MAX };
-            self.index.insert(self.hasher.hash_one(id), self.rows.push(wallet));
+            let indexed = self.index.insert(self.hasher.hash_one(id), self.rows.push(wallet.sealed()));
+            self.note(indexed);
         }
     }
 
     #[inline]
     pub fn post(&mut self, slot: Slot, position: Position, change: i64, postings: &mut Postings) {
-        let wallet = &mut self.rows[slot];
+        let mut wallet = *self.get(slot);
         let completes_block = wallet.add(position.timestamp, change);
         wallet.last = postings.push(slot, position, change, wallet.ceiling(), wallet.last);
+        self.rows[slot] = wallet.sealed();
         let is_own = wallet.id == position.identity.owner;
         postings.latest_own = select_unpredictable(is_own, Some(wallet.last), postings.latest_own);
         if completes_block {
@@ -169,7 +213,34 @@ impl Wallets {
     /// Takes in archived postings that sum to `total`, none of them above `ceiling`.
     pub fn restore_total(&mut self, slot: Slot, ceiling: Timestamp, total: i64) -> io::Result<()> {
         ensure(slot < self.len(), "a book has postings of a wallet that it lacks")?;
-        self.rows[slot].add(ceiling, total);
+        let mut wallet = *self.get(slot);
+        wallet.add(ceiling, total);
+        self.rows[slot] = wallet.sealed();
         Ok(())
+    }
+}
+
+#[test]
+fn any_flipped_bit_of_a_wallet_or_its_terms_is_met_at_the_next_use() {
+    let terms = Terms { currency: Currency(*b"EUR"), opening_balance: 90, overdraft_limit: 0 };
+    let uses: [fn(&mut Wallets); 4] = [
+        |it| _ = it.account(0),
+        |it| _ = it.find(7),
+        |it| it.post(0, Position::end_of(Timestamp::ZERO), 1, &mut Postings::default()),
+        |it| _ = it.add_up(0..1, it.account(1).terms, Timestamp::MAX, &mut vec![]),
+    ];
+    let of_wallet = (0..256).flat_map(|bit| uses.map(|it| (bit, it)));
+    for (bit, used) in of_wallet.chain((256..512).map(|bit| (bit, uses[0]))) {
+        let mut wallets = Wallets::default();
+        wallets.open(&Opening { first: 0, at: Timestamp::ZERO, terms, wallets: [7, 8].into() });
+        uses.iter().for_each(|used| used(&mut wallets));
+        assert!(!wallets.has_met_flip());
+        let bytes = match bit {
+            ..256 => bytemuck::bytes_of_mut(&mut wallets.rows[0]),
+            _ => bytemuck::bytes_of_mut(&mut wallets.terms[0]),
+        };
+        bytes[bit % 256 / 8] ^= 1 << (bit % 8);
+        used(&mut wallets);
+        assert!(wallets.has_met_flip(), "bit {bit}");
     }
 }

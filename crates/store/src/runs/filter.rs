@@ -48,8 +48,8 @@ fn bits_of(hash: u64) -> [u64; 7] {
 /// Whether a hash gets through the first words of its line. Each word is a filter by itself, which
 /// lets through about a third of the absent identities.
 #[inline]
-pub fn passes(hash: u64, words: &[u64]) -> bool {
-    let absent = words.iter().zip(bits_of(hash)).map(|(word, bit)| bit & !u64::from_le(*word));
+pub fn passes(hash: u64, words: impl IntoIterator<Item = u64>) -> bool {
+    let absent = words.into_iter().zip(bits_of(hash)).map(|(word, bit)| bit & !u64::from_le(word));
     absent.fold(0, |any, bit| any | bit) == 0
 }
 
@@ -149,6 +149,6 @@ impl Filter {
         let mut line = [[0; LINE_WORDS]];
         let is_bound = self.read(source, line_of(hash, self.lines), &mut line)?;
         // The checksums of an object bind all of it to its stub.
-        Ok(passes(hash, &line[0]) || !(is_bound || source.file.is_archived()))
+        Ok(passes(hash, line[0]) || !(is_bound || source.file.is_archived()))
     }
 }

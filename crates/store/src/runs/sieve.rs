@@ -4,6 +4,8 @@
 //! says "not here" wrongly. A narrower one only sends more new transfers on to the line in the file:
 //! about 1%, 10% and 31% of them, and then all. Room is made by halving the sieve that frees the most
 //! memory for the reads that it adds. A book that causes no reads, as a follower's does not, goes first.
+//!
+//! Each word gives up one bit for parity. A line that fails it lets every identity through to the disk.
 
 use std::collections::BinaryHeap;
 use std::io;
@@ -20,6 +22,7 @@ use super::file::Source;
 use super::filter::{Filter, LINE_WORDS, line_of, passes};
 use crate::host::Host;
 use crate::memory::Words;
+use crate::memory::parity::{is_even, made_even};
 use crate::stats::Counters;
 
 /// Making room frees this share of the budget, so that it is seldom needed.
@@ -29,6 +32,9 @@ const DEMAND: Duration = Duration::from_secs(5);
 /// What a read counts for: of any book, of one in demand, and of its union. The next union ends the
 /// reads of a run's filter, but a union's own go on.
 const WEIGHTS: [u64; 3] = [1, 100, 400];
+
+/// To a hash, this bit of each word counts as set.
+const PARITY: u64 = 1;
 
 pub struct Sieve {
     lines: u64,
@@ -78,7 +84,7 @@ impl Sieve {
             lines.resize(piece.len() / width, [0; LINE_WORDS]);
             is_bound &= filter.read(source, first, &mut lines)?;
             for (kept, line) in piece.chunks_mut(width).zip(&lines) {
-                kept.copy_from_slice(&line[..width]);
+                kept.iter_mut().zip(line).for_each(|(kept, &word)| *kept = made_even(word, PARITY));
             }
             Ok(())
         })?;
@@ -114,7 +120,9 @@ impl Sieve {
 
     #[inline]
     pub fn may_hold(&self, hash: u64) -> bool {
-        passes(hash, self.line(line_of(hash, self.lines)))
+        let line = self.line(line_of(hash, self.lines));
+        passes(hash, line.iter().map(|word| word | PARITY))
+            || !is_even(line.iter().fold(0, |all, word| all ^ word))
     }
 
     /// Whether the filter in the file has nothing to add.
@@ -262,5 +270,22 @@ impl Sieves {
         let wide = std::mem::replace(&mut *share.sieve.lock(), Arc::new(narrow));
         self.counters.filter_bytes.subtract(wide.bytes() - bytes);
         self.changes.fetch_add(1, Release);
+    }
+}
+
+#[test]
+fn no_flipped_bit_makes_a_sieve_turn_away_an_identity_that_it_has() {
+    let hashes = || (0..1_000).map(meridian_model::scatter);
+    for bit in 0..64 * LINE_WORDS {
+        let fill = |_, line: &mut [u64]| {
+            line.fill(u64::MAX);
+            line[bit / 64] ^= 1 << (bit % 64);
+            Ok(())
+        };
+        let mut sieve = Sieve::build(1, LINE_WORDS, fill).unwrap();
+        while sieve.width > 0 {
+            assert!(hashes().all(|hash| sieve.may_hold(hash)), "bit {bit}");
+            sieve = sieve.halved();
+        }
     }
 }
