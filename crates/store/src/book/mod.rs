@@ -404,7 +404,8 @@ impl meridian_engine::Book for Book {
         let mut firsts = Firsts::new(after, until, limit);
         let past = self.past.borrow();
         self.shelf.check(past.edition.archive.journal(&mut firsts))?;
-        let unsaved = past.memtables(&self.active).try_for_each(|it| it.decisions.journal(&mut firsts));
+        let unsaved =
+            past.memtables(&self.active).try_for_each(|it| it.decisions.journal(&mut firsts));
         self.wallets.note(unsaved).ok_or(Unreadable)?;
         let decoded = firsts.into_rows().map(|(at, it)| Ok((at, codec::decision(at, &it)?)));
         Ok(JournalPage::of(self.shelf.check(decoded.collect::<io::Result<Vec<_>>>())?, limit))

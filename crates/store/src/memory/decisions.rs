@@ -234,7 +234,8 @@ impl DecisionIndex {
                 self.index.insert(*hash, ahead - PREFETCH_AHEAD)?;
             }
             if ahead < end {
-                let row = Some(&decisions.rows[ahead]).filter(|it| it.is_intact()).ok_or(Flipped)?;
+                let row =
+                    Some(&decisions.rows[ahead]).filter(|it| it.is_intact()).ok_or(Flipped)?;
                 *hash = self.hash(row.position().identity);
                 self.index.prefetch(*hash);
             }
@@ -249,12 +250,17 @@ impl DecisionIndex {
     }
 
     #[inline]
-    pub fn find(&mut self, decisions: &Decisions, identity: Identity) -> Result<Option<Decision>, Flipped> {
+    pub fn find(
+        &mut self,
+        decisions: &Decisions,
+        identity: Identity,
+    ) -> Result<Option<Decision>, Flipped> {
         if self.rows < decisions.len() {
             self.catch_up(decisions)?;
         }
         let may_be_wanted = |row: &Row| row.position().identity == identity || !row.is_intact();
-        let found = self.index.find(self.hash(identity), |row| may_be_wanted(&decisions.rows[row]))?;
+        let found =
+            self.index.find(self.hash(identity), |row| may_be_wanted(&decisions.rows[row]))?;
         let found = found.map(|row| decisions.checked(&decisions.rows[row])).transpose()?;
         Ok(found.map(|it| codec::unpack(&it).expect("we encoded it")))
     }
@@ -263,7 +269,8 @@ impl DecisionIndex {
 #[test]
 fn no_flipped_bit_hides_or_changes_a_decision() {
     let legs = [(1, -5), (2, 5)].map(|(wallet, change)| meridian_model::Leg { wallet, change });
-    let transfer = meridian_model::Transfer::new(7, None, legs.into_iter().collect(), None, "rent".into());
+    let transfer =
+        meridian_model::Transfer::new(7, None, legs.into_iter().collect(), None, "rent".into());
     let outcome = meridian_model::Outcome::confirmed(Timestamp::from_nanos(9));
     let decision = Decision { transfer: transfer.unwrap(), outcome, attempt: Default::default() };
     let identity = decision.transfer.identity;

@@ -175,7 +175,10 @@ mod tests {
         index.reserve(10_000);
         (0..200_000).for_each(|row| index.insert(hash(row), row).unwrap());
         for row in 0..220_000 {
-            assert_eq!(index.find(hash(row), |found| found == row), Ok((row < 200_000).then_some(row)));
+            assert_eq!(
+                index.find(hash(row), |found| found == row),
+                Ok((row < 200_000).then_some(row))
+            );
         }
     }
 
@@ -192,7 +195,10 @@ mod tests {
                 _ => index.directory[entry] ^= 1 << (bit - 64),
             }
             assert_eq!(index.find(hash(0), |row| row == 0), Err(Flipped), "bit {bit}");
-            assert_eq!((rows..4 * rows).try_for_each(|row| index.insert(hash(row), row)), Err(Flipped));
+            assert_eq!(
+                (rows..4 * rows).try_for_each(|row| index.insert(hash(row), row)),
+                Err(Flipped)
+            );
         }
     }
 }

@@ -58,7 +58,10 @@ impl Wallet {
     /// It is due after every change.
     #[inline]
     fn sealed(self) -> Self {
-        Self { newest_and_count: self.newest_and_count ^ i64::from(parity(bytes_of(&self))), ..self }
+        Self {
+            newest_and_count: self.newest_and_count ^ i64::from(parity(bytes_of(&self))),
+            ..self
+        }
     }
 }
 
@@ -186,7 +189,8 @@ impl Wallets {
                 self.index.prefetch(self.hasher.hash_one(later));
             }
             let wallet = Wallet { id, balance, newest_and_count: i64::MIN, terms, last: Link::MAX };
-            let indexed = self.index.insert(self.hasher.hash_one(id), self.rows.push(wallet.sealed()));
+            let indexed =
+                self.index.insert(self.hasher.hash_one(id), self.rows.push(wallet.sealed()));
             self.note(indexed);
         }
     }
