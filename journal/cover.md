@@ -19,4 +19,4 @@ One region then served the new line and another the old, and [timestamps were ou
 At 120,000 a second, transfers' went from 5.2–6.3 ms to 6.3–6.5 ms, and reads' from 4.3–5.6 ms to 6.3–6.4 ms. The CPU did not change. That build had other fixes too, so this one was not timed alone. A wide agreement lengthens commit-wait for 7 s, where it did so only while it lasted.
 One wrong clock can put a stamp 80 ms ahead, where it could put one 40 ms ahead.
 
-**What is left.** A cover holds only the lines that its clock has heard of. So clocks that hear no master for over a second, through a step that the others cannot see, may be left behind by up to that step.
+**What is left.** A cover holds only the lines that its clock has heard of. [A clock that hears no master](bugs/deaf-clocks.md) therefore waits out a doubt. [Sources that stay apart](bugs/sources-that-are-wrong.md) are not mended.

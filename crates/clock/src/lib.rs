@@ -24,5 +24,5 @@ pub use client::{
 };
 pub use estimate::{DRIFT_PPM_MAX, Drift, Estimate};
 pub use fault::{Fault, FaultSyntax, Lie, parse_span};
-pub use master::{Master, Moment};
+pub use master::{Master, Moment, SOURCE_POLL};
 pub use oscillator::Oscillator;

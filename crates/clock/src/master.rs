@@ -11,7 +11,9 @@ use crate::reminders::{self, Counts};
 use crate::{Estimate, Fault, Lie};
 
 /// A master that has not heard its reference for this long says so.
-const HOLDOVER_AFTER: Span = Span::from_secs(1);
+pub(crate) const HOLDOVER_AFTER: Span = Span::from_secs(1);
+/// Between two requests to a real source, the bound grows by about 0.1 ms.
+pub const SOURCE_POLL: Span = Span::from_millis(500);
 /// About a microsecond, which clients add to the bound. It covers every rounding to nanoseconds.
 const PRECISION: i8 = -20;
 

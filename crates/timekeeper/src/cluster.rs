@@ -137,7 +137,14 @@ pub fn node_clock_options(cluster: &ClusterFile, region: u16) -> Result<ClockOpt
     let offset = Span::from_secs(cluster.settings.time_offset_s.into());
     let has_own_masters = cluster.masters_to_ask(region).all(|master| !master.external);
     let role = meridian_clock::Role::Node;
-    Ok(ClockOptions { role, offset, has_own_masters, ..clock_options(cluster, region)? })
+    let has_following_masters = cluster.masters.iter().any(|master| master.source.is_some());
+    Ok(ClockOptions {
+        role,
+        offset,
+        has_own_masters,
+        has_following_masters,
+        ..clock_options(cluster, region)?
+    })
 }
 
 pub fn reference_sources(cluster: &ClusterFile) -> Result<Vec<TimeSource>> {

@@ -71,3 +71,15 @@ fn a_reading_has_both_errors_and_the_offset_and_fails_without_its_bound() {
     let refusal = PtpClock::open(options).err().unwrap().to_string();
     assert!(refusal.contains("cannot read the PTP clock /dev/null"), "{refusal}");
 }
+
+/// The system clock stands in for a device that has counted the leap second, which UTC has not.
+#[test]
+#[should_panic(expected = "the interval misses true time")]
+fn known_bug_a_leap_second_leaves_a_ptp_clock_that_keeps_tai_a_second_ahead() {
+    let options =
+        PtpDevice { device: "/dev/null".into(), error_us: Some(50), error_file: None, ahead_s: 37 };
+    let reading =
+        estimate(DynamicClockId::Known(rustix::time::ClockId::Realtime), &options).unwrap();
+    let utc = crate::os::counter::system_time() - Span::from_secs(38);
+    assert!(reading.project(raw_counter()).earliest <= utc, "the interval misses true time");
+}

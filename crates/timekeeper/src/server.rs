@@ -27,8 +27,6 @@ use crate::{Clock, ClockOptions, FaultTarget, TimeSource, epoch_file, generation
 
 /// Dropped datagrams are logged as totals, at most this often, so a flood cannot fill the disk.
 const LOG_PERIOD: Span = Span::from_secs(10);
-/// Between two requests to a real source, the bound grows by about 0.1 ms.
-const SOURCE_POLL: Span = Span::from_millis(500);
 
 #[derive(Clone, Debug)]
 pub struct MasterOptions {
@@ -123,7 +121,8 @@ fn follow(upstream: Upstream) -> io::Result<(Clock, Option<Arc<Responder>>)> {
             (TimeSource::at(&name, server.address, key), Some(Arc::new(server)))
         }
     };
-    Ok((Clock::start(ClockOptions::new(vec![source], 0, SOURCE_POLL))?, device))
+    let options = ClockOptions::new(vec![source], 0, meridian_clock::SOURCE_POLL);
+    Ok((Clock::start(ClockOptions { role: meridian_clock::Role::Follower, ..options })?, device))
 }
 
 /// Where a master keeps what the nodes tell it.

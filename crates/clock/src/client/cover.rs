@@ -30,12 +30,14 @@ pub(super) struct Cover {
 
 impl Cover {
     /// Adds an agreement that is narrow enough to serve, and forgets those that were replaced over `kept` ago.
-    pub fn add(&mut self, agreed: Estimate, kept: Span, silence_max: Span) {
+    /// One with no `next_due_in` says nothing of the sources' present line.
+    pub fn add(&mut self, agreed: Estimate, kept: Span, next_due_in: Option<Span>) {
         let now = agreed.at;
         // The other clocks keep the common line for so much longer than it can take to reach us.
-        if self.due.replace(now + silence_max).is_some_and(|due| due < now) {
+        if self.due.map_or(next_due_in.is_none(), |due| due < now) {
             self.gap_ended = Some(now);
         }
+        self.due = next_due_in.map(|it| now + it).or(self.due);
         self.gap_ended.take_if(|ended| now - *ended > kept);
         let given = hull(self.last.replace(agreed).unwrap_or(agreed), agreed);
         match self.slices.back_mut() {
@@ -73,7 +75,11 @@ fn a_line_is_covered_until_it_was_left_long_enough_ago() {
         // The counter is as slow as it may be.
         let at = Monotonic::ZERO + ms(now) - Span::from_nanos(now * 200);
         let interval = Interval { earliest: time, latest: time };
-        cover.add(Estimate { at, interval, drift: Drift::UNDER_REFERENCES }, ms(6_000), ms(1_000));
+        cover.add(
+            Estimate { at, interval, drift: Drift::UNDER_REFERENCES },
+            ms(6_000),
+            Some(ms(1_000)),
+        );
         let whole = cover.whole.unwrap().project(at);
         assert!(whole.contains(time));
         assert!(now > 7_000 || whole.contains(old_line), "after {now} ms");
@@ -89,7 +95,11 @@ fn a_silence_leaves_a_gap_until_the_sources_must_have_met_again() {
     for now in (0..12_000).step_by(100) {
         let at = Monotonic::ZERO + ms(now);
         if !(1_100..3_000).contains(&now) {
-            cover.add(Estimate { at, interval, drift: Drift::UNDER_SERVERS }, ms(6_000), ms(1_000));
+            cover.add(
+                Estimate { at, interval, drift: Drift::UNDER_SERVERS },
+                ms(6_000),
+                Some(ms(1_000)),
+            );
         }
         assert_eq!(at >= cover.has_no_gap_until(), (2_000..=9_000).contains(&now), "at {now} ms");
     }

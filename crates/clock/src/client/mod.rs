@@ -33,6 +33,7 @@ mod diagnostics;
 mod kiss;
 mod leap_second;
 mod line_id;
+mod locked;
 mod runs;
 mod source;
 mod together;
@@ -45,6 +46,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::agreement::{Agreement, SOURCES_MAX, agree};
 use crate::estimate::{gap, overlap};
+use crate::master::HOLDOVER_AFTER;
 use crate::ntp::{Datagram, Dropped, Key, Reject};
 use crate::{Drift, Estimate};
 use cover::Cover;
@@ -101,6 +103,8 @@ pub enum Role {
     /// It keeps its last agreement while the references are too far apart to serve. If only two are
     /// left and one jumps, the masters can then still tell them which.
     Master,
+    /// That of a master which follows a real source. It goes by the newest answer alone, since older ones could hide a step.
+    Follower,
 }
 
 #[derive(Clone, Debug)]
@@ -120,6 +124,8 @@ pub struct ClientOptions {
     pub role: Role,
     /// Such sources name their line, and may be [asked between rounds](Client::hurry). Stock servers limit their clients' rate.
     pub has_own_masters: bool,
+    /// Whether masters of any region follow a real source, and so pass its steps on late.
+    pub has_following_masters: bool,
     /// It is added to all that the sources say, so a change of it is a step of theirs.
     pub offset: Span,
     /// Must differ at every start, or an answer from an earlier life could be replayed.
@@ -137,6 +143,7 @@ impl ClientOptions {
             drift: Drift::UNDER_SERVERS,
             role: Role::Observer,
             has_own_masters: false,
+            has_following_masters: false,
             offset: Span::ZERO,
             seed,
         }
@@ -174,6 +181,8 @@ pub struct Client {
     sources: Vec<Source>,
     rng: SmallRng,
     estimate: Option<Estimate>,
+    /// When it last had an agreement of masters that hear their own sources.
+    locked_at: Monotonic,
     /// The one that is in the estimate. The options may already have another.
     offset: Span,
     /// All the agreements since the last step, taken together. The newest alone would not do: while
@@ -223,6 +232,7 @@ impl Client {
         Self {
             rng: SmallRng::seed_from_u64(options.seed),
             estimate: None,
+            locked_at: NEVER,
             offset: options.offset,
             line: None,
             runs: Runs::default(),
@@ -295,7 +305,9 @@ impl Client {
         Run {
             number: if is_node { self.runs.number } else { 0 },
             step: if is_node { self.runs.step } else { Span::MAX },
-            fresh_until: self.estimate.map_or(Monotonic::ZERO, |it| it.at + self.freshness()),
+            fresh_until: self
+                .estimate
+                .map_or(Monotonic::ZERO, |_| self.locked_at + self.freshness()),
             covered_until: self.cover.has_no_gap_until(),
             checked_at: self.checked_at,
             apart: self.apart(),
@@ -309,9 +321,11 @@ impl Client {
         (self.options.poll * FRESH_POLLS).max(FRESH_MIN)
     }
 
-    /// A fresh agreement may rest on samples from a whole window before it.
+    /// A fresh agreement may rest on samples from a whole window before it, and each on what its master had heard earlier still.
     fn apart(&self) -> Span {
-        APART_MAX + self.options.window() + self.freshness()
+        let in_masters =
+            if self.options.has_following_masters { HOLDOVER_AFTER } else { Span::ZERO };
+        APART_MAX + in_masters + self.options.window() + self.freshness()
     }
 
     pub fn next_deadline(&self) -> Monotonic {
@@ -361,8 +375,9 @@ impl Client {
         now: Monotonic,
     ) {
         self.observe(now);
+        let keep = if self.options.role == Role::Follower { 1 } else { self.options.window_polls };
         let taken = match from.and_then(|place| self.sources.get_mut(place)) {
-            Some(source) => source.take(datagram, received.min(now), self.options.window_polls),
+            Some(source) => source.take(datagram, received.min(now), keep),
             None => Err(Reject::Unsolicited),
         };
         match taken {
@@ -393,6 +408,7 @@ impl Client {
     fn drop_samples(&mut self, now: Monotonic) {
         self.resyncs += 1;
         (self.estimate, self.checked_at, self.line_id) = (None, NEVER, None);
+        self.locked_at = NEVER;
         self.sources.iter_mut().for_each(Source::forget);
         self.counter = now;
         self.next_source = self.sources.len();
@@ -471,21 +487,14 @@ impl Client {
 
     fn agree(&mut self, now: Monotonic) {
         self.expire(now);
-        let blank = Interval { earliest: Default::default(), latest: Default::default() };
-        let (mut heard, mut count) = ([blank; SOURCES_MAX], 0);
-        for source in &self.sources {
-            if let Some(interval) = source.interval(now) {
-                heard[count] = interval;
-                count += 1;
-            }
-        }
+        let (agreement, is_locked) = self.best_agreement(now);
         // An agreement that is too wide to serve may span a jump, and contradict neither side of it.
         let expected = self.estimate.and_then(|it| it.read(now).ok().or(self.line_at(now)));
         let since = now - self.options.window();
         let answering = self.sources.iter().filter(|it| it.has_told_time_since(since)).count();
         let is_master = self.options.role == Role::Master;
         let at_one_moment = is_master.then(|| self.agreement_at_one_moment(now)).flatten();
-        match at_one_moment.unwrap_or_else(|| (self.rule)(&heard[..count], self.options.liars)) {
+        match at_one_moment.unwrap_or(agreement) {
             // Enough have answered, so what they said was dropped because it may be from before a step.
             Agreement::TooFew if answering > self.options.liars => self.estimate = None,
             // The last agreement was sound, and stays so as it ages.
@@ -494,12 +503,12 @@ impl Client {
                 let agreed = Estimate { at: now, interval, drift: self.options.drift };
                 let is_worse = agreed.read(now).is_err() && self.read(now).is_ok();
                 let keeps_last = match self.options.role {
-                    Role::Observer => false,
+                    Role::Observer | Role::Follower => false,
                     Role::Node => self.is_only_slower(agreed),
                     Role::Master => is_worse || at_one_moment.is_none(),
                 };
                 if !keeps_last {
-                    self.adopt(agreed);
+                    self.adopt(agreed, is_locked);
                 }
             }
             // Two sound intervals would both hold true time, so an assumption has failed.
@@ -542,7 +551,7 @@ impl Client {
             && !self.sources.iter().filter_map(|it| it.interval(agreed.at)).any(may_show_step)
     }
 
-    fn adopt(&mut self, agreed: Estimate) {
+    fn adopt(&mut self, agreed: Estimate, is_locked: bool) {
         let line = self.line.map_or(agreed.interval, |line| line.project(agreed.at));
         let leap = std::mem::take(&mut self.leap);
         let step = gap(line, agreed.interval);
@@ -557,7 +566,11 @@ impl Client {
         if !is_wide(agreed.interval) {
             // The agreements of the common line may come a window after the sources have met on it.
             let window = self.options.window();
-            self.cover.add(agreed, self.apart() + window, window + self.freshness());
+            let next_due_in = is_locked.then(|| window + self.freshness());
+            self.cover.add(agreed, self.apart() + window, next_due_in);
+        }
+        if is_locked {
+            self.locked_at = agreed.at;
         }
         if let Some(by) = step.filter(|&by| !self.explains(leap, by)) {
             (self.steps, self.last_step) = (self.steps + 1, Some(by));

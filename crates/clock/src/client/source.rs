@@ -114,6 +114,7 @@ impl Source {
         }
         let Some(bound) = packet.error_bound() else {
             self.last_answer = Some((received, Claim::Unsynchronised));
+            self.make_room(keep);
             return Ok(());
         };
         // It stands for an unknown time, and would be read as a moment in 2036.
@@ -137,9 +138,7 @@ impl Source {
             self.contradicted_itself_at = Some(received);
             self.samples.clear();
         }
-        if self.samples.len() == keep {
-            self.samples.pop_front();
-        }
+        self.make_room(keep);
         self.samples.push_back((sent, Estimate { at: received, interval, drift }));
         let before = if self.named.0 == packet.reference_id { self.named.1 } else { 0 };
         self.named = (packet.reference_id, keep.min(before + 1));
@@ -152,6 +151,12 @@ impl Source {
         self.stated_bound = Some(bound);
         self.round_trip = Some((received - sent) - (left - arrived));
         Ok(())
+    }
+
+    fn make_room(&mut self, keep: usize) {
+        if self.samples.len() == keep {
+            self.samples.pop_front();
+        }
     }
 
     /// The packet and when its request left, if it is the first answer to an open request.

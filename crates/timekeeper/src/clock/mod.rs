@@ -47,6 +47,8 @@ pub struct ClockOptions {
     pub offset: Span,
     /// See [`ClientOptions::has_own_masters`].
     pub has_own_masters: bool,
+    /// See [`ClientOptions::has_following_masters`].
+    pub has_following_masters: bool,
 }
 
 /// One look at the clock.
@@ -111,6 +113,7 @@ impl ClockOptions {
             role: Role::Observer,
             offset: Span::ZERO,
             has_own_masters: false,
+            has_following_masters: false,
         }
     }
 
@@ -129,8 +132,8 @@ impl ClockOptions {
         let sources = sources.map(|TimeSource { name, key, .. }| SourceOptions { name, key });
         let options = ClientOptions::new(sources.collect(), self.liars, self.poll, os::random());
         options.validate().map_err(io::Error::other)?;
-        let &Self { drift, role, offset, has_own_masters, .. } = self;
-        Ok(ClientOptions { drift, role, offset, has_own_masters, ..options })
+        let &Self { drift, role, offset, has_own_masters, has_following_masters, .. } = self;
+        Ok(ClientOptions { drift, role, offset, has_own_masters, has_following_masters, ..options })
     }
 
     pub(crate) fn resolve(&self) -> Vec<Option<SocketAddr>> {
