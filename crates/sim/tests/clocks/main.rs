@@ -2,6 +2,7 @@
 
 mod bank;
 mod client_timestamps;
+mod dead_masters;
 mod dead_node;
 mod far_ahead;
 mod frozen;

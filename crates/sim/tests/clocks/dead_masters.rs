@@ -1,0 +1,36 @@
+//! One region's masters are dead, so it keeps the old line through a step that the others see.
+
+use meridian_model::Request;
+use meridian_sim::{Fault, Shape};
+use meridian_time::Span;
+
+use crate::bank::{Bank, ms};
+
+/// The step hides in the others' quick answers from that region.
+#[test]
+fn a_region_in_holdover_keeps_order_beside_those_that_have_followed_a_step() {
+    for step in 26..=30 {
+        let shape = Shape {
+            regions: 3,
+            nodes: 9,
+            wan_delay: Span::from_micros(4_700),
+            clock_width: ms(9),
+            ..Shape::default()
+        };
+        let mut bank = Bank::open(shape, None).unwrap();
+        bank.world.run_for(ms(8_000)).unwrap();
+        for node in [0, 3, 6] {
+            bank.world.inject(Fault::SlowTime { node, lag: ms(-60_000), length: ms(60_000) });
+        }
+        bank.step_regions(&[0, 1, 2], ms(-step), ms(500));
+        let (end, mut told) = (bank.world.now() + ms(20_000), vec![]);
+        while bank.world.now() < end {
+            told.extend(
+                (0..2).filter_map(|node| bank.try_for(ms(1), node, &Request::Now).unwrap()),
+            );
+            bank.world.run_for(ms(100)).unwrap();
+        }
+        assert!(told.len() > 100, "the regions do not serve");
+        assert!(told.is_sorted(), "time goes back after a step of {step} ms");
+    }
+}
