@@ -63,5 +63,5 @@ A story of 180 transfers with riders, one write-off and two lost leaders failed 
 ## What is left
 - A lane reads about 40,000 changed wallets a second. A loss of hours in a large ledger keeps its group read-only for minutes.
 - The identities are kept in the group's state, at 32 bytes each in memory and in every checkpoint. A survivor that was hours behind under a heavy load would have millions. They belong in the book's runs, whose layout this release keeps.
-- A transfer that only a participant has lost stays confirmed, which it was. Only `audit --transfers` shows its missing legs.
+- A transfer that only a participant has lost is found by [a second listing](bugs/lost-legs.md).
 - A transfer that every group has lost is unknown, and a resend posts it once.

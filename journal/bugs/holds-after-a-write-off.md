@@ -38,8 +38,4 @@ Now only a hold with one debit is cut, and any other is declined as `exceeded`. 
 ## What is left
 - A negative reservation that 0.3.0 has already written stays until its hold expires.
 - The hold's group never learns the difference for good. So a hold that was left with nothing reserved can be voided again and again, each time with no effect.
-- **Refunds can exceed their original,** if its group has lost one: `known_bug_a_refund_that_its_originals_group_has_lost_does_not_count`.
-  The same fix does not carry over, because the other groups keep no count. To them a refund is a plain posting, which does not name its original.
-  They would need a new tally, and backups a way to carry it for half-applied refunds. To decline every refund of an older original, once its owner has a half-applied transfer, would give wrong declines for ever.
-- **So can captures, if the hold's owner and the held wallet are in the one group that has lost one:** `known_bug_a_capture_that_both_the_holds_and_the_payers_group_have_lost_does_not_count`.
-  The payer is debited once, and the shop credited twice. The first capture is then a transfer [that only a participant has lost](losses-that-stay-open.md).
+- Refunds and captures that only one group counted were [mended later](lost-legs.md).

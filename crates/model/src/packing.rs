@@ -8,7 +8,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Currency, Few, Identity, Leg, Operation, Plan, Transfer, WalletId};
+use crate::{Currency, DrawNote, Few, Identity, Leg, Operation, Plan, Transfer, WalletId};
 
 /// Stands where a plain transfer's reference would begin. No text has this byte.
 const OPERATION_FOLLOWS: u8 = 0xff;
@@ -74,6 +74,11 @@ pub fn put_content(out: &mut Vec<u8>, transfer: &Transfer) {
 pub fn put_plan(out: &mut Vec<u8>, plan: &Plan) {
     put_unsigned(out, 0);
     put_marked(out, plan);
+}
+
+/// It follows [`put_plan`]. No kind of operation begins with the mark, so the two are never read as one.
+pub fn put_note(out: &mut Vec<u8>, note: &DrawNote) {
+    put_marked(out, note);
 }
 
 #[inline(never)]
@@ -177,6 +182,14 @@ impl<'a> Unpacker<'a> {
         let shape = self.unsigned().filter(|shape| shape & 1 == 0)?;
         (0..shape >> 1).try_for_each(|_| self.leg().map(drop))?;
         Plan::deserialize(&mut self.0.strip_prefix(&[OPERATION_FOLLOWS])?).ok()
+    }
+
+    /// Reads what [`put_plan`] and [`put_note`] wrote.
+    pub fn note(mut self) -> Option<DrawNote> {
+        self.unsigned().filter(|&shape| shape == 0)?;
+        let mut rest = self.0.strip_prefix(&[OPERATION_FOLLOWS])?;
+        Plan::deserialize(&mut rest).ok()?;
+        DrawNote::deserialize(&mut rest.strip_prefix(&[OPERATION_FOLLOWS])?).ok()
     }
 
     /// Behind the last leg, this rules out nearly every plain transfer at a glance.

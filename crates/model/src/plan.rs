@@ -5,7 +5,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Amendment, Currency, Expiry, GroupId, Sharding, Transfer, TransferId, WalletId};
+use crate::{
+    Amendment, Currency, Expiry, GroupId, Identity, Sharding, Transfer, TransferId, WalletId,
+};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Plan {
@@ -20,8 +22,15 @@ pub struct Plan {
 pub struct GroupPlan {
     /// It has only the steps of that group's legs.
     pub own: Plan,
-    /// The whole of a capture, void or refund whose owner is not that of its original.
+    /// The whole of a capture, void or refund whose owner is not that of its original, or that the group is to note.
     pub draw: Option<Transfer>,
+}
+
+/// What a participant keeps of a draw, in case the one group that counts it should lose it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct DrawNote {
+    pub original: Identity,
+    pub amounts: Vec<(WalletId, i64)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -77,6 +86,15 @@ impl Transfer {
             own: Plan { hold: *hold, steps: steps.copied().collect() },
             draw,
         }))
+    }
+
+    /// Whether it is a draw that no group but its owner's keeps count of. A held wallet's group counts what is reserved.
+    pub fn needs_note(&self, sharding: Sharding) -> bool {
+        let is_owners =
+            |wallet| sharding.group_of(wallet) == sharding.group_of(self.identity.owner);
+        self.original().is_some_and(|it| is_owners(it.owner))
+            && (self.operation.as_ref().is_some_and(|it| it.plan.hold.is_none())
+                || self.legs.iter().any(|leg| leg.change < 0 && is_owners(leg.wallet)))
     }
 
     /// As its plan has it.

@@ -323,8 +323,8 @@ pub enum Failure {
     Unknown,
     /// The final answer for this identity, to a transfer or a lookup. Nothing more will be posted for it.
     #[error(
-        "this transfer is half applied: some of its legs were posted at {timestamp}, and its owner's \
-         shard has since lost it"
+        "this transfer is half applied: some of its legs were posted at {timestamp}, and a shard \
+         has since lost the others"
     )]
     HalfApplied { timestamp: Timestamp },
 }

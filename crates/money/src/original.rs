@@ -14,11 +14,13 @@ pub struct Original {
     /// Sorted by wallet.
     pub(crate) legs: Vec<ResolvedLeg>,
     /// Only a hold has one.
-    pub(crate) expiry: Option<Timestamp>,
+    pub expiry: Option<Timestamp>,
     drawn: BTreeMap<WalletId, i64>,
     /// All that a hold still reserves of some wallets, as their groups have it. After a write-off
     /// that can be less than what has not been drawn.
     pub reserved: BTreeMap<WalletId, i64>,
+    /// The same where it is more, because the wallet's group has lost a draw that still counts.
+    pub over_reserved: BTreeMap<WalletId, i64>,
 }
 
 /// How much a planned operation takes of each wallet's leg in its original, if it is confirmed.
@@ -54,7 +56,8 @@ impl Original {
             change: held.get(at).map_or(leg.change, |held| held.change),
             currency: steps.get(at).map_or(currency, |step| step.currency),
         });
-        Some(Self { legs: legs.collect(), expiry, drawn, reserved: BTreeMap::new() })
+        let (reserved, over_reserved) = Default::default();
+        Some(Self { legs: legs.collect(), expiry, drawn, reserved, over_reserved })
     }
 
     pub fn leg_count(&self) -> usize {
@@ -77,6 +80,11 @@ impl Original {
 
     pub(crate) fn left(&self, wallet: WalletId) -> i64 {
         self.undrawn(wallet).min(self.reserved.get(&wallet).copied().unwrap_or(i64::MAX))
+    }
+
+    /// What settling the hold releases of the wallet.
+    pub(crate) fn releasable(&self, wallet: WalletId) -> i64 {
+        self.left(wallet).max(self.over_reserved.get(&wallet).copied().unwrap_or(0))
     }
 
     pub(crate) fn is_settled(&self) -> bool {

@@ -176,7 +176,7 @@ impl Draft {
         for &leg in legs {
             match (hold.change_of(leg.wallet) < 0, leg.change) {
                 (true, ..=0) => {
-                    let released = if keeps_rest { 0 } else { hold.left(leg.wallet) };
+                    let released = if keeps_rest { 0 } else { hold.releasable(leg.wallet) };
                     self.add(leg, Action::Release(released.max(-leg.change)));
                     self.draw(leg, hold);
                 }
@@ -185,7 +185,10 @@ impl Draft {
             }
         }
         for &leg in hold.open_debits().filter(|_| !keeps_rest) {
-            self.add(ResolvedLeg { change: 0, ..leg }, Action::Release(hold.left(leg.wallet)));
+            self.add(
+                ResolvedLeg { change: 0, ..leg },
+                Action::Release(hold.releasable(leg.wallet)),
+            );
         }
         Ok(())
     }

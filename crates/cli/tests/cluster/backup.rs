@@ -310,8 +310,33 @@ fn a_lost_refund_or_capture_still_counts_against_every_leg_of_its_original() {
     }
 }
 
+/// No journal has that refund, and a backup does not carry the note that Bob's group made of it.
 #[test]
-fn a_capture_that_its_holds_group_has_lost_is_not_counted_by_a_restore_either() {
+#[should_panic(expected = "the refunds exceed their original")]
+fn known_bug_a_restore_does_not_count_a_refund_that_its_originals_owner_has_lost() {
+    let (mut old, [one, two, survivor], bob) = start_with_groups_apart();
+    let place = tempfile::tempdir().unwrap();
+    // Only with the survivor is there a majority for the original.
+    old.fleet.kill(&one).unwrap();
+    old.pay(1, &[(1, -20), (bob, 20)]);
+    old.run("audit --transfers").succeeds();
+    old.fleet.start(&one).unwrap();
+    old.fleet.wait_for(Goal::Whole).unwrap();
+    old.fleet.kill(&survivor).unwrap();
+    let refund =
+        |id| format!("transfer --id {id} --refunds 1:1 {bob}:-20 1:20 --timeout 2m --json");
+    old.run(&refund(2)).succeeds();
+    old.run("audit --transfers").succeeds();
+    write_off(&mut old, [&one, &two], &survivor);
+    old.run(&refund(3)).fails(1, "exceeded");
+    back_up(&old, place.path());
+    let new = restore(place.path(), "--shards 3");
+    new.run(&refund(4));
+    assert_eq!(new.balances(&[bob]), old.balances(&[bob]), "the refunds exceed their original");
+}
+
+#[test]
+fn a_void_frees_what_a_lost_capture_left_held_and_does_so_after_a_restore() {
     let (mut old, [one, two, survivor], bob) = start_with_groups_apart();
     let place = tempfile::tempdir().unwrap();
     // Only with the survivor is there a majority for the hold.

@@ -18,10 +18,13 @@ use meridian_links::Sent;
 use meridian_model::{Endpoint, GroupId};
 use meridian_protocol::ports::Book;
 use meridian_protocol::terms::may_have_gone_back;
-use meridian_protocol::wire::{AgreementMessage, LedgerMessage, Listing, RestartCheck, Sum};
+use meridian_protocol::wire::{
+    AgreementMessage, LedgerMessage, Listing, RestartCheck, SharedPage, Sum,
+};
 use meridian_time::{Monotonic, Span, Timestamp};
 use rustc_hash::FxHashMap;
 
+use super::shared_listing::Asker;
 use super::{Leader, Leadership, RareAfterCommit};
 use crate::ledger::{
     AgreementRecord, Baseline, Record, Second, second_at_or_above, second_at_or_below, timestamp_of,
@@ -47,6 +50,8 @@ pub enum AgreementStep {
     AnswerCheck(Endpoint, GroupId, RestartCheck),
     Answer(Endpoint, GroupId, Sum),
     List(Endpoint, GroupId, Listing),
+    ListShared(GroupId, Asker),
+    JudgeShared(GroupId, SharedPage),
     Tell(GroupId, AgreementMessage),
     Nothing,
 }
@@ -159,6 +164,10 @@ impl<B: Book> Leader<'_, B> {
             AgreementMessage::Listed { asked, ref found, next } => {
                 self.record_list(peer, asked, found, next)
             }
+            AgreementMessage::ListShared { asked, ref lost } => {
+                self.list_shared_once_confirmed((from, peer), asked, lost)
+            }
+            AgreementMessage::ListedShared(ref page) => self.receive_shared(peer, page),
             AgreementMessage::Reserved { hold, ref amounts } => {
                 self.leadership.reservations.take_report(hold, amounts, self.lane.turn.now)
             }
@@ -172,6 +181,10 @@ impl<B: Book> Leader<'_, B> {
             AgreementStep::AnswerCheck(to, peer, asked) => self.answer_check(to, peer, asked),
             AgreementStep::Answer(to, peer, theirs) => self.answer_sum(to, peer, theirs),
             AgreementStep::List(to, peer, listing) => self.list(to, peer, listing),
+            AgreementStep::ListShared(peer, asker) => {
+                _ = self.leadership.shared_listings.insert(peer, asker)
+            }
+            AgreementStep::JudgeShared(peer, page) => _ = self.judge_shared(peer, &page),
             AgreementStep::Tell(peer, message) => {
                 let message = self.agreement_message(message);
                 self.lane.peers.ask_leader(self.lane.turn, peer, message);

@@ -7,7 +7,9 @@ use meridian_model::feed::BACKDATED_MAX;
 use meridian_model::{Endpoint, GroupId, Invalid, Outcome, Sharding, Transfer};
 use meridian_protocol::ports::Serial;
 use meridian_protocol::terms::may_have_lost_entries;
-use meridian_protocol::wire::{AttemptId, LedgerMessage, Prepare, PrepareHead, Trace, digest};
+use meridian_protocol::wire::{
+    AttemptId, LedgerMessage, Prepare, PrepareHead, SHARED_FORMAT, Trace, digest,
+};
 use meridian_time::{Monotonic, Span, Timestamp};
 use smallvec::SmallVec;
 
@@ -17,6 +19,9 @@ use super::packed::Subject;
 use super::pending::{FundsCheck, PendingTransfer, TransferView};
 use crate::Context;
 use crate::ledger::{Posting, PrepareNumber, Ring};
+
+/// So many participants note a draw. Each is sent all of it, and any one of them can tell of it.
+const NOTES_MAX: usize = 16;
 
 /// Sorted by group.
 pub type Participants = SmallVec<[Participant; 2]>;
@@ -288,6 +293,13 @@ impl Attempt {
             legs: SmallVec::new(),
             plan: underway.transfer.plan_for(to.group, sharding),
         });
+        if let Some(plan) = &mut row.plan
+            && at < NOTES_MAX
+            && lane.turn.config.topology.format >= SHARED_FORMAT
+            && underway.transfer.needs_note(sharding)
+        {
+            plan.draw.get_or_insert_with(|| underway.transfer.clone());
+        }
         for &leg in underway.transfer.legs.iter() {
             if leg.wallet != row.identity.owner && sharding.group_of(leg.wallet) == to.group {
                 row.legs.push(leg);

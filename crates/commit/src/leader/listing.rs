@@ -48,6 +48,11 @@ impl<B: Book> Leader<'_, B> {
 
     /// At every tick. It takes what it reads from the lane's `budget`.
     pub fn send_lists(&mut self, budget: &mut usize) {
+        self.send_posted_lists(budget);
+        self.send_shared_lists(budget);
+    }
+
+    fn send_posted_lists(&mut self, budget: &mut usize) {
         let cursors = self.leadership.listings.values().map(|it| it.1.cursor);
         let Some(cursor) = cursors.min().filter(|_| *budget > 0) else { return };
         let due = self.leadership.listings.extract_if(.., |_, it| it.1.cursor == cursor);

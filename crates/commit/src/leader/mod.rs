@@ -14,6 +14,7 @@ mod front_rounds;
 mod hashing;
 mod legs;
 mod listing;
+mod lost_legs;
 mod lost_votes;
 mod opening;
 mod outbox;
@@ -28,6 +29,7 @@ mod reconcile;
 mod remote_attempts;
 mod reservations;
 mod restart_check;
+mod shared_listing;
 mod stopped;
 mod strong;
 mod tables;
@@ -67,6 +69,7 @@ use remote_attempts::{RemoteAttempt, RemoteAttempts};
 use reservations::Reservations;
 pub use restart_check::Restart;
 use restart_check::RestartChecks;
+use shared_listing::SharedListings;
 use strong::{Overshoots, Unconfirmed};
 use tables::Spares;
 use turns::Turns;
@@ -148,6 +151,7 @@ pub struct Leadership {
     restart_checks: RestartChecks,
     lists: Lists,
     listings: Listings,
+    shared_listings: SharedListings,
     spare_transfers: Spares<PendingTransfer>,
     /// The careful remote attempts that were parked, when each is next held to wait-die, and how many times
     /// it will be let off.
@@ -236,6 +240,7 @@ impl Leadership {
             restart_checks: RestartChecks::default(),
             lists: Lists::default(),
             listings: Listings::new(),
+            shared_listings: SharedListings::new(),
             spare_transfers: Spares::default(),
             patient: VecDeque::new(),
             resting: BTreeSet::new(),

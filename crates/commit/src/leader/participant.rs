@@ -217,6 +217,7 @@ impl<B: Book> Leader<'_, B> {
             }
             EscrowVerdict::Unbacked => self.vote(from, attempt, Vote::Unbacked),
             ruling @ (EscrowVerdict::Claim | EscrowVerdict::Ride) => {
+                let plan = plan.map(|it| (it, self.note_for(it)));
                 self.leadership.batch.prepare(
                     attempt,
                     head.watermark,

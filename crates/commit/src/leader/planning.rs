@@ -128,7 +128,11 @@ impl<B: Book> Leader<'_, B> {
                 }
                 planned
             }
-            _ => self.plan_within_limit(stamp, request, currency)?,
+            _ => {
+                let mut planned = self.plan_within_limit(stamp, request, currency)?;
+                self.free_stranded(&mut planned).or(Err(LookupError::NotYet))?;
+                planned
+            }
         };
         // This only spares it an attempt. What counts is the check of its final timestamp.
         match (planned.transfer.too_late_at(stamp), planned.decline) {
@@ -166,13 +170,13 @@ impl<B: Book> Leader<'_, B> {
         if wide_draws.refuses(original, asked, now) {
             return Err(over_limit);
         }
-        if matches!(request.kind(), Some(Kind::Void { .. }))
+        let found = self.read_original(original, stamp)?;
+        if matches!((request.kind(), &found), (Some(Kind::Void { .. }), None))
             && self.ledger.state.agreement.half_applied.contains_key(&original)
             && !self.keeps(request.identity)
         {
             return Ok(Planned::void_of_lost_hold(request, currency));
         }
-        let found = self.read_original(original, stamp)?;
         let read = found.as_ref().map_or(0, Original::leg_count);
         if !self.lane.turn.wide_draws.admits(original, [asked, read], now) {
             return Err(over_limit);

@@ -3,7 +3,7 @@
 //! Other groups may have posted their legs of those, and would post them again for a resend. So the
 //! group starts nothing until every other has listed the legs that it has posted for ours since the
 //! loss can have begun. **Each listed transfer that has no outcome here is logged as half applied,
-//! and that is the answer to every later resend or lookup of it.**
+//! and that is the answer to every later resend or lookup of it.** Then it looks for [its own lost legs](super::lost_legs).
 //!
 //! If only groups with no leader are left, it takes the transfers that have no leg in those. None of them is such a resend.
 //!
@@ -16,10 +16,11 @@ use meridian_links::Sent;
 use meridian_model::{GroupId, Identity, Position, Transfer};
 use meridian_protocol::ports::Book;
 use meridian_protocol::terms::may_have_lost_entries;
-use meridian_protocol::wire::{AgreementMessage, Answer, Cursor, Listing};
+use meridian_protocol::wire::{AgreementMessage, Answer, Cursor, Listing, SHARED_FORMAT};
 use meridian_time::{Monotonic, Span};
 
 use super::agreement::PATIENCE;
+use super::lost_legs::SharedQuestions;
 use super::{Leader, Leadership};
 use crate::ledger::{AgreementRecord, Ledger};
 
@@ -35,6 +36,7 @@ const FOUND: &str = "another group has posted transfers that this one has lost. 
 pub struct Lists {
     round: u64,
     has_noted: bool,
+    pub shared: SharedQuestions,
     /// Since when none of the awaited groups has had a leader.
     leaderless_since: Option<Monotonic>,
     pages: BTreeMap<GroupId, Option<(Listing, Option<Sent>)>>,
@@ -116,6 +118,7 @@ impl<B: Book> Leader<'_, B> {
             }
         }
         self.leadership.lists.pages = pages;
+        self.repeat_shared_questions();
         self.go_on_beside_stopped_groups();
     }
 
@@ -174,7 +177,9 @@ impl<B: Book> Leader<'_, B> {
         }
         let page = next.map(|cursor| Listing { cursor, ..asked });
         let page = page.map(|listing| (listing, self.ask_for_page(peer, listing)));
-        if page.is_none() {
+        if page.is_none() && self.lane.turn.config.topology.format >= SHARED_FORMAT {
+            self.begin_shared_list(peer, asked);
+        } else if page.is_none() {
             self.leadership.log_agreement(AgreementRecord::Reconciled { peer, round: asked.round });
         }
         self.leadership.lists.pages.insert(peer, page);

@@ -149,7 +149,7 @@ impl<B: Book> Leader<'_, B> {
         false
     }
 
-    /// Another group has declined this draw as settled. If it is a void, and the hold still reserves
+    /// If this is a void that is to be declined as settled, and the hold still reserves
     /// money of the void's owner, it frees that instead.
     pub(super) fn free_stranded(&mut self, planned: &mut Planned) -> Result<(), Unreadable> {
         let Planned { transfer: void @ Transfer { identity, .. }, decline } = &*planned;

@@ -88,7 +88,9 @@ impl<B: Book> Leader<'_, B> {
         if let Some(decision) = decided {
             self.lane.turn.counters.replays += 1;
             let same = decision.transfer.is_same_request(transfer);
-            let answer = if same {
+            let answer = if same && self.ledger.state.agreement.lacks_legs(decision) {
+                Answer::HalfApplied(decision.outcome.timestamp)
+            } else if same {
                 Answer::Outcome(decision.outcome)
             } else {
                 self.conflict_answer(identity)

@@ -12,8 +12,8 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_model::feed::Loss;
-use meridian_model::{GroupId, Identity, Position};
-use meridian_protocol::ports::{Book, Disagreement, Reconciling, Serial};
+use meridian_model::{Draw, GroupId, Identity, Position, WalletId};
+use meridian_protocol::ports::{Book, Decision, Disagreement, Reconciling, Serial};
 use meridian_time::Timestamp;
 use rustc_hash::FxHashMap;
 
@@ -64,6 +64,8 @@ pub enum AgreementRecord {
     Checked {
         peer: GroupId,
     },
+    /// Since format 27. Another group has posted these draws on our originals, and we have lost them.
+    LostDraws(Vec<(Timestamp, Draw)>),
 }
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -95,24 +97,33 @@ pub struct Agreement {
     pub losses: Vec<Loss>,
     #[borsh(skip)]
     pub unchecked: Unchecked,
+    /// By original, wallet and timestamp. The book's tallies lack them.
+    #[borsh(skip)]
+    pub(super) lost_draws: BTreeMap<(Identity, WalletId, Timestamp), i64>,
 }
 
 impl Agreement {
-    /// A checkpoint of format 24 ends before it. It begins with the number of its parts, and only format 27 has two.
+    /// A checkpoint of format 24 ends before it. It begins with the number of its parts, and only format 27 has several.
     pub fn read(reader: &mut impl io::Read) -> io::Result<Self> {
         let mut parts = [0];
         if reader.read(&mut parts)? == 0 {
             return Ok(Self { known_from: Second::MAX, are_sums_spoiled: true, ..Self::default() });
         }
         let mut agreement = Self::deserialize_reader(reader)?;
-        if parts == [2] {
+        if parts >= [2] {
             agreement.unchecked = Unchecked::deserialize_reader(reader)?;
+        }
+        if parts >= [3] {
+            agreement.lost_draws = BTreeMap::deserialize_reader(reader)?;
         }
         Ok(agreement)
     }
 
     pub fn write(&self, writer: &mut impl io::Write) -> io::Result<()> {
         match self.unchecked.may_have_any() {
+            _ if !self.lost_draws.is_empty() => {
+                (3u8, self, &self.unchecked, &self.lost_draws).serialize(writer)
+            }
             true => (2u8, self, &self.unchecked).serialize(writer),
             false => (1u8, self).serialize(writer),
         }
@@ -125,6 +136,18 @@ impl Agreement {
     /// False only if nothing above this time was posted together with `peer`.
     pub fn may_have_posted(&self, peer: GroupId, after: Timestamp) -> bool {
         timestamp_of(self.pair(peer).newest().max(self.known_from)) > after
+    }
+
+    /// Whether another group has lost its legs of this transfer of ours.
+    pub fn lacks_legs(&self, Decision { transfer, outcome, .. }: &Decision) -> bool {
+        self.half_applied.get(&transfer.identity) == Some(&outcome.timestamp)
+    }
+
+    /// The wallets and amounts of the draws on this original that the group has lost.
+    pub fn lost_draws_on(&self, original: Position) -> impl Iterator<Item = (WalletId, i64)> {
+        let later = self.lost_draws.range((original.identity, 0, Timestamp::ZERO)..);
+        let all = later.take_while(move |(key, _)| key.0 == original.identity);
+        all.filter(move |(key, _)| key.2 > original.timestamp).map(|(key, &amount)| (key.1, amount))
     }
 
     /// Whether the group starts nothing new.
@@ -226,6 +249,11 @@ impl<B: Book> Ledger<B> {
                 agreement.awaited.remove(&peer);
             }
             AgreementRecord::Waived => agreement.is_waived = true,
+            AgreementRecord::LostDraws(draws) => {
+                let rows =
+                    draws.into_iter().map(|(at, it)| ((it.original, it.wallet, at), it.amount));
+                agreement.lost_draws.extend(rows);
+            }
             AgreementRecord::Restarted { term } => {
                 // What was lost before that term has been reconciled, or is still unchecked.
                 let settled = Serial { term: agreement.term, sequence: 0 };

@@ -4,8 +4,10 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridian_model::packing::{Unpacker, put_content, put_plan, put_signed, put_unsigned};
-use meridian_model::{Action, Few, GroupPlan, Identity, Plan, Transfer};
+use meridian_model::packing::{
+    Unpacker, put_content, put_note, put_plan, put_signed, put_unsigned,
+};
+use meridian_model::{Action, DrawNote, Few, GroupPlan, Identity, Plan, Transfer};
 use meridian_money::ActionKind;
 use meridian_protocol::ports::{Book, Slot};
 
@@ -89,13 +91,17 @@ pub fn pack_with_plan(
     out: &mut Vec<u8>,
     postings: &[Posting],
     identity: Identity,
-    plan: Option<&GroupPlan>,
+    plan: Option<(&GroupPlan, Option<DrawNote>)>,
 ) {
     pack(out, postings, identity);
     match plan {
         None => {}
-        Some(GroupPlan { draw: Some(draw), .. }) => put_content(out, draw),
-        Some(GroupPlan { own, .. }) => put_plan(out, own),
+        Some((GroupPlan { own, .. }, Some(note))) => {
+            put_plan(out, own);
+            put_note(out, &note);
+        }
+        Some((GroupPlan { draw: Some(draw), .. }, None)) => put_content(out, draw),
+        Some((GroupPlan { own, .. }, None)) => put_plan(out, own),
     }
 }
 
@@ -228,7 +234,8 @@ impl Body {
     /// What it draws on, if this group has been told.
     pub fn original(&self) -> Option<Identity> {
         let (identity, content) = self.unpack(|_, _| ());
-        Unpacker(content).transfer(identity)?.original()
+        let noted = Unpacker(content).note().map(|it| it.original);
+        noted.or_else(|| Unpacker(content).transfer(identity)?.original())
     }
 
     /// The postings with their kinds, as the leader that prepared it had them.

@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 
 use borsh::BorshDeserialize;
 use meridian_model::packing::{Unpacker, put_signed, put_sized, put_unsigned};
-use meridian_model::{GroupPlan, Identity, Transfer, prefetch_end};
+use meridian_model::{DrawNote, GroupPlan, Identity, Transfer, prefetch_end};
 use meridian_protocol::ports::Serial;
 use meridian_protocol::sizes::{ENTRY_BYTES_FULL, ENTRY_BYTES_MAX};
 use meridian_protocol::wire::{self, AttemptId};
@@ -196,7 +196,7 @@ impl Draft {
         stamp: Timestamp,
         postings: &[Posting],
         identity: Identity,
-        plan: Option<&GroupPlan>,
+        plan: Option<(&GroupPlan, Option<DrawNote>)>,
     ) {
         self.make_room();
         let (Self { bytes, latest, .. }, mut serial) = (&mut *self, attempt.serial);

@@ -19,7 +19,13 @@ pub fn tallies_of(book: &impl Book, position: Position, content: &[u8]) -> Vec<(
     let (Position { timestamp: at, identity }, mut tallies) = (position, Vec::with_capacity(8));
     let mut add = |tally: Tally, amount| tallies.push((tally.key(), amount));
     let transfer = Unpacker(content).transfer(identity);
-    let original = transfer.as_ref().and_then(Transfer::original);
+    let mut original = transfer.as_ref().and_then(Transfer::original);
+    if let Some(note) = Unpacker(content).note() {
+        original = Some(note.original);
+        for (wallet, amount) in note.amounts {
+            add(Tally::Noted { at, original: note.original, wallet }, amount);
+        }
+    }
     for Step { wallet, action, .. } in plan.steps {
         let held = action.held_change();
         if let Action::Amend(amendment) = action

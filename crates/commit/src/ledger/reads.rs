@@ -53,6 +53,10 @@ impl<B: Book> Ledger<B> {
         identity: Identity,
     ) -> Result<Option<(Timestamp, Answer)>, Unreadable> {
         let Some(decision) = self.book.decision(identity)? else { return Ok(None) };
+        if self.state.agreement.lacks_legs(&decision) {
+            let at = decision.outcome.timestamp;
+            return Ok(Some((at, Answer::HalfApplied(at))));
+        }
         let found = Found::Final(Box::new((decision.transfer, decision.outcome)));
         Ok(Some((decision.outcome.timestamp, Answer::Found(found))))
     }

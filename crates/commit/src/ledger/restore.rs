@@ -70,7 +70,11 @@ impl<B: Book> Ledger<B> {
                 decision.pack(content).filed_above(position.timestamp - Span::NANOSECOND);
             self.state.digests.decide(&decision);
             self.book.decide_packed(&decision);
-            self.state.agreement.half_applied.remove(&position.identity);
+            let half_applied = &mut self.state.agreement.half_applied;
+            match missing {
+                [] => half_applied.remove(&position.identity),
+                _ => half_applied.insert(position.identity, position.timestamp),
+            };
         }
         Ok(())
     }
@@ -127,11 +131,16 @@ impl<B: Book> Ledger<B> {
                     | Tally::Hold { slot, .. }
                     | Tally::Expiring { slot, .. },
                 ) => self.book.find(leg.wallet) == Some(slot),
-                Some(Tally::Amended { .. }) | None => false,
+                Some(Tally::Amended { .. } | Tally::Noted { .. }) | None => false,
             };
             if !missing.iter().any(is_lost) {
                 self.state.digests.tally(key, amount);
                 self.book.add_to_tally(key, amount, position.timestamp);
+            } else if let Some(Tally::Drawn { original, wallet }) = Tally::of(key) {
+                self.state
+                    .agreement
+                    .lost_draws
+                    .insert((original, wallet, position.timestamp), amount);
             }
         }
     }

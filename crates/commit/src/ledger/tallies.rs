@@ -1,5 +1,6 @@
 //! Answers from the book's tallies. The caller has made sure that nothing can change at or below `at`.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use meridian_model::{
@@ -180,7 +181,20 @@ impl<B: Book> Ledger<B> {
                 break;
             }
         }
-        let original = Original::new(transfer, timestamp, currency, drawn.into_iter().collect());
-        Ok(original.map(|original| (original, timestamp)))
+        let mut drawn = BTreeMap::from_iter(drawn);
+        let lost_draws = || self.state.agreement.lost_draws_on(Position { timestamp, identity });
+        for (wallet, amount) in lost_draws() {
+            let sum = drawn.entry(wallet).or_default();
+            *sum = sum.wrapping_add(amount);
+        }
+        let Some(mut original) = Original::new(transfer, timestamp, currency, drawn) else {
+            return Ok(None);
+        };
+        if let Some(expiry) = original.expiry {
+            for (wallet, _) in lost_draws() {
+                original.over_reserved.insert(wallet, self.reserved(wallet, identity, expiry)?);
+            }
+        }
+        Ok(Some((original, timestamp)))
     }
 }

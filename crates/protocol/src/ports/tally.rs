@@ -25,6 +25,8 @@ pub enum Tally {
     /// One commit's part of that, if it has another owner, whose group may lose it. Only a backup reads it.
     /// `slot` is that of the original's owner, and `by` a hash of the commit's identity.
     Draw { slot: Slot, at: Timestamp, by: u64, original: TransferId, wallet: WalletId },
+    /// Since format 27. The same in a participant's book, if one other group owns both the commit and its original.
+    Noted { at: Timestamp, original: Identity, wallet: WalletId },
     /// How much more of a wallet was reserved at this timestamp, or less.
     Held { slot: Slot, at: Timestamp },
     /// The same for one hold.
@@ -43,6 +45,7 @@ const EXPIRING: u64 = 3 << 32;
 const LIMIT: u64 = 4 << 32;
 const STATUS: u64 = 5 << 32;
 const DRAW: u64 = 6 << 32;
+const NOTED: u64 = 7 << 32;
 
 const EVER: Timestamp = Timestamp::from_nanos(i64::MIN);
 
@@ -92,6 +95,9 @@ impl Tally {
                 original as u64,
                 wallet,
             ],
+            Self::Noted { at, original: Identity { owner, id }, wallet } => {
+                [NOTED, word(at), owner, (id >> 64) as u64, id as u64, wallet]
+            }
             Self::Held { slot, at } => first(&[HELD + u64::from(slot), word(at)]),
             Self::Hold { slot, expiry, hold: Identity { owner, id }, at } => [
                 HOLD + u64::from(slot),
@@ -125,6 +131,7 @@ impl Tally {
                 original: identity(0, c, d).id,
                 wallet: e,
             },
+            NOTED => Self::Noted { at: timestamp(a), original: identity(b, c, d), wallet: e },
             HELD => Self::Held { slot, at: timestamp(a) },
             HOLD => {
                 Self::Hold { slot, expiry: timestamp(a), hold: identity(b, c, d), at: timestamp(e) }
@@ -196,6 +203,10 @@ impl TallyRange {
         let (by, carry) = start[2].overflowing_add(1);
         let end = first(&[start[0], start[1].saturating_add(carry.into()), by]);
         Self { keys: start..end.max(start), after: EVER }
+    }
+
+    pub fn noted_after(at: Timestamp) -> Self {
+        Self::rest_from(beyond(&[NOTED, word(at)]), at)
     }
 
     pub fn held_after(slot: Slot, at: Timestamp) -> Self {

@@ -3,17 +3,19 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridian_model::{GroupId, Identity, LEGS_MAX, Position, Sharding, WalletId};
+use meridian_model::{Draw, Format, GroupId, Identity, LEGS_MAX, Position, Sharding, WalletId};
 use meridian_time::Timestamp;
 
 use super::validation::is_stamp;
-use crate::ports::{Serial, Slot};
+use crate::ports::{Serial, Slot, TallyKey};
 
 /// Since the epoch. A posting belongs to the first whole second at or above its timestamp.
 pub type Second = u32;
 
 /// No page of postings is longer.
 pub const LISTED_MAX: usize = 1_024;
+/// The first that has [`AgreementMessage::ListShared`], and in which participants note draws.
+pub const SHARED_FORMAT: Format = 27;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum AgreementMessage {
@@ -38,6 +40,12 @@ pub enum AgreementMessage {
         asked: RestartCheck,
         is_lost: bool,
     },
+    /// Since format 27: "what else have you confirmed together with us? Of the last page we have `lost` these."
+    ListShared {
+        asked: SharedListing,
+        lost: Vec<Position>,
+    },
+    ListedShared(SharedPage),
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -70,6 +78,33 @@ pub struct Listing {
 /// A wallet of the lister's, and the last of its postings that was read, if any. Every replica has the same slots.
 pub type Cursor = (Slot, Option<Position>);
 
+/// Its fields are those of a [`Listing`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SharedListing {
+    pub term: u64,
+    pub round: u64,
+    pub after: Timestamp,
+    pub cursor: SharedCursor,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum SharedCursor {
+    Start,
+    Transfers { after: Position, until: Timestamp },
+    Draws(TallyKey),
+    End,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct SharedPage {
+    pub asked: SharedListing,
+    /// The lister's confirmed transfers, each with a wallet of the asker's that has a leg in it.
+    pub transfers: Vec<(Position, WalletId)>,
+    /// What was confirmed of the asker's originals, and when.
+    pub draws: Vec<(Timestamp, Draw)>,
+    pub next: SharedCursor,
+}
+
 impl AgreementMessage {
     /// Whether our own code could have sent it to this group.
     pub(super) fn fits(&self, sharding: Sharding, recipient: GroupId) -> bool {
@@ -78,6 +113,20 @@ impl AgreementMessage {
             Self::Listed { found, .. } => {
                 found.len() <= LISTED_MAX
                     && found.iter().all(|it| is_ours(it.identity) && is_stamp(it.timestamp))
+            }
+            Self::ListShared { asked, lost } => {
+                lost.len() <= LISTED_MAX
+                    && asked.after < Timestamp::MAX
+                    && lost.iter().all(|it| is_ours(it.identity) && is_stamp(it.timestamp))
+            }
+            Self::ListedShared(SharedPage { transfers, draws, .. }) => {
+                transfers.len() <= LISTED_MAX
+                    && transfers
+                        .iter()
+                        .all(|it| sharding.group_of(it.1) == recipient && is_stamp(it.0.timestamp))
+                    && draws
+                        .iter()
+                        .all(|(at, it)| is_ours(it.original) && is_stamp(*at) && it.amount > 0)
             }
             Self::Reserved { hold, amounts } => {
                 is_ours(*hold) && amounts.len() <= LEGS_MAX && amounts.values().all(|&it| it >= 0)

@@ -208,7 +208,7 @@ fn a_transfer_that_was_written_off_with_all_its_legs_is_posted_once_by_a_resend(
 }
 
 #[test]
-fn a_transfer_whose_participant_was_written_off_keeps_its_outcome_and_stops_nobody() -> Ending {
+fn a_transfer_whose_participant_was_written_off_is_half_applied_and_stops_nobody() -> Ending {
     let mut story = Story::begin(1)?;
     let ([alice], [bob], [b1, b2, b3]) = (story.open(0, [100]), story.open(1, [0]), story.nodes(1));
     story.wait(SECOND)?;
@@ -217,7 +217,8 @@ fn a_transfer_whose_participant_was_written_off_keeps_its_outcome_and_stops_nobo
     story.wait(SECOND * 3)?;
     story.stop(&[b1, b2]);
     story.write_off(&[b1, b2])?;
-    assert_eq!(story.repeat(payment), story.reply(payment));
+    assert_eq!(story.repeat(payment), story.half_applied(payment));
+    assert_eq!(story.look_up(payment), story.half_applied(payment));
     assert!(story.pays(&[(alice, -1), (bob, 1)]));
     story.wait(SECOND * 5)?;
     assert_eq!(story.balances(&[alice, bob]), [90, 1]);
@@ -226,8 +227,7 @@ fn a_transfer_whose_participant_was_written_off_keeps_its_outcome_and_stops_nobo
 }
 
 #[test]
-#[should_panic(expected = "a confirmed transfer lacks a leg")]
-fn known_bug_a_transfer_that_only_a_participant_has_lost_stays_confirmed_without_that_leg() {
+fn a_transfer_that_only_a_participant_has_lost_is_not_called_confirmed() {
     let mut story = Story::begin(1).unwrap();
     let ([alice], [bob], [b1, b2, b3]) = (story.open(0, [100]), story.open(1, [0]), story.nodes(1));
     story.wait(SECOND).unwrap();
@@ -258,4 +258,33 @@ fn a_sole_voters_restart_during_a_move_is_not_taken_for_a_write_off() {
     story.wait(SECOND * 30).unwrap();
     assert!(story.status(0).reconciling.is_none(), "the restart is taken for a loss");
     assert!(story.pays(&[(alice, -1), (ada, 1)]));
+}
+
+#[test]
+fn owners_learn_exactly_which_of_their_transfers_a_participant_has_lost() -> Ending {
+    let mut story = Story::begin(1)?;
+    let ([alice], [bob], [carol]) =
+        (story.open(0, [10_000]), story.open(1, [0]), story.open(2, [10_000]));
+    let ([a1, ..], [b1, b2, b3]) = (story.nodes(0), story.nodes(1));
+    let pairs = [(alice, bob), (alice, carol), (carol, bob), (alice, bob)];
+    for behind in [&[][..], &[b3]] {
+        story.stop(behind);
+        let legs = pairs.iter().cycle().take(2_400).map(|&(from, to)| [(from, -1), (to, 1)]);
+        let payments = Vec::from_iter(legs.map(|legs| story.send(&legs)));
+        payments.iter().for_each(|&call| assert_eq!(story.verdict(call), Verdict::Confirmed));
+        story.wait(MOMENT * 4)?;
+    }
+    story.stop(&[b1, b2]);
+    story.begin_write_off(&[b1, b2], "write_offs")?;
+    while story.status(0).half_applied == 0 {
+        assert!(story.world.unsettled().is_some());
+        story.wait(MOMENT)?;
+    }
+    assert!(story.status(0).half_applied < 1_200);
+    story.stop(&[a1]);
+    story.wait(SECOND * 2)?;
+    story.write_off(&[b1, b2])?;
+    assert_eq!([0, 1, 2].map(|group| story.status(group).half_applied), [1_200, 0, 600]);
+    assert_eq!(story.world.unsettled(), None);
+    Ok(())
 }

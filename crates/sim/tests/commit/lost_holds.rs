@@ -178,10 +178,8 @@ fn a_draw_beyond_what_is_reserved_waits_until_the_upgrade_is_final() -> Ending {
     Ok(())
 }
 
-/// Only the original's group counts refunds. To the others they are plain postings.
 #[test]
-#[should_panic(expected = "the refunds exceed their original")]
-fn known_bug_a_refund_that_its_originals_group_has_lost_does_not_count() {
+fn a_refund_that_its_originals_group_has_lost_still_counts() {
     let mut it = Shop::open(Story::begin(1).unwrap());
     let [paid, other] = [(); 2].map(|()| it.story.send(&[(it.shop, 100), (it.payer, -100)]));
     assert_eq!([paid, other].map(|call| it.story.verdict(call)), [Verdict::Confirmed; 2]);
@@ -190,14 +188,76 @@ fn known_bug_a_refund_that_its_originals_group_has_lost_does_not_count() {
     assert!(it.reason(it.shop, whole).is_some(), "the refunds exceed their original");
 }
 
-/// The hold's group is the payer's too, so both counts are lost. The shop's keeps none for a credit.
+/// The hold's group is the payer's too, so both counts are lost.
 #[test]
-#[should_panic(expected = "the captures exceed their hold")]
-fn known_bug_a_capture_that_both_the_holds_and_the_payers_group_have_lost_does_not_count() {
+fn a_capture_that_both_the_holds_and_the_payers_group_have_lost_still_counts() {
     let mut it = Shop::open(Story::begin(1).unwrap());
     let placed = it.story.apply(it.payer, hold(&it.legs(1_000), SECOND * 10_000));
     assert_eq!(it.story.verdict(placed), Verdict::Confirmed);
     let whole = capture(it.story.identity(placed), &it.legs(1_000), false);
     it.lose(PAYERS, |it| it.confirms(whole.clone())).unwrap();
     assert!(it.reason(it.shop, whole).is_some(), "the captures exceed their hold");
+}
+
+#[test]
+fn a_lost_refund_counts_once_and_against_its_own_original_whoever_owned_it() -> Ending {
+    for by_payer in [false, true] {
+        let mut it = Shop::open(Story::begin(1)?);
+        let [paid, other] = [(); 2].map(|()| it.story.send(&[(it.shop, 100), (it.payer, -100)]));
+        assert_eq!([paid, other].map(|call| it.story.verdict(call)), [Verdict::Confirmed; 2]);
+        let owner = if by_payer { it.payer } else { it.shop };
+        let refunds = |it: &mut Shop, call, amount: i64| {
+            it.reason(owner, refund(it.story.identity(call), &it.legs(-amount))).is_none()
+        };
+        assert!(refunds(&mut it, paid, 10));
+        assert!(it.lose(SHOPS, |it| refunds(it, paid, 30))?);
+        it.lose(SHOPS, |_| ())?;
+        it.story.stop(&it.story.nodes(SHOPS));
+        it.story.start_all(&[]);
+        it.story.wait(SECOND * 15)?;
+        let tries = [(paid, 61), (paid, 60), (other, 100)];
+        assert_eq!(tries.map(|(call, amount)| refunds(&mut it, call, amount)), [false, true, true]);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_lost_capture_that_the_payer_owned_counts_and_the_last_one_frees_what_it_left_held() -> Ending {
+    let mut it = Shop::open(Story::begin(1)?);
+    let placed = it.story.apply(it.payer, hold(&it.legs(1_000), SECOND * 10_000));
+    assert_eq!(it.story.verdict(placed), Verdict::Confirmed);
+    let hold = it.story.identity(placed);
+    assert_eq!(
+        it.lose(PAYERS, |it| it.reason(it.payer, capture(hold, &it.legs(600), true)))?,
+        None
+    );
+    assert_eq!(it.reason(it.shop, capture(hold, &it.legs(401), true)), Some(Reason::Exceeded));
+    assert_eq!(it.reason(it.payer, capture(hold, &[], false)), None);
+    assert_eq!((it.story.balances(&[it.shop]), it.posted_and_held()), (vec![1_000], (600, 0)));
+    Ok(())
+}
+
+#[test]
+fn a_void_frees_a_hold_whose_whole_capture_its_own_group_has_lost() -> Ending {
+    let mut it = Shop::open(Story::begin(1)?);
+    let placed = it.story.apply(it.payer, hold(&it.legs(1_000), SECOND * 10_000));
+    assert_eq!(it.story.verdict(placed), Verdict::Confirmed);
+    let hold = it.story.identity(placed);
+    it.lose(PAYERS, |it| it.confirms(capture(hold, &it.legs(1_000), false)))?;
+    let voids = [(); 2].map(|()| it.reason(it.payer, Kind::Void { hold }));
+    assert_eq!((voids, it.posted_and_held()), ([None, Some(Reason::Settled)], (1_000, 0)));
+    Ok(())
+}
+
+/// Participants note no draws until then, since the release before would apply them otherwise.
+#[test]
+#[should_panic(expected = "the refunds exceed their original")]
+fn known_bug_a_refund_that_is_lost_before_an_upgrade_is_final_does_not_count() {
+    let mut it =
+        Shop::open(Story::begin_as(Shape { is_upgrading: true, ..Shape::default() }, 1).unwrap());
+    let [paid, other] = [(); 2].map(|()| it.story.send(&[(it.shop, 100), (it.payer, -100)]));
+    assert_eq!([paid, other].map(|call| it.story.verdict(call)), [Verdict::Confirmed; 2]);
+    let whole = refund(it.story.identity(paid), &it.legs(-100));
+    it.lose(SHOPS, |it| it.confirms(whole.clone())).unwrap();
+    assert!(it.reason(it.shop, whole).is_some(), "the refunds exceed their original");
 }

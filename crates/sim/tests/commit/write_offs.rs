@@ -29,9 +29,9 @@ fn a_last_copy_outlives_a_rider_whose_credit_was_written_off() -> Ending {
     story.write_off(&[a1, a2, b1, b2])?;
     assert_eq!(story.count("flawed_ledgers"), 0);
     assert_eq!(story.world.unsettled(), None);
-    // The credit is lost. So Bob's leg is left out of the rider, which stays confirmed.
+    // The credit is lost. So Bob's leg is left out of the rider, which is half applied.
     assert_eq!(story.balances(&[alice, bob, carol, bystander]), [100, 0, 9, 500]);
-    assert_eq!(story.repeat(rider), story.reply(rider));
+    assert_eq!(story.repeat(rider), story.half_applied(rider));
     Ok(())
 }
 

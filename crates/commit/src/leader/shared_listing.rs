@@ -1,0 +1,189 @@
+//! A group lists what another [may have lost](super::lost_legs) besides the outcomes of its own transfers.
+//!
+//! First come the confirmed transfers of ours that have a leg there, from the journal. One reading serves all who
+//! ask for that part of it, and the one that is furthest behind goes first. Then come the draws that we have
+//! noted for that group, because it owned both the draw and its original.
+
+use std::collections::BTreeMap;
+
+use meridian_model::{
+    Draw, DrawNote, Endpoint, GroupId, GroupPlan, Position, Transfer, Verdict, WalletId,
+};
+use meridian_protocol::ports::{Book, JournalPage, Tally, TallyKey, TallyRange, Unreadable};
+use meridian_protocol::wire::{
+    AgreementMessage, LISTED_MAX, SHARED_FORMAT, SharedCursor, SharedListing, SharedPage,
+};
+use meridian_time::Timestamp;
+
+use super::Leader;
+use super::agreement::AgreementStep;
+use crate::ledger::AgreementRecord;
+
+/// What a row takes of [`LISTING_PER_TICK`](super::LISTING_PER_TICK).
+const ROW: usize = 16;
+
+/// The questions that may be answered, by the group that has asked.
+pub type SharedListings = BTreeMap<GroupId, Asker>;
+
+#[derive(Clone, Copy)]
+pub struct Asker {
+    to: Endpoint,
+    asked: SharedListing,
+    /// Our later attempts have no vote from the history that it has lost.
+    came: Timestamp,
+}
+
+impl<B: Book> Leader<'_, B> {
+    /// For another group's Prepare.
+    pub(super) fn note_for(&self, plan: &GroupPlan) -> Option<DrawNote> {
+        let has_notes = self.lane.turn.config.topology.format >= SHARED_FORMAT;
+        let draw =
+            plan.draw.as_ref().filter(|it| has_notes && it.needs_note(self.ledger.sharding))?;
+        Some(DrawNote {
+            original: draw.original()?,
+            amounts: meridian_money::draws(draw).collect(),
+        })
+    }
+
+    /// The entry that proves that we still lead also has what the asker has `lost`.
+    pub(super) fn list_shared_once_confirmed(
+        &mut self,
+        (to, peer): (Endpoint, GroupId),
+        asked: SharedListing,
+        lost: &[Position],
+    ) {
+        if self
+            .leadership
+            .shared_listings
+            .get(&peer)
+            .is_some_and(|it| (it.to, it.asked) == (to, asked))
+        {
+            return;
+        }
+        if !lost.is_empty() {
+            self.leadership.log_agreement(AgreementRecord::HalfApplied(lost.to_vec()));
+        }
+        let asker = Asker { to, asked, came: self.leadership.floor };
+        self.close_then(Timestamp::ZERO, AgreementStep::ListShared(peer, asker));
+    }
+
+    /// At every tick. It takes what it reads from the lane's `budget`.
+    pub(super) fn send_shared_lists(&mut self, budget: &mut usize) {
+        if self.leadership.shared_listings.is_empty() || *budget == 0 {
+            return;
+        }
+        let mut askers = std::mem::take(&mut self.leadership.shared_listings);
+        let starts = askers.values().filter_map(|it| match it.asked.cursor {
+            SharedCursor::Transfers { after, until } => Some((after, until)),
+            _ => None,
+        });
+        // If it cannot be read, the book is fetching from the archive.
+        let journal = starts.clone().min().zip(starts.map(|it| it.1).max()).and_then(
+            |((after, _), until)| self.ledger.book.journal(after, until, LISTED_MAX).ok(),
+        );
+        *budget = budget.saturating_sub(journal.as_ref().map_or(0, |it| ROW * it.decisions.len()));
+        askers.retain(|&peer, &mut Asker { to, asked, came }| {
+            let mut page =
+                SharedPage { asked, transfers: vec![], draws: vec![], next: SharedCursor::End };
+            let next = match asked.cursor {
+                SharedCursor::Start => self.first_cursor(peer, asked.after, came),
+                SharedCursor::Transfers { after, until } => {
+                    let reached =
+                        journal.as_ref().filter(|it| it.full_at.is_none_or(|end| after < end));
+                    reached
+                        .map(|journal| self.add_transfers(&mut page, peer, journal, (after, until)))
+                }
+                SharedCursor::Draws(_) if *budget == 0 => None,
+                SharedCursor::Draws(from) => {
+                    self.add_noted_draws(&mut page, peer, from, budget).ok()
+                }
+                SharedCursor::End => Some(SharedCursor::End),
+            };
+            let Some(next) = next else { return true };
+            let message =
+                self.agreement_message(AgreementMessage::ListedShared(SharedPage { next, ..page }));
+            self.lane.peers.tell(to, peer, message);
+            false
+        });
+        self.leadership.shared_listings = askers;
+    }
+
+    /// None while an attempt of ours may yet commit on a vote that the peer has lost.
+    fn first_cursor(
+        &self,
+        peer: GroupId,
+        after: Timestamp,
+        came: Timestamp,
+    ) -> Option<SharedCursor> {
+        let open =
+            self.ledger.state.prepared.iter().map(|it| it.1).take_while(|it| it.stamp <= came);
+        let mut own = open.filter(|it| it.attempt.owner == self.group());
+        if own.any(|it| self.wallet_in(peer, &it.body.transfer()).is_some()) {
+            return None;
+        }
+        Some(match self.ledger.state.agreement.may_have_posted(peer, after) {
+            true => SharedCursor::Transfers {
+                after: Position::end_of(after),
+                until: self.leadership.floor,
+            },
+            false => SharedCursor::End,
+        })
+    }
+
+    fn wallet_in(&self, peer: GroupId, transfer: &Transfer) -> Option<WalletId> {
+        transfer
+            .legs
+            .iter()
+            .map(|leg| leg.wallet)
+            .find(|&it| self.ledger.sharding.group_of(it) == peer)
+    }
+
+    fn add_transfers(
+        &self,
+        page: &mut SharedPage,
+        peer: GroupId,
+        journal: &JournalPage,
+        (after, until): (Position, Timestamp),
+    ) -> SharedCursor {
+        for &(position, ref decision) in &journal.decisions {
+            if after < position
+                && decision.outcome.verdict == Verdict::Confirmed
+                && let Some(wallet) = self.wallet_in(peer, &decision.transfer)
+            {
+                page.transfers.push((position, wallet));
+                if let Some(original) = decision.transfer.original()
+                    && self.ledger.sharding.group_of(original.owner) == peer
+                {
+                    let draw =
+                        |(wallet, amount)| (position.timestamp, Draw { original, wallet, amount });
+                    page.draws.extend(meridian_money::draws(&decision.transfer).map(draw));
+                }
+            }
+        }
+        match journal.full_at.filter(|it| it.timestamp <= until) {
+            Some(after) => SharedCursor::Transfers { after, until },
+            None => SharedCursor::Draws(TallyRange::noted_after(page.asked.after).keys.start),
+        }
+    }
+
+    fn add_noted_draws(
+        &self,
+        page: &mut SharedPage,
+        peer: GroupId,
+        from: TallyKey,
+        budget: &mut usize,
+    ) -> Result<SharedCursor, Unreadable> {
+        let mut range = TallyRange::noted_after(page.asked.after);
+        range.keys.start = from.clamp(range.keys.start, range.keys.end);
+        let rows = self.ledger.book.tallies(&range, LISTED_MAX + 1)?;
+        *budget = budget.saturating_sub(ROW * (1 + rows.len()));
+        for &(key, amount) in rows.iter().take(LISTED_MAX) {
+            if let Some(Tally::Noted { at, original, wallet }) = Tally::of(key)
+                && self.ledger.sharding.group_of(original.owner) == peer
+            {
+                page.draws.push((at, Draw { original, wallet, amount }));
+            }
+        }
+        Ok(rows.get(LISTED_MAX).map_or(SharedCursor::End, |it| SharedCursor::Draws(it.0)))
+    }
+}
