@@ -12,7 +12,9 @@
 
 **The cost.** If another group's draw stops asking, its place holds up the younger ones for 600 ms.
 
-**What is left.** Other groups' draws have no order among themselves: `known_bug_captures_whose_owners_are_in_another_group_than_their_holds_can_starve`.
-Each turn takes two of its front's retries, which come up to 600 ms apart. A strict order would leave the hold idle for that long, so the owner's leader would first have to act on a plan by itself.
+## Other groups' draws
+Those still had no order among themselves, since each turn took two of their fronts' retries. An independent test also measured that they slowed the hold's own draws from 6 ms to 300 ms.
 
-An independent test measured a cost on a busy host. Beside 16 callers from another group, the hold's own draws took a median of 300 ms, where they had taken 6 ms.
+Now their own leader queues them too, asks for the plan of the oldest alone, and goes on as soon as that comes. The original's leader keeps the question, and answers it in turn. No message has changed.
+The tests are `captures_whose_owners_are_in_another_group_than_their_holds_take_turns_too` and `captures_of_owners_in_three_groups_take_turns_by_age`.
+A lookup of a draw that waits for its plan now says "pending", where it said "nothing".

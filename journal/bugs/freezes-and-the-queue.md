@@ -19,4 +19,4 @@ The debits that it put off inherited its age from that drain, and their ids brok
 
 **The cost.** By reasoning, an unbroken stream of privileged debits could keep ordinary ones of that wallet waiting.
 
-**What is left.** A freeze of debits must wait for an undecided debit, which may commit above it. If that one's group is stopped, the freeze ends `unknown` after 5 s, and holds nothing back until it is sent again.
+**What is left.** A freeze of debits must wait for an undecided debit, which may commit above it. If that one's group is stopped, the freeze ends `unknown` after 5 s, and holds nothing back until it is sent again. [No rule can end that wait](waits-for-a-stopped-group.md).

@@ -11,6 +11,7 @@ mod attempt;
 mod coordinator;
 mod escrow;
 mod front_rounds;
+mod full_wallets;
 mod hashing;
 mod legs;
 mod listing;
@@ -156,6 +157,8 @@ pub struct Leadership {
     /// The careful remote attempts that were parked, when each is next held to wait-die, and how many times
     /// it will be let off.
     patient: VecDeque<(Monotonic, AttemptId, u8)>,
+    /// See [`full_wallets`]. Some may have ended since.
+    awaiting_room: BTreeSet<AttemptId>,
     /// Transfers that have lost, and when each is tried again.
     resting: BTreeSet<(Monotonic, Identity)>,
     expire_at: Monotonic,
@@ -243,6 +246,7 @@ impl Leadership {
             shared_listings: SharedListings::new(),
             spare_transfers: Spares::default(),
             patient: VecDeque::new(),
+            awaiting_room: BTreeSet::new(),
             resting: BTreeSet::new(),
             expire_at: lane.turn.now + meridian_protocol::timing::EXPIRY,
             ask_stopped_at: Monotonic::ZERO,
@@ -282,6 +286,7 @@ impl Leadership {
             || self.transfers.len() > 0
             || !self.searches.is_empty()
             || self.escrow.has_alarms()
+            || !self.turns.is_empty()
     }
 
     /// How long its oldest entry has been waiting for a majority.
@@ -514,6 +519,9 @@ impl<B: Book> Leader<'_, B> {
     /// Gives another chance to whatever waited for this turn's events, and sends the batches that the turn has filled.
     /// It is due after every other call.
     pub fn wake(&mut self) {
+        if !self.leadership.awaiting_room.is_empty() && self.leadership.reads_dirty {
+            self.retry_awaiting_room();
+        }
         if self.leadership.escrow.has_alarms() {
             let horizon = self.horizon();
             self.leadership.escrow.ring_alarms(horizon);

@@ -206,8 +206,9 @@ impl<B: Book> Leader<'_, B> {
             return self.vote(from, attempt, Vote::Busy);
         };
         let stamp = self.leadership.stamp_above_floor(stamp);
+        let ruling = self.rule_remote(attempt, claim_request);
         let wallet_at = |slot| self.ledger.book.account(slot).wallet;
-        match self.rule(claim_request) {
+        match ruling {
             EscrowVerdict::Claim | EscrowVerdict::Ride if prepare.is_trial => {
                 self.vote(
                     from,
@@ -255,7 +256,9 @@ impl<B: Book> Leader<'_, B> {
                     .unprepared
                     .insert(attempt, Unprepared::Parked(from, parked));
             }
-            EscrowVerdict::Wait | EscrowVerdict::Yield => self.vote(from, attempt, Vote::Contended),
+            EscrowVerdict::Wait | EscrowVerdict::MayOverflow(_) | EscrowVerdict::Yield => {
+                self.vote(from, attempt, Vote::Contended)
+            }
             EscrowVerdict::Decline(slot) => {
                 let (wallet, reason) = (wallet_at(slot), Reason::Funds);
                 self.vote_as_of(stamp, from, attempt, Vote::Declined { wallet, at: stamp, reason });
@@ -276,8 +279,11 @@ impl<B: Book> Leader<'_, B> {
     }
 
     pub(super) fn retry_remote(&mut self, attempt: AttemptId) {
-        if let Unprepared::Parked(_, parked) = &self.leadership.remote_attempts.unprepared[&attempt]
-            && self.rule(claim_request(&parked.row, &parked.postings)) != EscrowVerdict::Wait
+        if let Some(Unprepared::Parked(_, parked)) =
+            self.leadership.remote_attempts.unprepared.get(&attempt)
+            && let postings = parked.postings.clone()
+            && self.rule_remote(attempt, claim_request(&parked.row, &postings))
+                != EscrowVerdict::Wait
             && let Some((from, parked)) = self.unpark_remote(attempt)
         {
             self.schedule_remote(from, &parked.head, &parked.row, &parked.postings);
@@ -446,6 +452,7 @@ impl<B: Book> Leader<'_, B> {
         }
         let place = remote.place;
         self.leadership.remote_attempts.remove(prepare);
+        self.leadership.turns.wake(|| self.ledger.prepared(prepare).body.original());
         let committed = committed.and_then(|at| self.posting_time(prepare, at));
         match committed {
             Some(timestamp) => self.post(prepare, timestamp),

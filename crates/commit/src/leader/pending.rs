@@ -11,7 +11,7 @@ use meridian_model::{
 };
 use meridian_protocol::Caller;
 use meridian_protocol::ports::Serial;
-use meridian_time::Timestamp;
+use meridian_time::{Span, Timestamp};
 
 use super::escrow::{Age, ClaimRequest};
 use super::hashing::IdentityHash;
@@ -72,8 +72,8 @@ impl<'a> TransferView<'a> {
 #[derive(Clone, Copy)]
 pub enum Unplanned {
     Invalid(Invalid),
-    /// It waits for its [turn](super::turns) on this original.
-    Waiting(Identity),
+    /// It waits for its [turn](super::turns) on this original, and for at least so long unless its plan comes.
+    Waiting(Identity, Span),
 }
 
 /// A transfer that is parked or being attempted. There is one at a time for an identity.

@@ -5,7 +5,7 @@
 //! The others wait for their [turns](super::turns).
 //!
 //! A draw mostly has its original's owner. Otherwise its own leader asks the original's for the plan, and
-//! uses the answer when the front asks again. That binds nobody: the original's group takes part in the
+//! goes on when the answer comes. That binds nobody: the original's group takes part in the
 //! attempt, and prepares it only if it would make the same plan again. `models/draws.pml` has the argument.
 
 use std::collections::BTreeMap;
@@ -19,7 +19,7 @@ use meridian_money::{Original, Planned};
 use meridian_protocol::ports::Book;
 use meridian_protocol::wire::{Answer, AttemptId, LedgerMessage, PlanAnswer, PlanRequest, Prepare};
 use meridian_protocol::{Turn, timing};
-use meridian_time::{Monotonic, Timestamp};
+use meridian_time::{Monotonic, Span, Timestamp};
 
 use super::hashing::{IdentityMap, identity_map};
 use super::tables::shrink_after_burst;
@@ -146,6 +146,24 @@ impl<B: Book> Leader<'_, B> {
         self.ledger.sharding.group_of(original.owner) == self.group()
     }
 
+    /// Whether a draw may wait here. Reconciling waits for the identities that are under way.
+    pub(super) fn may_queue_for(&self, original: Identity, stamp: Timestamp) -> bool {
+        self.keeps(original)
+            || self.ledger.state.agreement.awaited.is_empty()
+                && self
+                    .lane
+                    .order
+                    .clock
+                    .is_ok_and(|own| own.earliest - stamp < timing::REQUEST_DEADLINE)
+    }
+
+    /// How long to wait for a plan before asking again.
+    pub(super) fn plan_patience(&self, original: Identity) -> Span {
+        let (turn, peers) = (&*self.lane.turn, &self.lane.peers);
+        let leader = peers.routes.leader(self.ledger.sharding.group_of(original.owner));
+        turn.profile.starving + leader.map_or(timing::TICK, |it| peers.delay_at(turn, it))
+    }
+
     fn currency_of(&self, wallet: WalletId, stamp: Timestamp) -> Result<Currency, LookupError> {
         Ok(self.ledger.book.account(self.slot_of(wallet, stamp, &mut None)?).terms.currency)
     }
@@ -258,6 +276,7 @@ impl<B: Book> Leader<'_, B> {
                 (answer.transfer.identity, answer.stamp),
                 (self.lane.turn.now, answer.clone()),
             );
+            self.leadership.turns.has_got_plan(&answer.transfer);
         }
     }
 
@@ -265,19 +284,17 @@ impl<B: Book> Leader<'_, B> {
     pub(super) fn answer_plan(
         &mut self,
         to: Endpoint,
-        &PlanRequest { ref transfer, stamp, currency }: &PlanRequest,
+        asked @ &PlanRequest { ref transfer, stamp, currency }: &PlanRequest,
     ) {
         let original = transfer.original().expect("only a draw is asked about");
-        let place = (stamp, transfer.identity);
-        let planned = match self.leadership.turns.has_own_before(original, place) {
-            true => Err(LookupError::NotYet),
-            false => self.plan_within_limit(stamp, transfer, currency),
-        };
-        let (transfer, decline) = match planned {
+        if self.leadership.must_wait_for_turn(original, (stamp, transfer.identity)) {
+            return self.leadership.turns.add_remote(original, to, asked, self.lane.turn.now);
+        }
+        let (transfer, decline) = match self.plan_within_limit(stamp, transfer, currency) {
             Ok(planned) => (planned.transfer, Ok(planned.decline)),
             Err(LookupError::Invalid(why)) => (transfer.clone(), Err(why)),
             Err(LookupError::NotYet) => {
-                return self.leadership.turns.add_remote(original, place, self.lane.turn.now);
+                return self.leadership.turns.remove_remote(transfer, stamp, self.lane.turn.now);
             }
         };
         if decline != Ok(None) {

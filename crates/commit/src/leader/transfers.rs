@@ -121,13 +121,20 @@ impl<B: Book> Leader<'_, B> {
                 (underway.since, underway.unplanned) = (since, Some(why));
                 Some(Box::new(underway))
             };
-            if let Some(original) = transfer.original().filter(|&it| self.keeps(it))
+            if let Some(original) = transfer.original().filter(|&it| self.may_queue_for(it, stamp))
                 && self.leadership.must_wait_for_turn(original, (since, identity))
             {
-                return unplanned(Unplanned::Waiting(original));
+                return unplanned(Unplanned::Waiting(original, Span::ZERO));
             }
             planned = match self.plan(stamp, transfer) {
                 Ok(planned) => planned,
+                Err(LookupError::NotYet)
+                    if let Some(original) = transfer.original()
+                        && !self.keeps(original)
+                        && self.may_queue_for(original, stamp) =>
+                {
+                    return unplanned(Unplanned::Waiting(original, self.plan_patience(original)));
+                }
                 Err(LookupError::NotYet) => {
                     self.answer(caller, stamp, Answer::Again);
                     return None;
@@ -267,10 +274,10 @@ impl<B: Book> Leader<'_, B> {
         if let Some(unplanned) = underway.unplanned {
             match unplanned {
                 Unplanned::Invalid(why) => self.reject(&underway, underway.stamp, why),
-                Unplanned::Waiting(original) => self.leadership.turns.add_own(
+                Unplanned::Waiting(original, at_least) => self.leadership.turns.add_own(
                     original,
                     (underway.since, identity),
-                    self.lane.turn.now,
+                    self.lane.turn.now + at_least,
                 ),
             }
             return self.leadership.transfers.insert(underway);
@@ -305,7 +312,7 @@ impl<B: Book> Leader<'_, B> {
                 self.lane.turn.counters.debits_parked += 1;
                 self.park(underway.claim_request(), Waiter::Own(identity));
             }
-            EscrowVerdict::Yield => {
+            EscrowVerdict::MayOverflow(_) | EscrowVerdict::Yield => {
                 self.lane.turn.counters.credits_yielded += 1;
                 return self.back_off(underway);
             }
@@ -481,7 +488,7 @@ impl<B: Book> Leader<'_, B> {
         if let Some(caller) = underway.caller {
             self.answer(caller, after, answer);
         }
-        self.leadership.turns.end(&underway.transfer);
+        self.leadership.turns.wake(|| underway.transfer.original());
         self.leadership.spare_transfers.give_back(underway);
         self.take_afresh(joiners);
     }

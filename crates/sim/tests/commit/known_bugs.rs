@@ -1,7 +1,6 @@
 //! Requests that still get no answer. Each test asserts what should happen.
 
 use meridian_model::*;
-use meridian_sim::Shape;
 
 use crate::story::{SECOND, Story};
 
@@ -24,20 +23,6 @@ fn known_bug_the_last_replica_of_an_idle_group_serves_no_stale_read() {
         reads(&mut story, survivor, wallet, ReadAt::Stale(SECOND * 14)),
         "the stale read is refused"
     );
-}
-
-/// Each claims its own debit, so the other's credit may or may not overflow. Both give way, and try again in step.
-#[test]
-#[should_panic(expected = "it is not decided")]
-fn known_bug_two_full_wallets_that_pay_each_other_get_no_answer() {
-    for seed in 1..=5 {
-        let mut story = Story::begin_as(Shape { regions: 3, ..Shape::default() }, seed).unwrap();
-        let ([a], [b]) = (story.open(0, [i64::MAX]), story.open(1, [i64::MAX]));
-        story.wait(SECOND).unwrap();
-        for call in [(a, b), (b, a)].map(|(from, to)| story.send(&[(from, -1_000), (to, 1_000)])) {
-            assert_ne!(story.reply(call), Reply::Failed(Failure::Unknown), "it is not decided");
-        }
-    }
 }
 
 #[test]

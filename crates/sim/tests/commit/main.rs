@@ -7,6 +7,7 @@ mod far_participant;
 mod far_reads;
 mod feed_pages;
 mod full_disks;
+mod full_wallets;
 mod half_applied;
 mod invalid;
 mod known_bugs;

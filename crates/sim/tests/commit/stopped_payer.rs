@@ -131,6 +131,15 @@ fn a_freeze_or_chargeback_that_waits_for_a_stopped_group_holds_back_only_what_it
     Ok(())
 }
 
+/// The undecided debit may have been confirmed at any later timestamp, and only the stopped group knows.
+#[test]
+#[should_panic(expected = "the freeze is not decided")]
+fn known_bug_a_freeze_waits_for_a_debit_whose_group_has_stopped() {
+    let (mut story, [merchant, _]) = strand(-7).unwrap();
+    let freeze = story.apply(merchant, set(merchant, WalletStatus::DebitsFrozen));
+    assert!(matches!(story.reply(freeze), Reply::Transfer(_)), "the freeze is not decided");
+}
+
 fn scan_now(story: &mut Story, scan: Scan) -> Reply {
     let call = story.ask(1, Request::Scan { group: 1, at: story.world.now(), scan, limit: 9 });
     story.reply(call)

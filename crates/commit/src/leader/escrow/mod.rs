@@ -1,11 +1,12 @@
 //! Escrow: what undecided attempts have claimed of each wallet, and who waits for them.
 //!
 //! [`money`](crate::money) says whether a leg fits, cannot fit, or depends on what is undecided. This
-//! is the scheduling around that rule. A credit never waits. A debit that depends on undecided credits
+//! is the scheduling around that rule. An ordinary credit never waits. A debit that depends on undecided credits
 //! may *ride*: it draws what it lacks from particular ones, and commits only if they do, and later.
 //! **No unit of money is given to two debits**, so none overdraws at its timestamp.
 //!
-//! A credit that may overflow tries again later. So that an empty wallet cannot bring that about, a
+//! A credit that may overflow tries again later, or [waits](super::full_wallets) if it is the oldest.
+//! So that an empty wallet cannot bring that about, a
 //! large credit is claimed only once it is *backed*: its payers have been seen to hold the money.
 //!
 //! Only what is left waits, on every wallet that could hold it up: see [`waiting`]. Deadlock is
@@ -80,7 +81,9 @@ pub enum EscrowVerdict {
     /// It has a large credit, and is not backed.
     Unbacked,
     Wait,
-    /// It pays a wallet that is being drained or may be full, so it must try again later.
+    /// Whether its credit to this wallet overflows depends on undecided claims.
+    MayOverflow(Slot),
+    /// It pays a wallet that is being drained or is crowded, so it must try again later.
     Yield,
     Decline(Slot),
     /// The wallet could not have paid at this timestamp.
@@ -265,7 +268,7 @@ impl Escrow {
                 {
                     EscrowVerdict::Unbacked
                 }
-                Fit::MayOverflow => EscrowVerdict::Yield,
+                Fit::MayOverflow => EscrowVerdict::MayOverflow(slot),
                 Fit::Fits if funds.crowds_out_small(change) => EscrowVerdict::Yield,
                 Fit::Fits
                     if change > 0

@@ -35,9 +35,12 @@ fn debits(postings: &[Posting]) -> impl Iterator<Item = Posting> {
 impl Escrow {
     /// Wait-die. A remote attempt has claims in other groups, so it may wait only for younger attempts.
     pub fn may_park(&self, claim_request: ClaimRequest) -> bool {
-        let lets_wait =
-            |slot| self.wallets.get(&slot).is_none_or(|claims| claims.lets_wait(claim_request.age));
-        debits(claim_request.postings).all(|posting| lets_wait(posting.slot))
+        debits(claim_request.postings)
+            .all(|posting| self.lets_wait(posting.slot, claim_request.age))
+    }
+
+    pub fn lets_wait(&self, slot: Slot, age: Age) -> bool {
+        self.wallets.get(&slot).is_none_or(|claims| claims.lets_wait(age))
     }
 
     pub fn park(

@@ -115,10 +115,14 @@ fn captures_of_one_hold_take_turns_by_age() {
     }
 }
 
-/// They ask the hold's group for a plan again and again, and have no order among themselves.
 #[test]
-#[should_panic(expected = "one was passed by")]
-fn known_bug_captures_whose_owners_are_in_another_group_than_their_holds_can_starve() {
+fn captures_whose_owners_are_in_another_group_than_their_holds_take_turns_too() {
     let passed = most_passed(|it| vec![it.euros[2]; 16]);
     assert!(passed <= 32, "one was passed by {passed}");
+}
+
+#[test]
+fn captures_of_owners_in_three_groups_take_turns_by_age() {
+    let passed = most_passed(|it| it.euros.repeat(5));
+    assert!(passed <= 30, "one was passed by {passed}");
 }
