@@ -18,5 +18,7 @@ What does not fit is dropped like a lost frame, and counted in `frames_malformed
 **The cost.** A receiver hashes each wallet of a message once more. That was not measured.
 
 **What is left.** A peer that lies in well-formed messages can still tear a transfer, or stall a group with a stamp far ahead. Peers are trusted not to.
+Three replicas cannot outvote a liar: one that says it has saved an entry, and later that it has not, looks to each of the others like a sound peer. That takes four, and signed messages, in the place of Raft.
+`known_bug_a_peer_that_lies_in_well_formed_messages_is_believed` shows it.
 
 **Test.** `no_mutant_of_a_ledger_message_panics_a_node`, in `crates/sim/src/fuzz.rs`, gives running nodes mutants of their own messages. Before the fix it met two assertions within 25 seeds.

@@ -8,9 +8,14 @@
 **The fix.** Commands do not call a node that their file has revoked. `release` still does, since that node may have the last copy of a group. So `status` no longer shows whether a revoked node runs.
 The test is `commands_take_no_token_to_a_revoked_nodes_address`.
 
-**What is left.** A client accepts any node's certificate at any address, so a thief who can also divert traffic collects tokens until the authority is replaced.
-Calls about the cluster file now ask for the one node's name. Clients cannot: one that knows only addresses, or whose file is older than a successor on the same host, does not know which name to expect.
-A list of revoked certificates would have to reach all four clients by some way that the thief cannot cut, which is the way that a new `ca.pem` takes already.
+## A client took a revoked key at any address
+**How it showed.** Every node's certificate names `api.meridian`. So a thief with a retired host's key, who could also divert traffic, collected tokens until the authority was replaced.
+
+**The fix.** The Rust client, and so every command, refuses the certificate of a node that it knows to be retired, unless it dialled that very node (`secrets/api_verifier.rs`). It knows from its file, or from the nodes.
+To insist on the dialled node's own name would refuse a successor on the same host. The cost is a pass over the nodes for each connection. The test is `a_client_takes_no_revoked_key_at_an_active_nodes_address`.
+
+**What is left.** Take a client whose file is from before the retirement, and whose first call reaches the thief. It sees the same bytes as if that node were still active, so no rule helps it.
+Only certificates that expire would, by the system clock that Meridian does not trust. The Python, Go and Java clients were not changed, and check no retirement at all.
 
 ## `ntp.key` could not be replaced without a pause
 **How it showed.** A process knew one key, so the only way to shut out a retired host's copy was to stop the cluster.
@@ -19,6 +24,7 @@ A list of revoked certificates would have to reach all four clients by some way 
 The test is `the_time_key_is_replaced_one_process_at_a_time_and_the_old_one_stops_working`. It was not run under stock servers.
 
 **What is left.** Until then a retired host can answer for every master. A key for each node, derived from one that only masters have, would not end that: the documented layout has a master on every node's host.
+Nor can the cluster change the key by itself, since masters and stock servers hold no other secret under which to be sent the next.
 It takes a key for each pair, or NTS, and so another way to hand out keys. That was not built. A master still asks its own source with no key.
 
 ## Fault ports kept a revoked token
@@ -26,10 +32,12 @@ It takes a key for each pair, or NTS, and so another way to hand out keys. That 
 
 **The fix.** It reads that file for each order, and ignores a token that the host's cluster file has revoked. The test is `a_fault_port_drops_a_revoked_token_and_takes_the_one_that_replaces_it`.
 
-**What is left.** Nothing brings the cluster file to a host that has no node, since a master has no credential with which to ask. Only a cluster with `allow_faults` has these ports.
+Nothing brings the cluster file to a host that has no node, so a master there went on obeying. It now asks the nodes' fault ports before each order (`timekeeper/src/fault_token.rs`), and an expiry counts too.
+To ask over gRPC would need `ca.pem` there, and would send the token to whatever hosts its old file lists. So the question is under `ntp.key`, and has only the token's hash. Nodes of 0.3.0 ignore it.
+The test is `a_master_on_a_host_with_no_node_takes_no_faults_from_a_revoked_token`. By reasoning, an order there takes 10 ms longer, or 1 s while most nodes are silent.
+If no node that it lists answers it obeys, since faults are given to clusters that are down. It is then like [a node that missed the revocation](stale-node-serves-a-revoked-token.md).
 
 ## Not changed
-- Who gave a command is only in the nodes' logs. To keep it in the ledger is a new field in every stored posting.
-- A huge ballot blocks changes for 35 minutes. That takes a valid operator's token, which could as well revoke all the others. A revoked one reaches only the votes on an epoch that is over.
+Who gave a command is only in the nodes' logs. To keep it is a new field in every stored posting, and one in the cluster file that 0.3.0 could not read.
 
-All these tests are in `crates/cli/tests/cluster/old_keys.rs`, with a `known_bug_` for what is left in each of the first three sections. The last two items have none.
+All these tests are in `crates/cli/tests/cluster/old_keys.rs`, with a `known_bug_` for each thing that is left.

@@ -7,6 +7,10 @@ By reading, a transfer that it admits just as it reaches its peers again can com
 
 **The cause.** A token is checked only by the node that takes the call, against that node's file.
 
+**Two runs that look alike.** node2 starts alone, with a file in which the tokens A and B are valid. In one run A was revoked meanwhile, and in the other B. Its disk and all that it hears are the same.
+The holder of the valid token must get its `status`, or nobody could mend a lone survivor. So it answers both tokens in both runs. That is the case of the test, whose own scene waits for such an answer.
+It does not hold for transfers, which cannot commit without a peer.
+
 **What was considered.** None of these was built.
 
 | option | why not |

@@ -16,6 +16,10 @@ The refusal is logged like a rejection, so no copy of the request takes effect. 
 
 **The test.** `captures_and_voids_count_against_the_limit_by_the_legs_of_their_holds`.
 
-**The cost.** A node plans about 125 draws a second on holds of 1,000 legs. A leader does not know the token, so one caller can use that up for the others. Originals of up to 64 legs are not limited.
+**The cost.** A node plans about 125 draws a second on holds of 1,000 legs. Originals of up to 64 legs are not limited.
+
+**Sharing it.** At first one caller could use that limit up for all. A leader does not know the token, so it now shares the limit by the originals' owners, and keeps a burst's room for those that have used none.
+That is `a_flood_of_wide_captures_on_a_few_owners_holds_leaves_room_for_another_owners`. It fails against a caller with wide holds of a hundred owners, which is
+`known_bug_a_flood_of_wide_captures_on_many_owners_holds_keeps_out_the_others`. To end that, every draw must carry its token to the leader, in a new frame. That was not built.
 
 **What is left.** A leader must read a hold once to learn that it is wide. For the 4,096 holds that still made another payer wait 1.2 to 2.0 s, in the dev profile, with three nodes on three cores of a busy machine. No node grew by over 10 MiB.

@@ -61,6 +61,8 @@ func (c *checker) turnedAway(e *record.Event) {
 	switch {
 	case e.Expect != "":
 		c.require(TurnedAway, e.Detail == e.Expect, e, nil)
+	case e.Ending && e.Result == record.Denied:
+		c.reached["transfers denied as their token ended"]++
 	case e.Detail == "UNKNOWN_WALLET":
 		// The answer has no timestamp, so take the lowest that it can have had.
 		switch e.At {

@@ -88,7 +88,7 @@ func (c *checker) outcome(s *story, outcome *record.Event) {
 	t := content(outcome)
 	var causes []*record.Event
 	for _, e := range s.tries {
-		if e.Transfer.Same(t) && !e.Result.HadNoEffect() && e.Expect != "DEBIT_DENIED" {
+		if e.Transfer.Same(t) && !e.Result.HadNoEffect() && e.Expect != "DEBIT_DENIED" && e.Expect != "denied" {
 			causes = append(causes, e)
 		}
 	}

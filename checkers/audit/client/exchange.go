@@ -4,9 +4,12 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"meridian/checkers/audit/pb"
 	"meridian/checkers/audit/record"
@@ -22,9 +25,10 @@ const (
 
 // An Exchange keeps a batch stream open to one node.
 type Exchange struct {
-	node  *Node
-	role  Role
-	queue chan item
+	node   *Node
+	role   Role
+	queue  chan item
+	closed atomic.Bool
 }
 
 type item struct {
@@ -33,14 +37,17 @@ type item struct {
 }
 
 func (n *Node) OpenExchange(role Role) *Exchange {
-	x := &Exchange{n, role, make(chan item, queueMax)}
+	x := &Exchange{node: n, role: role, queue: make(chan item, queueMax)}
 	go func() {
-		for ; ; time.Sleep(10 * time.Millisecond) {
+		for ; !x.closed.Load(); time.Sleep(10 * time.Millisecond) {
 			x.runStream()
 		}
 	}()
 	return x
 }
+
+// Close has it open no further stream.
+func (x *Exchange) Close() { x.closed.Store(true) }
 
 // Try queues a transfer or a read, or says that it cannot. If it can, done is called once: with nil
 // if the request was never sent.
@@ -61,6 +68,7 @@ type stream struct {
 	unanswered map[uint64]item
 	tag        uint64
 	heard      time.Time
+	end        error
 }
 
 func (x *Exchange) runStream() {
@@ -79,8 +87,13 @@ func (x *Exchange) runStream() {
 		running.Go(func() { task(ctx); cancel() })
 	}
 	running.Wait()
+	result, detail := record.Unknown, "stream ended"
+	if status.Code(s.end) == codes.Unauthenticated {
+		// The node has then answered all that it took.
+		result, detail = record.Denied, "denied"
+	}
 	for tag := range s.unanswered {
-		s.finish(tag, x.node.cluster.Now(), func(e *record.Event) { e.Result, e.Detail = record.Unknown, "stream ended" })
+		s.finish(tag, x.node.cluster.Now(), func(e *record.Event) { e.Result, e.Detail = result, detail })
 	}
 }
 
@@ -107,6 +120,7 @@ func (s *stream) send(ctx context.Context) {
 			pinged = time.Now()
 		}
 		if (items > 0 || batch.Ping) && s.wire.SendMsg(batch) != nil {
+			<-ctx.Done() // The receiver learns why the stream has ended.
 			return
 		}
 	}
@@ -135,7 +149,11 @@ func addTo(batch *pb.Batch, tag uint64, e *record.Event) {
 }
 
 func (s *stream) receive(context.Context) {
-	for a := new(pb.Answers); s.wire.RecvMsg(a) == nil; a = new(pb.Answers) {
+	for {
+		a := new(pb.Answers)
+		if s.end = s.wire.RecvMsg(a); s.end != nil {
+			return
+		}
 		s.node.cluster.Seen.observe(a.Confirmed.GetTimestamps()...)
 		end := s.node.cluster.Now()
 		s.mutex.Lock()

@@ -170,6 +170,8 @@ type Event struct {
 	Patient bool `json:",omitzero"`
 	// What must become of a request that is wrong on purpose: "denied", or an Invalid.Kind.
 	Expect string `json:",omitzero"`
+	// Its token is ended at about this time, so it may be denied.
+	Ending bool `json:",omitzero"`
 	// The last journal, from the beginning, when no transfer is in doubt any more.
 	Closing bool `json:",omitzero"`
 

@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use futures_util::future::select_ok;
 use meridian_api::pb;
-use meridian_cluster::{API_SERVER_NAME, Address, ClusterFile, Lookup, PeerTls};
+use meridian_cluster::{API_SERVER_NAME, Address, ApiVerifier, ClusterFile, Lookup, PeerTls};
 use meridian_model::NodeId;
 use tonic::Status;
 use tonic::service::interceptor::InterceptedService;
-use tonic::transport::{Channel, Endpoint, Uri};
+use tonic::transport::{Channel, ClientTlsConfig, Endpoint, Uri};
 
 use crate::keyring::Keyring;
 use crate::{Cause, SetupError};
@@ -81,7 +81,8 @@ impl Dialer {
         credentials: Option<&Credentials>,
     ) -> Result<Self, SetupError> {
         let nodes = seeds.iter().map(|address| Target::new("a node", address.clone())).collect();
-        let known = Known { epoch: 0, nodes, active: Vec::new(), members: None };
+        let known =
+            Known { epoch: 0, nodes, active: (0..).take(seeds.len()).collect(), members: None };
         Ok(Self {
             cluster_id: String::new(),
             known: known.into(),
@@ -159,12 +160,27 @@ impl Dialer {
         self.keyring.countersignature(&self.cluster_id).unwrap_or_default()
     }
 
+    /// Any other node may answer for this one, as a successor on its host does. A retired one's key may be a thief's.
+    async fn tls_for(
+        &self,
+        node: NodeId,
+        name: &str,
+    ) -> Result<Option<(ClientTlsConfig, Arc<ApiVerifier>)>, Cause> {
+        let Some(tls) = self.keyring.tls().await else { return Ok(None) };
+        let known = self.known();
+        let others = (0..).take(known.nodes.len()).filter(|&it| it != node);
+        let retired = others.filter(|it| known.active.binary_search(it).is_err()).collect();
+        let verifier = ApiVerifier::new(&tls.ca_pem, retired);
+        let verifier = verifier.ok_or(Cause::Connection("ca.pem has no certificate".into()))?;
+        Ok(Some((tls.config.domain_name(name), verifier)))
+    }
+
     async fn connect_to(&self, node: NodeId, name: &str) -> Result<Connection, Cause> {
         let Target { label, address, .. } = &*self.target(node);
         let origin = format!("{}://{address}", self.keyring.scheme()).parse();
         let origin = &origin.map_err(|error| Cause::broken(label, &error))?;
-        let tries =
-            self.look_up(node).await?.into_iter().map(|at| Box::pin(self.open(at, origin, name)));
+        let (addresses, tls) = (self.look_up(node).await?, self.tls_for(node, name).await?);
+        let tries = addresses.into_iter().map(|at| Box::pin(self.open(at, origin, tls.clone())));
         let (channel, _) = select_ok(tries).await.map_err(|error| Cause::broken(label, &error))?;
         let service = InterceptedService::new(channel, self.keyring.clone());
         Ok(Connection { ledger: Ledger::new(service.clone()), admin: Admin::new(service) })
@@ -174,7 +190,7 @@ impl Dialer {
         &self,
         at: SocketAddr,
         origin: &Uri,
-        name: &str,
+        tls: Option<(ClientTlsConfig, Arc<ApiVerifier>)>,
     ) -> Result<Channel, tonic::transport::Error> {
         let endpoint = Endpoint::from_shared(format!("{}://{at}", self.keyring.scheme()))?
             .origin(origin.clone())
@@ -182,8 +198,10 @@ impl Dialer {
             .initial_connection_window_size(2 * WINDOW_BYTES)
             .http2_keep_alive_interval(KEEP_ALIVE)
             .keep_alive_timeout(KEEP_ALIVE);
-        match self.keyring.tls().await {
-            Some(tls) => endpoint.tls_config(tls.domain_name(name))?.connect().await,
+        match tls {
+            Some((config, verifier)) => {
+                endpoint.tls_config_with_verifier(config, verifier)?.connect().await
+            }
             None => endpoint.connect().await,
         }
     }

@@ -5,9 +5,9 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use meridian_api::Bearer;
-use meridian_cluster::{API_SERVER_NAME, ClusterFile, Role, Secrets, hash_of};
+use meridian_cluster::{ClusterFile, Role, Secrets, hash_of};
 use tonic::service::Interceptor;
-use tonic::transport::{Certificate, ClientTlsConfig, Identity};
+use tonic::transport::{ClientTlsConfig, Identity};
 use tonic::{Request, Status};
 
 use crate::{Credentials, SetupError};
@@ -37,14 +37,23 @@ struct Keys {
 }
 
 struct Last {
-    tls: ClientTlsConfig,
+    tls: Tls,
     bearer: Bearer,
     bearer_read_at: Instant,
 }
 
-fn trusting(ca_pem: &str) -> ClientTlsConfig {
-    let authorities = Certificate::from_pem(ca_pem.trim_start_matches(BYTE_ORDER_MARK));
-    ClientTlsConfig::new().ca_certificate(authorities).domain_name(API_SERVER_NAME)
+#[derive(Clone)]
+pub struct Tls {
+    pub ca_pem: Arc<str>,
+    /// It has a node's identity, if any.
+    pub config: ClientTlsConfig,
+}
+
+fn trusting(ca_pem: &str) -> Tls {
+    Tls {
+        ca_pem: ca_pem.trim_start_matches(BYTE_ORDER_MARK).into(),
+        config: ClientTlsConfig::new(),
+    }
 }
 
 fn bearing(token: &str) -> Result<Bearer, SetupError> {
@@ -56,11 +65,11 @@ impl Holder {
         Self::Node(cluster.nodes[usize::from(node)].name.clone())
     }
 
-    fn read_tls(&self, secrets: &Secrets) -> Result<ClientTlsConfig, SetupError> {
+    fn read_tls(&self, secrets: &Secrets) -> Result<Tls, SetupError> {
         let tls = trusting(&secrets.ca_pem()?);
         let Self::Node(name) = self else { return Ok(tls) };
         let (chain, key) = secrets.identity_pem(name)?;
-        Ok(tls.identity(Identity::from_pem(chain, key.expose())))
+        Ok(Tls { config: tls.config.identity(Identity::from_pem(chain, key.expose())), ..tls })
     }
 
     fn read_bearer(&self, secrets: &Secrets) -> Result<Bearer, SetupError> {
@@ -88,7 +97,7 @@ impl Keyring {
         Ok(Self::new(None, trusting(ca_pem), bearing(token)?))
     }
 
-    fn new(files: Option<(Secrets, Holder)>, tls: ClientTlsConfig, bearer: Bearer) -> Self {
+    fn new(files: Option<(Secrets, Holder)>, tls: Tls, bearer: Bearer) -> Self {
         let last = Mutex::new(Last { tls, bearer, bearer_read_at: Instant::now() });
         Self(Some(Arc::new(Keys { files, last })))
     }
@@ -98,7 +107,7 @@ impl Keyring {
     }
 
     /// For a new connection.
-    pub async fn tls(&self) -> Option<ClientTlsConfig> {
+    pub async fn tls(&self) -> Option<Tls> {
         let (keys, reader) = (self.0.as_ref()?, self.0.clone()?);
         let read = tokio::task::spawn_blocking(move || {
             if let Some(Ok(tls)) = reader.files.as_ref().map(|(folder, it)| it.read_tls(folder)) {

@@ -84,6 +84,11 @@ impl ClusterFile {
         Electorate(self.active_nodes().map(|(id, node)| (id, votes(node.joined))).collect())
     }
 
+    /// Those that chose this epoch.
+    pub fn previous_electorate(&self) -> Electorate {
+        self.as_of(self.epoch.saturating_sub(1)).electorate()
+    }
+
     /// Promises `ballot`, or with a `change` accepts that, unless a higher ballot has been promised.
     /// Returns the vote once it is durable in the node's data folder.
     ///

@@ -129,3 +129,14 @@ fn nothing_is_signed_or_must_be_until_the_upgrade_is_final() {
     assert!(vote.signature.is_none() && takes(&base, &finalized));
     assert!(!takes(&finalized, &finalized.with(&adding("thief")).unwrap()));
 }
+
+#[test]
+#[should_panic(expected = "it takes an epoch that nobody signed")]
+fn known_bug_a_copy_from_before_the_upgrade_was_finalized_takes_any_file() {
+    let (_folder, mut old) = founded();
+    old.formats[0].format = 26;
+    assert!(
+        !takes(&old, &old.with(&adding("thief")).unwrap()),
+        "it takes an epoch that nobody signed"
+    );
+}

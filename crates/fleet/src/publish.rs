@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, bail};
+use anyhow::{Result, anyhow, bail, ensure};
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
@@ -175,6 +175,7 @@ impl Canvass {
                 secrets.check_authority()?;
             }
             let wanted = base.with(&ours)?;
+            self.check_keeps_majority(&base, &ours, &wanted)?;
             let courier = Courier::new(&base, Role::Operator, OFFER_WAIT)?;
             let proposer = Proposer { base: &base, courier: &courier, quorum };
             let (next, other) = match proposer.choose(&ours, self)? {
@@ -207,6 +208,24 @@ impl Canvass {
             }
             base = next;
         }
+    }
+
+    /// Any epoch gives new nodes their full votes. If they have not started, that can block every later change.
+    /// So one that can wait for them does.
+    fn check_keeps_majority(&self, base: &ClusterFile, change: &Change, next: &ClusterFile) -> Result<()> {
+        let can_wait = change.add.is_empty()
+            && change.retire.is_empty()
+            && next.write_offs == base.write_offs
+            && next.revoked_tokens() == base.revoked_tokens();
+        let [before, after] = [base, next].map(|it| it.electorate().has_majority(|it| self.has_answered(it)));
+        let silent = next.active_nodes().filter(|it| !self.has_answered(it.0));
+        ensure!(
+            after || !before || !can_wait,
+            "after this change the new nodes have their full votes, and no further one would get a majority \
+             without {}. Start or drain those first. Nothing was changed",
+            Vec::from_iter(silent.map(|it| it.1.name.as_str())).join(", ")
+        );
+        Ok(())
     }
 
     /// Returns the names of the nodes of `base` that did not take `next`. It fails if some run, and none took it.
@@ -290,10 +309,11 @@ pub fn hand_to_most(file: &ClusterFile, written_off: &BTreeSet<NodeId>) -> Resul
         let has_it = is_beside(file, node) || has_taken(&courier.offer(node, &text).await);
         has_it.then_some(node)
     };
-    let (mut voters, mut holders) = (file.electorate(), BTreeSet::new());
-    voters.strike_out(|node| written_off.contains(&node));
-    let mut answers: FuturesUnordered<_> = voters.nodes().map(offer).collect();
-    while !voters.has_majority(|node| holders.contains(&node)) {
+    // New nodes that have not started may have gained their full votes by this very epoch.
+    let (mut voters, mut holders) = ([file.electorate(), file.previous_electorate()], BTreeSet::new());
+    voters.iter_mut().for_each(|it| it.strike_out(|node| written_off.contains(&node)));
+    let mut answers: FuturesUnordered<_> = voters[0].nodes().map(offer).collect();
+    while !voters.iter().any(|it| it.has_majority(|node| holders.contains(&node))) {
         let Some(answer) = block_on(answers.next()) else {
             bail!(
                 "most nodes have yet to save epoch {} of the cluster file. Start or mend them, and \

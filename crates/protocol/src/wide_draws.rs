@@ -1,12 +1,13 @@
 //! The limit on wide transfers, for legs that a request does not show.
 //!
 //! A capture, void or refund of a few bytes can have an original of a thousand legs. The node that takes it
-//! cannot know that, so the lane that plans it keeps this limit, for all callers together.
+//! cannot know that, so the lane that plans it keeps this limit, for all callers together. It knows no tokens,
+//! so it shares the limit by the originals' owners: each may owe only as much as is then left for the others.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
-use meridian_model::Identity;
 use meridian_model::limits::{LEGS_PER_WEIGHT, Meter, Metered, SMALL_TRANSFER_LEGS};
+use meridian_model::{Identity, WalletId};
 use meridian_time::{Monotonic, Span};
 
 use crate::sizes::REQUESTS_MAX;
@@ -19,6 +20,8 @@ const READS_PER_LEG: usize = 8;
 pub struct WideDraws {
     /// When all that was let in will have been paid for.
     paid_until: Monotonic,
+    /// Of each that may be unpaid: its owner, its cost, and when it will have been paid for.
+    debts: VecDeque<(WalletId, Span, Monotonic)>,
     /// The wide originals that were lately read, so that to refuse another draw on one takes no read.
     originals: BTreeSet<Identity>,
 }
@@ -31,12 +34,14 @@ impl WideDraws {
     /// Whether a draw whose request has so many legs is known to be over the limit.
     pub fn refuses(&self, original: Identity, asked_legs: usize, now: Monotonic) -> bool {
         asked_legs <= SMALL_TRANSFER_LEGS
-            && self.is_spent(now)
             && self.originals.contains(&original)
+            && self.is_spent(original.owner, now)
     }
 
-    fn is_spent(&self, now: Monotonic) -> bool {
-        self.paid_until - now > time_for(LIMIT.under_way * LEGS_PER_WEIGHT)
+    fn is_spent(&self, owner: WalletId, now: Monotonic) -> bool {
+        let own = self.debts.iter().filter(|it| it.0 == owner && it.2 > now);
+        let own = own.fold(Span::ZERO, |sum, &(_, cost, paid)| sum + cost.min(paid - now));
+        self.paid_until - now + own > time_for(LIMIT.under_way * LEGS_PER_WEIGHT) * 2
     }
 
     /// Whether a draw may be planned, by the legs of its request and of its original.
@@ -53,14 +58,49 @@ impl WideDraws {
             self.originals.clear();
         }
         self.originals.insert(original);
-        !self.is_spent(now)
+        !self.is_spent(original.owner, now)
     }
 
     /// By the legs of its plan too. Each of the node's `lanes` has an equal share of the limit.
-    pub fn charge(&mut self, [asked, read, planned]: [usize; 3], lanes: usize, now: Monotonic) {
+    pub fn charge(
+        &mut self,
+        owner: WalletId,
+        [asked, read, planned]: [usize; 3],
+        lanes: usize,
+        now: Monotonic,
+    ) {
         if read > SMALL_TRANSFER_LEGS.max(asked) {
             let hidden = planned.max(read / READS_PER_LEG).saturating_sub(asked);
-            self.paid_until = self.paid_until.max(now) + time_for(hidden * lanes);
+            let cost = time_for(hidden * lanes);
+            self.paid_until = self.paid_until.max(now) + cost;
+            while self.debts.pop_front_if(|it| it.2 <= now).is_some() {}
+            self.debts.extend((hidden > 0).then_some((owner, cost, self.paid_until)));
         }
     }
+}
+
+/// Whether another owner's capture is let in after each millisecond of a flood of the widest.
+#[cfg(test)]
+fn is_let_in_beside_a_flood(owners: WalletId) -> bool {
+    let mut draws = WideDraws::default();
+    (0..1_000).map(|it| Monotonic::ZERO + Span::from_millis(it)).all(|now| {
+        for owner in (1..=owners).cycle().take(100) {
+            if draws.admits(Identity { owner, id: 1 }, [0, 1_000], now) {
+                draws.charge(owner, [0, 1_000, 1_000], 1, now);
+            }
+        }
+        assert!(draws.paid_until - now < Span::from_millis(300), "the flood is not limited");
+        draws.admits(Identity { owner: 0, id: 1 }, [0, 1_000], now)
+    })
+}
+
+#[test]
+fn a_flood_of_wide_captures_on_a_few_owners_holds_leaves_room_for_another_owners() {
+    assert!([1, 2, 5].into_iter().all(is_let_in_beside_a_flood));
+}
+
+#[test]
+#[should_panic(expected = "one caller has used up the limit")]
+fn known_bug_a_flood_of_wide_captures_on_many_owners_holds_keeps_out_the_others() {
+    assert!(is_let_in_beside_a_flood(100), "one caller has used up the limit");
 }

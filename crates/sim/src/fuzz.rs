@@ -8,7 +8,7 @@ use meridian_model::NodeId;
 
 use crate::dice::Dice;
 use crate::run::Run;
-use crate::{Options, World};
+use crate::{Check, Options, World};
 
 const SEEDS: u64 = 40;
 const FORGED_SEEDS: u64 = 100;
@@ -83,6 +83,22 @@ fn no_mutant_of_a_ledger_message_panics_a_node() {
         refused += run.world.coverage().get("frames_malformed").copied().unwrap_or(0);
     }
     assert!(refused > FORGED_SEEDS, "only {refused} mutants were refused");
+}
+
+#[test]
+#[should_panic(expected = "a peer's lie gave a wrong answer")]
+fn known_bug_a_peer_that_lies_in_well_formed_messages_is_believed() {
+    for seed in 0..FORGED_SEEDS {
+        let play = move || {
+            let mut run = Run::new(seed, Options::default());
+            run.world.forger = Some(Dice::new(seed));
+            run.play().err()
+        };
+        // A lie may also stall the run, or confound the oracle.
+        let broken = std::panic::catch_unwind(play).ok().flatten();
+        let wrong = broken.filter(|it| it.check <= Check::Once);
+        assert!(wrong.is_none(), "a peer's lie gave a wrong answer in seed {seed}: {wrong:?}");
+    }
 }
 
 impl crate::World {

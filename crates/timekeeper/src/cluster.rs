@@ -8,9 +8,10 @@ use meridian_clock::Fault;
 use meridian_clock::ntp::Key;
 use meridian_clock::protection::{Inquiry, Protection};
 use meridian_clock::reference::Message;
-use meridian_cluster::{Address, ClusterFile, Role, hash_of};
+use meridian_cluster::{Address, ClusterFile, Role};
 use meridian_time::Span;
 
+use crate::fault_token::FaultToken;
 use crate::{
     Clock, ClockOptions, FaultPort, FaultTarget, MasterFiles, MasterOptions, MasterServer,
     Reference, ReferenceOptions, TimeSource, Upstream, generation, inquiry, reference, send_fault,
@@ -156,15 +157,6 @@ fn key(cluster: &ClusterFile) -> Result<Option<Key>> {
     Ok(keys.reduce(Key::also_accepting))
 }
 
-/// The `operator.token` that this host has now, unless its cluster file has revoked that.
-fn fault_token(cluster: &ClusterFile) -> Option<Vec<u8>> {
-    let Some(secrets) = cluster.secrets() else { return Some(Vec::new()) };
-    let token = secrets.token(Role::Operator).ok()?.expose().clone().into_bytes();
-    let file = ClusterFile::load(&cluster.path).unwrap_or_else(|_| cluster.clone());
-    let grant = file.tokens.iter().find(|it| it.hash() == Some(hash_of(&token)));
-    grant.is_none_or(|it| !file.revoked_tokens().contains(&*it.name)).then_some(token)
-}
-
 fn fault_port(
     cluster: &ClusterFile,
     name: &str,
@@ -175,8 +167,6 @@ fn fault_port(
 ) -> Result<Option<FaultPort>> {
     let Some(control) = control.filter(|_| cluster.settings.allow_faults) else { return Ok(None) };
     let listen = cluster.listen_address(control, bind, insecure)?;
-    cluster.secrets().map(|secrets| secrets.token(Role::Operator)).transpose()?;
-    let cluster = cluster.clone();
-    let port = FaultPort::open(listen, name, move || fault_token(&cluster), target);
+    let port = FaultPort::open(listen, name, FaultToken::of(cluster)?, target);
     Ok(Some(port.with_context(|| format!("cannot bind the fault port {listen}"))?))
 }

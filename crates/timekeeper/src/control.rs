@@ -31,6 +31,15 @@ pub trait FaultTarget {
     fn inject(&self, fault: Fault);
 }
 
+/// Says whose orders a port takes. It is asked for each, so that a token can be replaced or revoked.
+pub(crate) trait Guard {
+    fn token(&self) -> Option<Vec<u8>>;
+    /// Asked just before an order is carried out. It may wait for other hosts.
+    fn has_ended_elsewhere(&self, token: &[u8]) -> bool;
+    /// The answer to another port's guard, if that is whose datagram it is.
+    fn answer(&self, datagram: &[u8]) -> Option<Vec<u8>>;
+}
+
 #[derive(Serialize, Deserialize)]
 struct Order {
     id: u64,
@@ -53,19 +62,19 @@ enum Verdict {
     Refused(String),
 }
 
-struct Seal(hmac::Key);
+pub(crate) struct Seal(hmac::Key);
 
 impl Seal {
-    fn new(token: &[u8]) -> Self {
+    pub fn new(token: &[u8]) -> Self {
         Self(hmac::Key::new(hmac::HMAC_SHA256, token))
     }
 
-    fn close(&self, message: &impl Serialize) -> Vec<u8> {
+    pub fn close(&self, message: &impl Serialize) -> Vec<u8> {
         let body = serde_json::to_vec(message).expect("these types always serialise");
         [hmac::sign(&self.0, &body).as_ref(), &body].concat()
     }
 
-    fn open<T: DeserializeOwned>(&self, datagram: &[u8]) -> Option<T> {
+    pub fn open<T: DeserializeOwned>(&self, datagram: &[u8]) -> Option<T> {
         let (tag, body) = datagram.split_at_checked(TAG_LEN)?;
         hmac::verify(&self.0, body, tag).ok()?;
         serde_json::from_slice(body).ok()
@@ -80,11 +89,10 @@ pub struct FaultPort {
 }
 
 impl FaultPort {
-    /// `token` is asked for each order, so that it can be replaced or revoked.
-    pub fn open(
+    pub(crate) fn open(
         listen: SocketAddr,
         name: &str,
-        token: impl Fn() -> Option<Vec<u8>> + Send + 'static,
+        guard: impl Guard + Send + 'static,
         target: impl FaultTarget + Send + 'static,
     ) -> io::Result<Self> {
         let mut socket = StampedSocket::bind(listen)?;
@@ -97,9 +105,15 @@ impl FaultPort {
                     bell.wait(Some(socket.as_fd()), Span::from_secs(3_600));
                     continue;
                 };
-                let Some(seal) = token().map(|it| Seal::new(&it)) else { continue };
+                if let Some(answer) = guard.answer(arrival.bytes()) {
+                    socket.reply(&answer, &arrival);
+                    continue;
+                }
+                let Some(token) = guard.token() else { continue };
+                let seal = Seal::new(&token);
                 let Some(order) = seal.open::<Order>(arrival.bytes()) else { continue };
-                let (verdict, due) = desk.judge(&order, &target);
+                let (verdict, due) =
+                    desk.judge(&order, &target, || guard.has_ended_elsewhere(&token));
                 let receipt = seal.close(&Receipt { id: order.id, verdict });
                 let acknowledge = || socket.reply(&receipt, &arrival);
                 if let Some(fault) = due {
@@ -139,7 +153,12 @@ impl Desk {
     const DONE_MAX: usize = 256;
 
     /// The answer to an order, and its fault if that is now to be injected.
-    fn judge(&mut self, order: &Order, target: &impl FaultTarget) -> (Verdict, Option<Fault>) {
+    fn judge(
+        &mut self,
+        order: &Order,
+        target: &impl FaultTarget,
+        has_token_ended: impl FnOnce() -> bool,
+    ) -> (Verdict, Option<Fault>) {
         let verdict = if order.name != self.name {
             Verdict::Refused(format!("that address belongs to {}", self.name))
         } else if order.fault != Fault::NewGeneration && !target.accepts(order.fault) {
@@ -148,6 +167,8 @@ impl Desk {
             Verdict::Done
         } else if order.challenge != Some(self.challenge) {
             Verdict::Challenge(self.challenge)
+        } else if has_token_ended() {
+            Verdict::Refused("a node says that the token has been revoked, or has expired".into())
         } else {
             self.challenge = os::random();
             self.done.truncate(Self::DONE_MAX - 1);
@@ -194,6 +215,20 @@ mod tests {
 
     use super::*;
 
+    impl Guard for &str {
+        fn token(&self) -> Option<Vec<u8>> {
+            Some(self.as_bytes().into())
+        }
+
+        fn has_ended_elsewhere(&self, _: &[u8]) -> bool {
+            false
+        }
+
+        fn answer(&self, _: &[u8]) -> Option<Vec<u8>> {
+            None
+        }
+    }
+
     impl FaultTarget for Sender<Fault> {
         fn accepts(&self, fault: Fault) -> bool {
             !matches!(fault, Fault::Lie(_))
@@ -207,9 +242,7 @@ mod tests {
     #[test]
     fn an_order_takes_effect_once_and_only_with_the_token() {
         let (target, injected) = channel();
-        let port =
-            FaultPort::open(([127, 0, 0, 1], 0).into(), "n0", || Some(b"token".into()), target)
-                .unwrap();
+        let port = FaultPort::open(([127, 0, 0, 1], 0).into(), "n0", "token", target).unwrap();
         let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
         socket.connect(port.address()).unwrap();
         let seal = Seal::new(b"token");

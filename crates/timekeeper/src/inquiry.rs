@@ -1,4 +1,4 @@
-//! Asks masters or references one question each, for `meridian status`.
+//! Asks some processes one question each, over UDP.
 
 use std::io;
 use std::time::{Duration, Instant};
@@ -18,12 +18,23 @@ pub fn ask<T>(
     question: impl Fn(u64) -> Vec<u8>,
     answer: impl Fn(&[u8]) -> Option<(u64, T)>,
 ) -> io::Result<Vec<Option<T>>> {
+    ask_until(addresses, question, answer, ASK_FOR, |it| it.iter().all(Option::is_some))
+}
+
+/// The same, until the answers so far are enough.
+pub fn ask_until<T>(
+    addresses: &[Address],
+    question: impl Fn(u64) -> Vec<u8>,
+    answer: impl Fn(&[u8]) -> Option<(u64, T)>,
+    patience: Duration,
+    is_enough: impl Fn(&[Option<T>]) -> bool,
+) -> io::Result<Vec<Option<T>>> {
     let addresses: Vec<_> = addresses.iter().map(|address| address.resolve().ok()).collect();
     let mut socket = socket_for(&addresses)?;
     let nonces: Vec<_> = addresses.iter().map(|_| os::random()).collect();
     let mut answers: Vec<_> = addresses.iter().map(|_| None).collect();
     let began = Instant::now();
-    while answers.iter().any(Option::is_none) && began.elapsed() < ASK_FOR {
+    while !is_enough(&answers) && began.elapsed() < patience {
         for place in (0..answers.len()).filter(|&place| answers[place].is_none()) {
             addresses[place].inspect(|&to| socket.send(&question(nonces[place]), to));
         }

@@ -9,6 +9,7 @@ pub mod clockbound;
 pub mod cluster;
 mod control;
 mod epoch_file;
+mod fault_token;
 pub mod generation;
 mod inquiry;
 mod os;

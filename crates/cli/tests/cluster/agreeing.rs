@@ -129,6 +129,18 @@ fn nodes_that_never_started_or_were_written_off_do_not_block_a_change() {
     assert_eq!(hosts.balances(OPERATOR), [90, 110]);
 }
 
+#[test]
+fn beside_new_nodes_that_have_not_started_only_a_revocation_may_use_up_the_majority() {
+    let hosts = Hosts::start(&layout(1));
+    let (add_nodes, add_token) = ("add-node --count 3 --no-wait", "token add shop --role payer");
+    hosts.run(OPERATOR, add_nodes).succeeds();
+    hosts.run(OPERATOR, add_token).fails(1, "without node3, node4, node5. Start or drain");
+    hosts.run(OPERATOR, "drain node3 node4 node5 --no-wait").succeeds();
+    hosts.run(OPERATOR, add_token).succeeds();
+    hosts.run(OPERATOR, add_nodes).succeeds();
+    (0..2).for_each(|_| drop(hosts.run(OPERATOR, "token revoke shop").succeeds()));
+}
+
 /// One has been dropped before the write-off, and one has never had a replica.
 #[test]
 fn written_off_nodes_that_were_no_members_are_replaced_without_their_votes() {

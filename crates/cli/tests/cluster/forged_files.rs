@@ -2,7 +2,9 @@
 
 use meridian_api::pb::{ReleaseRequest, VoteOnChangeRequest, WriteOffRequest};
 use meridian_client::{Cause, Client, Courier, Error, Options, Role};
-use meridian_cluster::{Change, ClusterFile, Grant, LocalLayout, Revocation, epoch_of, new_token};
+use meridian_cluster::{
+    Change, ClusterFile, EpochSignature, Grant, LocalLayout, Revocation, epoch_of, new_token,
+};
 use meridian_fleet::{Goal, PATIENCE, block_on};
 
 use crate::agreeing::have_accepted;
@@ -98,6 +100,25 @@ fn known_bug_a_node_that_missed_a_revocation_answers_that_token_until_it_reaches
         block_on(Client::new(&hosts.file("ada"), options).unwrap().status(2, false))
     };
     assert!(answer.is_err(), "a node that is away takes a revoked token");
+}
+
+#[test]
+#[should_panic(expected = "a stale node follows a thief's file")]
+fn known_bug_one_key_and_a_revoked_token_give_a_false_file_to_a_stale_node_of_three() {
+    let is_misled = {
+        let hosts = with_a_stale_node();
+        let (old, change) = (hosts.file("ada"), adding("ada-2"));
+        let thief = Courier::new(&old, Role::Operator, PATIENCE).unwrap();
+        let (base, text) = (old.to_text().unwrap(), change.to_text().ok());
+        let vote = thief.vote(VoteOnChangeRequest { node: 2, base, ballot: 1, change: text });
+        let given = block_on(vote).ok().and_then(|it| EpochSignature::parse(&it.signature));
+        let forged = old.with(&change).unwrap();
+        let stolen = forged.sign(&old.secrets().unwrap().node_signer("node0").unwrap(), 1);
+        let forged = forged.with_signatures(given.into_iter().chain([stolen]));
+        _ = block_on(thief.offer(2, &forged.to_text().unwrap()));
+        hosts.file("node2").history_digest() == forged.history_digest()
+    };
+    assert!(!is_misled, "a stale node follows a thief's file");
 }
 
 #[test]

@@ -34,8 +34,7 @@ fn commands_take_no_token_to_a_revoked_nodes_address() {
 }
 
 #[test]
-#[should_panic(expected = "a revoked key was sent a client's token")]
-fn known_bug_a_client_takes_a_revoked_key_at_an_active_nodes_address() {
+fn a_client_takes_no_revoked_key_at_an_active_nodes_address() {
     let answer = {
         let hosts = with_a_revoked_node();
         // As if its traffic for node1 were diverted.
@@ -43,6 +42,17 @@ fn known_bug_a_client_takes_a_revoked_key_at_an_active_nodes_address() {
         file.nodes[1].api = file.nodes[2].api.clone();
         let options = Options { deadline: PATIENCE, ..Options::default() };
         block_on(Client::new(&file, options).unwrap().status(1, false))
+    };
+    assert!(answer.is_err(), "a revoked key was sent a client's token");
+}
+
+#[test]
+#[should_panic(expected = "a revoked key was sent a client's token")]
+fn known_bug_a_client_that_has_not_heard_of_a_retirement_takes_the_revoked_key() {
+    let answer = {
+        let hosts = with_a_revoked_node();
+        let options = Options { deadline: PATIENCE, ..Options::default() };
+        block_on(Client::new(hosts.cluster.fleet.cluster(), options).unwrap().status(2, false))
     };
     assert!(answer.is_err(), "a revoked key was sent a client's token");
 }
@@ -98,8 +108,7 @@ fn a_fault_port_drops_a_revoked_token_and_takes_the_one_that_replaces_it() {
 }
 
 #[test]
-#[should_panic(expected = "a master obeyed a revoked token")]
-fn known_bug_a_master_on_a_host_with_no_node_takes_faults_from_a_revoked_token() {
+fn a_master_on_a_host_with_no_node_takes_no_faults_from_a_revoked_token() {
     let is_obeyed = {
         let hosts = Hosts::start(&layout(1));
         hosts.run(OPERATOR, "token add ada --role operator").succeeds();
@@ -107,4 +116,30 @@ fn known_bug_a_master_on_a_host_with_no_node_takes_faults_from_a_revoked_token()
         hosts.cluster.run("fault master0 drift 1ppm").0.status.success()
     };
     assert!(!is_obeyed, "a master obeyed a revoked token");
+}
+
+#[test]
+fn a_host_with_no_node_takes_faults_until_one_node_tells_it_of_the_revocation() {
+    let mut hosts = Hosts::start(&layout(1));
+    let line = "fault reference1 drift 1ppm";
+    hosts.cluster.run(line).succeeds();
+    hosts.run(OPERATOR, "token add ada --role operator").succeeds();
+    hosts.run(OPERATOR, "token revoke operator").succeeds();
+    eventually("node0 has the revocation", || hosts.file("node0").epoch == 2);
+    ["node1", "node2"].into_iter().for_each(|node| hosts.power_off(node));
+    eventually("it is refused", || hosts.cluster.run(line).said().contains("has been revoked"));
+}
+
+#[test]
+#[should_panic(expected = "only the logs say who")]
+fn known_bug_nothing_but_the_logs_says_who_revoked_a_token() {
+    let [before, after] = {
+        let cluster = Cluster::start();
+        let token = add(&cluster, "ada-lovelace --role operator");
+        let text = || std::fs::read_to_string(&cluster.fleet.cluster().path).unwrap();
+        let before = text();
+        run_with(&cluster, &token, "token revoke payer").succeeds();
+        [before, text()].map(|it| it.matches("ada-lovelace").count())
+    };
+    assert!(after > before, "only the logs say who gave the command");
 }

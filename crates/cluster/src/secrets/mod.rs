@@ -10,6 +10,7 @@
 //!
 //! No type here prints a secret: their `Debug` is redacted and errors name only the file.
 
+mod api_verifier;
 mod authority;
 mod signing;
 mod tls;
@@ -24,6 +25,7 @@ use ring::rand::SecureRandom;
 use serde::{Deserialize, Serialize};
 
 use crate::{ClusterFile, Error, Result};
+pub use api_verifier::ApiVerifier;
 pub use authority::Trust;
 pub use signing::{Signatory, Signature, Signer, Verifier};
 pub use tls::{API_SERVER_NAME, NodeKeys, PeerTls};

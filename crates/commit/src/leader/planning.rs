@@ -179,7 +179,7 @@ impl<B: Book> Leader<'_, B> {
         }
         let planned = plan(found.as_ref());
         let legs = planned.as_ref().map_or(0, |it| it.transfer.legs.len());
-        self.lane.turn.wide_draws.charge([asked, read, legs], lanes, now);
+        self.lane.turn.wide_draws.charge(original.owner, [asked, read, legs], lanes, now);
         planned
     }
 

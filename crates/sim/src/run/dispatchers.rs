@@ -5,6 +5,7 @@
 
 use meridian_client::Options;
 use meridian_model::Request;
+use meridian_time::Span;
 
 use super::nemesis::Strike;
 use crate::dice::{Dice, millis, secs};
@@ -68,8 +69,23 @@ impl Dispatchers {
         self.dice.percent(75).then(|| world.ask_client(client, request.clone()))?
     }
 
-    /// Now and then, what a client and a fault's victim say to each other is held up meanwhile.
+    /// A revocation reaches each node in its own time. An expiry comes to all at once, give or take their clocks.
+    fn end_a_token(&mut self, world: &mut World, length: Span) {
+        let client = self.pick_client(world);
+        let (path, spread) = self
+            .dice
+            .pick(&[("fault: token revoked", length), ("fault: token expired", millis(2))]);
+        world.count(path);
+        let first = self.dice.scaled(millis(1), length.max(millis(2)));
+        let delays = Vec::from_iter(world.node_ids().map(|_| first + self.dice.up_to(spread)));
+        world.end_token(client, &delays, self.dice.up_to(length));
+    }
+
+    /// Now and then a client's token ends, or what it and a fault's victim say to each other is held up meanwhile.
     pub fn strike(&mut self, world: &mut World, &Strike { victim, length }: &Strike) {
+        if self.dice.percent(25) {
+            self.end_a_token(world, length);
+        }
         let ends = [World::address_of_client(self.pick_client(world)), victim];
         for [from, to] in [ends, [ends[1], ends[0]]] {
             if self.dice.percent(25) {

@@ -19,6 +19,8 @@ pub struct Stream {
     pub client: usize,
     pub node: NodeId,
     pub serial: u32,
+    /// Which of its client's [tokens](super::tokens) it has shown.
+    pub token: usize,
 }
 
 /// Where a reply goes.
@@ -37,7 +39,8 @@ pub enum ToNode {
 
 #[derive(Default)]
 pub struct Api {
-    open: BTreeSet<Stream>,
+    /// Each with the number of items that it has taken and not answered.
+    open: BTreeMap<Stream, usize>,
     transits: BTreeMap<Stream, Transit>,
     threads: BTreeMap<u16, Work>,
 }
@@ -57,6 +60,10 @@ impl Api {
 
 fn reset() -> Event {
     Event::Broke(Cause::Connection("the connection was reset".into()))
+}
+
+fn denial() -> Event {
+    Event::Broke(Cause::Denied("the token has ended".into()))
 }
 
 impl World {
@@ -80,13 +87,13 @@ impl World {
     }
 
     pub(in crate::world) fn hand_to_api(&mut self, Caller { stream, tag }: Caller, reply: Reply) {
-        if self.daemon(stream.node).api.open.contains(&stream) {
+        if self.daemon(stream.node).api.open.contains_key(&stream) {
             self.work_for(stream).1.replies.entry(stream).or_default().push((tag, reply));
         }
     }
 
     pub(in crate::world) fn reset_streams(&mut self, daemon: &super::Daemon) {
-        for &stream in &daemon.api.open {
+        for &stream in daemon.api.open.keys() {
             self.send_to_client(stream, reset(), Span::ZERO);
         }
     }
@@ -97,21 +104,25 @@ impl World {
         let (mut requests, mut sockets) = (Vec::new(), BTreeSet::new());
         for (stream, message) in work.arrived {
             took += costs.batch + if sockets.insert(stream) { costs.packet } else { Span::ZERO };
+            let is_denied = self.is_denied(stream);
             let open = &mut self.daemon(node).api.open;
             match message {
+                ToNode::Open if is_denied => self.send_to_client(stream, denial(), took),
                 ToNode::Open => {
-                    open.insert(stream);
+                    open.insert(stream, 0);
                     took += costs.handshake;
                     let securing = self.delay_on(stream) * 2 * ROUND_TRIPS_TO_SECURE;
                     self.send_to_client(stream, Event::Opened, took + securing);
                 }
                 ToNode::Close => _ = open.remove(&stream),
-                _ if !open.contains(&stream) => self.send_to_client(stream, reset(), took),
+                _ if !open.contains_key(&stream) => self.send_to_client(stream, reset(), took),
                 ToNode::AskRoutes => {
                     took += costs.packet;
                     self.send_to_client(stream, Event::Routes(self.routes_of(node)), took);
                 }
+                ToNode::Batch(_) if is_denied => _ = work.replies.entry(stream).or_default(),
                 ToNode::Batch(mut batch) => {
+                    *open.entry(stream).or_default() += batch.items();
                     if batch.ping {
                         work.replies.entry(stream).or_default();
                     }
@@ -147,6 +158,9 @@ impl World {
         }
         let sick = self.is_best_avoided(node);
         for (stream, replies) in work.replies {
+            let open = &mut self.daemon(node).api.open;
+            open.entry(stream).and_modify(|unanswered| *unanswered -= replies.len());
+            let has_ended = open.get(&stream) == Some(&0) && self.is_denied(stream);
             let (mut replies, mut answers) =
                 (replies.into_iter().peekable(), AnswersBuilder::default());
             loop {
@@ -160,8 +174,18 @@ impl World {
                     break;
                 }
             }
+            if has_ended {
+                self.count("streams ended with their token");
+                self.daemon(node).api.open.remove(&stream);
+                self.send_to_client(stream, denial(), took);
+            }
         }
         took
+    }
+
+    /// Such a stream takes no more, and ends once it has answered all that it took.
+    fn is_denied(&self, Stream { client, node, token, .. }: Stream) -> bool {
+        self.clients[client].tokens.is_denied(token, node, self.now)
     }
 
     fn lane_for(&mut self, node: NodeId, request: &Request) -> u16 {

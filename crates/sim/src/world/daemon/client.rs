@@ -4,13 +4,14 @@ use std::collections::VecDeque;
 
 use meridian_api::pb;
 use meridian_client::{
-    Answer, Completion, Dispatcher, Error, Event, Item, Options, Routes, Wires, events_max,
+    Answer, Cause, Completion, Dispatcher, Error, Event, Item, Options, Routes, Wires, events_max,
 };
 use meridian_model::{Failure, NodeId, Refusal, Reply, Request};
 use meridian_time::{Monotonic, Span, Timestamp};
 use rustc_hash::FxHashSet;
 
 use super::api::{Stream, ToNode};
+use super::tokens::Tokens;
 use super::{Outside, Thread};
 use crate::World;
 use crate::dice::millis;
@@ -29,6 +30,7 @@ pub struct Client {
     dispatcher: Dispatcher<Tag>,
     region: Option<u16>,
     wires: Connections,
+    pub(super) tokens: Tokens,
     submitted: VecDeque<(Tag, Item)>,
     arrived: VecDeque<(Stream, Event)>,
     timer: Timestamp,
@@ -44,6 +46,8 @@ struct Connections {
     /// By node.
     streams: Vec<Option<Stream>>,
     opened: u32,
+    /// The one that new streams show.
+    token: usize,
     outgoing: Vec<(Stream, ToNode)>,
 }
 
@@ -57,7 +61,7 @@ impl Wires for Connections {
     fn open(&mut self, node: NodeId) {
         self.opened += 1;
         self.streams.resize(self.streams.len().max(usize::from(node) + 1), None);
-        let stream = Stream { client: self.client, node, serial: self.opened };
+        let stream = Stream { client: self.client, node, serial: self.opened, token: self.token };
         self.streams[usize::from(node)] = Some(stream);
         self.push(node, ToNode::Open);
     }
@@ -101,7 +105,8 @@ impl World {
         self.clients.push(Client {
             dispatcher: Dispatcher::new(routes, &options, self.dice.seed()),
             region: options.region,
-            wires: Connections { client, streams, opened: 0, outgoing: Vec::new() },
+            wires: Connections { client, streams, opened: 0, token: 0, outgoing: Vec::new() },
+            tokens: Tokens::default(),
             submitted: VecDeque::new(),
             arrived: VecDeque::new(),
             timer: Timestamp::MAX,
@@ -161,8 +166,9 @@ impl World {
 
     pub(super) fn run_client(&mut self, index: usize, waking: Span) -> Span {
         let (costs, now) = (self.hardware().costs, self.now);
-        let Client { dispatcher, wires, submitted, arrived, is_due, slowness, .. } =
+        let Client { dispatcher, wires, tokens, submitted, arrived, is_due, slowness, .. } =
             &mut self.clients[index];
+        wires.token = tokens.held_at(now);
         let slowness = *slowness;
         let slowed = |cost: Span| Span::from_nanos(cost.as_nanos() * slowness / 100);
         *is_due = false;
@@ -170,7 +176,13 @@ impl World {
         let sockets = FxHashSet::from_iter(arrived.iter().take(read).map(|it| it.0.node)).len();
         let is_current = |stream: &Stream| wires.streams[usize::from(stream.node)] == Some(*stream);
         let events = arrived.drain(..read).filter(|(stream, _)| is_current(stream));
-        let events = Vec::from_iter(events.map(|(stream, event)| (stream.node, event)));
+        let events = Vec::from_iter(events.map(|(stream, event)| match event {
+            // As the real streams do: the next will show the token that has replaced it.
+            Event::Broke(Cause::Denied(why)) if stream.token != wires.token => {
+                (stream.node, Event::Broke(Cause::Connection(why)))
+            }
+            event => (stream.node, event),
+        }));
         let wake_at = dispatcher.turn(raw(now), events, submitted.drain(..), wires);
         let (outgoing, completed) =
             (std::mem::take(&mut wires.outgoing), std::mem::take(dispatcher.completed()));
@@ -231,9 +243,8 @@ impl World {
             Err(Error::Invalid(invalid)) => ("client: invalid", Reply::Failed(invalid.into())),
             Err(Error::Unknown(_)) => ("client: unknown", Reply::Failed(Failure::Unknown)),
             // It does not matter to the oracle why.
-            Err(Error::Refused(_) | Error::Denied(_)) => {
-                ("client: refused", Reply::Failed(Refusal::NoWitness.into()))
-            }
+            Err(Error::Denied(_)) => ("client: denied", Reply::Failed(Refusal::NoWitness.into())),
+            Err(Error::Refused(_)) => ("client: refused", Reply::Failed(Refusal::NoWitness.into())),
         };
         self.count(path);
         self.end_call(call, reply);

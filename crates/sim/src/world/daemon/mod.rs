@@ -20,6 +20,7 @@ mod hardware;
 mod lanes;
 mod log;
 mod peers;
+mod tokens;
 
 use std::collections::VecDeque;
 use std::ops::Range;
