@@ -212,12 +212,18 @@ impl Canvass {
 
     /// Any epoch gives new nodes their full votes. If they have not started, that can block every later change.
     /// So one that can wait for them does.
-    fn check_keeps_majority(&self, base: &ClusterFile, change: &Change, next: &ClusterFile) -> Result<()> {
+    fn check_keeps_majority(
+        &self,
+        base: &ClusterFile,
+        change: &Change,
+        next: &ClusterFile,
+    ) -> Result<()> {
         let can_wait = change.add.is_empty()
             && change.retire.is_empty()
             && next.write_offs == base.write_offs
             && next.revoked_tokens() == base.revoked_tokens();
-        let [before, after] = [base, next].map(|it| it.electorate().has_majority(|it| self.has_answered(it)));
+        let [before, after] =
+            [base, next].map(|it| it.electorate().has_majority(|it| self.has_answered(it)));
         let silent = next.active_nodes().filter(|it| !self.has_answered(it.0));
         ensure!(
             after || !before || !can_wait,
@@ -310,7 +316,8 @@ pub fn hand_to_most(file: &ClusterFile, written_off: &BTreeSet<NodeId>) -> Resul
         has_it.then_some(node)
     };
     // New nodes that have not started may have gained their full votes by this very epoch.
-    let (mut voters, mut holders) = ([file.electorate(), file.previous_electorate()], BTreeSet::new());
+    let (mut voters, mut holders) =
+        ([file.electorate(), file.previous_electorate()], BTreeSet::new());
     voters.iter_mut().for_each(|it| it.strike_out(|node| written_off.contains(&node)));
     let mut answers: FuturesUnordered<_> = voters[0].nodes().map(offer).collect();
     while !voters.iter().any(|it| it.has_majority(|node| holders.contains(&node))) {
