@@ -222,9 +222,12 @@ impl Canvass {
             && change.retire.is_empty()
             && next.write_offs == base.write_offs
             && next.revoked_tokens() == base.revoked_tokens();
-        let [before, after] =
-            [base, next].map(|it| it.electorate().has_majority(|it| self.has_answered(it)));
-        let silent = next.active_nodes().filter(|it| !self.has_answered(it.0));
+        let is_unstarted = |node: NodeId| {
+            next.nodes[usize::from(node)].joined == base.epoch && !self.has_answered(node)
+        };
+        let before = base.electorate().has_majority(|node| self.has_answered(node));
+        let after = next.electorate().has_majority(|node| !is_unstarted(node));
+        let silent = next.active_nodes().filter(|it| is_unstarted(it.0));
         ensure!(
             after || !before || !can_wait,
             "after this change the new nodes have their full votes, and no further one would get a majority \
