@@ -7,7 +7,7 @@ use meridian_api::{failure_of, pb, status_of};
 use meridian_engine::feed::{Feed, in_pages};
 use meridian_model::feed::{Event, History, Kind, Query};
 use meridian_model::limits::{JOURNAL_ROW_BYTES, PAGE_ROWS, merged_page_rows};
-use meridian_model::{Failure, Invalid, ReadAt, Refusal, Reply, Request};
+use meridian_model::{Failure, Invalid, Position, ReadAt, Refusal, Reply, Request};
 use meridian_time::Span;
 use tokio::time::Instant;
 use tonic::Status;
@@ -31,15 +31,17 @@ pub async fn begin(
     let query = request.checked(cursors)?;
     // Unlike a strong timestamp, this one needs no group outside the partition.
     let read = reads.begin(Some(caller.clone()), None, ReadAt::Unblocked).await?;
-    let reply = move |events: &[Event]| match is_packed {
-        true => pb::FeedPart::packed(events),
+    let reply = move |events: &[Event], new_sources| match is_packed {
+        true => pb::FeedPart { new_sources, ..pb::FeedPart::packed(events) },
         false => pb::FeedPart::listing(events, query, cursors),
     };
     Ok(read.stream(
         |_| Default::default(),
         async move |mut read, out| {
             let mut query = query;
-            if query.coarser.is_some() {
+            // No row has such a position. It is how a feed starts from a time.
+            let is_time = query.after == Position::end_of(query.after.timestamp);
+            if query.origin.is_some() || query.history.is_none() && !is_time {
                 // A replica that has come this far knows every loss below the cursor.
                 read.at = query.after.timestamp;
                 let losses =
@@ -70,7 +72,7 @@ async fn serve(
     mut read: LongRead,
     caller: &Caller,
     query: Query,
-    reply: impl Fn(&[Event]) -> pb::FeedPart,
+    reply: impl Fn(&[Event], u32) -> pb::FeedPart,
     out: Out<pb::FeedPart>,
 ) -> Result<(), Status> {
     let groups = read.sharding.groups;
@@ -93,7 +95,7 @@ async fn serve(
         let events = feed.take().map_err(status_of)?;
         rows += events.len() as u64;
         for events in in_pages(&events, PAGE_ROWS as usize) {
-            out.send(reply(events)).await?;
+            out.send(reply(events, feed.new_sources())).await?;
         }
         let is_idle = events.iter().all(|event| event.kind == Kind::Complete);
         period = if is_idle { IDLE_PERIOD.min(period + period / 8) } else { PERIOD };
