@@ -242,6 +242,8 @@ pub enum Metered {
     Page,
     /// Admission counts requests, so without this a few hundred could fill a lane.
     WideTransfer,
+    /// What a node makes of a past read that may need the archive, whose store may hang.
+    Archived,
 }
 
 /// For one token on one node, in weight.
@@ -257,8 +259,15 @@ pub struct Meter {
 }
 
 impl Metered {
-    pub const ALL: [Self; 6] =
-        [Self::Small, Self::Past, Self::Future, Self::Wide, Self::Page, Self::WideTransfer];
+    pub const ALL: [Self; 7] = [
+        Self::Small,
+        Self::Past,
+        Self::Future,
+        Self::Wide,
+        Self::Page,
+        Self::WideTransfer,
+        Self::Archived,
+    ];
 
     /// `None` for what is not limited. `is_ahead` is asked only of a timestamp that the caller chose.
     #[inline]
@@ -292,6 +301,8 @@ impl Metered {
             // A turn's worth at once, and about a quarter of a core.
             Self::Small => (Limit::SmallReads, 2_048, 250_000, 1_000),
             Self::Past => (Limit::PastReads, 2_048, 250_000, 1_000),
+            // With an archive, these places are taken from those of the other past reads.
+            Self::Archived => (Limit::PastReads, 1_024, 250_000, 1_000),
             // Each keeps a place in a lane for up to two seconds, so waiting for one is futile.
             Self::Future => (Limit::FutureReads, 4_096, 250_000, 0),
             // Two of the widest at once, and a million wallets a second.

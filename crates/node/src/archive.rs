@@ -65,8 +65,8 @@ impl Peers for Cluster {
         self.node.id
     }
 
-    fn replicas(&self, group: GroupId) -> usize {
-        self.placement(group).wanted.len()
+    fn wanted(&self, group: GroupId) -> Vec<NodeId> {
+        self.placement(group).wanted
     }
 
     fn holders(&self, group: GroupId) -> Vec<NodeId> {

@@ -350,15 +350,22 @@ impl Store {
         self.0.services.runs.bucket.remote.get().is_some()
     }
 
+    /// Reads above this time should not need the archive.
+    pub fn archived_until(&self) -> Timestamp {
+        self.0.services.runs.bucket.archived_until()
+    }
+
     /// Starts moving the runs that have nothing above `until` to the archive. Only for a cluster of format
     /// 27 or later. It is to be called again and again, which also retries what has failed.
     pub fn archive_until(&self, until: Timestamp) {
+        self.0.services.runs.bucket.note_archived_elsewhere(until);
         self.shelves().iter().for_each(|shelf| shelf.archive_until(until));
     }
 
     /// Goes on copying, scrubbing and mending this node's objects. It is to be called once a second, and
     /// likewise only from format 27.
     pub fn tend_archive(&self) {
+        self.0.services.runs.bucket.is_tended.store(true, std::sync::atomic::Ordering::Relaxed);
         let shelves = self.shelves();
         shelves.iter().for_each(Shelf::secure_objects);
         self.0.services.scrub_archive(&shelves, self.0.chores.scrub_period);
@@ -376,6 +383,9 @@ impl Store {
     pub fn answer(&self, question: &[u8]) -> io::Result<Vec<u8>> {
         match borsh::from_slice(question)? {
             Question::Reads(sample) => borsh::to_vec(&self.0.services.runs.bucket.reads(sample)),
+            Question::OnlyAdds(group, node) => {
+                borsh::to_vec(&self.0.services.only_adds(group, node))
+            }
             Question::Replica(group, inquiry) => borsh::to_vec(
                 &self.0.sound_shelf(group).map_or(Report::ABSENT, |it| it.report(inquiry)),
             ),
@@ -405,9 +415,8 @@ impl Fetch {
         let own = self.open.sound_shelf(self.group).map(|shelf| shelf.edition().archive);
         self.open.services.check_source(self.group, self.from)?;
         let archive = self.staging.receive(self.from, own, connect)?;
-        if let Some(shelf) = self.open.sound_shelf(self.group) {
-            self.open.services.check_replacement(&shelf.edition().archive, &archive, self.from)?;
-        }
+        let own = self.open.sound_shelf(self.group).map(|shelf| shelf.edition().archive);
+        self.open.services.secure_copy(self.group, own.as_ref(), &archive, self.from)?;
         let book = Book::load(Shelf::staged(&self.open.services, self.group, archive));
         book.inspect_err(|_| self.staging.start_again())
     }

@@ -103,8 +103,7 @@ fn a_host_with_another_key_keeps_its_history() {
 }
 
 #[test]
-#[should_panic(expected = "old reads keep out a recent one")]
-fn known_bug_reads_that_wait_for_the_archive_use_up_the_limit_of_past_reads() {
+fn reads_that_wait_for_the_archive_keep_out_no_recent_read() {
     let is_kept_out = {
         let ((mut cluster, outcome), nodes) = (paid(), ["node0", "node1", "node2"]);
         let books = nodes.map(|it| cluster.fleet.data_dir(it).unwrap().join("books"));

@@ -1,24 +1,31 @@
 //! Sending a call's questions to their groups, and when to send them again.
 
-use meridian_model::Request;
 use meridian_model::limits::PAGE_WEIGHT;
+use meridian_model::{Endpoint, GroupId, ReadAt, Request};
 use meridian_protocol::timing;
 use meridian_protocol::wire::{LedgerMessage, Message, Query};
 use meridian_time::Span;
 
-use super::calls::{Call, Stage};
+use super::calls::{Call, Part, Stage};
 use super::sharing::{Question, Sharing};
 use crate::lane::Lane;
 
 /// A transfer that lost to an older one soon wins, so it backs off only after this many tries.
 const PROMPT_TRIES: u8 = 8;
+/// A read of the past that has been put off so often tries the followers too.
+const LEADERS_TRIES: u8 = 2;
 
 /// Only a first sending may use `sharing`. A later one may be because the shared question was lost.
 pub fn send(lane: &mut Lane, mut sharing: Option<&mut Sharing>, call: &mut Call, at: usize) {
     let Stage::Asking(asking) = &mut call.stage else { return };
     let group = asking.parts[at].group;
-    let nearby =
-        if asking.parts[at].nearby { lane.peers.nearby_replica(&lane.turn, group) } else { None };
+    let nearby = match asking.parts[at] {
+        Part { nearby: true, .. } => lane.peers.nearby_replica(&lane.turn, group),
+        Part { sent: None, tries: tries @ LEADERS_TRIES.., .. } => {
+            another_replica(lane, &call.request, group, tries)
+        }
+        _ => None,
+    };
     let sent = nearby.or_else(|| lane.peers.route(&lane.turn, group)).map(|to| {
         let rounds = sharing.as_mut().filter(|_| call.is_unconfirmed).map(|it| &mut it.rounds);
         let round = rounds.and_then(|it| it.join(lane, (call.id, group), to));
@@ -39,6 +46,22 @@ pub fn send(lane: &mut Lane, mut sharing: Option<&mut Sharing>, call: &mut Call,
     });
     let part = &mut asking.parts[at];
     (part.sent, part.nearby) = (sent, nearby.is_some());
+}
+
+/// The leader may have lost an object of the archive. A follower that cannot answer sends the read back to it.
+#[cold]
+fn another_replica(lane: &Lane, request: &Request, group: GroupId, tries: u8) -> Option<Endpoint> {
+    let is_of_the_past = matches!(
+        request,
+        Request::Scan { .. }
+            | Request::Wallets { .. }
+            | Request::Lookup(_)
+            | Request::Find(_)
+            | Request::Balances { at: ReadAt::Timestamp(_), .. }
+    );
+    let replicas = is_of_the_past.then(|| lane.turn.possible_replicas(group, false))?;
+    let replica = replicas[usize::from(tries) % replicas.len()];
+    (lane.peers.routes.leader(group) != Some(replica)).then_some(replica)
 }
 
 pub fn resend_if_due(lane: &mut Lane, call: &mut Call, at: usize) -> bool {

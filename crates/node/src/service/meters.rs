@@ -10,7 +10,8 @@ use std::time::{Duration, Instant};
 
 use meridian_cluster::Role;
 use meridian_model::limits::{self, Limit, Meter, Metered};
-use meridian_model::{Failure, Refusal, Reply, Request};
+use meridian_model::{Failure, ReadAt, Refusal, Reply, Request, Scan};
+use meridian_store::Store;
 use meridian_time::{Interval, Timestamp};
 use meridian_timekeeper::Clock;
 use parking_lot::Mutex;
@@ -30,6 +31,20 @@ const PAGE_TIME_MAX: Duration = Duration::from_millis(100);
 
 fn time_for(weight: usize, per_second: usize) -> Duration {
     Duration::from_nanos(weight as u64 * 1_000_000_000 / per_second as u64)
+}
+
+/// The time at which a read of the past begins.
+fn first_read_at(request: &Request) -> Timestamp {
+    match *request {
+        Request::Scan { scan: Scan::Statement { after, .. }, .. } => after.timestamp,
+        Request::Scan {
+            scan: Scan::StatementBefore { before, .. } | Scan::StatementBetween { before, .. },
+            at,
+            ..
+        } => before.timestamp.min(at),
+        Request::Balances { at: ReadAt::Timestamp(at), .. } | Request::Wallets { at, .. } => at,
+        _ => Timestamp::MAX,
+    }
 }
 
 /// A token bucket, as the time at which all that was let in will have been paid for.
@@ -149,20 +164,28 @@ impl Default for Share {
 pub struct Meters {
     pub lanes: Arc<Lanes>,
     clock: Clock,
-    has_archive: bool,
+    /// If it has an archive.
+    archiving: Option<Store>,
     /// Indexed by role and by kind.
     allowances: [[Allowance; KINDS]; Role::MAIN.len()],
     rows: [RowRate; Role::MAIN.len()],
 }
 
 impl Meters {
-    pub fn new(lanes: Arc<Lanes>, clock: Clock, pages_at_once: usize, has_archive: bool) -> Self {
+    pub fn new(lanes: Arc<Lanes>, clock: Clock, pages_at_once: usize, store: &Store) -> Self {
+        let archiving = store.has_archive().then(|| store.clone());
         let allowance = |kind: Metered| {
-            let most = if kind == Metered::Page { pages_at_once * limits::PAGE_WEIGHT } else { !0 };
+            let most = match kind {
+                Metered::Page => pages_at_once * limits::PAGE_WEIGHT,
+                Metered::Past if archiving.is_some() => {
+                    kind.limit().under_way - Metered::Archived.limit().under_way
+                }
+                _ => !0,
+            };
             Allowance::new(Meter { under_way: kind.limit().under_way.min(most), ..kind.limit() })
         };
         let allowances = Role::MAIN.map(|_| Metered::ALL.map(allowance));
-        Self { lanes, clock, has_archive, allowances, rows: Role::MAIN.map(|_| RowRate::new()) }
+        Self { lanes, clock, archiving, allowances, rows: Role::MAIN.map(|_| RowRate::new()) }
     }
 }
 
@@ -187,6 +210,11 @@ impl Caller {
                 latest.is_ok_and(|now| at > now.latest + limits::NEAR_FUTURE)
             };
             let kind = Metered::of(request, is_ahead);
+            if let (Some(Metered::Past), Some(store)) = (kind, &self.meters.archiving)
+                && first_read_at(request) <= store.archived_until()
+            {
+                return Some(Metered::Archived);
+            }
             kind.filter(|&kind| kind != Metered::Small || self.role == Role::Auditor)
         }
     }
@@ -229,7 +257,7 @@ impl Caller {
             return Reply::Failed(Refusal::Expired.into());
         };
         match kind {
-            Some(Metered::Page) if self.meters.has_archive => {
+            Some(Metered::Page) if self.meters.archiving.is_some() => {
                 let asked = tokio::spawn(self.clone().ask_for_page(lane, submission, reply));
                 return asked.await.expect("it does not panic");
             }

@@ -103,7 +103,7 @@ pub fn start(node: &Arc<Node>, listener: std::net::TcpListener) -> anyhow::Resul
         node.lanes.clone(),
         node.clock.clone(),
         2 * long_reads.pages_at_once,
-        node.store.has_archive(),
+        &node.store,
     );
     let ledger = LedgerServer::new(ledger::Ledger::new(node.clone(), long_reads));
     let routes = Routes::new(ledger.max_decoding_message_size(MESSAGE_BYTES_MAX))

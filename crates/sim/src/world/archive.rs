@@ -60,8 +60,8 @@ impl Peers for Member {
         self.0
     }
 
-    fn replicas(&self, group: GroupId) -> usize {
-        self.placement(group).wanted.len()
+    fn wanted(&self, group: GroupId) -> Vec<NodeId> {
+        self.placement(group).wanted
     }
 
     fn holders(&self, group: GroupId) -> Vec<NodeId> {
@@ -154,7 +154,7 @@ impl World {
     }
 
     /// Lets the node's store ask questions of the others while it works.
-    pub(super) fn among_peers(&self, me: NodeId, work: impl FnOnce()) {
+    pub(super) fn among_peers<T>(&self, me: NodeId, work: impl FnOnce() -> T) -> T {
         let Some(archive) = &self.archive else { return work() };
         let is_cut =
             |node| [(me, node), (node, me)].iter().any(|&it| self.network.is_cut(it, self.now));
@@ -165,8 +165,9 @@ impl World {
             Some((node, (self.real_store(node)?.running()?.store.clone(), self.replicas_on(node))))
         };
         archive.bucket.1.lock().nodes = self.node_ids().filter(answers).filter_map(find).collect();
-        work();
+        let done = work();
         archive.bucket.1.lock().nodes.clear();
+        done
     }
 
     /// The names of all that is in the store.

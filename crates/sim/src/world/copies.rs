@@ -69,7 +69,8 @@ impl World {
             return self.await_piece(me, round);
         }
         self.book(from, group).inspect(|book| book.note_copied());
-        let book = self.nodes[usize::from(me.node)].disk.receive(round.offer, from, 100);
+        let receive = || self.nodes[usize::from(me.node)].disk.receive(round.offer, from, 100);
+        let book = self.among_peers(me.node, receive);
         self.end_round(me, group, book);
     }
 

@@ -129,3 +129,56 @@ fn no_history_depends_on_one_object() -> Result<(), Violation> {
     }
     Ok(())
 }
+
+/// Each gets a world of its own.
+fn with_each_object(check: impl Fn(World, &str) -> Result<(), Violation>) -> Result<(), Violation> {
+    let mut names = aged(false)?.archived_objects();
+    names.retain(|it| it.contains("rows"));
+    names.iter().try_for_each(|name| check(aged(false)?, name))
+}
+
+/// Whether so many of the requests about some old transfers are all answered.
+fn answers_old_requests(world: &mut World, kinds: usize) -> Result<bool, Violation> {
+    let about = |paid| requests_about(world, paid).into_iter().take(kinds);
+    let requests = Vec::from_iter((1..600).step_by(20).flat_map(about));
+    let calls = Vec::from_iter(requests.into_iter().map(|it| world.ask(FRONT, it).unwrap()));
+    world.run_for(SECOND * 6)?;
+    Ok(calls.iter().all(|&it| !matches!(world.calls()[it].reply(), None | Some(Reply::Failed(_)))))
+}
+
+#[test]
+fn a_move_of_two_replicas_does_not_spread_the_thirds_bad_object() -> Result<(), Violation> {
+    with_each_object(|mut world, name| {
+        (0..2).for_each(|_| world.inject(Fault::AddNode { region: 0 }));
+        (1..3).for_each(|node| world.inject(Fault::Retire { node }));
+        // So that no scrub finds it first.
+        world.fail_archive(ArchiveFault::Down, SECOND * 30);
+        world.lose_object(name);
+        world.run_for(SECOND * 90)?;
+        assert!(answers_old_requests(&mut world, 5)?, "{name}");
+        assert_eq!(world.unsettled(), None);
+        world.judge()
+    })
+}
+
+/// With two voters, no replica gives itself up.
+fn beside_a_dead_node_and_a_lost_object(kinds: usize) -> Result<(), Violation> {
+    with_each_object(|mut world, name| {
+        world.inject(Fault::Crash { node: 2, loss: Loss::Unsynced, length: SECOND * 100 });
+        world.lose_object(name);
+        world.run_for(SECOND)?;
+        assert!(answers_old_requests(&mut world, kinds)?, "a request waits for {name}");
+        Ok(())
+    })
+}
+
+#[test]
+fn reads_and_lookups_of_a_lost_object_go_to_a_sound_replica() -> Result<(), Violation> {
+    beside_a_dead_node_and_a_lost_object(4)
+}
+
+#[test]
+#[should_panic(expected = "a request waits for")]
+fn known_bug_a_resend_waits_for_an_object_that_its_leader_has_lost() {
+    beside_a_dead_node_and_a_lost_object(5).unwrap();
+}

@@ -16,9 +16,8 @@ use meridian_engine::{CopyProgress, Damage};
 use meridian_model::{GroupId, NodeId};
 
 use super::{Services, Shelf};
-use crate::bucket::{Condition, Failure, Inquiry, Period, Question, Report};
+use crate::bucket::{Condition, Inquiry, Period, Question, Report};
 use crate::failure::damaged;
-use crate::runs::RunArchive;
 
 #[derive(Default)]
 pub struct Mending {
@@ -31,7 +30,7 @@ pub struct Mending {
 }
 
 impl Services {
-    fn inquiry(&self, period: Period) -> Option<Inquiry> {
+    pub(super) fn inquiry(&self, period: Period) -> Option<Inquiry> {
         Some(Inquiry {
             from: self.runs.bucket.peers().ok()?.me(),
             token: self.host.secret(),
@@ -48,37 +47,6 @@ impl Services {
         };
         if !sources.contains(&from) && sources.iter().any(is_sound) {
             return Err(io::Error::other("another replica has sounder objects in the archive"));
-        }
-        Ok(())
-    }
-
-    /// Reads the objects that a copy would put in the place of our own history. It fails if one is bad
-    /// while the store works. A store that is down stops no copy.
-    pub fn check_replacement(
-        &self,
-        own: &RunArchive,
-        copy: &RunArchive,
-        from: NodeId,
-    ) -> io::Result<()> {
-        let (bucket, Some(newest)) = (&self.runs.bucket, own.newest()) else { return Ok(()) };
-        if own.stubs().any(|it| it.0.state().is_bad()) {
-            return Ok(());
-        }
-        for (custody, period) in
-            copy.stubs().filter(|it| it.1.oldest <= newest && !it.0.state().is_held)
-        {
-            match custody.read_through() {
-                Ok(()) => {}
-                Err(bad @ Failure::Bad(_)) if bucket.find_landmark().is_ok() => {
-                    // So that the source finds it too. One of an earlier release hangs up.
-                    bucket.ask::<Report>(
-                        from,
-                        &Question::Replica(custody.rows.name.group, self.inquiry(period)),
-                    );
-                    return Err(bad.into());
-                }
-                Err(_) => break,
-            }
         }
         Ok(())
     }

@@ -11,6 +11,7 @@ mod archiving;
 mod firsts;
 mod mending;
 mod paging;
+mod replacing;
 mod scrub;
 mod searches;
 mod shelf;

@@ -20,12 +20,15 @@ mod upload;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicI64};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_model::{GroupId, NodeId};
+use meridian_time::{Span, Timestamp};
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -152,6 +155,9 @@ pub struct Bucket {
     pub remote: OnceLock<Remote>,
     /// Why the last part that was to be stored was not.
     pub write_failure: Mutex<Option<String>>,
+    /// The cluster has format 27, so nodes keep copies of their own.
+    pub is_tended: AtomicBool,
+    archived_until: AtomicI64,
     cache: Mutex<Cache<(Name, u64)>>,
     /// The objects of the last stub and the first that were opened, of each group.
     landmarks: Mutex<BTreeMap<GroupId, [Locator; 2]>>,
@@ -166,12 +172,37 @@ impl Bucket {
     pub fn new(host: Arc<dyn Host>, counters: Arc<Counters>) -> Self {
         let cache = Mutex::new(Cache::new(CACHE_BYTES));
         let (remote, write_failure, landmarks, unhelpful, warned_at) = Default::default();
-        Self { remote, write_failure, cache, landmarks, unhelpful, warned_at, host, counters }
+        let (is_tended, archived_until) = Default::default();
+        Self {
+            remote,
+            write_failure,
+            is_tended,
+            archived_until,
+            cache,
+            landmarks,
+            unhelpful,
+            warned_at,
+            host,
+            counters,
+        }
     }
 
     #[cfg(test)]
     pub fn forget_chunks(&self) {
         *self.cache.lock() = Cache::new(CACHE_BYTES);
+    }
+
+    pub fn archived_until(&self) -> Timestamp {
+        Timestamp::from_nanos(self.archived_until.load(Relaxed))
+    }
+
+    pub fn note_archived(&self, until: Timestamp) {
+        self.archived_until.fetch_max(until.as_nanos(), Relaxed);
+    }
+
+    /// Other nodes may move what is below `until` too, and get a minute for it.
+    pub fn note_archived_elsewhere(&self, until: Timestamp) {
+        self.note_archived(until - Span::from_secs(60));
     }
 
     fn remote(&self) -> Result<&Remote, Failure> {

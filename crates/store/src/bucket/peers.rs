@@ -11,8 +11,8 @@ use super::{Holder, Locator};
 /// The rest of the cluster, as one node sees it. The calls may block, and must give up in time.
 pub trait Peers: Send + Sync {
     fn me(&self) -> NodeId;
-    /// How many replicas the group should have.
-    fn replicas(&self, group: GroupId) -> usize;
+    /// The nodes that should have a replica of the group.
+    fn wanted(&self, group: GroupId) -> Vec<NodeId>;
     /// Every node that may have one.
     fn holders(&self, group: GroupId) -> Vec<NodeId>;
     /// None unless this node's replica is one of them, and in service.
@@ -27,6 +27,8 @@ pub enum Question {
     Reads(Sample),
     /// The answer is a [`Report`].
     Replica(GroupId, Option<Inquiry>),
+    /// Whether a copy to that node is sure to cost no voter its place. The answer is a `bool`.
+    OnlyAdds(GroupId, NodeId),
 }
 
 /// One chunk of one copy of an object.

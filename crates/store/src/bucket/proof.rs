@@ -47,7 +47,7 @@ impl Bucket {
     ) -> Result<(), Failure> {
         let (peers, group) = (self.peers()?, object.name.group);
         let question = Question::Reads(Sample { object, holder, chunk: part * PART_CHUNKS });
-        let (mut others, mut needed) = (peers.holders(group), peers.replicas(group) / 2);
+        let (mut others, mut needed) = (peers.holders(group), peers.wanted(group).len() / 2);
         others.retain(|&node| node != peers.me());
         let unhelpful = self.unhelpful.lock().clone();
         others.sort_by_key(|node| unhelpful.contains(node));

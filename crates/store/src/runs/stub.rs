@@ -96,6 +96,7 @@ impl Stub {
         };
         let objects =
             [locate(Content::Rows, head.rows_bytes), locate(Content::Totals, head.totals_bytes)];
+        folder.bucket.note_archived(summary.newest);
         let custody = Arc::new(Custody::new(&folder.bucket, objects, head.uploader));
         let [rows, totals] =
             objects.map(|locator| folder.file_of(Object { custody: custody.clone(), locator }));

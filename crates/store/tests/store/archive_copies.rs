@@ -216,6 +216,25 @@ fn a_copy_with_a_bad_object_does_not_replace_sound_history() {
 }
 
 #[test]
+fn no_copy_replaces_sound_history_until_the_store_is_back_and_has_its_objects_twice() {
+    let group = Group::new();
+    let names = [0, 1, 2].map(|it| group.archive(it));
+    let [source, behind] = [0, 1].map(|it| &group.replicas[it].node);
+    behind.store.tend_archive();
+    let all = std::mem::take(&mut *group.bucket.objects.lock());
+    assert!(behind.copy_from(source).is_err());
+    *group.bucket.objects.lock() = all;
+    assert!(behind.copy_from(source).is_ok());
+    assert!(
+        names[0].iter().all(|it| group
+            .bucket
+            .objects
+            .lock()
+            .contains_key(&it.replace('.', "-copy1.")))
+    );
+}
+
+#[test]
 fn no_question_makes_a_node_panic() {
     let group = Group::new();
     group.archive(0);

@@ -53,8 +53,8 @@ impl Peers for Member {
         self.me
     }
 
-    fn replicas(&self, _: GroupId) -> usize {
-        self.nodes.into()
+    fn wanted(&self, group: GroupId) -> Vec<NodeId> {
+        self.holders(group)
     }
 
     fn holders(&self, _: GroupId) -> Vec<NodeId> {
