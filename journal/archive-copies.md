@@ -7,7 +7,7 @@ The mend had to keep the promise that a failing store stops no start, copy or pa
 
 | option | outcome |
 |---|---|
-| A copy is installed only once its objects are stored again | No. A store that is down would stop every repair, and a large archive would hold one up for hours. |
+| A copy is installed only once its objects are stored again | No. A store that is down would stop every repair, and a large archive would hold one up for hours. It was [later chosen](bugs/copies-of-unread-objects.md) for copies that replace sound history. |
 | The receiver uploads under a new id, and rewrites the stub | No. The stub would forget that identical bytes exist, and a later copy could not reuse it. |
 | **The stub stays as it is, and each node's copy has that node's number in its name** | Chosen. Stubs of 0.3.0 need no change, any node can find the other copies, and a node that is rebuilt twice finds its own already there. |
 
@@ -37,11 +37,11 @@ So a part that was sound is written over only after 32 reads of it in a row have
 ## What is left
 
 - If every replica has a different bad object, in runs of its own, nothing is lost and nothing is mended. `status` names them.
-- Until a replica has given itself up, requests that it gets for the lost object wait. That lasts while the group has only two voters.
-- While the store is down, a copy replaces a replica's stubs by names that it could not read. So does a copy to a replica that first began again blank. A bad name is found as soon as it can be read, and is mended from the third replica.
+- Until a leader has given itself up, resends that need its lost object wait. That lasts while the group has only two voters.
+- A copy that [replaces no history](bugs/copies-of-unread-objects.md) takes names that it has not read. A bad name is found as soon as it can be read, and is mended from the third replica.
 - A mend by quarantine stores the replica's whole archive again, and the old objects stay.
 
 ## Cost
 
 Reasoned, not measured. A repair or a move reads and writes the replica's archive once more before `status` calls it whole. Each node reads all its objects daily, or continuously above 2.7 TB.
-A replica that has fallen behind its leader's log reads the leader's archive before it installs the copy. Between the upgrade and `upgrade finalize` nothing leaves the disks.
+A replica that has fallen behind its leader's log stores the leader's archive again before it installs the copy. Between the upgrade and `upgrade finalize` nothing leaves the disks.

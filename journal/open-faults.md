@@ -16,8 +16,6 @@ None of these has been tried.
 
 ## Could stop or slow something
 - 65,536 ordinary elections may pass for a write-off, and over 600,000 currencies may be too many for an audit.
-- While the archive's store is down, a copy [takes names that it could not read](archive-copies.md). Requests for a lost object wait while its group has only two voters.
-- While that store is down, `backup` [may stand still](bugs/backup-waited-for-the-archive.md) if an idle group's last event is archived.
 - A voter that was dropped while a cluster file cannot spread may stay out.
 - `chaos --seed 31` missed 442 requests, and one run of the archive 226,558 on an overloaded host. Transfers once waited 9 s beside a damaged archive, and a read got no answer as disks filled. None was traced.
 - With thousands of currencies, audits that wait [keep the totals of their scans](bugs/one-line-for-all-audits.md), which count against no limit. A lane also adds up a page in time that grows with the square of its currencies.

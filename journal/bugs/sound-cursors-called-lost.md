@@ -13,12 +13,12 @@ A cursor of 0.3.0 is only a position. So each group with a loss below it is aske
 - Its sums began again before that time. They do so above all that it has lost.
 - It has a decision from a term after the write-off, earlier by more than a request can wait. That serves a lone group, and one with several write-offs.
 
-The question is an empty page of the feed from the last position, so no frame changes, and it works before `upgrade finalize`. A replica of 0.3.0 answers it with all its losses.
+The question is an empty page of the feed from the last position. Before `upgrade finalize` a node asks only its own replicas that, and takes all the losses of any other.
 
 **The cost.** A row's cursor has 89 characters, as the feed's has, where it had 73.
 
 **The tests** are `a_cursor_of_release_0_3_0_is_refused_only_if_it_can_be_from_a_lost_history` and `a_statements_cursor_from_after_a_write_off_starts_a_journal`.
 
-**What is left.** A cursor of 0.3.0 is still refused if neither proof holds. That is so if its row is from the first 2 s after a write-off (6 s for a lone group), or if a group decided nothing between one write-off and the cursor and has had another since.
-The log does not say more exactly when the write-off was. It is also refused for as long as the replica that is asked still runs 0.3.0.
+**What is left.** A node still refuses a cursor of 0.3.0 if neither proof holds. That is so if its row is from the first 2 s after a write-off (6 s for a lone group), or if a group decided nothing between one write-off and the cursor and has had another since.
+The log does not say more exactly when the write-off was. Until `upgrade finalize`, so does a node that has no replica of a group that was written off.
 The test is `known_bug_a_cursor_of_release_0_3_0_from_just_after_a_write_off_is_refused`.

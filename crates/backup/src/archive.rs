@@ -97,3 +97,17 @@ fn any_chunks_come_back_under_the_key_that_sealed_them() {
         assert!(open(Some("2")).get("0/a", 0..10).is_err() && archive.get("0/b", 0..10).is_err());
     }
 }
+
+/// Any other error would say that the object is bad.
+#[cfg(test)]
+#[tokio::test(start_paused = true)]
+async fn a_read_from_a_server_that_is_down_ends_only_by_its_timeout() {
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let endpoint = format!("http://{}", socket.local_addr().unwrap());
+    let variable =
+        |name: &str| Some(if name == "AWS_ENDPOINT_URL" { &endpoint } else { "x" }.into());
+    let location = Location::parse_unseen("s3://bucket/archive", variable).unwrap();
+    let patience = PATIENCE + Duration::from_secs((5 << 20) / BYTES_PER_SECOND_MIN);
+    tokio::time::timeout(patience, location.get_range("a", 0..1)).await.unwrap_err();
+}

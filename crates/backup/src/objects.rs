@@ -35,18 +35,25 @@ impl Location {
     /// Takes a folder, `file:///FOLDER` or `s3://BUCKET/PREFIX`. `variable` looks one up in the
     /// environment. Nothing is sent or written yet.
     pub fn parse(text: &str, variable: impl Fn(&str) -> Option<String>) -> Result<Self> {
-        Self::parse_with(text, variable, std::path::Path::exists)
+        Self::parse_with(text, variable, std::path::Path::exists, Duration::from_secs(60))
     }
 
-    /// The same without looking at a folder, whose mount may hang.
+    /// The same without looking at a folder, whose mount may hang. Its callers have timeouts of
+    /// their own, and only those end a request to a server that is down.
     pub fn parse_unseen(text: &str, variable: impl Fn(&str) -> Option<String>) -> Result<Self> {
-        Self::parse_with(text, variable, |folder| folder.parent().is_none())
+        Self::parse_with(
+            text,
+            variable,
+            |folder| folder.parent().is_none(),
+            Duration::from_secs(3_600),
+        )
     }
 
     fn parse_with(
         text: &str,
         variable: impl Fn(&str) -> Option<String>,
         exists: fn(&std::path::Path) -> bool,
+        retry_timeout: Duration,
     ) -> Result<Self> {
         let unknown =
             || Error::Setup(format!("`{text}` is neither a folder nor s3://BUCKET/PREFIX"));
@@ -58,7 +65,7 @@ impl Location {
             ("file", _) => Self::folder(&url.to_file_path().map_err(|()| unknown())?, exists),
             ("s3", Some(bucket)) if url.authority() == bucket => {
                 let prefix = Path::from_url_path(url.path()).map_err(setup)?;
-                Ok(Self(PrefixStore::new(s3(bucket, variable)?, prefix), None))
+                Ok(Self(PrefixStore::new(s3(bucket, variable, retry_timeout)?, prefix), None))
             }
             _ => Err(unknown()),
         }
@@ -96,7 +103,11 @@ impl Location {
 }
 
 /// The server and the credentials have no defaults, so nothing is sent to an address that nobody named.
-fn s3(bucket: &str, variable: impl Fn(&str) -> Option<String>) -> Result<Arc<dyn ObjectStore>> {
+fn s3(
+    bucket: &str,
+    variable: impl Fn(&str) -> Option<String>,
+    retry_timeout: Duration,
+) -> Result<Arc<dyn ObjectStore>> {
     let variable = |name| variable(name).filter(|it| !it.is_empty());
     let required = |name| variable(name).ok_or(Error::Setup(format!("an s3:// URL needs {name}")));
     let endpoint = Url::parse(&required("AWS_ENDPOINT_URL")?).ok();
@@ -105,11 +116,7 @@ fn s3(bucket: &str, variable: impl Fn(&str) -> Option<String>) -> Result<Arc<dyn
     // The library would wait up to 15 s between tries, and the backup falls behind meanwhile.
     let backoff = BackoffConfig { max_backoff: Duration::from_millis(500), ..Default::default() };
     let mut builder = AmazonS3Builder::new()
-        .with_retry(RetryConfig {
-            backoff,
-            max_retries: 100,
-            retry_timeout: Duration::from_secs(60),
-        })
+        .with_retry(RetryConfig { backoff, max_retries: usize::MAX, retry_timeout })
         // A bucket with Object Lock takes no object without one.
         .with_checksum_algorithm(Checksum::SHA256)
         .with_bucket_name(bucket)

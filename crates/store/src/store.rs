@@ -386,6 +386,9 @@ impl Store {
             Question::OnlyAdds(group, node) => {
                 borsh::to_vec(&self.0.services.only_adds(group, node))
             }
+            Question::KeepsOwn(first, until) => borsh::to_vec(
+                &self.0.sound_shelf(first.group).is_some_and(|it| it.keeps_own(first, until)),
+            ),
             Question::Replica(group, inquiry) => borsh::to_vec(
                 &self.0.sound_shelf(group).map_or(Report::ABSENT, |it| it.report(inquiry)),
             ),
@@ -415,8 +418,8 @@ impl Fetch {
         let own = self.open.sound_shelf(self.group).map(|shelf| shelf.edition().archive);
         self.open.services.check_source(self.group, self.from)?;
         let archive = self.staging.receive(self.from, own, connect)?;
-        let own = self.open.sound_shelf(self.group).map(|shelf| shelf.edition().archive);
-        self.open.services.secure_copy(self.group, own.as_ref(), &archive, self.from)?;
+        let own = self.open.sound_shelf(self.group);
+        self.open.services.secure_copy(self.group, own.as_deref(), &archive, self.from)?;
         let book = Book::load(Shelf::staged(&self.open.services, self.group, archive));
         book.inspect_err(|_| self.staging.start_again())
     }

@@ -105,16 +105,9 @@ fn a_host_with_another_key_keeps_its_history() {
 #[test]
 fn reads_that_wait_for_the_archive_keep_out_no_recent_read() {
     let is_kept_out = {
-        let ((mut cluster, outcome), nodes) = (paid(), ["node0", "node1", "node2"]);
-        let books = nodes.map(|it| cluster.fleet.data_dir(it).unwrap().join("books"));
-        let mut runs: Vec<_> = books.iter().flat_map(|it| objects(it)).collect();
-        runs.retain(|it| it.extension().is_some_and(|ending| ending == "run"));
-        restart_with(&mut cluster, &nodes, "store", "1");
-        eventually("the runs have left", || !runs.iter().any(|run| run.exists()));
-        fs::rename(cluster.folder().join("store"), cluster.folder().join("away")).unwrap();
-        // It empties the caches.
-        cluster.fleet.kill_all().unwrap();
-        cluster.fleet.up().unwrap();
+        let (mut cluster, outcome) = paid();
+        archive_all(&mut cluster);
+        take_the_store_away(&mut cluster);
         let now = cluster.pay(78, &[(1, -1), (2, 1)]).timestamp;
         let read = |count, at| {
             let mut batch = pb::Batch::default();
@@ -129,10 +122,54 @@ fn reads_that_wait_for_the_archive_keep_out_no_recent_read() {
                 while !old.is_finished() {
                     is_kept_out |= read(1, now) == refused;
                 }
-                old.join().unwrap().iter().all(|it| *it == late) || is_kept_out
+                let old = old.join().unwrap();
+                old.contains(&late) && old.iter().all(|it| *it == late || *it == refused[0])
+                    || is_kept_out
             })
         });
         is_kept_out
     };
     assert!(!is_kept_out, "old reads keep out a recent one");
+}
+
+fn archive_all(cluster: &mut Cluster) {
+    let nodes = ["node0", "node1", "node2"];
+    let books = nodes.map(|it| cluster.fleet.data_dir(it).unwrap().join("books"));
+    let mut runs: Vec<_> = books.iter().flat_map(|it| objects(it)).collect();
+    runs.retain(|it| it.extension().is_some_and(|ending| ending == "run"));
+    restart_with(cluster, &nodes, "store", "1");
+    eventually("the runs have left", || !runs.iter().any(|run| run.exists()));
+}
+
+fn take_the_store_away(cluster: &mut Cluster) {
+    fs::rename(cluster.folder().join("store"), cluster.folder().join("away")).unwrap();
+    // It empties the caches.
+    cluster.fleet.kill_all().unwrap();
+    cluster.fleet.up().unwrap();
+}
+
+fn back_up_an_idle_cluster_without_its_store(mut cluster: Cluster) {
+    let backup = format!("backup --to {}", cluster.folder().join("backup").display());
+    cluster.run(&backup).succeeds();
+    archive_all(&mut cluster);
+    take_the_store_away(&mut cluster);
+    cluster.run("status --wait serving").succeeds();
+    cluster.run(&backup).succeeds();
+}
+
+#[test]
+fn the_backup_of_idle_groups_needs_no_archive() {
+    back_up_an_idle_cluster_without_its_store(paid().0);
+}
+
+#[test]
+#[should_panic(expected = "cannot read from the cluster")]
+fn known_bug_the_backup_needs_the_archive_for_an_idle_groups_last_hold() {
+    let mut cluster = Cluster::start();
+    cluster.open(20, 1_000);
+    let sharding = cluster.fleet.cluster().sharding();
+    let shop = (2..=20).find(|&it| sharding.group_of(it) != sharding.group_of(1)).unwrap();
+    cluster.run(&format!("hold --owner {shop} --expires 1h 1:-5 {shop}:5")).succeeds();
+    rebuild(&mut cluster, &["node0", "node1", "node2"]);
+    back_up_an_idle_cluster_without_its_store(cluster);
 }

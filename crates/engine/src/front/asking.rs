@@ -1,7 +1,8 @@
 //! Sending a call's questions to their groups, and when to send them again.
 
+use meridian_model::feed::LOSSES_ACROSS;
 use meridian_model::limits::PAGE_WEIGHT;
-use meridian_model::{Endpoint, GroupId, ReadAt, Request};
+use meridian_model::{Endpoint, GroupId, Position, ReadAt, Request, Scan};
 use meridian_protocol::timing;
 use meridian_protocol::wire::{LedgerMessage, Message, Query};
 use meridian_time::Span;
@@ -29,7 +30,16 @@ pub fn send(lane: &mut Lane, mut sharing: Option<&mut Sharing>, call: &mut Call,
     let sent = nearby.or_else(|| lane.peers.route(&lane.turn, group)).map(|to| {
         let rounds = sharing.as_mut().filter(|_| call.is_unconfirmed).map(|it| &mut it.rounds);
         let round = rounds.and_then(|it| it.join(lane, (call.id, group), to));
-        let query = asking.query(&call.request, call.is_hasty, (call.is_unconfirmed, round), group);
+        let mut query =
+            asking.query(&call.request, call.is_hasty, (call.is_unconfirmed, round), group);
+        // Before format 27 only our own replica is asked that. Another gives all its losses, which is safe.
+        if let Query::Scan { scan: Scan::Feed { after }, .. } = &mut query
+            && *after == LOSSES_ACROSS
+            && lane.turn.config.topology.format < 27
+            && to.node != lane.turn.config.me.node
+        {
+            *after = Position::end_of(call.stamp);
+        }
         if let (Query::Balances { wallets, how }, Some(sharing), None) = (&query, sharing, nearby)
             && let [wallet] = wallets[..]
             && let question =

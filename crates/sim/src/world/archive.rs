@@ -34,6 +34,9 @@ impl ArchiveFault {
 struct Contents {
     objects: BTreeMap<String, Vec<u8>>,
     fault: Option<(ArchiveFault, Dice)>,
+    /// The node that is at work, and the one that wrote each object.
+    writer: NodeId,
+    writers: BTreeMap<String, NodeId>,
 }
 
 #[derive(Default)]
@@ -105,6 +108,8 @@ impl ObjectStore for Bucket {
         let mut contents = self.0.lock();
         let (stored, succeeds) = contents.pass(bytes.into());
         contents.objects.extend(stored.map(|bytes| (name.into(), bytes)));
+        let writer = contents.writer;
+        contents.writers.insert(name.into(), writer);
         succeeds.then_some(()).ok_or(io::ErrorKind::TimedOut.into())
     }
 
@@ -165,6 +170,7 @@ impl World {
             Some((node, (self.real_store(node)?.running()?.store.clone(), self.replicas_on(node))))
         };
         archive.bucket.1.lock().nodes = self.node_ids().filter(answers).filter_map(find).collect();
+        archive.bucket.0.lock().writer = me;
         let done = work();
         archive.bucket.1.lock().nodes.clear();
         done
@@ -174,6 +180,10 @@ impl World {
     pub fn archived_objects(&self) -> Vec<String> {
         let archive = self.archive.as_ref().expect("the archive is on");
         archive.bucket.0.lock().objects.keys().cloned().collect()
+    }
+
+    pub fn writer_of_object(&self, name: &str) -> NodeId {
+        self.archive.as_ref().expect("the archive is on").bucket.0.lock().writers[name]
     }
 
     /// Deletes one of those.

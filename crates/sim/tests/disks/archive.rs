@@ -130,11 +130,10 @@ fn no_history_depends_on_one_object() -> Result<(), Violation> {
     Ok(())
 }
 
-/// Each gets a world of its own.
-fn with_each_object(check: impl Fn(World, &str) -> Result<(), Violation>) -> Result<(), Violation> {
-    let mut names = aged(false)?.archived_objects();
-    names.retain(|it| it.contains("rows"));
-    names.iter().try_for_each(|name| check(aged(false)?, name))
+fn lose_the_leaders_objects(world: &mut World) {
+    let mut names = world.archived_objects();
+    names.retain(|it| it.contains("rows") && world.writer_of_object(it) == 0);
+    names.iter().for_each(|name| world.lose_object(name));
 }
 
 /// Whether so many of the requests about some old transfers are all answered.
@@ -147,29 +146,29 @@ fn answers_old_requests(world: &mut World, kinds: usize) -> Result<bool, Violati
 }
 
 #[test]
-fn a_move_of_two_replicas_does_not_spread_the_thirds_bad_object() -> Result<(), Violation> {
-    with_each_object(|mut world, name| {
+fn a_move_of_two_replicas_does_not_spread_the_thirds_bad_objects() -> Result<(), Violation> {
+    for outage in [0, 30] {
+        let mut world = aged(false)?;
         (0..2).for_each(|_| world.inject(Fault::AddNode { region: 0 }));
         (1..3).for_each(|node| world.inject(Fault::Retire { node }));
-        // So that no scrub finds it first.
-        world.fail_archive(ArchiveFault::Down, SECOND * 30);
-        world.lose_object(name);
+        world.fail_archive(ArchiveFault::Down, SECOND * outage);
+        lose_the_leaders_objects(&mut world);
         world.run_for(SECOND * 90)?;
-        assert!(answers_old_requests(&mut world, 5)?, "{name}");
+        assert!(answers_old_requests(&mut world, 5)?);
         assert_eq!(world.unsettled(), None);
-        world.judge()
-    })
+        world.judge()?;
+    }
+    Ok(())
 }
 
 /// With two voters, no replica gives itself up.
 fn beside_a_dead_node_and_a_lost_object(kinds: usize) -> Result<(), Violation> {
-    with_each_object(|mut world, name| {
-        world.inject(Fault::Crash { node: 2, loss: Loss::Unsynced, length: SECOND * 100 });
-        world.lose_object(name);
-        world.run_for(SECOND)?;
-        assert!(answers_old_requests(&mut world, kinds)?, "a request waits for {name}");
-        Ok(())
-    })
+    let mut world = aged(false)?;
+    world.inject(Fault::Crash { node: 2, loss: Loss::Unsynced, length: SECOND * 100 });
+    lose_the_leaders_objects(&mut world);
+    world.run_for(SECOND)?;
+    assert!(answers_old_requests(&mut world, kinds)?, "a request waits for a lost object");
+    Ok(())
 }
 
 #[test]

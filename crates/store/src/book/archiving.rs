@@ -27,6 +27,8 @@ pub struct Archiving {
     /// Whether a job of [`Shelf::secure_objects`] is queued or under way.
     pub is_securing: AtomicBool,
     is_completing: AtomicBool,
+    /// By a copy whose objects could not be read.
+    pub may_be_replaced: AtomicBool,
     pub mending: Mutex<Mending>,
 }
 
@@ -36,6 +38,7 @@ impl Default for Archiving {
             unfinished: Mutex::new(Some(None)),
             is_securing: false.into(),
             is_completing: false.into(),
+            may_be_replaced: false.into(),
             mending: Mutex::default(),
         }
     }

@@ -35,7 +35,7 @@ pub struct Custody {
 pub struct State {
     /// Its own copy was found, where other nodes can read it, and has not failed since.
     pub is_held: bool,
-    was_held: bool,
+    pub was_held: bool,
     /// A read has failed, or a peer wants to know.
     is_doubted: bool,
     /// The next part of the check that is under way. Those of the totals follow those of the rows.

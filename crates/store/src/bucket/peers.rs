@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_model::{GroupId, NodeId};
 use meridian_time::Timestamp;
 
-use super::{Holder, Locator};
+use super::{Holder, Locator, Name};
 
 /// The rest of the cluster, as one node sees it. The calls may block, and must give up in time.
 pub trait Peers: Send + Sync {
@@ -29,6 +29,9 @@ pub enum Question {
     Replica(GroupId, Option<Inquiry>),
     /// Whether a copy to that node is sure to cost no voter its place. The answer is a `bool`.
     OnlyAdds(GroupId, NodeId),
+    /// Whether it votes, and has the history up to that time without the objects of a book that begins
+    /// with this one. The answer is a `bool`.
+    KeepsOwn(Name, Timestamp),
 }
 
 /// One chunk of one copy of an object.

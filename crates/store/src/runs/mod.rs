@@ -267,7 +267,12 @@ impl RunArchive {
     }
 
     pub fn journal(&self, firsts: &mut Firsts<Encoded>) -> io::Result<()> {
-        self.reaching(firsts.after).try_for_each(|(_, run)| run.journal(firsts))
+        let base = self.base().filter(|base| base.summary.newest >= firsts.after.timestamp);
+        let last = base.map_or(Ok(None), |base| base.last_decided())?;
+        let needs_stubs = last
+            .is_none_or(|at| firsts.after < Position::end_of(at - meridian_time::Span::NANOSECOND));
+        let mut runs = self.reaching(firsts.after).filter(|it| needs_stubs || it.1.stub.is_none());
+        runs.try_for_each(|(_, run)| run.journal(firsts))
     }
 
     /// Writes a durable run that is not yet part of any archive.

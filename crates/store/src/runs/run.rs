@@ -344,6 +344,12 @@ impl Run {
         Ok(None)
     }
 
+    pub fn last_decided(&self) -> io::Result<Option<Timestamp>> {
+        let mut decisions = self.cursor(DECISIONS);
+        decisions.seek_below(self.rows(Patience::Wait), &[u64::MAX; _])?;
+        Ok(decisions.numbers().map(|&row| DecisionRow(row).position().timestamp))
+    }
+
     pub fn journal(&self, firsts: &mut Firsts<Encoded>) -> io::Result<()> {
         if self.is_stub_outside(firsts) {
             return Ok(());

@@ -4,6 +4,7 @@
 //! files with summaries like any run, so manifests, copies and quarantine know nothing of them.
 //!
 //! - The base has what a start needs of all archived runs: their openings, totals and tallies.
+//!   From format 27 it also repeats their last decisions, which a backup looks for however old they are.
 //! - A stub stands for one of them. Its postings and decisions are in an object, which its file names.
 //!   Its file also has its identities, which every new transfer needs. Some of format 26 do not (`bare.rs`).
 

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use meridian_engine::{Book as _, Damage, Disk as _};
-use meridian_model::NodeId;
+use meridian_model::{NodeId, Position};
 use meridian_store::{Book, fetching};
-use meridian_time::Timestamp;
+use meridian_time::{Span, Timestamp};
 use tempfile::TempDir;
 
 use crate::bucket::{Bucket, Member, Network};
@@ -56,7 +56,8 @@ impl Group {
     }
 
     fn open(&self, me: usize, folder: TempDir, bucket: Arc<Bucket>) -> Replica {
-        let ((node, book), me) = (Node::open(folder.path()), me as NodeId);
+        let ((mut node, book), me) = (Node::open(folder.path()), me as NodeId);
+        node.id = me;
         let member = Member { me, nodes: 3, network: Arc::downgrade(&self.network) };
         node.store.use_archive(bucket, Arc::new(member)).unwrap();
         self.network.lock().insert(me, node.store.clone());
@@ -212,16 +213,20 @@ fn a_copy_with_a_bad_object_does_not_replace_sound_history() {
     group.lose(&names[0][..1]);
     let [bad, behind, sound] = [0, 1, 2].map(|it| &group.replicas[it].node);
     assert!(behind.copy_from(bad).is_err_and(|it| it.to_string().contains(&names[0][0])));
+    assert!(behind.copy_from(bad).is_err_and(|it| it.to_string().contains("another replica")));
     assert!(behind.copy_from(sound).is_ok());
 }
 
 #[test]
-fn no_copy_replaces_sound_history_until_the_store_is_back_and_has_its_objects_twice() {
+fn while_the_store_is_down_no_copy_replaces_the_last_history_but_its_sources() {
     let group = Group::new();
     let names = [0, 1, 2].map(|it| group.archive(it));
-    let [source, behind] = [0, 1].map(|it| &group.replicas[it].node);
+    let [source, behind, third] = [0, 1, 2].map(|it| &group.replicas[it].node);
     behind.store.tend_archive();
     let all = std::mem::take(&mut *group.bucket.objects.lock());
+    let mut copy = third.copy_from(source).unwrap();
+    assert!(behind.copy_from(source).is_err());
+    third.store.disk().install(GROUP, &mut copy);
     assert!(behind.copy_from(source).is_err());
     *group.bucket.objects.lock() = all;
     assert!(behind.copy_from(source).is_ok());
@@ -232,6 +237,25 @@ fn no_copy_replaces_sound_history_until_the_store_is_back_and_has_its_objects_tw
             .lock()
             .contains_key(&it.replace('.', "-copy1.")))
     );
+}
+
+/// A backup looks for it on each connection.
+#[test]
+fn the_last_decision_needs_no_store() {
+    let mut group = Group::new();
+    let journal = |group: &Group, after| {
+        group.replicas[0]
+            .book
+            .journal(Position::end_of(after), Timestamp::MAX, 1 << 20)
+            .map(|it| it.decisions)
+    };
+    let last =
+        journal(&group, Timestamp::ZERO).unwrap().pop().unwrap().0.timestamp - Span::NANOSECOND;
+    let decisions = journal(&group, last).unwrap();
+    group.lose(&group.archive(0));
+    group.restart(0, group.bucket.clone());
+    assert!(journal(&group, Timestamp::ZERO).is_err());
+    assert_eq!(journal(&group, last).unwrap(), decisions);
 }
 
 #[test]

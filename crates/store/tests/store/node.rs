@@ -48,6 +48,8 @@ pub fn create() -> tempfile::TempDir {
 
 pub struct Node {
     pub store: Store,
+    /// What the receiver of a copy calls it.
+    pub id: meridian_model::NodeId,
     log: Log,
     persisted: Receiver<u64>,
     batches: u64,
@@ -65,7 +67,7 @@ impl Node {
         let (store, stored) = Store::open(folder, &label(), options)?;
         let (sender, persisted) = channel();
         let log = store.log(move |number| sender.send(number).unwrap_or(()));
-        Ok((Self { store, log, persisted, batches: 0 }, stored))
+        Ok((Self { store, id: SOURCE, log, persisted, batches: 0 }, stored))
     }
 
     /// With the book of [`GROUP`].
@@ -112,10 +114,10 @@ impl Node {
         source: &Node,
         listen: impl FnMut(&[u8]) -> bool,
     ) -> io::Result<Book> {
-        let ((ours, theirs), source) = (UnixStream::pair()?, &source.store);
+        let ((ours, theirs), from, source) = (UnixStream::pair()?, source.id, &source.store);
         std::thread::scope(|scope| {
             scope.spawn(move || source.send_copy(GROUP, theirs));
-            self.store.fetch(GROUP, SOURCE).run(|| Ok(Tapped(ours, listen)))
+            self.store.fetch(GROUP, from).run(|| Ok(Tapped(ours, listen)))
         })
     }
 }

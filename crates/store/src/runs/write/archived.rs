@@ -4,11 +4,13 @@ use std::io;
 use std::sync::Arc;
 
 use meridian_engine::Slot;
+use meridian_model::{Identity, Position};
 
 use super::{Digests, Inputs, RunWriter, Totals, merge_tallies};
 use crate::cache::Patience;
 use crate::runs::file::FileWriter;
-use crate::runs::run::{IDENTITIES, OPENINGS, Run, Summary, TALLIES, TOTALS, totals_of};
+use crate::runs::rows::DecisionRow;
+use crate::runs::run::{DECISIONS, IDENTITIES, OPENINGS, Run, Summary, TALLIES, TOTALS, totals_of};
 use crate::runs::stub::{BASE_LEVEL, Head, STUB_LEVEL};
 use crate::runs::table::Cursor;
 
@@ -59,12 +61,33 @@ pub fn base(file: FileWriter, runs: &[Arc<Run>]) -> io::Result<(Run, u64)> {
     base.summary.roots[TOTALS.0] = totals.table.finish(&mut base.file)?;
     let totals_bytes = base.file.offset();
     base.merge(OPENINGS, runs, |_, _, _| Ok(()))?;
+    keep_last_decisions(runs, &mut base)?;
     merge_tallies(Inputs::new(runs, TALLIES)?, &mut base)?;
     base.summary.newest =
         runs.iter().map(|it| it.summary.newest).fold(base.summary.newest, Ord::max);
     // Each stub keeps the digest of its whole run, tallies included.
     base.digests = Digests::default();
     Ok((base.finish()?, totals_bytes))
+}
+
+/// Those of the newest timestamp that has any.
+fn keep_last_decisions(runs: &[Arc<Run>], base: &mut RunWriter) -> io::Result<()> {
+    let lasts = runs.iter().map(|run| run.last_decided()).collect::<io::Result<Vec<_>>>()?;
+    let Some(timestamp) = lasts.into_iter().flatten().max() else { return Ok(()) };
+    let (first, mut rows) =
+        (Position { timestamp, identity: Identity { owner: 0, id: 0 } }, vec![]);
+    for run in runs {
+        let mut decisions = run.cursor(DECISIONS);
+        decisions.seek(run.source(), &DecisionRow::key(first))?;
+        while let Some((row, tail)) = decisions.row() {
+            rows.push((row, tail.to_vec()));
+            decisions.advance(run.source())?;
+        }
+    }
+    rows.sort_unstable();
+    base.table(DECISIONS, |table, base| {
+        rows.iter().try_for_each(|(row, tail)| table.push(&mut base.file, *row, tail))
+    })
 }
 
 /// `run` is the one that leaves, or a stub that lacks its identities.
