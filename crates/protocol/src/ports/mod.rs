@@ -38,6 +38,9 @@ pub use tally_index::*;
 /// Chosen by the driver to match a reply with its request. Each request gets exactly one reply.
 pub type Ticket = u64;
 
+/// Tells callers' tokens apart, within one node. The node's own requests have 0.
+pub type TokenId = u64;
+
 /// Of one core's time.
 pub type Percent = u16;
 
@@ -114,6 +117,9 @@ pub struct RollbackEvidence {
     pub newest_epoch: Option<u32>,
     /// Whether it has enough masters that remember anything, which stock NTP servers do not.
     pub masters_remember: bool,
+    /// How often this process has asked them, and the last of those rounds that enough have answered.
+    pub round_asked: u64,
+    pub round_answered: u64,
     /// Its masters have heard of a later [`ProvedPast::whole_at`] than the disk has, or are yet to say.
     pub may_be_rewound: bool,
     /// Its host has reported a restore, and its replicas have not all caught up since.
@@ -204,7 +210,7 @@ impl Requests {
     }
 }
 
-/// Moments in the life of a request. The first two are by the counter of [`Reading`].
+/// Moments in the life of a request, and whose it is. The first two are by the counter of [`Reading`].
 #[derive(Clone, Copy, Debug)]
 pub struct RequestTime {
     /// When its client sent it, as near as the node can tell.
@@ -213,12 +219,13 @@ pub struct RequestTime {
     pub deadline: Monotonic,
     /// The highest timestamp that its caller has seen, which it is not started before. It may be false.
     pub seen: Timestamp,
+    pub token: TokenId,
 }
 
 impl Default for RequestTime {
     /// It has not waited, and has no deadline.
     fn default() -> Self {
-        Self { sent: Monotonic::MAX, deadline: Monotonic::MAX, seen: Timestamp::ZERO }
+        Self { sent: Monotonic::MAX, deadline: Monotonic::MAX, seen: Timestamp::ZERO, token: 0 }
     }
 }
 
