@@ -90,8 +90,11 @@ async fn history_lost_with_no_sign_ends_the_series_at_the_next_audit() {
     assert!(first.newest().unwrap() < START + Span::from_secs(125));
     world.assert_restores_the_cluster(START + Span::from_secs(125)).await;
     world.assert_restores_the_cluster(START + Span::from_secs(55)).await;
+    for at in (86..120).map(|secs| START + Span::from_secs(secs)) {
+        let is_refused = matches!(world.restore(at).await, Err(Error::Mixed(_)));
+        assert!(is_refused, "two histories were restored as one at {at}");
+    }
     let mixed = START + Span::from_secs(100);
-    assert!(world.restore(mixed).await.is_err(), "two histories were restored as one");
     assert!(
         world.repository.catalog().await.unwrap().only(&first.id).unwrap().covering(mixed).is_ok()
     );

@@ -14,7 +14,7 @@ use meridian_api::{failure_of, pb};
 use meridian_cluster::Role;
 use meridian_fleet::{PATIENCE, block_on};
 use meridian_model::limits::{ADMITTED_BYTES, CALL_BYTES, SHORT_CALL_BYTES};
-use meridian_model::{Failure, Invalid, Refusal};
+use meridian_model::{Failure, Invalid, Overload, Refusal};
 use prost::Message;
 use tonic::body::Body;
 use tonic::codegen::{Service, http};
@@ -33,15 +33,24 @@ fn payment(id: u128, payee: u64, amount: i64) -> Vec<u8> {
     framed(pb::Transfer::from(&transfer(id, &[(1, -amount), (payee, amount)])))
 }
 
-/// Returns once the response has begun. Like any caller, it asks again while the shards give no outcome.
-/// A refusal for a limit is an answer.
+/// Whether a host that stalls can cause it. A refusal for a limit, or for want of memory, is what these tests look for.
+fn comes_of_a_stall(failure: &Failure) -> bool {
+    match failure {
+        Failure::Refused(Refusal::Overloaded { cause, .. }) => *cause != Overload::Full,
+        Failure::Refused(
+            Refusal::Clock(_) | Refusal::NoWitness | Refusal::Expired | Refusal::Unavailable,
+        ) => true,
+        other => *other == Failure::Unknown,
+    }
+}
+
+/// Returns once the response has begun. Like any caller, it asks again after a stall.
 async fn begin(channel: Channel, token: &str, pieces: Vec<Vec<u8>>) -> http::Response<Body> {
     let deadline = Instant::now() + PATIENCE;
     loop {
         let response = try_once(channel.clone(), token, pieces.clone()).await;
         match Status::from_header_map(response.headers()).as_ref().and_then(failure_of) {
-            Some(Failure::Refused(Refusal::OverLimit(_))) => return response,
-            Some(failure @ (Failure::Refused(_) | Failure::Unknown)) => {
+            Some(failure) if comes_of_a_stall(&failure) => {
                 assert!(Instant::now() < deadline, "a transfer got no outcome: {failure}");
             }
             _ => return response,

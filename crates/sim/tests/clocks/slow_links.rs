@@ -75,6 +75,10 @@ fn starved_nodes_far_apart_join_after_a_restart_of_all() -> Result<(), Violation
         assert!(bank.try_for(ms(5_000), 0, &Request::Now)?.is_some(), "{case:?}");
         // Any voter may win an election, and can hand the lead back only once the clocks have joined.
         let preferred = bank.world.topology().placement.iter().map(|it| Some(it.wanted[0]));
+        for ((group, preferred), first) in (0..).zip(preferred.clone()).zip(first_leaders) {
+            let has_kept_it = bank.world.leader_of(group) == preferred;
+            assert!(has_kept_it || first != preferred, "{case:?}: group {group}");
+        }
         if preferred.ne(first_leaders) {
             bank.world.run_for(ms(2_000))?;
         }

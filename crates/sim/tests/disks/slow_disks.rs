@@ -419,6 +419,38 @@ fn a_copy_with_other_content_does_not_share_a_rejection() -> Result<(), Violatio
     copies.world.judge()
 }
 
+/// With one payer they are hasty, and may reach the leader in any order. One that follows the valid copy is a conflict.
+#[test]
+fn a_hasty_copy_with_other_content_does_not_share_a_rejection() -> Result<(), Violation> {
+    for gap in [0, 100, 300, 1_000, 3_000].map(Span::from_micros) {
+        let mut copies = Copies::new(1, None, false)?;
+        let (payer, payee) = (2 * copies.caller, 1_000);
+        copies.open(payee, 0);
+        copies.world.run_for(SECOND)?;
+        let legs = [Leg { wallet: payer, change: -1 }, Leg { wallet: payee, change: 1 }];
+        let valid = Transfer::new(1, None, legs.into_iter().collect(), None, "".into()).unwrap();
+        copies.send_one();
+        copies.sent.extend(copies.world.ask(copies.front, Request::Transfer(valid)));
+        copies.world.run_for(gap)?;
+        copies.send_one();
+        assert!(!copies.rejected()?[1], "{gap}");
+        let replies =
+            Vec::from_iter(copies.sent.iter().map(|&it| copies.world.calls()[it].reply()));
+        assert!(
+            matches!(replies[1], Some(Reply::Transfer(it)) if it.reason.is_none()),
+            "{replies:?}"
+        );
+        for other in [replies[0], replies[2]] {
+            assert!(
+                matches!(other, Some(Reply::Conflict | Reply::Failed(Failure::Invalid(_)))),
+                "{replies:?}"
+            );
+        }
+        copies.world.judge()?;
+    }
+    Ok(())
+}
+
 /// Each request reaches the leader again after the payee has made room.
 #[test]
 fn no_copy_that_shared_a_rejection_takes_effect_later() -> Result<(), Violation> {

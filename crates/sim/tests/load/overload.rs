@@ -177,19 +177,27 @@ fn leaders_are_elected_and_handed_over_when_a_round_trip_outlasts_the_timeouts()
 /// A strong read waits for the slowest Prepare on its wallet, whoever owns it. One seed can pass by luck.
 #[test]
 fn a_few_starved_payers_do_not_block_the_merchants_reads() -> Result<(), Violation> {
-    for seed in 1..=3 {
-        let mut stage = Stage::from_seed(seed)?;
-        stage.starve(30..33, Span::from_micros(10), 8);
-        stage.offer(8)?;
+    (1..=3).try_for_each(starve_a_few_payers)
+}
 
-        let is_read = |call: &&Call| matches!(call.request, Request::Balances { .. });
-        let reads = stage.sent_in(2..6).filter(is_read).filter(|call| names_merchant(call));
-        let served = percent(reads, |call| is_served_within(call, SECOND * 2));
-        assert!(served >= 90, "seed {seed}: {served}% were served");
-        stage.world.run_for(SECOND * 7)?;
-        stage.world.judge()?;
-    }
-    Ok(())
+/// About one seed in five shows it, and any change of timing changes which. Each takes seconds, so a likely one is first.
+#[test]
+#[should_panic(expected = "% were served")]
+fn known_bug_starved_payers_can_block_the_merchants_reads() {
+    (27..50).chain(4..27).try_for_each(starve_a_few_payers).unwrap();
+}
+
+fn starve_a_few_payers(seed: u64) -> Result<(), Violation> {
+    let mut stage = Stage::from_seed(seed)?;
+    stage.starve(30..33, Span::from_micros(10), 8);
+    stage.offer(8)?;
+
+    let is_read = |call: &&Call| matches!(call.request, Request::Balances { .. });
+    let reads = stage.sent_in(2..6).filter(is_read).filter(|call| names_merchant(call));
+    let served = percent(reads, |call| is_served_within(call, SECOND * 2));
+    assert!(served >= 90, "seed {seed}: {served}% were served");
+    stage.world.run_for(SECOND * 7)?;
+    stage.world.judge()
 }
 
 /// Its first answers are seconds late, but by the time that it leads again that is long over.

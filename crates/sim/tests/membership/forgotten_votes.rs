@@ -9,10 +9,12 @@ use crate::story::*;
 
 /// `candidate` needs the votes of `forgetful` and `late`. The first gives it, and comes back on its
 /// backup. The request to the second is on its way meanwhile, and `other` never gets one.
+/// A learner must not stand at all.
 fn vote_twice(mut story: Story, [candidate, forgetful, late, other]: [NodeId; 4]) -> Ending {
-    story.wait_for(candidate, Step::Stands, secs(4))?;
+    let is_voter = story.replica(candidate).unwrap().voters.contains(&candidate);
+    assert_eq!(story.wait_for(candidate, Step::Stands, secs(4))?, is_voter);
     story.delay(candidate, late, secs(4));
-    story.wait_for(forgetful, Step::Votes { candidate }, secs(1))?;
+    assert_eq!(story.wait_for(forgetful, Step::Votes { candidate }, secs(1))?, is_voter);
     story.wait(BRIEFLY)?;
     story.then(Fault::Pause { node: candidate, length: secs(5) });
 
@@ -81,7 +83,7 @@ fn a_removed_voter_stands(options: Options) -> Ending {
 }
 
 #[test]
-fn a_vote_for_a_learner_is_not_given_again() -> Ending {
+fn a_learner_that_holds_its_promotion_gets_no_vote() -> Ending {
     a_learner_stands(Options::default())?;
     a_stand_in_stands(Options::default())
 }

@@ -440,9 +440,10 @@ fn with_a_reboot_before_the_first_entry() -> Result<Story, Violation> {
 }
 
 #[test]
-fn a_reboot_beside_a_dead_voter_and_an_empty_one_waits_for_an_operator() -> Ending {
-    assert_eq!(with_a_reboot_before_the_first_entry()?.world.leader_of(0), None);
-    Ok(())
+#[should_panic(expected = "the group waits")]
+fn known_bug_a_reboot_beside_lost_disks_waits_for_an_operator() {
+    let story = with_a_reboot_before_the_first_entry().unwrap();
+    assert!(story.world.leader_of(0).is_some(), "the group waits");
 }
 
 #[test]

@@ -677,6 +677,33 @@ fn a_release_ends_the_wait_for_a_node_that_is_not_listed() -> Ending {
     story.end(&[])
 }
 
+/// Under stock servers one silent node is enough for that wait, and too few to stop the clocks.
+#[test]
+fn a_release_soon_ends_the_wait_for_one_node_that_is_not_listed() -> Ending {
+    for stock_masters in [false, true] {
+        let mut story = Story::begin_in(one_group_among(6, stock_masters), Options::default())?;
+        let listed: Vec<_> = story.world.topology().placement[0].listed().collect();
+        let (voters, absent) =
+            (story.nodes::<3>(), (0..6).find(|it| !listed.contains(it)).unwrap());
+        assert!(story.pay(voters[0], 2, secs(1))?);
+        (0..6).for_each(|node| story.stop(node));
+        listed.iter().for_each(|&node| story.start(node));
+        if stock_masters {
+            hold(&mut story, &voters, absent)?;
+            voters.into_iter().for_each(|node| story.then(Fault::Release { node, group: 0 }));
+            listed.iter().for_each(|&node| story.then(Fault::ClockCommand { node, lost: vec![] }));
+        }
+        assert!(
+            story.wait_until(secs(5), |it| it.world.leader_of(0).is_some())?,
+            "{stock_masters}"
+        );
+        assert!(story.pay_from(voters[0], (2, 3), secs(1))?);
+        story.start(absent);
+        story.end(&[])?;
+    }
+    Ok(())
+}
+
 /// One voter missed the move, one has forgotten it, and the file that was chosen knows nothing of it.
 #[test]
 fn a_start_finds_a_replica_on_a_node_that_only_a_discarded_file_listed() -> Ending {

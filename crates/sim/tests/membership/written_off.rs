@@ -280,8 +280,10 @@ fn restart_a_frozen_voter_beside_the_lost(reaches_learner: bool) -> Ending {
     story.kill_all(&[voter]);
     [voter, first, second].into_iter().for_each(|node| story.start(node));
     let is_led = |story: &Story| story.world.leader_of(0).is_some();
-    let is_misled =
-        |it: &Story| it.world.leader_of(0).is_some_and(|it| it != learner || !reaches_learner);
+    let is_misled = |it: &Story| {
+        it.world.leader_of(0).is_some_and(|it| it != learner || !reaches_learner)
+            || gone.iter().any(|&node| it.serves_an_old_generation(node))
+    };
     assert!(!story.wait_until(secs(10), is_misled)?, "the old generation has gone on");
     story.then(Fault::Mend);
     assert!(story.wait_until(secs(10), is_led)?);
@@ -529,7 +531,7 @@ fn two_skips_from_one_term(
     story.then(Fault::StepSources { offset: secs(-120), within: Span::ZERO });
     story.wait(secs(10))?;
     assert!(story.write_off(&gone)?);
-    story.wait_for(survivor, Step::Elected, secs(3))?;
+    assert!(story.wait_for(survivor, Step::Elected, secs(3))?);
     lead(&mut story, survivor)?;
     story.stop(survivor);
     gone.into_iter().for_each(|node| story.start(node));
@@ -671,7 +673,7 @@ fn behind_a_learner_that_is_behind_the_lost() -> Result<(Story, [NodeId; 2]), Vi
     assert!(last(&story, lost) > last(&story, learner));
     story.then(Fault::Mend);
     story.part(&[lost], &[learner, replaced]);
-    story.wait_until(secs(5), |it| it.replica(voter).unwrap().role == Role::CatchingUp)?;
+    assert!(story.wait_until(secs(5), |it| it.replica(voter).unwrap().role == Role::CatchingUp)?);
     story.stop(lost);
     story.wait(secs(10))?;
     assert_eq!(story.replica(voter).unwrap().waiting_for, [lost]);

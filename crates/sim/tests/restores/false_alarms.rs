@@ -261,6 +261,14 @@ fn two_restarts_beside_a_lost_disk_stop_no_group() -> Ending {
     story.end(&[])
 }
 
+#[test]
+#[should_panic(expected = "two restarts have stopped the group")]
+fn known_bug_a_peer_that_returns_during_a_restart_stops_a_group_beside_a_dead_node() {
+    let mut story = after_two_restarts_that_overlap(cluster(4), secs(2)).unwrap();
+    let [first, _, _] = story.nodes();
+    assert!(story.pay(first, 2, secs(5)).unwrap(), "two restarts have stopped the group");
+}
+
 /// The two see what they would if the third were only cut off, and had written them off meanwhile.
 #[test]
 fn the_dead_voter_or_its_write_off_ends_the_wait_of_two_restarts_that_overlap() -> Ending {

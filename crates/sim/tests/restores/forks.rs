@@ -5,7 +5,7 @@ use meridian_engine::Safeguard;
 use meridian_model::{NodeId, ReadAt, Request};
 use meridian_sim::{Check, Fault, Options, Shape, Violation};
 
-use crate::leaders::{confirm_a_transfer, on_the_brink, with_short_logs};
+use crate::leaders::{confirm_a_transfer, on_the_brink, on_the_brink_of, with_short_logs};
 use crate::scene::*;
 use crate::story::{Ending, Story, secs, without};
 
@@ -94,6 +94,20 @@ fn with_second_entries(shape: Shape) -> Result<(Story, [NodeId; 3]), Violation> 
     story.wait(ms(200))?;
     assert!(story.last_index(leader) > before, "it has logged nothing");
     Ok((story, nodes))
+}
+
+#[test]
+fn a_restored_leader_logs_no_second_entry_for_a_late_transfer_of_one_payer() -> Ending {
+    let legs = [(1, -1_000), (3, 1_000)];
+    let mut story = on_the_brink_of(&legs, silent(stock(3)), confirm_a_transfer)?;
+    let [leader, peers @ ..] = story.nodes::<3>();
+    peers.into_iter().for_each(|node| story.stop(node));
+    story.revert_and_set_forward(leader);
+    let before = story.last_index(leader);
+    story.wait(ms(200))?;
+    assert_eq!(story.last_index(leader), before);
+    peers.into_iter().for_each(|node| story.start(node));
+    story.end(&[])
 }
 
 /// All three reboot, so the leader no longer knows its own nonces. Returns how many forks were found, and how many ledgers were found wrong.

@@ -2,7 +2,7 @@
 //! that it has used, in the same term. Each story then makes it hard to find the first entries.
 
 use meridian_engine::Limits;
-use meridian_model::{Leg, NodeId, ReadAt, Request, Transfer};
+use meridian_model::{Leg, NodeId, ReadAt, Request, Transfer, WalletId};
 use meridian_sim::{Fault, Loss, Shape, Violation};
 use meridian_time::Span;
 
@@ -22,9 +22,18 @@ pub fn with_short_logs(unsaved_bytes: u64, shape: Shape) -> Shape {
     Shape { limits, checkpoint_delay: ms(1), ..shape }
 }
 
+/// With two payers a transfer is not hasty. A leader sends a hasty one back if that comes so late.
+pub fn on_the_brink(
+    shape: Shape,
+    first_future: impl Fn(&mut Story) -> Ending,
+) -> Result<Story, Violation> {
+    on_the_brink_of(&[(1, -999), (2, -1), (3, 1_000)], shape, first_future)
+}
+
 /// The snapshot is taken while the last voter and each node without a replica have a request on its way to the leader.
 /// Those come just after the restore. Nothing else of theirs does, and `first_future` is told meanwhile.
-pub fn on_the_brink(
+pub fn on_the_brink_of(
+    legs: &[(WalletId, i64)],
     shape: Shape,
     first_future: impl Fn(&mut Story) -> Ending,
 ) -> Result<Story, Violation> {
@@ -39,9 +48,8 @@ pub fn on_the_brink(
             story.open_empty(node, 4 + u64::from(node));
         }
         story.delay(last, leader, UNDONE + ms(40));
-        // With two payers it is not hasty. A leader sends a hasty transfer back if that comes so late.
-        let legs = [(1, -999), (2, -1), (3, 1_000)].map(|(wallet, change)| Leg { wallet, change });
-        let transfer = Transfer::new(3, None, legs.into_iter().collect(), None, "".into());
+        let legs = legs.iter().map(|&(wallet, change)| Leg { wallet, change });
+        let transfer = Transfer::new(3, None, legs.collect(), None, "".into());
         story.send(last, Request::Transfer(transfer.unwrap()));
         story.wait(ms(30)).map(|()| (story, leader))
     })?;

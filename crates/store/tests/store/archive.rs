@@ -57,7 +57,7 @@ fn every_answer_is_the_same_from_the_archive_and_from_a_copy_that_lacks_it() {
         let mut copy = node.copy_from(&source).unwrap();
         node.store.disk().install(GROUP, &mut copy);
         let stats = node.store.stats();
-        assert!(stats.copy_bytes_received < stored as u64 * 40 / 100, "{stats:?}");
+        assert!(stats.copy_bytes_received < stored as u64 * 20 / 100, "{stats:?}");
         assert_eq!((stats.archive_fetches, copy.saved_history()), (0, model.history()));
         fetching(|| model.check_all(&copy));
 
@@ -146,6 +146,24 @@ fn a_lane_finds_all_that_a_read_needs_once_it_is_paged_in() {
         assert_eq!(page_in(&book, reads[kind].0), Paged::Done);
         assert!(reads[kind].1(), "{:?}", reads[kind].0);
     }
+}
+
+#[test]
+fn a_union_hides_no_archived_decision() {
+    let (folder, bucket, mut model) = archived(Model::new(8).with_rising_ids());
+    let (node, mut book) = open(folder.path(), &bucket);
+    model.has_rising_ids = false;
+    for number in 11..16 {
+        model.write(Some(&mut book), 3_000);
+        save(&mut book, number);
+    }
+    let mut ids = u128::MAX / 2..;
+    wait_until("there is a union", || {
+        book.page_in(Read::Decision(Identity { owner: 1, id: ids.next().unwrap() }));
+        node.store.stats().unions > 0
+    });
+    archive(&node, &book, 5);
+    fetching(|| model.check_all(&book));
 }
 
 #[test]

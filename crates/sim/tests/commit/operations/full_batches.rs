@@ -35,12 +35,12 @@ fn full_batches_that_are_lost_repeated_and_late_decide_each_row_once_as_leaders_
         });
         let confirmed =
             calls.into_iter().filter(|&call| bank.outcome(call).reason.is_none()).count();
-        assert!((1..600).contains(&confirmed), "both outcomes come up at step {step}");
+        assert!((100..600).contains(&confirmed), "{confirmed} are confirmed at step {step}");
         assert!(bank.count("repeated_prepares") > 0, "no Prepare is repeated at step {step}");
         all_confirmed += confirmed;
         repeated += bank.count("repeated_prepares");
         bank.end();
     }
-    assert!(all_confirmed >= 24 * 300, "{all_confirmed}");
+    assert!(all_confirmed >= 24 * 400, "{all_confirmed}");
     assert!(repeated > 64, "{repeated}");
 }
