@@ -88,7 +88,11 @@ impl<B: Book> Leader<'_, B> {
         if let Some(decision) = decided {
             self.lane.turn.counters.replays += 1;
             let same = decision.transfer.is_same_request(transfer);
-            let answer = if same { Answer::Outcome(decision.outcome) } else { Answer::Conflict };
+            let answer = if same {
+                Answer::Outcome(decision.outcome)
+            } else {
+                self.conflict_answer(identity)
+            };
             self.answer(caller, decision.outcome.timestamp, answer);
             return None;
         }
@@ -183,6 +187,7 @@ impl<B: Book> Leader<'_, B> {
         let has_begun = view.transfer.operation.is_none()
             && (view.since, view.backing) == (stamp, FundsCheck::Shown)
             && !self.leadership.lacks_disk_room
+            && self.check_groups_of(view.transfer)
             && self.rule(view.claim_request()) == EscrowVerdict::Claim
             && self.begin(
                 view,
@@ -267,6 +272,12 @@ impl<B: Book> Leader<'_, B> {
                 ),
             }
             return self.leadership.transfers.insert(underway);
+        }
+        if !self.check_groups_of(&underway.transfer) {
+            // Told to try again, a front would take the quick way to be failing.
+            let is_hasty = underway.second_clock.is_some();
+            let answer = if is_hasty { Answer::NeedsWitness } else { Answer::Again };
+            return self.reply(underway, stamp, answer);
         }
         let may_defer_decline = std::mem::take(&mut underway.may_defer_decline);
         let forbidden =
