@@ -27,7 +27,7 @@ Each test that is called restored or tightened was run. The other verdicts come 
 | Fifteen safeguards that 500 seeds need not miss | Each has a test that expects a failure without it. |
 | The audit's episodes that judge waits; the simulated operator's help; `--trust-disks` in seeds; the scripts of old bugs | **Still weak.** CI plays none of the first, seeds cannot show a stop that the operator ends, no seed trusts disks, and the scripts are not in the repository. |
 | **Since 0.3.0** | |
-| `begin` in `unary.rs` | **Tightened.** It asks again only after what a stall can cause. It had also passed over a refusal for want of memory. |
+| `begin` in `unary.rs` | **Tightened.** It asks again only after what a stall can cause. It would also have hidden a refusal for want of memory. |
 | `starved_nodes_far_apart…`, 2 s more | Looser by one handover, which is under way at the old limit. **Tightened:** a group whose first leader was the preferred one gets no more time for its leader. |
 | `a_frozen_voter_that_restarts…` | The old test forbade a leader of the new generation too. **Tightened:** the lost may not even follow in the old one. |
 | The audit's `withoutArchive` | It still wants every replica to vote, and the episode ends whole. Looser in that leaders need not go home. |
