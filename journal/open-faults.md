@@ -9,7 +9,6 @@ None of these has been tried.
 - A successor that is let in on an old cluster file [is not waited for](bugs/drained-tellers.md#what-is-left), so a step back could forget its time.
 - An entry that goes wrong in its leader's memory is [copied to a follower unnoticed](bugs/copies-are-no-votes.md). A leader that misses a breach takes transfers until a follower has applied it.
 - `release` may take a disk that was emptied, half refilled and rebooted.
-- A lossy write-off may commit a deposed leader's last entries, after a lookup had said "nothing".
 - `clockbound` does not read VMClock, so its bound may be false after a restore.
 - Servers that smear a leap second in different ways may stay apart for longer than is assumed.
 
@@ -42,7 +41,6 @@ None of these has been tried.
 | what was reported | what was tried |
 |---|---|
 | A ring of six across regions waits over 1.18 s, in 7 seeds of 40. | Seeds 1 to 80 of that test waited 1.04 to 1.10 s. |
-| On disks that take over 0.5 s to sync, a strong read or a valid transfer never ends. | Its two seeds pass, though they may tell other stories by now. At 660 ms, in one region and in three, all of 120 transfers of five legs and 120 strong reads were answered at the first try. No cause was found or mended. |
 | A node refuses most requests for a group with two disks at over 400 ms. | At 500 ms, twelve transfers in turn were all confirmed. |
 
 ## Checks that are missing or weak

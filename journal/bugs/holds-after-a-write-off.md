@@ -35,7 +35,12 @@ The report is new in format 27, so until the upgrade is final a draw that needs 
 An independent test of this fix captured an exchange whose euros the payer's group no longer reserved. A capture without legs was cut to what was reserved, for each currency apart, so it paid all the dollars for nothing.
 Now only a hold with one debit is cut, and any other is declined as `exceeded`. The test is `a_capture_without_legs_takes_no_side_of_an_exchange_whose_other_side_is_not_reserved`.
 
+## What 0.3.0 has already written
+Its negative reservations let the money of later holds be spent. A leader now judges debits with no reservation counted below zero, which changes nothing that is stored.
+The test is `a_hold_that_was_released_and_never_reserved_frees_no_other_holds_money`. On real processes, with the void under 0.3.0 and the new hold after the upgrade, the wallet was no longer overdrawn.
+
 ## What is left
-- A negative reservation that 0.3.0 has already written stays until its hold expires.
+- A negative reservation that 0.3.0 has written still lowers the `held` that a read shows, until its hold expires: `known_bug_a_lost_hold_that_an_old_release_voided_lowers_what_is_shown_as_held`.
+  Snapshots and their fingerprints must not change. It also still cancels a hold that expires in the very same nanosecond.
 - The hold's group never learns the difference for good. So a hold that was left with nothing reserved can be voided again and again, each time with no effect.
 - Refunds and captures that only one group counted were [mended later](lost-legs.md).

@@ -12,5 +12,5 @@ const _: () = assert!(meridian_money::SMALL_CREDITS >= 8 * OPEN_PREPARES_MAX as 
 /// The wallet after every commit so far, with the holds that last until `at`.
 #[inline(always)]
 pub fn wallet_of(book: &impl Book, slot: Slot, at: Timestamp) -> WalletState {
-    book.account(slot).state(book.amendments(slot), book.held(slot, at))
+    book.account(slot).state(book.amendments(slot), book.unspendable(slot, at))
 }

@@ -217,6 +217,11 @@ impl<D: Disk> Engine<D> {
         self.lane.peers.health.sickness.is_some()
     }
 
+    /// The usual round trip to it, or zero.
+    pub fn farthest_region(&self) -> Span {
+        self.lane.peers.health.farthest_region
+    }
+
     pub fn standing(&self) -> Standing {
         if self.lane.peers.health.is_cut_off {
             Standing::CutOff

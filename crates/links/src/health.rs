@@ -225,6 +225,8 @@ pub struct Health {
     pub is_cut_off: bool,
     /// The usual round trip to the nearest other region, or zero.
     pub nearest_region: Span,
+    /// The same for the farthest.
+    pub farthest_region: Span,
     window_ends: Monotonic,
     ticks: Ticks,
     /// A bit for each window in which it was flat out, with the newest lowest.
@@ -419,8 +421,10 @@ impl Peers {
         self.links.end_window(|peer| region(peer) != region(me), self.health.health_report);
 
         let health = &mut self.health;
-        let distances = self.links.all_trips().filter_map(|it| it.1.distance());
-        health.nearest_region = distances.filter(|&it| it > Span::ZERO).min().unwrap_or(Span::ZERO);
+        let distances = || self.links.all_trips().filter_map(|it| it.1.distance());
+        health.farthest_region = distances().max().unwrap_or(Span::ZERO);
+        health.nearest_region =
+            distances().filter(|&it| it > Span::ZERO).min().unwrap_or(Span::ZERO);
         // Early by half a tick, so that it is always as many ticks.
         health.window_ends = turn.now + WINDOW - Span::from_nanos(timing::TICK.as_nanos() / 2);
         let ticks = std::mem::take(&mut health.ticks);

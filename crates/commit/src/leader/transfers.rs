@@ -485,20 +485,29 @@ impl<B: Book> Leader<'_, B> {
             underway.joiners.sort_by_key(|it| std::cmp::Reverse(it.1));
         }
         let joiners = std::mem::take(&mut underway.joiners);
+        let lacked_wallet = matches!(answer, Answer::Invalid(Invalid::UnknownWallet { .. }));
         if let Some(caller) = underway.caller {
             self.answer(caller, after, answer);
         }
         self.leadership.turns.wake(|| underway.transfer.original());
         self.leadership.spare_transfers.give_back(underway);
-        self.take_afresh(joiners);
+        self.take_afresh(joiners, lacked_wallet);
     }
 
-    /// For requests with one identity, which is not under way.
-    pub(super) fn take_afresh(&mut self, requests: Vec<(Caller, Timestamp, Transfer)>) {
+    /// For requests with one identity, which is not under way. If the last one `lacked_wallet`, these probably
+    /// do too, and a check finds that out in fewer rounds than an attempt.
+    pub(super) fn take_afresh(
+        &mut self,
+        requests: Vec<(Caller, Timestamp, Transfer)>,
+        lacked_wallet: bool,
+    ) {
         let mut joiners = requests.into_iter();
         while let Some((caller, stamp, transfer)) = joiners.next() {
             if let Some(mut next) = self.take_transfer(caller, stamp, None, &transfer, false) {
                 (next.early_joiners, next.joiners) = (joiners.len(), joiners.collect());
+                if lacked_wallet && next.unplanned.is_none() && !next.are_wallets_checked {
+                    return self.begin_wallet_check(next);
+                }
                 return self.schedule_own(next);
             }
         }

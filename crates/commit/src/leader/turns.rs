@@ -135,7 +135,7 @@ impl<B: Book> Leader<'_, B> {
             let waiting = self.leadership.transfers.remove(&identity).expect("it stays meanwhile");
             let PendingTransfer { caller, stamp, transfer, joiners, .. } = *waiting;
             let first = caller.map(|caller| (caller, stamp, transfer));
-            self.take_afresh(first.into_iter().chain(joiners).collect());
+            self.take_afresh(first.into_iter().chain(joiners).collect(), false);
         }
     }
 

@@ -278,3 +278,13 @@ fn a_state_of_format_24_loads_with_sums_that_must_begin_again() {
     assert!(old.agreement.are_sums_spoiled && old.agreement.may_have_posted(1, old.closed));
     assert!(!new.agreement.are_sums_spoiled && !new.agreement.may_have_posted(1, new.closed));
 }
+
+#[test]
+#[should_panic(expected = "every checkpoint has them all")]
+fn known_bug_half_applied_transfers_stay_in_memory_and_in_every_checkpoint() {
+    let lost = (0..100_000).map(|id| (Identity { owner: 1, id }, Timestamp::ZERO));
+    let (agreement, mut saved) =
+        (Agreement { half_applied: lost.collect(), ..Agreement::default() }, vec![]);
+    agreement.write(&mut saved).unwrap();
+    assert!(saved.len() < 1 << 20, "every checkpoint has them all");
+}

@@ -118,8 +118,14 @@ impl Work for Driver {
         self.outgoing.drain(..).for_each(|sent| self.engine.recycle(sent.frame));
         if self.mail.status_wanted || self.turns == 0 {
             let (status, latencies) = (self.engine.status(), self.callers.latencies);
-            let report =
-                Report { status, latencies, turns: self.turns, busy: self.busy, made_at: turned };
+            let report = Report {
+                status,
+                latencies,
+                turns: self.turns,
+                busy: self.busy,
+                farthest_region: self.engine.farthest_region().to_duration(),
+                made_at: turned,
+            };
             lane.report.send_replace(Some(Arc::new(report)));
         }
 

@@ -40,6 +40,7 @@ pub struct Report {
     pub status: Status,
     pub latencies: Latencies,
     pub turns: u64,
+    pub farthest_region: Duration,
     /// The time spent in turns.
     pub busy: Duration,
     pub made_at: std::time::Instant,
@@ -117,6 +118,13 @@ impl Lanes {
     pub fn are_best_avoided(&self) -> bool {
         let indexes = self.lanes.iter().map(|lane| usize::from(lane.standing.load(Relaxed)));
         Standing::is_best_avoided(indexes.map(|it| Standing::ALL[it]))
+    }
+
+    /// The usual round trip to it, or zero.
+    pub fn farthest_region(&self) -> Duration {
+        let all =
+            self.lanes.iter().filter_map(|it| Some(it.report.borrow().as_ref()?.farthest_region));
+        all.max().unwrap_or_default()
     }
 
     pub fn have_started(&self) -> bool {

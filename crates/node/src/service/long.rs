@@ -37,7 +37,9 @@ const PATIENCE: Duration = Duration::from_secs(8);
 /// A client's deadline runs from the last part, and adding up totals has no parts of its own.
 pub const SIGN_OF_LIFE: Duration = Duration::from_millis(500);
 /// A part is promised every second, and none can be sent without the timestamp.
-pub const TIMESTAMP_WAIT: Duration = Duration::from_millis(900);
+const TIMESTAMP_WAIT: Duration = Duration::from_millis(900);
+/// A healthy cluster may need one each for the witness, the leaders, their followers, an open Prepare and commit-wait.
+const TIMESTAMP_ROUND_TRIPS: u32 = 5;
 
 pub type Parts<T> = stream::BoxStream<'static, Result<T, Status>>;
 
@@ -153,6 +155,12 @@ pub async fn pick_timestamp(
     }
 }
 
+/// For a timestamp that is so far `ahead`. Where regions are too far apart to pick any within a second, a late
+/// answer is better than none.
+pub fn timestamp_wait(round_trip: Duration, ahead: Duration) -> Duration {
+    TIMESTAMP_WAIT.max(ahead + SIGN_OF_LIFE.max(TIMESTAMP_ROUND_TRIPS * round_trip))
+}
+
 /// An answer whose timestamp has not been `picked` when it is `due` is refused, so that it is not silent.
 pub async fn in_time<T>(
     due: Instant,
@@ -239,7 +247,7 @@ impl LongReads {
             (ReadAt::Timestamp(at), Some(caller)) => caller.time_until(at),
             _ => Duration::ZERO,
         };
-        let due = began + TIMESTAMP_WAIT.max(ahead + SIGN_OF_LIFE);
+        let due = began + timestamp_wait(self.lanes.farthest_region(), ahead);
         let at = in_time(due, pick_timestamp(&self.lanes, caller.as_ref(), wallet, at)).await?;
         Ok(LongRead {
             reader,
@@ -447,4 +455,10 @@ impl LongRead {
 
 pub fn empty_audit_part(timestamp: i64) -> pb::AuditPart {
     pb::AuditPart { timestamp, ..Default::default() }
+}
+
+#[test]
+fn a_timestamp_is_waited_for_beyond_a_second_only_between_regions_that_are_far_apart() {
+    let wait = |millis| timestamp_wait(Duration::from_millis(millis), Duration::ZERO).as_millis();
+    assert_eq!([0, 180, 480].map(wait), [900, 900, 2_400]);
 }

@@ -19,7 +19,7 @@ use tonic::Status;
 
 use super::answering::Answering;
 use super::long::{
-    LongReads, Parts, SIGN_OF_LIFE, TIMESTAMP_WAIT, empty_audit_part, in_time, stream_parts,
+    LongReads, Parts, SIGN_OF_LIFE, empty_audit_part, in_time, stream_parts, timestamp_wait,
 };
 use super::meters::Caller;
 use super::progress::Progress;
@@ -77,12 +77,14 @@ impl Totals {
 
     pub async fn audit(
         self: &Arc<Self>,
-        Caller { role, place, .. }: Caller,
+        Caller { role, place, meters, .. }: Caller,
         thread: &Handle,
     ) -> Result<Parts<pb::AuditPart>, Status> {
         let began = tokio::time::Instant::now();
         let next = self.gathering.lock().get_or_insert_with(|| share(self.clone().scan())).clone();
-        let (at, progress, totals) = in_time(began + TIMESTAMP_WAIT, next).await?;
+        let (at, progress, totals) =
+            in_time(began + timestamp_wait(meters.lanes.farthest_region(), Duration::ZERO), next)
+                .await?;
         let (this, scanned) = (self.clone(), totals.clone());
         let parts = stream_parts(
             thread,

@@ -282,6 +282,8 @@ pub trait Book {
     /// What every commit so far, whatever its timestamp, leaves reserved of the wallet until `at` or
     /// longer. It needs no disk, and is right from [`Book::held_horizon`] on.
     fn held(&self, slot: Slot, at: Timestamp) -> i64;
+    /// The same with no hold counted below zero. Release 0.3.0 could release one that a write-off had lost.
+    fn unspendable(&self, slot: Slot, at: Timestamp) -> i64;
     /// No later than the book's newest commit.
     fn held_horizon(&self) -> Timestamp;
     /// Of every commit so far. It needs no disk.

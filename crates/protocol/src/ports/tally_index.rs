@@ -2,7 +2,7 @@
 //! each wallet, and the terms that have changed. Wallets that have neither take no room.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::ops::Range;
 
@@ -77,7 +77,9 @@ struct Held {
 struct Part {
     /// By wallet and expiry.
     reserved: BTreeMap<(Slot, Timestamp), i64>,
-    /// For each wallet there. A question outside the span moves it, at the cost of what expires in between.
+    /// Those that are below zero.
+    negative: BTreeSet<(Slot, Timestamp)>,
+    /// For each wallet in `reserved`. A question outside the span moves it, at the cost of what expires in between.
     held: FxHashMap<Slot, Cell<Held>>,
     amended: FxHashMap<Slot, Amendments>,
     swept: (Slot, Timestamp),
@@ -88,6 +90,8 @@ struct Part {
 #[derive(Default)]
 pub struct TallyIndex {
     parts: Vec<Part>,
+    /// Each new hold sweeps its own part and the one after this.
+    swept: usize,
     horizon: Timestamp,
 }
 
@@ -97,7 +101,7 @@ impl TallyIndex {
 
     /// For a book that has no commit above `newest`.
     pub fn new(newest: Timestamp) -> Self {
-        Self { horizon: newest.max(Timestamp::ZERO) - Self::RETENTION, parts: vec![] }
+        Self { horizon: newest.max(Timestamp::ZERO) - Self::RETENTION, ..Self::default() }
     }
 
     /// It may have forgotten reservations that expired before this.
@@ -135,6 +139,8 @@ impl TallyIndex {
         if let (Some(Tally::Expiring { slot, .. }), 1..) = (Tally::of(key), amount) {
             let horizon = self.horizon.max(timestamp - Self::RETENTION);
             self.part_mut(slot).sweep(horizon);
+            self.swept = (self.swept + 1) % self.parts.len();
+            self.parts[self.swept].sweep(horizon);
             self.horizon = horizon;
         }
     }
@@ -148,6 +154,15 @@ impl TallyIndex {
             held.set(part.moved_to(at, slot, held.get()));
         }
         held.get().amount
+    }
+
+    /// See [`Book::unspendable`](super::Book::unspendable).
+    #[inline]
+    pub fn unspendable(&self, slot: Slot, at: Timestamp) -> i64 {
+        let held = self.held(slot, at);
+        let Some(part) = self.part(slot).filter(|it| !it.negative.is_empty()) else { return held };
+        let negative = part.negative.range((slot, at)..=(slot, Timestamp::MAX));
+        negative.fold(held, |held, key| held.saturating_sub(part.reserved[key]))
     }
 
     #[inline]
@@ -188,6 +203,10 @@ impl Part {
         }
         let reserved = self.reserved.entry((slot, expiry)).or_default();
         *reserved = reserved.wrapping_add(amount);
+        match *reserved {
+            ..0 => self.negative.insert((slot, expiry)),
+            0.. => self.negative.remove(&(slot, expiry)),
+        };
         if *reserved == 0 {
             self.reserved.remove(&(slot, expiry));
             if self.reservations(slot, Timestamp::ZERO).next().is_none() {
@@ -204,6 +223,9 @@ impl Part {
         for ((slot, expiry), amount) in Vec::from_iter(expired.map(|(&key, &amount)| (key, amount)))
         {
             self.reserve(slot, expiry, amount.wrapping_neg());
+        }
+        if self.held.capacity() > 8 * self.held.len().max(8) {
+            self.held.shrink_to(2 * self.held.len());
         }
     }
 
@@ -287,4 +309,58 @@ fn known_bug_a_flipped_bit_in_held_money_counts_until_the_next_check() {
     index.restore(Tally::Expiring { expiry, slot: 1 }.key(), 1_024);
     index.parts[0].held.get_mut(&1).unwrap().get_mut().amount ^= 1_024;
     assert_eq!(index.held(1, expiry), 1_024, "held money can be spent");
+}
+
+/// Release 0.3.0 has voided a hold of 1,000 that this book had lost, and a hold of 700 has followed.
+#[cfg(test)]
+fn with_a_lost_hold_voided() -> TallyIndex {
+    let mut index = TallyIndex::default();
+    for (expiry, amount) in [(5, -1_000), (9, 700)] {
+        index.restore(
+            Tally::Expiring { expiry: Timestamp::from_nanos(expiry), slot: 1 }.key(),
+            amount,
+        );
+    }
+    index
+}
+
+#[test]
+fn a_hold_that_was_released_and_never_reserved_frees_no_other_holds_money() {
+    let unspendable = |at| with_a_lost_hold_voided().unspendable(1, Timestamp::from_nanos(at));
+    assert_eq!([0, 5, 6, 9, 10].map(unspendable), [700, 700, 700, 700, 0]);
+}
+
+#[test]
+#[should_panic(expected = "too little is shown as held")]
+fn known_bug_a_lost_hold_that_an_old_release_voided_lowers_what_is_shown_as_held() {
+    assert_eq!(
+        with_a_lost_hold_voided().held(1, Timestamp::ZERO),
+        700,
+        "too little is shown as held"
+    );
+}
+
+#[test]
+fn expired_holds_leave_memory_although_no_wallet_near_them_gets_a_new_one() {
+    let (mut index, at) = (TallyIndex::default(), |secs| Timestamp::ZERO + Span::from_secs(secs));
+    for (first, now) in [(0, 1), (2 * PART_WALLETS as Slot, 100)] {
+        for slot in first..first + 1_000 {
+            index.add(Tally::Expiring { expiry: at(now + 1), slot }.key(), 5, at(now));
+        }
+    }
+    assert_eq!([0, 2].map(|part| index.parts[part].reserved.len()), [0, 1_000]);
+    assert!(index.parts[0].held.capacity() < 100);
+}
+
+#[test]
+#[should_panic(expected = "a start reads a change that no longer counts")]
+fn known_bug_every_start_reads_all_changes_of_terms() {
+    let limit = |nanos| Tally::Amended {
+        slot: 1,
+        at: Timestamp::from_nanos(nanos),
+        amendment: Amendment::OverdraftLimit(nanos),
+    };
+    let read = super::TallyRange::indexed(Timestamp::from_nanos(9)).keys;
+    let are_read = [1, 2].map(|it| read.contains(&limit(it).key()));
+    assert_eq!(are_read, [false, true], "a start reads a change that no longer counts");
 }

@@ -396,6 +396,11 @@ impl Book for MemoryBook {
         self.0.lock().index.held(slot, at)
     }
 
+    fn unspendable(&self, slot: Slot, at: Timestamp) -> i64 {
+        assert!(at >= self.held_horizon(), "what was held at {at} may have been forgotten");
+        self.0.lock().index.unspendable(slot, at)
+    }
+
     fn held_horizon(&self) -> Timestamp {
         self.0.lock().index.horizon()
     }

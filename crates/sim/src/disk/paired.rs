@@ -207,6 +207,10 @@ impl Book for NodeBook {
         self.ask("so much held:", |it| it.held(slot, at))
     }
 
+    fn unspendable(&self, slot: Slot, at: Timestamp) -> i64 {
+        self.ask("so much unspendable:", |it| it.unspendable(slot, at))
+    }
+
     /// After a start, the store's is later than the model's.
     fn held_horizon(&self) -> Timestamp {
         let real = self.real().map_or(Timestamp::ZERO, |it| it.book.held_horizon());

@@ -2,7 +2,7 @@
 
 use meridian_model::*;
 
-use crate::story::{SECOND, Story};
+use crate::story::{MOMENT, SECOND, Story};
 
 fn reads(story: &mut Story, node: NodeId, wallet: WalletId, at: ReadAt) -> bool {
     let read = Request::Balances { wallets: Few::from_iter([wallet]), at };
@@ -48,4 +48,23 @@ fn known_bug_an_undecided_credit_that_would_fill_a_wallet_holds_up_small_ones() 
     story.send(&[(rich, -amount), (merchant, amount)]);
     story.wait(SECOND).unwrap();
     assert!(story.pays(&[(payer, -1), (merchant, 1)]), "the small payment waits");
+}
+
+/// The survivor's log is the same if the lost voters had committed the transfer, and confirmed it.
+#[test]
+#[should_panic(expected = "it has committed below the lookup")]
+fn known_bug_a_write_off_commits_a_deposed_leaders_transfer_after_a_lookup_found_nothing() {
+    let mut story = Story::begin(1).unwrap();
+    let ([payer, payee], [leader, lost @ ..]) = (story.open(0, [100, 0]), story.nodes(0));
+    story.mute(leader, &lost);
+    let payment = story.send(&[(payer, -7), (payee, 7)]);
+    story.wait(MOMENT * 2).unwrap();
+    story.stop(&[leader]);
+    story.wait(SECOND * 3).unwrap();
+    let looked_at = story.world.now();
+    assert_eq!(story.look_up(payment), Reply::Lookup(Found::Nothing));
+    story.stop(&lost);
+    story.write_off(&lost).unwrap();
+    let is_below = matches!(story.look_up(payment), Reply::Lookup(Found::Final(it)) if it.1.timestamp < looked_at);
+    assert!(!is_below, "it has committed below the lookup");
 }

@@ -2,7 +2,7 @@
 
 use meridian_engine::Limits;
 use meridian_model::*;
-use meridian_sim::Fault;
+use meridian_sim::{Fault, Shape, Weather};
 
 use crate::story::{Ending, MOMENT, SECOND, Story};
 
@@ -34,20 +34,24 @@ fn an_opening_whose_answer_is_lost_with_its_leader_counts_the_wallets_that_it_cr
 /// The leader's room is its share of its fullest node, from which another group then moves away.
 #[test]
 fn a_late_copy_of_an_opening_that_found_the_ledger_full_opens_nothing() -> Ending {
-    let mut story = Story::begin_within(Limits { wallets: 12, ..Limits::default() }, 1)?;
-    let ([leader, ..], [home, ..], [front, ..]) = (story.nodes(0), story.nodes(1), story.nodes(2));
+    let limits = Limits { wallets: 12, ..Limits::default() };
+    let mut story = Story::begin_as(Shape { limits, lanes: 2, ..Shape::default() }, 1)?;
+    let ([leader, ..], [home, ..]) = (story.nodes(0), story.nodes(1));
     (0..2).for_each(|group| story.world.inject(Fault::Pin { group, node: leader }));
     story.wait(SECOND * 5)?;
-    story.delay(leader, front, MOMENT * 160);
-    let call = story.ask(2, opening(&story, 10));
-    story.wait(MOMENT * 4)?;
-    story.world.inject(Fault::Pin { group: 1, node: home });
+    let weather = Weather { echo: Some(SECOND * 4), ..Weather::default() };
+    story.world.inject(Fault::Weather { weather, length: MOMENT * 4 });
+    let front =
+        Endpoint { node: leader, lane: 1 - story.world.topology().endpoint(leader, 0).lane };
+    let request = opening(&story, 10);
+    let call = story.world.ask(front, request).unwrap();
     let reply = story.reply(call);
     assert!(
         matches!(reply, Reply::Failed(Failure::Invalid(Invalid::LedgerFull { .. }))),
         "{reply:?}"
     );
-    story.wait(SECOND)?;
+    story.world.inject(Fault::Pin { group: 1, node: home });
+    story.wait(SECOND * 10)?;
     assert_eq!(story.status(0).wallets, 0);
     assert!(matches!(story.repeat(call), Reply::Opened { created: 10, .. }));
     Ok(())

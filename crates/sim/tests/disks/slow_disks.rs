@@ -465,12 +465,12 @@ fn far_apart_voters_on_slow_disks_do_not_split_their_vote() {
 
 /// A transfer of five legs names a wallet that does not exist. Three tries have a deadline that is shorter than a sync,
 /// and the fourth has time enough. Each begins `gap` after the last has ended. Returns whether any is rejected.
-fn is_rejected_across_regions(gap: Span) -> Result<bool, Violation> {
+fn is_rejected_across_regions(gap: Span, payees_balance: i64) -> Result<bool, Violation> {
     let shape = Shape { regions: 3, lanes: 2, real_store: false, ..Shape::default() };
     let mut world = World::new(shape, 1, Options::default());
     world.run_for(SECOND * 8)?;
-    let terms = Terms { currency: Currency(*b"EUR"), opening_balance: 999, overdraft_limit: 0 };
-    for wallet in [101, 103, 104, 105] {
+    for (wallet, opening_balance) in [(101, 999), (103, payees_balance), (104, 999), (105, 999)] {
+        let terms = Terms { currency: Currency(*b"EUR"), opening_balance, overdraft_limit: 0 };
         world.ask(Endpoint { node: 0, lane: 0 }, Request::Open { terms, wallets: vec![wallet] });
     }
     world.run_for(SECOND * 2)?;
@@ -481,11 +481,17 @@ fn is_rejected_across_regions(gap: Span) -> Result<bool, Violation> {
         Request::Transfer(Transfer::new(1, None, legs.collect(), None, "".into()).unwrap());
     let hasty = (0, Span::from_millis(590));
     for (node, left) in [hasty, hasty, hasty, (1, Span::MAX)] {
-        let call = world.ask_within(Endpoint { node, lane: 0 }, request.clone(), left).unwrap();
-        while world.calls()[call].end.is_none() {
-            world.run_for(Span::from_millis(10))?;
+        // On such disks a front turns some requests away at random, and at once. Those are no tries.
+        let turned_away = Reply::Failed(Overload::SlowLeader.refusal().into());
+        let (mut reply, mut sendings) = (turned_away.clone(), 0..20);
+        while reply == turned_away && sendings.next().is_some() {
+            let call = world.ask_within(Endpoint { node, lane: 0 }, request.clone(), left).unwrap();
+            while world.calls()[call].end.is_none() {
+                world.run_for(Span::from_millis(10))?;
+            }
+            reply = world.calls()[call].reply().unwrap().clone();
         }
-        if matches!(world.calls()[call].reply(), Some(Reply::Failed(Failure::Invalid(_)))) {
+        if matches!(reply, Reply::Failed(Failure::Invalid(_))) {
             return Ok(true);
         }
         world.run_for(gap)?;
@@ -495,10 +501,23 @@ fn is_rejected_across_regions(gap: Span) -> Result<bool, Violation> {
 
 /// A try that has time enough is rejected in under 2 s if it comes alone.
 #[test]
-#[should_panic(expected = "every try ends unknown")]
-fn known_bug_slow_disks_across_regions_keep_a_rejection_from_its_caller() {
+fn slow_disks_across_regions_keep_no_rejection_from_its_caller() {
     for gap in (400..2_000).step_by(50).map(Span::from_millis) {
-        assert!(is_rejected_across_regions(gap).unwrap(), "every try ends unknown, {gap} apart");
+        assert!(
+            is_rejected_across_regions(gap, 999).unwrap(),
+            "every try ends unknown, {gap} apart"
+        );
+    }
+}
+
+/// That payee's group aborts each first attempt, and asks for a trial, before the missing wallet's group has voted.
+#[test]
+fn slow_disks_keep_no_rejection_from_a_caller_that_also_pays_a_nearly_full_wallet() {
+    for gap in (400..2_000).step_by(200).map(Span::from_millis) {
+        assert!(
+            is_rejected_across_regions(gap, i64::MAX - 9).unwrap(),
+            "every try ends unknown, {gap} apart"
+        );
     }
 }
 

@@ -362,6 +362,11 @@ impl meridian_engine::Book for Book {
         self.index.held(slot, at)
     }
 
+    #[inline]
+    fn unspendable(&self, slot: Slot, at: Timestamp) -> i64 {
+        self.index.unspendable(slot, at)
+    }
+
     fn held_horizon(&self) -> Timestamp {
         self.index.horizon()
     }

@@ -215,7 +215,7 @@ impl Escrow {
             Some(claims) => claims.undecided(),
             None => Undecided::default(),
         };
-        let held = if change >= 0 { 0 } else { book.held(slot, at) };
+        let held = if change >= 0 { 0 } else { book.unspendable(slot, at) };
         let wallet = book.account(slot).state(book.amendments(slot), held);
         let funds = Funds::of(wallet, undecided);
         (kind, wallet.status) == (ActionKind::Post, WalletStatus::Open)
@@ -236,7 +236,7 @@ impl Escrow {
             let claims = self.wallets.get(&slot);
             let contended = claims.and_then(Claims::contended);
             let is_plain = kind == ActionKind::Post;
-            let held = if is_plain && change >= 0 { 0 } else { book.held(slot, at) };
+            let held = if is_plain && change >= 0 { 0 } else { book.unspendable(slot, at) };
             let account = book.account(slot);
             let wallet = account.state(book.amendments(slot), held);
             if (!is_plain
