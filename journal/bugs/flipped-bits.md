@@ -13,6 +13,7 @@
 | A wallet, and its terms | The lowest byte of its newest timestamp, and padding | The replica tells and proposes nothing more, and is rebuilt. |
 | An unsaved outcome | A byte of its page's number, and one after its content | The same. |
 | A cell of the indexes of wallets and outcomes | The top bit of its row's number. A table also knows its place in the directory. | The same. |
+| A wallet's held money, and its changed terms | A word beside each, and a bitmap of the wallets that have any | The same. |
 | A word of a sieve | One of its 64 bits | The identity is looked for on disk. |
 
 | option | why not |
@@ -27,5 +28,5 @@ The stories of a breach need a leader that does confirm an overdraft, so they no
 **The cost,** by reasoning: about ten instructions for each use of a wallet, one byte for each unsaved outcome, and 3% more identities through each word of a sieve.
 A wallet's newest timestamp is now kept to 8 µs, so a read within that of a posting takes the longer way.
 
-**What is left.** Parity finds one flipped bit, and no wrong computation. Held money, changed terms, unsaved postings and tallies, and transfers under way have none.
-Held money and terms are in the standard library's maps, where a flipped key cannot be told from a missing one. The test is `known_bug_a_flipped_bit_in_held_money_counts_until_the_next_check`.
+**What is left.** Parity finds one flipped bit, and no wrong computation. Unsaved postings and tallies, the amounts that are freed as holds expire, and transfers under way have none.
+Only followers that judge each answer, or memory that corrects itself, would cover everything. The test is `known_bug_a_flipped_bit_in_an_unsaved_posting_is_read_until_the_next_checkpoint`.

@@ -8,6 +8,7 @@
 //! 5. Stop the process when a write fails. Frames, by contrast, may be lost, delayed or repeated.
 //! 6. Pass on each new [`RollbackEvidence`] with `Engine::set_rollback_evidence`.
 
+mod checked;
 mod digest;
 mod disk;
 mod incarnations;

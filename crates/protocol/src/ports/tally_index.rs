@@ -8,8 +8,8 @@ use std::ops::Range;
 
 use meridian_model::{Amendment, WalletState, WalletStatus, scatter};
 use meridian_time::{Span, Timestamp};
-use rustc_hash::FxHashMap;
 
+use super::checked::{CheckedMap, Parity};
 use super::{Account, Slot, Tally, TallyKey, tally_digest};
 
 /// So many reservations are looked over for each one that is added, and dropped if they have expired.
@@ -72,6 +72,21 @@ struct Held {
     amount: i64,
 }
 
+impl Parity for Held {
+    #[inline]
+    fn parity(self) -> i64 {
+        self.from.as_nanos() ^ self.until.as_nanos() ^ self.amount
+    }
+}
+
+impl Parity for Amendments {
+    #[inline]
+    fn parity(self) -> i64 {
+        self.limit.map_or(0, |(at, limit)| at.as_nanos() ^ limit)
+            ^ self.status.map_or(0, |(at, status)| at.as_nanos() ^ status as i64)
+    }
+}
+
 /// The wallets of [`PART_WALLETS`] slots.
 #[derive(Default)]
 struct Part {
@@ -80,8 +95,8 @@ struct Part {
     /// Those that are below zero.
     negative: BTreeSet<(Slot, Timestamp)>,
     /// For each wallet in `reserved`. A question outside the span moves it, at the cost of what expires in between.
-    held: FxHashMap<Slot, Cell<Held>>,
-    amended: FxHashMap<Slot, Amendments>,
+    held: CheckedMap<Held, { PART_WALLETS / 64 }>,
+    amended: CheckedMap<Amendments, { PART_WALLETS / 64 }>,
     swept: (Slot, Timestamp),
     /// Of `reserved` and `amended`, kept from the changes that are made to them.
     digest: u64,
@@ -92,6 +107,7 @@ pub struct TallyIndex {
     parts: Vec<Part>,
     /// Each new hold sweeps its own part and the one after this.
     swept: usize,
+    has_met_flip: Cell<bool>,
     horizon: Timestamp,
 }
 
@@ -149,11 +165,28 @@ impl TallyIndex {
     #[inline]
     pub fn held(&self, slot: Slot, at: Timestamp) -> i64 {
         let Some(part) = self.part(slot) else { return 0 };
-        let Some(held) = part.held.get(&slot) else { return 0 };
-        if !(held.get().from..=held.get().until).contains(&at) {
-            held.set(part.moved_to(at, slot, held.get()));
+        let held = part.held.get(slot);
+        self.note_flips(part);
+        let Some(mut held) = held else { return 0 };
+        if !(held.from..=held.until).contains(&at) {
+            held = part.moved_to(at, slot, held);
+            part.held.replace(slot, held);
         }
-        held.get().amount
+        held.amount
+    }
+
+    /// See [`Book::has_met_flipped_bit`](super::Book::has_met_flipped_bit).
+    #[inline]
+    pub fn has_met_flip(&self) -> bool {
+        self.has_met_flip.get()
+    }
+
+    /// For a part that has just been read.
+    #[inline]
+    fn note_flips(&self, part: &Part) {
+        if part.held.has_met_flip.get() || part.amended.has_met_flip.get() {
+            self.has_met_flip.set(true);
+        }
     }
 
     /// See [`Book::unspendable`](super::Book::unspendable).
@@ -167,7 +200,10 @@ impl TallyIndex {
 
     #[inline]
     pub fn amendments(&self, slot: Slot) -> Amendments {
-        self.part(slot).and_then(|part| part.amended.get(&slot)).copied().unwrap_or_default()
+        let Some(part) = self.part(slot) else { return Amendments::default() };
+        let amendments = part.amended.get(slot);
+        self.note_flips(part);
+        amendments.unwrap_or_default()
     }
 
     /// Whether these wallets are in memory as they were put there.
@@ -188,19 +224,21 @@ impl Part {
     }
 
     fn amend(&mut self, slot: Slot, at: Timestamp, amendment: Amendment) {
-        let amendments = self.amended.entry(slot).or_default();
+        let mut amendments = self.amended.get(slot).unwrap_or_default();
         let before = amendments.digest(slot);
         amendments.add(at, amendment);
+        self.amended.insert(slot, amendments);
         self.digest = self.digest.wrapping_sub(before).wrapping_add(amendments.digest(slot));
     }
 
     fn reserve(&mut self, slot: Slot, expiry: Timestamp, amount: i64) {
         self.digest = self.digest.wrapping_add(reservation_digest(slot, expiry, amount));
         let nothing = Held { from: Timestamp::ZERO, until: Timestamp::MAX, amount: 0 };
-        let held = self.held.entry(slot).or_insert(Cell::new(nothing)).get_mut();
+        let mut held = self.held.get(slot).unwrap_or(nothing);
         if expiry >= held.from {
             (held.until, held.amount) = (held.until.min(expiry), held.amount.wrapping_add(amount));
         }
+        self.held.insert(slot, held);
         let reserved = self.reserved.entry((slot, expiry)).or_default();
         *reserved = reserved.wrapping_add(amount);
         match *reserved {
@@ -210,7 +248,7 @@ impl Part {
         if *reserved == 0 {
             self.reserved.remove(&(slot, expiry));
             if self.reservations(slot, Timestamp::ZERO).next().is_none() {
-                self.held.remove(&slot);
+                self.held.remove(slot);
             }
         }
     }
@@ -224,9 +262,6 @@ impl Part {
         {
             self.reserve(slot, expiry, amount.wrapping_neg());
         }
-        if self.held.capacity() > 8 * self.held.len().max(8) {
-            self.held.shrink_to(2 * self.held.len());
-        }
     }
 
     #[inline(never)]
@@ -238,13 +273,12 @@ impl Part {
     }
 
     fn is_intact(&self) -> bool {
-        let amended = self.amended.iter().map(|(&slot, it)| it.digest(slot));
+        let amended = self.amended.iter().map(|(slot, it)| it.digest(slot));
         let mut digest = amended.fold(0, u64::wrapping_add);
-        let mut unexplained =
-            self.held.values().map(|it| it.get().amount).fold(0, i64::wrapping_add);
+        let mut unexplained = self.held.iter().map(|it| it.1.amount).fold(0, i64::wrapping_add);
         for (&(slot, expiry), &amount) in &self.reserved {
             digest = digest.wrapping_add(reservation_digest(slot, expiry, amount));
-            match self.held.get(&slot).map(Cell::get) {
+            match self.held.get(slot) {
                 Some(held) if expiry < held.from => {}
                 Some(held) if expiry >= held.until => {
                     unexplained = unexplained.wrapping_sub(amount)
@@ -261,10 +295,13 @@ fn any_change_to_a_reservation_or_to_terms_in_memory_is_noticed() {
     const AT: Timestamp = Timestamp::from_nanos(9);
     let faults: [fn(&mut Part); 5] = [
         |part| *part.reserved.get_mut(&(1, AT)).unwrap() += 1,
-        |part| part.held.get_mut(&1).unwrap().get_mut().amount += 1,
-        |part| part.held.get_mut(&1).unwrap().get_mut().until = Timestamp::MAX,
-        |part| part.held.clear(),
-        |part| part.amended.get_mut(&2).unwrap().status = Some((AT, WalletStatus::Open)),
+        |part| part.held.replace(1, Held { amount: 6, ..part.held.get(1).unwrap() }),
+        |part| part.held.replace(1, Held { until: Timestamp::MAX, ..part.held.get(1).unwrap() }),
+        |part| part.held.remove(1),
+        |part| {
+            part.amended
+                .replace(2, Amendments { status: Some((AT, WalletStatus::Open)), limit: None })
+        },
     ];
     for fault in faults {
         let (mut index, amendment) =
@@ -299,16 +336,6 @@ fn the_index_agrees_with_a_plain_sum_and_forgets_what_has_expired() {
         assert_eq!(index.held(slot, at), live.map(|it| it.2).sum::<i64>());
     }
     assert!(index.parts[0].reserved.len() < 200 && index.is_intact(0..5));
-}
-
-/// Wallets and decisions have parity, which is tested at each use. These wait for [`TallyIndex::is_intact`].
-#[test]
-#[should_panic(expected = "held money can be spent")]
-fn known_bug_a_flipped_bit_in_held_money_counts_until_the_next_check() {
-    let (mut index, expiry) = (TallyIndex::default(), Timestamp::from_nanos(9));
-    index.restore(Tally::Expiring { expiry, slot: 1 }.key(), 1_024);
-    index.parts[0].held.get_mut(&1).unwrap().get_mut().amount ^= 1_024;
-    assert_eq!(index.held(1, expiry), 1_024, "held money can be spent");
 }
 
 /// Release 0.3.0 has voided a hold of 1,000 that this book had lost, and a hold of 700 has followed.
@@ -349,7 +376,7 @@ fn expired_holds_leave_memory_although_no_wallet_near_them_gets_a_new_one() {
         }
     }
     assert_eq!([0, 2].map(|part| index.parts[part].reserved.len()), [0, 1_000]);
-    assert!(index.parts[0].held.capacity() < 100);
+    assert_eq!(index.parts[0].held.iter().count(), 0);
 }
 
 #[test]

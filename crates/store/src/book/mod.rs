@@ -447,7 +447,7 @@ impl meridian_engine::Book for Book {
 
     #[inline]
     fn has_met_flipped_bit(&self) -> bool {
-        self.wallets.has_met_flip()
+        self.wallets.has_met_flip() || self.index.has_met_flip()
     }
 
     #[inline]

@@ -112,3 +112,14 @@ impl Postings {
         Ok(())
     }
 }
+
+/// Wallets and decisions have parity. A posting is checked only when it is saved.
+#[test]
+#[should_panic(expected = "a statement has the wrong amount")]
+fn known_bug_a_flipped_bit_in_an_unsaved_posting_is_read_until_the_next_checkpoint() {
+    let (mut postings, at) = (Postings::default(), Timestamp::ZERO);
+    let link = postings.push(0, Position::end_of(at), 5, at, Link::MAX);
+    postings.rows[link].change ^= 1_024;
+    let read = postings.follow(0, link, postings.len());
+    assert!(read.is_none_or(|it| it.change == 5), "a statement has the wrong amount");
+}

@@ -1,0 +1,99 @@
+//! Values in memory that show a flipped bit as they are used.
+
+use std::cell::Cell;
+
+use rustc_hash::FxHashMap;
+
+use super::Slot;
+
+pub(super) trait Parity: Copy {
+    /// The XOR of its words.
+    fn parity(self) -> i64;
+}
+
+/// A map of up to `64 * WORDS` neighbouring slots. A key with a flipped bit would pass for a missing one, so a
+/// bitmap tells which there are.
+pub(super) struct CheckedMap<T, const WORDS: usize> {
+    values: FxHashMap<Slot, Cell<(T, i64)>>,
+    keys: Box<[u64; WORDS]>,
+    pub has_met_flip: Cell<bool>,
+}
+
+impl<T, const WORDS: usize> Default for CheckedMap<T, WORDS> {
+    fn default() -> Self {
+        Self {
+            values: FxHashMap::default(),
+            keys: Box::new([0; WORDS]),
+            has_met_flip: Cell::new(false),
+        }
+    }
+}
+
+impl<T: Parity, const WORDS: usize> CheckedMap<T, WORDS> {
+    #[inline]
+    fn bit(slot: Slot) -> (usize, u64) {
+        (slot as usize / 64 % WORDS, 1 << (slot % 64))
+    }
+
+    #[inline]
+    pub fn get(&self, slot: Slot) -> Option<T> {
+        // Most maps are, and their bitmaps then stay out of the cache.
+        if self.values.is_empty() {
+            return None;
+        }
+        let (found, (word, bit)) = (self.values.get(&slot).map(Cell::get), Self::bit(slot));
+        let is_whole = found.is_none_or(|(value, parity)| value.parity() == parity);
+        if !is_whole || found.is_some() != (self.keys[word] & bit != 0) {
+            self.has_met_flip.set(true);
+        }
+        found.map(|it| it.0)
+    }
+
+    /// For a slot that it has.
+    pub fn replace(&self, slot: Slot, value: T) {
+        self.values[&slot].set((value, value.parity()));
+    }
+
+    pub fn insert(&mut self, slot: Slot, value: T) {
+        let (word, bit) = Self::bit(slot);
+        self.keys[word] |= bit;
+        self.values.insert(slot, Cell::new((value, value.parity())));
+    }
+
+    pub fn remove(&mut self, slot: Slot) {
+        let (word, bit) = Self::bit(slot);
+        self.keys[word] &= !bit;
+        self.values.remove(&slot);
+        if self.values.capacity() > 8 * self.values.len().max(8) {
+            self.values.shrink_to(2 * self.values.len());
+        }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (Slot, T)> {
+        self.values.iter().map(|(&slot, it)| (slot, it.get().0))
+    }
+}
+
+#[cfg(test)]
+impl Parity for i64 {
+    fn parity(self) -> i64 {
+        self
+    }
+}
+
+#[test]
+fn a_flipped_bit_in_a_value_a_key_or_the_bitmap_is_met_at_the_next_use() {
+    let faults: [fn(&mut CheckedMap<i64, 1>); 3] = [
+        |map| map.values.get_mut(&1).unwrap().get_mut().0 ^= 1_024,
+        |map| map.values = map.values.drain().map(|(slot, it)| (slot ^ 4, it)).collect(),
+        |map| map.keys[0] ^= 2,
+    ];
+    for fault in faults {
+        let mut map = CheckedMap::default();
+        map.insert(1, 1_024);
+        assert_eq!((map.get(1), map.get(2), map.has_met_flip.get()), (Some(1_024), None, false));
+        fault(&mut map);
+        map.get(1);
+        assert!(map.has_met_flip.get());
+    }
+}
