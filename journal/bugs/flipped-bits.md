@@ -29,4 +29,4 @@ The stories of a breach need a leader that does confirm an overdraft, so they no
 A wallet's newest timestamp is now kept to 8 µs, so a read within that of a posting takes the longer way.
 
 **What is left.** Parity finds one flipped bit, and no wrong computation. Unsaved postings and tallies, the amounts that are freed as holds expire, and transfers under way have none.
-Only followers that judge each answer, or memory that corrects itself, would cover everything. The test is `known_bug_a_flipped_bit_in_an_unsaved_posting_is_read_until_the_next_checkpoint`.
+Only followers that judge each answer, or memory that corrects itself, would cover everything. The tests are `known_bug_a_leader_that_miscounts_a_balance_confirms_an_overdraft` and `known_bug_a_flipped_bit_in_an_unsaved_posting_is_read_until_the_next_checkpoint`.

@@ -34,3 +34,16 @@ fn the_request_that_meets_a_flipped_bit_is_answered_by_the_next_leader() -> Resu
     }
     Ok(())
 }
+
+/// A wrong sum has the right parity.
+#[test]
+#[should_panic(expected = "an overdraft is confirmed")]
+fn known_bug_a_leader_that_miscounts_a_balance_confirms_an_overdraft() {
+    let mut scene = Scene::new(1, Limits::default()).unwrap();
+    scene.corrupt(scene.nodes[0], Corruption::Miscount { wallet: 1, by: 1_024 });
+    assert_ne!(
+        scene.pay(8, 500, "").unwrap(),
+        Some(Verdict::Confirmed),
+        "an overdraft is confirmed"
+    );
+}
