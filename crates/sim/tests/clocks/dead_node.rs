@@ -500,3 +500,31 @@ fn an_id_that_hides_a_step_in_slow_answers_is_not_served() -> Ending {
     }
     Ok(())
 }
+
+/// B's backup shows an earlier exclusion of C. Later A alone excludes C, as it is shut down just after B has restarted.
+#[test]
+fn an_old_disks_exclusion_is_not_prolonged_by_the_proofs_that_it_hears() -> Ending {
+    let mut bank = three(true)?;
+    let start = |node| Fault::Start { node, loss: Loss::Unsynced };
+    bank.end_processes([C]);
+    bank.world.run_for(ms(30_000))?;
+    bank.world.inject(Fault::BackUp { node: B });
+    bank.world.inject(start(C));
+    bank.world.run_for(ms(8_000))?;
+    bank.end_processes([C]);
+    bank.world.run_for(ms(3_000))?;
+    bank.restart_processes_in_turn([B])?;
+    assert!(time_within(&mut bank, 3_000, B).is_some());
+    bank.world.inject(Fault::Stop { node: A, notice: ms(900), length: ms(600_000) });
+    bank.world.run_for(ms(899))?;
+    bank.end_processes([A]);
+    bank.world.inject(start(C));
+    bank.world.run_for(ms(15_000))?;
+    let said = time_within(&mut bank, 1, B).expect("two machines serve");
+    bank.kill([C]);
+    restore_b(&mut bank, Some(ms(-9_000)))?;
+    bank.world.inject(start(A));
+    let told = time_within(&mut bank, 20_000, B);
+    assert!(told.is_none_or(|it| it > said), "time goes back by {}", said - told.unwrap());
+    Ok(())
+}
