@@ -114,7 +114,7 @@ impl<D: Disk> Engine<D> {
             self.bulk.add(&mut self.lane, caller, group, at, query);
         }
         let front_wait = self.front.consult_witnesses(&mut self.lane);
-        let joining_wait = self.lane.order.ask_to_join(&self.lane.turn, &mut self.lane.peers);
+        let joining_wait = self.lane.order.ask_to_join(&mut self.lane.turn, &mut self.lane.peers);
         self.groups.note_writers(&self.lane);
         self.lane.end_turn(effects);
 
@@ -379,6 +379,7 @@ impl<D: Disk> Engine<D> {
             Message::ClockAnswer(ref answer) => {
                 lane.order.hear_clock_answer(&mut lane.turn, &lane.peers, from.node, answer)
             }
+            Message::ShownExclusion(shown) => lane.order.hear_shown_exclusion(&lane.turn, shown),
             Message::ServedLine { id, epoch } => {
                 lane.order.hear_served_line(&lane.turn, from, (id, epoch))
             }

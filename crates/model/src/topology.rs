@@ -31,6 +31,8 @@ pub struct NodeInfo {
     pub retired: bool,
     /// The epoch that retired it.
     pub retired_in: Option<u32>,
+    /// The epoch from which no node exchanges frames with it.
+    pub revoked_in: Option<u32>,
 }
 
 impl NodeInfo {

@@ -8,29 +8,35 @@
 //! - A node ends its exclusion only once its own disk and a third machine's no longer show one. So if a later stamp
 //!   rests on the excluded machine, two disks would have to be old.
 //! - A node whose disk may be old may have forgotten its exclusion. It is bound by any that it hears of.
+//!   Until it has joined, its disk's exclusion counts for no later time than it did at the start.
+//! - Others tell such a node what its disk has shown since. That is as good as a newer copy of the disk.
+//! - The third machine must still be asked. So a disk that may be old counts only if it knows of every retirement.
 //!
-//! `models/exclusion.pml` has these rules. Only one machine is excluded at a time, and none in a large cluster.
+//! `models/exclusion.pml` has these rules. Only one machine is excluded at a time.
+//!
+//! Once it is excluded, a machine that returns cannot take the place of a second that fails. Nor can it in a group that
+//! has dropped it. So it is excluded when its drop is due, and the drop waits until all disks show that.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use meridian_links::Peers;
-use meridian_links::relay::DIRECT_PEERS_MAX;
-use meridian_model::{Endpoint, NodeId};
+use meridian_model::{Endpoint, Format, NodeId};
 use meridian_protocol::ports::{Exclusion, ProvedPast, SavedTimeTrust};
-use meridian_protocol::wire::{ExclusionReport, Message};
+use meridian_protocol::wire::{ClockAnswer, ExclusionReport, Message, ShownExclusion};
 use meridian_protocol::{Turn, timing};
 use meridian_time::{Interval, Monotonic, Span, Timestamp};
 
 use super::TimeOrder;
+use crate::silence::Silence;
 
 /// How often a lane asks the silent for a sign of life, and the others what they have saved.
 const PROBE_GAP: Span = Span::from_millis(250);
-const QUIET_MAX: Span = Span::from_millis(750);
-/// Once it is excluded, a machine that returns cannot take the place of a second that fails. Its groups have
-/// dropped it by this time, so they could not go on either.
-const SILENCE_MAX: Span = Span::from_secs(22);
-/// The same while a node is stopping. That node then stays for only a moment after its groups' drops.
-const SILENCE_MAX_BEFORE_STOP: Span = Span::from_secs(2);
+/// This silence is enough while a node is stopping, or if another has excluded the machine.
+const SILENCE_MIN: Span = timing::DROP_BEFORE_STOP;
+/// A drop goes ahead after so long, since a node that still hears the machine never excludes it.
+const DROP_DELAY_MAX: Span = Span::from_secs(5);
+/// The first that has [`Message::ShownExclusion`].
+const TELLING_FORMAT: Format = 27;
 
 #[derive(Default)]
 pub struct Excluding {
@@ -40,12 +46,16 @@ pub struct Excluding {
     ended_at: Option<Timestamp>,
     /// What our node's disk holds.
     saved: ProvedPast,
-    /// Each other active node, while the sources name no line.
-    heard_at: BTreeMap<NodeId, Monotonic>,
+    /// Until when `own` is known to have been our node's, before the lane has joined.
+    recalled_until: Timestamp,
+    /// What other nodes' disks have shown of it.
+    shown: BTreeMap<NodeId, ShownExclusion>,
+    /// The latest time from which one of those, or our own, shows it.
+    last_begun: Timestamp,
+    /// Only while the sources name no line.
+    pub silence: Silence,
     probe_at: Monotonic,
     is_leaving: bool,
-    /// A machine that another node has excluded since our last probe.
-    proposed: Option<u32>,
 }
 
 impl Excluding {
@@ -54,18 +64,13 @@ impl Excluding {
     }
 
     pub fn recall(&mut self, saved: ProvedPast) {
-        (self.own, self.saved) = (saved.exclusion, saved);
+        (self.own, self.saved, self.recalled_until) = (saved.exclusion, saved, saved.least_time);
     }
 
     pub fn note_saved(&mut self, saved: ProvedPast) {
         self.saved = saved;
-    }
-
-    #[inline]
-    pub fn note_frame(&mut self, from: NodeId, now: Monotonic) {
-        if let Some(at) = self.heard_at.get_mut(&from) {
-            *at = now;
-        }
+        self.last_begun =
+            self.last_begun.max(saved.exclusion.and_then(|it| it.since).unwrap_or_default());
     }
 
     /// The machine that this lane excludes, unless that is ending.
@@ -73,9 +78,12 @@ impl Excluding {
         self.own.filter(|it| it.since.is_some()).map(|it| it.machine)
     }
 
-    pub fn hear_proposal(&mut self, machine: Option<u32>) {
-        if machine.is_some() && self.machine().is_none() {
-            (self.proposed, self.probe_at) = (machine, Monotonic::ZERO);
+    pub fn hear_proposal(&mut self, machine: Option<u32>, now: Monotonic) {
+        if let Some(machine) = machine.filter(|_| self.machine().is_none()) {
+            if !self.silence.is_proposed(machine) {
+                self.probe_at = Monotonic::ZERO;
+            }
+            self.silence.note_proposal(machine, now);
         }
     }
 
@@ -87,12 +95,18 @@ impl Excluding {
         ExclusionReport { saved, in_force: saved.map(|it| it.0).or(unsaved) }
     }
 
-    fn machines_silent_for(&self, turn: &Turn, span: Span) -> BTreeSet<u32> {
-        let machines = |is_silent: bool| -> BTreeSet<u32> {
-            let nodes = self.heard_at.iter().filter(|it| (turn.now - *it.1 >= span) == is_silent);
-            nodes.filter_map(|it| turn.other_machine(*it.0)).collect()
-        };
-        &machines(true) - &machines(false)
+    /// Whether it is for us to make that node exclude our machine, and its disk is yet to show that it does.
+    pub fn waits_for(&self, turn: &Turn, node: NodeId) -> bool {
+        self.machine()
+            .zip(turn.other_machine(node))
+            .is_some_and(|(excluded, its)| its != excluded && self.silence.always_watches(excluded))
+            && !turn.is_retired(node)
+            && self.shown.get(&node).is_none_or(|it| it.until <= self.last_begun)
+    }
+
+    fn is_on_all_disks(&self, turn: &Turn) -> bool {
+        self.report().saved.is_some_and(|it| Some(it.0) == self.machine() && it.2 > self.last_begun)
+            && !(0..turn.config.topology.nodes.len() as NodeId).any(|it| self.waits_for(turn, it))
     }
 }
 
@@ -103,51 +117,42 @@ impl TimeOrder {
     }
 
     #[inline]
-    pub(crate) fn review_exclusion(&mut self, turn: &Turn, peers: &mut Peers) {
+    pub(crate) fn review_exclusion(&mut self, turn: &mut Turn, peers: &mut Peers) {
         if turn.now >= self.excluding.probe_at {
             self.probe(turn, peers);
         }
     }
 
     #[cold]
-    fn probe(&mut self, turn: &Turn, peers: &mut Peers) {
-        self.excluding.probe_at = turn.now + PROBE_GAP;
-        self.ping_the_quiet(turn, peers);
-        let silent = self.excluding.machines_silent_for(turn, SILENCE_MAX_BEFORE_STOP);
-        let proposed = self.excluding.proposed.take();
-        let Excluding { own, is_leaving, .. } = self.excluding;
-        let due = silent.first().copied().filter(|&it| {
-            silent.len() == 1
-                && own.is_none_or(|own| own == Exclusion { machine: it, since: None })
-                && (is_leaving
-                    || proposed == Some(it)
-                    || self.excluding.machines_silent_for(turn, SILENCE_MAX).contains(&it))
+    fn probe(&mut self, turn: &mut Turn, peers: &mut Peers) {
+        match self.is_under_stock_servers(turn) {
+            true => self.excluding.silence.ping_the_quiet(turn, peers),
+            false => self.excluding.silence = Silence::default(),
+        }
+        let Excluding { own, is_leaving, ref silence, .. } = self.excluding;
+        let silent = silence.machines_silent_for(turn, SILENCE_MIN);
+        let only = silent
+            .first()
+            .copied()
+            .filter(|&it| silent.len() == 1 && own.is_none_or(|own| own.machine == it));
+        let is_overdue_by = |span: Span| {
+            !silence
+                .machines_silent_for(turn, turn.config.limits.silence_before_drop() + span)
+                .is_empty()
+        };
+        let due = only.filter(|&it| {
+            self.excluding.machine().is_none()
+                && (is_leaving || silence.is_proposed(it) || is_overdue_by(Span::ZERO))
         });
+        turn.awaits_exclusion = only
+            .filter(|_| !is_overdue_by(DROP_DELAY_MAX) && !self.excluding.is_on_all_disks(turn));
         if let Some(machine) = due {
             self.try_to_exclude(turn, machine);
         }
         if due.is_some() || own.is_some() {
             self.ask_what_is_saved(turn, peers, is_leaving);
         }
-        if is_leaving {
-            self.excluding.probe_at = turn.now + timing::TICK;
-        }
-    }
-
-    fn ping_the_quiet(&mut self, turn: &Turn, peers: &mut Peers) {
-        let (nodes, me) = (&turn.config.topology.nodes, turn.config.me);
-        if !self.is_under_stock_servers(turn) || nodes.len() > DIRECT_PEERS_MAX + 1 {
-            return self.excluding.heard_at.clear();
-        }
-        self.excluding.heard_at.retain(|&node, _| !turn.is_retired(node));
-        for (node, info) in (0..).zip(nodes) {
-            if !info.retired
-                && turn.is_other_machine(node)
-                && turn.now - *self.excluding.heard_at.entry(node).or_insert(turn.now) > QUIET_MAX
-            {
-                peers.send(Endpoint { node, lane: me.lane % info.lanes }, Message::Ping);
-            }
-        }
+        self.excluding.probe_at = turn.now + if is_leaving { timing::TICK } else { PROBE_GAP };
     }
 
     /// It waits until that would hold up no stamp.
@@ -156,6 +161,7 @@ impl TimeOrder {
         if let Some(own) = self.second_reading(turn).filter(|own| own.latest <= covered) {
             let since = Some(own.latest.max(self.saved_by_any_two()));
             self.excluding.own = Some(Exclusion { machine, since });
+            self.excluding.shown.clear();
         }
     }
 
@@ -170,8 +176,38 @@ impl TimeOrder {
         (0..turn.config.topology.nodes.len() as NodeId).filter(can_end).collect()
     }
 
+    /// An old disk may show an exclusion that has ended since, so the proofs that we hear must not prolong it.
+    pub(crate) fn exclusion_known_until(&self, turn: &Turn) -> Timestamp {
+        let is_known =
+            self.memory(turn) == SavedTimeTrust::Sound || self.excluding.ended_at.is_some();
+        if is_known { self.past.proved() } else { self.excluding.recalled_until }
+    }
+
+    pub(crate) fn tell_exclusion(&self, turn: &Turn, peers: &mut Peers, to: Endpoint) {
+        if let Some(&shown) = self.excluding.shown.get(&to.node)
+            && self.excluding.machine() == Some(shown.machine)
+            && turn.config.topology.format >= TELLING_FORMAT
+        {
+            peers.send(to, Message::ShownExclusion(shown));
+        }
+    }
+
+    pub fn hear_shown_exclusion(&mut self, turn: &Turn, shown: ShownExclusion) {
+        if self.memory(turn) != SavedTimeTrust::Sound
+            && self.excluding.ended_at.is_none()
+            && self.excluding.recalled_until < shown.until
+            && shown.joined_with <= turn.config.topology.epoch
+        {
+            self.excluding.own =
+                Some(Exclusion { machine: shown.machine, since: Some(shown.since) });
+            self.excluding.recalled_until = shown.until;
+            self.note_closed_before(turn, shown.joined_with);
+        }
+    }
+
     /// Any answer from an excluded machine begins the end, and one from a third machine may complete it.
-    pub(crate) fn hear_exclusion(&mut self, turn: &Turn, from: NodeId, theirs: ExclusionReport) {
+    pub(crate) fn hear_exclusion(&mut self, turn: &Turn, from: NodeId, answer: &ClockAnswer) {
+        let theirs = answer.exclusion;
         let Some(sender) = turn.other_machine(from) else { return };
         // No new line asks a retired node what it has excluded.
         let must_follow =
@@ -189,6 +225,12 @@ impl TimeOrder {
                 if sender == machine || !is_active(machine) {
                     it.own = Some(Exclusion { machine, since: None });
                     it.ended_at = Some(self.past.proved());
+                } else if let Some((_, since, until)) = theirs.saved.filter(|it| it.0 == machine)
+                    && it.shown.get(&from).is_none_or(|it| it.until < until)
+                {
+                    let joined_with = answer.joined_with;
+                    it.shown.insert(from, ShownExclusion { machine, since, until, joined_with });
+                    it.last_begun = it.last_begun.max(since);
                 }
             }
             Some(Exclusion { machine, since: None }) => {

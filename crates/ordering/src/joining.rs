@@ -39,9 +39,10 @@
 //! been silent it joins again, since a whole line may have come and gone meanwhile (`models/retired.pml`).
 //!
 //! Known gap: two machines that are wrong alike still bear each other out. The one that the second
-//! rule leaves behind counts as wrong until it hears its masters.
+//! rule [leaves behind](left_behind) counts as wrong while its own masters are late to step.
 
 mod files;
+mod left_behind;
 mod memory;
 mod questions;
 mod rules;
@@ -58,6 +59,7 @@ use meridian_time::{ClockRefusal, Interval, LineId, Monotonic, Run, Span, Timest
 use super::TimeOrder;
 use super::newcomers::Newcomers;
 use super::support::{Epochs, Supporters};
+use left_behind::Contact;
 
 /// In a large cluster only so many nodes ask all others. The rest join by two that have joined.
 const ANCHORS: usize = 6;
@@ -105,7 +107,8 @@ pub struct Joining {
     has_joined: bool,
     doubt: Span,
     supporters: Supporters,
-    epochs: Epochs,
+    pub(crate) epochs: Epochs,
+    contact: Contact,
     newcomers: Newcomers,
     /// As `mark_id` and `epoch` in [`meridian_protocol::ports::ProvedPast`].
     joined_in: u32,
@@ -194,6 +197,7 @@ impl TimeOrder {
             (joining.run_began, joining.settled_at) = (turn.now, None);
             (joining.supporters, joining.lapsed_in) = (Supporters::default(), None);
             joining.newcomers.forget_reports();
+            joining.contact = Contact::default();
             joining.leave();
             joining.deaf_at = joining.deaf_at.min(reading.counter);
             // We speak for the node's other lanes too, which may have answered from further on.
@@ -223,6 +227,7 @@ impl TimeOrder {
             self.clock = self.clock.and(Err(ClockRefusal::Unsynchronised));
         }
         self.joining.clock = self.clock.ok();
+        self.watch_contact(turn);
         if self.joining.settled_at.is_none() && self.settled_reading(turn).is_some() {
             self.joining.settled_at = Some(turn.now);
         }

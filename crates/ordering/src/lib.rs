@@ -8,6 +8,7 @@ mod joining;
 mod leap;
 mod newcomers;
 mod past;
+mod silence;
 mod support;
 mod third_clock;
 
@@ -115,11 +116,10 @@ impl TimeOrder {
         let Time { earliest, proved } = header.time;
         self.past.raise(proved);
         self.note_proof_from(turn, peers, from.node, header.heard);
-        self.excluding.note_frame(from.node, turn.now);
+        self.excluding.silence.note_frame(from.node, turn.now);
         let has_reading = earliest != Timestamp::ZERO;
         let Some(machine) = turn.other_machine(from.node).filter(|_| has_reading) else { return };
         self.last_told_time = Some(from);
-        self.third_clock.hear(from.node, &turn.config.topology, turn.config.me.node);
         if let Ok(own) = self.clock {
             self.time_hop(turn, peers, from.node, earliest, own);
         }
@@ -166,7 +166,8 @@ impl TimeOrder {
     /// Our reading, if it may be another machine's second clock for what has passed.
     #[inline]
     fn passed_reading(&self, turn: &Turn) -> Option<Interval> {
-        self.clock.ok().filter(|&own| self.may_witness && !self.is_used_time(turn, own.latest, own))
+        let may_witness = self.may_witness && !self.may_be_left_behind(turn);
+        self.clock.ok().filter(|&own| may_witness && !self.is_used_time(turn, own.latest, own))
     }
 
     /// Our reading, if it may be the second clock of another machine's stamp.

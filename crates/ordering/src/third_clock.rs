@@ -5,11 +5,12 @@
 //! a transfer is stamped by a third machine too, or after the masters have checked the front's clock.
 //!
 //! Among three machines two will do, since one of any two has let each earlier answer out.
-//! `models/third.pml` has the argument.
+//! `models/third.pml` has the argument. A retired machine lets answers out like any other, whether or not we hear it.
+//! So it counts until every other node is known to have revoked it.
 
 use std::collections::BTreeSet;
 
-use meridian_model::{NodeId, Topology};
+use meridian_model::{NodeId, NodeInfo};
 use meridian_protocol::Turn;
 use meridian_protocol::ports::{Reading, Safeguard};
 use meridian_time::Monotonic;
@@ -21,8 +22,8 @@ pub struct ThirdClockRule {
     /// With fewer, no two machines are left to confirm a transfer without us and our witness.
     pub(super) has_three_others: bool,
     has_two_near: bool,
-    /// The machines of retired nodes that have told us the time. They may let answers out like any other.
-    retired: BTreeSet<u32>,
+    /// The nodes that keep a fourth machine counted, since they may not know that it is revoked.
+    pub(super) unaware: Vec<NodeId>,
     /// The [`Run`](meridian_time::Run)'s, while the clock serves.
     checked_at: Option<Monotonic>,
     /// One that was ahead of the counter, which has therefore jumped back. It would pass for later than it is.
@@ -30,24 +31,6 @@ pub struct ThirdClockRule {
 }
 
 impl ThirdClockRule {
-    pub fn count_machines(&mut self, topology: &Topology, me: NodeId) {
-        let mine = &topology.nodes[usize::from(me)];
-        let others = topology.nodes.iter().filter(|it| !it.retired && it.machine != mine.machine);
-        let near = others.clone().filter(|it| it.region == mine.region);
-        let all = others.map(|it| it.machine).chain(self.retired.iter().copied());
-        self.has_three_others = BTreeSet::from_iter(all).len() >= 3;
-        self.has_two_near = BTreeSet::from_iter(near.map(|it| it.machine)).len() >= 2;
-    }
-
-    /// A frame from `node`, which is on another machine, had a reading.
-    #[inline]
-    pub(super) fn hear(&mut self, node: NodeId, topology: &Topology, me: NodeId) {
-        let node = &topology.nodes[usize::from(node)];
-        if node.retired && self.retired.insert(node.machine) {
-            self.count_machines(topology, me);
-        }
-    }
-
     #[inline]
     pub(super) fn watch(&mut self, reading: Reading) {
         let checked_at = Some(reading.run.checked_at);
@@ -70,6 +53,26 @@ impl ThirdClockRule {
 }
 
 impl TimeOrder {
+    /// For each new cluster file, ours or another node's.
+    pub fn count_machines(&mut self, turn: &Turn) {
+        let (nodes, me) = (&turn.config.topology.nodes, turn.config.me.node);
+        let (mine, rule) = (&nodes[usize::from(me)], &mut self.third_clock);
+        let count = |counts: &dyn Fn(&NodeInfo) -> bool| {
+            let others = nodes.iter().filter(|it| it.machine != mine.machine && counts(it));
+            BTreeSet::from_iter(others.map(|it| it.machine)).len()
+        };
+        rule.has_two_near = count(&|it| !it.retired && it.region == mine.region) >= 2;
+        rule.has_three_others = count(&|_| true) >= 3;
+        rule.unaware.clear();
+        if rule.has_three_others && count(&|it| it.revoked_in.is_none()) < 3 {
+            let last = nodes.iter().filter_map(|it| it.revoked_in).max().unwrap_or_default();
+            let others = (0..).zip(nodes).filter(|it| it.0 != me && it.1.revoked_in.is_none());
+            rule.unaware
+                .extend(others.map(|it| it.0).filter(|&it| self.joining.epochs.of(it) < last));
+            rule.has_three_others = !rule.unaware.is_empty();
+        }
+    }
+
     #[inline]
     pub fn needs_third_clock(&self, turn: &Turn) -> bool {
         self.third_clock.has_three_others

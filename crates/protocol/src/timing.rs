@@ -163,8 +163,8 @@ pub const PROOF: Span = ms(150);
 pub const PROVED_SAVING: Span = ms(200);
 /// A node that loses touch at most this long before all clocks step back still keeps their order.
 const OUT_OF_TOUCH_MAX: Span = ms(500);
-/// Other nodes may serve the old line for this long after a step.
-const STEP_NOTICED: Span = ms(400);
+/// Other nodes may serve the old line for this long after a step, and so no pause is shorter.
+pub const STEP_NOTICED: Span = ms(400);
 /// A proof is already up to this old when it arrives.
 const PROOF_TRAVEL: Span = ms(100);
 /// Answers may have gone this far beyond the proof that a node had saved when it lost touch.

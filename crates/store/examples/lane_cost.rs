@@ -79,6 +79,7 @@ impl Cluster {
             joined: 0,
             retired: false,
             retired_in: None,
+            revoked_in: None,
         };
         let (nodes, placement) = ((0..NODES).map(node).collect(), (0..groups).map(place).collect());
         let topology = Arc::new(Topology {

@@ -88,7 +88,7 @@ fn listed_by(group: &GroupPlacement) -> BTreeSet<NodeId> {
 impl<'a> Placer<'a> {
     fn new(cluster: &'a ClusterFile) -> Self {
         let mut machines = BTreeMap::new();
-        let nodes = cluster.nodes.iter().map(|node| {
+        let nodes = (0..).zip(&cluster.nodes).map(|(id, node)| {
             let next = machines.len() as u32;
             let machine = *machines.entry(&node.machine).or_insert(next);
             let retired = node.retired.is_some();
@@ -99,6 +99,7 @@ impl<'a> Placer<'a> {
                 joined: node.joined,
                 retired,
                 retired_in: node.retired,
+                revoked_in: cluster.node_revoked_in(id),
             }
         });
         let topology = Topology {

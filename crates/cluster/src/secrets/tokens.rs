@@ -196,10 +196,13 @@ impl ClusterFile {
 
     /// A write-off that has since made the node a survivor has need of it again.
     pub fn is_node_revoked(&self, node: NodeId) -> bool {
-        self.nodes.get(usize::from(node)).is_some_and(|node| {
-            let own = self.revocations.iter().filter(|it| it.node.as_ref() == Some(&node.name));
-            node.retired.is_some() && own.map(|it| it.epoch).max() > node.survivor
-        })
+        self.node_revoked_in(node).is_some()
+    }
+
+    pub(crate) fn node_revoked_in(&self, node: NodeId) -> Option<u32> {
+        let node = self.nodes.get(usize::from(node)).filter(|it| it.retired.is_some())?;
+        let own = self.revocations.iter().filter(|it| it.node.as_ref() == Some(&node.name));
+        own.map(|it| it.epoch).max().filter(|&it| Some(it) > node.survivor)
     }
 
     /// The part of [`ClusterFile::with`] that concerns credentials.

@@ -120,7 +120,7 @@ impl Witnesses {
         self.candidates = Candidates::new(&lane.turn.config.topology, lane.turn.config.me);
         self.favourite = self.candidates.first().unwrap_or(lane.turn.config.me);
         lane.order.has_other_machines = self.candidates.first().is_some();
-        lane.order.third_clock.count_machines(&lane.turn.config.topology, lane.turn.config.me.node);
+        lane.order.count_machines(&lane.turn);
         lane.order.joining.witnesses = self.candidates.usual().to_vec();
     }
 
@@ -492,6 +492,7 @@ mod tests {
             joined: 0,
             retired: false,
             retired_in: None,
+            revoked_in: None,
         };
         let topology = Arc::new(Topology {
             format: meridian_model::FORMAT,

@@ -15,7 +15,7 @@ use crate::TimeOrder;
 use crate::support::was_support;
 
 impl TimeOrder {
-    pub(super) fn note_closed_before(&mut self, turn: &Turn, epoch: u32) {
+    pub(crate) fn note_closed_before(&mut self, turn: &Turn, epoch: u32) {
         let epoch = epoch.min(turn.config.topology.epoch);
         self.joining.joined_with = self.joining.joined_with.max(epoch);
     }

@@ -143,7 +143,7 @@ impl TimeOrder {
     /// A newcomer saves none, since a proof on its disk says that it has been let in.
     pub fn proof_to_save(&self, turn: &Turn) -> ProvedPast {
         let Joining { joined_in: mark_id, joined_with: epoch, served_line, .. } = self.joining;
-        let (exclusion, least_time) = (self.excluding.own(), self.past.proved());
+        let (exclusion, least_time) = (self.excluding.own(), self.exclusion_known_until(turn));
         let proof =
             ProvedPast { mark_id, epoch, served_line, exclusion, least_time, ..self.past.proof() };
         if self.is_newcomer(turn) { ProvedPast { time: Timestamp::ZERO, ..proof } } else { proof }
@@ -196,6 +196,7 @@ impl TimeOrder {
         own.latest <= remembered + timing::UNSAVED_MAX
             && remembered >= self.past.leapt_past()
             && self.joining.supporters.cover_stamps(turn.counter())
+            && !self.may_be_left_behind(turn)
             || !self.needs_joining(turn)
     }
 

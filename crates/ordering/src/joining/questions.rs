@@ -17,7 +17,7 @@ use crate::support::usual_supporters;
 impl TimeOrder {
     /// Sends the questions that are due. Returns how long the lane may sleep.
     #[inline]
-    pub fn ask_to_join(&mut self, turn: &Turn, peers: &mut Peers) -> Span {
+    pub fn ask_to_join(&mut self, turn: &mut Turn, peers: &mut Peers) -> Span {
         self.review_exclusion(turn, peers);
         if self.has_open_files(turn) && turn.now >= self.joining.close_at {
             self.ask_those_behind(turn, peers);
@@ -68,6 +68,7 @@ impl TimeOrder {
             || clock.map_or(self.past.proved(), |it| it.earliest)
                 > self.remembered(turn) + timing::SAVING_LATE
             || !supporters.cover_stamps(turn.counter())
+            || self.may_be_left_behind(turn)
     }
 
     #[cold]
@@ -94,7 +95,8 @@ impl TimeOrder {
             asked.extend(nodes.map(|node| (node, Endpoint { node, lane: lane_of(node) })));
         }
         if self.joining.has_joined {
-            for to in usual_supporters(&topology, me) {
+            let unaware = self.third_clock.unaware.iter().map(|&node| Endpoint { node, lane: 0 });
+            for to in usual_supporters(&topology, me).into_iter().chain(unaware) {
                 asked.entry(to.node).or_insert(to);
             }
         }
@@ -120,18 +122,19 @@ impl TimeOrder {
         peers.send(to, Message::ClockQuestion(question));
     }
 
-    /// Asks our witnesses and the excluded machine, or else with our node's other lanes every lane there is.
-    pub(crate) fn ask_what_is_saved(&self, turn: &Turn, peers: &mut Peers, asks_all: bool) {
+    /// Asks our witnesses and the excluded machine, and with our node's other lanes every lane that is yet to exclude it.
+    pub(crate) fn ask_what_is_saved(&self, turn: &Turn, peers: &mut Peers, is_leaving: bool) {
         let Some(own) = self.settled_reading(turn) else { return };
         let (nodes, me) = (&turn.config.topology.nodes, turn.config.me);
         let ours = nodes[usize::from(me.node)].lanes;
         for (node, info) in (0..).zip(nodes).filter(|it| turn.is_other_machine(it.0)) {
             let is_usual = self.joining.witnesses.iter().any(|it| it.node == node)
                 || self.excluding.machine() == Some(info.machine);
+            let asks_all = is_leaving || self.excluding.waits_for(turn, node);
             for lane in 0..info.lanes {
                 let is_first = lane == me.lane % info.lanes;
                 if is_first && is_usual || asks_all && (is_first || lane % ours == me.lane) {
-                    self.ask(turn, peers, Endpoint { node, lane }, own, asks_all);
+                    self.ask(turn, peers, Endpoint { node, lane }, own, is_leaving);
                 }
             }
         }
@@ -166,7 +169,7 @@ impl TimeOrder {
         let reading = self.settled_reading(turn).filter(|_| self.leap.size.is_none());
         self.joining.written_off.remove(&from.node);
         self.joining.given_up.remove(&from.node);
-        self.excluding.hear_proposal(question.excludes);
+        self.excluding.hear_proposal(question.excludes, turn.now);
         let is_first = turn.config.me.lane == 0;
         if is_first && reading.is_some() {
             self.joining.newcomers.meet(from.node);
@@ -198,6 +201,7 @@ impl TimeOrder {
         }
         if reading.is_some() && question.is_urgent {
             self.tell_served_line(turn, peers, from);
+            self.tell_exclusion(turn, peers, from);
         }
         peers.send(from, Message::ClockAnswer(Box::new(answer)));
     }
@@ -218,9 +222,12 @@ impl TimeOrder {
         if let Some(machine) = turn.other_machine(from).filter(|_| !turn.is_retired(from)) {
             self.hear_saved(turn, machine, answer.saved);
         }
-        self.hear_exclusion(turn, from, answer.exclusion);
+        self.hear_exclusion(turn, from, answer);
         let has_newer_file = answer.epoch > self.joining.epochs.of(from);
         self.joining.epochs.hear(&turn.config.topology, turn.config.me.node, from, answer);
+        if has_newer_file && !self.third_clock.unaware.is_empty() {
+            self.count_machines(turn);
+        }
         if self.joining.has_joined && answer.has_joined {
             self.note_closed_before(turn, answer.joined_with);
         }
@@ -237,6 +244,9 @@ impl TimeOrder {
             self.leap.accept();
         }
         self.hear_support(turn, from, own, answer);
+        if let Some(machine) = turn.other_machine(from) {
+            self.hear_contact(machine, own, answer);
+        }
         if has_newer_file {
             self.close_files(turn);
         }
@@ -274,6 +284,7 @@ impl TimeOrder {
             self.joining.newcomers.join(newest);
             (self.joining.has_joined, self.joining.doubt) = (true, doubt);
             self.joining.was_deaf_since_joining = false;
+            self.joining.contact.agreed_at = own.earliest;
             (self.joining.asking_since, self.joining.joined_in) = (None, turn.config.mark_id);
             self.past.end_wait();
             (self.clock, self.clock_well_at) = (Ok(self.joining.widen(own)), turn.now);

@@ -150,7 +150,15 @@ impl TimeOrder {
         present.retain(|&it| !turn.is_retired(it) && turn.other_machine(it) != Some(machine));
         let report =
             |node| self.joining.heard.get(node).map_or(self.excluding.report(), |it| it.exclusion);
+        // One that did not know of a retirement may have ended its exclusion with that node alone.
+        let thirds = turn.config.topology.nodes.iter().filter(|it| it.machine != machine);
+        let last_retirement = thirds.filter_map(|it| it.retired_in).max().unwrap_or_default();
+        let joined_with = |node| {
+            self.joining.heard.get(&node).map_or(self.joining.joined_with, |it| it.joined_with)
+        };
+        let mut doubted = self.doubted(turn, agreed).filter(|it| present.contains(it));
         !self.span_two_machines(turn, missing)
+            && doubted.all(|it| joined_with(it) >= last_retirement)
             && self.span_two_machines(turn, &present)
             && is_excluded_by_all(machine, present.iter().map(report), own)
     }

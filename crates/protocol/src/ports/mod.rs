@@ -165,6 +165,12 @@ pub struct Limits {
 const _: () =
     assert!(meridian_model::limits::LIMITED_REQUESTS <= crate::sizes::REQUESTS_MAX / 4 * 3);
 
+impl Limits {
+    pub fn silence_before_drop(&self) -> Span {
+        self.heal_after.map_or(self.drop_after, |it| it.min(self.drop_after))
+    }
+}
+
 impl Default for Limits {
     fn default() -> Self {
         Self {

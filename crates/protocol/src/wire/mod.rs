@@ -249,6 +249,8 @@ pub enum Message {
     MastersHeard {
         epoch: Option<u32>,
     },
+    /// Before an urgent [`ClockAnswer`], from format 27.
+    ShownExclusion(ShownExclusion),
 }
 
 /// From a lane whose clock has yet to be borne out, or whose proof is not being saved: see `Joining`.
@@ -271,6 +273,15 @@ pub struct ExclusionReport {
     pub saved: Option<(u32, Timestamp, Timestamp)>,
     /// That machine, or one that the disk may be about to show.
     pub in_force: Option<u32>,
+}
+
+/// What the receiver's own disk has shown of an exclusion, in an answer to the sender.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ShownExclusion {
+    pub machine: u32,
+    pub since: Timestamp,
+    pub until: Timestamp,
+    pub joined_with: u32,
 }
 
 /// How far along a line the nodes have come without which no other line can begin.

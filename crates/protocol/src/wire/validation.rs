@@ -27,6 +27,7 @@ impl Message {
             | Self::Digests { group, .. }
             | Self::Replica { group, .. } => group < sharding.groups,
             Self::Counted { ref groups, .. } => groups.iter().all(|&it| it < sharding.groups),
+            Self::ShownExclusion(shown) => shown.since.max(shown.until) <= TIMESTAMP_MAX,
             Self::Alive
             | Self::Census
             | Self::MastersHeard { .. }

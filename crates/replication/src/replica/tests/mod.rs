@@ -53,6 +53,7 @@ impl Scene {
             joined: 0,
             retired: false,
             retired_in: None,
+            revoked_in: None,
         };
         let (founders, wanted) = (vec![0, 1, 2], wanted.to_vec());
         let topology = Arc::new(Topology {
