@@ -38,8 +38,8 @@ pub struct Master {
     faults: Faults,
     counts: Counts,
     unsaved: Option<reminders::Record>,
-    /// The id and the count of the last epoch that it was told, and whether that is yet to be taken.
-    epoch: ((u64, u64), bool),
+    /// The last records of the counts that go to the disk, and whether each is yet to be taken.
+    on_disk: [(reminders::RecordBytes, bool); Reminder::ON_DISK.len()],
     answered: u64,
     dropped: Dropped,
 }
@@ -70,10 +70,11 @@ impl Master {
         self.unsaved.take()
     }
 
-    /// The record of the cluster file's epoch, if that has changed. It is to outlast a reboot too.
-    pub fn take_epoch_record(&mut self) -> Option<reminders::RecordBytes> {
-        let (id, count) = self.epoch.0;
-        std::mem::take(&mut self.epoch.1).then(|| reminders::record(id, count).1)
+    /// A changed record that is to outlast a reboot too, with its offset in that file.
+    pub fn take_disk_record(&mut self) -> Option<reminders::Record> {
+        let (place, it) = self.on_disk.iter_mut().enumerate().find(|it| it.1.1)?;
+        it.1 = false;
+        Some((place * reminders::RECORD_BYTES, it.0))
     }
 
     /// A reference takes a new name with each new time, so that two like answers with one name show
@@ -130,9 +131,9 @@ impl Master {
 
     fn remember(&mut self, question: Reminder) -> Datagram {
         let count = self.counts.raise(question.id, question.count);
-        self.unsaved = Some(reminders::record(question.id, count));
-        if question.is_of_epoch() && self.epoch.0 != (question.id, count) {
-            self.epoch = ((question.id, count), true);
+        let record = self.unsaved.insert(reminders::record(question.id, count)).1;
+        if let Some(place) = question.place_on_disk().filter(|&it| self.on_disk[it].0 != record) {
+            self.on_disk[place] = (record, true);
         }
         reminders::encode_answer(Reminder { count, ..question }, self.key.as_ref())
     }

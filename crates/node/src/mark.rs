@@ -16,7 +16,7 @@ use meridian_cluster::ClusterFile;
 use meridian_engine::{ProvedPast, RollbackEvidence};
 use meridian_model::NodeId;
 use meridian_store::{Mark, Remembered, Rememberers, Store, Unproved};
-use meridian_time::{Generation, Monotonic, Reminder};
+use meridian_time::{Generation, Monotonic, Reminder, Span};
 use meridian_timekeeper::{Reminding, random, shared_memory::open};
 use parking_lot::Mutex;
 
@@ -79,7 +79,9 @@ impl MarkFile {
             }
         };
         let (past, masters) = (mark.past_or(on_disk), rememberers(cluster, me));
-        let remembered = Remembered::new((&cluster.id, me), cluster.epoch, past, masters, random());
+        let mut remembered =
+            Remembered::new((&cluster.id, me), cluster.epoch, past, masters, random());
+        remembered.note_offset(offset(cluster));
         let taken = Self {
             file,
             mark: mark.into(),
@@ -94,7 +96,10 @@ impl MarkFile {
 
     /// Takes the masters and the epoch from a new cluster file.
     pub fn follow(&self, cluster: &ClusterFile, me: NodeId) {
-        self.remember(|it| it.follow(cluster.epoch, rememberers(cluster, me)));
+        self.remember(|it| {
+            it.note_offset(offset(cluster));
+            it.follow(cluster.epoch, rememberers(cluster, me));
+        });
     }
 
     pub fn is_kept(&self) -> bool {
@@ -162,7 +167,7 @@ impl MarkFile {
 }
 
 impl Reminding for MarkFile {
-    fn reminders(&self, now: Monotonic) -> Option<([Reminder; 2], Vec<String>)> {
+    fn reminders(&self, now: Monotonic) -> Option<([Reminder; 4], Vec<String>)> {
         let remembered = &mut *self.remembered.lock();
         Some((remembered.reminders(now)?, remembered.masters.names.clone()))
     }
@@ -170,6 +175,10 @@ impl Reminding for MarkFile {
     fn hear(&self, master: &str, answer: Reminder) {
         self.remember(|it| it.hear(master, answer));
     }
+}
+
+fn offset(cluster: &ClusterFile) -> Span {
+    Span::from_secs(cluster.settings.time_offset_s.into())
 }
 
 fn rememberers(cluster: &ClusterFile, me: NodeId) -> Rememberers {

@@ -187,7 +187,9 @@ impl Joining {
 impl TimeOrder {
     /// Makes this turn's reading a refusal unless we have joined in its run.
     #[inline]
-    pub(super) fn watch_run(&mut self, turn: &mut Turn, reading: Reading) {
+    pub(super) fn watch_run(&mut self, turn: &mut Turn, mut reading: Reading) {
+        let (offset, highest) = (reading.run.offset, turn.rollback_evidence.highest_offset);
+        reading.run.line_id.take_if(|_| highest > Some(offset));
         let joining = &mut self.joining;
         if reading.run.number != joining.run.number {
             if joining.settled_at.is_some() {
@@ -224,6 +226,10 @@ impl TimeOrder {
         }
         if turn.is_retired(turn.config.me.node) && !self.is_fresh(turn) && self.needs_joining(turn)
         {
+            self.clock = self.clock.and(Err(ClockRefusal::Unsynchronised));
+        }
+        // An offset that the masters do not remember could be lost with a disk.
+        if offset > highest.unwrap_or(Span::ZERO) && !self.has_joined(turn) {
             self.clock = self.clock.and(Err(ClockRefusal::Unsynchronised));
         }
         self.joining.clock = self.clock.ok();

@@ -166,8 +166,7 @@ impl TimeOrder {
     /// Our reading, if it may be another machine's second clock for what has passed.
     #[inline]
     fn passed_reading(&self, turn: &Turn) -> Option<Interval> {
-        let may_witness = self.may_witness && !self.may_be_left_behind(turn);
-        self.clock.ok().filter(|&own| may_witness && !self.is_used_time(turn, own.latest, own))
+        self.clock.ok().filter(|&own| self.may_witness && !self.is_used_time(turn, own.latest, own))
     }
 
     /// Our reading, if it may be the second clock of another machine's stamp.

@@ -5,6 +5,8 @@
 //! - The epoch of the cluster file, under an id that the whole cluster shares. Hosts that are restored with an old
 //!   file know only each other, but cannot serve without their masters. `models/old_file.pml` has the argument.
 //! - The saved [`ProvedPast::whole_at`]. It is told only once it is on the disk, so only an old disk has less than they do.
+//! - The saved [`ProvedPast::time`], likewise. A clock that is below it has gone back.
+//! - The time offset, under another id of the whole cluster. A node with a lower one may be below a time that was told.
 //!
 //! One master is believed, since a lie costs only a wait.
 
@@ -12,12 +14,15 @@ use std::collections::BTreeMap;
 
 use meridian_engine::{ProvedPast, RollbackEvidence};
 use meridian_model::NodeId;
-use meridian_time::{Monotonic, Reminder, Span};
+use meridian_time::{Monotonic, Reminder, Span, Timestamp};
 
 /// Until every master has answered.
 const ASKING: Span = Span::from_millis(100);
 /// A master that has rebooted is told again this soon.
 const TELLING: Span = Span::from_secs(1);
+/// The subjects of the first node's counts.
+const WHOLE_AT: u32 = 1;
+const SAVED_TIME: u32 = 2 << NodeId::BITS;
 
 /// The masters that remember for a node.
 #[derive(Clone, Debug, Default)]
@@ -42,6 +47,10 @@ pub struct Remembered {
     epoch: Count,
     whole_at: Count,
     whole_at_start: u64,
+    time: Count,
+    /// The highest that they have told back beyond what this process had told them.
+    lost_time: u64,
+    offset: Count,
     /// Answers to earlier rounds were for another process, and may be from before a restore.
     first_round: u64,
     round: u64,
@@ -58,11 +67,15 @@ impl Remembered {
         random: u64,
     ) -> Self {
         let id = u64::from(crc32fast::hash(cluster_id.as_bytes()));
+        let count = |subject: u32, own| Count::new(id + (u64::from(subject) << 32), own);
         Self {
             masters,
-            epoch: Count::new(id, epoch.into()),
-            whole_at: Count::new(id + ((u64::from(me) + 1) << 32), whole_at(saved)),
-            whole_at_start: whole_at(saved),
+            epoch: count(Reminder::EPOCH, epoch.into()),
+            whole_at: count(WHOLE_AT + u32::from(me), nanos(saved.whole_at)),
+            whole_at_start: nanos(saved.whole_at),
+            time: count(SAVED_TIME + u32::from(me), nanos(saved.time)),
+            lost_time: 0,
+            offset: count(Reminder::OFFSET, 0),
             first_round: random >> 1,
             round: random >> 1,
             asked_at: None,
@@ -72,13 +85,23 @@ impl Remembered {
     /// For a new cluster file.
     pub fn follow(&mut self, epoch: u32, masters: Rememberers) {
         self.epoch.own = self.epoch.own.max(epoch.into());
-        self.epoch.tally(&masters);
-        self.whole_at.tally(&masters);
+        for it in [&mut self.epoch, &mut self.whole_at, &mut self.time, &mut self.offset] {
+            it.tally(&masters);
+        }
         (self.masters, self.asked_at) = (masters, None);
     }
 
     pub fn note_saved(&mut self, proof: ProvedPast) {
-        self.whole_at.own = self.whole_at.own.max(whole_at(proof));
+        self.whole_at.own = self.whole_at.own.max(nanos(proof.whole_at));
+        self.time.own = self.time.own.max(nanos(proof.time));
+    }
+
+    /// What the node's clock adds to its masters' time. They must answer anew if it has risen.
+    pub fn note_offset(&mut self, offset: Span) {
+        let offset = nanos(Timestamp::ZERO + offset);
+        if offset > self.offset.own {
+            (self.offset, self.asked_at) = (Count::new(self.offset.id, offset), None);
+        }
     }
 
     /// Whether the disk says that all the replicas have rejoined since this start.
@@ -88,18 +111,29 @@ impl Remembered {
 
     pub fn rollback_evidence(&self, is_restored: bool) -> RollbackEvidence {
         let [epoch, whole_at] = [&self.epoch, &self.whole_at].map(|it| it.highest(&self.masters));
+        let [time, offset] = [
+            (&self.time, self.lost_time),
+            (&self.offset, self.offset.highest.max(self.offset.own)),
+        ]
+        .map(|(it, highest)| {
+            let highest = Timestamp::from_nanos(highest.try_into().unwrap_or(i64::MAX));
+            (it.answers >= self.masters.fewest).then_some(highest)
+        });
         RollbackEvidence {
             newest_epoch: epoch.map(|it| it.try_into().unwrap_or(u32::MAX)),
             masters_remember: self.masters.fewest > 0,
             may_be_rewound: whole_at.is_none_or(|it| it > self.whole_at.own),
             is_restored,
             may_lack_writes: false,
+            lost_time: time.map(|it| if it > Timestamp::ZERO { it + TELLING } else { it }),
+            highest_offset: offset.map(|it| it - Timestamp::ZERO),
         }
     }
 
     /// Those for each of the masters, if they are due.
-    pub fn reminders(&mut self, now: Monotonic) -> Option<[Reminder; 2]> {
-        let (counts, names) = ([&self.epoch, &self.whole_at], &self.masters.names);
+    pub fn reminders(&mut self, now: Monotonic) -> Option<[Reminder; 4]> {
+        let (counts, names) =
+            ([&self.epoch, &self.whole_at, &self.time, &self.offset], &self.masters.names);
         // The few that answer first may be those that have forgotten.
         let has_all = counts.iter().all(|it| it.answers == names.len());
         let period = if has_all { TELLING } else { ASKING };
@@ -113,19 +147,25 @@ impl Remembered {
     }
 
     pub fn hear(&mut self, master: &str, Reminder { id, count, round }: Reminder) {
-        let counts = [&mut self.epoch, &mut self.whole_at];
+        let is_lost = id == self.time.id && count > self.time.own;
+        let is_outdated = id == self.offset.id && count < self.offset.own;
+        let counts = [&mut self.epoch, &mut self.whole_at, &mut self.time, &mut self.offset];
         if let Some(it) = counts.into_iter().find(|it| it.id == id)
             && (self.first_round + 1..=self.round).contains(&round)
+            && !is_outdated
         {
             let newest = it.heard.entry(master.into()).or_default();
             *newest = (round, count).max(*newest);
             it.tally(&self.masters);
+            if is_lost {
+                self.lost_time = self.lost_time.max(count);
+            }
         }
     }
 }
 
-fn whole_at(proof: ProvedPast) -> u64 {
-    proof.whole_at.as_nanos().try_into().unwrap_or(0)
+fn nanos(time: Timestamp) -> u64 {
+    time.as_nanos().try_into().unwrap_or(0)
 }
 
 struct Count {
@@ -159,8 +199,6 @@ impl Count {
 
 #[cfg(test)]
 mod tests {
-    use meridian_time::Timestamp;
-
     use super::*;
 
     fn whole_at(nanos: i64) -> ProvedPast {
@@ -175,7 +213,7 @@ mod tests {
     #[test]
     fn only_answers_to_this_process_count_and_one_master_that_remembers_is_enough() {
         let [mut first, mut second] = [1_000, 2_000].map(|it| start(&["a", "b", "c"], it));
-        let [[old, _], [epoch, _]] =
+        let [[old, ..], [epoch, ..]] =
             [&mut first, &mut second].map(|it| it.reminders(Monotonic::ZERO).unwrap());
         ["a", "b", "c"].iter().for_each(|master| second.hear(master, old));
         second.hear("a", epoch);
@@ -189,7 +227,7 @@ mod tests {
     #[test]
     fn a_disk_may_be_rewound_until_it_has_saved_what_the_masters_remember() {
         let mut it = start(&["a", "b", "c"], 0);
-        let [_, told] = it.reminders(Monotonic::ZERO).unwrap();
+        let [_, told, ..] = it.reminders(Monotonic::ZERO).unwrap();
         ["a", "b"].iter().for_each(|master| it.hear(master, Reminder { count: 9, ..told }));
         for (saved, is_rewound, has_caught_up) in [(5, true, false), (9, false, true)] {
             it.note_saved(whole_at(saved));
@@ -201,7 +239,7 @@ mod tests {
     #[test]
     fn masters_that_are_too_few_to_go_by_are_still_told() {
         let mut it = start(&["a"], 0);
-        let [epoch, _] = it.reminders(Monotonic::ZERO).unwrap();
+        let [epoch, ..] = it.reminders(Monotonic::ZERO).unwrap();
         it.hear("a", Reminder { count: 4, ..epoch });
         let evidence = it.rollback_evidence(false);
         assert_eq!((evidence.newest_epoch, evidence.masters_remember), (Some(0), false));
@@ -213,7 +251,12 @@ mod tests {
         assert_eq!(it.reminders(Monotonic::ZERO), None);
         assert_eq!(
             it.rollback_evidence(false),
-            RollbackEvidence { newest_epoch: Some(0), ..RollbackEvidence::default() }
+            RollbackEvidence {
+                newest_epoch: Some(0),
+                lost_time: Some(Timestamp::ZERO),
+                highest_offset: Some(Span::ZERO),
+                ..RollbackEvidence::default()
+            }
         );
     }
 }

@@ -239,8 +239,13 @@ pub struct Reminder {
 }
 
 impl Reminder {
-    /// The high half of an id names a node. The one count of the whole cluster is the epoch of its file.
-    pub fn is_of_epoch(self) -> bool {
-        self.id >> 32 == 0
+    /// The low half of an id names the cluster, and the high half a subject. These two are of the whole cluster.
+    pub const EPOCH: u32 = 0;
+    pub const OFFSET: u32 = u32::MAX;
+    pub const ON_DISK: [u32; 2] = [Self::EPOCH, Self::OFFSET];
+
+    /// Its place on a master's disk, if it is to outlast a reboot.
+    pub fn place_on_disk(self) -> Option<usize> {
+        Self::ON_DISK.iter().position(|&it| u64::from(it) == self.id >> 32)
     }
 }

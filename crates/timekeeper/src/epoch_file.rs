@@ -1,5 +1,5 @@
-//! The newest epoch of the cluster file that a master has heard of. It is on disk, so that after a power cut
-//! the master can still tell a node that its file is an old one.
+//! The newest epoch of the cluster file that a master has heard of, and the highest time offset. They are on disk,
+//! so that after a power cut the master can still tell a node that its file is an old one.
 
 use std::fs::File;
 use std::io::{self, Read};
@@ -7,18 +7,19 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::mpsc::{Sender, channel};
 
-use meridian_clock::reminders::{RECORD_BYTES, RecordBytes};
+use meridian_clock::reminders::{RECORD_BYTES, Record};
+use meridian_time::Reminder;
 
 /// Adds what the file holds to `memory`. Another thread writes each record that is sent, so a slow disk delays no answer.
-pub fn open(path: &Path, memory: &mut Vec<u8>) -> io::Result<Sender<RecordBytes>> {
+pub fn open(path: &Path, memory: &mut Vec<u8>) -> io::Result<Sender<Record>> {
     let mut file =
         File::options().read(true).write(true).create(true).truncate(false).open(path)?;
-    file.set_len(RECORD_BYTES as u64)?;
+    file.set_len((RECORD_BYTES * Reminder::ON_DISK.len()) as u64)?;
     file.read_to_end(memory)?;
     let folder = File::open(path.with_file_name("."))?;
-    let (sender, records) = channel::<RecordBytes>();
-    let write = move |record: RecordBytes| {
-        file.write_all_at(&record, 0)?;
+    let (sender, records) = channel::<Record>();
+    let write = move |(place, bytes): Record| {
+        file.write_all_at(&bytes, place as u64)?;
         file.sync_all()?;
         folder.sync_all()
     };

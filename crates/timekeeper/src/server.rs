@@ -139,7 +139,7 @@ pub struct MasterFiles<'a> {
 #[derive(Default)]
 struct Memory {
     counts: Option<File>,
-    epoch: Option<Sender<reminders::RecordBytes>>,
+    epoch: Option<Sender<reminders::Record>>,
 }
 
 impl Memory {
@@ -165,7 +165,7 @@ impl Memory {
             // Only the first write to a page needs room, so a failure leaves no older record behind.
             let _ = file.write_all_at(&bytes, place as u64);
         }
-        if let Some((writer, record)) = self.epoch.as_ref().zip(master.take_epoch_record()) {
+        if let Some((writer, record)) = self.epoch.as_ref().zip(master.take_disk_record()) {
             writer.send(record).expect("the writer ends only with its sender");
         }
     }

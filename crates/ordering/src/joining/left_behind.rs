@@ -2,7 +2,7 @@
 //! One wrong clock could then bear it out.
 //!
 //! The others pause before they begin, so the one that is left behind goes without a proof for at least that long.
-//! After such a gap a clock stamps and witnesses only while it hears its masters. That ends when two other machines
+//! After such a gap a clock gives and witnesses stamps only while it hears its masters. That ends when two other machines
 //! that have kept their line agree with it, or when its masters must have shown any step. `models/left_behind.pml` has the rule.
 
 use meridian_protocol::wire::ClockAnswer;
@@ -36,7 +36,7 @@ impl TimeOrder {
     }
 
     #[inline]
-    pub(crate) fn may_be_left_behind(&self, turn: &Turn) -> bool {
+    pub(super) fn may_be_left_behind(&self, turn: &Turn) -> bool {
         self.joining.contact.gap_at.is_some() && !self.is_fresh(turn) && has_two_others(turn)
     }
 

@@ -180,7 +180,7 @@ impl TimeOrder {
             reading,
             has_joined: self.has_joined(turn) && reading.is_some(),
             has_kept_line: self.has_kept_line(turn),
-            memory: self.memory(turn),
+            memory: self.memory_to_tell(turn),
             is_sponsor: self.is_sponsor(turn),
             rules_out_a_step: self.rules_out_a_step(turn),
             joined_with: self.joining.joined_with,

@@ -114,6 +114,8 @@ impl TimeOrder {
         let theirs = agreed.iter().copied().filter(|it| rules_out(&self.joining.heard[it]));
         let ours = self.rules_out_a_step(turn).then_some(turn.config.me.node);
         !self.span_two_machines(turn, &theirs.chain(ours).collect())
+            || self.is_contradicted(turn)
+            || agreed.iter().any(|it| self.joining.heard[it].memory == SavedTimeTrust::Contradicted)
     }
 
     fn has_sponsor(&self, turn: &Turn, agreed: &BTreeSet<NodeId>) -> bool {

@@ -7,11 +7,13 @@
 //! A clock that was frozen through a step stays joined. So it calls a new id served only once it has been borne out
 //! by answers to questions that it asked under that id. `models/served_line.pml` has these rules.
 //!
-//! Known gap: an id returns if an operator takes back `time_offset_s`. So it must never shorten the wait for clocks that
-//! may still be serving.
+//! An id would return if `time_offset_s` were lost or lowered, and it stays if two references go wrong alike. The masters
+//! remember enough to show either. A clock has no id while they know of a higher offset than its own. And no step is
+//! ruled out beside a node whose disk is in doubt, while its clock is below what they remember of it.
 
 use meridian_links::Peers;
 use meridian_model::{Endpoint, Format};
+use meridian_protocol::ports::{RollbackEvidence, SavedTimeTrust};
 use meridian_protocol::wire::{ClockAnswer, Message};
 use meridian_protocol::{Turn, timing};
 use meridian_time::{Interval, LineId, Monotonic, Span};
@@ -21,12 +23,31 @@ use crate::TimeOrder;
 
 /// The first that has [`Message::ServedLine`].
 const FIRST_FORMAT: Format = 26;
+/// The first that has [`SavedTimeTrust::Contradicted`].
+const CONTRADICTED_FORMAT: Format = 27;
 
 impl TimeOrder {
     pub(super) fn rules_out_a_step(&self, turn: &Turn) -> bool {
         let Joining { supporters, deaf_at, served_line, .. } = &self.joining;
         self.has_kept_line(turn) && supporters.have_agreed_since(*deaf_at)
             || served_line.is_some_and(|it| self.is_present_line(turn, it))
+                && !self.is_contradicted(turn)
+    }
+
+    pub(super) fn is_contradicted(&self, turn: &Turn) -> bool {
+        let RollbackEvidence { lost_time, highest_offset, .. } = turn.rollback_evidence;
+        let is_past = lost_time
+            .zip(self.joining.clock)
+            .is_some_and(|(lost, own)| lost + timing::UNPROVED_MAX <= own.earliest);
+        self.memory(turn) >= SavedTimeTrust::Doubted
+            && !(is_past && highest_offset == Some(self.joining.run.offset))
+    }
+
+    pub(super) fn memory_to_tell(&self, turn: &Turn) -> SavedTimeTrust {
+        match self.is_contradicted(turn) && turn.config.topology.format >= CONTRADICTED_FORMAT {
+            true => SavedTimeTrust::Contradicted,
+            false => self.memory(turn),
+        }
     }
 
     /// A cluster file in between may have named other sources.

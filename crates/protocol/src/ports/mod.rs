@@ -96,6 +96,8 @@ pub enum SavedTimeTrust {
     Doubted,
     /// The disk is new or has been emptied, so no operator can vouch for it.
     Blank,
+    /// Only in answers, from format 27: the disk is in doubt, and by its masters' memory the clock may have gone back.
+    Contradicted,
 }
 
 /// What a lane has learned of the time since its node started. The node's other lanes may go by it.
@@ -120,6 +122,10 @@ pub struct RollbackEvidence {
     pub is_restored: bool,
     /// The same for a sign of lost writes: its log ended in a bad frame or before the mark, or its folder is a copy.
     pub may_lack_writes: bool,
+    /// How far its masters say that it may have saved the time, or zero if the disk has that. None until enough have answered.
+    pub lost_time: Option<Timestamp>,
+    /// Of any node that they have heard. None until enough have ours.
+    pub highest_offset: Option<Span>,
 }
 
 impl RollbackEvidence {

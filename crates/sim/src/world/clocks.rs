@@ -65,9 +65,9 @@ pub struct TimeMaster {
     booted_at: Monotonic,
     /// Its file of shared memory, by place.
     memory: BTreeMap<usize, reminders::Record>,
-    epoch_on_disk: reminders::RecordBytes,
+    on_disk: BTreeMap<usize, reminders::Record>,
     /// The two that it has left on another host.
-    left_behind: (BTreeMap<usize, reminders::Record>, reminders::RecordBytes),
+    left_behind: (BTreeMap<usize, reminders::Record>, BTreeMap<usize, reminders::Record>),
 }
 
 impl TimeMaster {
@@ -85,7 +85,7 @@ impl TimeMaster {
             dead: false,
             booted_at: Monotonic::ZERO,
             memory: BTreeMap::new(),
-            epoch_on_disk: Default::default(),
+            on_disk: Default::default(),
             left_behind: Default::default(),
         };
         (0..2 * shape.liars + 1).map(master).collect()
@@ -101,18 +101,18 @@ impl TimeMaster {
             self.memory.clear();
         }
         self.logic = Master::new(None);
-        let records = self.memory.values().flat_map(|it| it.1).chain(self.epoch_on_disk);
+        let records = self.memory.values().chain(self.on_disk.values()).flat_map(|it| it.1);
         self.logic.recall(&Vec::from_iter(records));
     }
 
     pub fn wipe(&mut self, now: Timestamp) {
-        (self.memory, self.epoch_on_disk) = Default::default();
+        (self.memory, self.on_disk) = Default::default();
         self.restart(now, false);
     }
 
     pub fn change_hosts(&mut self, now: Timestamp) {
         std::mem::swap(&mut self.memory, &mut self.left_behind.0);
-        std::mem::swap(&mut self.epoch_on_disk, &mut self.left_behind.1);
+        std::mem::swap(&mut self.on_disk, &mut self.left_behind.1);
         self.restart(now, false);
     }
 
@@ -134,7 +134,7 @@ impl TimeMaster {
         let answer =
             if self.dead { None } else { self.logic.answer(request, client.into(), moment) };
         self.memory.extend(self.logic.take_record().map(|it| (it.0, it)));
-        self.epoch_on_disk = self.logic.take_epoch_record().unwrap_or(self.epoch_on_disk);
+        self.on_disk.extend(self.logic.take_disk_record().map(|it| (it.0, it)));
         answer
     }
 }
@@ -183,6 +183,7 @@ impl World {
         if self.nodes[usize::from(node)].process.is_some() {
             let (options, counter) = (self.clock_options(node), self.counter(node));
             self.process(node).clock.client.change_sources(options, counter);
+            self.process(node).remembered.note_offset(offset);
             self.poll_masters(node);
         }
     }

@@ -275,6 +275,10 @@ pub enum Fault {
     Retire {
         node: NodeId,
     },
+    /// Revokes the certificate of a retired node that is down for good.
+    Revoke {
+        node: NodeId,
+    },
     /// As `meridian upgrade finalize` does.
     Finalize,
     Pin {
@@ -472,6 +476,16 @@ impl World {
             Fault::AddNode { region } => self.add_node(region),
             Fault::Retire { node } => {
                 self.file.nodes[usize::from(node)].retired = Some(self.file.epoch + 1);
+                self.publish_file();
+            }
+            Fault::Revoke { node } => {
+                let (epoch, node) =
+                    (self.file.epoch + 1, Some(self.file.nodes[usize::from(node)].name.clone()));
+                self.file.revocations.push(meridian_cluster::Revocation {
+                    epoch,
+                    token: None,
+                    node,
+                });
                 self.publish_file();
             }
             Fault::Finalize => {

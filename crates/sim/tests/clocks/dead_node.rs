@@ -122,8 +122,7 @@ fn an_old_disk_beside_a_dead_node_serves_only_if_the_line_has_kept_its_id() -> E
 
 /// Only A's disk shows that C is excluded.
 #[test]
-#[should_panic(expected = "the clocks wait")]
-fn known_bug_under_real_servers_an_empty_disk_beside_a_dead_node_stops_the_clocks() {
+fn under_real_servers_an_empty_disk_beside_a_dead_node_stops_no_clock() {
     let mut bank = three(true).unwrap();
     bank.kill([C]);
     bank.world.run_for(ms(60_000)).unwrap();
@@ -132,8 +131,7 @@ fn known_bug_under_real_servers_an_empty_disk_beside_a_dead_node_stops_the_clock
 }
 
 #[test]
-#[should_panic(expected = "the clocks wait")]
-fn known_bug_under_real_servers_a_large_cluster_excludes_no_dead_node() {
+fn under_real_servers_a_large_cluster_excludes_a_dead_node() {
     let shape = Shape { nodes: 66, groups: 1, stock_masters: true, ..Shape::default() };
     let mut bank = Bank::open(Shape { real_store: false, ..shape }, None).unwrap();
     bank.kill([65]);
@@ -142,10 +140,47 @@ fn known_bug_under_real_servers_a_large_cluster_excludes_no_dead_node() {
     assert!(time_within(&mut bank, 10_000, A).is_some(), "the clocks wait");
 }
 
-/// The groups have dropped C, and the clocks have yet to exclude it.
+#[test]
+fn no_group_drops_a_dead_node_before_the_clocks_can_do_without_it() -> Ending {
+    for (heal_after, loss) in [
+        (3, Loss::Unsynced),
+        (3, Loss::Everything),
+        (300, Loss::Unsynced),
+        (300, Loss::SinceBackup),
+    ] {
+        let limits = meridian_engine::Limits {
+            heal_after: Some(Span::from_secs(heal_after)),
+            ..Default::default()
+        };
+        let mut bank =
+            Bank::open(Shape { stock_masters: true, lanes: 2, limits, ..Shape::default() }, None)?;
+        bank.world.inject(Fault::BackUp { node: B });
+        bank.kill([C]);
+        while bank.world.replicas_on(A).iter().all(|it| it.voters.contains(&C)) {
+            bank.world.run_for(ms(1))?;
+        }
+        reboot(&mut bank, B, loss, ms(1))?;
+        assert!(time_within(&mut bank, 5_000, B).is_some(), "{heal_after} {loss:?}");
+        bank.world.judge_timing()?;
+    }
+    Ok(())
+}
+
+/// A has forgotten what B's disk showed.
 #[test]
 #[should_panic(expected = "the clocks wait")]
-fn known_bug_under_real_servers_a_crash_just_after_a_drop_stops_the_clocks() {
+fn known_bug_under_real_servers_a_restart_beside_an_empty_disk_and_a_dead_node_stops_the_clocks() {
+    let mut bank = three(true).unwrap();
+    bank.kill([C]);
+    bank.world.run_for(ms(60_000)).unwrap();
+    bank.kill([B]);
+    bank.restart_processes([A]).unwrap();
+    bank.start_empty([B]);
+    assert!(time_within(&mut bank, 70_000, A).is_some(), "the clocks wait");
+}
+
+#[test]
+fn under_real_servers_a_crash_just_after_a_drop_stops_no_clock() {
     let mut bank = three(true).unwrap();
     bank.kill([C]);
     bank.world.run_for(ms(21_500)).unwrap();
@@ -279,8 +314,7 @@ fn outlasts_the_machine_that_ended_an_exclusion(is_drained: bool) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "time goes back")]
-fn known_bug_an_old_disk_forgets_a_time_once_the_machine_that_ended_an_exclusion_is_drained() {
+fn an_old_disk_forgets_no_time_once_the_machine_that_ended_an_exclusion_is_drained() {
     assert!(outlasts_the_machine_that_ended_an_exclusion(false));
     assert!(outlasts_the_machine_that_ended_an_exclusion(true), "time goes back");
 }
@@ -444,29 +478,46 @@ fn lose_the_offset(loss: Loss) -> Result<Option<Span>, Violation> {
 }
 
 #[test]
+fn masters_remember_an_offset_through_a_power_cut() -> Ending {
+    let mut bank = three(false)?;
+    bank.world.run_for(ms(2_000))?;
+    bank.world.inject(Fault::BackUp { node: B });
+    bank.kill([A]);
+    set_offset(&mut bank, [B, C], ms(3_600_000));
+    assert!(time_within(&mut bank, 9_000, B).is_some());
+    bank.kill([B, C]);
+    (0..5).for_each(|master| {
+        bank.world.inject(Fault::RestartMaster { region: 0, master, reboots: true })
+    });
+    set_offset(&mut bank, [B], Span::ZERO);
+    bank.world.inject(Fault::Start { node: A, loss: Loss::Unsynced });
+    bank.world.inject(Fault::Start { node: B, loss: Loss::SinceBackup });
+    bank.world.run_for(ms(10))?;
+    assert_eq!(time_within(&mut bank, 30_000, B), None);
+    Ok(())
+}
+
+#[test]
 fn an_offset_that_is_taken_back_beside_a_dead_node_gives_no_time() -> Ending {
     assert_eq!(lose_the_offset(Loss::Unsynced)?, None);
     Ok(())
 }
 
 #[test]
-#[should_panic(expected = "time goes back by the offset")]
-fn known_bug_an_offset_that_is_lost_with_an_old_disk_lets_time_go_back() {
+fn an_offset_that_is_lost_with_an_old_disk_lets_no_time_go_back() {
     let back = lose_the_offset(Loss::SinceBackup).unwrap();
     assert!(back < Some(Span::ZERO), "time goes back by the offset: {back:?}");
 }
 
 #[test]
-#[should_panic(expected = "time goes back by the offset")]
-fn known_bug_an_offset_that_is_lost_with_an_empty_disk_lets_time_go_back() {
+fn an_offset_that_is_lost_with_an_empty_disk_lets_no_time_go_back() {
     let back = lose_the_offset(Loss::Everything).unwrap();
     assert!(back < Some(Span::ZERO), "time goes back by the offset: {back:?}");
 }
 
 /// To the nodes it is as if two references had jumped back alike.
 #[test]
-#[should_panic(expected = "time goes back")]
-fn known_bug_a_step_that_keeps_the_lines_id_lets_an_old_disk_forget_a_time() {
+fn a_step_that_keeps_the_lines_id_lets_no_old_disk_forget_a_time() {
     let mut bank = three(false).unwrap();
     bank.world.inject(Fault::BackUp { node: B });
     let said = tell_apart(&mut bank).expect("two machines serve");

@@ -100,7 +100,8 @@ fn a_frozen_machine_and_one_that_missed_a_step_serve_no_stale_strong_read() {
         })
     };
     assert_eq!(tell_all(None), Ok(()));
-    needs_the_round(tell_all);
+    // Node 3 gives no stamp, so the read does not even need its round.
+    assert_eq!(tell_all(Some(ReadRound)), Ok(()));
 }
 
 /// The pair are group 0's leader and one of its followers. Both of the
@@ -474,8 +475,8 @@ fn a_third_clock_costs_no_longer_wait_when_one_of_four_machines_dies_and_the_mas
 /// It can let answers out together with the one machine that is not frozen. Only a transfer that needs
 /// no third clock is hasty.
 #[test]
-fn a_retired_machine_that_still_tells_the_time_is_the_fourth() {
-    let is_hasty = |is_dead| {
+fn a_retired_machine_is_the_fourth_until_all_have_revoked_it() {
+    let is_hasty = |is_dead, faults: &[Fault]| {
         let shape = Shape { nodes: 4, groups: 4, ..Shape::default() };
         let mut bank = Bank::open(shape, None).unwrap();
         if is_dead {
@@ -484,13 +485,18 @@ fn a_retired_machine_that_still_tells_the_time_is_the_fourth() {
         }
         bank.world.inject(Fault::Retire { node: 3 });
         bank.world.run_for(ms(20_000)).unwrap();
+        faults.iter().for_each(|it| bank.world.inject(it.clone()));
+        bank.world.run_for(ms(10_000)).unwrap();
         for (front, payee) in [(0, 1), (1, 2), (2, 0)] {
             let payment = bank.payment(bank.wallet_at(front), bank.wallet_at(payee));
             bank.insist(front, &payment).unwrap();
         }
         bank.world.coverage()["hasty"] > 0
     };
-    assert!(is_hasty(true) && !is_hasty(false));
+    let faults = [Fault::StaleFile { node: 2, length: ms(60_000) }, Fault::Revoke { node: 3 }];
+    assert!(!is_hasty(false, &[]) && !is_hasty(true, &[]));
+    assert!(!is_hasty(true, &faults));
+    assert!(is_hasty(true, &faults[1..]));
 }
 
 #[test]

@@ -57,10 +57,9 @@ fn known_bug_three_frozen_machines_serve_an_old_leased_read() {
     }
 }
 
-/// They count three machines, and so take no third clock. Node 3 has yet to hear that it is retired.
+/// Only three machines are active. Node 3 has yet to hear that it is retired.
 #[test]
-#[should_panic(expected = "a later transfer has a lower timestamp")]
-fn known_bug_two_frozen_machines_that_never_heard_a_retired_one_misorder_a_transfer() {
+fn two_frozen_machines_that_never_heard_a_retired_one_keep_transfers_in_order() {
     let shape = Shape { nodes: 4, groups: 3, replicas: 1, ..Shape::default() };
     let mut bank = Bank::open(shape, None).unwrap();
     bank.part(&[0, 1], &[3], LONG);
@@ -82,8 +81,7 @@ fn known_bug_two_frozen_machines_that_never_heard_a_retired_one_misorder_a_trans
 
 /// Node 3 is left behind by a step forward. Node 0 follows it, and is then frozen for as long as the step.
 #[test]
-#[should_panic(expected = "the time is below a confirmed transfer")]
-fn known_bug_a_frozen_machine_bears_out_one_that_missed_a_step() {
+fn a_frozen_machine_does_not_bear_out_one_that_missed_a_step() {
     // The two clocks must overlap, so one telling could miss.
     for settled in (10_000..13_000).step_by(230) {
         let mut bank = Bank::with_two_spare_nodes(None).unwrap();
