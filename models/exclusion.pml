@@ -6,6 +6,7 @@
  * A line begins without a machine if both others' disks show that they excluded it at one time.
  * Each machine decides for itself when to exclude and when to end that. Its disk lags behind its decisions.
  * One machine has its first disk or a later backup put back, in any order and any number of times.
+ * The proofs that it then hears do not prolong its exclusion. With TELLS it is told what its disk had shown.
  *
  * Left out: how a clock joins (joining.pml), lanes, retired nodes and wrong counters.
  */
@@ -22,15 +23,16 @@
 #define EXCLUDES 1
 #define ENDING 2
 
-typedef Disk { byte time, state, since }
+typedef Disk { byte time, state, since, upto }
 Disk disk[N], backup;
+byte recalled[2], shown_since, shown_upto;
 byte state[2], since[2], proved[N];
 bool is_doubted[2];
 byte now, told;
 
 #define max(a, b) ((a) > (b) -> (a) : (b))
 #define min(a, b) ((a) < (b) -> (a) : (b))
-#define copy(to, from) to.time = from.time; to.state = from.state; to.since = from.since
+#define copy(to, from) to.time = from.time; to.state = from.state; to.since = from.since; to.upto = from.upto
 #ifdef MEMORY_RELEASES
 #define has_ended(n) (state[n] != EXCLUDES)
 #else
@@ -44,7 +46,7 @@ byte now, told;
 #ifdef ANY_PERIODS
 #define overlap true
 #else
-#define overlap (max(disk[0].since, disk[1].since) < min(disk[0].time, disk[1].time))
+#define overlap (max(disk[0].since, disk[1].since) < min(disk[0].upto, disk[1].upto))
 #endif
 #ifdef ONE_DISK_IS_ENOUGH
 #define is_excluded (disk[0].state == EXCLUDES || disk[1].state == EXCLUDES)
@@ -54,16 +56,22 @@ byte now, told;
 
 inline save(n) {
     disk[n].time = proved[n]; disk[n].state = state[n]; disk[n].since = since[n];
+#ifdef PROOFS_PROLONG
+    disk[n].upto = (state[n] == EXCLUDES -> proved[n] : 0);
+#else
+    disk[n].upto = (state[n] != EXCLUDES -> 0 : (is_doubted[n] -> recalled[n] : proved[n]));
+#endif
 #ifdef THE_ENDING_IS_UNSAVED
     disk[n].state = (state[n] == ENDING -> FREE : state[n])
 #endif
 }
 inline restart(n) { proved[n] = disk[n].time; state[n] = disk[n].state; since[n] = disk[n].since }
+inline reboot(n) { restart(n); is_doubted[n] = true; recalled[n] = disk[n].upto }
 inline join(n) {
 #ifndef AN_OLD_DISK_IS_FREE
     state[n] = (state[n] == FREE && !has_ended(other(n)) -> ENDING : state[n]);
 #endif
-    is_doubted[n] = false; proved[n] = now; save(n)
+    is_doubted[n] = false; recalled[n] = 0; proved[n] = now; save(n)
 }
 
 proctype machine(byte n) {
@@ -80,7 +88,8 @@ end:
     :: d_step { state[n] == EXCLUDES -> state[n] = ENDING; since[n] = 0 }
     :: d_step { state[n] == ENDING && may_release(n) -> state[n] = FREE }
     :: d_step { restart(n) }
-    :: d_step { restart(n); is_doubted[n] = true }
+    :: d_step { reboot(n) }
+    :: d_step { is_doubted[n] && n == OLD -> proved[n] = max(proved[0], proved[1]) }
     :: d_step { is_doubted[n] -> assert(max(max(proved[0], proved[1]), disk[GONE].time) >= told); join(n) }
     :: d_step { is_doubted[n] && is_excluded ->
 #ifdef REACH
@@ -93,9 +102,17 @@ end:
 proctype operator() {
 end:
     do
+#ifdef TELLS
+    :: d_step { disk[OLD].state == EXCLUDES -> shown_since = disk[OLD].since; shown_upto = disk[OLD].upto }
+    :: d_step { is_doubted[OLD] && recalled[OLD] < shown_upto ->
+            state[OLD] = EXCLUDES; since[OLD] = shown_since; recalled[OLD] = shown_upto;
+            /* The teller has heard that proof, and its frame carries it. */
+            proved[OLD] = max(proved[OLD], shown_upto) }
+#else
     :: d_step { copy(backup, disk[OLD]) }
-    :: d_step { copy(disk[OLD], backup); restart(OLD); is_doubted[OLD] = true }
-    :: d_step { disk[OLD].time = 0; disk[OLD].state = FREE; disk[OLD].since = 0; restart(OLD); is_doubted[OLD] = true }
+#endif
+    :: d_step { copy(disk[OLD], backup); reboot(OLD) }
+    :: d_step { disk[OLD].time = 0; disk[OLD].state = FREE; disk[OLD].since = 0; disk[OLD].upto = 0; reboot(OLD) }
     od
 }
 

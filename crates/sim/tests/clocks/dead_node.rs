@@ -120,7 +120,7 @@ fn an_old_disk_beside_a_dead_node_serves_only_if_the_line_has_kept_its_id() -> E
     Ok(())
 }
 
-/// Only A's disk shows that C is excluded.
+/// Only A's disk shows that C is excluded, but A has heard that B's did.
 #[test]
 fn under_real_servers_an_empty_disk_beside_a_dead_node_stops_no_clock() {
     let mut bank = three(true).unwrap();

@@ -26,17 +26,6 @@ fn known_bug_under_real_servers_restarts_just_after_a_replacement_stop_the_clock
         bank.restart_processes([node]).unwrap();
     }
     let told = bank.try_for(ms(65_000), 0, &Request::Now).unwrap();
-    for n in [0, 1, 3] {
-        for l in bank.world.lanes_of(n) {
-            eprintln!(
-                "DBG {n} {:?} {:?} {} {}",
-                l.memory,
-                l.clock_waits_for,
-                bank.world.time_saved_by(n),
-                bank.world.epoch_saved_by(n)
-            );
-        }
-    }
     assert!(told.is_some(), "the clocks wait for the retired node");
 }
 

@@ -1,0 +1,17 @@
+# A frozen machine bore out one that had missed a step
+
+**Who found it.** An attack on the rules for joining.
+
+**How it showed.** D hears nobody, and the sources step forward by 2 s. The others begin a new line without it. A is then frozen for 2 s, wakes on D's line, and the two told a time below a confirmed transfer.
+
+**The cause.** A line may begin without one machine, which then counted as the one wrong clock, for its whole holdover.
+
+**The fix.** D has evidence that it may have been left behind. The others pause for at least 400 ms before they begin, so its proof grows at least that old.
+After such a gap it gives and witnesses stamps only while it hears its masters. Two other machines that agree with it end that, and so do masters that are heard 6 s later.
+
+**The test** is `a_frozen_machine_does_not_bear_out_one_that_missed_a_step` in `sim/tests/clocks/wrong_times.rs`. The model is `left_behind.pml`.
+
+**What it costs** (reasoned). A node that hears no master, has been out of touch for 400 ms, and reaches only one other machine has no holdover.
+
+**What is left.** D still counts as the wrong machine while it hears masters that are late to step, for up to 5 s. To wait that out would stop two of three machines for 6 s after each hiccup.
+D also still lets out replies that were stamped before the gap.

@@ -1,0 +1,24 @@
+# Time went back by an offset that was lost with a disk
+
+**Who found it.** The last check of 0.3.0. The step that keeps the line's id was found by reading.
+
+**How it showed.** A is down while B and C serve with `time_offset_s = 3600`. C dies, and B returns on an old or empty disk, without the offset. A and B told a time that was an hour lower.
+The same happened with no offset if two references stepped back alike, and so kept their line's id.
+
+**The cause.** A and B both found an id that they had served, and took that as proof that time had not gone back.
+
+**What was not built.** We meant to put the offset into the cluster file's agreed history. That alone mends nothing: A has missed the epoch, and B's old disk has the old file.
+They see just what they would if C had died and B had rebooted, where they must serve. Only a third party can tell, and wherever there is an id, there are masters of our own.
+
+**The fix.** Masters remember two more counts: the highest offset, on disk, and each node's saved time.
+- A node joins with an offset only once its masters have it. A node with a lower offset than they remember has no id.
+- While a node with a doubted disk is below its remembered time, nobody rules out a step. From format 27 it says so in its answers. Before that it only withholds its own word, which is enough among three machines.
+
+The setting stays each host's own, so there is no step in the upgrade. Masters of 0.3.0 keep the counts too, but only until they reboot.
+
+**The tests** are `an_offset_that_is_lost_with_…`, `masters_remember_an_offset_through_a_power_cut` and `a_step_that_keeps_the_lines_id_…` in `sim/tests/clocks/dead_node.rs`. The model is `offset.pml`.
+
+**What it costs** (reasoned). Two more datagrams a second from each node to each master. An old disk beside a dead node waits until 2.4 s after its last saved time.
+Once an offset has been lowered, that region has no id any more, and is as available as under real servers. One master that lies about the offset has the same effect.
+
+**What is left.** The few masters that answer first may be others than those that were told. And masters forget the saved times at a reboot, so two wrong references, an old disk, a dead node and a reboot of the masters still let time go back.
