@@ -243,7 +243,7 @@ pub struct Reminder {
 impl Reminder {
     /// The low half of an id names the cluster, and the high half a subject. These two are of the whole cluster.
     pub const EPOCH: u32 = 0;
-    pub const OFFSET: u32 = u32::MAX;
+    pub const OFFSET: u32 = 1 << 31;
     pub const ON_DISK: [u32; 2] = [Self::EPOCH, Self::OFFSET];
 
     /// Its place on a master's disk, if it is to outlast a reboot.
