@@ -71,8 +71,8 @@ pub struct Query {
     pub after: Position,
     /// That of the event at `after`. The feed is refused if the cluster's is another by now.
     pub history: Option<History>,
-    /// Set if `history` is that of a partition which contains this one.
-    pub coarser: Option<Partition>,
+    /// Set if `history` is that of another read: of a partition which contains this one, or of a statement.
+    pub origin: Option<Partition>,
     /// The feed ends with this watermark.
     pub until: Option<Timestamp>,
 }
@@ -81,12 +81,12 @@ impl Query {
     /// Every event above this timestamp, for ever.
     pub fn after_time(timestamp: Timestamp) -> Self {
         let after = Position::end_of(timestamp);
-        Self { partition: Partition::WHOLE, after, history: None, coarser: None, until: None }
+        Self { partition: Partition::WHOLE, after, history: None, origin: None, until: None }
     }
 
     /// What is left once `event` has been handled.
     pub fn resumed(self, event: &Event) -> Self {
-        Self { after: event.position, history: Some(event.history), coarser: None, ..self }
+        Self { after: event.position, history: Some(event.history), origin: None, ..self }
     }
 
     pub fn is_finished(&self) -> bool {
@@ -102,6 +102,10 @@ pub struct Loss {
     /// Tells apart two losses that kept the same log.
     pub term: u64,
 }
+
+/// A page of the feed from here is empty. It leaves out the losses that were over before its timestamp, so that no
+/// reader can have come that far in the history which they took. Release 0.3.0 leaves out none, which is safe.
+pub const LOSSES_ACROSS: Position = Position::end_of(Timestamp::MAX);
 
 /// A digest of the [`Loss`]es of a partition's groups below some timestamp. Zero if they had none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -242,11 +246,20 @@ pub fn unpack(packed: &[u8]) -> Option<Vec<Event>> {
 }
 
 /// A page of one group's events.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, Eq)]
 pub struct GroupEvents {
     pub events: Vec<Event>,
-    /// All that the group has had, whatever their time.
+    /// All that the group has had, whatever their time, except at [`LOSSES_ACROSS`].
     pub losses: Vec<Loss>,
+    /// The boot of the lane that served it, from the frame that brought it. Zero if none did.
+    pub source: u64,
+}
+
+/// A page is the same whoever served it.
+impl PartialEq for GroupEvents {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.events, &self.losses) == (&other.events, &other.losses)
+    }
 }
 
 impl BorshSerialize for GroupEvents {
@@ -258,7 +271,11 @@ impl BorshSerialize for GroupEvents {
 impl BorshDeserialize for GroupEvents {
     fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
         let (packed, losses): (Vec<u8>, _) = BorshDeserialize::deserialize_reader(reader)?;
-        Ok(Self { events: unpack(&packed).ok_or(std::io::ErrorKind::InvalidData)?, losses })
+        Ok(Self {
+            events: unpack(&packed).ok_or(std::io::ErrorKind::InvalidData)?,
+            losses,
+            source: 0,
+        })
     }
 }
 
