@@ -8,4 +8,6 @@
 
 **The fix.** Both ask `Canvass::written_off`.
 
+A sole survivor that reboots waits for the write-off to be repeated, and so do changes of the file: its disk may be from before the others came back.
+
 **The test** is `tokens_are_added_and_revoked_after_most_nodes_are_written_off`. **The cost** is one more survey while most nodes are silent.

@@ -100,7 +100,8 @@ func (s *scene) limitedDebits() {
 		hold := &record.Operation{Kind: record.Hold, ExpiresAfter: int64(time.Second)}
 		paid := node.TryAs(payer, request(ours, theirs, nil)).Transfer
 		forbidden := request(theirs, ours, nil)
-		switch rand.N(7) {
+		way := rand.N(7)
+		switch way {
 		case 0:
 			forbidden = request(theirs, ours, hold)
 		case 1:
@@ -121,6 +122,10 @@ func (s *scene) limitedDebits() {
 		case 5:
 			forbidden = request(ours, theirs, nil)
 			forbidden.Transfer.Owner = theirs
+		}
+		// Under their name the rule on owners would deny a hold or a refund by itself. A draw with no legs can have no other owner.
+		if way <= 1 && rand.N(2) == 0 {
+			forbidden.Transfer.Owner = ours
 		}
 		if forbidden.Expect = "denied"; rand.N(2) == 0 || forbidden.Transfer.Does().Privileged {
 			node.TryAs(payer, forbidden)

@@ -173,6 +173,8 @@ fn a_change_without_a_majority_waits_until_the_nodes_trust_a_new_authority() {
     let line = "replace node2 --without-majority --no-wait";
     hosts.run(OPERATOR, line).fails(1, "node0: its authority is not trusted there yet");
     assert_eq!(hosts.file(OPERATOR).epoch, 0);
+    let refusal = block_on(hosts.client(OPERATOR).write_off(0, WriteOffRequest::default()));
+    assert!(refusal.unwrap_err().to_string().contains("copy your `ca.pem`"));
     let [from, to] = [OPERATOR, "node0"].map(|it| hosts.home(it).join("secrets/ca.pem"));
     std::fs::copy(from, to).unwrap();
     eventually("the change is made", || hosts.run(OPERATOR, line).0.status.success());

@@ -64,11 +64,14 @@ impl Admin {
             && !keys.verifier.is_countersigned(&cluster.id, &token, countersignature)
             && !spread::has_the_newest_file(&self.0).await
         {
-            return Err(Status::permission_denied(
+            let remedy = match countersignature {
+                [] => "run the command with the cluster's `ca.key` in your folder of secrets",
+                _ => "copy your `ca.pem` to this node, which does not trust your `ca.key` yet",
+            };
+            return Err(Status::permission_denied(format!(
                 "too few nodes confirm that this node has the newest cluster file, so it cannot tell \
-                 whether the token has been revoked. Start them, or run the command with the cluster's \
-                 `ca.key` in your folder of secrets",
-            ));
+                 whether the token has been revoked. Start them, or {remedy}"
+            )));
         }
         require(call, Role::Operator)
     }
