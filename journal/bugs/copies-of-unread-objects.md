@@ -24,3 +24,5 @@ Holding back the promotion would have needed a new field in every replica's repo
 A move also waits for an object that no replica can read, until the old node is stopped. Before `upgrade finalize`, the objects are only read.
 
 **The tests** are `a_move_of_two_replicas_does_not_spread…`, `a_copy_with_a_bad_object…`, `a_read_from_a_server_that_is_down…` and `while_the_store_is_down_no_copy_replaces…`.
+
+**What is left.** A store that is down should stop no copy. Letting a moved replica vote at once, and keeping the old one until the objects are stored, would do that. The test is `known_bug_a_move_waits_for_a_store_that_is_down`.

@@ -134,13 +134,15 @@ pub struct Reader {
     /// Those of the last piece.
     late: Vec<Event>,
     unusable: Vec<Extent>,
+    /// Of the last audit that [`Reader::check_newest`] found right.
+    pub(crate) agreed_at: Option<Timestamp>,
 }
 
 impl Reader {
     pub fn new(repository: &Repository, series: &Series) -> Self {
         let (repository, series) = (repository.clone(), series.clone());
         let (sums, unposted, late, unusable) = Default::default();
-        Self { repository, series, sums, unposted, late, unusable }
+        Self { repository, series, sums, unposted, late, unusable, agreed_at: None }
     }
 
     /// The cluster's audit from the last readable segment that has one and ends by `until`, or else from the next.
@@ -188,17 +190,24 @@ impl Reader {
         Ok(cut)
     }
 
-    /// Reads on to the series' newest audit, and compares it.
+    /// Reads on to the series' newest audit, and compares each on the way.
     pub(crate) async fn check_newest(&mut self) -> Result<()> {
         self.unusable.clear();
         self.list_again().await?;
-        match self.nearest_audit(Timestamp::MAX).await?.filter(|it| it.at >= self.sums.until) {
-            Some(audit) => {
+        let mut chain = self.series.chain(self.sums.until);
+        chain.retain(|it| it.extent.is_audited && it.extent.until <= it.until);
+        for Link { extent, .. } in chain {
+            let audit = match self.repository.read(&self.series.id, extent).await {
+                Err(error @ Error::Store(_)) => return Err(error),
+                segment => segment.ok().and_then(|it| it.header.audited),
+            };
+            if let Some(audit) = audit.filter(|it| it.at >= self.sums.until) {
                 self.read(audit.at, |(), _, _| (), |_| Result::Ok(())).await?;
-                self.compare(audit)
+                self.compare(audit)?;
+                self.agreed_at = Some(audit.at);
             }
-            None => Ok(()),
         }
+        Ok(())
     }
 
     pub(crate) fn series(&self) -> &SeriesId {

@@ -453,8 +453,11 @@ async fn check_newest(repository: &Repository, reader: &mut Option<Reader>) -> R
     let Some(Head { series, .. }) = repository.head().await? else { return Ok(()) };
     reader.take_if(|it| *it.series() != series);
     let new = || Reader::new(repository, &Series::empty(series.clone()));
-    let checked = reader.get_or_insert_with(new).check_newest().await;
+    let reader = reader.get_or_insert_with(new);
+    let checked = reader.check_newest().await;
     if let Err(Error::Unsound(at)) = checked {
+        // A time before the first audit is compared with that one anyway.
+        let at = reader.agreed_at.unwrap_or(at);
         repository.objects.put(series.note_name(Note::End(at)), vec![]).await?;
     }
     checked

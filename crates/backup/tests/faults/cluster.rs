@@ -43,6 +43,8 @@ pub struct State {
     /// Those of a group's nodes, which break no connection to another node.
     group_restarts: u32,
     pub format: Format,
+    /// As if the legs that it loses cancelled out.
+    pub totals_add_up: bool,
     /// Until then it cannot tell the present time.
     pub timeless_until: Timestamp,
     /// Until then the feed is silent.
@@ -193,6 +195,7 @@ impl Cluster {
             restarts: 0,
             group_restarts: 0,
             format: FORMAT,
+            totals_add_up: false,
             timeless_until: START,
             stalled_until: START,
             write_off_in_audit: None,
@@ -227,7 +230,8 @@ impl Source for Cluster {
     }
 
     async fn is_torn_after(&self, at: Timestamp) -> Result<bool> {
-        Ok(self.half_applied(Timestamp::MAX).await?.iter().any(|it| it.position.timestamp > at))
+        let torn = self.half_applied(Timestamp::MAX).await?;
+        Ok(!self.state().totals_add_up && torn.iter().any(|it| it.position.timestamp > at))
     }
 
     async fn has_posting(&self, wallet: WalletId, _: Position) -> Result<bool> {

@@ -190,10 +190,15 @@ async fn a_series_that_misses_a_freeze_of_its_audit_is_refused_from_then_on_and_
     let world = World::new(11);
     let freeze = async {
         world.after(30_000, |it| it.stray = Fingerprint::of_amended(1, 0, 2)).await;
-        world.after(40_000, |it| it.stray = Fingerprint::default()).await;
+        world.after(61_000, |it| it.stray = Fingerprint::default()).await;
     };
-    tokio::join!(world.follow(150_000), freeze);
-    let [sound, spoiled, anew] = [20, 70, 140].map(|it| START + Span::from_secs(it));
+    let follow = async {
+        sleep(Duration::from_secs(21)).await;
+        world.follow(150_000).await;
+    };
+    tokio::join!(follow, freeze);
+    let [sound, unaudited, spoiled, anew] = [20, 40, 91, 161].map(|it| START + Span::from_secs(it));
+    assert!(matches!(world.restore(unaudited).await, Err(Error::Mixed(_))));
     assert!(matches!(world.restore(spoiled).await, Err(Error::Mixed(_))));
     assert_eq!(world.catalog().await.series.len(), 2);
     world.assert_restores_the_cluster(sound).await;
@@ -250,7 +255,18 @@ async fn a_series_that_has_lost_its_note_does_not_answer_for_the_lost_end_of_the
 
 #[tokio::test(start_paused = true)]
 async fn a_transfer_that_is_torn_before_the_writer_has_read_it_begins_a_new_series() {
+    transfers_are_torn_before_the_writer_has_read_them(false).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "records == told_by")]
+async fn known_bug_lost_legs_that_cancel_out_are_restored_until_the_next_audit() {
+    transfers_are_torn_before_the_writer_has_read_them(true).await;
+}
+
+async fn transfers_are_torn_before_the_writer_has_read_them(totals_add_up: bool) {
     let world = World::new(16);
+    world.cluster.state().totals_add_up = totals_add_up;
     let put_back = async {
         world.after(5_000, |it| it.stalled_until = it.now + Span::from_secs(6)).await;
         world.after(5_000, |it| it.put_back_a_payer(Span::from_secs(3))).await;

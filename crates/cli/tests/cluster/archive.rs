@@ -123,7 +123,8 @@ fn reads_that_wait_for_the_archive_keep_out_no_recent_read() {
                     is_kept_out |= read(1, now) == refused;
                 }
                 let old = old.join().unwrap();
-                old.contains(&late) && old.iter().all(|it| *it == late || *it == refused[0])
+                old.iter().filter(|it| **it == late).count() >= 1_024
+                    && old.iter().all(|it| *it == late || *it == refused[0])
                     || is_kept_out
             })
         });

@@ -181,3 +181,14 @@ fn reads_and_lookups_of_a_lost_object_go_to_a_sound_replica() -> Result<(), Viol
 fn known_bug_a_resend_waits_for_an_object_that_its_leader_has_lost() {
     beside_a_dead_node_and_a_lost_object(5).unwrap();
 }
+
+#[test]
+#[should_panic(expected = "the new replica does not vote")]
+fn known_bug_a_move_waits_for_a_store_that_is_down() {
+    let mut world = aged(false).unwrap();
+    world.fail_archive(ArchiveFault::Down, SECOND * 100);
+    world.inject(Fault::AddNode { region: 0 });
+    world.inject(Fault::Retire { node: 2 });
+    world.run_for(SECOND * 30).unwrap();
+    assert!(world.replicas_on(0)[0].voters.contains(&3), "the new replica does not vote");
+}
