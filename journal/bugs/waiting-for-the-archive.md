@@ -1,4 +1,4 @@
-# Three waits for the archive that are still open
+# Four waits for the archive that are still open
 
 None loses data or gives a wrong answer. They were found by independent readings, and while designing [the mend](../archive-copies.md). The options below were weighed, and none was built.
 
@@ -9,3 +9,6 @@ Followers that did so for transfers would search their disks for every transfer 
 Passing over the object could pay a half-applied transfer twice. One lost object no longer does this, since it is mended. Test: `known_bug_a_write_off_beside_lost_objects…`.
 
 **Replicas that each have a different bad object are not mended.** That needs a run to be rebuilt from a peer's other runs. Test: `known_bug_replicas_that_all_have_a_bad_object…`.
+
+**A replica that gives itself up for a bad object has no vote until it is filled.** If another disk is lost just then, the group waits for an operator. The audit's episode `archive-rots` showed that.
+Installing the copy over the old book would keep its log and its vote. Test: `known_bug_a_replica_that_gives_itself_up…`.

@@ -5,6 +5,7 @@ use std::fs::read_to_string;
 use std::path::Path;
 use std::process::Command;
 
+use meridian_client::Cursor;
 use meridian_cluster::{ClusterFile, FILE_NAME, Restores};
 use meridian_fleet::{Fleet, Goal, Lifetime, Ports};
 use serde_json::Value;
@@ -81,6 +82,11 @@ impl Released {
         for (name, command) in [("journal.json", "journal"), ("statement.json", "statement 1003")] {
             let then: Value = serde_json::from_str(&self.answer(name)).unwrap();
             assert_includes(&self.ask(&format!("{command} --until {}", then["ts"])), &then);
+            let key = if command == "journal" { "commits" } else { "postings" };
+            if let Some(cursor) = then[key][0]["cursor"].as_str() {
+                let rest = self.ask(&format!("{command} --until {} --after {cursor}", then["ts"]));
+                assert_includes(&rest[key], &then[key].as_array().unwrap()[1..].into());
+            }
         }
         let events = crate::feed::lines(self.run("feed --until now --timeout 120s --json"));
         for outcome in outcomes.lines().map(|it| serde_json::from_str::<Value>(it).unwrap()) {
@@ -101,7 +107,7 @@ fn balances(audit: &Value) -> BTreeMap<u64, (&Value, &Value)> {
     rows.map(|row| (row["wallet"].as_u64().unwrap(), (&row["currency"], &row["balance"]))).collect()
 }
 
-/// Equal, but for fields that later releases have added.
+/// Equal, but for fields that later releases have added, also to cursors.
 fn assert_includes(now: &Value, then: &Value) {
     match (now, then) {
         (Value::Object(_), Value::Object(then)) => {
@@ -110,6 +116,9 @@ fn assert_includes(now: &Value, then: &Value) {
         (Value::Array(now), Value::Array(then)) => {
             assert_eq!(now.len(), then.len());
             now.iter().zip(then).for_each(|(now, then)| assert_includes(now, then));
+        }
+        (Value::String(now), Value::String(then)) if let Ok(then) = then.parse::<Cursor>() => {
+            assert_eq!(now.parse().map(Cursor::position), Ok(then.position()));
         }
         _ => assert_eq!(now, then),
     }

@@ -1,6 +1,6 @@
 //! An object store that fails holds up only the requests that need it.
 
-use meridian_engine::Limits;
+use meridian_engine::{Limits, Role};
 use meridian_model::*;
 use meridian_sim::{ArchiveFault, Fault, Loss, Options, Shape, Violation, World};
 use meridian_time::Span;
@@ -191,4 +191,21 @@ fn known_bug_a_move_waits_for_a_store_that_is_down() {
     world.inject(Fault::Retire { node: 2 });
     world.run_for(SECOND * 30).unwrap();
     assert!(world.replicas_on(0)[0].voters.contains(&3), "the new replica does not vote");
+}
+
+/// Its log and book were sound, so it could have gone on voting.
+#[test]
+#[should_panic(expected = "the group has stopped")]
+fn known_bug_a_replica_that_gives_itself_up_for_an_object_leaves_no_voter_to_spare() {
+    let mut world = aged(false).unwrap();
+    lose_the_leaders_objects(&mut world);
+    let role = |world: &World, node| world.replicas_on(node).first().map(|it| it.role);
+    for _ in 0..60_000 {
+        if matches!(role(&world, 0), Some(Role::Leader | Role::Follower)) {
+            world.run_for(Span::from_millis(1)).unwrap();
+        }
+    }
+    world.inject(Fault::Crash { node: 1, loss: Loss::Everything, length: SECOND });
+    world.run_for(SECOND * 40).unwrap();
+    assert!((0..3).any(|node| role(&world, node) == Some(Role::Leader)), "the group has stopped");
 }
