@@ -198,8 +198,8 @@ pub struct Run {
     /// It rises at the first agreement, and at the first after a resync, after a step, or after the
     /// line has become too wide to show one.
     pub number: u64,
-    /// How far its line is, at the least, from the nearest that the clock has lately left. Zero if
-    /// one of those was too wide to tell, and [`Span::MAX`] if there was no step.
+    /// How far its line is, at the least, from the nearest that the clock has lately left.
+    /// It is [`Span::MAX`] if none of those shows a step.
     pub step: Span,
     /// Until then the masters have been heard within the last few polls.
     pub fresh_until: Monotonic,

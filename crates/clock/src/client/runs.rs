@@ -1,6 +1,6 @@
 //! Numbers the stretches in which a clock keeps to one line, and measures each against those before.
 
-use meridian_time::{ERROR_BOUND_MAX, Interval, Monotonic, Span};
+use meridian_time::{Interval, Monotonic, Span};
 
 use crate::Estimate;
 use crate::estimate::gap;
@@ -21,11 +21,9 @@ impl Runs {
     }
 
     pub fn begin(&mut self, agreed: Estimate) {
-        let distance = |old: Interval| match gap(old, agreed.interval) {
-            Some(by) => by.max(by * -1),
-            None if old.error_bound() > ERROR_BOUND_MAX => Span::ZERO,
-            None => Span::MAX,
-        };
+        // A line that overlaps shows no step, however wide it is. We then know as little as after a restart.
+        let distance =
+            |old: Interval| gap(old, agreed.interval).map_or(Span::MAX, |by| by.max(by * -1));
         let distances = self.left.iter().map(|(_, line)| distance(line.project(agreed.at)));
         (self.number, self.step) = (self.number + 1, distances.min().unwrap_or(Span::MAX));
     }

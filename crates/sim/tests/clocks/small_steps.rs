@@ -156,8 +156,7 @@ fn pause_after_a_step_is_undone(clock_width: Span) -> Result<Span, Violation> {
 
 /// The line that they return to has grown too wide to show how far it is from the new one.
 #[test]
-#[should_panic(expected = "the pause is too long")]
-fn known_bug_a_step_that_is_undone_stops_wide_clocks_for_six_seconds() {
+fn a_step_that_is_undone_stops_wide_clocks_for_under_a_second() {
     assert!(pause_after_a_step_is_undone(ms(19)).unwrap() < ms(1_000), "the pause is too long");
 }
 
