@@ -45,6 +45,7 @@ def client_of_stand_in(
     folder: Path,
     host: str = "127.0.0.1",
     timeout_ms: int = PATIENT_MS,
+    seeds: int = 1,
     **methods: Callable[..., Any],
 ) -> Iterator[Driver]:
     """That client's driver. Every node that it knows is one server, which has `methods`."""
@@ -62,9 +63,9 @@ def client_of_stand_in(
 
     text = (folder / "cluster.toml").read_text()
     node.cluster_file = re.sub(r'api = ".*"', lambda _: f'api = "{listen()}"', text)
-    address = listen()
+    addresses = ",".join(listen() for _ in range(seeds))
     server.start()
-    driver = Driver(name, [address, str(secrets / "ca.pem"), "token", str(timeout_ms)])
+    driver = Driver(name, [addresses, str(secrets / "ca.pem"), "token", str(timeout_ms)])
     try:
         yield driver
     finally:

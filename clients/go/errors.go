@@ -80,6 +80,8 @@ type failure struct {
 	shun time.Duration
 	// retryAfter is set if the node has no room.
 	retryAfter time.Duration
+	// isOverLimit is set if what has no room is the caller's share of that node alone.
+	isOverLimit bool
 }
 
 func (n *node) late(shun time.Duration) *failure {
@@ -105,6 +107,7 @@ func (n *node) said(word *pb.Failure) *failure {
 	}
 	if refused := word.GetRefused(); refused != nil {
 		f.noEffect, f.retryAfter = true, time.Duration(refused.RetryAfterNanos)
+		f.isOverLimit = refused.Limit != ""
 		switch refused.Reason {
 		case pb.Refused_REASON_CLOCK_UNSYNCHRONISED, pb.Refused_REASON_CLOCK_TOO_UNCERTAIN,
 			pb.Refused_REASON_CLOCK_NOT_JOINED, pb.Refused_REASON_NO_WITNESS:

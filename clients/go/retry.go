@@ -76,7 +76,7 @@ func (t *tries) backoff() time.Duration {
 func (t *tries) failed(n *node, f *failure) time.Duration {
 	t.failures++
 	t.last, t.tried = f, append(t.tried, n)
-	if f.retryAfter > 0 {
+	if f.retryAfter > 0 && !f.isOverLimit {
 		// Another node would only pass the work on to the one that has no room.
 		t.tried = nil
 	}

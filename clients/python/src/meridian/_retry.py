@@ -43,6 +43,8 @@ class TryFailed(Exception):
     """If the node itself is at fault, how long to pass it over."""
     retry_after: float = 0.0
     """Set if the node has no room."""
+    is_over_limit: bool = False
+    """What has no room is the caller's share of that node alone."""
     timed_out: bool = False
 
     @classmethod
@@ -65,7 +67,8 @@ class TryFailed(Exception):
         if not failure.HasField("refused"):
             return cls(message)
         shun = SHUN if failure.refused.reason in _BLAMES_NODE else 0.0
-        return cls(message, True, shun=shun, retry_after=failure.refused.retry_after_nanos / 1e9)
+        wait, limit = failure.refused.retry_after_nanos / 1e9, failure.refused.limit
+        return cls(message, True, shun=shun, retry_after=wait, is_over_limit=bool(limit))
 
     @classmethod
     def of_call(cls, node: Node, error: CallFailed) -> "TryFailed":
@@ -127,7 +130,8 @@ class Tries:
         if failed.shun:
             node.shun(failed.shun)
         # Another node would only pass the work on to the one that has no room.
-        self._tried = () if failed.retry_after else (*self._tried, node)
+        stays = failed.retry_after and not failed.is_over_limit
+        self._tried = () if stays else (*self._tried, node)
         # A try that the deadline cut short says less than the failure before it.
         if not (failed.timed_out and self.last and now >= self.deadline):
             self.last = failed

@@ -18,6 +18,7 @@ import meridian.v1.Types;
  * @param permanent set if trying again cannot help
  * @param shunNanos how long to pass the node over, if it is itself at fault
  * @param retryAfterNanos set if the node has no room
+ * @param isOverLimit set if what has no room is the caller's share of that node alone
  * @param denial the status of a call that was denied as a whole, or else null
  */
 record Failure(
@@ -26,6 +27,7 @@ record Failure(
     MeridianException permanent,
     long shunNanos,
     long retryAfterNanos,
+    boolean isOverLimit,
     Status.Code denial) {
   static final long SHUN = 250_000_000;
   static final long SHUN_SILENT = 2_000_000_000;
@@ -42,11 +44,12 @@ record Failure(
           REASON_NO_WITNESS);
 
   static Failure late(Node node, long shunNanos) {
-    return new Failure(node.address + ": no answer came in time", false, null, shunNanos, 0, null);
+    return new Failure(
+        node.address + ": no answer came in time", false, null, shunNanos, 0, false, null);
   }
 
   static Failure broken(Node node, String how) {
-    return new Failure(node.address + ": " + how, false, null, SHUN, 0, null);
+    return new Failure(node.address + ": " + how, false, null, SHUN, 0, false, null);
   }
 
   /** What the node's own word amounts to. */
@@ -62,15 +65,16 @@ record Failure(
                   kind,
                   word.getInvalid().getWallet(),
                   word.getInvalid().getTimestamp());
-      return new Failure(message, true, error, 0, 0, null);
+      return new Failure(message, true, error, 0, 0, false, null);
     }
     if (word.hasHalfApplied()) {
       return new Failure(
-          message, false, new MeridianException.HalfApplied(word.getMessage()), 0, 0, null);
+          message, false, new MeridianException.HalfApplied(word.getMessage()), 0, 0, false, null);
     }
     long shun = BLAME_THE_NODE.contains(word.getRefused().getReason()) ? SHUN : 0;
-    return new Failure(
-        message, word.hasRefused(), null, shun, word.getRefused().getRetryAfterNanos(), null);
+    long wait = word.getRefused().getRetryAfterNanos();
+    boolean isOverLimit = !word.getRefused().getLimit().isEmpty();
+    return new Failure(message, word.hasRefused(), null, shun, wait, isOverLimit, null);
   }
 
   /** What a failed call amounts to. */
@@ -78,7 +82,7 @@ record Failure(
     String how = String.valueOf(status.getDescription());
     return switch (status.getCode()) {
       case UNAUTHENTICATED, PERMISSION_DENIED ->
-          new Failure(how, true, new MeridianException.Denied(how), 0, 0, status.getCode());
+          new Failure(how, true, new MeridianException.Denied(how), 0, 0, false, status.getCode());
       // The caller has stopped waiting, or the node was found silent and shunned.
       case CANCELLED, DEADLINE_EXCEEDED -> late(node, 0);
       default ->
@@ -90,11 +94,12 @@ record Failure(
 
   /** The same, if it came before the request left, or says nothing of whether it had an effect. */
   Failure withNoEffect(boolean noEffect) {
-    return new Failure(message, noEffect, permanent, shunNanos, retryAfterNanos, denial);
+    return new Failure(
+        message, noEffect, permanent, shunNanos, retryAfterNanos, isOverLimit, denial);
   }
 
   /** The same, if it only cut a request off, and says nothing of that request. */
   Failure inconclusive() {
-    return new Failure(message, false, null, shunNanos, retryAfterNanos, null);
+    return new Failure(message, false, null, shunNanos, retryAfterNanos, isOverLimit, null);
   }
 }

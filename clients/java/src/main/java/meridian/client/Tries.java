@@ -51,10 +51,11 @@ final class Tries {
     if (failure.shunNanos() > 0) {
       node.shun(failure.shunNanos());
     }
-    if (failure.retryAfterNanos() > 0) {
+    if (failure.retryAfterNanos() > 0 && !failure.isOverLimit()) {
       // Another node would only pass the work on to the one that has no room.
       tried.clear();
-    } else if (node.isShunned() && failures <= FREE_MOVES) {
+    }
+    if (node.isShunned() && failure.retryAfterNanos() == 0 && failures <= FREE_MOVES) {
       return 0;
     }
     return backoff();
