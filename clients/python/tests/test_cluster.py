@@ -12,6 +12,7 @@ import sys
 import threading
 import time
 import tomllib
+import unittest.mock
 import urllib.error
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
@@ -144,6 +145,33 @@ def test_a_client_goes_on_with_a_token_that_has_replaced_its_own(client, cluster
         token("revoke", "old")
         time.sleep(1)
         assert shop.transfer(Transfer(2, {80: -1, 81: 1}))
+
+
+def test_a_feed_goes_on_if_its_token_is_revoked_right_after_it_was_replaced(cluster, tmp_path):
+    def token(*words):
+        command("token", *words, "--cluster", cluster)
+
+    file, successor = tmp_path / "reader.token", tmp_path / "successor.token"
+    token("add", "reader", "--role", "auditor", "--out", file)
+    token("add", "successor", "--role", "auditor", "--out", successor)
+    with (
+        unittest.mock.patch("meridian._files._KEPT_FOR", float("inf")),
+        meridian.Client(cluster, token=file, timeout=PATIENT) as reader,
+        meridian.Client(cluster, timeout=PATIENT) as other,
+    ):
+        events = reader.feed()
+        next(events)
+        successor.replace(file)
+        token("revoke", "reader")
+        revoked = other.now().latest + 10**9
+        assert any(event.timestamp > revoked for event in events)
+
+
+def test_an_empty_token_is_not_replaced_by_a_stronger_one_that_is_at_hand(cluster, tmp_path):
+    (tmp_path / "shop.token").touch()
+    for token in (tmp_path / "shop.token", ""):
+        with pytest.raises(meridian.Denied, match="empty"):
+            meridian.Client(cluster, token=token)
 
 
 def test_it_reads_files_as_people_save_them(client, cluster, tmp_path):

@@ -119,15 +119,19 @@ impl Keyring {
     /// What a call that began now would show.
     pub fn bearer(&self) -> Bearer {
         let Some(keys) = &self.0 else { return Bearer::default() };
-        let mut last = keys.last();
-        if last.bearer_read_at.elapsed() > TOKEN_PERIOD {
-            last.bearer_read_at = Instant::now();
-            if let Some(Ok(bearer)) = keys.files.as_ref().map(|(folder, it)| it.read_bearer(folder))
-            {
-                last.bearer = bearer;
-            }
+        if keys.last().bearer_read_at.elapsed() > TOKEN_PERIOD {
+            self.read_token_again();
         }
-        last.bearer.clone()
+        keys.last().bearer.clone()
+    }
+
+    pub fn read_token_again(&self) {
+        let Some(keys) = &self.0 else { return };
+        let mut last = keys.last();
+        last.bearer_read_at = Instant::now();
+        if let Some(Ok(bearer)) = keys.files.as_ref().map(|(folder, it)| it.read_bearer(folder)) {
+            last.bearer = bearer;
+        }
     }
 }
 

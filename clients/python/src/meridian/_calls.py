@@ -135,4 +135,6 @@ async def parts(
             if has_begun and isinstance(failed.permanent, Denied):
                 # The token was good when the answer began. The next try shows the one in use now.
                 failed.permanent = None
+                if links.credentials:
+                    links.credentials.read_token_again()
             await _pause(tries, node, failed)

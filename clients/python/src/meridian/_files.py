@@ -7,7 +7,7 @@ import time
 import tomllib
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, Generic, TypeVar
 
 from meridian._errors import Denied
 from meridian._transport import Credentials
@@ -20,6 +20,9 @@ _ENOUGH_FOR = {
     "operator": ("operator",),
 }
 """The weakest comes first."""
+
+_KEPT_FOR = 1.0
+"""The seconds for which a file is not read again."""
 
 _T = TypeVar("_T")
 
@@ -63,19 +66,21 @@ def read_cluster_file(path: Path) -> tuple[ledger.Members, Path | None]:
     return members, path.parent / file["secrets"] if "secrets" in file else None
 
 
-def _followed(read: Callable[[], _T]) -> Callable[[], _T]:
-    """Reads now, and again when the value is a second old. If that fails, the old one is kept."""
-    value, read_at = read(), time.monotonic()
+class _Followed(Generic[_T]):
+    """Reads now, and again when the value is old. If that fails, the old one is kept."""
 
-    def current() -> _T:
-        nonlocal value, read_at
-        if time.monotonic() - read_at > 1:
-            read_at = time.monotonic()
-            with contextlib.suppress(OSError, ValueError, Denied):
-                value = read()
-        return value
+    def __init__(self, read: Callable[[], _T]) -> None:
+        self._read, self._value, self._read_at = read, read(), time.monotonic()
 
-    return current
+    def __call__(self) -> _T:
+        if time.monotonic() - self._read_at > _KEPT_FOR:
+            self.read_again()
+        return self._value
+
+    def read_again(self) -> None:
+        self._read_at = time.monotonic()
+        with contextlib.suppress(OSError, ValueError, Denied):
+            self._value = self._read()
 
 
 def _tls(ca: Path) -> ssl.SSLContext:
@@ -88,6 +93,8 @@ def _tls(ca: Path) -> ssl.SSLContext:
 
 def _token(given: str | os.PathLike[str] | None, secrets: Path | None, role: str) -> str:
     token = _text(Path(given)) if isinstance(given, os.PathLike) else given
+    if token == "":
+        raise Denied(f"{given or 'the token'} is empty")
     token = token or os.environ.get("MERIDIAN_TOKEN")
     if not token and secrets is not None:
         files = [secrets / f"{held}.token" for held in _ENOUGH_FOR[role]]
@@ -105,4 +112,5 @@ def _token(given: str | os.PathLike[str] | None, secrets: Path | None, role: str
 def credentials(
     ca: Path, token: str | os.PathLike[str] | None, secrets: Path | None, role: str
 ) -> Credentials:
-    return Credentials(_followed(lambda: _tls(ca)), _followed(lambda: _token(token, secrets, role)))
+    followed = _Followed(lambda: _token(token, secrets, role))
+    return Credentials(_Followed(lambda: _tls(ca)), followed, followed.read_again)

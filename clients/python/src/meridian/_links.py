@@ -39,7 +39,7 @@ class _Link:
 
 class Links:
     def __init__(self, cluster: Cluster, credentials: Credentials | None) -> None:
-        self.cluster, self._credentials = cluster, credentials
+        self.cluster, self.credentials = cluster, credentials
         self._links: dict[Node, _Link] = {}
         self._connecting: dict[Node, asyncio.Task[_Link | CallFailed]] = {}
         self._tasks: set[asyncio.Task[Any]] = set()
@@ -89,7 +89,7 @@ class Links:
         connection, link = None, None
         try:
             async with asyncio.timeout(CONNECTING_MAX):
-                connection = await Connection.open(node.address, self._credentials)
+                connection = await Connection.open(node.address, self.credentials)
                 began = time.monotonic()
                 await self._ask_routes(node, connection)
                 link = _Link(connection, min(time.monotonic() - began, ROUND_TRIP_MAX))

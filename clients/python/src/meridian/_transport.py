@@ -36,6 +36,7 @@ class Credentials:
 
     tls: Callable[[], ssl.SSLContext]
     token: Callable[[], str]
+    read_token_again: Callable[[], None]
 
 
 @dataclass

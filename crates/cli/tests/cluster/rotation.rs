@@ -2,9 +2,11 @@
 
 use std::path::Path;
 
-use meridian_client::{Cause, Courier};
+use meridian_client::{Cause, Client, Courier, Options};
 use meridian_cluster::{ClusterFile, Role};
 use meridian_fleet::{Goal, PATIENCE, block_on, disk};
+use meridian_model::feed::Query;
+use meridian_time::Span;
 use tonic::Code;
 
 use crate::access::{call, curl, token};
@@ -203,4 +205,21 @@ fn a_replaced_nodes_key_opens_neither_the_api_nor_the_peer_port() {
     });
     cluster.run("transfer --id 1 1:-5 2:5").succeeds();
     cluster.fleet.wait_for(Goal::Led).unwrap();
+}
+
+#[test]
+fn a_feed_goes_on_with_a_token_that_was_written_just_after_the_last_look_at_its_file() {
+    let cluster = Cluster::start();
+    let (secrets, next) = (cluster.folder().join("secrets"), cluster.folder().join("next.token"));
+    cluster.run(&format!("token add next --role auditor --out {}", next.display())).succeeds();
+    let options = Options { role: Role::Auditor, deadline: PATIENCE, ..Options::default() };
+    let client = Client::new(cluster.fleet.cluster(), options).unwrap();
+    let mut feed = client.feed(Query::after_time(block_on(client.now()).unwrap().latest));
+    block_on(feed.next()).unwrap();
+
+    cluster.run("token revoke auditor").succeeds();
+    let revoked = block_on(cluster.client.now()).unwrap().latest + Span::from_secs(1);
+    block_on(client.now()).unwrap_err();
+    std::fs::rename(next, secrets.join("auditor.token")).unwrap();
+    while block_on(feed.next()).unwrap().unwrap()[0].position.timestamp < revoked {}
 }

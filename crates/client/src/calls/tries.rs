@@ -212,7 +212,11 @@ impl<'a> Tries<'a> {
     /// As [`Self::failed`], for an answer that had begun. Its token was good then, so a denial is not
     /// final: the next try shows the token that is in use now.
     pub async fn cut_short(&mut self, node: NodeId, cause: Cause) -> Result<(), Error> {
-        let is_final = cause.is_permanent() && !matches!(cause, Cause::Denied(_));
+        let is_denied = matches!(cause, Cause::Denied(_));
+        if is_denied {
+            self.client.0.dialer.keyring.read_token_again();
+        }
+        let is_final = cause.is_permanent() && !is_denied;
         self.failed(node, cause, is_final).await
     }
 
