@@ -11,6 +11,6 @@ Nodes counted only their own window in the time after which every clock has foll
 A node goes by the masters that are locked, if those are enough. If not it keeps the time by all, but counts as [hearing none](deaf-clocks.md).
 
 **The cost,** reasoned and not measured, and only where masters follow real sources: 0.4 ms more of commit-wait, and a second more of each wait for other regions to follow a step.
-One slow answer now widens its master for half a second.
+One slow answer now widens its master for half a second. An independent test found that answers of over 20 ms then stopped all payments, so a master passes over those that are far slower, and goes into holdover.
 
 **The tests** are in `clock/tests/clock/following.rs`.

@@ -178,6 +178,10 @@ impl Joining {
         self.is_sure() || self.has_joined && turn.now - self.run_began >= self.run.apart
     }
 
+    fn unseen(&self) -> Span {
+        if self.has_gap_in_cover { UNSEEN_MAX } else { Span::ZERO }
+    }
+
     fn widen(&self, own: Interval) -> Interval {
         own.widened(self.doubt.min(WIDENING_MAX))
     }
@@ -296,8 +300,7 @@ impl TimeOrder {
     /// and while the clock's cover has a gap.
     #[inline]
     pub fn clock_doubt(&self) -> Span {
-        let unheard = if self.joining.has_gap_in_cover { UNSEEN_MAX } else { Span::ZERO };
-        (self.joining.doubt - WIDENING_MAX).max(Span::ZERO) + unheard
+        (self.joining.doubt - WIDENING_MAX).max(Span::ZERO) + self.joining.unseen()
     }
 
     fn is_fresh(&self, turn: &Turn) -> bool {

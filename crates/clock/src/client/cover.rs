@@ -53,6 +53,10 @@ impl Cover {
         }
     }
 
+    pub fn is_due_by(&self, moment: Monotonic) -> bool {
+        self.due.is_some_and(|due| due <= moment)
+    }
+
     /// See [`Run::covered_until`](meridian_time::Run::covered_until).
     pub fn has_no_gap_until(&self) -> Monotonic {
         self.gap_ended.or(self.due).unwrap_or(Monotonic::MAX)

@@ -503,12 +503,15 @@ impl Client {
                 let agreed = Estimate { at: now, interval, drift: self.options.drift };
                 let is_worse = agreed.read(now).is_err() && self.read(now).is_ok();
                 let keeps_last = match self.options.role {
-                    Role::Observer | Role::Follower => false,
+                    Role::Observer => false,
+                    Role::Follower => self.is_far_slower(agreed),
                     Role::Node => self.is_only_slower(agreed),
                     Role::Master => is_worse || at_one_moment.is_none(),
                 };
                 if !keeps_last {
                     self.adopt(agreed, is_locked);
+                } else if self.cover.is_due_by(now + self.freshness()) {
+                    self.extend_cover(agreed, is_locked);
                 }
             }
             // Two sound intervals would both hold true time, so an assumption has failed.
@@ -551,6 +554,22 @@ impl Client {
             && !self.sources.iter().filter_map(|it| it.interval(agreed.at)).any(may_show_step)
     }
 
+    /// Whether a slow path has this answer use up most of the error bound, where the last was far narrower.
+    /// A master then does better in holdover.
+    fn is_far_slower(&self, agreed: Estimate) -> bool {
+        let last = self.read(agreed.at).map(|it| (it.width() * 2).max(ERROR_BOUND_MAX));
+        last.is_ok_and(|last| self.sources.iter().all(|it| it.round_trip > Some(last)))
+    }
+
+    fn extend_cover(&mut self, agreed: Estimate, is_locked: bool) {
+        if agreed.read(agreed.at).is_ok() {
+            // The agreements of the common line may come a window after the sources have met on it.
+            let window = self.options.window();
+            let next_due_in = is_locked.then(|| window + self.freshness());
+            self.cover.add(agreed, self.apart() + window, next_due_in);
+        }
+    }
+
     fn adopt(&mut self, agreed: Estimate, is_locked: bool) {
         let line = self.line.map_or(agreed.interval, |line| line.project(agreed.at));
         let leap = std::mem::take(&mut self.leap);
@@ -563,12 +582,7 @@ impl Client {
             self.runs.begin(agreed);
             self.cover = Cover::default();
         }
-        if !is_wide(agreed.interval) {
-            // The agreements of the common line may come a window after the sources have met on it.
-            let window = self.options.window();
-            let next_due_in = is_locked.then(|| window + self.freshness());
-            self.cover.add(agreed, self.apart() + window, next_due_in);
-        }
+        self.extend_cover(agreed, is_locked);
         if is_locked {
             self.locked_at = agreed.at;
         }

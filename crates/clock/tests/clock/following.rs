@@ -77,3 +77,39 @@ fn masters_pass_on_a_step_that_hides_in_their_sources_bound() {
 fn masters_that_have_lost_their_sources_make_no_node_fresh() {
     assert_eq!([2, 3, 5].map(check_that_a_fresh_node_has_followed), [true, false, false]);
 }
+
+/// One exact source, whose answers take `slow` each way for two seconds. Checks the clock every few milliseconds.
+fn through_a_slow_spell(mut clock: Client, slow: Span, check: impl Fn(&Client, Monotonic)) {
+    let mut now = STEP_AT;
+    while now < STEP_AT + Span::from_secs(5) {
+        let is_slow = (2_000_000..4_000_000).contains(&(now - STEP_AT).as_micros());
+        let one_way = if is_slow { slow } else { Span::from_micros(20) };
+        if let Some((place, request)) = clock.poll_transmit(now) {
+            let at = now + one_way;
+            let interval = Interval { earliest: time(at), latest: time(at) };
+            let estimate = Some(Estimate { at, interval, drift: Drift::UNDER_SERVERS });
+            let moment = Moment { received: at, now: at, estimate, line_id: None, leap: 0 };
+            let answer = Master::new(None).answer(&request, 0, moment).unwrap();
+            now = at + one_way;
+            clock.receive(Some(place), &answer, now, now);
+        }
+        if now > STEP_AT + Span::from_secs(1) {
+            check(&clock, now);
+        }
+        now += Span::from_millis(5);
+    }
+}
+
+#[test]
+fn a_master_serves_through_a_spell_of_slow_answers() {
+    let master = client(1, SOURCE_POLL, Role::Follower);
+    through_a_slow_spell(master, Span::from_millis(12), |it, now| assert!(it.read(now).is_ok()));
+}
+
+#[test]
+fn slow_answers_that_would_serve_leave_no_gap_in_a_nodes_cover() {
+    let node = client(1, Span::from_millis(100), Role::Node);
+    through_a_slow_spell(node, Span::from_millis(3), |it, now| {
+        assert!(now < it.run().covered_until)
+    });
+}

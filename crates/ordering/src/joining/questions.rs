@@ -186,7 +186,7 @@ impl TimeOrder {
             joined_with: self.joining.joined_with,
             written_off: self.joining.written_off.iter().copied().collect(),
             is_fresh: self.is_fresh(turn),
-            doubt: self.joining.doubt,
+            doubt: self.joining.doubt + self.joining.unseen(),
             support: self.joining.supporters.support(),
             settled_for: self.settled_for(turn),
             epoch: turn.config.topology.epoch,

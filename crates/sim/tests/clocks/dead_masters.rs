@@ -34,3 +34,20 @@ fn a_region_in_holdover_keeps_order_beside_those_that_have_followed_a_step() {
         assert!(told.is_sorted(), "time goes back after a step of {step} ms");
     }
 }
+
+/// Its neighbours may be on a line that the other regions have left, and it has only their word.
+#[test]
+fn a_node_that_joins_by_two_that_hear_no_master_waits_as_they_do() {
+    let mut bank = Bank::open(Shape { regions: 3, nodes: 9, ..Shape::default() }, None).unwrap();
+    bank.world.run_for(ms(8_000)).unwrap();
+    for node in [3, 6] {
+        bank.world.inject(Fault::SlowTime { node, lag: ms(-60_000), length: ms(60_000) });
+    }
+    bank.world.run_for(ms(2_000)).unwrap();
+    bank.restart_processes([0]).unwrap();
+    bank.insist(0, &Request::Now).unwrap();
+    let asked = bank.world.now();
+    bank.insist(0, &Request::Now).unwrap();
+    let waited = bank.world.now() - asked;
+    assert!(waited > ms(60), "it waited only {waited}");
+}
