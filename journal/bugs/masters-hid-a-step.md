@@ -8,7 +8,8 @@
 Nodes counted only their own window in the time after which every clock has followed a step. A master in holdover hid a step in the same way, for as long as that lasted.
 
 **The fix.** Such a master goes by its source's newest answer alone. Nodes count one more second, which is how old that answer can be before the master says that it is in holdover.
-A node goes by the masters that are locked, if those are enough. If not it keeps the time by all, but counts as [hearing none](deaf-clocks.md).
+A node goes by the masters that are locked, if those are enough. If not it keeps the time by all, but waits [as if it heard none](deaf-clocks.md), and ends nobody's doubt.
+At first it counted as deaf for joining too. An independent test found that a restart or a pause then kept it out for the whole holdover.
 
 **The cost,** reasoned and not measured, and only where masters follow real sources: 0.4 ms more of commit-wait, and a second more of each wait for other regions to follow a step.
 One slow answer now widens its master for half a second. An independent test found that answers of over 20 ms then stopped all payments, so a master passes over those that are far slower, and goes into holdover.

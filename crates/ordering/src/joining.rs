@@ -307,6 +307,10 @@ impl TimeOrder {
         turn.counter() < self.joining.run.fresh_until
     }
 
+    fn is_locked(&self, turn: &Turn) -> bool {
+        turn.counter() < self.joining.run.locked_until
+    }
+
     fn has_kept_line(&self, turn: &Turn) -> bool {
         self.joining.is_on_the_line(turn) || self.joining.lapsed_in.is_some()
     }

@@ -203,12 +203,14 @@ pub struct Run {
     pub step: Span,
     /// Until then the masters have been heard within the last few polls.
     pub fresh_until: Monotonic,
+    /// The same of masters that hear their own sources.
+    pub locked_until: Monotonic,
     /// From then on its cover may lack a line that the sources took while it did not hear them.
     pub covered_until: Monotonic,
     /// Masters that were asked at this reading of the counter or later, one of them honest, have shown that
     /// the clock is not behind. So a restore from a snapshot before then has had its effect on the time.
     pub checked_at: Monotonic,
-    /// This long after a step, every clock that is fresh has followed it.
+    /// This long after a step, every clock that is locked has followed it.
     pub apart: Span,
     /// This long after that, every other clock refuses.
     pub holdover: Span,

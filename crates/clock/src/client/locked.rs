@@ -1,5 +1,5 @@
 //! A master that has lost its source goes on telling the old line, through any step. So it serves
-//! to keep the time, but only masters that are still *locked* to theirs make a clock fresh.
+//! to keep the time, but only masters that are still *locked* to theirs show that a clock has followed every step.
 
 use meridian_time::{ERROR_BOUND_MAX, Interval, Monotonic};
 

@@ -305,9 +305,8 @@ impl Client {
         Run {
             number: if is_node { self.runs.number } else { 0 },
             step: if is_node { self.runs.step } else { Span::MAX },
-            fresh_until: self
-                .estimate
-                .map_or(Monotonic::ZERO, |_| self.locked_at + self.freshness()),
+            fresh_until: self.estimate.map_or(Monotonic::ZERO, |it| it.at + self.freshness()),
+            locked_until: self.locked_at + self.freshness(),
             covered_until: self.cover.has_no_gap_until(),
             checked_at: self.checked_at,
             apart: self.apart(),

@@ -35,8 +35,8 @@ fn poll(
     }
 }
 
-/// The first `lost` sources have no time from the step on. Returns whether the node is fresh at the end.
-fn check_that_a_fresh_node_has_followed(lost: usize) -> bool {
+/// The first `lost` sources have no time from the step on. Returns whether the node is locked at the end.
+fn check_that_a_locked_node_has_followed(lost: usize) -> bool {
     let mut masters = [(); 5].map(|()| client(1, SOURCE_POLL, Role::Follower));
     let (mut node, mut now) = (client(5, Span::from_millis(100), Role::Node), Monotonic::ZERO);
     while now < STEP_AT + Span::from_secs(6) {
@@ -54,7 +54,7 @@ fn check_that_a_fresh_node_has_followed(lost: usize) -> bool {
         poll(&mut node, &mut now, |place, _| masters[place].estimate());
         // Another region's sources may have stepped 5 s earlier.
         let run = node.run();
-        if now >= STEP_AT - Span::from_secs(5) + run.apart && now < run.fresh_until {
+        if now >= STEP_AT - Span::from_secs(5) + run.apart && now < run.locked_until {
             assert!(
                 node.read(now).unwrap().contains(time(now)),
                 "{} after the step",
@@ -63,19 +63,19 @@ fn check_that_a_fresh_node_has_followed(lost: usize) -> bool {
         }
         now += Span::from_millis(5);
     }
-    assert!(node.read(now).is_ok());
-    assert_eq!(now < node.run().fresh_until, now < node.run().covered_until);
-    now < node.run().fresh_until
+    assert!(node.read(now).is_ok() && now < node.run().fresh_until);
+    assert_eq!(now < node.run().locked_until, now < node.run().covered_until);
+    now < node.run().locked_until
 }
 
 #[test]
 fn masters_pass_on_a_step_that_hides_in_their_sources_bound() {
-    assert!(check_that_a_fresh_node_has_followed(0));
+    assert!(check_that_a_locked_node_has_followed(0));
 }
 
 #[test]
-fn masters_that_have_lost_their_sources_make_no_node_fresh() {
-    assert_eq!([2, 3, 5].map(check_that_a_fresh_node_has_followed), [true, false, false]);
+fn masters_that_have_lost_their_sources_leave_a_node_fresh_but_not_locked() {
+    assert_eq!([2, 3, 5].map(check_that_a_locked_node_has_followed), [true, false, false]);
 }
 
 /// One exact source, whose answers take `slow` each way for two seconds. Checks the clock every few milliseconds.

@@ -36,7 +36,7 @@ impl TimeOrder {
         let has_heard_masters = answer.is_fresh || lasted >= run.apart + run.holdover;
         let are_fresh = has_heard_masters && self.is_fresh(turn);
         let is_quick = took <= timing::QUICK_ANSWER;
-        if has_lasted && (are_fresh || is_quick && took <= own.width()) {
+        if has_lasted && (are_fresh && self.is_locked(turn) || is_quick && took <= own.width()) {
             return Some(Span::ZERO);
         }
         let could_hide = (own.latest - asked.earliest) + theirs.width();

@@ -10,7 +10,7 @@ use meridian_time::{Interval, LineId, Monotonic, Run, Span, Timestamp};
 
 use crate::os::counter::raw_counter;
 
-const WORDS: usize = 22;
+const WORDS: usize = 23;
 
 #[derive(Default)]
 #[repr(align(64))]
@@ -50,6 +50,7 @@ impl Latch {
             number,
             step,
             fresh_until,
+            locked_until,
             covered_until,
             checked_at,
             apart,
@@ -63,6 +64,7 @@ impl Latch {
         let run = [
             number as i64,
             fresh_until,
+            locked_until.as_nanos(),
             covered_until.as_nanos(),
             checked_at,
             line_id,
@@ -101,16 +103,17 @@ impl Latch {
             }
             let [estimate, cover] = [[e0, e1, e2, e3], [c0, c1, c2, c3]].map(from_words);
             let oscillator = Oscillator::from_words([a, b, c]);
-            let [covered_until, checked_at, line_id, leap, spans @ ..] = rest;
+            let [locked_until, covered_until, checked_at, line_id, leap, spans @ ..] = rest;
             let line_id = (line_id != 0).then_some(LineId(Timestamp::from_nanos(line_id)));
             let [step, apart, holdover, offset] = spans.map(Span::from_nanos);
-            let [covered_until, checked_at] =
-                [covered_until, checked_at].map(Monotonic::from_nanos);
+            let [locked_until, covered_until, checked_at] =
+                [locked_until, covered_until, checked_at].map(Monotonic::from_nanos);
             let (number, fresh_until) = (number as u64, Monotonic::from_nanos(fresh));
             let run = Run {
                 number,
                 step,
                 fresh_until,
+                locked_until,
                 covered_until,
                 checked_at,
                 apart,
