@@ -11,6 +11,7 @@ mod archiving;
 mod firsts;
 mod mending;
 mod paging;
+mod replacing;
 mod scrub;
 mod searches;
 mod shelf;
@@ -362,6 +363,11 @@ impl meridian_engine::Book for Book {
         self.index.held(slot, at)
     }
 
+    #[inline]
+    fn unspendable(&self, slot: Slot, at: Timestamp) -> i64 {
+        self.index.unspendable(slot, at)
+    }
+
     fn held_horizon(&self) -> Timestamp {
         self.index.horizon()
     }
@@ -442,7 +448,7 @@ impl meridian_engine::Book for Book {
 
     #[inline]
     fn has_met_flipped_bit(&self) -> bool {
-        self.wallets.has_met_flip()
+        self.wallets.has_met_flip() || self.index.has_met_flip()
     }
 
     #[inline]
