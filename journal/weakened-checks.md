@@ -40,3 +40,7 @@ Each test that is called restored or tightened was run. The other verdicts come 
 | `a_frozen_machine_and_one_that_missed_a_step…` | It lost its control, which needed a mended bug. Other stories still fail without the read's round. |
 | `slow_disks_across_regions…` | It passes because it now resends a refusal, as a client does. A new story has the bug's cause. |
 | `a_group_that_is_put_back_with_no_stall…` | It passes because its model gives a new sign. A test on real processes shows that nodes give it. |
+| `a_series_that_misses_a_freeze…` | Its writer starts 21 s later. A sound time that no good audit follows is now refused, and the test asserts that too. |
+| `put_back_an_idle_node` | Its disks are now short of room, since an idle group otherwise logs the time. That keeps its fault alive, but it is no longer told with ample room. |
+| The cursors of `released.rs` | As strict. It compares positions and not texts, and also resumes from the old cursor. |
+| A leader's wrong balance; `reads_that_wait_for_the_archive…`; the audit's `limited-debits` | Their first rewrites were looser. **Tightened** by their authors: a miscount stays a known bug, 1,024 reads must wait, and forbidden holds and refunds are tried under the token's own name too. |
