@@ -8,6 +8,7 @@
 //! 5. Stop the process when a write fails. Frames, by contrast, may be lost, delayed or repeated.
 //! 6. Pass on each new [`RollbackEvidence`] with `Engine::set_rollback_evidence`.
 
+mod checked;
 mod digest;
 mod disk;
 mod incarnations;
@@ -99,6 +100,8 @@ pub enum SavedTimeTrust {
     Doubted,
     /// The disk is new or has been emptied, so no operator can vouch for it.
     Blank,
+    /// Only in answers, from format 27: the disk is in doubt, and by its masters' memory the clock may have gone back.
+    Contradicted,
 }
 
 /// What a lane has learned of the time since its node started. The node's other lanes may go by it.
@@ -126,6 +129,10 @@ pub struct RollbackEvidence {
     pub is_restored: bool,
     /// The same for a sign of lost writes: its log ended in a bad frame or before the mark, or its folder is a copy.
     pub may_lack_writes: bool,
+    /// How far its masters say that it may have saved the time, or zero if the disk has that. None until enough have answered.
+    pub lost_time: Option<Timestamp>,
+    /// Of any node that they have heard. None until enough have ours.
+    pub highest_offset: Option<Span>,
 }
 
 impl RollbackEvidence {
@@ -170,6 +177,12 @@ pub struct Limits {
 // Whatever reads the three tokens send, a lane has a quarter of its places left for transfers.
 const _: () =
     assert!(meridian_model::limits::LIMITED_REQUESTS <= crate::sizes::REQUESTS_MAX / 4 * 3);
+
+impl Limits {
+    pub fn silence_before_drop(&self) -> Span {
+        self.heal_after.map_or(self.drop_after, |it| it.min(self.drop_after))
+    }
+}
 
 impl Default for Limits {
     fn default() -> Self {
