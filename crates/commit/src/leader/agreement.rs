@@ -119,6 +119,7 @@ impl<B: Book> Leader<'_, B> {
             return;
         }
         self.ask_for_lists();
+        self.close_if_long_idle();
         if self.has_usable_sums() {
             let present =
                 second_at_or_below(self.lane.order.proved_past(self.lane.turn) - SETTLING);
@@ -233,7 +234,7 @@ impl<B: Book> Leader<'_, B> {
     }
 
     /// Whether its safe time stands still only for want of a record. An open Prepare would hold it anyway.
-    fn is_idle(&self) -> bool {
+    pub(super) fn is_idle(&self) -> bool {
         self.ledger.state.prepared.len() == 0
     }
 

@@ -67,6 +67,7 @@ use remote_attempts::{RemoteAttempt, RemoteAttempts};
 use reservations::Reservations;
 pub use restart_check::Restart;
 use restart_check::RestartChecks;
+use stopped::Idleness;
 use strong::{Overshoots, Unconfirmed};
 use tables::Spares;
 use turns::Turns;
@@ -156,6 +157,7 @@ pub struct Leadership {
     resting: BTreeSet<(Monotonic, Identity)>,
     expire_at: Monotonic,
     ask_stopped_at: Monotonic,
+    idleness: Idleness,
     /// Since the last thorough sweep. Between two batches the tables are empty, which tells nothing.
     most_under_way: usize,
     openings: Openings,
@@ -241,6 +243,7 @@ impl Leadership {
             resting: BTreeSet::new(),
             expire_at: lane.turn.now + meridian_protocol::timing::EXPIRY,
             ask_stopped_at: Monotonic::ZERO,
+            idleness: Idleness::default(),
             most_under_way: 0,
             openings: Openings::default(),
             reads: BlockedReads::new(lane.turn.config.seed),

@@ -161,7 +161,7 @@ fn a_silent_group_and_its_open_prepares_stop_no_other_group() -> Ending {
 }
 
 #[test]
-fn groups_that_have_agreed_log_nothing_while_they_are_idle() -> Ending {
+fn groups_that_have_agreed_log_only_the_time_while_they_are_idle() -> Ending {
     let mut story = Story::begin(1)?;
     let ([alice], [bob]) = (story.open(0, [100]), story.open(1, [0]));
     assert!(story.pays(&[(alice, -9), (bob, 9)]));
@@ -169,9 +169,9 @@ fn groups_that_have_agreed_log_nothing_while_they_are_idle() -> Ending {
     let work = |story: &Story| {
         ([0, 1, 2].map(|it| story.status(it).last_index), story.count("sums_agreed"))
     };
-    let before = work(&story);
+    let ([first, second, empty], agreed) = work(&story);
     story.wait(SECOND * 100)?;
-    assert_eq!(work(&story), before);
+    assert_eq!(work(&story), ([first + 10, second + 10, empty], agreed));
     Ok(())
 }
 

@@ -11,21 +11,6 @@ fn reads(story: &mut Story, node: NodeId, wallet: WalletId, at: ReadAt) -> bool 
     matches!(story.reply(call), Reply::Balances { .. })
 }
 
-/// Its log does not show that nothing happened until the others died.
-#[test]
-#[should_panic(expected = "the stale read is refused")]
-fn known_bug_the_last_replica_of_an_idle_group_serves_no_stale_read() {
-    let mut story = Story::begin(1).unwrap();
-    let ([wallet], [leader, follower, survivor]) = (story.open(0, [100]), story.nodes(0));
-    story.wait(SECOND * 16).unwrap();
-    story.stop(&[leader, follower]);
-    story.wait(SECOND * 2).unwrap();
-    assert!(
-        reads(&mut story, survivor, wallet, ReadAt::Stale(SECOND * 14)),
-        "the stale read is refused"
-    );
-}
-
 /// Each claims its own debit, so the other's credit may or may not overflow. Both give way, and try again in step.
 #[test]
 #[should_panic(expected = "it is not decided")]

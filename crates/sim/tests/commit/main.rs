@@ -8,6 +8,7 @@ mod far_reads;
 mod feed_pages;
 mod full_disks;
 mod half_applied;
+mod idle;
 mod invalid;
 mod known_bugs;
 mod late_decline;
