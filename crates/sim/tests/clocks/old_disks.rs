@@ -203,6 +203,8 @@ fn put_back_an_idle_node(
 ) -> Result<(Option<Timestamp>, Option<Timestamp>), Violation> {
     let mut bank =
         Bank::open(Shape { groups: 1, real_store: true, limits, ..Shape::default() }, None)?;
+    // With room, even an idle group would log the time.
+    (0..3).for_each(|node| bank.world.set_disk_room(node, meridian_engine::Room::Low));
     bank.end_processes([2]);
     bank.world.run_for(ms(5_000))?;
     bank.world.inject(Fault::BackUp { node: 0 });
