@@ -5,7 +5,7 @@
 //! loss can have begun. **Each listed transfer that has no outcome here is logged as half applied,
 //! and that is the answer to every later resend or lookup of it.**
 //!
-//! If only groups with no leader are left, it takes the transfers that have no leg in those. None of them is such a resend.
+//! If one of them has no leader, it takes the transfers that have no leg in those that are left. None of them is such a resend.
 //!
 //! The [lister](super::listing) keeps nothing between pages, and the log says which groups have finished. So either
 //! side may change its leader at any moment.
@@ -35,7 +35,7 @@ const FOUND: &str = "another group has posted transfers that this one has lost. 
 pub struct Lists {
     round: u64,
     has_noted: bool,
-    /// Since when none of the awaited groups has had a leader.
+    /// Since when some awaited group has had no leader.
     leaderless_since: Option<Monotonic>,
     pages: BTreeMap<GroupId, Option<(Listing, Option<Sent>)>>,
 }
@@ -122,7 +122,7 @@ impl<B: Book> Leader<'_, B> {
     fn go_on_beside_stopped_groups(&mut self) {
         let (agreement, now) = (&self.ledger.state.agreement, self.lane.turn.now);
         let is_stuck = agreement.reconciling().is_some_and(|it| !it.is_waived)
-            && agreement.awaited.keys().all(|&it| self.lane.peers.routes.leader(it).is_none());
+            && agreement.awaited.keys().any(|&it| self.lane.peers.routes.leader(it).is_none());
         let since = &mut self.leadership.lists.leaderless_since;
         *since = is_stuck.then(|| since.unwrap_or(now));
         if since.take_if(|it| now - *it > LEADERLESS_WAIT).is_some() {

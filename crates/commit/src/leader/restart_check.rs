@@ -3,7 +3,7 @@
 //! A group whose disks were all put back takes that for a power cut, and a resend of a lost transfer for a new one.
 //! But attempts are numbered along its log, and each participant knows the highest that it has posted.
 //!
-//! **A leader that has followed no other since its start logs that. The group then decides no transfer with a leg in
+//! **The first leader since its own restart, or that of most voters, logs that. The group then decides no transfer with a leg in
 //! another until that one has posted no attempt from beyond the log, and has none open.** If it has posted one, the group
 //! stops as for any [disagreement](super::agreement). `models/restart_check.pml` has the argument.
 //!
@@ -24,7 +24,7 @@ use crate::ledger::AgreementRecord;
 /// The first that has [`AgreementRecord::Restarted`].
 const RESTART_FORMAT: Format = 27;
 
-/// What a replica tells the tenure that is the first to write to its log since its start.
+/// What a replica tells the tenure that is the first to write to its log since it or most voters restarted.
 #[derive(Clone, Copy)]
 pub struct Restart {
     /// The tenure's term, or the last before a skip that was only a precaution.

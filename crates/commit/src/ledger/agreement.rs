@@ -56,7 +56,7 @@ pub enum AgreementRecord {
     },
     /// An operator lets the group take the transfers that have no leg in a group that it still awaits.
     Waived,
-    /// Since format 27. The first record of a leader that has followed no other since its start.
+    /// Since format 27. The first record after the restart of its leader, or of most voters.
     Restarted {
         term: u64,
     },

@@ -85,7 +85,7 @@ impl<B: Book> Group<B> {
             comparison: Comparison::new(loaded, lane.turn.config.me.node, sources),
             has_reported_breach: false,
             has_reported_disagreement: false,
-            has_met_a_tenure: false,
+            restarted_at: Some(Default::default()),
             records_seen: 0,
             leadership: None,
             damage: None,

@@ -20,7 +20,7 @@ use meridian_protocol::ports::{
     Book, BookSize, Damage, GroupStatus, PagingIn, Read, Role, Safeguard,
 };
 use meridian_protocol::wire::{
-    Answer, Batch, LedgerMessage, Message, Query, ReadRound, ReplicaId, WalletCheckResult,
+    Answer, Batch, LedgerMessage, LogEnd, Message, Query, ReadRound, ReplicaId, WalletCheckResult,
 };
 use meridian_protocol::{Caller, timing};
 use meridian_replication::StoreBacklog;
@@ -53,9 +53,9 @@ pub struct Group<B> {
     /// Whether the ledger's breach has been counted and noted.
     has_reported_breach: bool,
     has_reported_disagreement: bool,
-    /// Since this start it has applied a record of a leader that it has heard, or its own. Until then, all that
-    /// it knows may come from disks that were put back together.
-    has_met_a_tenure: bool,
+    /// Where its log ended when it or most voters last restarted, perhaps on disks that were put back together.
+    /// `None` once it has applied a later record of a leader that it has heard, or its own.
+    restarted_at: Option<LogEnd>,
     /// How many records the ledger had applied when the lane last looked at its health.
     records_seen: u64,
     /// Lanes that are looking for the leader. They are told the moment that we start to serve.
@@ -368,7 +368,7 @@ impl<B: Book> Group<B> {
         {
             lane.turn.counters.tenures += 1;
             lane.peers.routes.learn(self.id(), lane.turn.config.me);
-            let is_first = !self.has_met_a_tenure;
+            let is_first = self.restarted_at.is_some();
             if lane.order.clock.is_ok() {
                 lane.peers.announce(&lane.turn, self.id(), self.replica.term(), is_first);
             }
@@ -390,6 +390,11 @@ impl<B: Book> Group<B> {
         if !self.check_for_damage(lane) {
             return self.replica.advance_withdrawn(&mut lane.for_replica());
         }
+        if self.replica.take_restart_of_majority() {
+            self.end_lost_leadership(lane);
+            self.stop_serving(lane, None);
+            self.restarted_at = Some(self.replica.log_end());
+        }
         if self.replica.has_ready() {
             for entry in self.replica.advance(&mut lane.for_replica()) {
                 self.checkpoints.unsaved_bytes += replica::cost(entry.data.len());
@@ -398,8 +403,9 @@ impl<B: Book> Group<B> {
                     let first = self.ledger.state.prepared.next_number();
                     self.checkpoints.unsaved_bytes += UNPACKING * self.ledger.apply(&entry.data);
                     self.take_digest_if_due(closed);
-                    self.has_met_a_tenure |=
-                        entry.term == self.replica.term() && self.replica.leader().is_some();
+                    if entry.term == self.replica.term() && self.replica.leader().is_some() {
+                        self.restarted_at.take_if(|it| self.replica.applied > *it);
+                    }
                     if let Some(mut leader) = self.leader(lane) {
                         leader.applied();
                     } else {
@@ -548,6 +554,7 @@ impl<B: Book> Group<B> {
             unheard_voters: replica.unheard_voters(lane.view()),
             voters_heard_within: replica.voters_heard_within(lane.view()),
             refuses_release: replica.refuses_release(lane.view()),
+            is_removed: replica.is_removed(lane.view()),
             lost_voter: replica.lost_voter(lane.view()),
             logged_epoch: replica.members.epoch,
             waiting_for: replica.waiting_for(lane.view()),

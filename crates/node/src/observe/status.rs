@@ -212,7 +212,8 @@ impl Node {
     pub(crate) fn stopped_groups(&self, survey: &Survey) -> usize {
         let is_stopped = |&(group, is_stalled): &(&GroupStatus, bool)| {
             // A replica that has moved away or is being rebuilt hears from no leader anyway.
-            let takes_part = group.voters.contains(&self.id) && group.role != Role::Damaged;
+            let takes_part =
+                group.voters.contains(&self.id) && !group.is_removed && group.role != Role::Damaged;
             takes_part && (is_stalled || group.is_disputed || group.is_read_only())
         };
         survey.groups_and_stalls().filter(is_stopped).count()

@@ -160,6 +160,8 @@ pub struct GroupStatus {
     pub voters_heard_within: Span,
     /// It waits, and as things stand it would refuse a release.
     pub refuses_release: bool,
+    /// It is no member any longer, though `voters` may not show that.
+    pub is_removed: bool,
     /// Known to a leader: a voter that is overdue for a stand-in.
     pub lost_voter: Option<NodeId>,
     /// The epoch of the cluster file that its log follows. A start asks every node that was listed since.

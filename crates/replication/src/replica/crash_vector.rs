@@ -9,7 +9,7 @@
 
 use meridian_model::NodeId;
 use meridian_protocol::ports::{Incarnation, Incarnations, Safeguard};
-use meridian_protocol::wire::{ReplicaId, ReplicaMessage};
+use meridian_protocol::wire::{LogEnd, ReplicaId, ReplicaMessage};
 use raft::eraftpb::Message;
 use raft::{INVALID_ID, Progress, StateRole};
 use rand::Rng;
@@ -20,6 +20,8 @@ use crate::{Context, View};
 #[derive(Default)]
 pub struct CrashVector {
     pub incarnations: Incarnations,
+    /// The peers that have restarted with no commit since, and where our log ended when we heard of it.
+    pub restarts: Vec<(NodeId, LogEnd)>,
     /// Whether they, or our having rejoined, have changed since they were last written, and the batch
     /// that is writing them.
     pub is_changed: bool,
@@ -103,6 +105,9 @@ impl Replica {
     pub fn peer_restarted(&mut self, node: NodeId) {
         self.recall(|message| ReplicaId(message.to).node() == node);
         self.read_index.forget(node);
+        let restart = (node, self.log_end());
+        self.crash_vector.restarts.retain(|it| it.0 != node);
+        self.crash_vector.restarts.push(restart);
         self.recovering_members.forget(node);
         let raft = &mut self.raft.raft;
         let next = raft.raft_log.last_index() + 1;
@@ -115,6 +120,19 @@ impl Replica {
                 raft.become_follower(raft.term, INVALID_ID);
             }
         }
+    }
+
+    /// True once if most voters have restarted together. If their disks are old, they have forgotten commits that we never had.
+    #[inline]
+    pub fn take_restart_of_majority(&mut self) -> bool {
+        let (restarts, voters) = (&mut self.crash_vector.restarts, &self.members.voters);
+        restarts
+            .retain(|it| it.1 >= self.applied && voters.iter().any(|voter| voter.node() == it.0));
+        let is_majority = 2 * restarts.len() > voters.len();
+        if is_majority {
+            restarts.clear();
+        }
+        is_majority
     }
 
     pub(super) fn recall(&mut self, unwanted: impl Fn(&Message) -> bool) {

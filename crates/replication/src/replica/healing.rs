@@ -85,8 +85,7 @@ impl Replica {
         let (members, wanted) = (&self.members, self.wanted_nodes(lane));
         let is_draining = members.voters.iter().any(|it| lane.turn.is_retired(it.node()));
         let is_vacant = |&node: &NodeId| {
-            let lacks_room = self.healing.without_room.iter().any(|it| it.node() == node)
-                || self.is_kept_out_for_room(lane, node);
+            let lacks_room = self.lacks_room(lane, node);
             let places = wanted.len() + usize::from(is_draining && members.left.contains(&node));
             members.voters.len() < places
                 && members.voters.iter().all(|it| it.node() != node)
@@ -111,6 +110,12 @@ impl Replica {
             && self.members.voters.len() == wanted.len()
             && self.is_in_place(lane, &self.members);
         is_relievable.then_some(voter)
+    }
+
+    /// For a wanted node that is no voter: whether it may never catch up, although it answers.
+    fn lacks_room(&self, lane: View, node: NodeId) -> bool {
+        self.healing.without_room.iter().any(|it| it.node() == node)
+            || self.room_of(lane, node) > Room::Ample && !self.is_absent(lane, node)
     }
 
     /// For a wanted node that is no member. As a learner it would only displace a stand-in.
@@ -142,7 +147,7 @@ impl Replica {
     /// Whether the node has returned, or its replacement has started, and will soon be a voter.
     fn expects_a_wanted_voter(&self, lane: View) -> bool {
         let learners = self.members.learners.iter();
-        let mut started = learners.filter(|it| !self.healing.without_room.contains(it));
+        let mut started = learners.filter(|it| !self.lacks_room(lane, it.node()));
         started.any(|&it| {
             self.wanted_nodes(lane).contains(&it.node()) && !self.is_absent(lane, it.node())
         })

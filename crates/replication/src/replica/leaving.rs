@@ -28,6 +28,11 @@ impl Replica {
             || self.is_left_behind_by(members) && !cutoffs().any(is_kept)
     }
 
+    /// By its peers' word too, since no leader sends it the entry that says so.
+    pub fn is_removed(&self, lane: View) -> bool {
+        self.newest_members(lane).has_removed(self.id)
+    }
+
     fn is_removed_by(&self, members: &Members) -> bool {
         members.has_removed(self.id) || self.is_left_behind_by(members)
     }

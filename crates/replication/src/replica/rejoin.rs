@@ -81,6 +81,7 @@ impl Replica {
         }
         if nodes.is_empty() && self.needs_census(lane) {
             nodes.extend(lane.replication.uncounted(lane.turn, self.group).map(|it| it.node));
+            nodes.extend(self.unheard_beside_an_old_disk(lane));
             // We cannot name the nodes that have that file, so it is our own that must come by it.
             if nodes.is_empty() && lane.replication.may_lack_the_newest_file(lane.turn) {
                 nodes.push(self.id.node());

@@ -77,6 +77,20 @@ impl Replica {
         nodes.into_iter().filter(|it| *it != self.id.node() && !has_answered(it)).collect()
     }
 
+    /// A disk that is known to be old may call a wanted node dropped that has since returned, and so may the other voters'.
+    pub(super) fn unheard_beside_an_old_disk(&self, lane: View) -> impl Iterator<Item = NodeId> {
+        let evidence = lane.turn.rollback_evidence;
+        let is_old =
+            evidence.is_restored || evidence.may_be_rewound && evidence.newest_epoch.is_some();
+        let lives = self.state.heard().map_or(&[][..], |it| &it.search.lives);
+        let others = self
+            .wanted_nodes(lane)
+            .iter()
+            .copied()
+            .filter(move |&it| is_old && it != self.id.node());
+        others.filter(|&node| lives.iter().all(|it| it.0.0 != node))
+    }
+
     /// Whether most of the voters that we know of are to go, or are only the few that a write-off left,
     /// and a node that the group was sent to is silent. It is then likely to be there.
     pub(super) fn has_likely_moved(&self, lane: View) -> bool {

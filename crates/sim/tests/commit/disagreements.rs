@@ -232,3 +232,32 @@ fn a_restarted_group_pays_another_beside_a_third_that_has_stopped() -> Ending {
     assert!(story.pays(&[(carol, -1), (bob, 1)]));
     Ok(())
 }
+
+#[test]
+fn a_resend_is_not_paid_again_by_a_voter_that_ran_on_while_the_others_were_restored() -> Ending {
+    for place in 0..3 {
+        let mut story = Story::begin(1)?;
+        let ([alice], [bob]) = (story.open(0, [100]), story.open(1, [0]));
+        let (nodes, [front, ..]) = (story.nodes(0), story.nodes(1));
+        let [third, restored @ ..] = [0, 1, 2].map(|it| nodes[(place + it) % 3]);
+        back_up(&mut story, 0)?;
+        assert!(story.pays(&[(alice, -1), (bob, 1)]));
+        story.wait(SECOND)?;
+        story.world.inject(Fault::Pause { node: third, length: SECOND * 8 });
+        story.wait(SECOND * 3)?;
+        let payment = story.send_by(front, &[(alice, -9), (bob, 9)]);
+        assert_eq!(story.verdict(payment), Verdict::Confirmed);
+        story.wait(SECOND)?;
+        story.stop(&restored);
+        story.world.has_rewound_majority = true;
+        for node in restored {
+            story.world.inject(Fault::Start { node, loss: Loss::SinceBackup });
+        }
+        for _ in 0..2_000 {
+            story.ask(2, story.world.calls()[payment].request.clone());
+            story.wait(Span::from_millis(5))?;
+        }
+        assert_eq!((story.balances(&[bob]), peers(&story)[0]), (vec![10], Some(1)), "{place}");
+    }
+    Ok(())
+}

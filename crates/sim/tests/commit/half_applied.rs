@@ -259,3 +259,36 @@ fn a_sole_voters_restart_during_a_move_is_not_taken_for_a_write_off() {
     assert!(story.status(0).reconciling.is_none(), "the restart is taken for a loss");
     assert!(story.pays(&[(alice, -1), (ada, 1)]));
 }
+
+/// Group 0 is written off with a transfer open in both others, and group 1 then stops.
+fn write_off_beside_an_undecided_transfer() -> Result<(Story, [WalletId; 3]), Violation> {
+    let mut story = Story::begin(1)?;
+    let ([alice, ada], [bob], [carol]) =
+        (story.open(0, [100, 0]), story.open(1, [0]), story.open(2, [0]));
+    let [a1, a2, _] = story.nodes(0);
+    for node in story.nodes(1) {
+        story.world.inject(Fault::Pause { node, length: SECOND });
+    }
+    story.send(&[(alice, -9), (bob, 8), (carol, 1)]);
+    story.wait(Span::from_millis(40))?;
+    story.stop(&[a1, a2]);
+    story.begin_write_off(&[a1, a2], "write_offs")?;
+    story.stop(&story.nodes(1));
+    story.wait(SECOND * 15)?;
+    assert_eq!(story.status(2).open_prepares, 1);
+    Ok((story, [alice, ada, carol]))
+}
+
+#[test]
+fn a_written_off_group_takes_its_own_transfers_beside_an_undecided_one() -> Ending {
+    let (mut story, [alice, ada, _]) = write_off_beside_an_undecided_transfer()?;
+    assert!(story.pays(&[(alice, -1), (ada, 1)]));
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "a healthy group cannot be paid")]
+fn known_bug_a_written_off_group_pays_no_group_that_shares_an_undecided_transfer() {
+    let (mut story, [alice, _, carol]) = write_off_beside_an_undecided_transfer().unwrap();
+    assert!(story.pays(&[(alice, -1), (carol, 1)]), "a healthy group cannot be paid");
+}

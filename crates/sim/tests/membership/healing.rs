@@ -332,6 +332,17 @@ fn a_full_voters_stand_in_carries_payments_until_it_has_ample_room() -> Ending {
 }
 
 #[test]
+fn a_full_voters_stand_in_is_replaced_when_it_dies() -> Ending {
+    let mut story = begin(5)?;
+    let wanted @ [_, _, full] = story.nodes();
+    story.world.set_disk_room(full, Room::Full);
+    story.wait(AMPLE)?;
+    let stand_in = story.voters_of(0).into_iter().find(|it| !wanted.contains(it)).unwrap();
+    assert_ne!(story.lose(stand_in)?, full);
+    Ok(())
+}
+
+#[test]
 fn a_full_voter_keeps_its_vote_where_no_node_can_stand_in() -> Ending {
     let mut story = begin(3)?;
     story.world.set_disk_room(story.nodes::<3>()[2], Room::Full);
