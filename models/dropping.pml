@@ -190,6 +190,10 @@ end:
             select(n : 0 .. NODES - 1);
             d_step {
                 heard = nodes; weigh();
+#ifdef OLD_DISKS_ARE_KNOWN
+                /* Its masters have told it. Unless half of the voters have rejoined, it hears every wanted node. */
+                needed = ((bad >> n & 1) && 2 * count(set) + (best == newest) <= count(voters[newest]) -> needed | WANTED : needed);
+#endif
                 if
                 :: ((recovering & nodes) >> n & 1) && !(needed & ~heard) ->
 #ifdef REACH

@@ -12,7 +12,9 @@ Nothing is done while a second voter is short of room, since the whole cluster i
 
 **The cost** is a copy of each of the node's groups, and another when it returns. It keeps its files meanwhile.
 
-**The tests** are the three that begin with `a_full_voter` in `sim/tests/membership/healing.rs`.
+**On the way.** An independent test killed the stand-in. The full node came back as a learner, and no other stand-in was sought, since it was expected to vote soon. A node that is short of room no longer is.
+
+**The tests** are those that begin with `a_full_voter` in `sim/tests/membership/healing.rs`.
 
 ## What is left
 If a second voter dies before the stand-in votes, or there is no spare, the group serves no strong read (`known_bug_a_full_voter_that_is_far…`).

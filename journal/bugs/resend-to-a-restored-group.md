@@ -23,10 +23,14 @@ A failover to a replica that was following costs nothing. The records and frames
 
 **On the way.** A question about an owner that B had never heard from left an empty entry, on which B's next pruning panicked. Three of the first 38 seeds found it.
 
+An independent test of this fix then put back two voters while the third was only paused. That one led, had not restarted, and paid twice.
+So a replica also begins anew, and ends its tenure, when most voters have restarted with no commit in between (`a_resend_is_not_paid_again_by_a_voter_that_ran_on…`).
+
 **The tests** are in `sim/tests/commit/disagreements.rs`: `a_resend_before_a_restored_groups_first_comparison_is_not_paid_again` and the two after it.
 
 **What is left.** The transfers that most of a group's disks have lost are gone, and the check only keeps them from being posted again.
 - Until the sums differ, A serves its old balances, says "nothing" to a lookup of a lost id, and takes transfers that have no leg in B. To wait for every group would let one stopped group stop all after a power cut.
+- By reading: a leader that was paused throughout can begin the resend as it wakes, before it hears of the restarts. The restored voters then commit it.
 - A loss that no other group had a part in is never seen. A power cut at the moment of the copy leaves the same bytes on every node.
 - A group with no wallet logs no restart, so that a new cluster need not ask. A copy from before its first wallet is caught by the sums alone, and no resend is valid until the wallets are opened again.
 
