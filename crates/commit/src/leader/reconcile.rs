@@ -3,9 +3,7 @@
 //! Other groups may have posted their legs of those, and would post them again for a resend. So the
 //! group starts nothing until every other has listed the legs that it has posted for ours since the
 //! loss can have begun. **Each listed transfer that has no outcome here is logged as half applied,
-//! and that is the answer to every later resend or lookup of it.**
-//!
-//! If one of them has no leader, it takes the transfers that have no leg in those that are left. None of them is such a resend.
+//! and that is the answer to every later resend or lookup of it.** Then it looks for [its own lost legs](super::lost_legs).
 //!
 //! The [lister](super::listing) keeps nothing between pages, and the log says which groups have finished. So either
 //! side may change its leader at any moment.
@@ -16,17 +14,15 @@ use meridian_links::Sent;
 use meridian_model::{GroupId, Identity, Position, Transfer};
 use meridian_protocol::ports::Book;
 use meridian_protocol::terms::may_have_lost_entries;
-use meridian_protocol::wire::{AgreementMessage, Answer, Cursor, Listing};
-use meridian_time::{Monotonic, Span};
+use meridian_protocol::wire::{AgreementMessage, Answer, Cursor, Listing, SHARED_FORMAT};
 
 use super::agreement::PATIENCE;
+use super::lost_legs::SharedQuestions;
 use super::{Leader, Leadership};
 use crate::ledger::{AgreementRecord, Ledger};
 
 /// So many groups are asked at a time. Every asker takes them in the same order, and so shares their pages.
 const ASKING_MAX: usize = 64;
-/// Longer than an election. The wait only lets the operator's command report all that was lost.
-const LEADERLESS_WAIT: Span = Span::from_secs(3);
 const FOUND: &str = "another group has posted transfers that this one has lost. They are recorded as \
                      half applied: run `meridian audit --transfers`";
 
@@ -35,8 +31,7 @@ const FOUND: &str = "another group has posted transfers that this one has lost. 
 pub struct Lists {
     round: u64,
     has_noted: bool,
-    /// Since when some awaited group has had no leader.
-    leaderless_since: Option<Monotonic>,
+    pub shared: SharedQuestions,
     pages: BTreeMap<GroupId, Option<(Listing, Option<Sent>)>>,
 }
 
@@ -71,7 +66,10 @@ impl<B: Book> Leader<'_, B> {
         if let Some(&at) = self.ledger.state.agreement.half_applied.get(&transfer.identity) {
             return Some(Answer::HalfApplied(at));
         }
-        self.awaits_a_group_of(transfer).then_some(Answer::Again)
+        // What is left of an original no longer shows where a lost draw on it had its legs.
+        let may_be_lost =
+            !self.ledger.state.agreement.awaited.is_empty() && transfer.original().is_some();
+        (may_be_lost || self.awaits_a_group_of(transfer)).then_some(Answer::Again)
     }
 
     /// Planning asks again, since the request of a capture or void need not name all its wallets.
@@ -116,18 +114,7 @@ impl<B: Book> Leader<'_, B> {
             }
         }
         self.leadership.lists.pages = pages;
-        self.go_on_beside_stopped_groups();
-    }
-
-    fn go_on_beside_stopped_groups(&mut self) {
-        let (agreement, now) = (&self.ledger.state.agreement, self.lane.turn.now);
-        let is_stuck = agreement.reconciling().is_some_and(|it| !it.is_waived)
-            && agreement.awaited.keys().any(|&it| self.lane.peers.routes.leader(it).is_none());
-        let since = &mut self.leadership.lists.leaderless_since;
-        *since = is_stuck.then(|| since.unwrap_or(now));
-        if since.take_if(|it| now - *it > LEADERLESS_WAIT).is_some() {
-            self.leadership.log_agreement(AgreementRecord::Waived);
-        }
+        self.repeat_shared_questions();
     }
 
     /// For a request that differs from its id's outcome. It may be the lost one, whose id was used again meanwhile.
@@ -174,7 +161,9 @@ impl<B: Book> Leader<'_, B> {
         }
         let page = next.map(|cursor| Listing { cursor, ..asked });
         let page = page.map(|listing| (listing, self.ask_for_page(peer, listing)));
-        if page.is_none() {
+        if page.is_none() && self.lane.turn.config.topology.format >= SHARED_FORMAT {
+            self.begin_shared_list(peer, asked);
+        } else if page.is_none() {
             self.leadership.log_agreement(AgreementRecord::Reconciled { peer, round: asked.round });
         }
         self.leadership.lists.pages.insert(peer, page);

@@ -1,7 +1,7 @@
 //! All of a group's disks are put back from copies. Nothing in that group shows it, but the others know more.
 
 use meridian_model::{Failure, GroupId, Reply, Verdict, WalletId};
-use meridian_sim::{Fault, Loss};
+use meridian_sim::{Cut, Fault, Loss};
 use meridian_time::Span;
 
 use crate::story::{Ending, SECOND, Story};
@@ -243,7 +243,11 @@ fn a_resend_is_not_paid_again_by_a_voter_that_ran_on_while_the_others_were_resto
         back_up(&mut story, 0)?;
         assert!(story.pays(&[(alice, -1), (bob, 1)]));
         story.wait(SECOND)?;
-        story.world.inject(Fault::Pause { node: third, length: SECOND * 8 });
+        let rest = Vec::from_iter(story.world.node_ids().filter(|&it| it != third));
+        for (from, to) in [(vec![third], rest.clone()), (rest, vec![third])] {
+            let cut = Cut { from, to, delays: false };
+            story.world.inject(Fault::Cut { cut, length: SECOND * 8 });
+        }
         story.wait(SECOND * 3)?;
         let payment = story.send_by(front, &[(alice, -9), (bob, 9)]);
         assert_eq!(story.verdict(payment), Verdict::Confirmed);
