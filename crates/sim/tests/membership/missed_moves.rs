@@ -2,7 +2,7 @@
 //! cannot matter, and an operator can end a wait for one that will never answer.
 
 use meridian_engine::{Limits, Role};
-use meridian_model::NodeId;
+use meridian_model::{NodeId, Reply, Verdict};
 use meridian_sim::{Fault, Loss, Options, Shape, Step, Violation};
 use meridian_time::Span;
 
@@ -114,6 +114,60 @@ fn a_stand_in_on_an_old_disk_waits_for_the_node_that_came_home() -> Ending {
     story.start(absent);
     story.hold(&[stays, absent, stand_in], home)?;
     story.end(&[])
+}
+
+/// Of the three that vote in the end, one is put back. It meets a former voter whose place a stand-in has, and an
+/// earlier stand-in that has missed its removal. Returns whether those three confirm a second payment of the money.
+fn pays_twice_beside_a_relieved_voter(stock_masters: bool, loss: Loss) -> Result<bool, Violation> {
+    let mut story = begin_healing_in(one_group_among(7, stock_masters))?;
+    let wanted @ [stays, relieved, home] = story.nodes();
+    let relieve = |story: &mut Story, gone: NodeId| {
+        story.stop(gone);
+        let voters = |story: &Story| story.replica(stays).unwrap().voters;
+        let is_healed = |it: &Story| voters(it).len() == 3 && !voters(it).contains(&gone);
+        assert!(story.wait_until(secs(30), is_healed).unwrap());
+        voters(story).into_iter().find(|it| !wanted.contains(it)).unwrap()
+    };
+    let earlier = relieve(&mut story, home);
+    story.back_up(&[stays, relieved]);
+    story.start(home);
+    story.stop(earlier);
+    story.await_voters(&wanted)?;
+    let later = relieve(&mut story, relieved);
+    assert!(story.pay(stays, 2, secs(1))?);
+
+    story.part(&[stays, relieved, earlier], &[home, later]);
+    story.restart(stays, Loss::SinceBackup);
+    story.restart(relieved, loss);
+    story.start(earlier);
+    // The world objects to a second group at once. This goes on to what a caller is told.
+    let mut objection = Ok(());
+    let mut run_on = |story: &mut Story, length: Span| {
+        let end = story.world.now() + length;
+        while let Err(violation) = story.wait(end - story.world.now()) {
+            objection = Err(violation);
+        }
+    };
+    run_on(&mut story, secs(30));
+    story.pay(stays, 3, Span::ZERO)?;
+    run_on(&mut story, secs(2));
+    let reply = story.world.calls().last().unwrap().reply();
+    if matches!(reply, Some(Reply::Transfer(it)) if it.verdict == Verdict::Confirmed) {
+        return Ok(true);
+    }
+    objection.and_then(|()| story.end(&[])).map(|()| false)
+}
+
+#[test]
+fn an_old_disk_learns_of_its_group_from_a_relieved_voter_or_from_a_full_census() {
+    assert_eq!(pays_twice_beside_a_relieved_voter(false, Loss::Unsynced), Ok(false));
+    assert_eq!(pays_twice_beside_a_relieved_voter(true, Loss::SinceBackup), Ok(false));
+}
+
+#[test]
+fn a_voter_and_a_relieved_one_that_are_put_back_do_not_pay_twice() {
+    let pays_twice = pays_twice_beside_a_relieved_voter(false, Loss::SinceBackup).unwrap();
+    assert!(!pays_twice, "the money is paid twice");
 }
 
 /// The file wants the group just where the founders' backups have it, but it is not back yet.
