@@ -2,14 +2,14 @@
 //! each wallet, and the terms that have changed. Wallets that have neither take no room.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::ops::Range;
 
 use meridian_model::{Amendment, WalletState, WalletStatus, scatter};
 use meridian_time::{Span, Timestamp};
-use rustc_hash::FxHashMap;
 
+use super::checked::{CheckedMap, Parity};
 use super::{Account, Slot, Tally, TallyKey, tally_digest};
 
 /// So many reservations are looked over for each one that is added, and dropped if they have expired.
@@ -72,14 +72,31 @@ struct Held {
     amount: i64,
 }
 
+impl Parity for Held {
+    #[inline]
+    fn parity(self) -> i64 {
+        self.from.as_nanos() ^ self.until.as_nanos() ^ self.amount
+    }
+}
+
+impl Parity for Amendments {
+    #[inline]
+    fn parity(self) -> i64 {
+        self.limit.map_or(0, |(at, limit)| at.as_nanos() ^ limit)
+            ^ self.status.map_or(0, |(at, status)| at.as_nanos() ^ status as i64)
+    }
+}
+
 /// The wallets of [`PART_WALLETS`] slots.
 #[derive(Default)]
 struct Part {
     /// By wallet and expiry.
     reserved: BTreeMap<(Slot, Timestamp), i64>,
-    /// For each wallet there. A question outside the span moves it, at the cost of what expires in between.
-    held: FxHashMap<Slot, Cell<Held>>,
-    amended: FxHashMap<Slot, Amendments>,
+    /// Those that are below zero.
+    negative: BTreeSet<(Slot, Timestamp)>,
+    /// For each wallet in `reserved`. A question outside the span moves it, at the cost of what expires in between.
+    held: CheckedMap<Held, { PART_WALLETS / 64 }>,
+    amended: CheckedMap<Amendments, { PART_WALLETS / 64 }>,
     swept: (Slot, Timestamp),
     /// Of `reserved` and `amended`, kept from the changes that are made to them.
     digest: u64,
@@ -88,6 +105,9 @@ struct Part {
 #[derive(Default)]
 pub struct TallyIndex {
     parts: Vec<Part>,
+    /// Each new hold sweeps its own part and the one after this.
+    swept: usize,
+    has_met_flip: Cell<bool>,
     horizon: Timestamp,
 }
 
@@ -97,7 +117,7 @@ impl TallyIndex {
 
     /// For a book that has no commit above `newest`.
     pub fn new(newest: Timestamp) -> Self {
-        Self { horizon: newest.max(Timestamp::ZERO) - Self::RETENTION, parts: vec![] }
+        Self { horizon: newest.max(Timestamp::ZERO) - Self::RETENTION, ..Self::default() }
     }
 
     /// It may have forgotten reservations that expired before this.
@@ -135,6 +155,8 @@ impl TallyIndex {
         if let (Some(Tally::Expiring { slot, .. }), 1..) = (Tally::of(key), amount) {
             let horizon = self.horizon.max(timestamp - Self::RETENTION);
             self.part_mut(slot).sweep(horizon);
+            self.swept = (self.swept + 1) % self.parts.len();
+            self.parts[self.swept].sweep(horizon);
             self.horizon = horizon;
         }
     }
@@ -143,16 +165,45 @@ impl TallyIndex {
     #[inline]
     pub fn held(&self, slot: Slot, at: Timestamp) -> i64 {
         let Some(part) = self.part(slot) else { return 0 };
-        let Some(held) = part.held.get(&slot) else { return 0 };
-        if !(held.get().from..=held.get().until).contains(&at) {
-            held.set(part.moved_to(at, slot, held.get()));
+        let held = part.held.get(slot);
+        self.note_flips(part);
+        let Some(mut held) = held else { return 0 };
+        if !(held.from..=held.until).contains(&at) {
+            held = part.moved_to(at, slot, held);
+            part.held.replace(slot, held);
         }
-        held.get().amount
+        held.amount
+    }
+
+    /// See [`Book::has_met_flipped_bit`](super::Book::has_met_flipped_bit).
+    #[inline]
+    pub fn has_met_flip(&self) -> bool {
+        self.has_met_flip.get()
+    }
+
+    /// For a part that has just been read.
+    #[inline]
+    fn note_flips(&self, part: &Part) {
+        if part.held.has_met_flip.get() || part.amended.has_met_flip.get() {
+            self.has_met_flip.set(true);
+        }
+    }
+
+    /// See [`Book::unspendable`](super::Book::unspendable).
+    #[inline]
+    pub fn unspendable(&self, slot: Slot, at: Timestamp) -> i64 {
+        let held = self.held(slot, at);
+        let Some(part) = self.part(slot).filter(|it| !it.negative.is_empty()) else { return held };
+        let negative = part.negative.range((slot, at)..=(slot, Timestamp::MAX));
+        negative.fold(held, |held, key| held.saturating_sub(part.reserved[key]))
     }
 
     #[inline]
     pub fn amendments(&self, slot: Slot) -> Amendments {
-        self.part(slot).and_then(|part| part.amended.get(&slot)).copied().unwrap_or_default()
+        let Some(part) = self.part(slot) else { return Amendments::default() };
+        let amendments = part.amended.get(slot);
+        self.note_flips(part);
+        amendments.unwrap_or_default()
     }
 
     /// Whether these wallets are in memory as they were put there.
@@ -173,25 +224,31 @@ impl Part {
     }
 
     fn amend(&mut self, slot: Slot, at: Timestamp, amendment: Amendment) {
-        let amendments = self.amended.entry(slot).or_default();
+        let mut amendments = self.amended.get(slot).unwrap_or_default();
         let before = amendments.digest(slot);
         amendments.add(at, amendment);
+        self.amended.insert(slot, amendments);
         self.digest = self.digest.wrapping_sub(before).wrapping_add(amendments.digest(slot));
     }
 
     fn reserve(&mut self, slot: Slot, expiry: Timestamp, amount: i64) {
         self.digest = self.digest.wrapping_add(reservation_digest(slot, expiry, amount));
         let nothing = Held { from: Timestamp::ZERO, until: Timestamp::MAX, amount: 0 };
-        let held = self.held.entry(slot).or_insert(Cell::new(nothing)).get_mut();
+        let mut held = self.held.get(slot).unwrap_or(nothing);
         if expiry >= held.from {
             (held.until, held.amount) = (held.until.min(expiry), held.amount.wrapping_add(amount));
         }
+        self.held.insert(slot, held);
         let reserved = self.reserved.entry((slot, expiry)).or_default();
         *reserved = reserved.wrapping_add(amount);
+        match *reserved {
+            ..0 => self.negative.insert((slot, expiry)),
+            0.. => self.negative.remove(&(slot, expiry)),
+        };
         if *reserved == 0 {
             self.reserved.remove(&(slot, expiry));
             if self.reservations(slot, Timestamp::ZERO).next().is_none() {
-                self.held.remove(&slot);
+                self.held.remove(slot);
             }
         }
     }
@@ -216,13 +273,12 @@ impl Part {
     }
 
     fn is_intact(&self) -> bool {
-        let amended = self.amended.iter().map(|(&slot, it)| it.digest(slot));
+        let amended = self.amended.iter().map(|(slot, it)| it.digest(slot));
         let mut digest = amended.fold(0, u64::wrapping_add);
-        let mut unexplained =
-            self.held.values().map(|it| it.get().amount).fold(0, i64::wrapping_add);
+        let mut unexplained = self.held.iter().map(|it| it.1.amount).fold(0, i64::wrapping_add);
         for (&(slot, expiry), &amount) in &self.reserved {
             digest = digest.wrapping_add(reservation_digest(slot, expiry, amount));
-            match self.held.get(&slot).map(Cell::get) {
+            match self.held.get(slot) {
                 Some(held) if expiry < held.from => {}
                 Some(held) if expiry >= held.until => {
                     unexplained = unexplained.wrapping_sub(amount)
@@ -239,10 +295,13 @@ fn any_change_to_a_reservation_or_to_terms_in_memory_is_noticed() {
     const AT: Timestamp = Timestamp::from_nanos(9);
     let faults: [fn(&mut Part); 5] = [
         |part| *part.reserved.get_mut(&(1, AT)).unwrap() += 1,
-        |part| part.held.get_mut(&1).unwrap().get_mut().amount += 1,
-        |part| part.held.get_mut(&1).unwrap().get_mut().until = Timestamp::MAX,
-        |part| part.held.clear(),
-        |part| part.amended.get_mut(&2).unwrap().status = Some((AT, WalletStatus::Open)),
+        |part| part.held.replace(1, Held { amount: 6, ..part.held.get(1).unwrap() }),
+        |part| part.held.replace(1, Held { until: Timestamp::MAX, ..part.held.get(1).unwrap() }),
+        |part| part.held.remove(1),
+        |part| {
+            part.amended
+                .replace(2, Amendments { status: Some((AT, WalletStatus::Open)), limit: None })
+        },
     ];
     for fault in faults {
         let (mut index, amendment) =
@@ -279,12 +338,56 @@ fn the_index_agrees_with_a_plain_sum_and_forgets_what_has_expired() {
     assert!(index.parts[0].reserved.len() < 200 && index.is_intact(0..5));
 }
 
-/// Wallets and decisions have parity, which is tested at each use. These wait for [`TallyIndex::is_intact`].
+/// Release 0.3.0 has voided a hold of 1,000 that this book had lost, and a hold of 700 has followed.
+#[cfg(test)]
+fn with_a_lost_hold_voided() -> TallyIndex {
+    let mut index = TallyIndex::default();
+    for (expiry, amount) in [(5, -1_000), (9, 700)] {
+        index.restore(
+            Tally::Expiring { expiry: Timestamp::from_nanos(expiry), slot: 1 }.key(),
+            amount,
+        );
+    }
+    index
+}
+
 #[test]
-#[should_panic(expected = "held money can be spent")]
-fn known_bug_a_flipped_bit_in_held_money_counts_until_the_next_check() {
-    let (mut index, expiry) = (TallyIndex::default(), Timestamp::from_nanos(9));
-    index.restore(Tally::Expiring { expiry, slot: 1 }.key(), 1_024);
-    index.parts[0].held.get_mut(&1).unwrap().get_mut().amount ^= 1_024;
-    assert_eq!(index.held(1, expiry), 1_024, "held money can be spent");
+fn a_hold_that_was_released_and_never_reserved_frees_no_other_holds_money() {
+    let unspendable = |at| with_a_lost_hold_voided().unspendable(1, Timestamp::from_nanos(at));
+    assert_eq!([0, 5, 6, 9, 10].map(unspendable), [700, 700, 700, 700, 0]);
+}
+
+#[test]
+#[should_panic(expected = "too little is shown as held")]
+fn known_bug_a_lost_hold_that_an_old_release_voided_lowers_what_is_shown_as_held() {
+    assert_eq!(
+        with_a_lost_hold_voided().held(1, Timestamp::ZERO),
+        700,
+        "too little is shown as held"
+    );
+}
+
+#[test]
+fn expired_holds_leave_memory_although_no_wallet_near_them_gets_a_new_one() {
+    let (mut index, at) = (TallyIndex::default(), |secs| Timestamp::ZERO + Span::from_secs(secs));
+    for (first, now) in [(0, 1), (2 * PART_WALLETS as Slot, 100)] {
+        for slot in first..first + 1_000 {
+            index.add(Tally::Expiring { expiry: at(now + 1), slot }.key(), 5, at(now));
+        }
+    }
+    assert_eq!([0, 2].map(|part| index.parts[part].reserved.len()), [0, 1_000]);
+    assert_eq!(index.parts[0].held.iter().count(), 0);
+}
+
+#[test]
+#[should_panic(expected = "a start reads a change that no longer counts")]
+fn known_bug_every_start_reads_all_changes_of_terms() {
+    let limit = |nanos| Tally::Amended {
+        slot: 1,
+        at: Timestamp::from_nanos(nanos),
+        amendment: Amendment::OverdraftLimit(nanos),
+    };
+    let read = super::TallyRange::indexed(Timestamp::from_nanos(9)).keys;
+    let are_read = [1, 2].map(|it| read.contains(&limit(it).key()));
+    assert_eq!(are_read, [false, true], "a start reads a change that no longer counts");
 }
