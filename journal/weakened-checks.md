@@ -11,7 +11,7 @@ Each test that is called restored or tightened was run. The other verdicts come 
 | Four stories of restored hosts, enlarged to pass | Mended. They pass at their old sizes. |
 | Restores that were retold with the host's signal | Looser. One known bug stands for all tellings with no signal. |
 | **Scenes, seeds and limits** | |
-| The seeds' limit on disks | Looser, and it **hid [a double payment](bugs/relieved-voter-put-back.md)**, which is now a known bug. The seeds keep the limit. |
+| The seeds' limit on disks | Looser, and it **hid [a double payment](bugs/old-disks-beside-an-earlier-stand-in.md)**, which is mended unless the masters reboot. The seeds keep the limit. |
 | `starved_payers_can_block…` | **Restored** as a known bug. Ten of seeds 1 to 48 serve under 90% of the reads, and the worst 33%. |
 | `without_crash_vectors_a_learner…` | Its two stories passed with crash vectors, announcements or recovery off, since no learner stands. **Tightened:** they assert that, and that the removed voter does stand and get the vote. |
 | `a_release_ends_the_wait_for_a_node…`, 5 s to 65 | **Restored** beside it: one missing node, 5 s, under both kinds of master. |

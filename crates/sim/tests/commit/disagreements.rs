@@ -1,7 +1,7 @@
 //! All of a group's disks are put back from copies. Nothing in that group shows it, but the others know more.
 
 use meridian_model::{Failure, GroupId, Reply, Verdict, WalletId};
-use meridian_sim::{Fault, Loss};
+use meridian_sim::{Cut, Fault, Loss};
 use meridian_time::Span;
 
 use crate::story::{Ending, SECOND, Story};
@@ -161,7 +161,7 @@ fn a_silent_group_and_its_open_prepares_stop_no_other_group() -> Ending {
 }
 
 #[test]
-fn groups_that_have_agreed_log_nothing_while_they_are_idle() -> Ending {
+fn groups_that_have_agreed_log_only_the_time_while_they_are_idle() -> Ending {
     let mut story = Story::begin(1)?;
     let ([alice], [bob]) = (story.open(0, [100]), story.open(1, [0]));
     assert!(story.pays(&[(alice, -9), (bob, 9)]));
@@ -169,9 +169,9 @@ fn groups_that_have_agreed_log_nothing_while_they_are_idle() -> Ending {
     let work = |story: &Story| {
         ([0, 1, 2].map(|it| story.status(it).last_index), story.count("sums_agreed"))
     };
-    let before = work(&story);
+    let ([first, second, empty], agreed) = work(&story);
     story.wait(SECOND * 100)?;
-    assert_eq!(work(&story), before);
+    assert_eq!(work(&story), ([first + 10, second + 10, empty], agreed));
     Ok(())
 }
 
@@ -230,5 +230,38 @@ fn a_restarted_group_pays_another_beside_a_third_that_has_stopped() -> Ending {
     story.wait(SECOND * 15)?;
     assert_eq!(story.status(1).open_prepares, 1);
     assert!(story.pays(&[(carol, -1), (bob, 1)]));
+    Ok(())
+}
+
+#[test]
+fn a_resend_is_not_paid_again_by_a_voter_that_ran_on_while_the_others_were_restored() -> Ending {
+    for place in 0..3 {
+        let mut story = Story::begin(1)?;
+        let ([alice], [bob]) = (story.open(0, [100]), story.open(1, [0]));
+        let (nodes, [front, ..]) = (story.nodes(0), story.nodes(1));
+        let [third, restored @ ..] = [0, 1, 2].map(|it| nodes[(place + it) % 3]);
+        back_up(&mut story, 0)?;
+        assert!(story.pays(&[(alice, -1), (bob, 1)]));
+        story.wait(SECOND)?;
+        let rest = Vec::from_iter(story.world.node_ids().filter(|&it| it != third));
+        for (from, to) in [(vec![third], rest.clone()), (rest, vec![third])] {
+            let cut = Cut { from, to, delays: false };
+            story.world.inject(Fault::Cut { cut, length: SECOND * 8 });
+        }
+        story.wait(SECOND * 3)?;
+        let payment = story.send_by(front, &[(alice, -9), (bob, 9)]);
+        assert_eq!(story.verdict(payment), Verdict::Confirmed);
+        story.wait(SECOND)?;
+        story.stop(&restored);
+        story.world.has_rewound_majority = true;
+        for node in restored {
+            story.world.inject(Fault::Start { node, loss: Loss::SinceBackup });
+        }
+        for _ in 0..2_000 {
+            story.ask(2, story.world.calls()[payment].request.clone());
+            story.wait(Span::from_millis(5))?;
+        }
+        assert_eq!((story.balances(&[bob]), peers(&story)[0]), (vec![10], Some(1)), "{place}");
+    }
     Ok(())
 }

@@ -10,21 +10,6 @@ fn reads(story: &mut Story, node: NodeId, wallet: WalletId, at: ReadAt) -> bool 
     matches!(story.reply(call), Reply::Balances { .. })
 }
 
-/// Its log does not show that nothing happened until the others died.
-#[test]
-#[should_panic(expected = "the stale read is refused")]
-fn known_bug_the_last_replica_of_an_idle_group_serves_no_stale_read() {
-    let mut story = Story::begin(1).unwrap();
-    let ([wallet], [leader, follower, survivor]) = (story.open(0, [100]), story.nodes(0));
-    story.wait(SECOND * 16).unwrap();
-    story.stop(&[leader, follower]);
-    story.wait(SECOND * 2).unwrap();
-    assert!(
-        reads(&mut story, survivor, wallet, ReadAt::Stale(SECOND * 14)),
-        "the stale read is refused"
-    );
-}
-
 #[test]
 #[should_panic(expected = "the merchant cannot be read")]
 fn known_bug_a_stopped_payers_group_blocks_the_strong_reads_of_a_healthy_merchant() {

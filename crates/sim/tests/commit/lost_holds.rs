@@ -98,6 +98,27 @@ fn a_lost_capture_without_legs_is_not_posted_again_in_a_group_that_was_silent() 
 }
 
 #[test]
+fn a_lost_capture_is_not_declined_for_a_void_while_its_payees_group_is_silent() -> Ending {
+    let mut story = Story::begin(1)?;
+    let ([shop], [payee]) = (story.open(0, [1_000]), story.open(1, [0]));
+    let mut it = Shop { story, shop, payer: payee };
+    let hold = it.hold(-600);
+    let lost = it.miss(SHOPS, |it| it.confirms(capture(hold, &[], false)))?;
+    let mut story = it.story;
+    story.begin_write_off(&story.nodes(SHOPS)[..2], "write_offs")?;
+    story.stop(&story.nodes(1));
+    story.wait(SECOND * 10)?;
+    story.resume(0)?;
+    let void = story.apply(shop, Kind::Void { hold });
+    story.reply(void);
+    assert!(matches!(story.repeat(lost), Reply::Failed(_)));
+    story.start_all(&[]);
+    story.wait(SECOND * 15)?;
+    assert_eq!(story.repeat(lost), story.half_applied(lost));
+    Ok(())
+}
+
+#[test]
 fn settling_a_hold_that_the_payers_group_has_lost_frees_no_other_hold() -> Ending {
     for by_payer in [false, true] {
         let mut it = Shop::open(Story::begin(1)?);

@@ -9,6 +9,7 @@ mod feed_pages;
 mod full_disks;
 mod full_wallets;
 mod half_applied;
+mod idle;
 mod invalid;
 mod known_bugs;
 mod late_decline;
