@@ -22,6 +22,12 @@ One entry each: how it showed, the cause, the fix, its cost and the test. Read t
 - [last-draw-left-out](last-draw-left-out.md): `Draws` left out the row of the largest wallet and id.
 - [opening-miscounted](opening-miscounted.md): an opening said that its own wallets had existed before.
 - [pages-behind-a-stopped-group](pages-behind-a-stopped-group.md): a stopped group stopped healthy groups' feeds and statements. †
+- [flipped-bits](flipped-bits.md) †: a flipped bit in a leader's memory moved money.
+- [full-wallets](full-wallets.md): two full wallets that paid each other got no answer.
+- [long-answers-far-apart](long-answers-far-apart.md): strong journals and audits were always refused between far regions.
+- [memory-that-stays](memory-that-stays.md) †: memory that stayed.
+- [waits-for-a-stopped-group](waits-for-a-stopped-group.md): four waits that no rule in the healthy group can end.
+- [idle-group-served-no-stale-read](idle-group-served-no-stale-read.md): the last replica of an idle group served no stale read.
 
 ## The store
 - [two-bits-in-a-filter](two-bits-in-a-filter.md): two flipped bits in a filter paid a transfer twice.
@@ -49,6 +55,8 @@ One entry each: how it showed, the cause, the fix, its cost and the test. Read t
 - [replicas-took-the-reserve](replicas-took-the-reserve.md): new replicas took the disks' reserve.
 - [unmounted-archive](unmounted-archive.md): one host's missing mount lost the history of all three replicas.
 - [waiting-for-the-archive](waiting-for-the-archive.md): three waits for the archive that are still open. †
+- [copies-of-unread-objects](copies-of-unread-objects.md) †: copies put unread names in the place of sound history.
+- [reads-of-the-archive-held-others-up](reads-of-the-archive-held-others-up.md): reads waited for a lost object, and kept other reads out.
 
 ## Backups, restores and cursors
 - [audit-shortened-a-series](audit-shortened-a-series.md): a write-off during an audit cut a minute off the backup.
@@ -63,6 +71,10 @@ One entry each: how it showed, the cause, the fix, its cost and the test. Read t
 - [small-faults-of-the-backup](small-faults-of-the-backup.md): three small faults of the backup's commands.
 - [too-many-currencies-for-an-audit](too-many-currencies-for-an-audit.md): with 50,000 currencies, no audit or backup worked.
 - [verify-passed-what-did-not-restore](verify-passed-what-did-not-restore.md): `verify` passed a backup that could not be restored.
+- [backup-misjudged-its-place](backup-misjudged-its-place.md): four smaller faults around the backup.
+- [going-back-broke-the-backup](going-back-broke-the-backup.md): after going back to 0.3.0, its restore could not read the backup.
+- [sound-cursors-called-lost](sound-cursors-called-lost.md) †: after any write-off, sound cursors were refused for ever.
+- [two-histories-in-one-series](two-histories-in-one-series.md): four more ways for an instant to get the wrong history.
 
 ## The references, and one machine's clock
 For the rules as they stand, see [clock.md](../../docs/clock.md#the-references).
@@ -111,6 +123,14 @@ For the rules as they stand, see [Joining](../../docs/design.md#joining).
 - [step-that-no-clock-sees](step-that-no-clock-sees.md): a step that no clock saw put timestamps out of order.
 - [step-within-an-interval](step-within-an-interval.md): a clock that had seen a step joined the old line with no doubt.
 - [three-frozen-machines](three-frozen-machines.md): three frozen machines misorder a transfer. †
+- [deaf-clocks](deaf-clocks.md): clocks that heard no master were left behind.
+- [masters-hid-a-step](masters-hid-a-step.md): masters that follow NTP hid a step for 4 s.
+- [step-beside-dead-masters](step-beside-dead-masters.md): a step that was seen misordered transfers beside a region in holdover.
+- [sources-that-are-wrong](sources-that-are-wrong.md) †: sources that are wrong together.
+- [left-behind-and-borne-out](left-behind-and-borne-out.md) †: a frozen machine bore out one that had missed a step.
+- [offset-lost-with-a-disk](offset-lost-with-a-disk.md) †: time went back by an offset that was lost with a disk.
+- [exclusion-prolonged-by-an-old-disk](exclusion-prolonged-by-an-old-disk.md): an old disk's exclusion let time go back, in two ways.
+- [unheard-retired-machine](unheard-retired-machine.md): two frozen machines misordered a transfer beside a retired one.
 
 ## Clocks that did not serve
 - [time-far-ahead](time-far-ahead.md): a step far forward and back stopped all payments until that time.
@@ -125,6 +145,7 @@ For the rules as they stand, see [Joining](../../docs/design.md#joining).
 - [leap-of-years](leap-of-years.md): sources that were years ahead for a moment stopped the ledger for good. †
 - [socket-of-the-first-lookup](socket-of-the-first-lookup.md): a clock that started during a DNS outage never reached an IPv6 source.
 - [zero-timestamp](zero-timestamp.md): a source's timestamps of zero were read as 2036.
+- [clocks-stopped-beside-a-dropped-node](clocks-stopped-beside-a-dropped-node.md): under real servers, the clocks stopped beside a node that the groups had dropped.
 
 ## A restored machine that went unnoticed
 For the rules as they stand, see [Restored machines](../../docs/replication.md#restored-machines).
@@ -210,6 +231,10 @@ For the rules as they stand, see [Moving](../../docs/replication.md#moving).
 - [two-late-seeds](two-late-seeds.md): a plan was asked of a dead leader, and a replica changed between two ids.
 - [needless-search](needless-search.md): a start searched for a group that could not have moved.
 - [disks-that-were-wrongly-trusted](disks-that-were-wrongly-trusted.md): a release, or `trust_disks`, took a disk that had lost writes. †
+- [resend-to-a-restored-group](resend-to-a-restored-group.md) †: a restored group paid a resend twice.
+- [old-disks-beside-an-earlier-stand-in](old-disks-beside-an-earlier-stand-in.md) †: two old disks and an earlier stand-in formed a second group.
+- [masters-word-in-the-census](masters-word-in-the-census.md): the masters' word in a census: missing before an upgrade is final, and of any age after.
+- [stops-with-a-majority-up](stops-with-a-majority-up.md): groups that stop with a majority up on good disks.
 
 ## Write-offs that left two groups, or passed over a copy
 For the rules as they stand, see [The operator's word](../../docs/replication.md#operator-commands).
@@ -256,6 +281,9 @@ For the rules as they stand, see [The operator's word](../../docs/replication.md
 - [holds-after-a-write-off](holds-after-a-write-off.md): after a write-off, holds released money that they did not reserve. †
 - [losses-that-stay-open](losses-that-stay-open.md): three open bugs about lost history. †
 - [resent-capture-paid-twice](resent-capture-paid-twice.md): a resent capture was paid twice after a write-off.
+- [lost-legs](lost-legs.md) †: after a write-off, lost legs stayed confirmed and lost refunds did not count.
+- [deposed-leaders-tail](deposed-leaders-tail.md) †: a write-off can commit a transfer that a lookup did not find.
+- [read-only-beside-a-stopped-group](read-only-beside-a-stopped-group.md): a written-off group stays read-only beside a stopped one.
 
 ## Changing the cluster
 - [parted-twins](parted-twins.md): two hosts were given one node number.
@@ -271,6 +299,7 @@ For the rules as they stand, see [The operator's word](../../docs/replication.md
 - [huge-epoch](huge-epoch.md): a cluster file could have any epoch.
 - [unreadable-vote](unreadable-vote.md): one odd vote could block every later change.
 - [change-too-long-to-pass-on](change-too-long-to-pass-on.md): a short change could make a cluster file of any length.
+- [full-voter-got-no-stand-in](full-voter-got-no-stand-in.md) †: a voter with a full disk got no stand-in.
 
 ## Commands that misled or refused
 - [whole-while-cut-off](whole-while-cut-off.md): a group was called whole while a voter was cut off.
@@ -300,6 +329,9 @@ For the rules as they stand, see [The operator's word](../../docs/replication.md
 - [statement-cut-short](statement-cut-short.md): a statement that was cut short called itself complete.
 - [times-without-a-date](times-without-a-date.md): two timestamps could not survive a JSON parser.
 - [unwritable-stderr](unwritable-stderr.md): commands aborted when stderr could not be written.
+- [advice-of-a-refused-release](advice-of-a-refused-release.md): `status` advised a release that was refused.
+- [change-that-no-node-took](change-that-no-node-took.md): a change that no node took was reported as done.
+- [uuid-of-digits](uuid-of-digits.md): a UUID of only digits was two ids.
 
 ## Slow disks
 - [slow-disks-stop](slow-disks-stop.md): slow disks stopped all commits.
@@ -346,6 +378,7 @@ For the rules as they stand, see [policy.md](../../docs/policy.md#a-sick-node).
 - [distance-taken-for-delay](distance-taken-for-delay.md): far regions were taken for an overload.
 - [overload-taken-for-distance](overload-taken-for-distance.md): an overload was taken for distance.
 - [starved-leader-drops](starved-leader-drops.md) †: a badly starved leader dropped a healthy voter.
+- [links-fed-their-own-lateness](links-fed-their-own-lateness.md) †: late links made each other later.
 
 ## Credentials
 - [console-after-a-new-authority](console-after-a-new-authority.md): after a new authority, the console showed a total outage.
@@ -360,6 +393,11 @@ For the rules as they stand, see [policy.md](../../docs/policy.md#a-sick-node).
 - [revocation-reached-no-node](revocation-reached-no-node.md): `token revoke` succeeded, and no node was told.
 - [stale-node-serves-a-revoked-token](stale-node-serves-a-revoked-token.md): a node that missed a revocation serves the token until it has the file. †
 - [token-named-too-low-an-epoch](token-named-too-low-an-epoch.md): a token that lost a race named too low an epoch.
+- [huge-ballot-blocked-revocations](huge-ballot-blocked-revocations.md): a huge ballot blocked revocations for 35 minutes.
+- [signatures-ended-with-the-authority](signatures-ended-with-the-authority.md): after a new authority, an old copy of the cluster file could not catch up.
+- [token-after-a-write-off](token-after-a-write-off.md): after a write-off of most nodes, no token could be added or revoked.
+- [token-beside-new-nodes](token-beside-new-nodes.md): a token was added without its secret, beside new nodes that had not started.
+- [token-files-in-clients](token-files-in-clients.md): two faults of the clients' token files.
 
 ## Callers
 For the rules as they stand, see [api.md](../../docs/api.md#limits).
@@ -386,6 +424,9 @@ For the rules as they stand, see [api.md](../../docs/api.md#limits).
 - [last-try-on-a-full-disk](last-try-on-a-full-disk.md): a refusal for a full disk sometimes ended as unknown.
 - [values-that-clients-altered](values-that-clients-altered.md): clients altered or dropped values at the edges.
 - [wide-captures](wide-captures.md): one batch of captures stopped all other payers. †
+- [clients-stayed-at-a-full-node](clients-stayed-at-a-full-node.md): clients stayed at a node whose limit they were over.
+- [few-calls-kept-many-pages](few-calls-kept-many-pages.md): a few calls of each size kept the memory of many.
+- [flood-refused-other-payers](flood-refused-other-payers.md) †: one payer's flood had other payers refused.
 
 ## Faults in the checks themselves
 - [model-of-the-log](model-of-the-log.md): the simulator's model followed the wrong log after a crash.
@@ -402,3 +443,4 @@ For the rules as they stand, see [api.md](../../docs/api.md#limits).
 - [pages-from-a-starved-node](pages-from-a-starved-node.md) †: a seed's own client kept asking a starved node.
 - [check-and-a-deposed-leader](check-and-a-deposed-leader.md) †: the check of write-offs objected to a deposed leader.
 - [chaos-struck-during-a-drop](chaos-struck-during-a-drop.md): `chaos` killed one of two voters.
+- [chaos-passed-with-misses](chaos-passed-with-misses.md): `chaos` passed although requests were missed.
