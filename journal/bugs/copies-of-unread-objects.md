@@ -22,6 +22,7 @@ Holding back the promotion would have needed a new field in every replica's repo
 
 **The cost,** reasoned and not measured. A moved replica votes only after its whole archive has been read and written, and takes one of its node's three places for copies meanwhile. A move waits while the store is down, and so does the second of two replicas that have fallen behind.
 A move also waits for an object that no replica can read, until the old node is stopped. Before `upgrade finalize`, the objects are only read.
+A source of 0.3.0 cannot say whether a move is under way, so its copy counts as one if the group has ever moved.
 
 **The tests** are `a_move_of_two_replicas_does_not_spread…`, `a_copy_with_a_bad_object…`, `a_read_from_a_server_that_is_down…` and `while_the_store_is_down_no_copy_replaces…`.
 

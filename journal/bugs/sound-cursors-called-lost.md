@@ -6,7 +6,8 @@
 
 **The cause.** A cursor without a digest counted as one that knew of no loss in any group. And a digest of one group's losses was compared with those of all the groups that were read.
 
-**The fix.** Every row's cursor names the groups that were read, and only their losses count. A statement's is marked, in a form that 0.3.0 takes too, and starts any partition.
+**The fix.** A row's cursor above a loss names the groups that were read, and only their losses count. From format 27, so does every statement's once any group has been written off.
+A statement's is marked, and starts any partition of this release's feed. Naming the groups in every cursor was tried, and 0.3.0's feed then refused sound ones during an upgrade.
 
 A cursor of 0.3.0 is only a position. So each group with a loss below it is asked whether its lost history can have reached that time. It says no on either of two proofs, which logs of 0.3.0 have too:
 
@@ -15,7 +16,7 @@ A cursor of 0.3.0 is only a position. So each group with a loss below it is aske
 
 The question is an empty page of the feed from the last position. Before `upgrade finalize` a node asks only its own replicas that, and takes all the losses of any other.
 
-**The cost.** A row's cursor has 89 characters, as the feed's has, where it had 73.
+**The cost.** Such a cursor has 89 characters, as the feed's has.
 
 **The tests** are `a_cursor_of_release_0_3_0_is_refused_only_if_it_can_be_from_a_lost_history` and `a_statements_cursor_from_after_a_write_off_starts_a_journal`.
 

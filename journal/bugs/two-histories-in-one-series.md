@@ -20,7 +20,7 @@ The writer then makes the checks of a new connection before it takes another eve
 **The cause.** A missing note meant that there was no earlier series.
 
 **The fix.** Every series that follows a loss has a note, and a writer adds those that 0.3.0 left out. Without one, a series answers only from when it began.
-Repeating the note in the head would have covered only the newest series.
+The head lists the series that had one. Going by their times instead refused a series that 0.3.0 had begun meanwhile, as an independent test found.
 
 **The tests** are the two that begin with `a_series_that_has_lost_its_note`.
 

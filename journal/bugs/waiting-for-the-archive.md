@@ -1,4 +1,4 @@
-# Four waits for the archive that are still open
+# Five waits for the archive that are still open
 
 None loses data or gives a wrong answer. They were found by independent readings, and while designing [the mend](../archive-copies.md). The options below were weighed, and none was built.
 
@@ -12,3 +12,5 @@ Passing over the object could pay a half-applied transfer twice. One lost object
 
 **A replica that gives itself up for a bad object has no vote until it is filled.** If another disk is lost just then, the group waits for an operator. The audit's episode `archive-rots` showed that.
 Installing the copy over the old book would keep its log and its vote. Test: `known_bug_a_replica_that_gives_itself_up…`.
+
+**An object for which the server never answers passes for an outage,** as an independent test found with one that had rotted inside MinIO. Reads now try its copies, but it is not mended. Test: `known_bug_an_object_that_the_store_never_answers_for…`.

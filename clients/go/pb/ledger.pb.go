@@ -1862,8 +1862,7 @@ type Period struct {
 	After isPeriod_After `protobuf_oneof:"after"`
 	// Where it ends, inclusive. A timestamp before the start is invalid, and the node picks none that is.
 	Until *ReadAt `protobuf:"bytes,3,opt,name=until,proto3" json:"until,omitempty"`
-	// Leaves the rows' cursors empty, which nearly halves the answer. The first row of a part keeps its own,
-	// and so does the first past a write-off.
+	// Leaves the rows' cursors empty, which nearly halves the answer. After a write-off, some rows keep theirs.
 	WithoutCursors bool `protobuf:"varint,5,opt,name=without_cursors,json=withoutCursors,proto3" json:"without_cursors,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

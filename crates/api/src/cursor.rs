@@ -1,7 +1,8 @@
 //! A place in the commit order, as text that a reader can save and give back.
 //!
 //! The first letter names the form, and fixed-width hexadecimal follows. Form `p` is only a position, which
-//! is what release 0.3.0 gave rows. Form `f` adds the groups that were read, as a partition of the feed, and the
+//! is for a row with no loss below it, and release 0.3.0 gave it to all rows.
+//! Form `f` adds the groups that were read, as a partition of the feed, and the
 //! digest of their losses. Both end in a checksum that is seeded by the cluster's id.
 //! So a cursor that was cut short, altered or made by another cluster is refused, and never misread.
 
@@ -51,6 +52,8 @@ pub struct RowCursors {
     pub losses: Vec<Loss>,
     /// Leaves out each that differs from the last of its part only by its position.
     pub is_terse: bool,
+    /// Otherwise a row with no loss below it gets form `p`. A statement needs it once any group was written off.
+    pub always_names_groups: bool,
 }
 
 impl RowCursors {
@@ -59,6 +62,13 @@ impl RowCursors {
         let mut last = None;
         move |position| {
             let history = History::below(&self.losses, position);
+            if history == History(0) && !self.always_names_groups {
+                return if self.is_terse && last.is_none() {
+                    String::new()
+                } else {
+                    self.cursors.at(position).to_string()
+                };
+            }
             if last.replace(history) == Some(history) && self.is_terse {
                 return String::new();
             }
@@ -207,7 +217,13 @@ mod tests {
         let positions = [1, 2, 3, 4].map(|it| Position::end_of(Timestamp::from_nanos(it)));
         let losses = vec![Loss { after: positions[1].timestamp, group: 1, term: 7 }];
         for (partition, is_terse) in [(part(0, 1), true), (part(1, 3), true), (part(1, 3), false)] {
-            let rows = RowCursors { cursors, partition, losses: losses.clone(), is_terse };
+            let rows = RowCursors {
+                cursors,
+                partition,
+                losses: losses.clone(),
+                is_terse,
+                always_names_groups: true,
+            };
             let (texts, mut read) = (positions.map(rows.writer()), cursors.reader());
             assert_eq!(texts.each_ref().map(String::is_empty), [false, is_terse, false, is_terse]);
             for (position, text) in positions.into_iter().zip(texts) {

@@ -215,6 +215,7 @@ fn the_largest_items_fit_in_a_message() {
             partition: feed::Partition::WHOLE,
             losses: vec![],
             is_terse: false,
+            always_names_groups: true,
         }),
     );
     assert_eq!(parts.iter().map(|part| part.commits.len()).sum::<usize>(), commits.len());

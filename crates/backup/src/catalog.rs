@@ -42,7 +42,7 @@ impl Catalog {
         }
         let written = head.as_ref().map(|it| it.written);
         for (id, series) in &mut all {
-            series.was_noted = head.as_ref().map_or(lacks_head, |it| id.began <= it.until);
+            series.was_noted = head.as_ref().map_or(lacks_head, |it| it.noted.contains(&id.began));
         }
         if let Some(Head { series, until, .. }) = head {
             all.entry(series).or_insert_with_key(empty).head = Some(until);

@@ -18,6 +18,8 @@ pub struct Head {
     pub until: Timestamp,
     /// By its writer's host.
     pub written: Timestamp,
+    /// When each series began that was seen to have its `.since`. Release 0.3.0 may begin others at any time.
+    pub noted: Vec<Timestamp>,
     /// For the next writer. Only this part is encrypted, since `backup status` needs no key.
     state: Vec<u8>,
 }
@@ -31,9 +33,9 @@ impl Repository {
         };
         let mut parse = || {
             let content = seal::open(None, NAME, &mut object).ok()?;
-            let (series, until, written, state) =
-                <(String, _, _, _)>::try_from_slice(content).ok()?;
-            Some(Head { series: series.parse().ok()?, until, written, state })
+            let (series, until, written, noted, state) =
+                <(String, _, _, _, _)>::try_from_slice(content).ok()?;
+            Some(Head { series: series.parse().ok()?, until, written, noted, state })
         };
         Ok(parse())
     }
@@ -51,11 +53,12 @@ impl Repository {
         header: &Header,
         landmarks: &Landmarks,
         written: Timestamp,
+        noted: &[Timestamp],
         is_first: bool,
     ) -> Result<()> {
         let state = borsh::to_vec(&(header, landmarks)).expect("it encodes");
         let state = seal::seal(self.key.as_ref(), NAME, [&state, &[]]);
-        let head = borsh::to_vec(&(series.to_string(), header.end.until, written, state));
+        let head = borsh::to_vec(&(series.to_string(), header.end.until, written, noted, state));
         let object = seal::seal(None, NAME, [&head.expect("it encodes"), &[]]);
         self.objects.put(NAME.into(), object).await?;
         if is_first {

@@ -28,7 +28,8 @@ use crate::landmarks::Landmarks;
 use crate::segment::{Header, Segment};
 use crate::series::{Extent, Note};
 use crate::{
-    Audited, Error, HalfApplied, Reader, Record, Repository, Result, Series, SeriesId, Sums,
+    Audited, Catalog, Error, HalfApplied, Reader, Record, Repository, Result, Series, SeriesId,
+    Sums,
 };
 
 const AUDIT_PERIOD: Span = Span::from_secs(60);
@@ -73,11 +74,13 @@ struct Tail {
     agreed_at: Option<Timestamp>,
     /// If this is the start of a gap: the sums at its end.
     gap_end: Option<Sums>,
+    /// For the head.
+    noted: Vec<Timestamp>,
 }
 
 impl Tail {
-    fn new(id: SeriesId, (stored, landmarks): (Header, Landmarks)) -> Self {
-        Self { id, stored, landmarks, agreed_at: None, gap_end: None }
+    fn new(id: SeriesId, (stored, landmarks): (Header, Landmarks), noted: Vec<Timestamp>) -> Self {
+        Self { id, stored, landmarks, agreed_at: None, gap_end: None, noted }
     }
 
     /// Fails unless the cluster still has what is stored, and what it has since can follow that.
@@ -230,7 +233,7 @@ impl<'a, S: Source> Writer<'a, S> {
             && head.until >= id.began
         {
             let state = self.repository.state_at(&head)?;
-            self.tail = Some(Tail::new(head.series, state));
+            self.tail = Some(Tail::new(head.series, state, head.noted));
         }
         if let Some(Tail { id, stored, .. }) = &self.tail {
             let last = self.repository.read(id, Extent::of(stored));
@@ -256,19 +259,24 @@ impl<'a, S: Source> Writer<'a, S> {
         if after_loss.is_some() {
             self.repository.objects.put(catalog.since_note(&id), vec![]).await?;
         }
-        self.tail = Some(Tail::new(id, Default::default()));
+        let noted = [self.add_notes(&catalog).await?, vec![id.began]].concat();
+        self.tail = Some(Tail::new(id, Default::default(), noted));
         Ok(now)
+    }
+
+    /// For the series that release 0.3.0 has begun. Returns [`Head::noted`].
+    async fn add_notes(&self, catalog: &Catalog) -> Result<Vec<Timestamp>> {
+        let after_losses = catalog.series.iter().filter(|it| it.id.after_loss.is_some());
+        for series in after_losses.clone().filter(|it| it.since().is_none()) {
+            self.repository.objects.put(catalog.since_note(&series.id), vec![]).await?;
+        }
+        Ok(after_losses.map(|it| it.id.began).collect())
     }
 
     async fn find_tail(&self) -> Result<Option<Tail>> {
         let (head, catalog) = (self.repository.head().await?, self.repository.catalog().await?);
         catalog.check_cluster(self.source.cluster_id())?;
-        // Those that release 0.3.0 has begun.
-        for series in
-            catalog.series.iter().filter(|it| it.id.after_loss.is_some() && it.since().is_none())
-        {
-            self.repository.objects.put(catalog.since_note(&series.id), vec![]).await?;
-        }
+        let noted = self.add_notes(&catalog).await?;
         let Some(mut series) = catalog.series.into_iter().max_by_key(Series::last_active) else {
             return Ok(None);
         };
@@ -289,9 +297,10 @@ impl<'a, S: Source> Writer<'a, S> {
                     None => self.landmarks(&series, known.until, landmarks).await?,
                 };
                 let goes_on = series.given_up_at().is_none();
-                return Ok(
-                    goes_on.then(|| Tail { gap_end, ..Tail::new(series.id, (stored, landmarks)) })
-                );
+                return Ok(goes_on.then(|| Tail {
+                    gap_end,
+                    ..Tail::new(series.id, (stored, landmarks), noted)
+                }));
             }
         }
     }
@@ -348,7 +357,7 @@ impl<'a, S: Source> Writer<'a, S> {
         let tail = self.tail.as_mut().expect("the caller has found it");
         let (id, start, gap_end) = (&tail.id.clone(), tail.stored.end, tail.gap_end);
         let mut cutter = Cutter::new(source, id, tail.stored, tail.landmarks.clone()).await?;
-        let until = goal.map(|it| it.at);
+        let (until, noted) = (goal.map(|it| it.at), tail.noted.clone());
         let mut feed = source.feed(Query {
             history: Some(tail.stored.history),
             until: until.map(|it| it + BACKDATED_MAX),
@@ -366,7 +375,14 @@ impl<'a, S: Source> Writer<'a, S> {
         };
         // A time is reported only once the head has it. The next upload does not wait for that.
         let publish = async |header: Header, landmarks: Landmarks, is_first: bool| {
-            let head = repository.write_head(id, &header, &landmarks, source.host_time(), is_first);
+            let head = repository.write_head(
+                id,
+                &header,
+                &landmarks,
+                source.host_time(),
+                &noted,
+                is_first,
+            );
             let is_end = gap_end.is_none() && header.end.until >= id.began;
             let head = OptionFuture::from(is_end.then_some(head)).map(Option::transpose);
             tokio::try_join!(head, repository.check_alive(id)).map(|_| header.end.until)

@@ -69,6 +69,10 @@ impl Peers for Cluster {
         self.placement(group).wanted
     }
 
+    fn has_moved(&self, group: GroupId) -> bool {
+        !self.placement(group).former.is_empty()
+    }
+
     fn holders(&self, group: GroupId) -> Vec<NodeId> {
         self.placement(group).holders().collect()
     }

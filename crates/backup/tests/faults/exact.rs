@@ -318,3 +318,19 @@ async fn known_bug_a_store_that_is_put_back_whole_passes_for_a_shorter_backup() 
     world.store.state().objects = objects;
     assert!(world.catalog().await.check_unbroken().is_err(), "it passes for a shorter backup");
 }
+
+/// That release writes no notes, and its series appears only after this one's writer has begun its own.
+#[tokio::test(start_paused = true)]
+async fn a_series_that_release_0_3_0_begins_beside_this_one_answers_for_its_times() {
+    let world = World::new(19);
+    world.follow(10_000).await;
+    let (at, before) =
+        (world.last_reported() + Span::NANOSECOND, world.store.state().objects.clone());
+    world.cluster.state().write_off(Span::from_secs(5));
+    world.back_up().await.unwrap();
+    let mut others = std::mem::replace(&mut world.store.state().objects, before);
+    world.back_up().await.unwrap();
+    others.retain(|name, _| name.ends_with(".segment"));
+    world.store.state().objects.append(&mut others);
+    world.assert_restores_the_cluster(at).await;
+}

@@ -49,7 +49,7 @@ impl PeriodArgs {
     }
 
     fn header(&self, rest: &str) -> String {
-        if self.cursors { format!("{:89}  {rest}", "cursor") } else { rest.to_owned() }
+        if self.cursors { format!("{:73}  {rest}", "cursor") } else { rest.to_owned() }
     }
 
     fn row<R>(&self, cursor: Cursor, row: R) -> WithCursor<R> {

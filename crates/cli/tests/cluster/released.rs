@@ -5,7 +5,6 @@ use std::fs::read_to_string;
 use std::path::Path;
 use std::process::Command;
 
-use meridian_client::Cursor;
 use meridian_cluster::{ClusterFile, FILE_NAME, Restores};
 use meridian_fleet::{Fleet, Goal, Lifetime, Ports};
 use serde_json::Value;
@@ -107,7 +106,7 @@ fn balances(audit: &Value) -> BTreeMap<u64, (&Value, &Value)> {
     rows.map(|row| (row["wallet"].as_u64().unwrap(), (&row["currency"], &row["balance"]))).collect()
 }
 
-/// Equal, but for fields that later releases have added, also to cursors.
+/// Equal, but for fields that later releases have added.
 fn assert_includes(now: &Value, then: &Value) {
     match (now, then) {
         (Value::Object(_), Value::Object(then)) => {
@@ -116,9 +115,6 @@ fn assert_includes(now: &Value, then: &Value) {
         (Value::Array(now), Value::Array(then)) => {
             assert_eq!(now.len(), then.len());
             now.iter().zip(then).for_each(|(now, then)| assert_includes(now, then));
-        }
-        (Value::String(now), Value::String(then)) if let Ok(then) = then.parse::<Cursor>() => {
-            assert_eq!(now.parse().map(Cursor::position), Ok(then.position()));
         }
         _ => assert_eq!(now, then),
     }

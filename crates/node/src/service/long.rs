@@ -221,6 +221,7 @@ impl LongReads {
             partition: group.unwrap_or(feed::Partition::WHOLE),
             losses: vec![],
             is_terse: period.without_cursors,
+            always_names_groups: false,
         };
         let period @ Period { after, until, .. } = period.checked(self.cursors)?;
         let mut read = self.begin(Some(caller.clone()), wallet, until).await?;

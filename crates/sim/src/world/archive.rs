@@ -67,6 +67,10 @@ impl Peers for Member {
         self.placement(group).wanted
     }
 
+    fn has_moved(&self, group: GroupId) -> bool {
+        !self.placement(group).former.is_empty()
+    }
+
     fn holders(&self, group: GroupId) -> Vec<NodeId> {
         self.placement(group).holders().collect()
     }

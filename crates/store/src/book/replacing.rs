@@ -94,7 +94,11 @@ impl Services {
     fn may_replace_a_voter(&self, group: GroupId, from: NodeId) -> bool {
         let bucket = &self.runs.bucket;
         let Ok(peers) = bucket.peers() else { return true };
-        bucket.ask(from, &Question::OnlyAdds(group, peers.me())) != Some(true)
+        match bucket.ask::<bool>(from, &Question::OnlyAdds(group, peers.me())) {
+            Some(only_adds) => !only_adds,
+            // Release 0.3.0 hangs up.
+            None => bucket.is_tended.load(Relaxed) || peers.has_moved(group),
+        }
     }
 
     /// Answers [`Question::OnlyAdds`].

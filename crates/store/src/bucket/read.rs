@@ -98,7 +98,8 @@ impl Object {
     fn fetch(&self, chunks: Range<u64>) -> Result<Vec<Chunk>, Failure> {
         let Self { custody, locator } = self;
         match custody.bucket.get(*locator, custody.own()?, chunks.clone()) {
-            bad @ Err(Failure::Bad(_)) => {
+            // A server may never answer for one object that it has lost.
+            bad @ Err(_) => {
                 custody.suspect(locator.name.content, chunks.start);
                 custody.bucket.get_from_others(*locator, custody.own()?, chunks).unwrap_or(bad)
             }

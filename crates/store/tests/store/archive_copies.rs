@@ -293,3 +293,33 @@ fn known_bug_replicas_that_all_have_a_bad_object_are_not_mended() {
     });
     assert!(has_begun(), "nothing is mended");
 }
+
+#[test]
+fn an_empty_disk_needs_no_store_for_a_copy_from_release_0_3_0() {
+    let mut group = Group::new();
+    group.lose(&group.archive(0));
+    group.network.lock().remove(&0);
+    group.rebuild(1, 0);
+    assert_eq!(group.lacking(1), RUNS);
+}
+
+#[test]
+fn objects_that_the_store_never_answers_for_are_read_from_their_copies() {
+    let mut group = Group::new();
+    let originals = group.archive(0);
+    group.rebuild(1, 0);
+    group.tend_until("it has its own", || group.lacking(1) == 0);
+    *group.bucket.silent.lock() = originals;
+    fetching(|| model().check_all(&group.replicas[0].book));
+}
+
+#[test]
+#[should_panic(expected = "it passes for an outage")]
+fn known_bug_an_object_that_the_store_never_answers_for_is_not_mended() {
+    let mut group = Group::new();
+    let [names, ..] = [0, 1, 2].map(|it| group.archive(it));
+    *group.bucket.silent.lock() = names;
+    group.restart(0, group.bucket.clone());
+    group.let_fail(0);
+    assert!(group.given_up() == [0], "it passes for an outage");
+}

@@ -15,10 +15,13 @@ pub struct Bucket {
     pub objects: Mutex<BTreeMap<String, Vec<u8>>>,
     /// It flips a bit in what is written under a name that ends so, and reports success.
     pub spoils: Mutex<Option<&'static str>>,
+    /// Reads of these get no answer until they are written again.
+    pub silent: Mutex<Vec<String>>,
 }
 
 impl ObjectStore for Bucket {
     fn put(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        self.silent.lock().retain(|it| it != name);
         let mut bytes = bytes.to_vec();
         bytes[0] ^= u8::from(self.spoils.lock().is_some_and(|ending| name.ends_with(ending)));
         self.objects.lock().insert(name.into(), bytes);
@@ -26,6 +29,9 @@ impl ObjectStore for Bucket {
     }
 
     fn get(&self, name: &str, Range { start, end }: Range<u64>) -> io::Result<Vec<u8>> {
+        if self.silent.lock().iter().any(|it| it == name) {
+            return Err(io::ErrorKind::TimedOut.into());
+        }
         let objects = self.objects.lock();
         let bytes = objects.get(name).and_then(|it| it.get(start as usize..end as usize));
         Ok(bytes.ok_or(io::ErrorKind::NotFound)?.into())
@@ -55,6 +61,10 @@ impl Peers for Member {
 
     fn wanted(&self, group: GroupId) -> Vec<NodeId> {
         self.holders(group)
+    }
+
+    fn has_moved(&self, _: GroupId) -> bool {
+        false
     }
 
     fn holders(&self, _: GroupId) -> Vec<NodeId> {
