@@ -209,3 +209,16 @@ fn known_bug_a_replica_that_gives_itself_up_for_an_object_leaves_no_voter_to_spa
     world.run_for(SECOND * 40).unwrap();
     assert!((0..3).any(|node| role(&world, node) == Some(Role::Leader)), "the group has stopped");
 }
+
+#[test]
+#[should_panic(expected = "the dead voter is not replaced")]
+fn known_bug_a_move_that_waits_for_the_store_keeps_a_dead_voter_from_being_replaced() {
+    let mut world = aged(false).unwrap();
+    world.fail_archive(ArchiveFault::Down, SECOND * 200);
+    world.inject(Fault::AddNode { region: 0 });
+    world.inject(Fault::Retire { node: 2 });
+    world.inject(Fault::Crash { node: 1, loss: Loss::Unsynced, length: SECOND * 200 });
+    world.run_for(SECOND * 60).unwrap();
+    let live = world.replicas_on(0)[0].voters.iter().filter(|&&it| it != 1).count();
+    assert!(live == 3, "the dead voter is not replaced");
+}
