@@ -21,6 +21,7 @@
 //! - A node whose [`SavedTimeTrust`] is in doubt counts for them only if no other is missing.
 //! - They must also hold by each earlier file that is not *closed*, if a node that it lists is silent and has been
 //!   retired since. A lane that has joined closes a file once those that may still go by it cannot serve by themselves.
+//!   The third rule does without those that can only have kept a line which this lane saw end, once it is past their holdover.
 //! - One that agrees must be a *sponsor*, unless even the retired all agree. That is a node whose memory is sound, or
 //!   that has heard a group's, since a replica has recovered. A [newcomer](super::newcomers) is none.
 //!
@@ -59,6 +60,7 @@ use meridian_time::{ClockRefusal, Interval, LineId, Monotonic, Run, Span, Timest
 use super::TimeOrder;
 use super::newcomers::Newcomers;
 use super::support::{Epochs, Supporters};
+use files::LeftLine;
 use left_behind::Contact;
 
 /// In a large cluster only so many nodes ask all others. The rest join by two that have joined.
@@ -113,6 +115,8 @@ pub struct Joining {
     supporters: Supporters,
     pub(crate) epochs: Epochs,
     contact: Contact,
+    /// Until we have joined again.
+    left_line: Option<LeftLine>,
     newcomers: Newcomers,
     /// As `mark_id` and `epoch` in [`meridian_protocol::ports::ProvedPast`].
     joined_in: u32,
@@ -196,6 +200,12 @@ impl TimeOrder {
         reading.run.line_id.take_if(|_| highest > Some(offset));
         let joining = &mut self.joining;
         if reading.run.number != joining.run.number {
+            if joining.is_on_the_line(turn)
+                && let Some(time) = self.leap.served_line_at(reading.counter)
+            {
+                let (time, epochs) = (time + joining.run.offset, joining.epochs.clone());
+                joining.left_line = Some(LeftLine { time, epochs });
+            }
             if joining.settled_at.is_some() {
                 // We may have been put back to a snapshot, from before any number of nodes were added.
                 joining.newcomers.stop_reporting();

@@ -19,11 +19,17 @@ impl Leap {
     #[inline]
     pub fn watch(&mut self, reading: Reading, has_joined: bool, is_alone: bool) {
         let told = reading.interval.ok().map(|own| own.latest - reading.run.offset);
-        let carried = self.expected.map(|(time, at)| time + (reading.counter - at).max(Span::ZERO));
+        let carried = self.served_line_at(reading.counter);
         let step = told.zip(carried).map(|(told, carried)| told - carried);
         self.size = step.filter(|&step| step > STEP_MAX && !has_joined);
         let served = told.filter(|_| has_joined || is_alone && self.size.is_none());
         self.expected = served.or(carried).map(|time| (time, reading.counter));
+    }
+
+    /// Without the offset.
+    #[inline]
+    pub fn served_line_at(&self, counter: Monotonic) -> Option<Timestamp> {
+        self.expected.map(|(time, at)| time + (counter - at).max(Span::ZERO))
     }
 
     pub fn accept(&mut self) {

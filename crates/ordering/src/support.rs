@@ -23,7 +23,7 @@ use meridian_time::{Interval, Monotonic, Timestamp};
 
 /// Which cluster files the nodes have. One is *established* once no line can begin by an older: every
 /// set that could has a node whose answers do not count, since it knows more.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Epochs {
     established: u32,
     each: BTreeMap<NodeId, u32>,

@@ -12,7 +12,15 @@ use meridian_time::Timestamp;
 use super::Joining;
 use super::questions::anchors;
 use crate::TimeOrder;
-use crate::support::was_support;
+use crate::support::{Epochs, was_support};
+
+/// The line that a lane served until its clock left it.
+pub(super) struct LeftLine {
+    /// Where it then stood.
+    pub time: Timestamp,
+    /// The files that the nodes had by then.
+    pub epochs: Epochs,
+}
 
 impl TimeOrder {
     pub(crate) fn note_closed_before(&mut self, turn: &Turn, epoch: u32) {
@@ -87,6 +95,21 @@ impl TimeOrder {
             let to = Endpoint { node, lane: me.lane % topology.nodes[usize::from(node)].lanes };
             self.ask(turn, peers, to, asker, false);
         }
+    }
+
+    /// Whether those that go by that file could begin no other line than the one we left, and have told nothing on it
+    /// above our clock. Ours may be the wrong one, so this is not passed on: two machines must each find it.
+    /// `models/outlived.pml` has the rule.
+    pub(super) fn has_outlived_file(&self, turn: &Turn, epoch: u32) -> bool {
+        let (Joining { left_line, clock, run, .. }, topology) =
+            (&self.joining, &turn.config.topology);
+        let Some((left, own)) = left_line.as_ref().zip(*clock) else { return false };
+        let listed = (0..).zip(&topology.nodes).filter(|it| it.1.is_active_in(epoch));
+        let ahead: BTreeSet<NodeId> =
+            listed.map(|it| it.0).filter(|&it| left.epochs.of(it) > epoch).collect();
+        own.earliest >= left.time + run.apart + run.holdover + timing::UNPROVED_MAX
+            && self.span_two_machines(turn, &ahead)
+            && was_support(topology, epoch, |it| ahead.contains(&it))
     }
 
     pub(super) fn first_open_file(&self, agreed: &BTreeSet<NodeId>) -> u32 {

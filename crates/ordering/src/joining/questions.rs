@@ -289,8 +289,12 @@ impl TimeOrder {
             self.past.end_wait();
             (self.clock, self.clock_well_at) = (Ok(self.joining.widen(own)), turn.now);
             let recent = self.joining.within(timing::ANSWERS_KEPT, turn.counter());
-            self.note_line_borne_out(turn, recent.map(|it| it.1.asked_at).fold(asked_at, Ord::min));
+            let asked_from = recent.map(|it| it.1.asked_at).fold(asked_at, Ord::min);
             let agreed = self.joining.agreed(timing::ANSWERS_KEPT, turn.counter());
+            if !self.lacking_before(turn, &agreed).any(|it| self.has_outlived_file(turn, it.0)) {
+                self.note_line_borne_out(turn, asked_from);
+            }
+            self.joining.left_line = None;
             self.note_closed_before(turn, self.first_open_file(&agreed));
             self.close_files(turn);
         }

@@ -223,6 +223,7 @@ impl TimeOrder {
             && is_quorum(topology, |node| !lacking.contains(&node))
             && !self
                 .lacking_before(turn, &waited)
+                .filter(|it| !self.has_outlived_file(turn, it.0))
                 .any(|it| was_support(topology, it.0, |node| it.1.contains(&node)))
             && self.has_sponsor(turn, &waited)
     }

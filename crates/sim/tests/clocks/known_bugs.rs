@@ -5,11 +5,12 @@ use meridian_sim::{Fault, Shape};
 
 use crate::bank::{Bank, ms};
 
-/// Every active node is up, and they agree. But the two could have been only cut off, and have told a time by themselves.
+/// The two could have been only cut off, and have told a time from which the sources have stepped back.
 #[test]
 #[should_panic(expected = "the clocks wait for the replaced machines")]
-fn known_bug_a_step_after_two_dead_machines_were_replaced_stops_the_clocks() {
+fn known_bug_a_restart_of_all_after_two_dead_machines_were_replaced_stops_the_clocks() {
     let (mut bank, _) = crate::retiring::after_a_step_since_two_were_replaced(false).unwrap();
+    bank.restart_processes([0, 1, 4, 5]).unwrap();
     let told = bank.try_for(ms(65_000), 0, &Request::Now).unwrap();
     assert!(told.is_some(), "the clocks wait for the replaced machines");
 }

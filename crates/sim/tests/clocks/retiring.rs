@@ -204,13 +204,50 @@ fn write_off_the_dead(bank: &mut Bank) {
     }
 }
 
+/// Every active node is up, and they agree. But the two could have been only cut off, and have told a time by themselves.
+#[test]
+fn a_step_after_two_dead_machines_were_replaced_costs_only_a_pause() {
+    let (mut bank, _) = after_a_step_since_two_were_replaced(false).unwrap();
+    let told = bank.try_for(ms(65_000), 0, &Request::Now).unwrap();
+    assert!(told.is_some(), "the clocks wait for the replaced machines");
+}
+
+/// They are their own support, and hear no master from just before the step.
+#[test]
+fn two_replaced_machines_that_serve_on_tell_no_time_out_of_order_with_the_next_line()
+-> Result<(), Violation> {
+    for (step, stock_masters) in [(-5_000, false), (-5_000, true), (100_000, true)] {
+        let shape = Shape { nodes: 4, groups: 1, stock_masters, ..Shape::default() };
+        let (mut bank, long) = (Bank::open(shape, None)?, ms(600_000));
+        bank.part(&[0, 1, 4, 5], &DEAD, long);
+        DEAD.into_iter()
+            .for_each(|node| bank.world.inject(Fault::StaleFile { node, length: long }));
+        retire(&mut bank, &DEAD, true)?;
+        bank.world.run_for(ms(30_000))?;
+        for node in DEAD {
+            bank.world.inject(Fault::SlowTime { node, lag: long * -1, length: long });
+        }
+        bank.step(ms(step));
+        let (end, mut told) = (bank.world.now() + ms(70_000), vec![]);
+        while bank.world.now() < end {
+            for node in [2, 0] {
+                told.extend(bank.try_for(ms(1), node, &Request::Now)?.map(|it| (it, node)));
+            }
+            bank.world.run_for(ms(200))?;
+        }
+        assert!(told.is_sorted(), "{step}");
+        assert_eq!((told[0].1, told[told.len() - 1].1), (2, 0), "{step}");
+    }
+    Ok(())
+}
+
 #[test]
 fn a_write_off_of_two_replaced_machines_prevents_or_ends_the_wait_after_a_step()
 -> Result<(), Violation> {
     for is_early in [true, false] {
         let (mut bank, paid) = after_a_step_since_two_were_replaced(is_early)?;
         if !is_early {
-            assert_eq!(bank.try_for(ms(65_000), 0, &Request::Now)?, None);
+            assert_eq!(bank.try_for(ms(50_000), 0, &Request::Now)?, None);
             assert!(bank.world.lanes_of(0).all(|it| it.clock_waits_for == Some(DEAD.to_vec())));
             write_off_the_dead(&mut bank);
         }
