@@ -219,8 +219,10 @@ impl TimeOrder {
         let waited = recent.filter(|it| it.1.counts() && it.1.settled_for >= wait);
         let waited: BTreeSet<_> = waited.map(|it| it.0).collect();
         let (lacking, topology) = (self.lacking(turn, &waited), &turn.config.topology);
+        // Only by our own command: another's list may be from before their return.
+        let is_dead = |node| self.joining.written_off.contains(&node);
         waited.iter().any(|&node| turn.is_other_machine(node))
-            && is_quorum(topology, |node| !lacking.contains(&node))
+            && is_quorum(topology, |node| !lacking.contains(&node) || is_dead(node))
             && !self
                 .lacking_before(turn, &waited)
                 .filter(|it| !self.has_outlived_file(turn, it.0))

@@ -212,7 +212,7 @@ impl Run {
 
     fn with(shape: Shape, mut dice: Dice, nemesis: fn(Dice) -> Nemesis, options: Options) -> Self {
         let seed = dice.seed();
-        let (keeps_marks, stock_masters) = (seed.is_multiple_of(3), seed.is_multiple_of(5));
+        let (keeps_marks, stock_masters) = (seed.is_multiple_of(3), seed.is_multiple_of(2));
         let world = World::new(Shape { keeps_marks, stock_masters, ..shape }, seed, options);
         Self {
             clients: Clients::new(Dice::new(dice.seed())),

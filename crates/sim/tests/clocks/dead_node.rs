@@ -477,8 +477,14 @@ fn lose_the_offset(loss: Loss) -> Result<Option<Span>, Violation> {
     Ok(told.map(|it| said - it))
 }
 
-#[test]
-fn masters_remember_an_offset_through_a_power_cut() -> Ending {
+fn reboot_of(master: usize) -> Fault {
+    Fault::RestartMaster { region: 0, master, reboots: true }
+}
+
+/// As above, but all lose power, and each master has a fault. Returns what is told without the offset.
+fn lose_the_offset_in_a_power_cut(
+    fault: fn(usize) -> Fault,
+) -> Result<Option<Timestamp>, Violation> {
     let mut bank = three(false)?;
     bank.world.run_for(ms(2_000))?;
     bank.world.inject(Fault::BackUp { node: B });
@@ -486,15 +492,24 @@ fn masters_remember_an_offset_through_a_power_cut() -> Ending {
     set_offset(&mut bank, [B, C], ms(3_600_000));
     assert!(time_within(&mut bank, 9_000, B).is_some());
     bank.kill([B, C]);
-    (0..5).for_each(|master| {
-        bank.world.inject(Fault::RestartMaster { region: 0, master, reboots: true })
-    });
+    (0..5).for_each(|master| bank.world.inject(fault(master)));
     set_offset(&mut bank, [B], Span::ZERO);
     bank.world.inject(Fault::Start { node: A, loss: Loss::Unsynced });
     bank.world.inject(Fault::Start { node: B, loss: Loss::SinceBackup });
     bank.world.run_for(ms(10))?;
-    assert_eq!(time_within(&mut bank, 30_000, B), None);
-    Ok(())
+    Ok(time_within(&mut bank, 30_000, B))
+}
+
+#[test]
+fn masters_remember_an_offset_through_a_power_cut() {
+    assert_eq!(lose_the_offset_in_a_power_cut(reboot_of), Ok(None));
+}
+
+#[test]
+#[should_panic(expected = "time goes back by the offset")]
+fn known_bug_an_offset_that_no_master_in_reach_remembers_is_lost_with_a_disk() {
+    let told = lose_the_offset_in_a_power_cut(|master| Fault::WipeMaster { region: 0, master });
+    assert_eq!(told.unwrap(), None, "time goes back by the offset");
 }
 
 #[test]
@@ -522,6 +537,19 @@ fn a_step_that_keeps_the_lines_id_lets_no_old_disk_forget_a_time() {
     bank.world.inject(Fault::BackUp { node: B });
     let said = tell_apart(&mut bank).expect("two machines serve");
     bank.step_all_back(ms(6_000));
+    restore_b(&mut bank, None).unwrap();
+    assert!(time_within(&mut bank, 10_000, B).is_none_or(|it| it > said), "time goes back");
+}
+
+/// Masters keep a node's saved time only until they reboot.
+#[test]
+#[should_panic(expected = "time goes back")]
+fn known_bug_rebooted_masters_let_an_old_disk_forget_a_time_after_a_step_that_keeps_the_id() {
+    let mut bank = three(false).unwrap();
+    bank.world.inject(Fault::BackUp { node: B });
+    let said = tell_apart(&mut bank).expect("two machines serve");
+    bank.step_all_back(ms(6_000));
+    (0..5).for_each(|master| bank.world.inject(reboot_of(master)));
     restore_b(&mut bank, None).unwrap();
     assert!(time_within(&mut bank, 10_000, B).is_none_or(|it| it > said), "time goes back");
 }

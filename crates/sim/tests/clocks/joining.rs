@@ -279,6 +279,22 @@ fn with_no_majority_a_step_waits_until_the_missing_nodes_are_retired_and_written
     Ok(())
 }
 
+#[test]
+fn a_write_off_of_two_of_four_machines_ends_the_wait_of_the_clocks() -> Result<(), Violation> {
+    for stock_masters in [false, true] {
+        let mut bank = Bank::open(Shape { nodes: 4, stock_masters, ..Shape::default() }, None)?;
+        let said = bank.insist(0, &Request::Now)?;
+        bank.kill([2, 3]);
+        bank.restart([1])?;
+        assert_eq!(bank.try_for(ms(60_000), 0, &Request::Now)?, None);
+        (0..2).for_each(|node| bank.world.inject(Fault::ClockCommand { node, lost: vec![2, 3] }));
+        assert!(bank.try_for(ms(3_000), 0, &Request::Now)? > Some(said), "{stock_masters}");
+        bank.world.run_for(ms(30_000))?;
+        assert!(bank.tells_the_time(1)?);
+    }
+    Ok(())
+}
+
 /// Only a few nodes ask all the others, and the rest join by those.
 #[test]
 fn a_large_cluster_serves_again_soon_after_a_step() -> Result<(), Violation> {

@@ -219,10 +219,13 @@ fn two_replaced_machines_that_serve_on_tell_no_time_out_of_order_with_the_next_l
     for (step, stock_masters) in [(-5_000, false), (-5_000, true), (100_000, true)] {
         let shape = Shape { nodes: 4, groups: 1, stock_masters, ..Shape::default() };
         let (mut bank, long) = (Bank::open(shape, None)?, ms(600_000));
-        bank.part(&[0, 1, 4, 5], &DEAD, long);
         DEAD.into_iter()
             .for_each(|node| bank.world.inject(Fault::StaleFile { node, length: long }));
-        retire(&mut bank, &DEAD, true)?;
+        for node in DEAD {
+            bank.world.inject(Fault::AddNode { region: 0 });
+            bank.world.inject(Fault::Retire { node });
+        }
+        bank.part(&[0, 1, 4, 5], &DEAD, long);
         bank.world.run_for(ms(30_000))?;
         for node in DEAD {
             bank.world.inject(Fault::SlowTime { node, lag: long * -1, length: long });

@@ -153,3 +153,26 @@ fn known_bug_masters_that_follow_one_wrong_source_give_a_wrong_time() {
         assert!(told.earliest <= bank.world.now(), "the interval misses true time");
     }
 }
+
+/// As when a node has missed a step, but node 2 hears its masters, which have yet to step.
+#[test]
+#[should_panic(expected = "time goes back")]
+fn known_bug_a_frozen_machine_bears_out_one_whose_masters_are_late_to_step() {
+    for settled in (1_200..2_400).step_by(130) {
+        let shape = Shape { regions: 3, nodes: 5, wan_delay: ms(2), ..Shape::default() };
+        let mut bank = Bank::open(shape, None).unwrap();
+        bank.world.run_for(ms(8_000)).unwrap();
+        bank.part(&[2], &[0], ms(settled));
+        bank.part(&[2], &[1, 3, 4], LONG);
+        bank.step_regions(&[0, 1], ms(1_000), Span::ZERO);
+        bank.step_regions(&[2], ms(1_000), ms(4_900));
+        bank.world.run_for(ms(settled - 10)).unwrap();
+        bank.part(&[0], &[1, 3, 4], LONG);
+        silence_masters(&mut bank, &[0]);
+        bank.world.inject(Fault::Freeze { node: 0, length: ms(1_000) });
+        bank.world.run_for(ms(900)).unwrap();
+        let said = bank.insist(1, &Request::Now).unwrap();
+        let told = bank.try_for(ms(1_500), 2, &Request::Now).unwrap();
+        assert!(told.is_none_or(|it| it > said), "time goes back");
+    }
+}
