@@ -11,9 +11,11 @@ mod attempt;
 mod coordinator;
 mod escrow;
 mod front_rounds;
+mod full_wallets;
 mod hashing;
 mod legs;
 mod listing;
+mod lost_legs;
 mod lost_votes;
 mod opening;
 mod outbox;
@@ -28,6 +30,7 @@ mod reconcile;
 mod remote_attempts;
 mod reservations;
 mod restart_check;
+mod shared_listing;
 mod stopped;
 mod strong;
 mod tables;
@@ -67,6 +70,7 @@ use remote_attempts::{RemoteAttempt, RemoteAttempts};
 use reservations::Reservations;
 pub use restart_check::Restart;
 use restart_check::RestartChecks;
+use shared_listing::SharedListings;
 use strong::{Overshoots, Unconfirmed};
 use tables::Spares;
 use turns::Turns;
@@ -148,10 +152,13 @@ pub struct Leadership {
     restart_checks: RestartChecks,
     lists: Lists,
     listings: Listings,
+    shared_listings: SharedListings,
     spare_transfers: Spares<PendingTransfer>,
     /// The careful remote attempts that were parked, when each is next held to wait-die, and how many times
     /// it will be let off.
     patient: VecDeque<(Monotonic, AttemptId, u8)>,
+    /// See [`full_wallets`]. Some may have ended since.
+    awaiting_room: BTreeSet<AttemptId>,
     /// Transfers that have lost, and when each is tried again.
     resting: BTreeSet<(Monotonic, Identity)>,
     expire_at: Monotonic,
@@ -236,8 +243,10 @@ impl Leadership {
             restart_checks: RestartChecks::default(),
             lists: Lists::default(),
             listings: Listings::new(),
+            shared_listings: SharedListings::new(),
             spare_transfers: Spares::default(),
             patient: VecDeque::new(),
+            awaiting_room: BTreeSet::new(),
             resting: BTreeSet::new(),
             expire_at: lane.turn.now + meridian_protocol::timing::EXPIRY,
             ask_stopped_at: Monotonic::ZERO,
@@ -277,6 +286,7 @@ impl Leadership {
             || self.transfers.len() > 0
             || !self.searches.is_empty()
             || self.escrow.has_alarms()
+            || !self.turns.is_empty()
     }
 
     /// How long its oldest entry has been waiting for a majority.
@@ -509,6 +519,9 @@ impl<B: Book> Leader<'_, B> {
     /// Gives another chance to whatever waited for this turn's events, and sends the batches that the turn has filled.
     /// It is due after every other call.
     pub fn wake(&mut self) {
+        if !self.leadership.awaiting_room.is_empty() && self.leadership.reads_dirty {
+            self.retry_awaiting_room();
+        }
         if self.leadership.escrow.has_alarms() {
             let horizon = self.horizon();
             self.leadership.escrow.ring_alarms(horizon);
