@@ -31,8 +31,6 @@ The three may serve for 13 s without support, so nobody can begin within 10 s. U
 [That shortcut](served-line.md#what-lost-a-shorter-wait-for-a-quorum) was not put back: it does nothing for real servers, and it would make the order rest on masters' memory of an offset in every region.
 
 ## Not proved, and not mended
-- **Restarts just after a replacement.** One survivor has closed the file before the successor's, so the successor's empty disk counts as a lost one, beside the dead node.
-  To keep that file open until the successor has joined would shorten the window and not end it. To believe the empty disk would trade the stop for a wrong time.
 - **A drain before the successors start, beside a silent node.** That node may have let them in. Newcomers would need sponsors from half of the old file, and those would have to save whom they have met.
 - **A restart beside an empty disk and a dead node.** What the peer's disk showed is only in memory. Saving it needs a longer record.
 

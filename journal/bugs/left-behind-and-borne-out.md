@@ -12,6 +12,7 @@ After such a gap it gives and witnesses stamps only while it hears its masters. 
 **The test** is `a_frozen_machine_does_not_bear_out_one_that_missed_a_step` in `sim/tests/clocks/wrong_times.rs`. The model is `left_behind.pml`.
 
 **What it costs** (reasoned). A node that hears no master, has been out of touch for 400 ms, and reaches only one other machine has no holdover.
+Under servers that limit the rate, it waits for its next poll: an independent test measured 8 and 11 s, where 0.3.0 took 0.7 s (`known_bug_a_pause_beside_a_dead_node_…`).
 
 **What is left.** D still counts as the wrong machine while it hears masters that are late to step, for up to 5 s. To wait that out would stop two of three machines for 6 s after each hiccup.
 D also still lets out replies that were stamped before the gap.

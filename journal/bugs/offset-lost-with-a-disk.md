@@ -20,5 +20,7 @@ The setting stays each host's own, so there is no step in the upgrade. Masters o
 
 **What it costs** (reasoned). Two more datagrams a second from each node to each master. An old disk beside a dead node waits until 2.4 s after its last saved time.
 Once an offset has been lowered, that region has no id any more, and is as available as under real servers. One master that lies about the offset has the same effect.
+At first the other regions then excluded nobody, since they kept their id, and a reboot beside a dead node stopped all payments. An independent test found that. They now follow another node's exclusion (`an_offset_that_one_region_once_had_…`).
 
 **What is left.** The few masters that answer first may be others than those that were told. And masters forget the saved times at a reboot, so two wrong references, an old disk, a dead node and a reboot of the masters still let time go back.
+Both have a `known_bug_` test beside the others.

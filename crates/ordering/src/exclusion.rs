@@ -52,7 +52,6 @@ pub struct Excluding {
     shown: BTreeMap<NodeId, ShownExclusion>,
     /// The latest time from which one of those, or our own, shows it.
     last_begun: Timestamp,
-    /// Only while the sources name no line.
     pub silence: Silence,
     probe_at: Monotonic,
     is_leaving: bool,
@@ -125,10 +124,8 @@ impl TimeOrder {
 
     #[cold]
     fn probe(&mut self, turn: &mut Turn, peers: &mut Peers) {
-        match self.is_under_stock_servers(turn) {
-            true => self.excluding.silence.ping_the_quiet(turn, peers),
-            false => self.excluding.silence = Silence::default(),
-        }
+        let is_needed = self.is_under_stock_servers(turn);
+        self.excluding.silence.ping_the_quiet(turn, peers, is_needed);
         let Excluding { own, is_leaving, ref silence, .. } = self.excluding;
         let silent = silence.machines_silent_for(turn, SILENCE_MIN);
         let only = silent

@@ -1,7 +1,7 @@
 //! Which machines have gone silent, for their [exclusion](super::exclusion).
 //!
 //! In a small cluster a lane watches all others. In a large one it watches the next machine in a ring, and any that
-//! another lane has said that it excludes.
+//! another lane has said that it excludes. A lane whose line has an id watches only the latter.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -18,6 +18,8 @@ const QUIET_MAX: Span = Span::from_millis(750);
 pub struct Silence {
     /// Each active node of the machines that are watched.
     heard_at: BTreeMap<NodeId, Monotonic>,
+    /// Whether this lane would need an exclusion itself.
+    is_needed: bool,
     /// In a large cluster, the one machine that we always watch.
     next_in_ring: Option<u32>,
     /// A machine that another lane excludes, and when it last said so.
@@ -41,7 +43,7 @@ impl Silence {
     }
 
     pub fn always_watches(&self, machine: u32) -> bool {
-        self.next_in_ring.is_none_or(|it| it == machine)
+        self.is_needed && self.next_in_ring.is_none_or(|it| it == machine)
     }
 
     pub fn machines_silent_for(&self, turn: &Turn, span: Span) -> BTreeSet<u32> {
@@ -52,7 +54,8 @@ impl Silence {
         &machines(true) - &machines(false)
     }
 
-    pub fn ping_the_quiet(&mut self, turn: &Turn, peers: &mut Peers) {
+    pub fn ping_the_quiet(&mut self, turn: &Turn, peers: &mut Peers, is_needed: bool) {
+        self.is_needed = is_needed;
         let (nodes, me) = (&turn.config.topology.nodes, turn.config.me);
         let mine = nodes[usize::from(me.node)].machine;
         let others = (0..).zip(nodes).filter(|it| !it.1.retired && it.1.machine != mine);

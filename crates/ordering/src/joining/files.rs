@@ -33,8 +33,8 @@ impl TimeOrder {
         self.joining.has_joined && self.joining.joined_with < turn.config.topology.epoch
     }
 
-    /// Closes the files that it can, oldest first. Returns the nodes that may be serving by the next: some have been
-    /// retired without knowing it, so the present file would let a line begin without them.
+    /// Closes the files that it can, oldest first. Returns the nodes that may be serving by the next. Some may be
+    /// retired without knowing it, now or by a later file, which would let a line begin without them.
     pub(super) fn close_files(&mut self, turn: &Turn) -> BTreeSet<NodeId> {
         if !self.has_open_files(turn) {
             return BTreeSet::new();
@@ -46,8 +46,7 @@ impl TimeOrder {
             let may_use_it =
                 |it: &_| *it != me && epochs.of(*it) <= epoch && !given_up.contains(it);
             let behind: BTreeSet<_> = listed.map(|it| it.0).filter(may_use_it).collect();
-            if behind.iter().any(|&it| turn.is_retired(it))
-                && self.span_two_machines(turn, &self.may_be_let_in(turn, epoch, &behind))
+            if self.span_two_machines(turn, &self.may_be_let_in(turn, epoch, &behind))
                 && was_support(topology, epoch, |it| behind.contains(&it))
             {
                 return behind;

@@ -477,6 +477,24 @@ fn lose_the_offset(loss: Loss) -> Result<Option<Span>, Violation> {
     Ok(told.map(|it| said - it))
 }
 
+/// Only A's region loses its id, so B excludes C only because A does.
+#[test]
+fn an_offset_that_one_region_once_had_does_not_stop_a_reboot_beside_a_dead_node() -> Ending {
+    let mut bank = Bank::open(Shape { regions: 3, wan_delay: ms(2), ..Shape::default() }, None)?;
+    for offset in [ms(3_600_000), Span::ZERO] {
+        set_offset(&mut bank, [A], offset);
+        bank.world.run_for(ms(10_000))?;
+    }
+    bank.kill([C]);
+    bank.world.run_for(ms(30_000))?;
+    for node in [A, B] {
+        reboot(&mut bank, node, Loss::Unsynced, ms(1))?;
+        assert!(time_within(&mut bank, 10_000, node).is_some(), "node {node}");
+        bank.world.run_for(ms(10_000))?;
+    }
+    Ok(())
+}
+
 fn reboot_of(master: usize) -> Fault {
     Fault::RestartMaster { region: 0, master, reboots: true }
 }

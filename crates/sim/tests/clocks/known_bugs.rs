@@ -15,19 +15,18 @@ fn known_bug_a_restart_of_all_after_two_dead_machines_were_replaced_stops_the_cl
     assert!(told.is_some(), "the clocks wait for the replaced machines");
 }
 
+/// Either may have been left behind in the pause, and neither may ask its servers for 8 s.
 #[test]
-#[should_panic(expected = "the clocks wait for the retired node")]
-fn known_bug_under_real_servers_restarts_just_after_a_replacement_stop_the_clocks() {
+#[should_panic(expected = "the clocks wait for their servers")]
+fn known_bug_a_pause_beside_a_dead_node_stops_clocks_whose_servers_limit_the_rate() {
     let mut bank = Bank::open(Shape { stock_masters: true, ..Shape::default() }, None).unwrap();
     bank.kill([2]);
-    bank.world.inject(Fault::AddNode { region: 0 });
-    bank.world.inject(Fault::Retire { node: 2 });
-    for node in 0..2 {
-        bank.world.run_for(ms(100)).unwrap();
-        bank.restart_processes([node]).unwrap();
-    }
-    let told = bank.try_for(ms(65_000), 0, &Request::Now).unwrap();
-    assert!(told.is_some(), "the clocks wait for the retired node");
+    (0..2).for_each(|node| bank.world.send_rate_kisses(node));
+    bank.world.run_for(ms(2_000)).unwrap();
+    bank.world.inject(Fault::Pause { node: 1, length: ms(600) });
+    bank.world.run_for(ms(600)).unwrap();
+    let told = bank.try_for(ms(2_000), 0, &Request::Now).unwrap();
+    assert!(told.is_some(), "the clocks wait for their servers");
 }
 
 /// The silent one may have let them in.
@@ -40,4 +39,19 @@ fn known_bug_a_drain_before_the_successors_start_stops_the_clocks_beside_a_silen
     bank.world.run_for(ms(5_000)).unwrap();
     let told = bank.try_for(ms(65_000), 0, &Request::Now).unwrap();
     assert!(told.is_some(), "the clocks wait for the successors");
+}
+
+/// They have closed the first file, so the successor's empty disk counts as a lost one.
+#[test]
+#[should_panic(expected = "the clocks wait for the retired node")]
+fn known_bug_under_real_servers_restarts_between_an_addition_and_a_drain_stop_the_clocks() {
+    let mut bank = Bank::open(Shape { stock_masters: true, ..Shape::default() }, None).unwrap();
+    bank.kill([2]);
+    bank.world.inject(Fault::AddNode { region: 0 });
+    bank.part(&[3], &[0, 1], ms(6_000));
+    bank.world.run_for(ms(5_900)).unwrap();
+    bank.world.inject(Fault::Retire { node: 2 });
+    bank.restart_processes(0..2).unwrap();
+    let told = bank.try_for(ms(65_000), 0, &Request::Now).unwrap();
+    assert!(told.is_some(), "the clocks wait for the retired node");
 }

@@ -302,3 +302,17 @@ fn retired_nodes_whose_successors_never_started_outlast_silent_masters() -> Resu
     }
     Ok(())
 }
+
+#[test]
+fn under_real_servers_restarts_just_after_a_replacement_stop_no_clock() {
+    let mut bank = Bank::open(Shape { stock_masters: true, ..Shape::default() }, None).unwrap();
+    bank.kill([2]);
+    bank.world.inject(Fault::AddNode { region: 0 });
+    bank.world.inject(Fault::Retire { node: 2 });
+    for node in 0..2 {
+        bank.world.run_for(ms(100)).unwrap();
+        bank.restart_processes([node]).unwrap();
+    }
+    let told = bank.try_for(ms(65_000), 0, &Request::Now).unwrap();
+    assert!(told.is_some(), "the clocks wait for the retired node");
+}
