@@ -21,8 +21,6 @@ var claims = []episode{
 		s.jumps()
 	}},
 	{"seen-three-frozen", (*scene).seenThreeFrozen},
-	// Under real servers the clocks exclude a dead node only 2 s after its drop. A crash in between is a known issue.
-	{"excluded-and-crash", func(s *scene) {
 		s.dropA()
 		s.pause(4, 4)
 		s.kill(s.b)
