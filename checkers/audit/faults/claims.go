@@ -21,13 +21,6 @@ var claims = []episode{
 		s.jumps()
 	}},
 	{"seen-three-frozen", (*scene).seenThreeFrozen},
-		s.dropA()
-		s.pause(4, 4)
-		s.kill(s.b)
-		s.boot(s.b)
-		s.paysAgain()
-		s.start(s.a)
-	}},
 	{"clockbound", (*scene).clockbound},
 }
 
