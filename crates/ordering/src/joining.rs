@@ -232,7 +232,10 @@ impl TimeOrder {
             joining.line_named_at = reading.counter;
         }
         joining.run = reading.run;
-        self.leap.watch(reading, self.joining.has_joined, !self.needs_joining(turn));
+        // A clock that is far behind for a moment must not take its return for a leap.
+        let serves = self.joining.has_joined
+            && reading.interval.is_ok_and(|own| own.latest >= self.past.proved());
+        self.leap.watch(reading, serves, !self.needs_joining(turn));
         // The others do not wait for a retired node, so it must notice a step within their pause.
         let may_have_missed_a_line = self.may_have_missed_a_line(turn);
         if may_have_missed_a_line && (was_deaf || self.joining.has_joined) {

@@ -172,7 +172,7 @@ fn nodes_that_restart_at_once_after_a_write_off_do_not_back_each_other() {
     assert_eq!(cluster.balances(&[1, 2]), [90, 110]);
 }
 
-/// A clock that has restarted needs two other machines, or a majority of every group, and has neither.
+/// A clock that has restarted does without the lost machines only while it hears its masters.
 #[test]
 fn a_write_off_says_so_if_its_new_leaders_wait_for_the_time() {
     let mut cluster = Cluster::start_with(&LocalLayout { nodes: 4, ..small() });
@@ -194,10 +194,11 @@ fn a_write_off_says_so_if_its_new_leaders_wait_for_the_time() {
         };
         stuck.iter().all(waits)
     });
+    let masters = cluster.fleet.cluster().masters.clone();
+    masters.iter().for_each(|it| cluster.fleet.kill(&it.name).unwrap());
     cluster.run("release --write-off node0,node1 --accept-data-loss").fails(1, "cannot serve yet");
 
-    cluster.run("replace node0 --no-wait").succeeds();
-    cluster.fleet.reload().unwrap();
+    masters.iter().for_each(|it| cluster.fleet.start(&it.name).unwrap());
     cluster.fleet.wait_for(Goal::Led).unwrap();
     assert_eq!(cluster.balances(&[1, 2]), [90, 110]);
 }

@@ -10,6 +10,20 @@ const YEAR: Span = Span::from_secs(365 * 86_400);
 const HOURS: Span = Span::from_secs(23 * 3_600);
 
 #[test]
+fn a_clock_that_was_a_year_behind_for_a_moment_does_not_take_its_return_for_a_leap()
+-> Result<(), Violation> {
+    let mut bank = Bank::open(Shape::default(), None)?;
+    bank.world.inject(Fault::Delusion { node: 1, by: YEAR * -1, length: ms(900) });
+    bank.world.run_for(ms(300))?;
+    bank.step(ms(100));
+    bank.world.run_for(ms(500))?;
+    bank.kill([2]);
+    bank.restart_processes([0])?;
+    assert!(bank.try_for(ms(10_000), 0, &Request::Now)?.is_some(), "the clocks wait");
+    Ok(())
+}
+
+#[test]
 fn sources_that_are_years_ahead_for_a_while_cost_only_that_while() -> Result<(), Violation> {
     for (length, restarted) in [(300, 0), (1_000, 0), (3_000, 1), (70_000, 0), (70_000, 1)] {
         let mut bank = Bank::open(Shape::default(), None)?;
