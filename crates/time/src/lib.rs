@@ -198,17 +198,19 @@ pub struct Run {
     /// It rises at the first agreement, and at the first after a resync, after a step, or after the
     /// line has become too wide to show one.
     pub number: u64,
-    /// How far its line is, at the least, from the nearest that the clock has lately left. Zero if
-    /// one of those was too wide to tell, and [`Span::MAX`] if there was no step.
+    /// How far its line is, at the least, from the nearest that the clock has lately left.
+    /// It is [`Span::MAX`] if none of those shows a step.
     pub step: Span,
     /// Until then the masters have been heard within the last few polls.
     pub fresh_until: Monotonic,
+    /// The same of masters that hear their own sources.
+    pub locked_until: Monotonic,
     /// From then on its cover may lack a line that the sources took while it did not hear them.
     pub covered_until: Monotonic,
     /// Masters that were asked at this reading of the counter or later, one of them honest, have shown that
     /// the clock is not behind. So a restore from a snapshot before then has had its effect on the time.
     pub checked_at: Monotonic,
-    /// This long after a step, every clock that is fresh has followed it.
+    /// This long after a step, every clock that is locked has followed it.
     pub apart: Span,
     /// This long after that, every other clock refuses.
     pub holdover: Span,

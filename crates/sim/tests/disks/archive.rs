@@ -1,6 +1,6 @@
 //! An object store that fails holds up only the requests that need it.
 
-use meridian_engine::Limits;
+use meridian_engine::{Limits, Role};
 use meridian_model::*;
 use meridian_sim::{ArchiveFault, Fault, Loss, Options, Shape, Violation, World};
 use meridian_time::Span;
@@ -180,4 +180,32 @@ fn reads_and_lookups_of_a_lost_object_go_to_a_sound_replica() -> Result<(), Viol
 #[should_panic(expected = "a request waits for")]
 fn known_bug_a_resend_waits_for_an_object_that_its_leader_has_lost() {
     beside_a_dead_node_and_a_lost_object(5).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "the new replica does not vote")]
+fn known_bug_a_move_waits_for_a_store_that_is_down() {
+    let mut world = aged(false).unwrap();
+    world.fail_archive(ArchiveFault::Down, SECOND * 100);
+    world.inject(Fault::AddNode { region: 0 });
+    world.inject(Fault::Retire { node: 2 });
+    world.run_for(SECOND * 30).unwrap();
+    assert!(world.replicas_on(0)[0].voters.contains(&3), "the new replica does not vote");
+}
+
+/// Its log and book were sound, so it could have gone on voting.
+#[test]
+#[should_panic(expected = "the group has stopped")]
+fn known_bug_a_replica_that_gives_itself_up_for_an_object_leaves_no_voter_to_spare() {
+    let mut world = aged(false).unwrap();
+    lose_the_leaders_objects(&mut world);
+    let role = |world: &World, node| world.replicas_on(node).first().map(|it| it.role);
+    for _ in 0..60_000 {
+        if matches!(role(&world, 0), Some(Role::Leader | Role::Follower)) {
+            world.run_for(Span::from_millis(1)).unwrap();
+        }
+    }
+    world.inject(Fault::Crash { node: 1, loss: Loss::Everything, length: SECOND });
+    world.run_for(SECOND * 40).unwrap();
+    assert!((0..3).any(|node| role(&world, node) == Some(Role::Leader)), "the group has stopped");
 }
