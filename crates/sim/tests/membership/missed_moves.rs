@@ -118,7 +118,11 @@ fn a_stand_in_on_an_old_disk_waits_for_the_node_that_came_home() -> Ending {
 
 /// Of the three that vote in the end, one is put back. It meets a former voter whose place a stand-in has, and an
 /// earlier stand-in that has missed its removal. Returns whether those three confirm a second payment of the money.
-fn pays_twice_beside_a_relieved_voter(stock_masters: bool, loss: Loss) -> Result<bool, Violation> {
+fn pays_twice_beside_a_relieved_voter(
+    stock_masters: bool,
+    loss: Loss,
+    rebooted_masters: usize,
+) -> Result<bool, Violation> {
     let mut story = begin_healing_in(one_group_among(7, stock_masters))?;
     let wanted @ [stays, relieved, home] = story.nodes();
     let relieve = |story: &mut Story, gone: NodeId| {
@@ -139,6 +143,7 @@ fn pays_twice_beside_a_relieved_voter(stock_masters: bool, loss: Loss) -> Result
     story.part(&[stays, relieved, earlier], &[home, later]);
     story.restart(stays, Loss::SinceBackup);
     story.restart(relieved, loss);
+    story.reboot_masters(0..rebooted_masters);
     story.start(earlier);
     // The world objects to a second group at once. This goes on to what a caller is told.
     let mut objection = Ok(());
@@ -160,13 +165,21 @@ fn pays_twice_beside_a_relieved_voter(stock_masters: bool, loss: Loss) -> Result
 
 #[test]
 fn an_old_disk_learns_of_its_group_from_a_relieved_voter_or_from_a_full_census() {
-    assert_eq!(pays_twice_beside_a_relieved_voter(false, Loss::Unsynced), Ok(false));
-    assert_eq!(pays_twice_beside_a_relieved_voter(true, Loss::SinceBackup), Ok(false));
+    assert_eq!(pays_twice_beside_a_relieved_voter(false, Loss::Unsynced, 0), Ok(false));
+    assert_eq!(pays_twice_beside_a_relieved_voter(true, Loss::SinceBackup, 0), Ok(false));
 }
 
 #[test]
 fn a_voter_and_a_relieved_one_that_are_put_back_do_not_pay_twice() {
-    let pays_twice = pays_twice_beside_a_relieved_voter(false, Loss::SinceBackup).unwrap();
+    let pays_twice = pays_twice_beside_a_relieved_voter(false, Loss::SinceBackup, 0).unwrap();
+    assert!(!pays_twice, "the money is paid twice");
+}
+
+/// A master forgets how new each disk was when it reboots.
+#[test]
+#[should_panic(expected = "the money is paid twice")]
+fn known_bug_rebooted_masters_let_a_voter_and_a_relieved_one_pay_twice() {
+    let pays_twice = pays_twice_beside_a_relieved_voter(false, Loss::SinceBackup, 5).unwrap();
     assert!(!pays_twice, "the money is paid twice");
 }
 
