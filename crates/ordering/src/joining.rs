@@ -143,6 +143,8 @@ pub struct Joining {
     /// If we were sure in this run when our support lapsed: the file that was then established.
     /// A line may have begun by that one since, whatever is established by now.
     lapsed_in: Option<u32>,
+    /// The doubt that we still had then.
+    lapsed_with: Span,
     /// This turn's reading, whether or not we have joined.
     clock: Option<Interval>,
     heard: BTreeMap<NodeId, Heard>,
@@ -264,6 +266,7 @@ impl TimeOrder {
             turn.counters.support_lost += 1;
             if self.joining.is_on_the_line(turn) {
                 self.joining.lapsed_in = Some(self.joining.epochs.established());
+                self.joining.lapsed_with = self.joining.doubt;
             }
             self.joining.leave();
         }

@@ -44,7 +44,9 @@ impl TimeOrder {
         // They read their clock at some moment of the round trip.
         let above = theirs.latest + took + drift(took) - own.latest;
         let hidden = above.max(own.earliest - theirs.earliest).max(Span::ZERO);
-        (is_quick || are_fresh && could_hide < step).then_some(hidden)
+        // With no step of our own to be followed, the doubt covers whatever line they keep.
+        let may_count = are_fresh || run.step == Span::MAX && self.is_fresh(turn);
+        (is_quick || may_count && could_hide < step).then_some(hidden)
     }
 
     /// The least doubt that any of the rules leaves, if one is met.
@@ -66,7 +68,7 @@ impl TimeOrder {
         }
         let by_all = self.all_but_one_agree_within(turn);
         let by_majority = self.has_quorum_outlasted_others(turn).then_some(Span::ZERO);
-        let again = self.has_support_kept_line(turn).then_some(Span::ZERO);
+        let again = self.has_support_kept_line(turn).then_some(self.joining.lapsed_with);
         let doubt = [by_two, by_all, by_majority, again].into_iter().flatten().min()?;
         *match (by_two, by_all, by_majority) {
             (Some(_), ..) => &mut turn.counters.joined_by_two,

@@ -51,3 +51,15 @@ fn a_node_that_joins_by_two_that_hear_no_master_waits_as_they_do() {
     let waited = bank.world.now() - asked;
     assert!(waited > ms(60), "it waited only {waited}");
 }
+
+#[test]
+fn a_node_that_restarts_joins_while_the_other_regions_are_in_holdover() {
+    let mut bank = Bank::open(Shape { regions: 3, ..Shape::default() }, None).unwrap();
+    bank.world.run_for(ms(8_000)).unwrap();
+    for node in [1, 2] {
+        bank.world.inject(Fault::SlowTime { node, lag: ms(-60_000), length: ms(60_000) });
+    }
+    bank.world.run_for(ms(2_000)).unwrap();
+    bank.restart_processes([0]).unwrap();
+    assert!(bank.try_for(ms(2_000), 0, &Request::Now).unwrap().is_some(), "it does not join");
+}
