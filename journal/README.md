@@ -79,6 +79,8 @@ Every reviewer or outsider that an entry mentions was a language model that had 
 - [clock-beside-a-dead-node](clock-beside-a-dead-node.md): the id of the references' line, and excluding a silent machine under stock servers.
 - [served-line](served-line.md): a node on an old disk learns its time line's id from a peer.
 - [cover](cover.md): keeping order across a step that no clock sees.
+- [widths-after-the-cover](widths-after-the-cover.md): which limits rest on an interval's width.
+- [clocks-that-must-wait](clocks-that-must-wait.md): the stops of the clocks that no rule can end.
 
 **Replication and recovery**
 - [crash-vectors](crash-vectors.md): eight ways to lose confirmed money in a restart or a move, and the one design that ended them.
@@ -178,6 +180,7 @@ Every reviewer or outsider that an entry mentions was a language model that had 
 - [aimed-faults](aimed-faults.md): why tens of thousands of seeds missed two leaders and a sole voter, and what finds them.
 - [review](review.md): what an outsider found in the engine, and verdicts on the changed fault tests.
 - [changed-tests](changed-tests.md): which tests became looser with drops, generations and operations, two promises that narrowed, and what is restored.
+- [weakened-checks](weakened-checks.md): a second reader's verdict on each check that was eased.
 - [scenes-by-evidence](scenes-by-evidence.md): why a kill missed its transfers on a quiet host, and which other tests raced the product.
 - [reviews-of-replication](reviews-of-replication.md): each round of attack on restarts and moves, and what it found.
 - [reviews-of-the-clock](reviews-of-the-clock.md): each round of attack on time, and a pause that shrank with the poll period.

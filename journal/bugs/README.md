@@ -131,6 +131,7 @@ For the rules as they stand, see [Joining](../../docs/design.md#joining).
 - [offset-lost-with-a-disk](offset-lost-with-a-disk.md) †: time went back by an offset that was lost with a disk.
 - [exclusion-prolonged-by-an-old-disk](exclusion-prolonged-by-an-old-disk.md): an old disk's exclusion let time go back, in two ways.
 - [unheard-retired-machine](unheard-retired-machine.md): two frozen machines misordered a transfer beside a retired one.
+- [file-closed-before-the-drain](file-closed-before-the-drain.md) †: a cluster file was closed between an addition and a drain.
 
 ## Clocks that did not serve
 - [time-far-ahead](time-far-ahead.md): a step far forward and back stopped all payments until that time.
@@ -146,6 +147,9 @@ For the rules as they stand, see [Joining](../../docs/design.md#joining).
 - [socket-of-the-first-lookup](socket-of-the-first-lookup.md): a clock that started during a DNS outage never reached an IPv6 source.
 - [zero-timestamp](zero-timestamp.md): a source's timestamps of zero were read as 2036.
 - [clocks-stopped-beside-a-dropped-node](clocks-stopped-beside-a-dropped-node.md): under real servers, the clocks stopped beside a node that the groups had dropped.
+- [step-after-two-were-replaced](step-after-two-were-replaced.md) †: a step stopped the clocks, long after two dead machines were replaced.
+- [write-off-left-the-clocks-waiting](write-off-left-the-clocks-waiting.md): a write-off of two of four nodes left the clocks waiting.
+- [return-taken-for-a-leap](return-taken-for-a-leap.md): a clock that had been far behind took its return for a leap.
 
 ## A restored machine that went unnoticed
 For the rules as they stand, see [Restored machines](../../docs/replication.md#restored-machines).

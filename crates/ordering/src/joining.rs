@@ -230,7 +230,7 @@ impl TimeOrder {
             joining.run_began = turn.now;
         }
         joining.has_gap_in_cover = reading.counter >= reading.run.covered_until;
-        let was_deaf = reading.counter >= joining.run.fresh_until;
+        let was_deaf = reading.counter >= joining.run.locked_until;
         if was_deaf {
             (joining.deaf_at, joining.was_deaf_since_joining) = (reading.counter, true);
         }
@@ -319,11 +319,12 @@ impl TimeOrder {
         (self.joining.doubt - WIDENING_MAX).max(Span::ZERO) + self.joining.unseen()
     }
 
-    fn is_fresh(&self, turn: &Turn) -> bool {
+    fn hears_masters(&self, turn: &Turn) -> bool {
         turn.counter() < self.joining.run.fresh_until
     }
 
-    fn is_locked(&self, turn: &Turn) -> bool {
+    /// Masters in holdover would show no step.
+    fn is_fresh(&self, turn: &Turn) -> bool {
         turn.counter() < self.joining.run.locked_until
     }
 

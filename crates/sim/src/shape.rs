@@ -114,6 +114,8 @@ pub struct Shape {
     pub liars: usize,
     /// Whether they are stock NTP servers, which remember nothing for the nodes.
     pub stock_masters: bool,
+    /// Whether the clocks take their masters to follow real sources.
+    pub following_masters: bool,
     /// The width of an honest master's interval.
     pub clock_width: Span,
     /// One way. Each message takes between this and twice this.
@@ -153,6 +155,7 @@ impl Default for Shape {
             load: Load::default(),
             liars: 2,
             stock_masters: false,
+            following_masters: false,
             clock_width: millis(1),
             lan_delay: micros(100),
             wan_delay: millis(30),
@@ -203,6 +206,7 @@ impl Shape {
             },
             liars: dice.pick(&[1, 2, 2]),
             stock_masters: false,
+            following_masters: false,
             clock_width: dice.scaled(micros(50), millis(16)),
             lan_delay: dice.scaled(micros(20), millis(1)),
             wan_delay: dice.pick(&[millis(2), millis(10), millis(30)]),

@@ -85,6 +85,8 @@ const NEVER: Monotonic = Monotonic::from_nanos(i64::MIN);
 
 /// A quicker one leaves most of the error bound to age on.
 const SLOW_ROUND_TRIP: Span = Span::from_millis(4);
+/// A master with a slower one leaves too little of the error bound for its own clients.
+const FAR_ROUND_TRIP: Span = Span::from_millis(16);
 
 #[derive(Clone, Debug)]
 pub struct SourceOptions {
@@ -306,7 +308,9 @@ impl Client {
             number: if is_node { self.runs.number } else { 0 },
             step: if is_node { self.runs.step } else { Span::MAX },
             fresh_until: self.estimate.map_or(Monotonic::ZERO, |it| it.at + self.freshness()),
-            locked_until: self.locked_at + self.freshness(),
+            locked_until: self
+                .estimate
+                .map_or(Monotonic::ZERO, |_| self.locked_at + self.freshness()),
             covered_until: self.cover.has_no_gap_until(),
             checked_at: self.checked_at,
             apart: self.apart(),
@@ -556,7 +560,7 @@ impl Client {
     /// Whether a slow path has this answer use up most of the error bound, where the last was far narrower.
     /// A master then does better in holdover.
     fn is_far_slower(&self, agreed: Estimate) -> bool {
-        let last = self.read(agreed.at).map(|it| (it.width() * 2).max(ERROR_BOUND_MAX));
+        let last = self.read(agreed.at).map(|it| (it.width() * 2).max(FAR_ROUND_TRIP));
         last.is_ok_and(|last| self.sources.iter().all(|it| it.round_trip > Some(last)))
     }
 

@@ -113,3 +113,14 @@ fn slow_answers_that_would_serve_leave_no_gap_in_a_nodes_cover() {
         assert!(now < it.run().covered_until)
     });
 }
+
+#[test]
+fn a_master_takes_slow_answers_that_serve_rather_than_go_into_holdover() {
+    through_a_slow_spell(
+        client(1, SOURCE_POLL, Role::Follower),
+        Span::from_millis(6),
+        |it, now| {
+            assert!(now - it.estimate().unwrap().at < Span::from_secs(1));
+        },
+    );
+}

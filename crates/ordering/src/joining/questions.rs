@@ -185,7 +185,7 @@ impl TimeOrder {
             rules_out_a_step: self.rules_out_a_step(turn),
             joined_with: self.joining.joined_with,
             written_off: self.joining.written_off.iter().copied().collect(),
-            is_fresh: self.is_locked(turn),
+            is_fresh: self.is_fresh(turn),
             doubt: self.joining.doubt + self.joining.unseen(),
             support: self.joining.supporters.support(),
             settled_for: self.settled_for(turn),

@@ -36,7 +36,7 @@ impl TimeOrder {
         let has_heard_masters = answer.is_fresh || lasted >= run.apart + run.holdover;
         let are_fresh = has_heard_masters && self.is_fresh(turn);
         let is_quick = took <= timing::QUICK_ANSWER;
-        if has_lasted && (are_fresh && self.is_locked(turn) || is_quick && took <= own.width()) {
+        if has_lasted && (are_fresh || is_quick && took <= own.width()) {
             return Some(Span::ZERO);
         }
         let could_hide = (own.latest - asked.earliest) + theirs.width();
@@ -45,7 +45,7 @@ impl TimeOrder {
         let above = theirs.latest + took + drift(took) - own.latest;
         let hidden = above.max(own.earliest - theirs.earliest).max(Span::ZERO);
         // With no step of our own to be followed, the doubt covers whatever line they keep.
-        let may_count = are_fresh || run.step == Span::MAX && self.is_fresh(turn);
+        let may_count = self.hears_masters(turn) && (has_heard_masters || run.step == Span::MAX);
         (is_quick || may_count && could_hide < step).then_some(hidden)
     }
 

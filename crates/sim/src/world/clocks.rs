@@ -173,7 +173,11 @@ impl World {
         assert!(options.window() < WINDOW);
         let pauses = self.options.without != Some(Safeguard::StepPause);
         let role = if pauses { Role::Node } else { Role::Observer };
-        let options = ClientOptions { has_own_masters: !self.shape.stock_masters, ..options };
+        let options = ClientOptions {
+            has_own_masters: !self.shape.stock_masters,
+            has_following_masters: self.shape.following_masters,
+            ..options
+        };
         ClientOptions { role, offset: self.nodes[usize::from(node)].time_offset, ..options }
     }
 

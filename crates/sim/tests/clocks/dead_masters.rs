@@ -63,3 +63,30 @@ fn a_node_that_restarts_joins_while_the_other_regions_are_in_holdover() {
     bank.restart_processes([0]).unwrap();
     assert!(bank.try_for(ms(2_000), 0, &Request::Now).unwrap().is_some(), "it does not join");
 }
+
+/// Node 2 is cut off and its masters have lost their sources, so the others follow a step without it.
+#[test]
+fn a_frozen_machine_does_not_bear_out_one_whose_masters_missed_a_step() {
+    let length = ms(60_000);
+    for settled in (10_000..13_000).step_by(230) {
+        let shape =
+            Shape { regions: 3, wan_delay: ms(1), following_masters: true, ..Shape::default() };
+        let mut bank = Bank::open(shape, None).unwrap();
+        bank.world.run_for(ms(9_000)).unwrap();
+        bank.part(&[2], &[1], ms(settled));
+        bank.part(&[2], &[0], length);
+        for master in 0..5 {
+            let fault = Some(meridian_clock::Fault::LoseReference(Span::ZERO));
+            bank.world.inject(Fault::Master { region: 2, master, fault, length });
+        }
+        bank.step_regions(&[0, 1], ms(2_000), Span::ZERO);
+        bank.world.run_for(ms(settled - 10)).unwrap();
+        let said = bank.insist(0, &Request::Now).unwrap();
+        bank.part(&[1], &[0], length);
+        bank.world.inject(Fault::SlowTime { node: 1, lag: length * -1, length });
+        bank.world.inject(Fault::Freeze { node: 1, length: ms(2_000) });
+        let told = bank.try_for(ms(2_500), 2, &Request::Now).unwrap();
+        let woke = said + ms(1_500);
+        assert!(told.is_none_or(|it| it > woke), "the two serve the old line");
+    }
+}
