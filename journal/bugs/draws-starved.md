@@ -18,3 +18,4 @@ Those still had no order among themselves, since each turn took two of their fro
 Now their own leader queues them too, asks for the plan of the oldest alone, and goes on as soon as that comes. The original's leader keeps the question, and answers it in turn. No message has changed.
 The tests are `captures_whose_owners_are_in_another_group_than_their_holds_take_turns_too` and `captures_of_owners_in_three_groups_take_turns_by_age`.
 A lookup of a draw that waits for its plan now says "pending", where it said "nothing".
+At first, [a declined draw kept its turn](declined-draws-kept-the-turn.md).

@@ -287,6 +287,12 @@ impl<B: Book> Leader<'_, B> {
         asked @ &PlanRequest { ref transfer, stamp, currency }: &PlanRequest,
     ) {
         let original = transfer.original().expect("only a draw is asked about");
+        // A leader asks about one draw at a time, so its older ones have ended.
+        let sharding = self.ledger.sharding;
+        self.leadership.turns.pass_over(original, (stamp, transfer.identity), |it| {
+            it != transfer.identity
+                && sharding.group_of(it.owner) == sharding.group_of(transfer.identity.owner)
+        });
         if self.leadership.must_wait_for_turn(original, (stamp, transfer.identity)) {
             return self.leadership.turns.add_remote(original, to, asked, self.lane.turn.now);
         }

@@ -5,6 +5,8 @@
 //!
 //! A draw on another group's original waits twice. Its own leader asks for the plan of the oldest alone. The
 //! original's leader keeps that question in its queue, answers it in turn, and then keeps the turn for its Prepare.
+//! None comes if the draw's own leader ends it. That shows in the [wallet check](super::wallet_check) before a
+//! decline, or else in that leader's next question.
 
 use std::collections::BTreeMap;
 
@@ -81,6 +83,21 @@ impl Turns {
             self.served.extend(places.map(|it| (it.0, now + timing::RESEND)));
         }
         self.served.insert((stamp, draw.identity), now + timing::RESEND);
+    }
+
+    /// The draws up to `place` that have their plans, and that `has_ended` picks, will send no Prepare.
+    pub fn pass_over(
+        &mut self,
+        original: Identity,
+        place: Place,
+        has_ended: impl Fn(Identity) -> bool,
+    ) {
+        let Some(queue) = self.queues.get_mut(&original) else { return };
+        let ended =
+            queue.extract_if(..=place, |at, it| matches!(it.who, Who::Answered) && has_ended(at.1));
+        if ended.count() > 0 {
+            self.due.push(original);
+        }
     }
 
     pub fn has_got_plan(&mut self, draw: &Transfer) {

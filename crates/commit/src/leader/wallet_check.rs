@@ -108,10 +108,12 @@ impl<B: Book> Leader<'_, B> {
         others.dedup();
         // Not a serial, which is unique only once it has been logged.
         let id = self.lane.turn.rng.random();
+        // Its leader may be keeping this draw's turn.
+        let keeper = underway.transfer.original().map(|it| sharding.group_of(it.owner));
         let mut groups = Vec::from_iter(others.into_iter().map(|group| Asked {
             group,
             sent: None,
-            is_nearby: true,
+            is_nearby: keeper != Some(group),
         }));
         groups.iter_mut().for_each(|it| it.send(&mut self.lane, (owner, id), &underway));
         self.lane.turn.counters.vettings += 1;
@@ -124,6 +126,12 @@ impl<B: Book> Leader<'_, B> {
 
     /// As the leader of another group.
     pub(super) fn wallet_check(&mut self, from: Endpoint, wallet_check: &WalletCheck) {
+        if let Some(draw) = wallet_check.plan.as_ref().and_then(|it| it.draw.as_ref())
+            && let Some(original) = draw.original()
+        {
+            let place = (wallet_check.stamp, draw.identity);
+            self.leadership.turns.pass_over(original, place, |it| it == draw.identity);
+        }
         let finding = match self.look_up(
             wallet_check.legs.iter(),
             wallet_check.plan.as_deref(),

@@ -126,3 +126,47 @@ fn captures_of_owners_in_three_groups_take_turns_by_age() {
     let passed = most_passed(|it| it.euros.repeat(5));
     assert!(passed <= 30, "one was passed by {passed}");
 }
+
+/// For 2 s, sixteen callers send refunds that their own leader ends, and one sends refunds that can be paid.
+/// Returns the longest that one of those took.
+fn longest_wait_beside(disable: impl Fn(&mut Bank, WalletId)) -> Span {
+    let mut bank = Bank::open();
+    let [payer, shop, other] = bank.euros;
+    bank.confirms(limit(payer, 2_000_000));
+    let paid = bank.confirms(pay(&[(payer, -2_000_000), (shop, 1_000_000), (other, 1_000_000)]));
+    disable(&mut bank, shop);
+    let send = |bank: &mut Bank, by| {
+        (by, bank.send_as(by, refund(paid.identity, &[(by, -1), (payer, 1)])), bank.world.now())
+    };
+    let owners = [other].into_iter().chain([shop; 16]);
+    let mut callers = Vec::from_iter(owners.map(|by| send(&mut bank, by)));
+    let (end, mut longest) = (bank.world.now() + ms(2_000), Span::ZERO);
+    // The payable ones go on for longer, so one of them follows the last decline.
+    while bank.world.now() < end + ms(1_000) {
+        bank.wait(Span::from_micros(100));
+        for caller in &mut callers {
+            let (by, call, sent) = *caller;
+            if by == other {
+                longest = longest.max(bank.world.now() - sent);
+            }
+            if bank.world.calls()[call].reply().is_some() && (by == other || bank.world.now() < end)
+            {
+                assert_eq!(bank.outcome(call).reason.is_none(), by == other);
+                *caller = send(&mut bank, by);
+            }
+        }
+    }
+    bank.end();
+    longest
+}
+
+#[test]
+fn a_refund_that_its_own_group_declines_keeps_no_turn_on_its_original() {
+    let short = longest_wait_beside(|bank, shop| {
+        bank.confirms(pay(&[(shop, -1_000_100), (bank.euros[2], 1_000_100)]));
+    });
+    let frozen = longest_wait_beside(|bank, shop| {
+        bank.confirms(set(shop, WalletStatus::DebitsFrozen));
+    });
+    assert!(short.max(frozen) < ms(200), "payable refunds waited {short:?} and {frozen:?}");
+}
