@@ -359,6 +359,33 @@ fn a_void_frees_what_a_lost_capture_left_held_and_does_so_after_a_restore() {
     }
 }
 
+/// Wallet 1's group loses a hold of Bob's on that wallet, and a capture of its own hold on Bob.
+#[test]
+fn holds_release_only_what_they_reserve_once_a_restore_has_joined_their_groups() {
+    let (mut old, [one, two, survivor], bob) = start_with_groups_apart();
+    let place = tempfile::tempdir().unwrap();
+    let send =
+        |cluster: &Cluster, line: String| cluster.run(&format!("{line} --timeout 2m --json"));
+    // Only with the survivor is there a majority for the first hold.
+    old.fleet.kill(&one).unwrap();
+    send(&old, format!("hold --id 1 --expires 1h --owner 1 {bob}:-100 1:100")).succeeds();
+    old.run("audit --transfers").succeeds();
+    old.fleet.start(&one).unwrap();
+    old.fleet.wait_for(Goal::Whole).unwrap();
+    old.fleet.kill(&survivor).unwrap();
+    send(&old, format!("capture --id 2 --hold 1:1 --keep {bob}:-60 1:60")).succeeds();
+    send(&old, format!("hold --id 3 --expires 1h --owner {bob} 1:-100 {bob}:100")).succeeds();
+    old.run("audit --transfers").succeeds();
+    write_off(&mut old, [&one, &two], &survivor);
+    back_up(&old, place.path());
+    let new = restore(place.path(), "--shards 1");
+    send(&new, format!("void --id 4 --hold {bob}:3")).succeeds();
+    send(&new, "capture --id 5 --hold 1:1".into()).succeeds();
+    send(&new, format!("hold --id 6 --expires 1h 1:-30 {bob}:30")).succeeds();
+    let wallets = block_on(new.client.wallets(&[1, bob], ReadAt::Strong)).unwrap().wallets;
+    assert_eq!(Vec::from_iter(wallets.iter().map(|it| (it.posted, it.held))), [(140, 30), (0, 0)]);
+}
+
 #[test]
 fn a_cluster_that_was_put_back_to_old_disks_is_not_joined_to_what_it_lost() {
     let (mut old, place) = (Cluster::start(), tempfile::tempdir().unwrap());

@@ -191,6 +191,15 @@ impl<B: Book> Ledger<B> {
             return Ok(None);
         };
         if let Some(expiry) = original.expiry {
+            // A restore can join the groups whose counts a write-off has left apart.
+            let steps = transfer.operation.iter().flat_map(|it| &it.plan.steps);
+            for step in steps.filter(|it| it.action.held_change() > 0) {
+                if self.sharding.group_of(step.wallet) == self.group && expiry > self.state.closed {
+                    original
+                        .reserved
+                        .insert(step.wallet, self.reserved(step.wallet, identity, expiry)?);
+                }
+            }
             for (wallet, _) in lost_draws() {
                 original.over_reserved.insert(wallet, self.reserved(wallet, identity, expiry)?);
             }
