@@ -207,3 +207,24 @@ fn folders_from_different_moments_stop_payments_until_the_operator_resumes_them(
     cluster.fleet.wait_for(Goal::Whole).unwrap();
     assert_eq!(cluster.balances(&[PAYER, bob]), [99, 110]);
 }
+
+#[test]
+fn a_statement_keeps_the_reference_of_a_transfer_that_only_its_payee_has_lost() {
+    let (mut cluster, [one, two, survivor], bob) = start_with_groups_apart();
+    cluster.fleet.kill(&survivor).unwrap();
+    for (id, from, to) in [(1, PAYER, bob), (0, bob, PAYER), (2, bob, PAYER)] {
+        let line = format!("transfer --id {id} --reference invoice-{id} {from}:-5 {to}:5");
+        cluster.run(&format!("{line} --timeout 2m")).succeeds();
+    }
+    cluster.run("audit --transfers").succeeds();
+    write_off(&mut cluster, [&one, &two], &survivor);
+    cluster.run(&format!("transfer --id 3 {PAYER}:-1 {bob}:1 --timeout 2m")).succeeds();
+    eventually("Bob's group knows of the loss", || {
+        let ran = cluster.run(&format!("lookup --owner {bob} --id 2")).0;
+        String::from_utf8_lossy(&[ran.stdout, ran.stderr].concat()).contains("half applied")
+    });
+    let printed = cluster.run(&format!("statement {bob} --references --timeout 2m")).0.stdout;
+    let printed = String::from_utf8_lossy(&printed);
+    let counts = [0, 1, 2].map(|id| printed.matches(&format!("invoice-{id}")).count());
+    assert_eq!(counts, [1, 0, 1], "{printed}");
+}

@@ -4,8 +4,9 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use meridian_api::{Lines, Period, RowCursors, pb, statement_part};
 use meridian_model::limits::PAGE_ROWS;
 use meridian_model::{
-    Failure, Format, Found, Identity, Position, Reply, Request, Rows, Scan, WalletId,
+    Failure, Format, Found, Identity, Position, Reply, Request, Rows, Scan, TransferId, WalletId,
 };
+use meridian_time::Span;
 use tonic::Status;
 
 use super::ledger::failure;
@@ -48,8 +49,7 @@ impl LongRead {
             rows += lines.len() as u64;
             let mut part = statement_part(self.at, &lines, &cursors);
             if wanted.with_references {
-                let lookups =
-                    stream::iter(lines).map(|line| self.reference(line.position.identity));
+                let lookups = stream::iter(lines).map(|line| self.reference(line.position));
                 let references: Vec<_> = lookups.buffered(LOOKUPS_AT_ONCE).try_collect().await?;
                 part.lines.iter_mut().zip(references).for_each(|(line, it)| line.reference = it);
             }
@@ -61,11 +61,34 @@ impl LongRead {
     }
 
     /// It is empty if the owner's group has lost the transfer in a write-off.
-    async fn reference(&self, identity: Identity) -> Result<String, Status> {
-        match self.ask(Request::Lookup(identity)).await {
+    async fn reference(&self, position: Position) -> Result<String, Status> {
+        match self.ask(Request::Lookup(position.identity)).await {
             Reply::Lookup(Found::Final(found)) => Ok(found.0.reference.into()),
-            Reply::Lookup(_) | Reply::Failed(Failure::HalfApplied { .. }) => Ok(String::new()),
+            Reply::Lookup(_) => Ok(String::new()),
+            Reply::Failed(Failure::HalfApplied { .. }) => self.reference_in_journal(position).await,
             other => Err(failure(other)),
+        }
+    }
+
+    /// The journal has a half-applied transfer if only other groups than its owner's have lost it.
+    async fn reference_in_journal(&self, position: Position) -> Result<String, Status> {
+        let Position { timestamp, identity: Identity { owner, id } } = position;
+        let at = |owner, id| Position { timestamp, identity: Identity { owner, id } };
+        let mut after = match (owner, id) {
+            (0, 0) => Position::end_of(timestamp - Span::NANOSECOND),
+            (_, 0) => at(owner - 1, TransferId::MAX),
+            _ => at(owner, id - 1),
+        };
+        loop {
+            let page = self.page(self.sharding.group_of(owner), Scan::Journal { after }, 1).await?;
+            let Rows::Journal(rows) = page.rows else { panic!("a journal's page has other rows") };
+            if let Some(found) = rows.into_iter().find(|it| it.position() == position) {
+                return Ok(found.transfer.reference.into());
+            }
+            match page.next {
+                Some(Scan::Journal { after: next }) if next < position => after = next,
+                _ => return Ok(String::new()),
+            }
         }
     }
 }
