@@ -93,7 +93,7 @@ impl From<&Operation> for Details {
             valid_until: deadline.map(date),
             ..Self::default()
         };
-        let original = kind.original().map(|Identity { owner, id }| format!("{owner}:{id}"));
+        let original = kind.original().map(|Identity { owner, id }| format!("{owner}:{}", Id(id)));
         match *kind {
             Kind::Transfer { is_privileged: privileged, .. } => {
                 Self { refunds: original, privileged, ..of("transfer") }
@@ -159,4 +159,13 @@ impl Details {
         let mut facts = facts.into_iter().filter_map(|(name, value)| Some((name, value?)));
         facts.try_for_each(|(name, value)| write!(f, ", {name} {value}"))
     }
+}
+
+#[test]
+fn an_originals_id_is_printed_as_the_commands_take_it() {
+    let id = 10u128.pow(31);
+    let void = Kind::Void { hold: Identity { owner: 1, id } };
+    let void = Transfer::of_kind(2, None, void, None, "".into()).unwrap();
+    let printed = Content::from(&void).details.unwrap().hold.unwrap();
+    assert_eq!(printed.strip_prefix("1:").unwrap().parse(), Ok(Id(id)));
 }
