@@ -261,3 +261,25 @@ fn known_bug_a_refund_that_is_lost_before_an_upgrade_is_final_does_not_count() {
     it.lose(SHOPS, |it| it.confirms(whole.clone())).unwrap();
     assert!(it.reason(it.shop, whole).is_some(), "the refunds exceed their original");
 }
+
+/// The third group has posted its leg, but keeps no note of a draw that two other groups count.
+#[test]
+#[should_panic(expected = "the refunds exceed their original")]
+fn known_bug_a_refund_that_its_owners_and_its_originals_groups_both_lose_does_not_count() {
+    let mut it = Shop::open(Story::begin(1).unwrap());
+    let [fee] = it.story.open(2, [1_000]);
+    let legs = [(it.payer, -600), (it.shop, 400), (fee, 200)];
+    let paid = it.story.send(&legs);
+    assert_eq!(it.story.verdict(paid), Verdict::Confirmed);
+    let whole = refund(it.story.identity(paid), &legs.map(|(wallet, change)| (wallet, -change)));
+    let [[a, b, shops_survivor], [c, d, payers_survivor]] =
+        [SHOPS, PAYERS].map(|group| it.story.nodes(group));
+    it.story.wait(SECOND).unwrap();
+    it.story.stop(&[shops_survivor, payers_survivor]);
+    it.confirms(whole.clone());
+    it.story.wait(SECOND).unwrap();
+    it.story.stop(&[a, b, c, d]);
+    it.story.write_off(&[a, b, c, d]).unwrap();
+    assert_eq!(it.story.balances(&[it.payer, it.shop, fee]), [400, 400, 1_000]);
+    assert!(it.reason(it.shop, whole).is_some(), "the refunds exceed their original");
+}
