@@ -11,7 +11,7 @@ Each test that is called restored or tightened was run. The other verdicts come 
 | Four stories of restored hosts, enlarged to pass | Mended. They pass at their old sizes. |
 | Restores that were retold with the host's signal | Looser. One known bug stands for all tellings with no signal. |
 | **Scenes, seeds and limits** | |
-| The seeds' limit on disks | Looser, and it **hid [a double payment](bugs/relieved-voter-put-back.md)**, which is now a known bug. The seeds keep the limit. |
+| The seeds' limit on disks | Looser, and it **hid [a double payment](bugs/old-disks-beside-an-earlier-stand-in.md)**, which is mended unless the masters reboot. The seeds keep the limit. |
 | `starved_payers_can_block…` | **Restored** as a known bug. Ten of seeds 1 to 48 serve under 90% of the reads, and the worst 33%. |
 | `without_crash_vectors_a_learner…` | Its two stories passed with crash vectors, announcements or recovery off, since no learner stands. **Tightened:** they assert that, and that the removed voter does stand and get the vote. |
 | `a_release_ends_the_wait_for_a_node…`, 5 s to 65 | **Restored** beside it: one missing node, 5 s, under both kinds of master. |
@@ -40,3 +40,7 @@ Each test that is called restored or tightened was run. The other verdicts come 
 | `a_frozen_machine_and_one_that_missed_a_step…` | It lost its control, which needed a mended bug. Other stories still fail without the read's round. |
 | `slow_disks_across_regions…` | It passes because it now resends a refusal, as a client does. A new story has the bug's cause. |
 | `a_group_that_is_put_back_with_no_stall…` | It passes because its model gives a new sign. A test on real processes shows that nodes give it. |
+| `a_series_that_misses_a_freeze…` | Its writer starts 21 s later. A sound time that no good audit follows is now refused, and the test asserts that too. |
+| `put_back_an_idle_node` | Its disks are now short of room, since an idle group otherwise logs the time. That keeps its fault alive, but it is no longer told with ample room. |
+| The cursors of `released.rs` | As strict. It compares positions and not texts, and also resumes from the old cursor. |
+| A leader's wrong balance; `reads_that_wait_for_the_archive…`; the audit's `limited-debits` | Their first rewrites were looser. **Tightened** by their authors: a miscount stays a known bug, 1,024 reads must wait, and forbidden holds and refunds are tried under the token's own name too. |

@@ -1,14 +1,16 @@
-# A written-off group stayed read-only beside a stopped one
+# A written-off group stays read-only beside a stopped one
 
 **Who found it.** A review of the known waits, against the promise that a lost majority stops its group alone.
 
-**How it showed.** Group A is written off while group B has no leader. A took no transfer, even between its own wallets, until B was back or an operator ran `resume --group`.
+**How it shows.** Group A is written off while group B has no leader. A takes no transfer, even between its own wallets, until B is back or an operator runs `resume --group`.
+`known_bug_a_written_off_group_takes_no…` shows it.
 
 **The cause.** A [reconciles](../half-applied.md) with every group before it takes any.
 
-**The fix.** Once only groups with no leader have been left for 3 s, A logs what that command would. It still refuses transfers with a leg in B, and lookups of unknown ids, so no resend pays twice. Nothing rests on the 3 s.
+**What was tried.** After 3 s beside groups with no leader, A logged what that command would. An independent test then found two faults, and we took it out.
 
-**The cost.** A caller that uses a lost id again, for other legs, is paid where it would have been told "half applied". That was already so for a lost transfer within A.
-A resend of the lost one would then have been told "conflict", which invites a new id. So A records it as half applied when B lists it, and answers with that.
+- **A wrong answer.** A had lost a capture that named no legs, and B had posted it. A confirmed a void of the hold, and then declined the capture's resend for good, since what was left of the hold had no leg in B.
+- **It did not help under load.** A healthy group C lists nothing while a transfer of A's, with legs in B and C, stays undecided. C would have to be told which open attempts A still has.
 
-**The tests** are in `sim/tests/commit/half_applied.rs`: `a_written_off_group_takes_transfers_while_an_unrelated_one_is_down` and `a_lost_transfer_is_half_applied_although_its_id_was_used_again_meanwhile`.
+**What was kept.** `resume --group` could give the same wrong answer. So a group that still awaits another now refuses every capture, void and refund (`a_lost_capture_is_not_declined_for_a_void…`).
+And if a lost id is used again meanwhile for other legs, the lost transfer's resend is told "half applied" and not "conflict", which invites a new id (`a_lost_transfer_is_half_applied_although…`).

@@ -165,8 +165,7 @@ fn an_old_disk_learns_of_its_group_from_a_relieved_voter_or_from_a_full_census()
 }
 
 #[test]
-#[should_panic(expected = "the money is paid twice")]
-fn known_bug_a_voter_and_a_relieved_one_that_are_put_back_pay_twice() {
+fn a_voter_and_a_relieved_one_that_are_put_back_do_not_pay_twice() {
     let pays_twice = pays_twice_beside_a_relieved_voter(false, Loss::SinceBackup).unwrap();
     assert!(!pays_twice, "the money is paid twice");
 }
