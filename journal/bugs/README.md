@@ -28,6 +28,7 @@ One entry each: how it showed, the cause, the fix, its cost and the test. Read t
 - [memory-that-stays](memory-that-stays.md) †: memory that stayed.
 - [waits-for-a-stopped-group](waits-for-a-stopped-group.md): four waits that no rule in the healthy group can end.
 - [idle-group-served-no-stale-read](idle-group-served-no-stale-read.md): the last replica of an idle group served no stale read.
+- [declined-draws-kept-the-turn](declined-draws-kept-the-turn.md) †: a declined refund kept its original's turn.
 
 ## The store
 - [two-bits-in-a-filter](two-bits-in-a-filter.md): two flipped bits in a filter paid a transfer twice.
@@ -75,6 +76,7 @@ One entry each: how it showed, the cause, the fix, its cost and the test. Read t
 - [going-back-broke-the-backup](going-back-broke-the-backup.md): after going back to 0.3.0, its restore could not read the backup.
 - [sound-cursors-called-lost](sound-cursors-called-lost.md) †: after any write-off, sound cursors were refused for ever.
 - [two-histories-in-one-series](two-histories-in-one-series.md): four more ways for an instant to get the wrong history.
+- [restored-holds](restored-holds.md): after a restore on another layout, holds released money that they did not reserve.
 
 ## The references, and one machine's clock
 For the rules as they stand, see [clock.md](../../docs/clock.md#the-references).
@@ -288,6 +290,8 @@ For the rules as they stand, see [The operator's word](../../docs/replication.md
 - [lost-legs](lost-legs.md) †: after a write-off, lost legs stayed confirmed and lost refunds did not count.
 - [deposed-leaders-tail](deposed-leaders-tail.md) †: a write-off can commit a transfer that a lookup did not find.
 - [read-only-beside-a-stopped-group](read-only-beside-a-stopped-group.md): a written-off group stays read-only beside a stopped one.
+- [draw-lost-in-two-groups](draw-lost-in-two-groups.md) †: a refund that two groups have lost does not count.
+- [statement-lost-references](statement-lost-references.md): a statement dropped the reference of a transfer that its payee had lost.
 
 ## Changing the cluster
 - [parted-twins](parted-twins.md): two hosts were given one node number.
@@ -336,6 +340,7 @@ For the rules as they stand, see [The operator's word](../../docs/replication.md
 - [advice-of-a-refused-release](advice-of-a-refused-release.md): `status` advised a release that was refused.
 - [change-that-no-node-took](change-that-no-node-took.md): a change that no node took was reported as done.
 - [uuid-of-digits](uuid-of-digits.md): a UUID of only digits was two ids.
+- [printed-original-ids](printed-original-ids.md): an original's id was printed in a form that the commands refuse.
 
 ## Slow disks
 - [slow-disks-stop](slow-disks-stop.md): slow disks stopped all commits.
