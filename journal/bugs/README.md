@@ -77,6 +77,7 @@ One entry each: how it showed, the cause, the fix, its cost and the test. Read t
 - [sound-cursors-called-lost](sound-cursors-called-lost.md) †: after any write-off, sound cursors were refused for ever.
 - [two-histories-in-one-series](two-histories-in-one-series.md): four more ways for an instant to get the wrong history.
 - [restored-holds](restored-holds.md): after a restore on another layout, holds released money that they did not reserve.
+- [lost-note-passes-status](lost-note-passes-status.md) †: a backup that has lost a note passes for whole.
 
 ## The references, and one machine's clock
 For the rules as they stand, see [clock.md](../../docs/clock.md#the-references).

@@ -10,6 +10,9 @@
 
 A group that had been idle until its last event was archived did the same. So a book's base now repeats the last decisions that have left, which costs it one block.
 
+The test of that failed by chance, when two groups' last events fell within 10 ms. Those are looked for in one feed, which also reads what lies between them.
+If that feed fails, each is now looked for in its own group's. `last_events_that_lie_close_together…` sets that scene for certain. It costs one deadline on each connection while the store is away.
+
 **The tests** are `an_old_leg_is_not_looked_for_once_its_group_has_later_events`, `the_last_decision_needs_no_store` and `the_backup_of_idle_groups_needs_no_archive`.
 
 **What is left.** The store is still needed if the last thing in an idle group is an archived leg of another group's hold, or if only 0.3.0 has archived that group's decisions.

@@ -50,7 +50,7 @@ impl Landmarks {
         let mut events = Vec::from_iter(self.events.values().copied());
         events.sort_unstable();
         let near = stream::iter(events.chunk_by(|a, b| b.timestamp - a.timestamp <= NEAR));
-        near.map(Ok).try_for_each_concurrent(CALLS_AT_ONCE, |it| check_events(source, it)).await?;
+        near.map(Ok).try_for_each_concurrent(CALLS_AT_ONCE, |it| check_near(source, it)).await?;
         let check_leg = async |&(wallet, position)| {
             source.has_posting(wallet, position).await?.then_some(()).ok_or(Error::HistoryLost)
         };
@@ -63,6 +63,16 @@ impl Landmarks {
         };
         let legs = stream::iter(self.legs.iter().filter(is_last).map(|it| it.1).filter(was_posted));
         legs.map(Ok).try_for_each_concurrent(CALLS_AT_ONCE, check_leg).await
+    }
+}
+
+/// One feed for several also reads what lies between them, which may be only in the archive.
+async fn check_near(source: &impl Source, events: &[Position]) -> Result<()> {
+    match check_events(source, events).await {
+        Err(Error::Cluster(_)) if events.len() > 1 => {
+            stream::iter(events.chunks(1)).map(Ok).try_for_each(|it| check_events(source, it)).await
+        }
+        checked => checked,
     }
 }
 

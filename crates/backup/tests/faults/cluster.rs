@@ -45,6 +45,8 @@ pub struct State {
     pub format: Format,
     /// As if the legs that it loses cancelled out.
     pub totals_add_up: bool,
+    /// A feed of all groups from below this needs an archive whose store is away.
+    pub archived_until: Timestamp,
     /// Until then it cannot tell the present time.
     pub timeless_until: Timestamp,
     /// Until then the feed is silent.
@@ -196,6 +198,7 @@ impl Cluster {
             group_restarts: 0,
             format: FORMAT,
             totals_add_up: false,
+            archived_until: Timestamp::from_nanos(i64::MIN),
             timeless_until: START,
             stalled_until: START,
             write_off_in_audit: None,
@@ -299,6 +302,11 @@ impl Feed for Connection<'_> {
         let (mut state, Query { after, history, until, .. }) = (self.cluster.state(), self.query);
         if state.restarts != self.restarts {
             return Err(Error::Cluster("the connection broke".into()));
+        }
+        if self.query.partition == meridian_model::feed::Partition::WHOLE
+            && after.timestamp < state.archived_until
+        {
+            return Err(Error::Cluster("no answer came in time".into()));
         }
         if history.is_some_and(|it| it != state.history(after.timestamp)) {
             return Err(Error::HistoryLost);

@@ -254,6 +254,31 @@ async fn a_series_that_has_lost_its_note_does_not_answer_for_the_lost_end_of_the
 }
 
 #[tokio::test(start_paused = true)]
+async fn last_events_that_lie_close_together_need_no_archive() {
+    let world = World::new(17);
+    let events =
+        world.after(2_000, |it| QUIET.into_iter().for_each(|at| _ = it.decline(at, Span::ZERO)));
+    tokio::join!(world.follow(10_000), events);
+    world.cluster.state().archived_until = world.last_reported() - Span::from_secs(4);
+    world.back_up().await.unwrap();
+    assert_eq!(world.catalog().await.series.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the backup passes for whole")]
+async fn known_bug_a_lost_note_makes_times_unrestorable_and_is_not_reported() {
+    let world = World::new(15);
+    world.follow(10_000).await;
+    let at = world.last_reported() + Span::from_secs(2);
+    world.after(3_000, |it| it.put_back(Span::from_secs(8))).await;
+    world.back_up().await.unwrap();
+    world.restore(at).await.unwrap();
+    world.store.state().objects.retain(|name, _| !name.ends_with(".since"));
+    let is_reported = world.catalog().await.check_unbroken().is_err();
+    assert!(is_reported || world.restore(at).await.is_ok(), "the backup passes for whole");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_transfer_that_is_torn_before_the_writer_has_read_it_begins_a_new_series() {
     transfers_are_torn_before_the_writer_has_read_them(false).await;
 }
