@@ -95,6 +95,7 @@ Every reviewer or outsider that an entry mentions was a language model that had 
 - [host-signal](host-signal.md): asking the hypervisor whether the machine was restored, and refusing to start where it cannot say.
 - [forks](forks.md): tokens and chained checksums, by which peers find a restore that no host signals.
 - [cost-of-evidence](cost-of-evidence.md): `peak` before and after the detection of restores was replaced.
+- [cost-of-0.4.0](cost-of-0.4.0.md): what the fixes of 0.4.0 cost in cores and milliseconds.
 - [digests](digests.md): replicas that check their books and each other, and what a failed check may do.
 - [vendored-raft](vendored-raft.md): why the Raft library is copied into the repository, and how the copy was checked.
 

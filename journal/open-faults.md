@@ -43,6 +43,7 @@ None of these has been tried.
 
 ## Checks that are missing or weak
 - No master has followed a real PTP device.
+- 600 processes [settle on one machine](bugs/links-fed-their-own-lateness.md). On 18 machines they did not before that fix, and have not been tried since.
 - No seed draws `--trust-disks`, or a second bad disk beside a relieved voter. No model has a write-off during a move.
 - `.ci/run` plays only those episodes of the audit that judge no waits. `checkers/audit/at-once` plays all.
 - The simulator does a store's background work at once, so no seed crashes between an install and the batch behind it. [Scripted tests](bugs/hang-during-an-install.md) do.

@@ -11,6 +11,6 @@ After 2.5 s each also hung up, which cost a handshake and all the frames that wa
 
 **The cost,** reasoned: a node with over six cut links notices a failed detour later, once it has used the 1,024 seeks that it can save.
 
-**What is left.** An idle node takes about 3% of a core, so 600 need over half of 32 cores before any fault. It has not been shown that they now settle.
+**The first case.** On 32 cores, 600 processes now [settled in each of three runs](../cost-of-0.4.0.md). The start on 18 machines has not been repeated. An idle node takes about 3% of a core, so 600 need over half of 32 cores before any fault.
 
 **The tests** are the two on slow neighbours in `links/src/relay/tests.rs`.
