@@ -41,7 +41,7 @@ A conditional write would not do, since writers cut at different times and so us
 
 **The cause.** Its checks covered only what it had stored.
 
-**The fix.** They also compare the money's totals now with those at the series' end. Legs that cancel out still take the minute's audit, or the groups' own comparison, as `known_bug_lost_legs_that_cancel_out…` shows.
+**The fix.** They also compared the money's totals now with those at the series' end. That missed [legs that cancel out](legs-that-cancelled-out.md), and has been replaced.
 
 **The test** is `a_transfer_that_is_torn_before_the_writer_has_read_it_begins_a_new_series`.
 

@@ -42,7 +42,9 @@ impl Catalog {
         }
         let written = head.as_ref().map(|it| it.written);
         for (id, series) in &mut all {
-            series.was_noted = head.as_ref().map_or(lacks_head, |it| it.noted.contains(&id.began));
+            let noted = head.iter().flat_map(|it| &it.noted).filter(|it| it.began == id.began);
+            (series.since_in_head, series.lacks_head) =
+                (noted.map(|it| it.since).max(), lacks_head);
         }
         if let Some(Head { series, until, .. }) = head {
             all.entry(series).or_insert_with_key(empty).head = Some(until);
@@ -81,11 +83,6 @@ impl Catalog {
         self.series.iter().filter(|it| it.id <= *id).filter_map(taken).max()
     }
 
-    /// The name of the note that says so.
-    pub(crate) fn since_note(&self, id: &SeriesId) -> String {
-        id.note_name(Note::Since(self.taken_before(id).unwrap_or(Timestamp::ZERO)))
-    }
-
     /// The first series that reached `at`, whole or not. That is the history which clients saw then.
     pub fn covering(&self, at: Timestamp) -> Result<&Series> {
         let newest = self.newest()?.1;
@@ -104,17 +101,18 @@ impl Catalog {
 
     /// Fails if anything is missing that was not pruned.
     pub fn check_unbroken(&self) -> Result<()> {
+        self.series.iter().try_for_each(Series::check_unbroken)?;
+        self.end()?;
         let mut reached = Some(Timestamp::ZERO);
         for series in &self.series {
-            series.check_unbroken()?;
-            if let Some(since) = series.noted_since().filter(|&it| Some(it) > reached)
+            if let Some(since) = series.since().filter(|&it| Some(it) > reached)
                 && !series.follows_pruned()
             {
                 return Err(Error::SeriesGone(since));
             }
             reached = reached.max(series.since()).max(series.newest());
         }
-        self.end().map(drop)
+        Ok(())
     }
 
     /// That series then answers for all its times, whichever they belong to.
@@ -124,7 +122,7 @@ impl Catalog {
             return Err(Error::Setup(format!("there is no series {id} here")));
         }
         self.series[0].notes.clear();
-        self.series[0].was_noted = false;
+        (self.series[0].since_in_head, self.series[0].lacks_head) = (None, false);
         Ok(self)
     }
 }

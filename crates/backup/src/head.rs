@@ -1,7 +1,7 @@
 //! The one object that is overwritten. It says where the backup ends, which segments cannot: without
 //! its last ones, a series looks just as it did before they were written.
 
-use borsh::BorshDeserialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_time::Timestamp;
 
 use crate::landmarks::Landmarks;
@@ -12,14 +12,21 @@ pub const NAME: &str = "head";
 /// An empty object, written after the first head. It tells a lost head from a backup of release 0.3.0, which has none.
 pub const FLAG: &str = "has-head";
 
+/// A second copy of the `.since` of the series that began then.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct Noted {
+    pub began: Timestamp,
+    pub since: Timestamp,
+}
+
 /// It is written after its segment, and before that segment's time is reported.
 pub struct Head {
     pub series: SeriesId,
     pub until: Timestamp,
     /// By its writer's host.
     pub written: Timestamp,
-    /// When each series began that was seen to have its `.since`. Release 0.3.0 may begin others at any time.
-    pub noted: Vec<Timestamp>,
+    /// Release 0.3.0 may begin other series at any time.
+    pub noted: Vec<Noted>,
     /// For the next writer. Only this part is encrypted, since `backup status` needs no key.
     state: Vec<u8>,
 }
@@ -53,7 +60,7 @@ impl Repository {
         header: &Header,
         landmarks: &Landmarks,
         written: Timestamp,
-        noted: &[Timestamp],
+        noted: &[Noted],
         is_first: bool,
     ) -> Result<()> {
         let state = borsh::to_vec(&(header, landmarks)).expect("it encodes");

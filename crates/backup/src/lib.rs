@@ -19,6 +19,7 @@
 //! The nodes' [`Archive`] shares the object store and the envelopes, and nothing else.
 
 mod archive;
+mod backlog;
 mod catalog;
 mod cutter;
 mod forks;

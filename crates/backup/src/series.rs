@@ -151,8 +151,10 @@ pub struct Series {
     /// The segments whose late declines have an object of their own.
     pub(crate) late: BTreeSet<Extent>,
     pub(crate) notes: BTreeSet<Note>,
-    /// A writer has made sure that it has a [`Note::Since`] if it follows a loss. Release 0.3.0 wrote none.
-    pub(crate) was_noted: bool,
+    /// Its [`Note::Since`], as the backup's head has it.
+    pub(crate) since_in_head: Option<Timestamp>,
+    /// The backup has lost its head.
+    pub(crate) lacks_head: bool,
     /// Where the backup's head says that it ends, if the head is in it.
     pub(crate) head: Option<Timestamp>,
 }
@@ -164,7 +166,7 @@ impl Series {
 
     pub(crate) fn empty(id: SeriesId) -> Self {
         let (segments, late, notes) = Default::default();
-        Self { id, segments, late, notes, was_noted: false, head: None }
+        Self { id, segments, late, notes, since_in_head: None, lacks_head: false, head: None }
     }
 
     /// The newest time that it should be able to restore. A series that is not yet complete has none.
@@ -173,10 +175,12 @@ impl Series {
         newest.filter(|&it| it >= self.id.began)
     }
 
-    /// The times up to this one belong to earlier series. If its note is lost, any before it began may.
+    /// The times up to this one belong to earlier series. If both its note and the head are lost, any before
+    /// it began may.
     pub(crate) fn since(&self) -> Option<Timestamp> {
-        let needs_note = self.was_noted && self.id.after_loss.is_some();
-        self.noted_since().or(needs_note.then(|| self.id.began - Span::NANOSECOND))
+        let is_unknown = self.lacks_head && self.id.after_loss.is_some();
+        let known = self.noted_since().max(self.since_in_head);
+        known.or(is_unknown.then(|| self.id.began - Span::NANOSECOND))
     }
 
     pub(crate) fn noted_since(&self) -> Option<Timestamp> {

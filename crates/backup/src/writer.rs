@@ -4,8 +4,9 @@
 //! write-off. And the cluster's audit must give the fingerprint that the copied events add up to. That
 //! is compared on each new connection, at the end of a single backup, and once a minute. It finds a
 //! cluster that was put back to old disks, which knows of no loss. What that lost may have moved no money,
-//! so every group must also still have its [`Landmarks`]. A group is put back only by restarting its nodes, so
-//! all that is checked again before anything is taken from a process that the connection has not read from yet.
+//! so every group must also still have its [`Landmarks`]. Or it may not have been read yet: see [`Backlog`].
+//! A group is put back only by restarting its nodes, so all that is checked again before anything is taken from a
+//! process that the connection has not read from yet.
 //!
 //! The audit's held money and changed terms take the whole series to compare. So a reader does that
 //! beside the writer, and copying never waits for it.
@@ -22,8 +23,9 @@ use meridian_model::{Format, Position, Sharding, WalletId};
 use meridian_time::{Span, Timestamp};
 use tokio::time::Instant;
 
+use crate::backlog::Backlog;
 use crate::cutter::Cutter;
-use crate::head::Head;
+use crate::head::{Head, Noted};
 use crate::landmarks::Landmarks;
 use crate::segment::{Header, Segment};
 use crate::series::{Extent, Note};
@@ -47,8 +49,6 @@ pub trait Source {
     fn host_time(&self) -> Timestamp;
     /// Without a timestamp, it picks one above all that has been confirmed.
     fn audit(&self, at: Option<Timestamp>) -> impl Future<Output = Result<Audited>>;
-    /// Whether a transfer above this time has lost some of its legs, as far as the totals of money show.
-    fn is_torn_after(&self, at: Timestamp) -> impl Future<Output = Result<bool>>;
     fn feed(&self, query: Query) -> impl Feed;
     fn has_posting(&self, wallet: WalletId, at: Position) -> impl Future<Output = Result<bool>>;
     /// In order.
@@ -75,29 +75,41 @@ struct Tail {
     /// If this is the start of a gap: the sums at its end.
     gap_end: Option<Sums>,
     /// For the head.
-    noted: Vec<Timestamp>,
+    noted: Vec<Noted>,
+    backlog: Backlog,
 }
 
 impl Tail {
-    fn new(id: SeriesId, (stored, landmarks): (Header, Landmarks), noted: Vec<Timestamp>) -> Self {
-        Self { id, stored, landmarks, agreed_at: None, gap_end: None, noted }
+    fn new(id: SeriesId, (stored, landmarks): (Header, Landmarks), noted: Vec<Noted>) -> Self {
+        let backlog = Backlog::default();
+        Self { id, stored, landmarks, agreed_at: None, gap_end: None, noted, backlog }
     }
 
-    /// Fails unless the cluster still has what is stored, and what it has since can follow that.
-    async fn check(&self, source: &impl Source, landmarks: &Landmarks) -> Result<()> {
-        let end = self.stored.end;
+    /// Fails unless the cluster still has what is stored, and what it has since can follow that, up to the goal
+    /// or else the present.
+    async fn check(
+        &self,
+        source: &impl Source,
+        landmarks: &Landmarks,
+        goal: Option<Audited>,
+    ) -> Result<()> {
+        let (end, began) = (self.stored.end, self.id.began);
         let audits = async {
-            if end.until > Timestamp::ZERO {
+            let compared = (end.until > Timestamp::ZERO).then(|| compare(source, end));
+            let at_end = match OptionFuture::from(compared).await.transpose() {
                 // Nothing of the other history has been stored.
-                match compare(source, end).await {
-                    Err(Error::Mismatch(_)) => return Err(Error::HistoryLost),
-                    compared => compared?,
-                };
+                Err(Error::Mismatch(_)) => return Err(Error::HistoryLost),
+                compared => compared?,
+            };
+            // A series counts only once it agrees with its first audit, and a gap ends in known sums.
+            let from = at_end.filter(|_| end.until >= began && self.gap_end.is_none());
+            match (from, goal) {
+                (None, _) => Ok(()),
+                (Some(from), Some(goal)) => self.backlog.check(source, from, goal).await,
+                (Some(from), None) => {
+                    self.backlog.check(source, from, source.audit(None).await?).await
+                }
             }
-            // The feed gives a transfer with all its legs, even if another group has lost one.
-            let is_torn = self.gap_end.is_none()
-                && source.is_torn_after(end.until.max(self.id.began)).await?;
-            if is_torn { Err(Error::HistoryLost) } else { Ok(()) }
         };
         tokio::try_join!(audits, landmarks.check(source, &self.id)).map(drop)
     }
@@ -256,21 +268,30 @@ impl<'a, S: Source> Writer<'a, S> {
             (is_after_loss || catalog.newest().is_ok() || losses != 0).then_some(losses);
         let id = SeriesId { began: now.at, cluster: self.source.cluster_id().into(), after_loss };
         tracing::info!(series = %id, "copying the ledger from its first event");
+        let mut noted = self.add_notes(&catalog).await?;
         if after_loss.is_some() {
-            self.repository.objects.put(catalog.since_note(&id), vec![]).await?;
+            noted.push(self.add_note(&catalog, &id).await?);
         }
-        let noted = [self.add_notes(&catalog).await?, vec![id.began]].concat();
         self.tail = Some(Tail::new(id, Default::default(), noted));
         Ok(now)
     }
 
-    /// For the series that release 0.3.0 has begun. Returns [`Head::noted`].
-    async fn add_notes(&self, catalog: &Catalog) -> Result<Vec<Timestamp>> {
-        let after_losses = catalog.series.iter().filter(|it| it.id.after_loss.is_some());
-        for series in after_losses.clone().filter(|it| it.since().is_none()) {
-            self.repository.objects.put(catalog.since_note(&series.id), vec![]).await?;
+    /// For the series that have lost theirs, or that release 0.3.0 has begun. Returns [`Head::noted`].
+    async fn add_notes(&self, catalog: &Catalog) -> Result<Vec<Noted>> {
+        let mut noted = vec![];
+        for series in catalog.series.iter().filter(|it| it.id.after_loss.is_some()) {
+            noted.push(match series.since().filter(|_| series.since() == series.noted_since()) {
+                Some(since) => Noted { began: series.id.began, since },
+                None => self.add_note(catalog, &series.id).await?,
+            });
         }
-        Ok(after_losses.map(|it| it.id.began).collect())
+        Ok(noted)
+    }
+
+    async fn add_note(&self, catalog: &Catalog, id: &SeriesId) -> Result<Noted> {
+        let since = catalog.taken_before(id).unwrap_or(Timestamp::ZERO);
+        self.repository.objects.put(id.note_name(Note::Since(since)), vec![]).await?;
+        Ok(Noted { began: id.began, since })
     }
 
     async fn find_tail(&self) -> Result<Option<Tail>> {
@@ -366,7 +387,7 @@ impl<'a, S: Source> Writer<'a, S> {
         cutter.ahead.extend(feed.next().await?);
         // After the connection is made, so that both speak of one history.
         if start.until > Timestamp::ZERO {
-            tail.check(source, &tail.landmarks).await?;
+            tail.check(source, &tail.landmarks, goal).await?;
             tail.agreed_at = Some(start.until);
         }
         let mut restarts = feed.new_sources();
@@ -436,7 +457,7 @@ impl<'a, S: Source> Writer<'a, S> {
                 (feed, more, silence) = &mut reading, if needs_more => {
                     let has_restarted = std::mem::replace(&mut restarts, feed.new_sources()) != restarts;
                     let checked = match more {
-                        Ok(_) if has_restarted => tail.check(source, &cutter.newest_landmarks()).await,
+                        Ok(_) if has_restarted => tail.check(source, &cutter.newest_landmarks(), goal).await,
                         Ok(_) if silence >= STALL => cutter.newest_landmarks().check(source, id).await,
                         _ => Ok(()),
                     };

@@ -43,8 +43,6 @@ pub struct State {
     /// Those of a group's nodes, which break no connection to another node.
     group_restarts: u32,
     pub format: Format,
-    /// As if the legs that it loses cancelled out.
-    pub totals_add_up: bool,
     /// A feed of all groups from below this needs an archive whose store is away.
     pub archived_until: Timestamp,
     /// Until then it cannot tell the present time.
@@ -197,7 +195,6 @@ impl Cluster {
             restarts: 0,
             group_restarts: 0,
             format: FORMAT,
-            totals_add_up: false,
             archived_until: Timestamp::from_nanos(i64::MIN),
             timeless_until: START,
             stalled_until: START,
@@ -230,11 +227,6 @@ impl Source for Cluster {
 
     fn format(&self) -> Format {
         self.state().format
-    }
-
-    async fn is_torn_after(&self, at: Timestamp) -> Result<bool> {
-        let torn = self.half_applied(Timestamp::MAX).await?;
-        Ok(!self.state().totals_add_up && torn.iter().any(|it| it.position.timestamp > at))
     }
 
     async fn has_posting(&self, wallet: WalletId, _: Position) -> Result<bool> {

@@ -265,33 +265,40 @@ async fn last_events_that_lie_close_together_need_no_archive() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the backup passes for whole")]
-async fn known_bug_a_lost_note_makes_times_unrestorable_and_is_not_reported() {
+async fn a_lost_note_costs_no_times_and_is_reported_if_the_head_is_lost_with_it() {
     let world = World::new(15);
     world.follow(10_000).await;
     let at = world.last_reported() + Span::from_secs(2);
     world.after(3_000, |it| it.put_back(Span::from_secs(8))).await;
     world.back_up().await.unwrap();
-    world.restore(at).await.unwrap();
-    world.store.state().objects.retain(|name, _| !name.ends_with(".since"));
-    let is_reported = world.catalog().await.check_unbroken().is_err();
-    assert!(is_reported || world.restore(at).await.is_ok(), "the backup passes for whole");
+    let lose_note = || world.store.state().objects.retain(|name, _| !name.ends_with(".since"));
+    let losses: [&dyn Fn(); 2] = [&lose_note, &|| world.delete("head")];
+    for lose in losses {
+        lose();
+        world.assert_restores_the_cluster(at).await;
+        world.back_up().await.unwrap();
+        world.catalog().await.check_unbroken().unwrap();
+    }
+    losses.iter().for_each(|lose| lose());
+    world.back_up().await.unwrap();
+    assert!(matches!(world.restore(at).await, Err(Error::SeriesGone(_))));
+    assert!(world.catalog().await.check_unbroken().is_err(), "the backup passes for whole");
 }
 
+/// The backlog fills several segments, and only the last of them ends at an audit.
+#[tokio::test(start_paused = true)]
+async fn a_single_backup_stores_no_part_of_a_backlog_that_has_lost_legs() {
+    let world = World::new(16);
+    let at = world.back_up().await.unwrap() + Span::from_secs(3);
+    world.after(60_000, |it| it.put_back_a_payer(Span::from_secs(60))).await;
+    world.back_up().await.unwrap();
+    world.assert_restores_the_cluster(at).await;
+}
+
+/// The writer is shown no totals of money, so it is as if the lost legs cancelled out.
 #[tokio::test(start_paused = true)]
 async fn a_transfer_that_is_torn_before_the_writer_has_read_it_begins_a_new_series() {
-    transfers_are_torn_before_the_writer_has_read_them(false).await;
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "records == told_by")]
-async fn known_bug_lost_legs_that_cancel_out_are_restored_until_the_next_audit() {
-    transfers_are_torn_before_the_writer_has_read_them(true).await;
-}
-
-async fn transfers_are_torn_before_the_writer_has_read_them(totals_add_up: bool) {
     let world = World::new(16);
-    world.cluster.state().totals_add_up = totals_add_up;
     let put_back = async {
         world.after(5_000, |it| it.stalled_until = it.now + Span::from_secs(6)).await;
         world.after(5_000, |it| it.put_back_a_payer(Span::from_secs(3))).await;

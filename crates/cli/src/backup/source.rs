@@ -1,7 +1,5 @@
 //! A running cluster, as the source of a backup.
 
-use std::collections::BTreeMap;
-
 use meridian_backup::{Audited, Error, Feed, HalfApplied, Result, Source};
 use meridian_client::{Client, Events, Period};
 use meridian_model::feed::{Event, Query};
@@ -28,15 +26,6 @@ fn failed(error: meridian_client::Error) -> Error {
     }
 }
 
-impl Cluster {
-    /// Of each currency whose balances do not add up.
-    async fn surplus(&self, at: Timestamp) -> Result<BTreeMap<[u8; 3], i128>> {
-        let totals = self.client.audit(ReadAt::Timestamp(at)).await.map_err(failed)?.totals;
-        let all = totals.iter().map(|it| (it.currency.0, it.balance - it.opening_balance));
-        Ok(all.filter(|it| it.1 != 0).collect())
-    }
-}
-
 impl Source for Cluster {
     fn cluster_id(&self) -> &str {
         &self.id
@@ -52,12 +41,6 @@ impl Source for Cluster {
 
     fn format(&self) -> Format {
         self.format
-    }
-
-    async fn is_torn_after(&self, at: Timestamp) -> Result<bool> {
-        let now = self.client.now().await.map_err(failed)?.earliest;
-        let surplus = self.surplus(now.max(at)).await?;
-        Ok(!surplus.is_empty() && surplus != self.surplus(at).await?)
     }
 
     async fn audit(&self, at: Option<Timestamp>) -> Result<Audited> {
