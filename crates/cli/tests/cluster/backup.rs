@@ -620,10 +620,6 @@ impl meridian_backup::Source for Openings {
         meridian_model::FORMAT
     }
 
-    async fn is_torn_after(&self, _: Timestamp) -> meridian_backup::Result<bool> {
-        Ok(false)
-    }
-
     async fn has_posting(&self, _: WalletId, _: Position) -> meridian_backup::Result<bool> {
         Ok(false)
     }
