@@ -178,6 +178,7 @@ fn replica(node: NodeId, status: &GroupStatus) -> Replica {
         is_damaged: status.role() == Role::Damaged,
         is_stalled: status.stalled,
         is_intact: status.intact,
+        is_refilling: status.refilling,
     }
 }
 

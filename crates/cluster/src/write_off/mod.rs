@@ -64,6 +64,8 @@ pub struct Replica {
     pub is_stalled: bool,
     /// It is known to have all that it ever acknowledged, so its disk is no old copy.
     pub is_intact: bool,
+    /// It began with no data, and has not caught up since.
+    pub is_refilling: bool,
 }
 
 impl Replica {

@@ -193,7 +193,7 @@ pub(super) fn loss_of(
     };
     let is_any_copy_missing = answers.silent().next().is_some()
         || best.voters.iter().any(|&node| survivors.iter().all(|it| it.node != node));
-    let voters = survivors.iter().filter(|it| best.voters.contains(&it.node));
+    let voters = survivors.iter().filter(|it| best.voters.contains(&it.node) && !it.is_refilling);
     let voters = voters.filter(|it| !(is_any_copy_missing && was_written_off(it)));
     let has_dropped_one = best.voters.len() + 1 == file.replicas as usize
         && generation_of(best.log.0) == 0

@@ -569,6 +569,7 @@ impl<B: Book> Group<B> {
             replica_id: replica.id.0,
             applied_term: replica.applied.term,
             is_intact: replica.is_intact(),
+            is_refilling: replica.is_refilling(),
             freeze: replica.saved_freeze(),
             wallets: self.ledger.book.wallets(),
             saved_bytes: self.ledger.book.saved_bytes(),

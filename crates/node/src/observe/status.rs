@@ -403,6 +403,7 @@ fn group_status(
         replica_id: group.replica_id,
         applied_term: group.applied_term,
         intact: group.is_intact,
+        refilling: group.is_refilling,
         frozen_by: group.freeze.map(|it| it.command),
         lacks_a_commit: group.freeze.is_some_and(|it| it.lacks_a_commit),
         wallets: group.wallets,

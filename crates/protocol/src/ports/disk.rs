@@ -344,6 +344,8 @@ pub struct ReplicaState {
     pub incarnations: Incarnations,
     /// The [`Config::mark_id`](super::Config::mark_id) under which it had rejoined, or else 0.
     pub rejoined_in: u32,
+    /// It began blank, and has not rejoined since. So it has never led.
+    pub is_refilling: bool,
 }
 
 #[derive(Clone, Debug)]

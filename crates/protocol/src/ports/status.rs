@@ -179,6 +179,8 @@ pub struct GroupStatus {
     pub applied_term: u64,
     /// It is known to have all that it ever acknowledged.
     pub is_intact: bool,
+    /// It began blank, and has not caught up since.
+    pub is_refilling: bool,
     pub freeze: Option<Freeze>,
     pub wallets: u32,
     /// What its book takes on disk.

@@ -197,7 +197,7 @@ impl Replica {
         entries: &[EntryInfo],
     ) -> Self {
         let (id, incarnations) = (ReplicaId(state.replica), state.incarnations.clone());
-        let (rejoined_in, led) = (state.rejoined_in, state.led);
+        let ReplicaState { rejoined_in, led, is_refilling, .. } = state;
         let (raft, log_kept) = restore(group, reader, state, &base, entries);
         // An earlier replica's rounds and views may still be named by what is on its way here.
         let first = lane.turn.rng.random::<u64>() >> 1;
@@ -254,6 +254,8 @@ impl Replica {
             replica.start_new_incarnation(lane, replica.crash_vector.incarnations.of(id.0));
             if lane.turn.config.limits.trusts_disks && rejoined_in != 0 {
                 replica.state = State::starting(Disk::Trusted { rejoined_in });
+            } else if is_refilling || replica.is_blank() {
+                replica.state = State::starting(Disk::Refilling);
             }
         }
         lane.turn.counters.checkpoints_ahead += u64::from(!log_kept && !entries.is_empty());
@@ -300,7 +302,8 @@ impl Replica {
             commit: raft.raft_log.committed,
             led: self.led,
             incarnations: self.crash_vector.incarnations.clone(),
-            rejoined_in: match self.disk() {
+            is_refilling: self.is_refilling(),
+            rejoined_in: match self.state.disk() {
                 Disk::Proved if has_enough_voters => lane.turn.config.mark_id,
                 Disk::Trusted { rejoined_in } if has_enough_voters => rejoined_in,
                 _ => 0,

@@ -158,7 +158,7 @@ impl Replica {
 
     pub(super) fn may_be_released(&self, lane: View) -> bool {
         let Some(rejoin) = self.state.heard() else { return false };
-        !(self.is_blank() || self.has_withdrawn() || self.is_frozen())
+        !(self.is_blank() || self.is_refilling() || self.has_withdrawn() || self.is_frozen())
             && self.has_heard_most_voters(lane)
             && !self.has_likely_moved(lane)
             && (self.has_ruled_out_a_write_off(lane) || !self.may_be_written_off(lane, rejoin))

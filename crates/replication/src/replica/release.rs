@@ -1,5 +1,5 @@
 //! A *release* is an operator's statement that a replica's disk is no old copy. The replica may then end its
-//! recovery without a minority of the voters.
+//! recovery without a minority of the voters. One that has lost its data and is not yet refilled knows better.
 //!
 //! It may arrive any amount later, when it has ceased to be true. So it names the replica's *view*, which the
 //! operator has read from its status, and so does a freeze. A view ends when the replica starts, is elected, hears
@@ -28,7 +28,7 @@ impl Replica {
 
     pub(super) fn rejoin_if_disk_is_trusted(&mut self, lane: &mut Context) {
         if lane.turn.config.limits.trusts_disks
-            && self.disk() != Disk::MayBeOld
+            && matches!(self.state.disk(), Disk::Proved | Disk::Trusted { .. })
             && lane.turn.now - self.started_at >= timing::NEWER_FILE
             && self.has_heard_most_voters(lane.view())
             && !self.known_members().has_removed(self.id)

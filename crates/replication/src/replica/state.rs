@@ -39,6 +39,8 @@ pub enum Disk {
         rejoined_in: u32,
     },
     MayBeOld,
+    /// The replica began blank, in this start or an earlier one, and has not rejoined since.
+    Refilling,
 }
 
 impl State {
@@ -53,7 +55,16 @@ impl State {
     pub fn begin_incarnation(&mut self) {
         *self = match self {
             Self::Withdrawn { .. } => Self::withdrawn(),
+            _ if self.disk() == Disk::Refilling => Self::starting(Disk::Refilling),
             _ => Self::starting(Disk::MayBeOld),
+        }
+    }
+
+    pub fn disk(&self) -> Disk {
+        match *self {
+            Self::Recovering { disk, .. } | Self::CatchingUp { disk, .. } => disk,
+            Self::Rejoined => Disk::Proved,
+            Self::Withdrawn { .. } => Disk::MayBeOld,
         }
     }
 
@@ -112,17 +123,14 @@ impl Replica {
         matches!(self.state, State::Withdrawn { .. })
     }
 
-    pub(super) fn disk(&self) -> Disk {
-        match self.state {
-            State::Recovering { disk, .. } | State::CatchingUp { disk, .. } => disk,
-            State::Rejoined => Disk::Proved,
-            State::Withdrawn { .. } => Disk::MayBeOld,
-        }
+    /// Whether it may have only a part of what it acknowledged before it lost its data.
+    pub fn is_refilling(&self) -> bool {
+        self.state.disk() == Disk::Refilling
     }
 
     /// Whether it is known to have all that it ever acknowledged.
     pub fn is_intact(&self) -> bool {
-        self.disk() == Disk::Proved
+        self.state.disk() == Disk::Proved
     }
 
     /// Whether we may vote for a candidate whose log ends there.

@@ -169,5 +169,6 @@ fn replica(node: NodeId, status: GroupStatus) -> Replica {
         is_damaged: status.role == Role::Damaged,
         is_stalled: status.is_stalled,
         is_intact: status.is_intact,
+        is_refilling: status.is_refilling,
     }
 }

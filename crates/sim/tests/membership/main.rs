@@ -7,6 +7,7 @@ mod dead_voter;
 mod diverged_cluster_files;
 mod forgotten_votes;
 mod former_leaders;
+mod half_refilled;
 mod healing;
 mod interrupted_write_offs;
 mod known_stops;

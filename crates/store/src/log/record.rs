@@ -34,6 +34,9 @@ const COMPACT: u8 = 6;
 const CLEAR: u8 = 7;
 const MANIFEST: u8 = 8;
 
+/// In place of the last term that a replica has led. Nobody leads the founding term, so to release 0.3.0 it means none.
+const REFILLING: u64 = 1;
+
 #[derive(Debug, PartialEq)]
 pub enum Record<'a> {
     /// Opens every file, with the length of the frames in the one before.
@@ -120,8 +123,10 @@ impl Frame {
     }
 
     pub fn state(&mut self, group: GroupId, state: &ReplicaState) {
-        let ReplicaState { replica, term, vote, commit, led, ref incarnations, rejoined_in } =
-            *state;
+        let ReplicaState {
+            replica, term, vote, commit, led, ref incarnations, rejoined_in, ..
+        } = *state;
+        let led = if state.is_refilling { REFILLING } else { led };
         self.put(STATE, [group.into(), replica, term, vote, commit, led, rejoined_in.into()]);
         borsh::to_writer(&mut self.0, incarnations).expect("it encodes");
     }
@@ -249,8 +254,19 @@ fn record<'a>(kind: u8, input: &mut Input<'a>, frame_bytes: usize) -> io::Result
             let (led, rejoined_in) = (input.unsigned()?, narrow(input.unsigned()?)?);
             let incarnations = borsh::BorshDeserialize::deserialize(&mut input.0)
                 .map_err(|_| damaged("a replica's state is cut short"))?;
-            let state =
-                ReplicaState { replica, term, vote, commit, led, incarnations, rejoined_in };
+            // Release 0.3.0 keeps it when it rejoins.
+            let is_refilling = led == REFILLING && rejoined_in == 0;
+            let led = if led == REFILLING { 0 } else { led };
+            let state = ReplicaState {
+                replica,
+                term,
+                vote,
+                commit,
+                led,
+                incarnations,
+                rejoined_in,
+                is_refilling,
+            };
             Record::State(first, state)
         }
         COMPACT => Record::Compact(first, input.unsigned()?),
@@ -295,6 +311,7 @@ mod tests {
                 led: 2,
                 incarnations,
                 rejoined_in: 9,
+                is_refilling: false,
             },
         );
         frame.compact(9, 5);
@@ -326,6 +343,20 @@ mod tests {
         assert!(
             mutations(spelled, 20_000).all(|mutant| entry(9, original.index, &mutant).is_err())
         );
+    }
+
+    #[test]
+    fn a_replica_is_refilling_until_either_release_has_saved_that_it_rejoined() {
+        let refilling = ReplicaState { is_refilling: true, ..ReplicaState::default() };
+        let rejoined = ReplicaState { rejoined_in: 9, ..ReplicaState::default() };
+        let by_0_3_0 = ReplicaState { led: REFILLING, ..rejoined.clone() };
+        for (written, read) in [(refilling.clone(), refilling), (by_0_3_0, rejoined)] {
+            let mut frame = Frame::default();
+            frame.state(9, &written);
+            let bytes = frame.seal(FILE, 0);
+            let first = records(frame.padded(bytes)).next();
+            assert_eq!(first.unwrap().unwrap(), Record::State(9, read));
+        }
     }
 
     #[test]
