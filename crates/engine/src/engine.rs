@@ -317,7 +317,12 @@ impl<D: Disk> Engine<D> {
         let lane = &mut self.lane;
         match input {
             Input::Requests(requests) => self.take_requests(requests),
-            Input::Frame { from, frame } => self.take_frame(from, &frame),
+            Input::Frame { from, frame } => self.take_frame(from, &frame, true),
+            Input::FrameUnderNewerFile { from, frame } => {
+                lane.order.pause_haste(&lane.turn, timing::HASTE_WARY);
+                self.take_frame(from, &frame, false)
+            }
+            Input::Revoked(tokens) => self.front.revoke(tokens),
             Input::Persisted { batch } => self.groups.persisted(lane, batch),
             Input::Fetched { group, book } => self.groups.fetched(lane, group, book),
             Input::Topology(topology) if topology.epoch > lane.turn.config.topology.epoch => {

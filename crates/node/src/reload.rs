@@ -93,9 +93,19 @@ impl Node {
                 ours.extended_on_proof(&copy, keys.as_ref().map(|it| &it.verifier), &followers);
             let next = next.inspect_err(|error| self.note_refusal(error, copy.epoch))?;
             self.access.revoke(&next);
+            self.pass_on_revocations(next.epoch);
             Ok(Examined { copy, news: Some(next).filter(|it| it.epoch > ours.epoch) })
         };
         spawn_blocking(examine).await.expect("a panic ends the process")
+    }
+
+    /// The lanes first, so that no witness of that epoch gets a revoked token's request its stamp.
+    fn pass_on_revocations(&self, epoch: u32) {
+        let revoked = self.access.revoked();
+        for lane in 0..self.lanes.count() {
+            self.lanes.tell(lane, Input::Revoked(revoked.clone()));
+        }
+        self.transport.file_versions.examined(epoch);
     }
 
     /// Saves any new epochs, and returns the copy that had them. They are followed before it returns,
@@ -195,6 +205,7 @@ impl Node {
         }
         self.follow_masters(&current, &next)?;
         self.access.follow(&next);
+        self.pass_on_revocations(next.epoch);
         self.expire_tokens();
         let topology = Arc::new(next.topology());
         // Before the engines, so that nothing they send by it reaches a node that contradicts it.

@@ -119,6 +119,7 @@ async fn reconcile(
     ours: Arc<ClusterFile>,
     peer: NodeId,
 ) -> bool {
+    let announced = node.transport.file_versions.unexamined(peer);
     let Ok(answer) = courier.reconcile(peer, &ours).await else { return false };
     // Whoever has a revoked key could claim a parted file, and so have us give up our leads.
     if let Some(text) = answer.filter(|_| !ours.is_node_revoked(peer))
@@ -137,6 +138,7 @@ async fn reconcile(
             tracing::error!(peer, %error, refused, "cannot take a peer's cluster file");
         }
     }
+    announced.inspect(|&it| node.transport.file_versions.shown(peer, it));
     true
 }
 

@@ -255,8 +255,8 @@ struct Inbound {
 }
 
 impl Receiver for Inbound {
-    fn frame(&self, from: Endpoint, lane: u16, frame: Bytes) -> bool {
-        self.lanes.frame(from, lane, &frame)
+    fn frame(&self, from: Endpoint, lane: u16, frame: Bytes, is_under_newer_file: bool) -> bool {
+        self.lanes.frame(from, lane, &frame, is_under_newer_file)
     }
 
     fn export(&self, group: GroupId, stream: &mut dyn Duplex) -> io::Result<()> {

@@ -8,7 +8,7 @@ use meridian_protocol::wire::{self, Answer, Header, Message};
 use super::{Engine, PREFETCH_BATCH};
 
 impl<D: Disk> Engine<D> {
-    pub(super) fn take_frame(&mut self, from: Endpoint, frame: &[u8]) {
+    pub(super) fn take_frame(&mut self, from: Endpoint, frame: &[u8], may_witness: bool) {
         let Some((header, messages)) = Header::split(frame) else {
             self.lane.turn.counters.frames_malformed += 1;
             return;
@@ -32,7 +32,12 @@ impl<D: Disk> Engine<D> {
             (lane.peers.links.check_nonces(from, &header, fresh) || !checks_nonces) && fresh;
         let mut rest = Unpacker(messages);
         while self.unpack(from, &mut rest) {
-            self.take_unpacked(from, &header, fresh);
+            let is_ignored = |(_, message): &mut (Endpoint, Message)| {
+                !may_witness && matches!(message, Message::Witnessed { .. })
+            };
+            if self.lane.peers.inbox.pop_if(is_ignored).is_none() {
+                self.take_unpacked(from, &header, fresh);
+            }
         }
     }
 

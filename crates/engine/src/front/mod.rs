@@ -15,6 +15,8 @@ mod sharing;
 mod stale;
 mod witness;
 
+use std::collections::BTreeSet;
+
 use meridian_model::limits::Limit;
 use meridian_model::{
     CommitWait, Endpoint, Failure, Few, GroupId, Invalid, OPEN_WALLETS_MAX, Overload,
@@ -58,6 +60,7 @@ pub struct Front {
     witnesses: Witnesses,
     advance: Advance,
     has_more_to_resend: bool,
+    revoked: BTreeSet<TokenId>,
 }
 
 impl Front {
@@ -77,6 +80,7 @@ impl Front {
             witnesses: Witnesses::new(lane),
             advance: Advance::default(),
             has_more_to_resend: false,
+            revoked: BTreeSet::new(),
         }
     }
 
@@ -98,6 +102,10 @@ impl Front {
 
     pub fn topology_changed(&mut self, lane: &mut Lane) {
         self.witnesses.choose(lane);
+    }
+
+    pub fn revoke(&mut self, tokens: Vec<TokenId>) {
+        self.revoked.extend(tokens);
     }
 
     pub fn keep_in_touch(&mut self, lane: &mut Lane) {
@@ -285,6 +293,10 @@ impl Front {
 
     fn stamp(&mut self, lane: &mut Lane, id: CallId, stamp: Timestamp) {
         let Some(call) = self.calls.get(id) else { return };
+        // It may have been admitted while the node had yet to hear of the revocation.
+        if self.revoked.contains(&call.token) && matches!(call.stage, Stage::Stamping) {
+            return self.fail(lane, id, Refusal::Unavailable.into());
+        }
         // Our clock had passed it, but may have fallen back before it was read for the stamp.
         if stamp <= call.seen && matches!(call.stage, Stage::Stamping) {
             let by = call.seen - stamp;

@@ -35,8 +35,8 @@ struct State<B> {
 #[derive(Default)]
 pub struct Frames {
     bytes: BytesMut,
-    /// The sender and the length of each.
-    index: Vec<(Endpoint, u32)>,
+    /// The sender and the length of each, and whether it came under a newer cluster file.
+    index: Vec<(Endpoint, u32, bool)>,
 }
 
 impl Frames {
@@ -45,8 +45,13 @@ impl Frames {
         if bytes.len() > KEPT_BYTES_MAX {
             self.bytes = BytesMut::new();
         }
-        let frame =
-            move |(from, length)| Input::Frame { from, frame: bytes.split_to(length as usize) };
+        let frame = move |(from, length, is_under_newer_file)| {
+            let frame = bytes.split_to(length as usize);
+            match is_under_newer_file {
+                false => Input::Frame { from, frame },
+                true => Input::FrameUnderNewerFile { from, frame },
+            }
+        };
         self.index.drain(..).map(frame)
     }
 }
@@ -96,13 +101,14 @@ impl<B> Inbox<B> {
     }
 
     /// Returns false, and drops the frame, if the lane has too many waiting.
-    pub fn frame(&self, from: Endpoint, frame: &[u8]) -> bool {
+    pub fn frame(&self, from: Endpoint, frame: &[u8], is_under_newer_file: bool) -> bool {
         let frames = &mut self.state.lock().frames;
         if frames.bytes.len() + size_of_val(&frames.index[..]) >= FRAME_BYTES_MAX {
             return false;
         }
         frames.bytes.extend_from_slice(frame);
-        frames.index.push((from, frame.len().try_into().expect("the transport limits a frame")));
+        let length = frame.len().try_into().expect("the transport limits a frame");
+        frames.index.push((from, length, is_under_newer_file));
         true
     }
 
@@ -150,7 +156,7 @@ mod tests {
         let taken =
             (0..2 * WEIGHT_MAX).filter(|_| inbox.submit(Submission::one(Request::Now).0).is_ok());
         assert_eq!(taken.count(), WEIGHT_MAX);
-        assert!(inbox.frame(PEER, b"heartbeat"));
+        assert!(inbox.frame(PEER, b"heartbeat", false));
         inbox.tell(Input::Persisted { batch: 1 });
 
         let mut mail = Mail::default();
@@ -177,12 +183,12 @@ mod tests {
     fn a_flood_of_frames_is_dropped_but_the_log_is_still_heard() {
         let inbox = Inbox::<()>::default();
         let frame = vec![0; FRAME_BYTES_MAX / 4];
-        assert_eq!((0..9).filter(|_| inbox.frame(PEER, &frame)).count(), 4);
+        assert_eq!((0..9).filter(|_| inbox.frame(PEER, &frame, false)).count(), 4);
         inbox.tell(Input::Persisted { batch: 1 });
 
         let mut mail = Mail::default();
         inbox.collect(&mut mail);
         assert!(matches!(mail.inputs.last(), Some(Input::Persisted { batch: 1 })));
-        assert!(inbox.frame(PEER, &frame));
+        assert!(inbox.frame(PEER, &frame, false));
     }
 }

@@ -4,6 +4,9 @@
 //! different shapes, or give one number to different nodes. Only the end with more nodes can tell,
 //! so the other takes no call from it until it has caught up. A file may grow while a connection
 //! lasts, so each end announces that before it sends anything more.
+//!
+//! A later epoch may revoke a token. So a peer that has announced one is no witness for our requests
+//! until we have examined its file.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -36,9 +39,18 @@ struct Known {
     theirs: BTreeMap<NodeId, FileVersion>,
     /// The peers to compare files with.
     suspects: BTreeSet<NodeId>,
+    /// The engines know all the revocations up to this epoch, which we may not have saved.
+    examined: u32,
+    /// What each peer had announced when it last showed us its file, whether or not we could take that.
+    shown: BTreeMap<NodeId, FileVersion>,
 }
 
 impl Known {
+    fn unexamined(&self, peer: NodeId) -> Option<FileVersion> {
+        let theirs = self.theirs.get(&peer)?;
+        (theirs.epoch > self.examined && self.shown.get(&peer) != Some(theirs)).then_some(*theirs)
+    }
+
     fn check(&self, peer: NodeId, theirs: FileVersion) -> io::Result<()> {
         match self.ours.contradicts(theirs) {
             false => Ok(()),
@@ -56,6 +68,8 @@ impl FileVersions {
             followed: ours.file_version().epoch.into(),
             known: Mutex::new(Known {
                 started_at: Instant::now(),
+                examined: ours.file_version().epoch,
+                shown: BTreeMap::new(),
                 ours,
                 theirs: BTreeMap::new(),
                 suspects: BTreeSet::new(),
@@ -87,6 +101,22 @@ impl FileVersions {
     /// After.
     pub fn followed(&self, epoch: u32) {
         self.followed.store(epoch, SeqCst);
+    }
+
+    /// Once the engines have been told which tokens that epoch revokes.
+    pub fn examined(&self, epoch: u32) {
+        let examined = &mut self.known.lock().examined;
+        *examined = epoch.max(*examined);
+    }
+
+    /// What the peer has announced, if that may revoke a token which we still admit.
+    pub fn unexamined(&self, peer: NodeId) -> Option<FileVersion> {
+        self.known.lock().unexamined(peer)
+    }
+
+    /// The peer has shown its file since it announced this. A claim that nothing proves must not stop us.
+    pub fn shown(&self, peer: NodeId, announced: FileVersion) {
+        self.known.lock().shown.insert(peer, announced);
     }
 
     /// A file of that epoch has parted from ours, so it is no use waiting for it.
@@ -172,6 +202,9 @@ impl FileVersions {
     }
 
     pub fn take_suspects(&self) -> BTreeSet<NodeId> {
-        std::mem::take(&mut self.known.lock().suspects)
+        let mut known = self.known.lock();
+        let mut suspects = std::mem::take(&mut known.suspects);
+        suspects.extend(known.theirs.keys().filter(|&&peer| known.unexamined(peer).is_some()));
+        suspects
     }
 }

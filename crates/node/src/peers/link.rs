@@ -208,6 +208,7 @@ impl Link {
             let is_cut = transport.slot(self.peer).cut_from.load(Relaxed);
             let mut has_frames = bytes > RECEIPT.len();
             transport.file_versions.check(self.peer)?;
+            let mut is_ahead = transport.file_versions.unexamined(self.peer).is_some();
             while let Some(frame) = decoder.next_frame().map_err(io::Error::other)? {
                 has_frames = true;
                 if frame.to.lane == FILE_VERSIONS {
@@ -215,8 +216,9 @@ impl Link {
                     transport
                         .file_versions
                         .hear(self.peer, file_version.map_err(io::Error::other)?)?;
+                    is_ahead = transport.file_versions.unexamined(self.peer).is_some();
                 } else if !is_cut {
-                    transport.arrived(self.peer, frame);
+                    transport.arrived(self.peer, frame, is_ahead);
                 } else if frame.to.lane != ROUTER {
                     transport.count_drop(false);
                 }

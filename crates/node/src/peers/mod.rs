@@ -67,7 +67,7 @@ pub struct Outgoing {
 /// The node, as the transport sees it.
 pub trait Receiver: Send + Sync + 'static {
     /// Must not block. Returns false if the frame was dropped.
-    fn frame(&self, from: Endpoint, lane: u16, frame: Bytes) -> bool;
+    fn frame(&self, from: Endpoint, lane: u16, frame: Bytes, is_under_newer_file: bool) -> bool;
     /// Serves a round of a copy of `group`. It is called on a thread of its own.
     fn export(&self, group: GroupId, stream: &mut dyn Duplex) -> io::Result<()>;
     /// So is this.
@@ -268,7 +268,7 @@ impl Transport {
     }
 
     /// A relay's word is taken for who sent a frame: every node is trusted with the ledger anyway.
-    fn arrived(self: &Arc<Self>, neighbour: NodeId, frame: Frame) {
+    fn arrived(self: &Arc<Self>, neighbour: NodeId, frame: Frame, is_under_newer_file: bool) {
         let (from, to, way, me) = (frame.from, frame.to, frame.way, self.credentials.me);
         let peers = self.peers.load();
         let is_known = usize::from(from.node.max(to.node)) < peers.len()
@@ -288,7 +288,7 @@ impl Transport {
                 self.router.lock().heard_directly(neighbour);
             }
             !self.file_versions.is_awaiting_file()
-                && self.receiver.frame(from, to.lane, frame.payload)
+                && self.receiver.frame(from, to.lane, frame.payload, is_under_newer_file)
         };
         self.count_drop(taken || to.lane == ROUTER);
     }

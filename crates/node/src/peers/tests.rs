@@ -40,7 +40,7 @@ impl Cluster {
 struct Collect(mpsc::Sender<(Endpoint, u16, Bytes)>);
 
 impl Receiver for Collect {
-    fn frame(&self, from: Endpoint, lane: u16, frame: Bytes) -> bool {
+    fn frame(&self, from: Endpoint, lane: u16, frame: Bytes, _: bool) -> bool {
         self.0.send((from, lane, frame)).is_ok()
     }
 

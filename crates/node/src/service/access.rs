@@ -252,6 +252,12 @@ impl Access {
         ended.for_each(|permit| permit.set_end(Some(Denial::Revoked)));
     }
 
+    pub fn revoked(&self) -> Vec<TokenId> {
+        let table = self.table.load();
+        let revoked = table.permits.values().filter(|it| it.check_live() == Err(Denial::Revoked));
+        revoked.map(|it| it.id).collect()
+    }
+
     fn set(&self, cluster: &ClusterFile, grants: &[Grant]) {
         let (epoch, revoked) = (cluster.epoch, cluster.revoked_tokens());
         let (old, mut permits) = (self.table.load_full(), FxHashMap::default());

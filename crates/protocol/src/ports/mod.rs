@@ -259,6 +259,14 @@ pub enum Input<B> {
         from: Endpoint,
         frame: Bytes,
     },
+    /// A frame that came by a peer whose cluster file may revoke a token that this node still admits.
+    /// It helps to stamp no request.
+    FrameUnderNewerFile {
+        from: Endpoint,
+        frame: Bytes,
+    },
+    /// These tokens have been revoked. Their requests that have no stamp yet are refused.
+    Revoked(Vec<TokenId>),
     /// Every [`LogBatch`] up to this number is written.
     Persisted {
         batch: u64,
