@@ -68,7 +68,13 @@ impl Tried {
 pub struct Budget {
     tenths: u32,
     trickled_at: Monotonic,
+    /// Of all tries. It wraps.
+    failures: u16,
 }
+
+/// What a retry has paid with. It holds the budget's count of failures at that time.
+#[derive(Clone, Copy)]
+pub struct Token(u16);
 
 impl Budget {
     /// The burst of retries that needs no success to pay for it.
@@ -77,23 +83,27 @@ impl Budget {
     const TRICKLE: Span = Span::from_millis(5);
 
     pub fn new(now: Monotonic) -> Self {
-        Self { tenths: 10 * Self::RETRIES_MAX, trickled_at: now }
+        Self { tenths: 10 * Self::RETRIES_MAX, trickled_at: now, failures: 0 }
     }
 
-    /// An outage has used up all the tokens by the time that it ends. So then each retry that succeeds
-    /// pays for two more.
-    pub fn succeeded(&mut self, on_paid_retry: bool, is_outage: bool) {
-        let repaid = if is_outage { 20 } else { 10 };
-        self.earn(1 + if on_paid_retry { repaid } else { 0 });
+    /// An outage or an overload has used up all the tokens by the time that it ends. So a retry that succeeds
+    /// pays for two more after an outage, or if no try has failed while it was out.
+    pub fn succeeded(&mut self, paid: Option<Token>, is_outage: bool) {
+        let repaid = |Token(failures)| if is_outage || failures == self.failures { 20 } else { 10 };
+        self.earn(1 + paid.map_or(0, repaid));
     }
 
-    pub fn spend(&mut self, now: Monotonic) -> bool {
+    pub fn failed(&mut self) {
+        self.failures = self.failures.wrapping_add(1);
+    }
+
+    pub fn spend(&mut self, now: Monotonic) -> Option<Token> {
         let steps = (now - self.trickled_at).as_nanos() / Self::TRICKLE.as_nanos();
         self.trickled_at += Self::TRICKLE * steps;
         self.earn(10 * steps.clamp(0, Self::RETRIES_MAX.into()) as u32);
         let affordable = self.tenths >= 10;
         self.tenths -= if affordable { 10 } else { 0 };
-        affordable
+        affordable.then_some(Token(self.failures))
     }
 
     fn earn(&mut self, tenths: u32) {

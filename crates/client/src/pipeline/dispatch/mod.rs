@@ -28,7 +28,7 @@ use super::outage::Outage;
 use super::overload::Refusals;
 use super::table::{Key, Table};
 use super::{Answer, Completion, Item, Snapshot};
-use crate::retry::{Budget, Tried};
+use crate::retry::{Budget, Token, Tried};
 use crate::routes::{Destination, Routes};
 use crate::seen::Seen;
 use crate::{Cause, Error, Options};
@@ -82,7 +82,7 @@ struct Pending<T> {
     last_cause: Option<Box<Cause>>,
     tried: Tried,
     /// The current try took a token from the budget.
-    paid: bool,
+    paid: Option<Token>,
     /// It also counts against [`Courtesy`].
     resumed: bool,
 }
@@ -252,7 +252,7 @@ impl<T> Dispatcher<T> {
             failures: 0,
             last_cause: None,
             tried: Tried::default(),
-            paid: false,
+            paid: None,
             resumed: false,
         });
         if is_admitted { self.enqueue(key) } else { self.keep_back(key) }
@@ -412,7 +412,7 @@ impl<T> Dispatcher<T> {
                 return self.try_failed(node, key, Malformed("an answer of the wrong kind").into());
             }
         };
-        self.budget.succeeded(current && pending.paid, self.outage.is_on(self.now));
+        self.budget.succeeded(pending.paid.filter(|_| current), self.outage.is_on(self.now));
         self.refusals.answered();
         if matches!(pending.item, Item::Transfer(_)) {
             self.outage.decided(self.now, pending.destination.group);

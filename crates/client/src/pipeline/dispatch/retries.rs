@@ -107,7 +107,8 @@ impl<T> Dispatcher<T> {
         let key = self.table.next_try(key);
         let pending = self.table.get_mut(key).expect("the key is current");
         pending.failures += 1;
-        pending.paid = false;
+        pending.paid = None;
+        self.budget.failed();
         self.courtesy.out -= usize::from(mem::take(&mut pending.resumed));
         let wait = backoff(pending.failures, &cause, &mut self.rng);
         // Another node would only pass the work on to the overloaded one.
@@ -228,16 +229,17 @@ impl<T> Dispatcher<T> {
         while queue.pop_front_if(|key| !self.table.is_current(*key)).is_some() {}
         while queue.pop_back_if(|key| !self.table.is_current(*key)).is_some() {}
         let has_room = !of_refused || self.courtesy.has_room() || self.outage.is_on(self.now);
-        if queue.is_empty() || !has_room || !self.budget.spend(self.now) {
+        if queue.is_empty() || !has_room {
             return false;
         }
+        let Some(token) = self.budget.spend(self.now) else { return false };
         let oldest = self.table.get_mut(queue[0]).expect("the key is current");
         let has_time = (oldest.deadline - self.now) * LAST_SHARE > self.deadline;
         let is_oldest = has_time && (of_refused || self.rng.random());
         let key = if is_oldest { queue.pop_front() } else { queue.pop_back() };
         let key = key.expect("it is not empty");
         let pending = self.table.get_mut(key).expect("the key is current");
-        (pending.paid, pending.resumed) = (true, of_refused);
+        (pending.paid, pending.resumed) = (Some(token), of_refused);
         self.courtesy.out += usize::from(of_refused);
         self.enqueue(key);
         true

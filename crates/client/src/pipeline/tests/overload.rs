@@ -166,3 +166,19 @@ fn the_backlog_of_an_outage_is_neither_held_back_nor_given_up() {
         world.slowest_success();
     }
 }
+
+/// With no new items, only the retries themselves can earn the budget back.
+#[test]
+fn a_far_backlog_drains_quickly_once_the_load_has_stopped_dead() {
+    let mut world = World::new();
+    let load = vec![world.transfer_to(0); 100];
+    world.run(100, || load.clone());
+    world.on_the_way.resize_with(100, Vec::new);
+    world.set_all(Mood::Failing(Overload::Full.refusal().into()));
+    world.run(1_000, || load.clone());
+    world.run(1_000, Vec::new);
+    world.set_all(Mood::Healthy);
+    world.run(2_000, Vec::new);
+    assert!(world.dispatcher.is_empty(), "{} are left", world.dispatcher.len());
+    world.slowest_success();
+}
