@@ -47,12 +47,21 @@ impl Output {
         value: &T,
         text: impl FnOnce(&T) -> String,
     ) -> anyhow::Result<()> {
-        let text = if self.json { serde_json::to_string(value)? } else { text(value) };
-        match writeln!(std::io::stdout(), "{}", text.trim_end()) {
+        match self.print_whole(value, text) {
             // The reader, such as `head`, has all that it wants.
             Err(error) if error.kind() == std::io::ErrorKind::BrokenPipe => Ok(()),
             written => Ok(written?),
         }
+    }
+
+    /// The same, for what cannot be shown again. It fails too if the reader has gone.
+    pub fn print_whole<T: serde::Serialize>(
+        self,
+        value: &T,
+        text: impl FnOnce(&T) -> String,
+    ) -> std::io::Result<()> {
+        let text = if self.json { serde_json::to_string(value)? } else { text(value) };
+        writeln!(std::io::stdout(), "{}", text.trim_end())
     }
 }
 

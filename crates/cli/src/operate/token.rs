@@ -208,13 +208,29 @@ fn add(
         format!("no secret was given out; if `token list` comes to show `{name}`, revoke it")
     });
     let (epoch, (draft, token)) = (published?.epoch, made.expect("its change was published"));
-    draft.map(|persist| persist()).transpose()?;
     let secret = out.is_none().then(|| token.expose());
     let result = json!({ "name": name, "role": role, "epoch": epoch, "token": secret });
-    common.output().print(&result, |_| match &out {
-        Some(path) => format!("The token `{name}` is in {}.", path.display()),
-        None => token.expose().clone(),
-    })
+    let Some((persist, path)) = draft.zip(out.as_deref()) else {
+        let printed = common.output().print_whole(&result, |_| token.expose().clone());
+        return printed.with_context(|| withdraw(&name, &common));
+    };
+    persist().with_context(|| match std::fs::read_to_string(path) {
+        Ok(text) if text.trim() == token.expose() => {
+            format!("the token `{name}` is in its file, which a power cut may undo")
+        }
+        _ => withdraw(&name, &common),
+    })?;
+    common.output().print(&result, |_| format!("The token `{name}` is in {}.", path.display()))
+}
+
+/// Revokes a token whose secret nobody got, and says how that went. It could pass for the last operator's.
+fn withdraw(name: &str, common: &Common) -> String {
+    let change = Change { revoke: vec![Revocation::of_token(name)], ..Change::default() };
+    let remedy = match common.canvass().and_then(|canvass| publish(canvass, &change)) {
+        Ok(_) => "it has been revoked; add one under another name".into(),
+        Err(error) => format!("run `meridian token revoke {name}`, which has just failed ({error})"),
+    };
+    format!("the secret of `{name}` could not be given out, so {remedy}")
 }
 
 fn revoke(RevokeArgs { names }: RevokeArgs, common: Common) -> Result<()> {

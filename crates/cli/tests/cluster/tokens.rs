@@ -294,3 +294,22 @@ fn a_faulty_change_of_tokens_is_explained_and_changes_nothing() {
     }
     assert_eq!(ClusterFile::load(&cluster.fleet.cluster().path).unwrap().epoch, 0);
 }
+
+#[test]
+fn a_token_whose_secret_cannot_be_given_out_is_revoked() {
+    let cluster = Cluster::start();
+    let full = std::fs::File::options().write(true).open("/dev/full").unwrap();
+    let (unread, reader) = std::os::unix::net::UnixStream::pair().unwrap();
+    reader.shutdown(std::net::Shutdown::Read).unwrap();
+    for (name, stdout) in [("full", std::os::fd::OwnedFd::from(full)), ("unread", unread.into())] {
+        let mut command = cluster.fleet.command("token");
+        command.args(["add", name, "--role", "operator"]).stdout(stdout);
+        Ran(command.output().unwrap()).fails(1, "it has been revoked");
+    }
+    let folder = cluster.folder().join("secrets");
+    let line = format!("token add misplaced --role operator --out {}", folder.display());
+    cluster.run(&line).fails(1, "it has been revoked");
+    let listed = cluster.run("token list --json").json();
+    let states = listed["tokens"].as_array().unwrap()[3..].iter().map(|it| &it["state"]);
+    assert_eq!(Vec::from_iter(states), ["revoked"; 3]);
+}
