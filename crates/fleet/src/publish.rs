@@ -21,6 +21,8 @@ use crate::{Quorum, Surveyor, block_on};
 const FETCH_WAIT: Duration = Duration::from_secs(2);
 /// It takes two syncs, on a disk that may be busy.
 const OFFER_WAIT: Duration = Duration::from_secs(10);
+/// For a node that has just let [`FETCH_WAIT`] pass.
+const SILENT_WAIT: Duration = Duration::from_secs(1);
 
 /// What the running nodes have.
 pub struct Canvass {
@@ -249,16 +251,12 @@ impl Canvass {
         let is_draining = |id| self.has_answered(id) && !next.is_node_revoked(id);
         let nodes =
             || (0..).zip(&base.nodes).filter(|it| it.1.retired.is_none() || is_draining(it.0));
-        // A node that was slow is passed over, unless the change needed the votes of such nodes.
-        let were_slow = !base.electorate().has_majority(|node| self.has_answered(node));
-        let is_tried = |node| {
-            self.has_answered(node)
-                || self.is_stopped(node)
-                || were_slow && quorum == Quorum::Majority
-        };
-        let offer = async |node| match is_tried(node) {
-            true => courier.offer(node, &text).await,
-            false => Err(Cause::NoAnswer),
+        // A node that was slow may be gone. It gets less time, unless the change needed the votes of such nodes.
+        let were_needed = quorum == Quorum::Majority && !base.electorate().has_majority(|node| self.has_answered(node));
+        let brief = Courier::new(base, Role::Operator, SILENT_WAIT)?;
+        let offer = |node| match were_needed || self.answered.is_empty() || self.has_answered(node) || self.is_stopped(node) {
+            true => courier.offer(node, &text),
+            false => brief.offer(node, &text),
         };
         let answers = block_on(join_all(nodes().map(|(id, _)| offer(id))));
         let (mut missed, mut is_taken, mut refusal) = (Vec::new(), false, None);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use meridian_client::{Cause, Client, Courier, Options, Role};
 use meridian_cluster::{Change, ClusterFile, LOOPBACK, Lead, LocalLayout};
 use meridian_fleet::{
-    Canvass, Fleet, Goal, Lifetime, Load, PATIENCE, Traffic, Workload, block_on, spawn,
+    Canvass, Fleet, Goal, Lifetime, Load, PATIENCE, Quorum, Traffic, Workload, block_on, spawn,
 };
 use meridian_model::WalletId;
 
@@ -69,7 +69,7 @@ fn a_drain_reaches_every_node_and_one_that_was_down_gets_it_from_a_peer() {
 #[test]
 fn of_two_writers_one_is_refused_and_only_an_operator_may_write() {
     let hosts = Hosts::start(&small());
-    // A node that is too slow for a canvass is rightly passed over, which is not this story.
+    // A node that is too slow for a canvass gets little time for the offer, which is not this story.
     let canvass = |name| {
         let mut canvass = None;
         eventually("every node answers a canvass", || {
@@ -262,4 +262,15 @@ fn a_node_whose_file_names_no_living_peer_is_given_the_new_one() {
     hosts.nodes[2].start("node2").unwrap();
     eventually("node2 has the newest file", || hosts.saved_by(2).epoch == 2);
     hosts.cluster.fleet.wait_for(Goal::Whole).unwrap();
+}
+
+#[test]
+fn a_change_is_offered_to_nodes_that_were_too_slow_for_its_first_question() {
+    let mut hosts = Hosts::start(&small());
+    let names = ["node0", "node1", "node2"];
+    hosts.nodes.iter_mut().zip(names).for_each(|(host, name)| host.pause(name).unwrap());
+    let canvass = Canvass::of(hosts.cluster.fleet.cluster()).unwrap();
+    hosts.nodes.iter_mut().zip(names).for_each(|(host, name)| host.resume(name).unwrap());
+    canvass.publish_by(&pin(0, 1), Quorum::ThoseThatAnswer).unwrap();
+    eventually("all have the file", || (0..3).all(|node| hosts.saved_by(node).epoch == 1));
 }
