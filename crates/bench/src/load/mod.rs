@@ -35,7 +35,7 @@ pub(crate) enum Class {
     Wide,
     Read,
     Audit,
-    /// Recorded and checked, but in no figure: a second copy, a lookup, or part of the final read-back.
+    /// Recorded and checked, but in no figure: a second copy, a lookup, a settlement of nothing, or part of the final read-back.
     Uncounted,
 }
 

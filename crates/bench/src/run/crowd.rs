@@ -103,12 +103,13 @@ impl<'a> Crowd<'a> {
 
     async fn call(&self, caller: &Caller, recorder: &Recorder, request: Request) {
         let start = now();
-        let answer = match recorder.origin.item(&request, recorder.present(start)) {
-            Some(item) => caller.ask(self.dialer, item).await,
-            None if request.op.identity().is_some() => Answer::Refused,
-            None => Box::pin(make_call(self.client, &request.op)).await,
+        let mut sent = Sent(request, start);
+        let answer = match recorder.origin.item(&sent.0, recorder.present(start)) {
+            Some(item) => caller.ask(self.dialer, item, &mut sent).await,
+            None if sent.0.op.identity().is_some() => Answer::Refused,
+            None => Box::pin(make_call(self.client, &sent.0.op)).await,
         };
-        recorder.record([(Sent(request, start), answer)]);
+        recorder.record([(sent, answer)]);
     }
 }
 

@@ -6,11 +6,11 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use meridian_client::{Completion, Error, Item};
 use meridian_history::{Answer, Deadline, History, Op, Operation, Record, Setup};
-use meridian_model::{ReadAt, Transfer};
+use meridian_model::{Invalid, ReadAt, Transfer};
 use meridian_time::{Monotonic, Span, Timestamp};
 
 use super::wallet_set::WalletSet;
-use crate::load::Request;
+use crate::load::{Class, Request};
 use crate::measure::Tally;
 use crate::now;
 
@@ -75,6 +75,16 @@ fn span_us(micros: u64) -> Span {
 
 /// A request, and the counter's reading from before it was sent.
 pub struct Sent(pub(super) Request, pub(super) Monotonic);
+
+impl Sent {
+    /// A settlement is sent without waiting for its original, which may have been declined or be still under way.
+    /// To be told so is no miss.
+    pub(super) fn note_invalid(&mut self, why: &Invalid) {
+        if matches!(why, Invalid::UnknownHold { .. } | Invalid::UnknownTransfer { .. }) {
+            self.0.class = Class::Uncounted;
+        }
+    }
+}
 
 #[derive(Clone)]
 pub(super) struct Recorder {
@@ -162,7 +172,10 @@ impl Recorder {
     }
 }
 
-pub(super) fn answer_of(Completion { tag, result, .. }: Completion<Sent>) -> (Sent, Answer) {
+pub(super) fn answer_of(Completion { mut tag, result, .. }: Completion<Sent>) -> (Sent, Answer) {
+    if let Err(Error::Invalid(why)) = &result {
+        tag.note_invalid(why);
+    }
     let answer = match result {
         Ok(meridian_client::Answer::Transfer(outcome)) => outcome.into(),
         Ok(meridian_client::Answer::Read(read)) => Answer::Balances(read.timestamp, read.balances),

@@ -13,7 +13,7 @@ use meridian_api::{failure_of, pb};
 use meridian_client::Item;
 use meridian_cluster::{API_SERVER_NAME, ClusterFile, Role};
 use meridian_history::Answer;
-use meridian_model::{Failure, Outcome, Refusal};
+use meridian_model::{Failure, Invalid, Outcome, Refusal};
 use meridian_time::Timestamp;
 use prost::Message;
 use rand::seq::IndexedRandom;
@@ -24,6 +24,7 @@ use tokio_rustls::TlsConnector;
 use tonic::Status;
 
 use super::channel::{Channel, Headers, Method};
+use super::recorder::Sent;
 
 /// After this a try is given up, and its node with it.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -101,7 +102,7 @@ impl Caller {
         self.call::<pb::Interval>(dialer, Method::Now, pb::NowRequest::default()).await.is_ok()
     }
 
-    pub async fn ask(&self, dialer: &Dialer, item: Item) -> Answer {
+    pub async fn ask(&self, dialer: &Dialer, item: Item, sent: &mut Sent) -> Answer {
         match item {
             Item::Transfer(transfer) => {
                 use pb::transfer_reply::Result::{Conflict, Outcome as Decided};
@@ -115,7 +116,10 @@ impl Caller {
                     Ok(Some(Decided(outcome))) => Outcome::from(outcome).into(),
                     Ok(Some(Conflict(_))) => Answer::Conflict,
                     Ok(None) => Answer::Unknown,
-                    Err(answer) => answer,
+                    Err((answer, invalid)) => {
+                        invalid.inspect(|why| sent.note_invalid(why));
+                        answer
+                    }
                 }
             }
             Item::Read { wallets, at } => {
@@ -139,7 +143,7 @@ impl Caller {
         dialer: &Dialer,
         method: Method,
         message: impl Message,
-    ) -> Result<R, Answer> {
+    ) -> Result<R, (Answer, Option<Invalid>)> {
         let mut body = BytesMut::with_capacity(PREFIX_BYTES + message.encoded_len());
         body.put_u8(0);
         body.put_u32(message.encoded_len() as u32);
@@ -159,7 +163,10 @@ impl Caller {
             }
             let mut wait = backoff;
             match miss {
-                Miss::Node(Failure::Invalid(_)) => return Err(verdict),
+                Miss::Node(Failure::Invalid(why)) => {
+                    let why = (verdict == Answer::Refused).then_some(why);
+                    return Err((verdict, why));
+                }
                 Miss::Node(Failure::Refused(Refusal::Overloaded { retry_after, .. })) => {
                     wait = wait.max(retry_after.to_duration());
                 }
@@ -176,7 +183,7 @@ impl Caller {
             }
             let wait = wait.mul_f64(rand::random_range(1.0..2.0));
             if Instant::now() + wait >= deadline {
-                return Err(verdict);
+                return Err((verdict, None));
             }
             sleep(wait).await;
             backoff = (2 * backoff).min(32 * BACKOFF_FIRST);

@@ -174,3 +174,18 @@ fn racing_operations_keep_the_rules_while_a_node_is_killed() {
     cluster.run("audit --journal").succeeds();
     cluster.run("audit --transfers").succeeds();
 }
+
+#[test]
+fn bench_counts_no_miss_for_a_settlement_whose_original_was_declined() {
+    let cluster = Cluster::start();
+    let trace = cluster.folder().join("trace.jsonl");
+    let lines = [
+        r#"{"op":"setup","wallets":2,"balance":1}"#,
+        r#"{"at_us":0,"op":"transfer","id":1,"legs":[[1,-5],[2,5]]}"#,
+        r#"{"at_us":9,"op":"transfer","id":2,"owner":1,"refunds":[1,1],"legs":[[1,5],[2,-5]]}"#,
+        r#"{"at_us":9,"op":"capture","id":3,"owner":1,"hold":[1,9],"legs":[]}"#,
+    ];
+    std::fs::write(&trace, lines.join("\n")).unwrap();
+    let line = format!("bench --trace {} --deadline 120 --json", trace.display());
+    assert_eq!(cluster.run(&line).json()["missed"], 0);
+}
