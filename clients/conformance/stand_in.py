@@ -63,6 +63,7 @@ def client_of_stand_in(
 
     text = (folder / "cluster.toml").read_text()
     node.cluster_file = re.sub(r'api = ".*"', lambda _: f'api = "{listen()}"', text)
+    (folder / "cluster.toml").write_text(node.cluster_file)
     addresses = ",".join(listen() for _ in range(seeds))
     server.start()
     driver = Driver(name, [addresses, str(secrets / "ca.pem"), "token", str(timeout_ms)])

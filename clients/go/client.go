@@ -62,6 +62,7 @@ type Client struct {
 	stop          context.CancelFunc
 	timeout       time.Duration
 	dialOptions   []grpc.DialOption
+	roots         *x509.CertPool // nil for a cluster without keys
 	cluster       cluster
 	budget        budget
 	routesAskedAt instant
@@ -97,22 +98,32 @@ func New(options Options) (*Client, error) {
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: connectingMax, Timeout: connectingMax}),
 		grpc.WithNoProxy(),
 	}
-	transport := insecure.NewCredentials()
 	if token := options.TokenSource; token != nil || options.Token != "" || len(options.CA) > 0 {
 		if token == nil {
 			token = func() string { return options.Token }
 		}
-		roots := x509.NewCertPool()
-		if !roots.AppendCertsFromPEM(bytes.TrimPrefix(options.CA, []byte(byteOrderMark))) {
+		c.roots = x509.NewCertPool()
+		if !c.roots.AppendCertsFromPEM(bytes.TrimPrefix(options.CA, []byte(byteOrderMark))) {
 			return nil, errors.New("the CA has no certificate: give the contents of the cluster's ca.pem")
 		}
-		transport = credentials.NewTLS(&tls.Config{RootCAs: roots, ServerName: "api.meridian"})
 		c.dialOptions = append(c.dialOptions, grpc.WithPerRPCCredentials(bearer(token)))
 	}
-	c.dialOptions = append(c.dialOptions, grpc.WithTransportCredentials(transport))
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	go c.follow()
 	return c, nil
+}
+
+func (c *Client) transportTo(n *node) credentials.TransportCredentials {
+	if c.roots == nil {
+		return insecure.NewCredentials()
+	}
+	verify := func(state tls.ConnectionState) error {
+		if c.cluster.namesOtherRetired(state.PeerCertificates[0].DNSNames, n) {
+			return errors.New("it has a retired node's certificate")
+		}
+		return nil
+	}
+	return credentials.NewTLS(&tls.Config{RootCAs: c.roots, ServerName: "api.meridian", VerifyConnection: verify})
 }
 
 // Close ends the connections. Transfers that are under way end as [ErrUnknown].

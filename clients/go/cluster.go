@@ -1,6 +1,7 @@
 package meridian
 
 import (
+	"fmt"
 	"slices"
 	"sync"
 
@@ -42,6 +43,18 @@ func (c *cluster) reachable() []*node {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	return slices.Concat(c.active, c.seeds)
+}
+
+// namesOtherRetired reports whether a certificate is of a retired node that was not dialled. Its key may be a thief's.
+func (c *cluster) namesOtherRetired(names []string, dialled *node) bool {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	for i, member := range c.members.GetNodes() {
+		if member.Retired && c.nodes[i] != dialled && slices.Contains(names, fmt.Sprintf("node-%d.meridian", i)) {
+			return true
+		}
+	}
+	return false
 }
 
 func (c *cluster) learn(routes *pb.RoutesReply) {

@@ -82,7 +82,8 @@ func (n *node) lastingLedger() (_ pb.LedgerClient, release func()) {
 
 // relink needs the node's lock.
 func (c *Client) relink(n *node) error {
-	conn, err := grpc.NewClient("passthrough:///"+n.address, c.dialOptions...)
+	options := append([]grpc.DialOption{grpc.WithTransportCredentials(c.transportTo(n))}, c.dialOptions...)
+	conn, err := grpc.NewClient("passthrough:///"+n.address, options...)
 	if err != nil {
 		return err
 	}

@@ -56,6 +56,11 @@ class Cluster:
         self._id, self.next_epoch = members.cluster_id, members.epoch + 1
         self._regions, self._shards, self._groups = members.regions, members.shards, members.groups
 
+    def refused_names(self, dialled: Node) -> set[str]:
+        """Those in the certificates of the other retired nodes, whose keys may be a thief's."""
+        usable = {dialled, *self.active}
+        return {f"node-{at}.meridian" for at, node in enumerate(self._nodes) if node not in usable}
+
     def learn(self, hints: ledger.RoutesReply) -> None:
         self.follow(hints.members)
         for group, leader, term in zip(hints.groups, hints.leaders, hints.terms, strict=False):

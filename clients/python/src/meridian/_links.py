@@ -90,6 +90,8 @@ class Links:
         try:
             async with asyncio.timeout(CONNECTING_MAX):
                 connection = await Connection.open(node.address, self.credentials)
+                if connection.certified_names() & self.cluster.refused_names(node):
+                    return CallFailed("it has a retired node's certificate", was_sent=False)
                 began = time.monotonic()
                 await self._ask_routes(node, connection)
                 link = _Link(connection, min(time.monotonic() - began, ROUND_TRIP_MAX))

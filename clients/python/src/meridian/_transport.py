@@ -200,6 +200,10 @@ class Connection(asyncio.Protocol):
             self._unsent[stream] = memoryview(before + data), is_last
             self._write()
 
+    def certified_names(self) -> set[str]:
+        certificate = self._transport.get_extra_info("peercert") or {}
+        return {name for kind, name in certificate.get("subjectAltName", ()) if kind == "DNS"}
+
     def retire(self) -> None:
         """It takes no more calls, and closes once those under way have ended."""
         self.takes_calls = False

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import meridian.v1.LedgerOuterClass.Member;
 import meridian.v1.LedgerOuterClass.Members;
 import meridian.v1.LedgerOuterClass.RoutesReply;
@@ -33,6 +34,9 @@ final class Cluster {
   private final Map<Integer, Hint> leaders = new HashMap<>();
   private Members members = Members.newBuilder().setRegions(1).setShards(1).setGroups(1).build();
 
+  /** By the name in each one's certificate. The threads that make connections read it. */
+  private final Map<String, Node> retired = new ConcurrentHashMap<>();
+
   Cluster(Options options) {
     region = options.region;
     options.addresses.forEach(address -> seeds.add(new Node(address)));
@@ -50,6 +54,11 @@ final class Cluster {
     Collections.rotate(all, number);
     all.addAll(seeds);
     return all;
+  }
+
+  /** Whether a certificate's name is of a retired node that was not dialled. */
+  boolean isOtherRetired(String name, Node dialled) {
+    return retired.getOrDefault(name, dialled) != dialled;
   }
 
   void learn(RoutesReply routes) {
@@ -86,7 +95,9 @@ final class Cluster {
         nodes.add(seed.orElseGet(() -> new Node(member.getAddress())));
         nodes.get(i).region = member.getRegion();
       }
-      if (!member.getRetired()) {
+      if (member.getRetired()) {
+        retired.put("node-" + i + ".meridian", nodes.get(i));
+      } else {
         active.add(nodes.get(i));
       }
     }

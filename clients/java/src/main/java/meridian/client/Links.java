@@ -1,6 +1,5 @@
 package meridian.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.grpc.CallOptions;
@@ -14,7 +13,6 @@ import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.TlsChannelCredentials;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -36,6 +34,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import javax.net.ssl.X509ExtendedTrustManager;
 import meridian.v1.LedgerGrpc;
 import meridian.v1.LedgerOuterClass.RoutesReply;
 import meridian.v1.LedgerOuterClass.RoutesRequest;
@@ -66,7 +65,10 @@ final class Links {
   final AtomicLong seen = new AtomicLong();
 
   final ScheduledThreadPoolExecutor thread;
-  private final ChannelCredentials transport;
+
+  /** Null for a cluster without keys. */
+  private final X509ExtendedTrustManager authorities;
+
   private final Supplier<String> token;
   private final Set<ManagedChannel> channels = new HashSet<>();
   private final int firstPolled = ThreadLocalRandom.current().nextInt();
@@ -78,13 +80,8 @@ final class Links {
     cluster = new Cluster(options);
     timeoutNanos = options.timeout.toNanos();
     token = options.token;
-    transport =
-        options.ca == null
-            ? InsecureChannelCredentials.create()
-            : TlsChannelCredentials.newBuilder()
-                .trustManager(
-                    new ByteArrayInputStream(clean(Files.readString(options.ca)).getBytes(UTF_8)))
-                .build();
+    authorities =
+        options.ca == null ? null : NodeTrust.authorities(clean(Files.readString(options.ca)));
     thread =
         new ScheduledThreadPoolExecutor(1, Links::daemon, new ThreadPoolExecutor.DiscardPolicy());
     thread.setRemoveOnCancelPolicy(true);
@@ -164,7 +161,7 @@ final class Links {
       channels.removeIf(ManagedChannel::isTerminated);
     }
     try {
-      node.channel = newChannel(node.address);
+      node.channel = newChannel(node);
     } catch (URISyntaxException | IllegalArgumentException bad) {
       then.accept(Failure.broken(node, bad.getMessage()).withNoEffect(true));
       return;
@@ -186,10 +183,18 @@ final class Links {
         });
   }
 
-  private ManagedChannel newChannel(String address) throws URISyntaxException {
+  private ChannelCredentials transportTo(Node node) {
+    if (authorities == null) {
+      return InsecureChannelCredentials.create();
+    }
+    var trust = new NodeTrust(authorities, name -> cluster.isOtherRetired(name, node));
+    return TlsChannelCredentials.newBuilder().trustManager(trust).build();
+  }
+
+  private ManagedChannel newChannel(Node node) throws URISyntaxException {
     // This quotes the brackets of an IPv6 address.
-    var target = new URI("dns", "", "/" + address, null);
-    return Grpc.newChannelBuilder(target.toString(), transport)
+    var target = new URI("dns", "", "/" + node.address, null);
+    return Grpc.newChannelBuilder(target.toString(), transportTo(node))
         .overrideAuthority("api.meridian")
         .executor(thread)
         .proxyDetector(to -> null)
