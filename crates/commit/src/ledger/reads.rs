@@ -67,6 +67,8 @@ impl<B: Book> Ledger<B> {
         let slot = scan.wallet().map(|wallet| self.book.find(wallet));
         let may_list = |prepared: &Prepared| match (scan, slot) {
             (_, Some(slot)) => prepared.body.postings().iter().any(|it| Some(it.slot) == slot),
+            // It has only the group's losses, which every statement asks for.
+            (Scan::Feed { after }, _) if after == Position::end_of(at) => false,
             (Scan::Feed { .. } | Scan::Journal { .. }, _) => prepared.attempt.owner == self.group,
             _ => true,
         };

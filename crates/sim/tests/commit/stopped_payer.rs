@@ -163,9 +163,7 @@ fn an_undecided_leg_holds_up_the_pages_of_its_own_wallet_alone() -> Ending {
 }
 
 /// The old leader may have confirmed the transfer, and only the stopped group knows.
-#[test]
-#[should_panic(expected = "the healthy group's feed waits")]
-fn known_bug_a_new_leaders_feed_waits_for_a_stopped_payees_group() {
+fn inherit_a_payment_to_a_stopped_group() -> Story {
     let mut story = Story::begin(1).unwrap();
     let ([payee], [payer, customer, merchant]) = (story.open(0, [0]), story.open(1, [50, 50, 0]));
     story.stop(&story.nodes(0));
@@ -174,6 +172,23 @@ fn known_bug_a_new_leaders_feed_waits_for_a_stopped_payees_group() {
     story.stop(&story.nodes(1)[..1]);
     story.wait(SECOND * 3).unwrap();
     assert!(story.pays(&[(customer, -1), (merchant, 1)]));
+    story
+}
+
+/// Every statement reads its group's losses so.
+#[test]
+fn an_empty_page_of_the_feed_waits_for_no_undecided_transfer() {
+    let mut story = inherit_a_payment_to_a_stopped_group();
+    let at = story.world.now();
+    let scan = Scan::Feed { after: Position::end_of(at) };
+    let call = story.ask(1, Request::Scan { group: 1, at, scan, limit: 1 });
+    assert!(matches!(story.reply(call), Reply::Page(_)));
+}
+
+#[test]
+#[should_panic(expected = "the healthy group's feed waits")]
+fn known_bug_a_new_leaders_feed_waits_for_a_stopped_payees_group() {
+    let mut story = inherit_a_payment_to_a_stopped_group();
     let after = Position::end_of(meridian_time::Timestamp::ZERO);
     let page = scan_now(&mut story, Scan::Feed { after });
     assert!(matches!(page, Reply::Page(_)), "the healthy group's feed waits");
