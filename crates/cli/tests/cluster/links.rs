@@ -35,3 +35,16 @@ fn every_pair_of_wallets_can_pay_while_a_link_is_cut_and_status_names_it() {
     cluster.run("fault node0 heal").succeeds();
     eventually("the link is used again", || cut_links(&cluster) == 0);
 }
+
+/// Each node's only witnesses are then further away than a health check waits for a near one.
+#[test]
+fn three_nodes_that_are_far_apart_become_ready() {
+    let mut layout = crate::hosts::layout(3);
+    (layout.shape.regions, layout.shape.settings.simulated_wan_round_trip_ms) = (3, 560);
+    let cluster = Cluster::start_with(&layout);
+    eventually("every node serves", || {
+        let status = cluster.run("status --json").0;
+        let said: serde_json::Value = serde_json::from_slice(&status.stdout).unwrap();
+        status.status.success() && (0..3).all(|node| said["nodes"][node]["serving"] == true)
+    });
+}

@@ -24,6 +24,8 @@ use crate::lane::{Latencies, Report};
 
 /// How long a stuck lane, or a silent witness, may hold up the answer.
 const PATIENCE: Duration = Duration::from_millis(500);
+/// A timestamp gets longer between far regions. A caller may wait for two, and commands give a node 3 s.
+const FAR_PATIENCE_MAX: Duration = Duration::from_millis(1_400);
 /// A lane that has not answered for this long is stuck, and so are its groups.
 const STALE: Duration = Duration::from_secs(2);
 /// Many clients ask for routes, and they share a survey this fresh.
@@ -62,6 +64,8 @@ pub struct Survey {
     pub reports: Vec<Option<Arc<Report>>>,
     /// No other machine vouches for its clock, so nothing that it leads gets a timestamp.
     lacks_witness: bool,
+    /// The wait for a timestamp may go on after this, which says nothing of the lanes.
+    taken_at: Instant,
 }
 
 impl Survey {
@@ -76,7 +80,7 @@ impl Survey {
     /// Each replica, and whether its group is stalled as far as this node can tell.
     fn groups_and_stalls(&self) -> impl Iterator<Item = (&GroupStatus, bool)> {
         self.lanes().flat_map(move |lane| {
-            let is_stuck = lane.made_at.elapsed() > STALE;
+            let is_stuck = self.taken_at.saturating_duration_since(lane.made_at) > STALE;
             lane.status.groups.iter().map(move |group| {
                 let is_unwitnessed = self.lacks_witness && group.role == Role::Leader;
                 (group, group.is_stalled || is_stuck || is_unwitnessed)
@@ -163,7 +167,8 @@ impl Node {
     }
 
     async fn take_survey(&self) -> Survey {
-        Survey { reports: self.lanes.reports(PATIENCE).await, lacks_witness: false }
+        let reports = self.lanes.reports(PATIENCE).await;
+        Survey { reports, lacks_witness: false, taken_at: Instant::now() }
     }
 
     /// With whether the node serves, since only to ask for a timestamp shows that its leaders get none.
@@ -233,7 +238,9 @@ impl Node {
     }
 
     async fn ask_for_a_timestamp(&self) -> Result<(), String> {
-        match tokio::time::timeout(PATIENCE, self.lanes.ask(Request::Now)).await {
+        // Its witness may be in another region, and is asked before the stamp and again before the reply.
+        let patience = (PATIENCE + self.lanes.farthest_region() * 2).min(FAR_PATIENCE_MAX);
+        match tokio::time::timeout(patience, self.lanes.ask(Request::Now)).await {
             Ok(Reply::Failed(Failure::Refused(Refusal::Overloaded { .. }))) => Ok(()),
             Ok(Reply::Failed(Failure::Refused(Refusal::NoWitness))) | Err(_) => {
                 Err(Refusal::NoWitness.to_string())
