@@ -5,7 +5,7 @@ mod frames;
 use meridian_model::{Endpoint, GroupId, NodeId, Topology, prefetch_all, prefetch_together};
 use meridian_protocol::batching::Period;
 use meridian_protocol::ports::*;
-use meridian_protocol::wire::{Answer, LedgerMessage, Message, ReplicaId};
+use meridian_protocol::wire::{Answer, LedgerMessage, Message, Query, ReplicaId};
 use meridian_protocol::{Caller, timing};
 use meridian_replication::replica::FOUNDING;
 use meridian_time::{Monotonic, Span, Timestamp};
@@ -452,6 +452,13 @@ impl<D: Disk> Engine<D> {
                 message: LedgerMessage::Ask { call, stamp, ref query, .. },
             } if BulkReads::takes(&self.groups, group, stamp, query) => {
                 self.bulk.add(lane, Caller { front: from, call }, group, stamp, query.clone());
+            }
+            Message::Ledger {
+                group,
+                message: LedgerMessage::Ask { call, stamp, query: Query::Lookup(identity), .. },
+            } if let Some(refusal) = lane.turn.refusal_of_lookup(identity) => {
+                let caller = Caller { front: from, call };
+                lane.order.answer(&mut lane.peers, caller, group, stamp, refusal);
             }
             Message::Ledger { group, ref message } => {
                 match self.paging.defers(lane, &self.groups, group, message) {

@@ -39,6 +39,8 @@ pub struct Turn {
     pub rng: SmallRng,
     pub batching: Batching,
     pub wide_draws: WideDraws,
+    /// A limit of their own, so that readers keep out no capture.
+    pub wide_lookups: WideDraws,
     pub load: Load,
     pub batch: LogBatch,
     pub effects: Vec<Effect>,
@@ -66,6 +68,7 @@ impl Turn {
             is_forked: false,
             batching: Batching::new(config.topology.sharding.regions),
             wide_draws: WideDraws::default(),
+            wide_lookups: WideDraws::default(),
             load: Load::default(),
             batch: LogBatch { number: 1, writes: vec![], sync: false },
             effects: vec![],

@@ -3,14 +3,21 @@
 //! A capture, void or refund of a few bytes can have an original of a thousand legs. The node that takes it
 //! cannot know that, so the lane that plans it keeps this limit, for all callers together. It knows no tokens,
 //! so it shares the limit by the originals' owners: each may owe only as much as is then left for the others.
+//!
+//! A lookup is as small, and its answer has all those legs. So lookups have such a limit too.
 
 use std::collections::{BTreeSet, VecDeque};
 
 use meridian_model::limits::{LEGS_PER_WEIGHT, Meter, Metered, SMALL_TRANSFER_LEGS};
-use meridian_model::{Identity, WalletId};
+use meridian_model::{Format, Found, Identity, Invalid, WalletId};
 use meridian_time::{Monotonic, Span};
 
+use crate::Turn;
 use crate::sizes::REQUESTS_MAX;
+use crate::wire::Answer;
+
+/// The first that has [`Invalid::OverLimit`]. Until then such a request is told to come again.
+pub const OVER_LIMIT_FORMAT: Format = 27;
 
 const LIMIT: Meter = Metered::WideTransfer.limit();
 /// To read and plan so many legs is about as much work as to post one.
@@ -75,6 +82,32 @@ impl WideDraws {
             self.paid_until = self.paid_until.max(now) + cost;
             while self.debts.pop_front_if(|it| it.2 <= now).is_some() {}
             self.debts.extend((hidden > 0).then_some((owner, cost, self.paid_until)));
+        }
+    }
+}
+
+impl Turn {
+    /// The answer to a lookup that is known to be over the limit, for which nothing need be read.
+    pub fn refusal_of_lookup(&self, identity: Identity) -> Option<Answer> {
+        self.wide_lookups.refuses(identity, 0, self.now).then(|| self.over_limit())
+    }
+
+    /// Charges a lookup for the legs in its answer, or else refuses it.
+    pub fn limit_lookup(&mut self, answer: Answer) -> Answer {
+        let Answer::Found(Found::Final(found)) = &answer else { return answer };
+        let (identity, legs) = (found.0.identity, found.0.legs.len());
+        if !self.wide_lookups.admits(identity, [0, legs], self.now) {
+            return self.over_limit();
+        }
+        let lanes = self.config.topology.nodes[usize::from(self.config.me.node)].lanes.into();
+        self.wide_lookups.charge(identity.owner, [0, legs, legs], lanes, self.now);
+        answer
+    }
+
+    fn over_limit(&self) -> Answer {
+        match self.config.topology.format {
+            OVER_LIMIT_FORMAT.. => Answer::Invalid(Invalid::OverLimit),
+            _ => Answer::Again,
         }
     }
 }

@@ -78,6 +78,35 @@ fn captures_and_voids_count_against_the_limit_by_the_legs_of_their_holds() {
     bank.end();
 }
 
+#[test]
+fn lookups_count_against_a_limit_by_the_legs_that_they_find() {
+    let mut bank = Bank::open();
+    let ([shop, payer, _], sharding) = (bank.euros, bank.world.topology().sharding);
+    let wallets = Vec::from_iter((1_000..).filter(|&it| sharding.group_of(it) == 1).take(999));
+    let changes = Vec::from_iter(wallets.iter().map(|&it| (it, -1)).chain([(shop, 999)]));
+    let terms = Terms { currency: EUR, opening_balance: 100, overdraft_limit: 0 };
+    bank.ask(Request::Open { terms, wallets });
+    let wide = bank.confirms(hold(&changes, ms(600_000))).identity;
+    let small = bank.confirms(hold(&[(payer, -1), (shop, 1)], ms(600_000))).identity;
+    let mut served = |identities: &[Identity]| {
+        let (front, first) = (Endpoint { node: 0, lane: 0 }, bank.world.calls().len());
+        identities.iter().for_each(|&it| _ = bank.world.ask(front, Request::Find(it)));
+        bank.wait(ms(500));
+        let over = Reply::Failed(Refusal::OverLimit(Limit::WideTransfers).into());
+        let replies = bank.world.calls()[first..].iter().map(|it| it.reply().unwrap());
+        let found = replies.filter(|&it| *it != over).map(|reply| match reply {
+            Reply::Find { found: Found::Final(found), .. } => found.0.identity,
+            other => panic!("{other:?}"),
+        });
+        let found = Vec::from_iter(found);
+        [wide, small].map(|wanted| found.iter().filter(|&&it| it == wanted).count())
+    };
+    let [of_wide, of_small] = served(&[wide, small].repeat(100));
+    assert!((1..=40).contains(&of_wide) && of_small == 100, "{of_wide} and {of_small} were served");
+    assert_eq!(served(&[wide]), [1, 0]);
+    bank.end();
+}
+
 /// Each of these owners keeps one capture of the same hold under way, for 3 s. Returns the most that
 /// were confirmed while one waited.
 fn most_passed(owners: impl Fn(&Bank) -> Vec<WalletId>) -> usize {
