@@ -46,6 +46,17 @@ fn nobody_waits_over_a_quarter_of_a_second_for_a_node_that_is_killed_or_paused()
     }
 }
 
+/// About half of what these hosts can carry.
+#[test]
+#[should_panic(expected = "a transfer waited too long")]
+fn known_bug_a_kill_under_a_heavy_load_costs_over_a_quarter_of_a_second() {
+    let hardware = Some(Hardware { cores: 6, ..Hardware::default() });
+    let shape = Shape { lanes: 3, groups: 18, hardware, ..cluster(3) };
+    let kill = Fault::Crash { node: 0, loss: Loss::Unsynced, length: SECOND * 60 };
+    let report = under_load(shape, 400_000.0, 1.6, vec![(ms(1_000), kill)]);
+    assert!(report.longest_gap_ms <= 250.0, "a transfer waited too long: {report}");
+}
+
 #[test]
 fn a_failed_relay_or_node_across_regions_costs_at_most_the_promised_pause() {
     let paused = || vec![(ms(1_200), Fault::Pause { node: 1, length: SECOND * 60 })];
