@@ -252,9 +252,14 @@ impl Canvass {
         let nodes =
             || (0..).zip(&base.nodes).filter(|it| it.1.retired.is_none() || is_draining(it.0));
         // A node that was slow may be gone. It gets less time, unless the change needed the votes of such nodes.
-        let were_needed = quorum == Quorum::Majority && !base.electorate().has_majority(|node| self.has_answered(node));
+        let were_needed = quorum == Quorum::Majority
+            && !base.electorate().has_majority(|node| self.has_answered(node));
         let brief = Courier::new(base, Role::Operator, SILENT_WAIT)?;
-        let offer = |node| match were_needed || self.answered.is_empty() || self.has_answered(node) || self.is_stopped(node) {
+        let offer = |node| match were_needed
+            || self.answered.is_empty()
+            || self.has_answered(node)
+            || self.is_stopped(node)
+        {
             true => courier.offer(node, &text),
             false => brief.offer(node, &text),
         };

@@ -228,7 +228,9 @@ fn withdraw(name: &str, common: &Common) -> String {
     let change = Change { revoke: vec![Revocation::of_token(name)], ..Change::default() };
     let remedy = match common.canvass().and_then(|canvass| publish(canvass, &change)) {
         Ok(_) => "it has been revoked; add one under another name".into(),
-        Err(error) => format!("run `meridian token revoke {name}`, which has just failed ({error})"),
+        Err(error) => {
+            format!("run `meridian token revoke {name}`, which has just failed ({error})")
+        }
     };
     format!("the secret of `{name}` could not be given out, so {remedy}")
 }

@@ -177,8 +177,14 @@ fn a_node_that_missed_a_revocation_gets_no_transfer_or_strong_read_past_a_peer_t
         let paying = scope.spawn(|| block_on(patient.transfer(theft())));
         assert!(block_on(brief.now()).is_err());
         let courier = Courier::new(&founding, Role::Operator, PATIENCE).unwrap();
-        assert_eq!(block_on(courier.offer(2, &hosts.file("ada").to_text().unwrap())).unwrap(), None);
+        assert_eq!(
+            block_on(courier.offer(2, &hosts.file("ada").to_text().unwrap())).unwrap(),
+            None
+        );
         assert!(paying.join().unwrap().is_err(), "a transfer outlasted its token");
     });
-    assert_eq!(block_on(operator.balances(&[1, 2], ReadAt::Strong)).unwrap().balances[..], [90, 110]);
+    assert_eq!(
+        block_on(operator.balances(&[1, 2], ReadAt::Strong)).unwrap().balances[..],
+        [90, 110]
+    );
 }

@@ -254,7 +254,8 @@ impl<B: Book> Group<B> {
         if let (None, &Query::Lookup(identity)) = (&self.leadership, query) {
             self.replica.leader().filter(|_| self.is_sound())?;
             let (decided_at, answer) = self.ledger.final_outcome(identity).ok()??;
-            return (decided_at <= at.min(self.ledger.safe_time())).then(|| lane.turn.limit_lookup(answer));
+            return (decided_at <= at.min(self.ledger.safe_time()))
+                .then(|| lane.turn.limit_lookup(answer));
         }
         let (None, &Query::Balances { ref wallets, how }) = (&self.leadership, query) else {
             return None;

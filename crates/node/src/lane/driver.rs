@@ -199,7 +199,9 @@ impl Driver {
                 self.callers.reply(ticket, reply, now);
             }
             Effect::Send { to, frame, .. } if to.node == self.me.node => {
-                self.node.transport.count_drop(self.node.lanes.frame(self.me, to.lane, &frame, false));
+                self.node
+                    .transport
+                    .count_drop(self.node.lanes.frame(self.me, to.lane, &frame, false));
                 self.engine.recycle(frame);
             }
             Effect::Send { to, frame, direct } => {

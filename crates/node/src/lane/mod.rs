@@ -189,9 +189,18 @@ impl Lanes {
     }
 
     /// Returns false if the frame was dropped.
-    pub fn frame(&self, from: Endpoint, lane: u16, frame: &[u8], is_under_newer_file: bool) -> bool {
+    pub fn frame(
+        &self,
+        from: Endpoint,
+        lane: u16,
+        frame: &[u8],
+        is_under_newer_file: bool,
+    ) -> bool {
         let lane = usize::from(lane);
-        let taken = self.lanes.get(lane).is_some_and(|lane| lane.inbox.frame(from, frame, is_under_newer_file));
+        let taken = self
+            .lanes
+            .get(lane)
+            .is_some_and(|lane| lane.inbox.frame(from, frame, is_under_newer_file));
         self.crew.summon(taken.then_some(lane));
         taken
     }
