@@ -20,6 +20,7 @@ from meridian._cluster import Cluster
 from meridian._errors import Denied, Invalid, MeridianError, Refused, Unknown
 from meridian._items import Item, Read, Results, write_item
 from meridian._links import Links
+from meridian._process import this_process
 from meridian._retry import Tries
 from meridian._values import (
     After,
@@ -58,7 +59,6 @@ _Row = TypeVar("_Row")
 class _Session:
     """What belongs to one event loop of one process."""
 
-    pid: int
     loop: asyncio.AbstractEventLoop
     links: Links
     batcher: Batcher
@@ -126,17 +126,21 @@ class AsyncClient:
             self._session()
 
     def _session(self) -> _Session:
-        session, loop, pid = self._current, asyncio.get_running_loop(), os.getpid()
-        if session is None or session.loop is not loop or session.pid != pid:
-            if session is not None and session.pid != pid:
+        session, loop, process = self._current, asyncio.get_running_loop(), this_process()
+        if session is None or session.loop is not loop or session.links.maker != process:
+            if session is not None and session.links.maker != process:
                 _inherited.append(session)
             if self._file:
                 # The nodes may have changed while no session followed them.
                 with contextlib.suppress(OSError, ValueError):
                     self._cluster.follow(_files.read_cluster_file(self._file)[0])
             links = Links(self._cluster, self._credentials)
-            session = self._current = _Session(pid, loop, links, Batcher(links))
+            session = self._current = _Session(loop, links, Batcher(links))
         return session
+
+    def _follow_unless_closed(self) -> None:
+        if self._current is not None:
+            self._session()
 
     async def close(self) -> None:
         """Requests that are under way may finish."""

@@ -10,6 +10,7 @@ from typing import Any, Literal, Self, TypedDict, TypeVar, Unpack
 
 from meridian._async import AsyncClient
 from meridian._feed import Event
+from meridian._process import Process, this_process
 from meridian._values import (
     After,
     Audit,
@@ -32,18 +33,38 @@ from meridian._values import (
 
 _T = TypeVar("_T")
 
-_loops: dict[int, asyncio.AbstractEventLoop] = {}
-"""By process id. A forked process has its parent's loop, but not the thread that ran it."""
+_loops: dict[Process, asyncio.AbstractEventLoop] = {}
+"""A forked process has its parent's loop, but not the thread that ran it."""
+_open_clients = weakref.WeakSet[AsyncClient]()
+_AFTER_FORK = 1.0
+"""The seconds that a forked process gets for closing descriptors, before a loop opens its own."""
 
 
 def _loop() -> asyncio.AbstractEventLoop:
-    if (pid := os.getpid()) not in _loops:
+    if (process := this_process()) not in _loops:
         loop = asyncio.new_event_loop()
-        if _loops.setdefault(pid, loop) is loop:
+        if _loops.setdefault(process, loop) is loop:
             threading.Thread(target=loop.run_forever, name="meridian", daemon=True).start()
         else:
             loop.close()
-    return _loops[pid]
+    return _loops[process]
+
+
+def _follow_after_fork() -> None:
+    """A worker may be idle until all the nodes that its parent knew have been replaced."""
+
+    def follow() -> None:
+        for client in list(_open_clients):
+            client._follow_unless_closed()
+
+    if _open_clients:
+        timer = threading.Timer(_AFTER_FORK, lambda: _loop().call_soon_threadsafe(follow))
+        timer.daemon = True
+        timer.start()
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_follow_after_fork)
 
 
 def _run(work: Coroutine[Any, Any, _T]) -> _T:
@@ -65,7 +86,7 @@ def _rows(pages: AsyncGenerator[Iterator[_T], None]) -> Iterator[_T]:
 
 
 def _close_soon(client: AsyncClient) -> None:
-    if loop := _loops.get(os.getpid()):
+    if loop := _loops.get(this_process()):
         asyncio.run_coroutine_threadsafe(client.close(), loop)
 
 
@@ -89,13 +110,19 @@ class Client:
     ) -> None:
         async def make() -> AsyncClient:
             """On the loop, where it follows the nodes even if this process only forks workers."""
-            return AsyncClient(cluster_file, **options)
+            client = AsyncClient(cluster_file, **options)
+            _open_clients.add(client)
+            return client
 
         self._inner = _run(make())
         weakref.finalize(self, _close_soon, self._inner).atexit = False
 
     def close(self) -> None:
-        _run(self._inner.close())
+        async def close() -> None:
+            _open_clients.discard(self._inner)
+            await self._inner.close()
+
+        _run(close())
 
     def __enter__(self) -> Self:
         return self

@@ -16,6 +16,7 @@ from typing import Any, TypeVar
 from google.protobuf.message import DecodeError
 
 from meridian._cluster import Cluster, Node
+from meridian._process import check_not_inherited, this_process
 from meridian._retry import SHUN_SILENT, SILENCE, Tries, TryFailed
 from meridian._transport import Call, CallFailed, Connection, Credentials
 from meridian.v1 import ledger_pb2 as ledger
@@ -40,6 +41,7 @@ class _Link:
 class Links:
     def __init__(self, cluster: Cluster, credentials: Credentials | None) -> None:
         self.cluster, self.credentials = cluster, credentials
+        self.maker = this_process()
         self._links: dict[Node, _Link] = {}
         self._connecting: dict[Node, asyncio.Task[_Link | CallFailed]] = {}
         self._tasks: set[asyncio.Task[Any]] = set()
@@ -63,9 +65,10 @@ class Links:
 
     async def reach(self, node: Node, tries: Tries) -> None:
         """Waits until the node is known to answer, so that a dead one leaves no doubt."""
+        check_not_inherited(self.maker)
         if self.is_ready(node):
             return
-        if node not in self._connecting:
+        if node not in self._connecting or self._connecting[node].done():
             self._connecting[node] = self.spawn(self._connect(node))
         # It goes on connecting, so a node that is merely far away serves a later try.
         connecting = self._connecting[node]
@@ -101,8 +104,10 @@ class Links:
             return _silent()
         except (DecodeError, ValueError) as error:
             return CallFailed(f"this is not the address of a node: {error}")
+        except Exception as error:
+            # Whatever it is, the requests that wait for this must still end.
+            return CallFailed(f"cannot connect: {error!r}")
         finally:
-            del self._connecting[node]
             if connection and not link:
                 connection.retire()
         self._links[node] = link

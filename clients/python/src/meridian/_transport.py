@@ -6,6 +6,8 @@ gunicorn fork their workers after the application has been loaded.
 
 import asyncio
 import base64
+import contextlib
+import socket
 import ssl
 import time
 from collections import deque
@@ -20,6 +22,8 @@ import h2.events
 import h2.exceptions
 from h2.errors import ErrorCodes
 from h2.settings import SettingCodes
+
+from meridian._process import check_not_inherited, this_process
 
 _SERVER_NAME = "api.meridian"
 _STREAM_WINDOW = 4 << 20
@@ -69,6 +73,7 @@ class Call:
 
     async def receive(self) -> bytes | None:
         """The next message, or `None` once the call has ended well."""
+        check_not_inherited(self._connection.maker)
         while True:
             end = _PREFIX_BYTES + int.from_bytes(self._buffer[1:_PREFIX_BYTES])
             if len(self._buffer) >= end:
@@ -101,6 +106,8 @@ class Call:
         return self
 
     def __exit__(self, *_: object) -> None:
+        if self._connection.maker != this_process():
+            return
         while self._frames:
             self._connection.make_room(self._frames.popleft())
         self._connection.forget(self._stream)
@@ -140,20 +147,33 @@ class Connection(asyncio.Protocol):
 
     @classmethod
     async def open(cls, address: str, credentials: Credentials | None) -> "Connection":
-        host, _, port = address.rpartition(":")
-        try:
+        name, _, port = address.rpartition(":")
+
+        async def connect(host: str) -> Connection:
             _, connection = await asyncio.get_running_loop().create_connection(
                 lambda: cls(address, credentials),
-                host.strip("[]"),
+                host,
                 int(port),
                 ssl=credentials.tls() if credentials else None,
                 server_hostname=_SERVER_NAME if credentials else None,
             )
+            return connection
+
+        try:
+            try:
+                return await connect(name.strip("[]"))
+            except RuntimeError:
+                # asyncio looks names up in a pool of threads, which ends with the main thread.
+                *others, last = socket.getaddrinfo(name, port, type=socket.SOCK_STREAM)
+            for other in others:
+                with contextlib.suppress(OSError):
+                    return await connect(str(other[4][0]))
+            return await connect(str(last[4][0]))
         except OSError as error:
             raise CallFailed(f"cannot connect: {error}", was_sent=False) from None
-        return connection
 
     def __init__(self, address: str, credentials: Credentials | None) -> None:
+        self.maker = this_process()
         self.takes_calls = True
         self.heard_at = time.monotonic()
         self.calls: dict[int, Call] = {}
