@@ -57,4 +57,5 @@ With nine nodes the longest wait rose from 0.56 to 2.3 s. Faster fading cured th
 - A sudden shortage builds a queue of seconds before anyone hears of it. The simulated merchant's p99 also still swings between 0.5 and 4 s.
 - A peer that dies while it lags is replaced later: up to 4 s more for the first in line.
 - The clock keeps samples for eight polls, so a second of congestion can make a node refuse and hand its groups to a slower one. A longer `clock_poll_ms` should help, and was not tried here.
-- If the load stops dead, a client across regions regains its retry budget by only a tenth each round trip, which is probably why one backlog then drained at 4,000 to 14,000 a second.
+
+A backlog that drained slowly once the load had stopped [is mended](bugs/slow-backlog.md).

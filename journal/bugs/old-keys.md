@@ -15,7 +15,10 @@ The test is `commands_take_no_token_to_a_revoked_nodes_address`.
 To insist on the dialled node's own name would refuse a successor on the same host. The cost is a pass over the nodes for each connection. The test is `a_client_takes_no_revoked_key_at_an_active_nodes_address`.
 
 **What is left.** Take a client whose file is from before the retirement, and whose first call reaches the thief. It sees the same bytes as if that node were still active, so no rule helps it.
-Only certificates that expire would, by the system clock that Meridian does not trust. The Python, Go and Java clients were not changed, and check no retirement at all.
+Only certificates that expire would, by the system clock that Meridian does not trust.
+To hear several nodes before sending a token would not do: the client would then need a majority for `status`, and one that is given a single address has nobody else to ask.
+
+**The other clients** checked no retirement at all. They now have the same rule, by the members that they have been told of. The test is `test_another_nodes_key_gets_the_token_unless_that_node_is_retired`, in the suite that all four share.
 
 ## `ntp.key` could not be replaced without a pause
 **How it showed.** A process knew one key, so the only way to shut out a retired host's copy was to stop the cluster.
@@ -40,4 +43,4 @@ If no node that it lists answers it obeys, since faults are given to clusters th
 ## Not changed
 Who gave a command is only in the nodes' logs. To keep it is a new field in every stored posting, and one in the cluster file that 0.3.0 could not read.
 
-All these tests are in `crates/cli/tests/cluster/old_keys.rs`, with a `known_bug_` for each thing that is left.
+The other tests are in `crates/cli/tests/cluster/old_keys.rs`, with a `known_bug_` for each thing that is left.

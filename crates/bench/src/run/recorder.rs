@@ -80,7 +80,7 @@ impl Sent {
     /// A settlement is sent without waiting for its original, which may have been declined or be still under way.
     /// To be told so is no miss.
     pub(super) fn note_invalid(&mut self, why: &Invalid) {
-        if matches!(why, Invalid::UnknownHold { .. } | Invalid::UnknownTransfer { .. }) {
+        if matches!(why, Invalid::UnknownHold | Invalid::UnknownTransfer) {
             self.0.class = Class::Uncounted;
         }
     }
