@@ -26,7 +26,7 @@ Replicas cut runs at different entries, and rows come only nearly in order, so n
 |---|---|
 | Rebuild the run as the peer's rows less those of our other runs | Not built. It would mend the most, but the stub's digest includes tallies that the base has since merged, so the result could not be checked. |
 | Treat any bad object as damage | No. One bad bucket would take every vote at once. |
-| **Give the replica up, on evidence that a peer is sound and that the group can spare it** | Chosen. Quarantine and copies then do the rest. `models/archive.pml` shows that only one goes at a time. |
+| **Give the replica up, on evidence that a peer is sound and that the group can spare it** | Chosen, since quarantine and copies did the rest. It could stop a group, so the replica [now keeps its vote](bugs/replica-given-up-for-an-object.md). |
 
 ## What went wrong
 
@@ -37,9 +37,8 @@ So a part that was sound is written over only after 32 reads of it in a row have
 ## What is left
 
 - If every replica has a different bad object, in runs of its own, nothing is lost and nothing is mended. `status` names them.
-- Until a leader has given itself up, resends that need its lost object wait. That lasts while the group has only two voters.
 - A copy that [replaces no history](bugs/copies-of-unread-objects.md) takes names that it has not read. A bad name is found as soon as it can be read, and is mended from the third replica.
-- A mend by quarantine stores the replica's whole archive again, and the old objects stay.
+- A mend stores the replica's whole archive again, and the old objects stay.
 
 ## Cost
 

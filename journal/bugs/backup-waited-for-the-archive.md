@@ -9,11 +9,12 @@
 **The fix.** It does not look for a leg if its group has an event over a second later, which it looks for anyway. That costs nothing.
 
 A group that had been idle until its last event was archived did the same. So a book's base now repeats the last decisions that have left, which costs it one block.
+It repeats the postings of its newest timestamp too, since a group's last entry may be a leg of another group's hold. That costs one more pass over the postings of each run that leaves.
 
 The test of that failed by chance, when two groups' last events fell within 10 ms. Those are looked for in one feed, which also reads what lies between them.
 If that feed fails, each is now looked for in its own group's. `last_events_that_lie_close_together…` sets that scene for certain. It costs one deadline on each connection while the store is away.
 
-**The tests** are `an_old_leg_is_not_looked_for_once_its_group_has_later_events`, `the_last_decision_needs_no_store` and `the_backup_of_idle_groups_needs_no_archive`.
+**The tests** are `an_old_leg_is_not_looked_for_once_its_group_has_later_events`, `the_last_decision_needs_no_store`, `the_last_postings_need_no_store`, `the_backup_of_idle_groups_needs_no_archive` and `the_backup_needs_no_archive_for_an_idle_groups_last_hold`.
 
-**What is left.** The store is still needed if the last thing in an idle group is an archived leg of another group's hold, or if only 0.3.0 has archived that group's decisions.
-Passing over a leg that cannot be read would miss a lost hold. The test is `known_bug_the_backup_needs_the_archive_for_an_idle_groups_last_hold`.
+**What is left.** The store is still needed for such a leg if the group has later entries, but no event of its own over a second later. It is also needed if only 0.3.0 has archived that group's last entry.
+Passing over a leg that cannot be read would miss a lost hold. A later credit is no proof, since its Prepare may be earlier in the log. The test is `known_bug_the_backup_needs_the_archive_for_a_hold_that_only_credits_follow`.

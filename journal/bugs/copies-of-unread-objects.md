@@ -26,5 +26,4 @@ A source of 0.3.0 cannot say whether a move is under way, so its copy counts as 
 
 **The tests** are `a_move_of_two_replicas_does_not_spread…`, `a_copy_with_a_bad_object…`, `a_read_from_a_server_that_is_down…` and `while_the_store_is_down_no_copy_replaces…`.
 
-**What is left.** A store that is down should stop no copy. Letting a moved replica vote at once, and keeping the old one until the objects are stored, would do that. The test is `known_bug_a_move_waits_for_a_store_that_is_down`.
-If another voter dies meanwhile, its place stays empty too: `known_bug_a_move_that_waits_for_the_store…`.
+**Later.** A move [no longer waits](moves-waited-for-the-store.md) for a store that is down.

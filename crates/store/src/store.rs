@@ -389,6 +389,9 @@ impl Store {
             Question::KeepsOwn(first, until) => borsh::to_vec(
                 &self.0.sound_shelf(first.group).is_some_and(|it| it.keeps_own(first, until)),
             ),
+            Question::HasStoredOwn(group) => {
+                borsh::to_vec(&self.0.sound_shelf(group).is_some_and(|it| it.has_stored_own()))
+            }
             Question::Replica(group, inquiry) => borsh::to_vec(
                 &self.0.sound_shelf(group).map_or(Report::ABSENT, |it| it.report(inquiry)),
             ),

@@ -163,14 +163,46 @@ fn the_backup_of_idle_groups_needs_no_archive() {
     back_up_an_idle_cluster_without_its_store(paid().0);
 }
 
-#[test]
-#[should_panic(expected = "cannot read from the cluster")]
-fn known_bug_the_backup_needs_the_archive_for_an_idle_groups_last_hold() {
+/// A shop in another group holds money of wallet 1, and then pays that so many times.
+fn back_up_a_hold_without_the_store(credits: u128) {
     let mut cluster = Cluster::start();
     cluster.open(20, 1_000);
     let sharding = cluster.fleet.cluster().sharding();
     let shop = (2..=20).find(|&it| sharding.group_of(it) != sharding.group_of(1)).unwrap();
     cluster.run(&format!("hold --owner {shop} --expires 1h 1:-5 {shop}:5")).succeeds();
+    (0..credits).for_each(|id| _ = cluster.pay(id, &[(shop, -1), (1, 1)]));
     rebuild(&mut cluster, &["node0", "node1", "node2"]);
     back_up_an_idle_cluster_without_its_store(cluster);
+}
+
+#[test]
+fn the_backup_needs_no_archive_for_an_idle_groups_last_hold() {
+    back_up_a_hold_without_the_store(0);
+}
+
+#[test]
+#[should_panic(expected = "cannot read from the cluster")]
+fn known_bug_the_backup_needs_the_archive_for_a_hold_that_only_credits_follow() {
+    back_up_a_hold_without_the_store(1);
+}
+
+#[test]
+fn a_lost_object_is_mended_with_no_replica_out_of_service() {
+    let (mut cluster, outcome) = paid();
+    archive_all(&mut cluster);
+    cluster.fleet.kill_all().unwrap();
+    let is_rows = |it: &PathBuf| it.to_str().unwrap().ends_with("-rows.0");
+    let mut all = objects(&cluster.folder().join("store"));
+    all.retain(is_rows);
+    // An earlier one may be from an upload that a restart cut short.
+    let newest = all.iter().max_by_key(|it| fs::metadata(it).unwrap().modified().unwrap());
+    fs::remove_file(newest.unwrap()).unwrap();
+    cluster.fleet.up().unwrap();
+    let count = |name: &str| -> u64 {
+        cluster.surveyor().survey().nodes.iter().flatten().map(|it| it.counters[name]).sum()
+    };
+    eventually("a book has been replaced", || count("installs") > 0);
+    assert_eq!(count("replicas_damaged"), 0);
+    cluster.fleet.wait_for(Goal::Whole).unwrap();
+    assert_eq!(pay(&cluster), outcome);
 }

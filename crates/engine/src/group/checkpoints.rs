@@ -14,7 +14,7 @@ use meridian_protocol::wire::{Members, ReplicaId, ReplicaMessage};
 use meridian_replication::replica::{Base, EntryReader, FOUNDING, Replica};
 use meridian_time::{Monotonic, Span};
 
-use super::{Comparison, Copying, Group};
+use super::{Comparison, Copying, Group, Mending};
 use crate::lane::Lane;
 
 #[derive(Default)]
@@ -91,6 +91,7 @@ impl<B: Book> Group<B> {
             damage: None,
             checkpoints: Checkpoints { saved_index: index, ..Checkpoints::default() },
             copying: Copying::default(),
+            mending: Mending::NONE,
             askers: vec![],
             kept: vec![],
             has_far_coordinator: false,
@@ -166,7 +167,8 @@ impl<B: Book> Group<B> {
 
     /// Drops about this many bytes of the oldest log, as far as the checkpoint allows.
     pub fn compact(&mut self, lane: &mut Lane, bytes: u64) {
-        let keep_from = self.checkpoints.saved_index + 1;
+        let keep_from =
+            self.checkpoints.saved_index.min(self.mending.base_index().unwrap_or(u64::MAX)) + 1;
         if let Some(below) = self.replica.log_mut().compact(bytes, keep_from) {
             lane.turn.counters.compactions += 1;
             lane.turn.write(self.id(), LogWrite::Compact(below));
@@ -221,15 +223,16 @@ impl<B: Book> Group<B> {
         let source = self.copying.asked;
         self.copying.end_round(lane.turn.now, progress, book.is_some() && !is_from_leader);
         self.copying.has_failed = book.is_none();
-        let Some(mut book) = book else { return };
+        let Some(book) = book else { return };
         let Some((base, state, mut sources)) = read_checkpoint(&book) else { return };
-        if self.damage.is_some() || !self.replica.lacks(base.applied) {
+        let mends = self.mending.source.is_some() && self.replica.has_log_from(base.applied);
+        if self.damage.is_some() || !mends && !self.replica.lacks(base.applied) {
             return;
         }
         // A replica that was written off may have saved entries that its group has since replaced.
         // An entry of the present term shows that all before it is in the leader's log too.
         let is_ours = is_from_leader || base.applied.term == self.replica.term();
-        if !self.copying.is_recent_enough(base.applied.index) || !is_ours {
+        if !mends && (!self.copying.is_recent_enough(base.applied.index) || !is_ours) {
             lane.turn.counters.fetches_outdated += 1;
             return;
         }
@@ -238,19 +241,35 @@ impl<B: Book> Group<B> {
             let what = "refusing a copied checkpoint that does not match its own digests";
             return lane.turn.note(self.id(), self.replica.term(), what);
         }
-        install(&mut book);
-        lane.replication.await_book(&mut lane.turn, self.id());
-        self.copying = Copying::default();
-        lane.turn.counters.installs += 1;
-        lane.turn.note(self.id(), self.replica.term(), "installed a copied checkpoint");
         // Only a checkpoint of our own can name the source of one that names none.
-        let (saved_index, is_due) = (base.applied.index, sources.is_empty());
-        self.checkpoints = Checkpoints { saved_index, is_due, ..Checkpoints::default() };
+        let is_due = sources.is_empty();
         sources.extend(source);
-        self.comparison.load(saved_index, lane.turn.config.me.node, sources);
-        self.ledger = Ledger::new(self.id(), self.ledger.sharding, book, state);
+        let mut ledger = Ledger::new(self.id(), self.ledger.sharding, book, state);
+        if mends {
+            return self.mending.take_copy(ledger, base.applied, sources);
+        }
+        install(&mut ledger.book);
+        self.adopt(lane, ledger, base.applied.index, sources);
+        self.checkpoints.is_due = is_due;
         self.replica.jump_to(&mut lane.for_replica(), reader, base);
         self.replica.log_mut().has_checkpoint = true;
+    }
+
+    /// For a ledger whose book has just been installed, with a checkpoint at `saved_index`.
+    pub(super) fn adopt(
+        &mut self,
+        lane: &mut Lane,
+        ledger: Ledger<B>,
+        saved_index: u64,
+        sources: Vec<NodeId>,
+    ) {
+        lane.replication.await_book(&mut lane.turn, self.id());
+        (self.copying, self.mending) = (Copying::default(), Mending::NONE);
+        lane.turn.counters.installs += 1;
+        lane.turn.note(self.id(), self.replica.term(), "installed a copied checkpoint");
+        self.checkpoints = Checkpoints { saved_index, ..Checkpoints::default() };
+        self.comparison.load(saved_index, lane.turn.config.me.node, sources);
+        self.ledger = ledger;
     }
 }
 

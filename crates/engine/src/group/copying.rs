@@ -18,6 +18,8 @@ const ROUNDS_FROM_FOLLOWER_MAX: u8 = 24;
 pub struct Copying {
     /// The source of the round that is under way.
     pub asked: Option<NodeId>,
+    /// No leader offered that round: see `mending`.
+    is_for_mending: bool,
     ask_after: Monotonic,
     /// Where the leader's log started when it last offered a copy, and when the round began.
     log_start: u64,
@@ -42,7 +44,7 @@ impl Copying {
     /// Takes the leader's offer of a copy. Returns the node to ask now, unless a round is under way
     /// or has only just ended.
     pub fn offered(&mut self, now: Monotonic, leader: NodeId, log_start: u64) -> Option<NodeId> {
-        self.log_start = log_start;
+        (self.log_start, self.is_for_mending) = (log_start, false);
         if self.asked.is_some() || now < self.ask_after {
             return None;
         }
@@ -52,6 +54,20 @@ impl Copying {
         let source = if self.has_stalled(now) { other } else { staged.map(|it| it.from) };
         self.asked = source.or(Some(leader));
         self.asked
+    }
+
+    /// Returns false if a round is under way.
+    pub fn begin_mending_round(&mut self, from: NodeId) -> bool {
+        let is_free = self.asked.is_none();
+        if is_free {
+            (self.asked, self.is_for_mending) = (Some(from), true);
+        }
+        is_free
+    }
+
+    /// Whether a round is under way because the leader's log no longer reaches ours.
+    pub fn is_behind(&self) -> bool {
+        self.asked.is_some() && !self.is_for_mending
     }
 
     /// Whether no round has brought anything for longer than what is staged is worth.

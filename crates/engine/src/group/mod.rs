@@ -8,6 +8,7 @@ mod checking;
 mod checkpoints;
 mod comparing;
 mod copying;
+mod mending;
 mod quarantine;
 mod room;
 mod set;
@@ -34,12 +35,15 @@ pub use checkpoints::decode_checkpoint;
 pub use checkpoints::{encode_checkpoint, founding_base};
 use comparing::Comparison;
 use copying::Copying;
+use mending::Mending;
 pub use set::Groups;
 
 /// Further lanes that ask who leads find out by asking again.
 const ASKERS_MAX: usize = 1_024;
 /// A record takes about this many more bytes in a book than packed in the log.
 const UNPACKING: u64 = 32;
+/// Before it, replicas share the objects of the archive.
+const OWN_OBJECTS_FORMAT: meridian_model::Format = 27;
 
 pub struct Group<B> {
     pub replica: Replica,
@@ -49,6 +53,7 @@ pub struct Group<B> {
     /// Once set, the ledger stands still and means nothing.
     damage: Option<Damage>,
     copying: Copying,
+    mending: Mending<B>,
     comparison: Comparison,
     /// Whether the ledger's breach has been counted and noted.
     has_reported_breach: bool,
@@ -515,17 +520,26 @@ impl<B: Book> Group<B> {
         let book = &self.ledger.book;
         let size = || BookSize { wallets: book.wallets(), bytes: book.saved_bytes() };
         self.replica.prepare_relief(&mut lane.for_replica(), size);
-        if let Some((change, replica)) = self.replica.next_change(&mut lane.for_replica()) {
+        let is_shared = lane.turn.config.topology.format < OWN_OBJECTS_FORMAT;
+        let have_all_history = |nodes: &[NodeId]| is_shared || book.is_archive_kept_by(nodes);
+        if let Some((change, replica)) =
+            self.replica.next_change(&mut lane.for_replica(), have_all_history)
+        {
             self.replica.propose_change(&mut lane.for_replica(), change, replica);
         } else if *handovers > 0
             && self.replica.may_hand_over(lane.view())
-            && let Some(successor) = self.replica.successor(lane.view())
+            && let Some(successor) = self.successor(lane)
         {
             *handovers -= 1;
             self.stop_serving(lane, Some(successor.node()));
             self.replica.hand_over(&mut lane.for_replica(), successor);
         }
         true
+    }
+
+    fn successor(&self, lane: &Lane) -> Option<ReplicaId> {
+        let sounder = || self.replica.successor_while_mending(lane.view(), self.mending.source?);
+        self.replica.successor(lane.view()).or_else(sounder)
     }
 
     pub fn status(&self, lane: &Lane) -> GroupStatus {
@@ -538,7 +552,7 @@ impl<B: Book> Group<B> {
             () if self.leadership.is_some() && lane.order.clock.is_ok() => Role::Leader,
             () if replica.leads() => Role::Elected,
             () if replica.is_recovering() => Role::Recovering,
-            () if !replica.has_rejoined() || self.copying.asked.is_some() => Role::CatchingUp,
+            () if !replica.has_rejoined() || self.copying.is_behind() => Role::CatchingUp,
             () if replica.members.voters.contains(&replica.id) => Role::Follower,
             () => Role::Learner,
         };

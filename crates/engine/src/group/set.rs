@@ -314,6 +314,7 @@ impl<D: Disk> Groups<D> {
                 replica.peer_is_stopping(&mut lane.for_replica(), from.node)
             }
             ReplicaMessage::MayStop => replica.allow_stop(lane.view()),
+            ReplicaMessage::Mending => replica.peer_is_mending(lane.view(), from.node),
             ReplicaMessage::SeekCopy => group.offer_copy(lane, from.node),
             ReplicaMessage::HasCopy => group.copying.other_source = Some(from.node),
             ReplicaMessage::Raft(_)
@@ -381,7 +382,12 @@ impl<D: Disk> Groups<D> {
         let backlog = tenures.map(|leadership| leadership.backlog(lane.turn.now)).max();
         lane.peers.links.lags.set_own_backlog(backlog.unwrap_or(Span::ZERO), lane.turn.now);
         self.scrub_wallets(lane);
-        self.each(|group| group.tick(lane, &mut handovers));
+        let disk = self.disk.clone();
+        self.each(|group| {
+            let id = group.id();
+            group.mend(lane, |book| lock(&disk).install(id, book))
+                | group.tick(lane, &mut handovers)
+        });
         self.send_lists(lane);
         self.checkpoint(lane);
         self.compact(lane);
@@ -465,7 +471,9 @@ impl<D: Disk> Groups<D> {
     fn compact(&mut self, lane: &mut Lane) {
         let bytes: u64 = self.iter().map(|group| group.replica.log().bytes).sum();
         let limits = lane.turn.config.limits;
-        let are_in_step = || self.iter().all(|group| group.replica.are_all_in_step(lane.view()));
+        let is_in_step =
+            |it: &Group<_>| it.mending.source.is_none() && it.replica.are_all_in_step(lane.view());
+        let are_in_step = || self.iter().all(is_in_step);
         if bytes > limits.retained_bytes || bytes > limits.retained_bytes_in_step && are_in_step() {
             self.each(|group| {
                 group.compact(lane, group.replica.log().bytes.div_ceil(64));

@@ -330,6 +330,16 @@ pub trait Book {
     fn quarantine(&mut self, damage: Damage);
     /// Whether a peer has fetched a whole checkpoint of this book since the last call.
     fn take_copied(&mut self) -> bool;
+
+    /// If the archive has lost an object of this book: a voter whose book should be copied in its place.
+    fn sounder_replica(&self) -> Option<NodeId> {
+        None
+    }
+    /// Whether each of these nodes has just said that it stored its own objects for all that its book has
+    /// archived. It starts asking them, and does not wait. Only from format 27.
+    fn is_archive_kept_by(&self, _nodes: &[NodeId]) -> bool {
+        true
+    }
 }
 
 /// What a replica must remember besides its entries.

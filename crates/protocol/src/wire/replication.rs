@@ -244,6 +244,8 @@ pub enum ReplicaMessage {
         end: LogEnd,
         round: ReadRound,
     },
+    /// Since format 27. The sender's book has lost part of its archive, so it is not to be handed the lead.
+    Mending,
 }
 
 /// Random, and so names one round of one front.

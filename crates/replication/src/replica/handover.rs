@@ -55,7 +55,13 @@ impl Replica {
     }
 
     /// The voter on `node`, if it is caught up and has been at least this fit for so long.
-    fn ready(&self, lane: View, node: NodeId, least: Fitness, steady: Span) -> Option<ReplicaId> {
+    pub(super) fn ready(
+        &self,
+        lane: View,
+        node: NodeId,
+        least: Fitness,
+        steady: Span,
+    ) -> Option<ReplicaId> {
         let voter = self.members.voters.iter().copied().find(|voter| voter.node() == node)?;
         let (fitness, fit_for) =
             lane.peers.links.fitness(lane.turn.endpoint(node, self.group)?, lane.turn.now);
@@ -95,7 +101,9 @@ impl Replica {
         let others = preference.iter().copied().filter(|&node| node != me);
         let steady = |node| self.ready(lane, node, Fitness::Fit, timing::STEADY);
         let loss = |node| self.latency_cost_of_moving(lane, node).unwrap_or(Span::MAX);
-        let well = others.clone().filter(|&node| !lane.peers.is_sick(lane.turn, node));
+        let is_well =
+            |&it: &NodeId| !lane.peers.is_sick(lane.turn, it) && !self.is_mending(lane, it);
+        let well = others.clone().filter(is_well);
         if lane.must_give_up_leads() {
             let strained = |node| self.ready(lane, node, Fitness::Strained, Span::ZERO);
             // Two that are unknown to a peer must not pass the lead to and fro.
@@ -165,11 +173,12 @@ impl Replica {
     fn may_return_to(&self, lane: View, node: NodeId) -> bool {
         let is_worth_it = |it: &PeerLatency| Some(Span::from(it.told.sick_by) * 2) < it.distance();
         self.compare_room(lane, node).is_ge()
+            && !self.is_mending(lane, node)
             && (!lane.peers.is_sick(lane.turn, node)
                 || self.trips(lane, node).is_some_and(is_worth_it))
     }
 
-    /// Whether nothing but its sickness or its full disk keeps the group from the preferred leader.
+    /// Whether nothing but its sickness, its full disk or its mending keeps the group from the preferred leader.
     pub fn is_on_loan(&self, lane: View) -> bool {
         let first = self.wanted_nodes(lane)[0];
         first != self.id.node() && !self.may_return_to(lane, first)

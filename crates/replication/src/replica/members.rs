@@ -185,7 +185,12 @@ impl Replica {
     }
 
     /// The next step towards the wanted placement, if there is one and it can be taken now.
-    pub fn next_change(&mut self, lane: &mut Context) -> Option<(ConfChangeType, ReplicaId)> {
+    /// `have_all_history` tells whether the voters on some nodes could do without the books of the others.
+    pub fn next_change(
+        &mut self,
+        lane: &mut Context,
+        have_all_history: impl FnOnce(&[NodeId]) -> bool,
+    ) -> Option<(ConfChangeType, ReplicaId)> {
         if self.raft.raft.has_pending_conf() {
             return None;
         }
@@ -212,7 +217,11 @@ impl Replica {
             return self.next_for_a_wanted_node(lane.view()).filter(|_| may_refill);
         }
         if let Some(replica) = self.surplus(lane.view()) {
-            return Some((ConfChangeType::RemoveNode, replica));
+            let rest =
+                Vec::from_iter(self.electorate().filter(|&it| it != replica).map(ReplicaId::node));
+            if self.members.learners.contains(&replica) || have_all_history(&rest) {
+                return Some((ConfChangeType::RemoveNode, replica));
+            }
         }
         let Some(change) = self.next_for_a_wanted_node(lane.view()) else {
             return self.next_relief(lane.view());

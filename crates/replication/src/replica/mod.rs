@@ -18,6 +18,7 @@ mod healing;
 mod leaving;
 mod log;
 mod members;
+mod mending;
 mod own_tail;
 mod polls;
 mod read_index;
@@ -138,6 +139,8 @@ pub struct Replica {
     leader_heard_at: Option<Monotonic>,
     led_since: Monotonic,
     handover: Option<Handover>,
+    /// When each last said so.
+    mending_peers: Vec<(NodeId, Monotonic)>,
     taking_over_until: Monotonic,
     /// The last handover target that asked for our vote, and in which term.
     backed_handover_target: Option<(ReplicaId, u64)>,
@@ -240,6 +243,7 @@ impl Replica {
             leader_heard_at: None,
             led_since: lane.turn.now,
             handover: None,
+            mending_peers: vec![],
             taking_over_until: Monotonic::ZERO,
             backed_handover_target: None,
             encouraged: None,

@@ -9,7 +9,7 @@ use meridian_engine::{
     Account, Amendments, Book, CopyProgress, Damage, Decision, Disk, Entry, JournalPage,
     PackedDecision, PagingIn, Read, Slot, TallyKey, TallyRange, Unreadable,
 };
-use meridian_model::{GroupId, Identity, Position, StatementLine, Terms, Total, WalletId};
+use meridian_model::{GroupId, Identity, NodeId, Position, StatementLine, Terms, Total, WalletId};
 use meridian_time::Timestamp;
 
 use super::real::RealStore;
@@ -272,6 +272,14 @@ impl Book for NodeBook {
             store.change_through_log(None, |_| book.quarantine(damage));
         }
         self.model.quarantine(damage);
+    }
+
+    fn sounder_replica(&self) -> Option<NodeId> {
+        self.real()?.book.sounder_replica()
+    }
+
+    fn is_archive_kept_by(&self, nodes: &[NodeId]) -> bool {
+        self.real().is_none_or(|it| it.book.is_archive_kept_by(nodes))
     }
 
     fn take_copied(&mut self) -> bool {

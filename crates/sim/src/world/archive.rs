@@ -45,7 +45,7 @@ pub struct Bucket(Mutex<Contents>, Mutex<Surroundings>);
 #[derive(Default)]
 struct Surroundings {
     topology: Option<Arc<Topology>>,
-    /// During a step of one node's uploads: that node and those within its reach, with their replicas.
+    /// During a step of one node's uploads or fetches: that node and those within its reach, with their replicas.
     nodes: BTreeMap<NodeId, (Store, Vec<GroupStatus>)>,
 }
 
@@ -194,9 +194,6 @@ impl World {
     pub fn lose_object(&mut self, name: &str) {
         self.narrate(format_args!("the object store loses {name}"));
         self.archive.as_ref().expect("the archive is on").bucket.0.lock().objects.remove(name);
-        let group = name.split_once('/').and_then(|it| it.0.parse().ok()).expect("it has a group");
-        let stores = self.node_ids().filter_map(|node| self.real_store(node));
-        stores.for_each(|store| store.note_lost_object(group));
     }
 
     /// What the daemon's `archive` thread does.

@@ -77,7 +77,7 @@ impl World {
                 let most = if job == Job::Fetch { FETCHES_AT_ONCE_MAX } else { JOBS_AT_ONCE_MAX };
                 let steps = 0..=self.disk_dice.below(most);
                 let take = || steps.for_each(|_| store.step(job));
-                if job == Job::Upload {
+                if matches!(job, Job::Upload | Job::Fetch) {
                     self.among_peers(id, take)
                 } else {
                     take()

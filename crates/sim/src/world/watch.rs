@@ -109,6 +109,16 @@ fn last_commit_on(disk: &MemoryDisk, group: GroupId, log: &GroupLog) -> u64 {
     }
 }
 
+/// Its checkpoint, and the commits after that if the log goes on from there, on the disk and in the replica.
+fn kept_by_new_book(disk: &MemoryDisk, group: GroupId, log: &GroupLog, log_end: u64) -> u64 {
+    let Some(saved) = disk.checkpoint_end(group) else { return 0 };
+    let next = disk.last_durable(group, |it| it.index == saved.index + 1 && log.is_committed(it));
+    match next.filter(|_| log.is_committed(saved)) {
+        Some(_) => last_commit_on(disk, group, log).min(log_end).max(saved.index),
+        None => saved.index,
+    }
+}
+
 fn in_group(group: GroupId) -> impl Fn(Violation) -> Violation {
     move |it| Violation { what: format!("group {group}: {}", it.what), ..it }
 }
@@ -170,7 +180,9 @@ impl Watch<'_> {
             }
         }
         for (group, before) in node.disk.take_replaced() {
-            let kept = node.disk.checkpoint_end(group).map_or(0, |end| end.index);
+            let log_end =
+                engine.replicas().find(|it| it.group == group).map_or(0, |it| it.log_end.index);
+            let kept = kept_by_new_book(&node.disk, group, &logs[group as usize], log_end);
             self.destroys(&logs[group as usize], group, &before, kept).map_err(in_group(group))?;
             self.note(group, Step::ReplacesBook);
         }

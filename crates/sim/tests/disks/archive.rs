@@ -1,11 +1,12 @@
 //! An object store that fails holds up only the requests that need it.
 
-use meridian_engine::{Limits, Role};
+use meridian_engine::Limits;
 use meridian_model::*;
 use meridian_sim::{ArchiveFault, Fault, Loss, Options, Shape, Violation, World};
 use meridian_time::Span;
 
 const SECOND: Span = Span::from_secs(1);
+const LEADER: NodeId = 0;
 const FRONT: Endpoint = Endpoint { node: 0, lane: 0 };
 
 /// Call 1 is the first of 300 transfers, most of which are old enough for the archive.
@@ -105,7 +106,7 @@ fn nothing_leaves_a_disk_before_an_upgrade_is_final() -> Result<(), Violation> {
 }
 
 /// Every object that was ever stored is lost in turn. Each is mended from a copy if the replicas came from
-/// one another, and otherwise by filling its replica again.
+/// one another, and otherwise by copying another's book.
 #[test]
 fn no_history_depends_on_one_object() -> Result<(), Violation> {
     for rebuilt in [&[1, 2][..], &[]] {
@@ -130,9 +131,9 @@ fn no_history_depends_on_one_object() -> Result<(), Violation> {
     Ok(())
 }
 
-fn lose_the_leaders_objects(world: &mut World) {
+fn lose_the_objects_of(world: &mut World, node: NodeId) {
     let mut names = world.archived_objects();
-    names.retain(|it| it.contains("rows") && world.writer_of_object(it) == 0);
+    names.retain(|it| it.contains("rows") && world.writer_of_object(it) == node);
     names.iter().for_each(|name| world.lose_object(name));
 }
 
@@ -152,7 +153,7 @@ fn a_move_of_two_replicas_does_not_spread_the_thirds_bad_objects() -> Result<(),
         (0..2).for_each(|_| world.inject(Fault::AddNode { region: 0 }));
         (1..3).for_each(|node| world.inject(Fault::Retire { node }));
         world.fail_archive(ArchiveFault::Down, SECOND * outage);
-        lose_the_leaders_objects(&mut world);
+        lose_the_objects_of(&mut world, LEADER);
         world.run_for(SECOND * 90)?;
         assert!(answers_old_requests(&mut world, 5)?);
         assert_eq!(world.unsettled(), None);
@@ -161,11 +162,10 @@ fn a_move_of_two_replicas_does_not_spread_the_thirds_bad_objects() -> Result<(),
     Ok(())
 }
 
-/// With two voters, no replica gives itself up.
 fn beside_a_dead_node_and_a_lost_object(kinds: usize) -> Result<(), Violation> {
     let mut world = aged(false)?;
     world.inject(Fault::Crash { node: 2, loss: Loss::Unsynced, length: SECOND * 100 });
-    lose_the_leaders_objects(&mut world);
+    lose_the_objects_of(&mut world, LEADER);
     world.run_for(SECOND)?;
     assert!(answers_old_requests(&mut world, kinds)?, "a request waits for a lost object");
     Ok(())
@@ -177,48 +177,119 @@ fn reads_and_lookups_of_a_lost_object_go_to_a_sound_replica() -> Result<(), Viol
 }
 
 #[test]
-#[should_panic(expected = "a request waits for")]
-fn known_bug_a_resend_waits_for_an_object_that_its_leader_has_lost() {
-    beside_a_dead_node_and_a_lost_object(5).unwrap();
+fn a_resend_is_answered_although_its_leader_has_lost_the_object() -> Result<(), Violation> {
+    beside_a_dead_node_and_a_lost_object(5)
 }
 
-#[test]
-#[should_panic(expected = "the new replica does not vote")]
-fn known_bug_a_move_waits_for_a_store_that_is_down() {
-    let mut world = aged(false).unwrap();
-    world.fail_archive(ArchiveFault::Down, SECOND * 100);
+fn move_node_2_while_the_store_is_down(seconds: i64) -> Result<World, Violation> {
+    let mut world = aged(false)?;
+    world.fail_archive(ArchiveFault::Down, SECOND * seconds);
     world.inject(Fault::AddNode { region: 0 });
     world.inject(Fault::Retire { node: 2 });
-    world.run_for(SECOND * 30).unwrap();
-    assert!(world.replicas_on(0)[0].voters.contains(&3), "the new replica does not vote");
+    Ok(world)
 }
 
-/// Its log and book were sound, so it could have gone on voting.
 #[test]
-#[should_panic(expected = "the group has stopped")]
-fn known_bug_a_replica_that_gives_itself_up_for_an_object_leaves_no_voter_to_spare() {
-    let mut world = aged(false).unwrap();
-    lose_the_leaders_objects(&mut world);
-    let role = |world: &World, node| world.replicas_on(node).first().map(|it| it.role);
-    for _ in 0..60_000 {
-        if matches!(role(&world, 0), Some(Role::Leader | Role::Follower)) {
-            world.run_for(Span::from_millis(1)).unwrap();
-        }
+fn a_moved_replica_votes_while_the_store_is_down_and_the_old_one_stays() -> Result<(), Violation> {
+    let mut world = move_node_2_while_the_store_is_down(100)?;
+    for seconds in [30, 65] {
+        world.run_for(SECOND * seconds)?;
+        assert_eq!(world.replicas_on(0)[0].voters, [0, 1, 2, 3]);
     }
-    world.inject(Fault::Crash { node: 1, loss: Loss::Everything, length: SECOND });
-    world.run_for(SECOND * 40).unwrap();
-    assert!((0..3).any(|node| role(&world, node) == Some(Role::Leader)), "the group has stopped");
+    world.run_for(SECOND * 30)?;
+    assert_eq!(world.unsettled(), None);
+    assert!(world.archived_objects().iter().any(|it| it.contains("-copy3")));
+    world.judge()
 }
 
 #[test]
-#[should_panic(expected = "the dead voter is not replaced")]
-fn known_bug_a_move_that_waits_for_the_store_keeps_a_dead_voter_from_being_replaced() {
-    let mut world = aged(false).unwrap();
-    world.fail_archive(ArchiveFault::Down, SECOND * 200);
-    world.inject(Fault::AddNode { region: 0 });
-    world.inject(Fault::Retire { node: 2 });
+fn a_move_while_the_store_is_down_fills_a_dead_voters_place() -> Result<(), Violation> {
+    let mut world = move_node_2_while_the_store_is_down(200)?;
     world.inject(Fault::Crash { node: 1, loss: Loss::Unsynced, length: SECOND * 200 });
-    world.run_for(SECOND * 60).unwrap();
-    let live = world.replicas_on(0)[0].voters.iter().filter(|&&it| it != 1).count();
-    assert!(live == 3, "the dead voter is not replaced");
+    world.run_for(SECOND * 60)?;
+    assert_eq!(world.replicas_on(0)[0].voters, [0, 2, 3]);
+    Ok(())
+}
+
+/// Node 0 loses its objects. This returns so long after it has begun to copy another's book.
+fn mending_for(time: Span) -> Result<World, Violation> {
+    let mut world = aged(false)?;
+    let (fetches, deadline) = (world.coverage()["fetches"], world.now() + SECOND * 60);
+    lose_the_objects_of(&mut world, LEADER);
+    while world.coverage()["fetches"] == fetches {
+        assert!(world.now() < deadline, "it is not mended");
+        world.run_for(Span::from_millis(5))?;
+    }
+    world.run_for(time).map(|()| world)
+}
+
+#[test]
+fn a_replica_that_is_mended_keeps_its_vote_beside_a_lost_disk() -> Result<(), Violation> {
+    let mut world = mending_for(Span::ZERO)?;
+    world.inject(Fault::Crash { node: 1, loss: Loss::Everything, length: SECOND });
+    world.run_for(SECOND * 40)?;
+    assert_eq!((world.unsettled(), world.coverage()["replicas_damaged"]), (None, 0));
+    assert!(answers_old_requests(&mut world, 5)?);
+    world.judge()
+}
+
+#[test]
+fn a_mend_outlasts_a_power_cut_at_any_moment() -> Result<(), Violation> {
+    for millis in (0..300).step_by(25) {
+        let mut world = mending_for(Span::from_millis(millis))?;
+        world.inject(Fault::Crash { node: 0, loss: Loss::Unsynced, length: SECOND });
+        world.run_for(SECOND * 30)?;
+        assert_eq!((world.unsettled(), world.coverage()["replicas_destroyed"]), (None, 0));
+        assert!(answers_old_requests(&mut world, 5)?);
+        world.judge()?;
+    }
+    Ok(())
+}
+
+/// The copies have open Prepares, and must catch up with the log.
+#[test]
+fn books_are_mended_while_their_groups_pay_each_other() -> Result<(), Violation> {
+    for seed in 0..4 {
+        let limits = Limits { unsaved_bytes: 8_000, retained_bytes: 40_000, ..Limits::default() };
+        let mut world =
+            World::new(Shape { groups: 3, limits, ..Shape::default() }, seed, Options::default());
+        world.turn_on_archive(Default::default(), SECOND * 3, Span::from_millis(20));
+        world.run_for(SECOND * 3)?;
+        let terms = Terms { currency: Currency(*b"EUR"), opening_balance: 3, overdraft_limit: 0 };
+        (0..9).for_each(|it| _ = world.ask(FRONT, Request::Open { terms, wallets: vec![it] }));
+        world.run_for(SECOND)?;
+        for turn in 0..1_500 {
+            let random = scatter(seed << 32 | turn);
+            let payee = (random % 9 + 1 + (random >> 8) % 8) % 9;
+            let legs = [Leg { wallet: random % 9, change: -1 }, Leg { wallet: payee, change: 1 }];
+            let transfer =
+                Transfer::new(turn.into(), None, legs.into_iter().collect(), None, "".into());
+            world.ask(FRONT, Request::Transfer(transfer.unwrap()));
+            if turn == 400 {
+                lose_the_objects_of(&mut world, (seed % 3) as NodeId);
+            }
+            if turn == 400 + scatter(seed) % 200 {
+                world.inject(Fault::Crash {
+                    node: 1 + (seed / 3 % 2) as NodeId,
+                    loss: Loss::Unsynced,
+                    length: SECOND,
+                });
+            }
+            world.run_for(Span::from_millis(20))?;
+        }
+        world.run_for(SECOND * 10)?;
+        assert_eq!((world.unsettled(), world.coverage()["wrong_copies"]), (None, 0), "{seed}");
+        assert_eq!(world.coverage()["replicas_destroyed"], 0);
+        let resends = Vec::from_iter(
+            (10..300)
+                .step_by(10)
+                .map(|it| (it, world.ask(FRONT, world.calls()[it].request.clone()).unwrap())),
+        );
+        world.run_for(SECOND * 3)?;
+        resends.iter().for_each(|it| {
+            assert_eq!(world.calls()[it.0].reply(), world.calls()[it.1].reply(), "{seed}")
+        });
+        world.judge()?;
+    }
+    Ok(())
 }

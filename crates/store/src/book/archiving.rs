@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 
 use super::Shelf;
 use super::mending::Mending;
+use super::replacing::RollCall;
 use crate::bucket::fetching;
 use crate::runs::{Departure, Unfinished};
 
@@ -30,6 +31,7 @@ pub struct Archiving {
     /// By a copy whose objects could not be read.
     pub may_be_replaced: AtomicBool,
     pub mending: Mutex<Mending>,
+    pub roll_call: Mutex<Option<RollCall>>,
 }
 
 impl Default for Archiving {
@@ -40,6 +42,7 @@ impl Default for Archiving {
             is_completing: false.into(),
             may_be_replaced: false.into(),
             mending: Mutex::default(),
+            roll_call: Mutex::default(),
         }
     }
 }

@@ -1,30 +1,28 @@
-//! Repairing a replica that names an object of which no copy can be read. `models/archive.pml` checks it.
+//! Finding a source for a replica that names an object of which no copy can be read.
 //!
-//! Replicas cut their runs at different points, so a peer's objects cannot stand in for it. The replica
-//! gives itself up as damaged instead, and is filled again from a sound one. A failing store shows the same
-//! to every replica at once, and must cost none. So it does that only on this evidence:
+//! Replicas cut their runs at different points, so a peer's objects cannot stand in for it. The engine copies
+//! a peer's whole book instead, and the replica keeps its log and its vote. A wrong choice here costs only
+//! that copy, since `replacing.rs` lets it take this book's place only once all its objects are stored again.
 //!
-//! 1. All other voters have since read their objects of that period, or one has read all that it has.
-//! 2. This node can use the store, and still cannot read the object.
-//! 3. All other voters are in service and are a majority, and none is about to give itself up too.
+//! A failing store shows the same to every replica at once. So the source must since have read its objects of
+//! that period, and this node must be able to use the store, and still not to read the object.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use meridian_engine::{CopyProgress, Damage};
+use meridian_engine::CopyProgress;
 use meridian_model::{GroupId, NodeId};
 
 use super::{Services, Shelf};
 use crate::bucket::{Condition, Inquiry, Period, Question, Report};
-use crate::failure::damaged;
 
 #[derive(Default)]
 pub struct Mending {
     /// The one that this replica is making.
     inquiry: Option<Inquiry>,
-    /// It is asking its peers for the last time.
-    is_leaving: bool,
+    /// See `Book::sounder_replica`.
+    pub source: Option<NodeId>,
     /// The token of each peer's last inquiry.
     heard: BTreeMap<NodeId, u64>,
 }
@@ -38,7 +36,7 @@ impl Services {
         })
     }
 
-    /// A replica that has given itself up is filled from a peer that was sound then, while one still is.
+    /// A source whose copy named a bad object is refused, while another is sound.
     pub fn check_source(&self, group: GroupId, from: NodeId) -> io::Result<()> {
         let sources = self.sound_sources.lock().get(&group).cloned().unwrap_or_default();
         let is_sound = |&node: &NodeId| {
@@ -66,10 +64,6 @@ impl Shelf {
             let asked = archive.stubs().filter(|it| it.1.overlaps(period)).map(|it| it.0);
             asked.chain(newest).for_each(|it| it.doubt());
         }
-        // In this order, since a replica that gives itself up sets each before it clears the last.
-        let stays = !mending.is_leaving
-            && self.is_sound()
-            && services.quarantine.of_group(self.group).is_none();
         drop(mending);
         self.secure_objects();
         let states: Vec<_> = archive.stubs().map(|it| it.0.state()).collect();
@@ -80,60 +74,46 @@ impl Shelf {
         } else {
             Condition::Sound { bytes: archive.bytes(), sample: newest.and_then(|it| it.sample()) }
         };
-        Report { voters: peers.voters(self.group).filter(|_| stays), condition }
+        Report { voters: peers.voters(self.group).filter(|_| self.is_sound()), condition }
     }
 
-    /// One try. Does nothing unless an object is bad.
-    pub(super) fn mend(self: &Arc<Self>) -> Option<()> {
+    /// After each check of its objects.
+    pub(super) fn mend(&self) {
+        let source = self.find_source();
+        self.archiving.mending.lock().source = source;
+    }
+
+    /// None unless an object is bad.
+    fn find_source(&self) -> Option<NodeId> {
         let (archive, services) = (self.edition().archive, &self.services);
         let bad: Vec<_> = archive.stubs().filter(|it| it.0.state().is_bad()).collect();
         let Some(period) = bad.iter().map(|it| it.1).reduce(Period::join) else {
             self.archiving.mending.lock().inquiry = None;
             return None;
         };
-        let (&from, &Condition::Sound { bytes, sample }) =
-            self.sound_peers(period)?.first_key_value()?
-        else {
-            return None;
+        let (bucket, inquiry) = (&services.runs.bucket, self.inquire_about(period)?);
+        let condition_of = |node: NodeId| {
+            let report: Report = bucket.ask(node, &Question::Replica(self.group, Some(inquiry)))?;
+            services.check_source(self.group, node).ok()?;
+            report.voters.map(|_| report.condition)
         };
-        let (bucket, copy) =
-            (&services.runs.bucket, CopyProgress { from, bytes: 0, total_bytes: bytes });
+        // What has come from one source is of no use with another.
+        let last = self.archiving.mending.lock().source;
+        if let Some(Condition::Sound { .. } | Condition::Checking) = last.and_then(condition_of) {
+            return last;
+        }
+        let sound = |from| match condition_of(from)? {
+            Condition::Sound { bytes, sample } => Some((from, bytes, sample)),
+            _ => None,
+        };
+        let voters = bucket.peers().ok()?.voters(self.group)?;
+        let (from, total_bytes, sample) =
+            voters.into_iter().filter(|&it| it != inquiry.from).find_map(sound)?;
+        let copy = CopyProgress { from, bytes: 0, total_bytes };
         let works =
             || sample.map_or_else(|| bucket.works_for(self.group).is_ok(), |it| bucket.reads(it));
-        if copy.disk_lacking(services.runs.free_bytes()) > 0 || !works() {
-            return None;
-        }
-        let (why, _) =
-            bad.iter().find(|it| it.0.is_lost()).filter(|_| works())?.0.state().failure?;
-
-        self.archiving.mending.lock().is_leaving = true;
-        if let Some(sound) = self.sound_peers(period).filter(|_| self.is_sound()) {
-            services.sound_sources.lock().insert(self.group, sound.into_keys().collect());
-            self.blame(Damage::Book, &damaged(format!("the archive has lost {why}")));
-        }
-        self.archiving.mending.lock().is_leaving = false;
-        Some(())
-    }
-
-    /// Those that this replica could be filled from. None unless rules 1 and 3 hold.
-    fn sound_peers(&self, period: Period) -> Option<BTreeMap<NodeId, Condition>> {
-        let bucket = &self.services.runs.bucket;
-        let voters = bucket.peers().ok()?.voters(self.group).filter(|it| it.len() > 2)?;
-        let inquiry = self.inquire_about(period)?;
-        let ask = |&node: &NodeId| {
-            let report: Report = bucket.ask(node, &Question::Replica(self.group, Some(inquiry)))?;
-            (report.voters? == voters).then_some((node, report.condition))
-        };
-        let others = voters.iter().filter(|&&node| node != inquiry.from);
-        let mut peers: BTreeMap<_, _> = others.map(ask).collect::<Option<_>>()?;
-        if peers.values().any(|it| matches!(it, Condition::Lacking))
-            && peers.values().any(Condition::is_sound)
-        {
-            self.inquire_about(Period::ALL);
-        }
-        peers.retain(|_, it| it.is_sound());
-        let needed = if inquiry.period == Period::ALL { 1 } else { voters.len() - 1 };
-        (peers.len() >= needed).then_some(peers)
+        let has_room = copy.disk_lacking(services.space().spare_bytes()) == 0;
+        (has_room && works() && bad.iter().any(|it| it.0.is_lost()) && works()).then_some(from)
     }
 
     /// The inquiry that is under way, or a new one if that does not cover the period.

@@ -26,7 +26,9 @@ use meridian_engine::{
     Account, Amendments, Damage, Decision, JournalPage, PackedDecision, PagingIn, Read, Slot,
     TallyIndex, TallyKey, TallyRange, Unreadable,
 };
-use meridian_model::{Identity, OPEN_WALLETS_MAX, Position, StatementLine, Terms, Total, WalletId};
+use meridian_model::{
+    Identity, NodeId, OPEN_WALLETS_MAX, Position, StatementLine, Terms, Total, WalletId,
+};
 use meridian_time::Timestamp;
 
 use crate::cache::Patience::Wait;
@@ -423,6 +425,14 @@ impl meridian_engine::Book for Book {
         let unsaved = self.past.get_mut().frozen.replace((frozen.clone(), self.guide.take()));
         assert!(unsaved.is_none(), "a checkpoint began before the last one was saved");
         self.shelf.save(frozen, state);
+    }
+
+    fn sounder_replica(&self) -> Option<NodeId> {
+        self.shelf.archiving.mending.lock().source
+    }
+
+    fn is_archive_kept_by(&self, nodes: &[NodeId]) -> bool {
+        self.shelf.is_archive_kept_by(nodes)
     }
 
     fn take_copied(&mut self) -> bool {

@@ -1,28 +1,78 @@
-//! A copy brings only the names of its source's objects. **Where it will take the place of sound history,
-//! it is installed only once this node has stored those objects again.** `models/archive_moves.pml` checks it.
+//! A copy brings only the names of its source's objects. **No sound history goes for it until this node has
+//! stored those objects again.** `models/archive_moves.pml` checks it.
 //!
-//! That history is this node's own, or that of a voter which a move will remove. Any other copy only adds
-//! a replica, so it needs no store. Nor does a store that is down hold up a replica that has fallen behind,
-//! if a third voter keeps that history in objects of its own.
+//! That history is this node's own, or that of a voter which a move will remove. So such a copy stores the objects
+//! before it is installed. Any other only adds a replica, and needs no store. While the store fails:
+//!
+//! - A move's copy is installed unread, and votes. The old voter stays until all others have stored their own.
+//! - A replica that has fallen behind takes one too, if a third voter keeps its history in objects of its own.
 
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::time::Duration;
 
 use meridian_model::{GroupId, NodeId};
 use meridian_time::Timestamp;
 
 use super::{Services, Shelf};
-use crate::bucket::{Custody, Failure, Name, Period, Question, Report};
+use crate::bucket::{Condition, Custody, Failure, Name, Period, Question, Report};
 use crate::runs::RunArchive;
 
+/// For so long is the result of a roll call used.
+const ROLL_CALL_PERIOD: Duration = Duration::from_secs(1);
+
+/// A leader's [`Question::HasStoredOwn`] to the voters that are to stay.
+pub struct RollCall {
+    nodes: Vec<NodeId>,
+    /// When it ended, and whether all said yes.
+    result: Option<(Duration, bool)>,
+}
+
 impl Shelf {
+    /// See `Book::is_archive_kept_by`.
+    pub fn is_archive_kept_by(self: &Arc<Self>, nodes: &[NodeId]) -> bool {
+        if self.services.runs.bucket.peers().is_err() {
+            return !self.edition().archive.has_stubs();
+        }
+        let (mut last, now) = (self.archiving.roll_call.lock(), self.services.host.now());
+        match last.as_ref().map(|it| (it.nodes == nodes, it.result)) {
+            Some((_, None)) => return false,
+            Some((true, Some((at, all_have)))) if now < at + ROLL_CALL_PERIOD => return all_have,
+            _ => *last = Some(RollCall { nodes: nodes.into(), result: None }),
+        }
+        let (shelf, nodes) = (self.clone(), nodes.to_vec());
+        // Not behind the uploads, which can take minutes.
+        self.services.background.fetches.run(move || {
+            let all_have = nodes.iter().all(|&node| shelf.has_stored_on(node));
+            let result = Some((shelf.services.host.now(), all_have));
+            *shelf.archiving.roll_call.lock() = Some(RollCall { nodes, result });
+        });
+        false
+    }
+
+    fn has_stored_on(&self, node: NodeId) -> bool {
+        let bucket = &self.services.runs.bucket;
+        match bucket.peers().is_ok_and(|it| it.me() == node) {
+            true => self.has_stored_own(),
+            false => bucket.ask(node, &Question::HasStoredOwn(self.group)) == Some(true),
+        }
+    }
+
+    /// Answers [`Question::HasStoredOwn`]. A book with no checkpoint may be a blank replica's.
+    pub fn has_stored_own(&self) -> bool {
+        let archive = self.edition().archive;
+        archive.stubs().all(|it| it.0.state().was_held)
+            && (archive.state.is_some() || self.services.voters(self.group).is_some())
+    }
+
     /// Answers [`Question::KeepsOwn`]. Books that have any object in common have their first.
     pub fn keeps_own(&self, first: Name, until: Timestamp) -> bool {
         let archive = self.edition().archive;
         let is_apart = archive.stubs().next().is_none_or(|it| it.0.rows.name != first);
         (is_apart || archive.stubs().all(|it| it.0.state().was_held))
             && archive.newest() >= Some(until)
-            && self.services.keeps_its_voters(self.group)
+            && self.services.voters(self.group).is_some()
             && !self.archiving.may_be_replaced.load(SeqCst)
     }
 
@@ -56,36 +106,46 @@ impl Services {
         } else {
             own.as_ref().and_then(RunArchive::newest)
         };
+        let is_mending = shelf.is_some_and(|it| it.archiving.mending.lock().source.is_some());
+        let history = shelf.filter(|_| own.as_ref().and_then(RunArchive::newest).is_some());
+        // Before format 27, no leader would keep the old voter.
+        let keeps_old_voter = bucket.is_tended.load(Relaxed);
         let ours = || own.iter().flat_map(RunArchive::stubs).filter(|_| !is_move);
         for (custody, period) in copy.stubs().filter(|it| Some(it.1.oldest) <= until) {
             if custody.state().is_held || ours().any(|it| it.0.rows.name == custody.rows.name) {
                 continue;
             }
             // One chunk tells sooner than a part that the store is down.
-            match bucket.find_landmark().and_then(|()| self.secure(custody)) {
-                Ok(()) => {}
-                Err(failure) => {
-                    // So that the source finds it too. One of an earlier release hangs up.
-                    bucket.ask::<Report>(from, &Question::Replica(group, self.inquiry(period)));
-                    if let Failure::Unknown(_) = failure {
-                        let shelf = shelf.filter(|_| !is_move);
-                        return shelf
-                            .and_then(|it| it.may_take_unread(copy, from))
-                            .ok_or(failure.into());
-                    }
-                    // Otherwise two replicas that lack the same times would hold each other up for ever.
-                    if !ours().any(|it| it.1.overlaps(period) && it.0.is_lost())
-                        || bucket.find_landmark().is_err()
-                    {
-                        // So that the next rounds bring nothing, and the copy turns to a follower.
-                        let mut others = bucket.peers()?.holders(group);
-                        others.retain(|&it| {
-                            it != from && bucket.peers().is_ok_and(|peers| it != peers.me())
-                        });
-                        self.sound_sources.lock().insert(group, others);
-                        return Err(failure.into());
-                    }
-                }
+            let found = bucket.check_answers(group).map(|()| bucket.find_landmark());
+            let lacks_landmarks = matches!(found, Ok(Err(_)));
+            let Err(failure) = found.flatten().and_then(|()| self.secure(custody)) else {
+                continue;
+            };
+            // So that the source finds it too. One of an earlier release hangs up.
+            let report =
+                bucket.ask::<Report>(from, &Question::Replica(group, self.inquiry(period)));
+            if let Failure::Unknown(_) = failure {
+                // Otherwise it is this node's mount or key that is wrong, and it had better not lead.
+                let is_the_stores_fault = !lacks_landmarks
+                    || report.is_some_and(|it| matches!(it.condition, Condition::Lacking));
+                let may_go_on = !is_move || keeps_old_voter && is_the_stores_fault;
+                let may_take = may_go_on
+                    && !is_mending
+                    && history.is_none_or(|it| it.may_take_unread(copy, from).is_some());
+                return may_take.then_some(()).ok_or(failure.into());
+            }
+            // Otherwise two replicas that lack the same times would hold each other up for ever.
+            if is_mending
+                || !ours().any(|it| it.1.overlaps(period) && it.0.is_lost())
+                || bucket.find_landmark().is_err()
+            {
+                // So that the next rounds bring nothing, and the copy turns to a follower.
+                let (mut others, me) = (bucket.peers()?.holders(group), bucket.peers()?.me());
+                others.retain(|&it| it != from && it != me);
+                self.sound_sources.lock().insert(group, others);
+                let is_the_best = || self.check_source(group, from).is_ok();
+                let may_take = keeps_old_voter && history.is_none() && is_the_best();
+                return may_take.then_some(()).ok_or(failure.into());
             }
         }
         Ok(())
@@ -103,14 +163,15 @@ impl Services {
 
     /// Answers [`Question::OnlyAdds`].
     pub fn only_adds(&self, group: GroupId, node: NodeId) -> bool {
-        let Ok(peers) = self.runs.bucket.peers() else { return false };
-        peers.voters(group).is_some_and(|it| it.contains(&node)) || self.keeps_its_voters(group)
+        let is_wanted = |it: &NodeId| {
+            self.runs.bucket.peers().is_ok_and(|peers| peers.wanted(group).contains(it))
+        };
+        self.voters(group).is_some_and(|all| all.contains(&node) || all.iter().all(is_wanted))
     }
 
-    /// Whether this node is a voter in service, and no move is to remove any.
-    fn keeps_its_voters(&self, group: GroupId) -> bool {
-        let Ok(peers) = self.runs.bucket.peers() else { return false };
-        peers.voters(group).is_some_and(|all| all.iter().all(|it| peers.wanted(group).contains(it)))
+    /// None unless this node is one of them, and in service.
+    fn voters(&self, group: GroupId) -> Option<Vec<NodeId>> {
+        self.runs.bucket.peers().ok()?.voters(group)
     }
 
     /// Before format 27 it can only read them.

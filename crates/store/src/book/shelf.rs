@@ -54,7 +54,7 @@ pub struct Services {
     pub background: Background,
     pub searches: Searches,
     pub is_scrubbing_archive: AtomicBool,
-    /// For each group whose replica has given itself up, until it has a copy. See `mending.rs`.
+    /// For each group whose last copy named a bad object: the other nodes that may have a replica.
     pub sound_sources: Mutex<BTreeMap<GroupId, Vec<NodeId>>>,
     pub closing: Arc<Closing>,
     pub counters: Arc<Counters>,

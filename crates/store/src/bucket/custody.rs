@@ -56,7 +56,7 @@ impl State {
     }
 
     pub fn is_bad(&self) -> bool {
-        matches!(self.failure, Some((Failure::Bad(_), _)))
+        self.failure.as_ref().is_some_and(|it| it.0.blames_the_object())
     }
 }
 
@@ -66,9 +66,11 @@ impl Custody {
         bucket: &Arc<Bucket>,
         [rows, totals]: [Locator; 2],
         uploader: Option<NodeId>,
-    ) -> Self {
-        bucket.note_landmark(rows);
-        Self { bucket: bucket.clone(), rows, totals, uploader, state: Mutex::default() }
+    ) -> Arc<Self> {
+        let state = Mutex::default();
+        let custody = Arc::new(Self { bucket: bucket.clone(), rows, totals, uploader, state });
+        bucket.note_landmark(&custody);
+        custody
     }
 
     pub fn note_uploaded(&self) {
@@ -143,7 +145,7 @@ impl Custody {
         match &checked {
             // It was doubted meanwhile, and starts again.
             _ if state.next != Some(number) => {}
-            Err(Failure::Bad(_)) if before.is_glance => {
+            Err(failure) if failure.blames_the_object() && before.is_glance => {
                 (state.is_glance, state.next, state.failure) = (false, None, None);
                 return Ok(0);
             }
@@ -169,19 +171,19 @@ impl Custody {
     fn check(&self, number: u64, state: &State) -> Result<u64, Failure> {
         let (bucket, own, (object, part)) = (&self.bucket, self.own()?, self.part(number));
         let chunks = object.chunks_of(part);
-        let read_own = || bucket.get(object, own, chunks.clone()).map(drop);
+        let read_own = || bucket.examine(object, own, chunks.clone()).map(drop);
         let mut read = if state.is_glance { insist(read_own) } else { read_own() };
-        if let Err(bad @ Failure::Bad(_)) = read.clone()
+        if let Err(bad) = read.clone()
+            && bad.blames_the_object()
             && !state.is_glance
         {
-            let content =
-                bucket.get_from_others(object, own, chunks.clone()).ok_or(bad.clone())??;
+            let content = bucket.get_from_others(object, (own, bad.clone()), chunks.clone())?;
             // The read may have failed by chance, and a write may spoil what was sound.
             if state.was_held || own.is_none() {
                 bucket.report(&bad);
                 read = insist(read_own);
             }
-            if let Err(Failure::Bad(_)) = read {
+            if read.as_ref().is_err_and(Failure::blames_the_object) {
                 let content = content.concat();
                 return bucket.store(object, own, part, &content).map(|()| content.len() as u64);
             }
@@ -201,7 +203,7 @@ impl Custody {
             return false;
         };
         let read = || self.bucket.get_from_any(object, object.chunks_of(part)).map(drop);
-        matches!(insist(read), Err(Failure::Bad(_)))
+        insist(read).is_err_and(|it| it.blames_the_object())
     }
 
     /// Reads every part, of whichever copy, unless that has been done.

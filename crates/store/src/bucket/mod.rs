@@ -9,7 +9,7 @@
 //! An *object* is stored as parts, and a part as *chunks*. Each chunk ends with a checksum that binds it
 //! to its place, so the store can withhold an answer but cannot change one. Nothing is ever deleted.
 //!
-//! No failure here is damage to the replica. Only `book/mending.rs` makes it that.
+//! No failure here is damage to the replica. `book/mending.rs` replaces a book that has lost an object.
 
 mod cache;
 mod custody;
@@ -22,7 +22,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicI64};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 use std::{fmt, io};
 
@@ -76,9 +76,18 @@ pub enum Failure {
     /// The store has answered a read, and not with the object.
     #[error("{0}")]
     Bad(String),
+    /// It answers others, and has twice not answered this one. A server may do so for an object that has rotted.
+    #[error("{0}")]
+    Silent(String),
     /// It says nothing of the object.
     #[error("{0}")]
     Unknown(String),
+}
+
+impl Failure {
+    pub fn blames_the_object(&self) -> bool {
+        matches!(self, Self::Bad(_) | Self::Silent(_))
+    }
 }
 
 impl From<Failure> for io::Error {
@@ -159,8 +168,10 @@ pub struct Bucket {
     pub is_tended: AtomicBool,
     archived_until: AtomicI64,
     cache: Mutex<Cache<(Name, u64)>>,
-    /// The objects of the last stub and the first that were opened, of each group.
-    landmarks: Mutex<BTreeMap<GroupId, [Locator; 2]>>,
+    /// The stubs of each group, in the order in which they were opened.
+    landmarks: Mutex<BTreeMap<GroupId, Vec<Weak<Custody>>>>,
+    /// It is tried first, so that a silent one does not hold up every upload.
+    last_landmark_found: Mutex<Option<Locator>>,
     /// The nodes that did not read what they were last shown. They are asked last.
     unhelpful: Mutex<BTreeSet<NodeId>>,
     warned_at: Mutex<Option<Duration>>,
@@ -172,7 +183,7 @@ impl Bucket {
     pub fn new(host: Arc<dyn Host>, counters: Arc<Counters>) -> Self {
         let cache = Mutex::new(Cache::new(CACHE_BYTES));
         let (remote, write_failure, landmarks, unhelpful, warned_at) = Default::default();
-        let (is_tended, archived_until) = Default::default();
+        let (is_tended, archived_until, last_landmark_found) = Default::default();
         Self {
             remote,
             write_failure,
@@ -180,6 +191,7 @@ impl Bucket {
             archived_until,
             cache,
             landmarks,
+            last_landmark_found,
             unhelpful,
             warned_at,
             host,
@@ -247,26 +259,59 @@ impl Bucket {
         whole.ok_or_else(|| Failure::Bad(format!("{name}: the object fails its checksum")))
     }
 
+    /// Fails unless the store answers at all. It is asked for an object that was never written.
+    pub fn check_answers(&self, group: GroupId) -> Result<(), Failure> {
+        let name = Name { group, id: self.host.secret().into(), content: Content::Rows };
+        match self.get(Locator { name, seed: 0, bytes: 1 }, None, 0..1) {
+            Err(Failure::Bad(_)) => Ok(()),
+            read => read.map(drop),
+        }
+    }
+
+    /// As [`Bucket::get`], but it tells a silent object from an outage.
+    fn examine(
+        &self,
+        object: Locator,
+        holder: Holder,
+        chunks: Range<u64>,
+    ) -> Result<Vec<Chunk>, Failure> {
+        let read = || match self.get(object, holder, chunks.clone()) {
+            Err(Failure::Unknown(why)) if self.check_answers(object.name.group).is_ok() => {
+                Err(Failure::Silent(why))
+            }
+            read => read,
+        };
+        // The first time, an outage may just have ended.
+        read().or_else(|it| if let Failure::Silent(_) = it { read() } else { Err(it) })
+    }
+
     /// The same from the first copy that has them.
     fn get_from_any(&self, object: Locator, chunks: Range<u64>) -> Result<Vec<Chunk>, Failure> {
-        match self.get(object, None, chunks.clone()) {
-            bad @ Err(Failure::Bad(_)) => self.get_from_others(object, None, chunks).unwrap_or(bad),
+        match self.examine(object, None, chunks.clone()) {
+            Err(failure) if failure.blames_the_object() => {
+                self.get_from_others(object, (None, failure), chunks)
+            }
             read => read,
         }
     }
 
-    /// None if every copy is bad, but for the one that is left out.
+    /// After one copy has failed. If all others are bad, that failure stands.
     fn get_from_others(
         &self,
         object: Locator,
-        but: Holder,
+        (failed, mut failure): (Holder, Failure),
         chunks: Range<u64>,
-    ) -> Option<Result<Vec<Chunk>, Failure>> {
-        let copies = self.peers().ok()?.holders(object.name.group).into_iter().map(Some);
-        let others = [None].into_iter().chain(copies).filter(|&holder| holder != but);
-        others
-            .map(|holder| self.get(object, holder, chunks.clone()))
-            .find(|read| !matches!(read, Err(Failure::Bad(_))))
+    ) -> Result<Vec<Chunk>, Failure> {
+        let copies = self.peers()?.holders(object.name.group).into_iter().map(Some);
+        for holder in [None].into_iter().chain(copies).filter(|&holder| holder != failed) {
+            match self.examine(object, holder, chunks.clone()) {
+                Err(Failure::Bad(_)) => {}
+                // Nobody is to wait for it again and again.
+                Err(silent @ Failure::Silent(_)) => failure = silent,
+                read => return read,
+            }
+        }
+        Err(failure)
     }
 
     /// Writes one part, and reads it back.

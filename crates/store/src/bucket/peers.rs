@@ -34,6 +34,8 @@ pub enum Question {
     /// Whether it votes, and has the history up to that time without the objects of a book that begins
     /// with this one. The answer is a `bool`.
     KeepsOwn(Name, Timestamp),
+    /// Whether it has a book, and has stored its own copy of every object that this names. The answer is a `bool`.
+    HasStoredOwn(GroupId),
 }
 
 /// One chunk of one copy of an object.
@@ -73,7 +75,7 @@ impl Period {
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Report {
-    /// As [`Peers::voters`]. None too while the replica may be about to give itself up.
+    /// As [`Peers::voters`].
     pub voters: Option<Vec<NodeId>>,
     pub condition: Condition,
 }
@@ -92,10 +94,4 @@ pub enum Condition {
     },
     Checking,
     Lacking,
-}
-
-impl Condition {
-    pub fn is_sound(&self) -> bool {
-        matches!(self, Self::Sound { .. })
-    }
 }

@@ -4,10 +4,14 @@
 //! nodes must read it, enough to make a majority of the group. All of them can lose a mount at once, so
 //! the store must also still have some object that it had before.
 
+use std::sync::{Arc, Weak};
+
 use borsh::BorshDeserialize;
 use meridian_model::{GroupId, NodeId};
 
-use super::{Bucket, Content, Failure, Holder, Locator, Name, PART_CHUNKS, Question, Sample};
+use super::{
+    Bucket, Content, Custody, Failure, Holder, Locator, Name, PART_CHUNKS, Question, Sample,
+};
 
 /// Of so many groups are older objects looked for, until one is found.
 const LANDMARK_GROUPS: usize = 8;
@@ -83,25 +87,35 @@ impl Bucket {
         self.show_to_peers(probe, Some(me), 0)
     }
 
-    /// Tells of an object that a stub names.
-    pub fn note_landmark(&self, object: Locator) {
-        self.landmarks.lock().entry(object.name.group).or_insert([object; 2])[0] = object;
+    pub(super) fn note_landmark(&self, custody: &Arc<Custody>) {
+        let group = custody.rows.name.group;
+        self.landmarks.lock().entry(group).or_default().push(Arc::downgrade(custody));
+    }
+
+    /// Those of a book that has been replaced do not count, since it may have gone for losing them.
+    fn landmarks(&self) -> Vec<Locator> {
+        let mut groups = self.landmarks.lock();
+        groups.retain(|_, stubs| {
+            stubs.retain(|it| it.strong_count() > 0);
+            !stubs.is_empty()
+        });
+        let ends = groups.values().take(LANDMARK_GROUPS).flat_map(|it| [it.last(), it.first()]);
+        ends.flatten().filter_map(Weak::upgrade).flat_map(|it| [it.rows, it.totals]).collect()
     }
 
     /// Fails if stubs name objects, and the store has none of those that are tried.
     pub fn find_landmark(&self) -> Result<(), Failure> {
-        let landmarks: Vec<_> =
-            self.landmarks.lock().values().take(LANDMARK_GROUPS).flatten().copied().collect();
-        let mut found = Ok(());
-        for object in landmarks {
+        let (landmarks, mut found) = (self.landmarks(), Ok(()));
+        let last_found = self.last_landmark_found.lock().filter(|_| !landmarks.is_empty());
+        for object in last_found.into_iter().chain(landmarks) {
             match self.get_from_any(object, 0..1) {
-                Err(Failure::Bad(why)) => {
+                Err(Failure::Bad(why) | Failure::Silent(why)) => {
                     let why = format!(
                         "the store lacks older objects, so its mount or key may be wrong: {why}"
                     );
                     found = Err(Failure::Unknown(why));
                 }
-                read => return read.map(drop),
+                read => return read.map(|_| *self.last_landmark_found.lock() = Some(object)),
             }
         }
         found

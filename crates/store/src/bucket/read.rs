@@ -97,13 +97,10 @@ impl Object {
     /// From this node's copy, or else from another's.
     fn fetch(&self, chunks: Range<u64>) -> Result<Vec<Chunk>, Failure> {
         let Self { custody, locator } = self;
-        match custody.bucket.get(*locator, custody.own()?, chunks.clone()) {
-            // A server may never answer for one object that it has lost.
-            bad @ Err(_) => {
-                custody.suspect(locator.name.content, chunks.start);
-                custody.bucket.get_from_others(*locator, custody.own()?, chunks).unwrap_or(bad)
-            }
-            read => read,
-        }
+        let (bucket, own) = (&custody.bucket, custody.own()?);
+        bucket.get(*locator, own, chunks.clone()).or_else(|failure| {
+            custody.suspect(locator.name.content, chunks.start);
+            bucket.get_from_others(*locator, (own, failure), chunks)
+        })
     }
 }

@@ -205,11 +205,14 @@ impl RunArchive {
             })
         };
         let archived = self.sum_in_stubs((slot, after), Asked::SumAbove, || {
+            if self.base_with_all_above(after).is_some() {
+                return sum_in(0..1, marks);
+            }
             if !self.is_in_stubs(slot, marks, patience)? {
                 return Ok(0);
             }
             let (first_summed, sum) = self.sum_of_last_stubs(slot, after, marks, patience)?;
-            Ok(sum.wrapping_add(sum_in(0..first_summed, marks)?))
+            Ok(sum.wrapping_add(sum_in(1..first_summed, marks)?))
         })?;
         Ok(archived.wrapping_add(sum_in(self.first_local()..self.runs.len(), marks)?))
     }
@@ -247,7 +250,7 @@ impl RunArchive {
         };
         let local = nameless_in(self.first_local()..self.runs.len())?;
         let archived = self.sum_in_stubs((slot, after), Asked::NamelessAbove, || {
-            nameless_in(0..self.first_local())
+            nameless_in(self.base_with_all_above(after).map_or(1..self.first_local(), |_| 0..1))
         })?;
         Ok(sum.wrapping_add(local).wrapping_add(archived))
     }

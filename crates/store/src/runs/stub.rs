@@ -4,7 +4,7 @@
 //! files with summaries like any run, so manifests, copies and quarantine know nothing of them.
 //!
 //! - The base has what a start needs of all archived runs: their openings, totals and tallies.
-//!   From format 27 it also repeats their last decisions, which a backup looks for however old they are.
+//!   From format 27 it also repeats their last decisions and postings, which a backup looks for however old they are.
 //! - A stub stands for one of them. Its postings and decisions are in an object, which its file names.
 //!   Its file also has its identities, which every new transfer needs. Some of format 26 do not (`bare.rs`).
 
@@ -12,13 +12,13 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridian_model::NodeId;
-use meridian_time::Timestamp;
+use meridian_model::{NodeId, Position};
+use meridian_time::{Span, Timestamp};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::RunArchive;
 use super::file::{RunFile, RunFolder};
-use super::run::{Run, Summary};
+use super::run::{POSTINGS, Run, Summary};
 use super::table::Root;
 use crate::bucket::{Content, Custody, Locator, Name, Object, Period};
 use crate::cache::Patience;
@@ -98,7 +98,7 @@ impl Stub {
         let objects =
             [locate(Content::Rows, head.rows_bytes), locate(Content::Totals, head.totals_bytes)];
         folder.bucket.note_archived(summary.newest);
-        let custody = Arc::new(Custody::new(&folder.bucket, objects, head.uploader));
+        let custody = Custody::new(&folder.bucket, objects, head.uploader);
         let [rows, totals] =
             objects.map(|locator| folder.file_of(Object { custody: custody.clone(), locator }));
         Ok(Some(Box::new(Self { head, custody, rows, totals })))
@@ -123,6 +123,15 @@ impl RunArchive {
     #[inline]
     pub(super) fn base(&self) -> Option<&Arc<Run>> {
         self.runs.first().filter(|run| run.summary.level == BASE_LEVEL)
+    }
+
+    /// The base, if it repeats all the stubs' postings above `after`.
+    #[inline]
+    pub(super) fn base_with_all_above(&self, after: Position) -> Option<&Arc<Run>> {
+        self.base().filter(|base| {
+            base.summary.roots[POSTINGS.0].is_some()
+                && after >= Position::end_of(base.summary.newest - Span::NANOSECOND)
+        })
     }
 
     pub fn has_stubs(&self) -> bool {

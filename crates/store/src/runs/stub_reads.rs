@@ -78,11 +78,14 @@ impl RunArchive {
         if !self.base().is_some_and(|base| is_needed(base.summary.newest)) {
             return Ok(());
         }
+        if let Some(base) = self.base_with_all_above(firsts.after) {
+            return base.statement(slot, wallet, firsts);
+        }
         let key = self.key(slot, Asked::Lines(firsts.bounds()));
         let mut kept = self.recall::<(usize, Vec<_>)>(key).filter(|it| it.0 >= firsts.limit);
         if kept.is_none() && self.is_in_stubs(slot, &mut Bookmarks::default(), Patience::Wait)? {
             let mut archived = firsts.emptied();
-            super::statement_in(&self.runs[..self.first_local()], slot, wallet, &mut archived)?;
+            super::statement_in(&self.runs[1..self.first_local()], slot, wallet, &mut archived)?;
             self.keep(key, kept.insert((firsts.limit, archived.into_rows().collect())));
         }
         kept.into_iter()

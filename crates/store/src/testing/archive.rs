@@ -67,6 +67,32 @@ fn a_lane_gets_what_was_fetched_for_it_although_the_chunks_are_gone() {
     assert_eq!(book.statement(0, after, at, 2).map(|lines| lines[1].balance_after), Ok(4));
 }
 
+/// A backup looks for them on each connection. Here they come from two runs.
+#[test]
+fn the_last_postings_need_no_store() {
+    let (folder, host) = (founded(), Watched::new());
+    let (store, mut book) = host.start(folder.path(), Options::default()).unwrap();
+    store.use_archive(Arc::new(Bucket::default()), Member::alone()).unwrap();
+    let terms = Terms { currency: Currency(*b"EUR"), opening_balance: 0, overdraft_limit: 0 };
+    book.open(Timestamp::ZERO, terms, &[7]);
+    for run in [[(3, 1), (5, 8)], [(4, 2), (5, 4)]] {
+        for (at, change) in run {
+            let identity = Identity { owner: 1, id: change as u128 };
+            book.post(0, Position { timestamp: Timestamp::from_nanos(at), identity }, change);
+        }
+        save(&store, &mut book, &[]);
+        archive_all(&store);
+        book.saved();
+    }
+    let balances_after = |at| {
+        let lines =
+            book.statement(0, Position::end_of(Timestamp::from_nanos(at)), Timestamp::MAX, 9)?;
+        Ok(Vec::from_iter(lines.iter().map(|it| it.balance_after)))
+    };
+    assert_eq!((balances_after(4), balances_after(3)), (Ok(vec![7, 15]), Err(Unreadable)));
+    assert_eq!(fetching(|| balances_after(3)), Ok(vec![3, 7, 15]));
+}
+
 /// With the ids up to 500, in one stub that lacks its identities.
 fn with_bare_stub() -> (Book, Store, tempfile::TempDir) {
     let (folder, host) = (founded(), Watched::new());

@@ -1,8 +1,10 @@
 //! Three replicas keep three copies of what they have archived.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 
-use meridian_engine::{Book as _, Damage, Disk as _};
+use meridian_engine::{Book as _, Disk as _};
 use meridian_model::{NodeId, Position};
 use meridian_store::{Book, fetching};
 use meridian_time::{Span, Timestamp};
@@ -24,6 +26,7 @@ struct Replica {
 struct Group {
     bucket: Arc<Bucket>,
     network: Arc<Network>,
+    is_moving: Arc<AtomicBool>,
     replicas: Vec<Replica>,
 }
 
@@ -58,7 +61,12 @@ impl Group {
     fn open(&self, me: usize, folder: TempDir, bucket: Arc<Bucket>) -> Replica {
         let ((mut node, book), me) = (Node::open(folder.path()), me as NodeId);
         node.id = me;
-        let member = Member { me, nodes: 3, network: Arc::downgrade(&self.network) };
+        let member = Member {
+            me,
+            nodes: 3,
+            network: Arc::downgrade(&self.network),
+            is_moving: self.is_moving.clone(),
+        };
         node.store.use_archive(bucket, Arc::new(member)).unwrap();
         self.network.lock().insert(me, node.store.clone());
         Replica { book, node, folder }
@@ -117,7 +125,7 @@ impl Group {
         let failures = || self.replicas[me].node.store.stats().archive_failures;
         let enough = failures() + 200;
         self.tend_until("it has tried often", || {
-            failures() >= enough || self.given_up().contains(&me)
+            failures() >= enough || self.mending().contains(&me)
         });
     }
 
@@ -125,8 +133,8 @@ impl Group {
         self.replicas[me].node.store.archive_health().runs_lacking
     }
 
-    fn given_up(&self) -> Vec<usize> {
-        (0..3).filter(|&it| self.replicas[it].book.damage() == Some(Damage::Book)).collect()
+    fn mending(&self) -> Vec<usize> {
+        (0..3).filter(|&it| self.replicas[it].book.sounder_replica().is_some()).collect()
     }
 }
 
@@ -146,7 +154,7 @@ fn a_copied_replica_is_whole_once_it_has_its_own_objects_and_those_mend_its_sour
         fetching(|| model().check_all(&replica.book));
     }
     group.tend_until("they are back", || *group.bucket.objects.lock() == all);
-    assert_eq!(group.given_up(), []);
+    assert_eq!(group.mending(), []);
 }
 
 #[test]
@@ -155,37 +163,55 @@ fn the_scrub_finds_a_bad_object_that_nobody_reads() {
     let names = [0, 1, 2].map(|it| group.archive(it));
     group.bucket.objects.lock().get_mut(&names[0][0]).unwrap()[100] ^= 1;
     group.restart(0, group.bucket.clone());
-    group.tend_until("it has given itself up", || group.given_up() == [0]);
+    group.tend_until("it wants a copy", || group.mending() == [0]);
 }
 
 #[test]
-fn of_two_replicas_with_bad_objects_one_waits_for_the_other() {
+fn two_replicas_with_bad_objects_both_copy_the_third() {
     let mut group = Group::new();
     for me in [0, 1] {
         group.lose(&group.archive(me));
         group.restart(me, group.bucket.clone());
     }
-    group.tend_until("one has given itself up", || !group.given_up().is_empty());
-    group.let_fail(1 - group.given_up()[0]);
-    assert_eq!(group.given_up().len(), 1);
+    let source = |me: usize| group.replicas[me].book.sounder_replica();
+    group.tend_until("both want a copy", || [0, 1].map(source) == [Some(2); 2]);
+    assert!(group.replicas.iter().all(|it| it.book.damage().is_none()));
 }
 
 #[test]
-fn no_replica_gives_itself_up_beside_a_silent_voter_or_when_the_store_has_lost_all() {
+fn no_replica_copies_another_when_the_store_has_lost_all() {
     let mut group = Group::new();
     let names = [0, 1, 2].map(|it| group.archive(it));
-    let (all, silent) = (group.bucket.objects.lock().clone(), group.network.lock().remove(&2));
-    group.lose(&names[0]);
+    let all = group.bucket.objects.lock().clone();
+    group.lose(&names.concat());
     group.restart(0, group.bucket.clone());
     group.let_fail(0);
-    assert_eq!((group.given_up(), group.lacking(0)), (vec![], RUNS));
-
-    group.lose(&names.concat());
-    group.network.lock().insert(2, silent.unwrap());
-    group.let_fail(0);
+    assert_eq!((group.mending(), group.lacking(0)), (vec![], RUNS));
     *group.bucket.objects.lock() = all;
-    group.tend_until("all are whole", || (0..3).all(|it| group.lacking(it) == 0));
-    assert_eq!(group.given_up(), []);
+    group.tend_until("all are whole", || {
+        (0..3).all(|it| group.lacking(it) == 0) && group.mending().is_empty()
+    });
+}
+
+#[test]
+fn one_bad_or_silent_object_stops_no_upload() {
+    for (number, is_silent) in (0..2 * RUNS as usize).flat_map(|it| [(it, false), (it, true)]) {
+        let mut group = Group::new();
+        let names = group.archive(0)[number..][..1].to_vec();
+        if is_silent {
+            *group.bucket.silent.lock() = names
+        } else {
+            group.lose(&names)
+        }
+        model().write(Some(&mut group.replicas[0].book), 500);
+        save(&mut group.replicas[0].book, RUNS + 1);
+        let store = &group.replicas[0].node.store;
+        wait_until("it has ended", || {
+            store.archive_until(Timestamp::MAX);
+            store.stats().runs_archived > RUNS || store.archive_health().failure.is_some()
+        });
+        assert_eq!(store.archive_health().failure, None);
+    }
 }
 
 #[test]
@@ -287,7 +313,7 @@ fn known_bug_replicas_that_all_have_a_bad_object_are_not_mended() {
     let is_mended =
         || (0..3).all(|it| group.lacking(it) == 0) && group.bucket.objects.lock().len() >= 12;
     let failures = |it: &Replica| it.node.store.stats().archive_failures;
-    let has_begun = || is_mended() || !group.given_up().is_empty();
+    let has_begun = || is_mended() || !group.mending().is_empty();
     group.tend_until("all have tried", || {
         has_begun() || group.replicas.iter().all(|it| failures(it) > 200)
     });
@@ -304,22 +330,33 @@ fn an_empty_disk_needs_no_store_for_a_copy_from_release_0_3_0() {
 }
 
 #[test]
-fn objects_that_the_store_never_answers_for_are_read_from_their_copies() {
+fn objects_that_the_store_never_answers_for_are_read_and_mended_from_their_copies() {
     let mut group = Group::new();
     let originals = group.archive(0);
     group.rebuild(1, 0);
     group.tend_until("it has its own", || group.lacking(1) == 0);
     *group.bucket.silent.lock() = originals;
     fetching(|| model().check_all(&group.replicas[0].book));
+    group.tend_until("they are written again", || group.bucket.silent.lock().is_empty());
 }
 
 #[test]
-#[should_panic(expected = "it passes for an outage")]
-fn known_bug_an_object_that_the_store_never_answers_for_is_not_mended() {
+fn a_book_whose_objects_the_store_never_answers_for_is_mended() {
     let mut group = Group::new();
     let [names, ..] = [0, 1, 2].map(|it| group.archive(it));
     *group.bucket.silent.lock() = names;
     group.restart(0, group.bucket.clone());
     group.let_fail(0);
-    assert!(group.given_up() == [0], "it passes for an outage");
+    assert!(group.mending() == [0], "it passes for an outage");
+}
+
+/// Only format 27 tends the archive, which the new node here never does.
+#[test]
+#[should_panic(expected = "the copy waits")]
+fn known_bug_until_an_upgrade_is_final_a_move_waits_for_the_store() {
+    let group = Group::new();
+    group.lose(&group.archive(0));
+    group.is_moving.store(true, SeqCst);
+    let new = group.open(3, create(), group.bucket.clone());
+    assert!(new.node.copy_from(&group.replicas[0].node).is_ok(), "the copy waits");
 }

@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 
 use meridian_model::{GroupId, NodeId};
@@ -46,11 +48,13 @@ pub struct Member {
     pub me: NodeId,
     pub nodes: NodeId,
     pub network: Weak<Network>,
+    /// One more node is to take the last one's place.
+    pub is_moving: Arc<AtomicBool>,
 }
 
 impl Member {
     pub fn alone() -> Arc<Self> {
-        Arc::new(Self { me: 0, nodes: 1, network: Weak::new() })
+        Arc::new(Self { me: 0, nodes: 1, network: Weak::new(), is_moving: Arc::default() })
     }
 }
 
@@ -59,8 +63,9 @@ impl Peers for Member {
         self.me
     }
 
-    fn wanted(&self, group: GroupId) -> Vec<NodeId> {
-        self.holders(group)
+    fn wanted(&self, _: GroupId) -> Vec<NodeId> {
+        let last = self.nodes - NodeId::from(!self.is_moving.load(SeqCst));
+        (0..self.nodes - 1).chain([last]).collect()
     }
 
     fn has_moved(&self, _: GroupId) -> bool {

@@ -27,9 +27,10 @@ fn a_leader_moves_its_group_only_where_most_voters_want_it() {
     for voter in [B, C] {
         scene.hear(Report { wanted: vec![0, 1, 2], ..scene.report(voter, BASE.term, BASE) });
     }
-    assert_eq!(scene.replica.next_change(&mut scene.lane.for_replica()), None);
+    assert_eq!(scene.replica.next_change(&mut scene.lane.for_replica(), |_| true), None);
     scene.hear(scene.report(B, BASE.term, BASE));
-    let (change, learner) = scene.replica.next_change(&mut scene.lane.for_replica()).unwrap();
+    let (change, learner) =
+        scene.replica.next_change(&mut scene.lane.for_replica(), |_| true).unwrap();
     assert_eq!((change, learner.node()), (ConfChangeType::AddLearnerNode, 3));
 }
 

@@ -64,7 +64,7 @@ fn a_leader_vouches_only_by_an_entry_committed_since_the_start_and_removes_nobod
         scene.wait(timing::LEADERLESS);
         scene.commit();
         assert!(scene.vouches_for(C));
-        assert_eq!(scene.replica.next_change(&mut scene.lane.for_replica()), None);
+        assert_eq!(scene.replica.next_change(&mut scene.lane.for_replica(), |_| true), None);
     }
 }
 
@@ -112,7 +112,10 @@ fn a_leader_whose_file_is_older_than_the_log_changes_no_members() {
         Arc::make_mut(&mut scene.lane.turn.config.topology).placement[0].wanted = vec![0, 1, 3];
         scene.replica.members.epoch = logged;
         [B, C].into_iter().for_each(|voter| scene.hear(scene.report(voter, BASE.term, BASE)));
-        assert_eq!(scene.replica.next_change(&mut scene.lane.for_replica()).is_some(), changes);
+        assert_eq!(
+            scene.replica.next_change(&mut scene.lane.for_replica(), |_| true).is_some(),
+            changes
+        );
     }
 }
 

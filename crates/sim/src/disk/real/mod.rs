@@ -124,11 +124,6 @@ impl RealStore {
         *self.notes.lock().paths.entry(path).or_default() += 1;
     }
 
-    /// An object of the group's has been lost, so its replica here may give itself up.
-    pub fn note_lost_object(&self, group: GroupId) {
-        self.notes.lock().rotted.insert(group);
-    }
-
     pub fn has_rotted(&self, group: GroupId) -> bool {
         self.notes.lock().rotted.contains(&group)
     }

@@ -9,8 +9,10 @@ use meridian_model::{Identity, Position};
 use super::{Digests, Inputs, RunWriter, Totals, merge_tallies};
 use crate::cache::Patience;
 use crate::runs::file::FileWriter;
-use crate::runs::rows::DecisionRow;
-use crate::runs::run::{DECISIONS, IDENTITIES, OPENINGS, Run, Summary, TALLIES, TOTALS, totals_of};
+use crate::runs::rows::{DecisionRow, PostingRow};
+use crate::runs::run::{
+    DECISIONS, IDENTITIES, OPENINGS, POSTINGS, Run, Summary, TALLIES, TOTALS, totals_of,
+};
 use crate::runs::stub::{BASE_LEVEL, Head, STUB_LEVEL};
 use crate::runs::table::Cursor;
 
@@ -65,9 +67,30 @@ pub fn base(file: FileWriter, runs: &[Arc<Run>]) -> io::Result<(Run, u64)> {
     merge_tallies(Inputs::new(runs, TALLIES)?, &mut base)?;
     base.summary.newest =
         runs.iter().map(|it| it.summary.newest).fold(base.summary.newest, Ord::max);
+    keep_last_postings(runs, &mut base)?;
     // Each stub keeps the digest of its whole run, tallies included.
     base.digests = Digests::default();
     Ok((base.finish()?, totals_bytes))
+}
+
+/// All those of the base's newest timestamp, or none if an earlier base may have left some out.
+fn keep_last_postings(runs: &[Arc<Run>], base: &mut RunWriter) -> io::Result<()> {
+    let newest = base.summary.newest;
+    if runs.iter().any(|it| it.summary.newest == newest && it.summary.roots[POSTINGS.0].is_none()) {
+        return Ok(());
+    }
+    let mut inputs = Inputs::new(runs, POSTINGS)?;
+    base.table(POSTINGS, |table, base| {
+        while let Some(row) = inputs.lowest().numbers().copied().map(PostingRow) {
+            if row.position().timestamp == newest {
+                let sums =
+                    inputs.cursors.iter().map(|it| PostingRow::remaining(it.numbers(), row.slot()));
+                table.push(&mut base.file, row.with_sum(sums.fold(0, i64::wrapping_add)).0, &[])?;
+            }
+            inputs.advance()?;
+        }
+        Ok(())
+    })
 }
 
 /// Those of the newest timestamp that has any.
