@@ -10,7 +10,7 @@
 `models/archive_moves.pml` shows that one answer would not do. A silent voter is dropped as before.
 
 While the store works, a copy still stores its objects first. Otherwise every move would keep four voters for hours, and four voters in three regions do not outlast the loss of each region.
-A node whose own mount or key is wrong still gets no replica by a move, since its source can read what it cannot.
+A node whose own mount or key is wrong still gets no replica by a move, since its source can read what it cannot. `status` now says so.
 
 **The cost.** Such a group has four voters until the store is back and the objects are stored. `drain` and `replace` end only then, and the group's next move waits too.
 With the archive on, a removal takes one question to each voter, and waits for a silent one until that is dropped. Format 27 has one more question.

@@ -37,6 +37,8 @@ fn paid() -> (Cluster, Outcome) {
     let mut cluster = Cluster::start();
     cluster.open(2, 1_000);
     let outcome = pay(&cluster);
+    // The last postings would stay on the disk.
+    cluster.pay(76, &[(1, -1), (2, 1)]);
     rebuild(&mut cluster, &["node0", "node1", "node2"]);
     (cluster, outcome)
 }

@@ -36,14 +36,20 @@ impl Services {
         })
     }
 
-    /// A source whose copy named a bad object is refused, while another is sound.
+    /// A source whose copy named a bad object is refused, while another may be sound.
     pub fn check_source(&self, group: GroupId, from: NodeId) -> io::Result<()> {
         let sources = self.sound_sources.lock().get(&group).cloned().unwrap_or_default();
-        let is_sound = |&node: &NodeId| {
+        let may_be_sound = |&node: &NodeId| {
             let report = self.runs.bucket.ask(node, &Question::Replica(group, None));
-            matches!(report, Some(Report { voters: Some(_), condition: Condition::Sound { .. } }))
+            matches!(
+                report,
+                Some(Report {
+                    voters: Some(_),
+                    condition: Condition::Sound { .. } | Condition::Checking
+                })
+            )
         };
-        if !sources.contains(&from) && sources.iter().any(is_sound) {
+        if !sources.contains(&from) && sources.iter().any(may_be_sound) {
             return Err(io::Error::other("another replica has sounder objects in the archive"));
         }
         Ok(())

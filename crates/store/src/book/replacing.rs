@@ -128,6 +128,9 @@ impl Services {
                 // Otherwise it is this node's mount or key that is wrong, and it had better not lead.
                 let is_the_stores_fault = !lacks_landmarks
                     || report.is_some_and(|it| matches!(it.condition, Condition::Lacking));
+                if is_move && keeps_old_voter {
+                    *bucket.write_failure.lock() = Some(failure.to_string());
+                }
                 let may_go_on = !is_move || keeps_old_voter && is_the_stores_fault;
                 let may_take = may_go_on
                     && !is_mending

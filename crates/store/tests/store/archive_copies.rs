@@ -360,3 +360,14 @@ fn known_bug_until_an_upgrade_is_final_a_move_waits_for_the_store() {
     let new = group.open(3, create(), group.bucket.clone());
     assert!(new.node.copy_from(&group.replicas[0].node).is_ok(), "the copy waits");
 }
+
+#[test]
+fn a_move_to_a_node_with_another_store_waits_and_says_why() {
+    let group = Group::new();
+    group.archive(0);
+    group.is_moving.store(true, SeqCst);
+    let new = group.open(3, create(), Arc::default());
+    new.node.store.tend_archive();
+    assert!(new.node.copy_from(&group.replicas[0].node).is_err());
+    assert!(new.node.store.archive_health().failure.unwrap().contains("mount or key"));
+}
