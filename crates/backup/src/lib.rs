@@ -26,6 +26,7 @@ mod forks;
 mod head;
 mod landmarks;
 mod objects;
+mod overlap;
 mod prune;
 mod reader;
 mod repository;

@@ -6,14 +6,12 @@
 //! always stays, however many prune at once and wherever they are killed.
 
 use futures_util::StreamExt;
-use meridian_model::feed::Event;
-use meridian_model::packing::Unpacker;
 use meridian_time::{Span, Timestamp};
 
 use crate::reader::joined;
 use crate::segment::{Header, Segment};
 use crate::series::{Extent, Link, Note};
-use crate::{Catalog, Error, Piece, Reader, Record, Repository, Result, Series, SeriesId, Sums};
+use crate::{Catalog, Piece, Reader, Repository, Result, Series, SeriesId};
 
 /// An idle ledger's segments are tiny, and a merge that is cut short loses its work.
 const MERGED_MAX: usize = 4_096;
@@ -23,14 +21,6 @@ pub struct Pruned {
     pub series_deleted: u64,
     pub segments_deleted: u64,
     pub segments_written: u64,
-}
-
-/// A series' sums at some time, and the times around it at which it has the same records.
-struct Steady {
-    sums: Sums,
-    first: Timestamp,
-    last: Timestamp,
-    late: Vec<Event>,
 }
 
 impl Repository {
@@ -101,54 +91,6 @@ impl Repository {
         }
         notes.retain(|(series, note)| !series.notes.contains(note));
         Ok(notes.into_iter().map(|(series, note)| series.id.note_name(note)).collect())
-    }
-
-    /// The last time up to `until` at which both can be shown to have the same history.
-    async fn same_until(
-        &self,
-        one: &Series,
-        other: &Series,
-        until: Timestamp,
-    ) -> Result<Timestamp> {
-        let (mut same, mut differs) = (Timestamp::ZERO, until + Span::NANOSECOND);
-        while differs - same > Span::NANOSECOND {
-            let at = Timestamp::from_nanos(same.as_nanos().midpoint(differs.as_nanos()));
-            match tokio::try_join!(self.steady_at(one, at), self.steady_at(other, at))? {
-                (Some(a), Some(b)) if a.sums == b.sums => same = a.last.min(b.last).min(until),
-                (Some(a), Some(b)) => differs = a.first.max(b.first),
-                _ => differs = at,
-            }
-        }
-        // A decline that only one of them has may be dated earlier.
-        let (a, b) = tokio::try_join!(self.steady_at(one, same), self.steady_at(other, same))?;
-        let [a, b] = [a, b].map(|it| it.map_or(vec![], |it| it.late));
-        let odd = a.iter().chain(&b).filter(|it| !(a.contains(it) && b.contains(it)));
-        Ok(odd.map(|it| it.date() - Span::NANOSECOND).fold(same, Ord::min))
-    }
-
-    /// None if the segment with that time cannot be read.
-    async fn steady_at(&self, series: &Series, at: Timestamp) -> Result<Option<Steady>> {
-        let Some(link) = series.chain(Timestamp::ZERO).into_iter().find(|it| it.until >= at) else {
-            return Ok(None);
-        };
-        let Segment { header, records, .. } = match self.read_link(&series.id, link).await {
-            Err(Error::Damaged { .. } | Error::Setup(_)) => return Ok(None),
-            segment => segment?,
-        };
-        let (mut sums, mut last, mut late) = (header.start, link.until, vec![]);
-        let mut input = Unpacker(&records);
-        while let (rest, Some(record)) = (input.0, Record::take(&mut input)) {
-            if record.position().timestamp <= at {
-                sums.add(&record, &rest[..rest.len() - input.0.len()]);
-                continue;
-            }
-            last = last.min(record.position().timestamp - Span::NANOSECOND);
-            match record {
-                Record::Event(event) if event.date() <= at => late.push(event),
-                _ => {}
-            }
-        }
-        Ok(Some(Steady { first: std::mem::replace(&mut sums.until, at), last, sums, late }))
     }
 
     async fn delete_series(&self, series: &Series) -> Result<()> {

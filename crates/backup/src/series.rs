@@ -175,6 +175,11 @@ impl Series {
         newest.filter(|&it| it >= self.id.began)
     }
 
+    /// The same, without the times that are refused because a writer gave it up.
+    pub fn last_restorable(&self) -> Option<Timestamp> {
+        self.newest().map(|it| it.min(self.given_up_at().unwrap_or(it)))
+    }
+
     /// The times up to this one belong to earlier series. If both its note and the head are lost, any before
     /// it began may.
     pub(crate) fn since(&self) -> Option<Timestamp> {

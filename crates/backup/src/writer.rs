@@ -145,7 +145,7 @@ impl<'a, S: Source> Writer<'a, S> {
             audited = self.copy_all().await?;
             check_newest(self.repository, &mut self.checker).await?;
         }
-        Ok(audited)
+        self.repository.fill_old_gaps().await.map(|()| audited)
     }
 
     /// Goes on until something fails, and tells `stored` each new time that can be restored.

@@ -152,6 +152,16 @@ impl State {
         self.tear(span, true);
     }
 
+    /// As after `resume`: the loss is dated `span` back, long before anything that was really lost.
+    pub fn report_loss(&mut self, span: Span) {
+        self.losses.push(Loss { after: self.now - span, group: 0, term: 0 });
+        for record in &mut self.records {
+            if let Record::Event(Event { position, history, .. }) = record {
+                *history = History::below(&self.losses, *position);
+            }
+        }
+    }
+
     fn tear(&mut self, span: Span, is_reported: bool) {
         let (after, lost) = self.lose(span);
         self.losses.extend(is_reported.then_some(Loss {

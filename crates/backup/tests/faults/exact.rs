@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use meridian_backup::{Catalog, Error};
+use meridian_backup::{Catalog, Error, Record};
 use meridian_model::Fingerprint;
-use meridian_model::feed::BACKDATED_MAX;
-use meridian_time::Span;
+use meridian_model::feed::{BACKDATED_MAX, Event};
+use meridian_time::{Span, Timestamp};
 use tokio::time::sleep;
 
 use crate::World;
@@ -365,4 +365,52 @@ async fn a_series_that_release_0_3_0_begins_beside_this_one_answers_for_its_time
     others.retain(|name, _| name.ends_with(".segment"));
     world.store.state().objects.append(&mut others);
     world.assert_restores_the_cluster(at).await;
+}
+
+/// The old series has 30 s. The cluster loses the last five, and says that it may have lost 25.
+async fn after_a_loss_that_is_dated_early() -> (World, Vec<String>, Vec<(Timestamp, Vec<Record>)>) {
+    let (world, mut given) = (World::new(20), vec![]);
+    world.follow(30_000).await;
+    let old = world.names();
+    world.cluster.state().put_back(Span::from_secs(5));
+    world.cluster.state().report_loss(Span::from_secs(25));
+    for at in world.reported.take() {
+        given.push((at, world.restore(at).await.unwrap()));
+    }
+    world.back_up().await.unwrap();
+    (world, old, given)
+}
+
+#[tokio::test(start_paused = true)]
+async fn pruning_keeps_just_the_instants_that_lost_nothing_however_early_the_loss_is_dated() {
+    let (world, _, given) = after_a_loss_that_is_dated_early().await;
+    assert_eq!(world.repository.prune(Span::ZERO).await.unwrap().series_deleted, 1);
+    assert!(world.restore(given.last().unwrap().0).await.is_err());
+    let unlabelled = |records: Vec<Record>| {
+        let strip = |record| match record {
+            Record::Event(it) => Record::Event(Event::new(it.position, it.kind)),
+            record => record,
+        };
+        Vec::from_iter(records.into_iter().map(strip))
+    };
+    for (at, records) in given {
+        let kept = Some(unlabelled(told_by(&world.cluster.state().records, at)));
+        let kept = kept.filter(|it| *it == unlabelled(records));
+        assert!(world.restore(at).await.ok().map(unlabelled) == kept, "{at}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gap_in_an_old_series_is_filled_unless_the_cluster_has_lost_its_events() {
+    let (world, old, given) = after_a_loss_that_is_dated_early().await;
+    old[..2].iter().chain(&old[3..15]).for_each(|name| world.delete(name));
+    world.back_up().await.unwrap();
+    world.catalog().await.check_unbroken().unwrap();
+    for (at, records) in given {
+        assert!(world.restore(at).await.unwrap() == records, "{at}");
+    }
+    world.delete(&old[old.len() - 2]);
+    let segments = world.catalog().await.series[0].objects();
+    world.back_up().await.unwrap();
+    assert_eq!(world.catalog().await.series[0].objects(), segments);
 }

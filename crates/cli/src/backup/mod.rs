@@ -67,7 +67,7 @@ enum Command {
         #[arg(long, value_name = "AGE", value_parser = duration)]
         max_age: Option<Duration>,
     },
-    /// Read and check everything that a restore would read.
+    /// Read and check everything that a restore would read. Without --at or --series, the older series too.
     #[command(after_help = times::HELP)]
     Verify {
         #[command(flatten)]
@@ -302,14 +302,23 @@ async fn status(from: FromArgs, max_age: Option<Duration>) -> Result<()> {
 
 async fn verify(from: FromArgs, point: PointArgs) -> Result<()> {
     let (repository, catalog) = from.open().await?;
+    let is_whole_backup = point.at.is_none() && point.series.is_none();
+    let all = if is_whole_backup { catalog.series.clone() } else { vec![] };
     let (series, at) = point.find(catalog)?;
+    let older = Vec::from_iter(all.iter().filter(|it| it.id != series.id));
     let events =
         check_covered(&series, Reader::new(&repository, &series).verify(at).await?)?.records;
     let (series, time) = (series.id.to_string(), date(at).to_string());
     from.output.print(
         &json!({ "ts": at.as_nanos(), "time": time, "series": series, "events": events }),
         |_| format!("{series} is sound up to {time} ({at}): {events} events"),
-    )
+    )?;
+    for old in older {
+        let (until, mut reader) = (old.last_restorable(), Reader::new(&repository, old));
+        let read = reader.read(until.unwrap_or(Timestamp::ZERO), |(), _, _| (), |_| anyhow::Ok(()));
+        read.await.with_context(|| format!("the older series {} is not sound", old.id))?;
+    }
+    Ok(())
 }
 
 async fn prune(from: FromArgs, age: Duration) -> Result<()> {

@@ -70,6 +70,11 @@ impl LayoutArgs {
         base_port: Option<u16>,
         lifetime: Lifetime,
     ) -> Result<Fleet> {
+        ensure!(
+            !folder.join(meridian_node::RESTORING).exists(),
+            "a restore is filling {}, or was killed: let it end, or empty the folder and restore again",
+            folder.display()
+        );
         self.create_with(folder, base_port, lifetime, Fleet::format_founders)
     }
 

@@ -5,6 +5,7 @@ mod access;
 mod agreeing;
 mod archive;
 mod backup;
+mod backup_folders;
 mod backup_s3;
 mod bad_input;
 mod chrony;
