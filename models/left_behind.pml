@@ -3,9 +3,9 @@
  * What must hold: it gives no stamp from the old line once the others serve the new, although one of them has a wrong clock.
  *
  * Time goes in ticks of half a pause. The two others follow the step in their own time, pause, and then begin together.
- * The wrong one's readings may pass for either line's.
+ * The wrong one's readings may pass for either line's. With THREE it is also believed when it says that it has begun no new run.
  *
- * Left out: masters that are late to step, and how the others join (joining.pml).
+ * Left out: masters that are late to step (lone.pml), and how the others join (joining.pml).
  * REACH must fail: it shows that two agreeing machines do end the wait.
  */
 #define PAUSE 2
@@ -19,6 +19,8 @@
 bool has_stepped[2], has_begun, had_gap, was_cleared;
 /* Ticks since each stepped, since each last agreed with the deaf one, and since that one's last proof. */
 byte paused[2], agreed[2] = GAP, unproved;
+/* Ticks since one agreed from its run of before the gap. */
+byte kept_run = GAP;
 
 #define serves(n) (!has_stepped[n] || has_begun)
 #define agrees(n) (serves(n) && (!has_stepped[n] || n == WRONG))
@@ -26,7 +28,7 @@ byte paused[2], agreed[2] = GAP, unproved;
 #ifdef ONE_MACHINE_CLEARS
 #define are_enough (agreed[0] < GAP || agreed[1] < GAP)
 #else
-#define are_enough (agreed[0] < GAP && agreed[1] < GAP)
+#define are_enough (agreed[0] < GAP && agreed[1] < GAP || kept_run < GAP)
 #endif
 
 active [2] proctype other() {
@@ -34,6 +36,9 @@ end:
     do
     :: has_stepped[_pid] = true
     :: d_step { agrees(_pid) -> agreed[_pid] = 0; unproved = 0 }
+#ifdef THREE
+    :: d_step { !has_stepped[_pid] -> kept_run = 0; unproved = 0 }
+#endif
     :: d_step { agrees(_pid) && !had_gap ->
 #ifdef REACH
             assert(!was_cleared);
@@ -45,7 +50,7 @@ end:
 active proctype world() {
 end:
     do
-    :: d_step { age(unproved); age(agreed[0]); age(agreed[1]); had_gap = had_gap || unproved >= GAP;
+    :: d_step { age(unproved); age(kept_run); age(agreed[0]); age(agreed[1]); had_gap = had_gap || unproved >= GAP;
             if :: has_stepped[0] -> age(paused[0]) :: else fi; if :: has_stepped[1] -> age(paused[1]) :: else fi }
     :: d_step { paused[0] >= PAUSE && paused[1] >= PAUSE -> has_begun = true }
     :: d_step { had_gap && are_enough -> had_gap = false; was_cleared = true }

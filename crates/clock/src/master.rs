@@ -132,12 +132,14 @@ impl Master {
     }
 
     fn remember(&mut self, question: Reminder) -> Datagram {
-        let count = self.counts.raise(question.id, question.count);
-        let record = self.unsaved.insert(reminders::record(question.id, count)).1;
-        if let Some(place) = question.place_on_disk().filter(|&it| self.on_disk[it].0 != record) {
+        let (answer, ceiling) = self.counts.hear(question);
+        self.unsaved = Some(reminders::record(answer.id, answer.count));
+        let lasting = ceiling.unwrap_or(answer);
+        let record = reminders::record(lasting.id, lasting.count).1;
+        if let Some(place) = lasting.place_on_disk().filter(|&it| self.on_disk[it].0 != record) {
             self.on_disk[place] = (record, true);
         }
-        reminders::encode_answer(Reminder { count, ..question }, self.key.as_ref())
+        reminders::encode_answer(answer, self.key.as_ref())
     }
 
     pub fn key(&self) -> Option<&Key> {

@@ -17,6 +17,10 @@ const PLACE_BITS: u32 = 16;
 pub const RECORD_BYTES: usize = 32;
 /// Of all records together.
 pub const MEMORY_BYTES: usize = RECORD_BYTES << PLACE_BITS;
+/// The ceiling over the saved times rises by so many nanoseconds at once, and so goes to the disk that often...
+const CEILING_STEP: u64 = 4_000_000_000;
+/// ...which has this long for the write.
+const CEILING_AHEAD: u64 = 1_000_000_000;
 
 /// One count as a master keeps it for its next process, and where. It may take another's place, which is
 /// then forgotten until its node tells it again.
@@ -67,6 +71,8 @@ fn decode(kind: [u8; 4], datagram: &[u8], key: Option<&Key>) -> Option<Reminder>
 pub(crate) struct Counts {
     recent: BTreeMap<u64, u64>,
     older: BTreeMap<u64, u64>,
+    /// As the last process left them. Each stands in for the saved times of its cluster that were forgotten.
+    ceilings: BTreeMap<u64, u64>,
 }
 
 impl Counts {
@@ -78,10 +84,32 @@ impl Counts {
         };
         // In order, so that the highest count under an id comes last.
         let records: BTreeSet<_> = memory.chunks_exact(RECORD_BYTES).filter_map(read).collect();
-        Self { recent: BTreeMap::new(), older: records.into_iter().collect() }
+        let older: BTreeMap<_, _> = records.into_iter().collect();
+        let mut ceilings = older.clone();
+        ceilings.retain(|&id, _| {
+            Reminder { id, ..Reminder::default() }.subject() == Reminder::TIME_CEILING
+        });
+        Self { recent: BTreeMap::new(), older, ceilings }
     }
 
-    pub(crate) fn raise(&mut self, id: u64, count: u64) -> u64 {
+    /// Returns the answer, and for a saved time also the ceiling.
+    pub(crate) fn hear(&mut self, question: Reminder) -> (Reminder, Option<Reminder>) {
+        let is_time = Reminder::SAVED_TIMES.contains(&question.subject());
+        let ceiling_id = is_time.then(|| question.id_of(Reminder::TIME_CEILING));
+        let is_known = [&self.recent, &self.older].iter().any(|it| it.contains_key(&question.id));
+        let forgotten =
+            ceiling_id.filter(|_| !is_known).and_then(|id| self.ceilings.get(&id).copied());
+        let count = self.raise(question.id, question.count.max(forgotten.unwrap_or(0)));
+        let above = question.count.saturating_add(CEILING_AHEAD + CEILING_STEP);
+        let ceiling = ceiling_id.map(|id| Reminder {
+            id,
+            count: self.raise(id, above - above % CEILING_STEP),
+            ..question
+        });
+        (Reminder { count, ..question }, ceiling)
+    }
+
+    fn raise(&mut self, id: u64, count: u64) -> u64 {
         if self.recent.len() >= COUNTS_KEPT {
             self.older = std::mem::take(&mut self.recent);
         }
@@ -117,6 +145,21 @@ mod tests {
             }
         }
         assert!(counts.recent.len() + counts.older.len() <= 2 * COUNTS_KEPT);
+    }
+
+    #[test]
+    fn the_ceiling_stands_in_only_for_forgotten_times_of_its_own_cluster() {
+        let time = |cluster, node, count| {
+            let id = Reminder { id: cluster, ..Reminder::default() }
+                .id_of(Reminder::SAVED_TIMES.start + node);
+            Reminder { id, count, round: 0 }
+        };
+        let ceiling = Counts::default().hear(time(7, 0, 9 * CEILING_STEP - 1)).1.unwrap();
+        assert_eq!(ceiling.count, 10 * CEILING_STEP);
+        let kept = record(time(7, 1, 0).id, 5).1;
+        let mut counts = Counts::recall(&[record(ceiling.id, ceiling.count).1, kept].concat());
+        let told = [(7, 0), (7, 1), (8, 0)].map(|it| counts.hear(time(it.0, it.1, 1)).0.count);
+        assert_eq!(told, [ceiling.count, 5, 1]);
     }
 
     #[test]

@@ -39,11 +39,14 @@
 //! That rule does not wait for a retired node, so such a node's disk counts for nothing. And whenever its masters have
 //! been silent it joins again, since a whole line may have come and gone meanwhile (`models/retired.pml`).
 //!
-//! Known gap: two machines that are wrong alike still bear each other out. The one that the second
-//! rule [leaves behind](left_behind) counts as wrong while its own masters are late to step.
+//! The machine that the second rule [leaves behind](left_behind) stops by itself if it hears no masters. If its masters may
+//! be late to step, [the others avoid it](lone_machines).
+//!
+//! Known gap: two machines that are wrong alike still bear each other out.
 
 mod files;
 mod left_behind;
+mod lone_machines;
 mod memory;
 mod questions;
 mod rules;
@@ -62,6 +65,7 @@ use super::newcomers::Newcomers;
 use super::support::{Epochs, Supporters};
 use files::LeftLine;
 use left_behind::Contact;
+use lone_machines::LoneMachines;
 
 /// In a large cluster only so many nodes ask all others. The rest join by two that have joined.
 const ANCHORS: usize = 6;
@@ -115,6 +119,7 @@ pub struct Joining {
     supporters: Supporters,
     pub(crate) epochs: Epochs,
     contact: Contact,
+    lone: LoneMachines,
     /// Until we have joined again.
     left_line: Option<LeftLine>,
     newcomers: Newcomers,
@@ -220,6 +225,7 @@ impl TimeOrder {
             (joining.supporters, joining.lapsed_in) = (Supporters::default(), None);
             joining.newcomers.forget_reports();
             joining.contact = Contact::default();
+            joining.lone.begin_run();
             joining.leave();
             joining.deaf_at = joining.deaf_at.min(reading.counter);
             // We speak for the node's other lanes too, which may have answered from further on.
@@ -298,7 +304,7 @@ impl TimeOrder {
 
     #[inline]
     fn has_joined(&self, turn: &Turn) -> bool {
-        self.joining.has_joined || !self.needs_joining(turn) && self.leap.size.is_none()
+        (self.joining.has_joined || !self.needs_joining(turn)) && self.leap.size.is_none()
     }
 
     /// Our reading if we are past our pause and above our minimum timestamp.

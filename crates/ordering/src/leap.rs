@@ -21,8 +21,8 @@ impl Leap {
         let told = reading.interval.ok().map(|own| own.latest - reading.run.offset);
         let carried = self.served_line_at(reading.counter);
         let step = told.zip(carried).map(|(told, carried)| told - carried);
-        self.size = step.filter(|&step| step > STEP_MAX && !has_joined);
-        let served = told.filter(|_| has_joined || is_alone && self.size.is_none());
+        self.size = step.filter(|&step| step > STEP_MAX);
+        let served = told.filter(|_| (has_joined || is_alone) && self.size.is_none());
         self.expected = served.or(carried).map(|time| (time, reading.counter));
     }
 

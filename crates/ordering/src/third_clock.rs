@@ -71,6 +71,7 @@ impl TimeOrder {
                 .extend(others.map(|it| it.0).filter(|&it| self.joining.epochs.of(it) < last));
             rule.has_three_others = !rule.unaware.is_empty();
         }
+        self.find_lone_machines(turn);
     }
 
     #[inline]

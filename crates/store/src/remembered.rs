@@ -6,6 +6,7 @@
 //!   file know only each other, but cannot serve without their masters. `models/old_file.pml` has the argument.
 //! - The saved [`ProvedPast::whole_at`]. It is told only once it is on the disk, so only an old disk has less than they do.
 //! - The saved [`ProvedPast::time`], likewise. A clock that is below it has gone back.
+//!   A master that has rebooted tells back a ceiling over all nodes' times.
 //! - The time offset, under another id of the whole cluster. A node with a lower one may be below a time that was told.
 //!
 //! One master is believed, since a lie costs only a wait.
@@ -22,7 +23,8 @@ const ASKING: Span = Span::from_millis(100);
 const TELLING: Span = Span::from_secs(1);
 /// The subjects of the first node's counts.
 const WHOLE_AT: u32 = 1;
-const SAVED_TIME: u32 = 2 << NodeId::BITS;
+const SAVED_TIME: u32 = Reminder::SAVED_TIMES.start;
+const _: () = assert!(SAVED_TIME + (NodeId::MAX as u32) < Reminder::SAVED_TIMES.end);
 
 /// The masters that remember for a node.
 #[derive(Clone, Debug, Default)]

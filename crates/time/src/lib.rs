@@ -6,7 +6,7 @@
 mod generation;
 
 use std::fmt;
-use std::ops::{Add, AddAssign, Mul, Sub};
+use std::ops::{Add, AddAssign, Mul, Range, Sub};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -243,13 +243,26 @@ pub struct Reminder {
 }
 
 impl Reminder {
-    /// The low half of an id names the cluster, and the high half a subject. These two are of the whole cluster.
+    /// The low half of an id names the cluster, and the high half a subject. These three are of the whole cluster.
     pub const EPOCH: u32 = 0;
     pub const OFFSET: u32 = 1 << 31;
-    pub const ON_DISK: [u32; 2] = [Self::EPOCH, Self::OFFSET];
+    /// No node tells this one. A master keeps it above all the saved times that it has heard of.
+    pub const TIME_CEILING: u32 = Self::OFFSET + 1;
+    pub const ON_DISK: [u32; 3] = [Self::EPOCH, Self::OFFSET, Self::TIME_CEILING];
+    /// Each node's saved time, by its number.
+    pub const SAVED_TIMES: Range<u32> = 2 << 16..3 << 16;
+
+    pub fn subject(self) -> u32 {
+        (self.id >> 32) as u32
+    }
+
+    /// The id of another subject of its cluster.
+    pub fn id_of(self, subject: u32) -> u64 {
+        u64::from(subject) << 32 | u64::from(self.id as u32)
+    }
 
     /// Its place on a master's disk, if it is to outlast a reboot.
     pub fn place_on_disk(self) -> Option<usize> {
-        Self::ON_DISK.iter().position(|&it| u64::from(it) == self.id >> 32)
+        Self::ON_DISK.iter().position(|&it| it == self.subject())
     }
 }

@@ -409,6 +409,7 @@ impl Witnesses {
         let stamp = asked.latest.max(theirs.latest);
         if lane.order.is_used_time(&lane.turn, stamp, own)
             || !lane.order.is_remembered(&lane.turn, own)
+            || lane.order.may_lag_behind(&lane.turn, from.node)
         {
             return None;
         }

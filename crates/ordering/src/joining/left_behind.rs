@@ -4,6 +4,12 @@
 //! The others pause before they begin, so the one that is left behind goes without a proof for at least that long.
 //! After such a gap a clock gives and witnesses stamps only while it hears its masters. That ends when two other machines
 //! that have kept their line agree with it, or when its masters must have shown any step. `models/left_behind.pml` has the rule.
+//!
+//! Among three machines one is enough, if it is still in a run in which it agreed before the gap. No line begins without both
+//! of the two, and one that has begun would be a new run of that machine. Were it wrong about that, one of the two would
+//! still have let out each earlier answer.
+
+use std::collections::BTreeMap;
 
 use meridian_protocol::wire::ClockAnswer;
 use meridian_protocol::{Turn, timing};
@@ -19,6 +25,8 @@ pub(super) struct Contact {
     gap_at: Option<Monotonic>,
     /// The last machine that has agreed since, and our `earliest` when we asked it.
     first: Option<(u32, Timestamp)>,
+    /// Among three machines: the same for each one's last agreement before the gap.
+    before_gap: BTreeMap<u32, Timestamp>,
 }
 
 impl TimeOrder {
@@ -43,14 +51,21 @@ impl TimeOrder {
     pub(super) fn hear_contact(&mut self, machine: u32, own: Interval, answer: &ClockAnswer) {
         let (contact, asked) = (&mut self.joining.contact, answer.question.asker.earliest);
         let has_served = answer.has_joined || answer.has_kept_line;
-        if contact.gap_at.is_none() || !has_served || answer.reading_if_alike(own).is_none() {
+        if !has_served || answer.reading_if_alike(own).is_none() {
             return;
         }
+        let is_one_of_three = !self.third_clock.has_three_others;
+        if contact.gap_at.is_none() {
+            contact.before_gap.extend(is_one_of_three.then_some((machine, asked)));
+            return;
+        }
+        let before = contact.before_gap.get(&machine).filter(|_| is_one_of_three);
+        let has_kept_run = before.is_some_and(|&it| own.latest - it <= answer.settled_for);
         let other = contact.first.replace((machine, asked)).filter(|it| it.0 != machine);
-        if let Some(agreed_at) = other.map(|it| it.1.min(asked))
+        if let Some(agreed_at) = has_kept_run.then_some(asked).or(other.map(|it| it.1.min(asked)))
             && own.latest <= agreed_at + timing::STEP_NOTICED
         {
-            *contact = Contact { agreed_at, ..Contact::default() };
+            (contact.agreed_at, contact.gap_at, contact.first) = (agreed_at, None, None);
         }
     }
 }

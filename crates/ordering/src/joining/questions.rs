@@ -19,6 +19,7 @@ impl TimeOrder {
     #[inline]
     pub fn ask_to_join(&mut self, turn: &mut Turn, peers: &mut Peers) -> Span {
         self.review_exclusion(turn, peers);
+        self.ask_lone_machines(turn, peers);
         if self.has_open_files(turn) && turn.now >= self.joining.close_at {
             self.ask_those_behind(turn, peers);
         }
@@ -244,6 +245,7 @@ impl TimeOrder {
             self.leap.accept();
         }
         self.hear_support(turn, from, own, answer);
+        self.hear_lone_machine(turn, from, own, answer);
         if let Some(machine) = turn.other_machine(from) {
             self.hear_contact(machine, own, answer);
         }

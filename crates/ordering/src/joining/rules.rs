@@ -15,11 +15,10 @@ use crate::past::drift;
 use crate::support::{are_two_machines, is_quorum, is_support, was_support};
 
 impl TimeOrder {
-    /// A slow answer passes the check across a step that is smaller than its round trip. If we have seen
-    /// such a step, it counts only when its sender, if it hears its masters, must have followed that step too.
-    /// Until then it leaves a doubt in any case, since we may have been down during one.
+    /// An answer passes the check across a step that is smaller than its round trip. So it leaves a doubt until its
+    /// sender must have followed any step from before our run, whether we saw one or were down.
     ///
-    /// A quick answer always counts, but a step can hide in that too.
+    /// A quick answer always counts. A slow one needs our masters, and a doubt that a request can wait out.
     /// To share our masters is not enough: the sender may still go by their answers from before the step.
     pub(super) fn hidden_by(
         &self,
@@ -40,24 +39,27 @@ impl TimeOrder {
             return Some(Span::ZERO);
         }
         let could_hide = (own.latest - asked.earliest) + theirs.width();
-        let step = if run.step == Span::MAX { timing::JOINING_ROUND } else { run.step };
+        let step = if run.step == Span::MAX { Span::ZERO } else { run.step };
         // They read their clock at some moment of the round trip.
         let above = theirs.latest + took + drift(took) - own.latest;
         let hidden = above.max(own.earliest - theirs.earliest).max(Span::ZERO);
-        // With no step of our own to be followed, the doubt covers whatever line they keep.
-        let may_count = self.hears_masters(turn) && (has_heard_masters || run.step == Span::MAX);
-        (is_quick || may_count && could_hide < step).then_some(hidden)
+        let has_followed = has_heard_masters && could_hide < step;
+        let may_count = has_followed || could_hide < timing::JOINING_ROUND;
+        (is_quick || may_count && self.hears_masters(turn)).then_some(hidden)
     }
 
     /// The least doubt that any of the rules leaves, if one is met.
     pub(super) fn agreed_within(&mut self, turn: &mut Turn, own: Interval) -> Option<Span> {
         // Only first lanes keep count of whom they have let in.
-        if self.is_newcomer(turn) && turn.config.me.lane != 0 {
+        let is_newcomer = self.is_newcomer(turn);
+        if is_newcomer && turn.config.me.lane != 0 {
             return None;
         }
         let recent = self.joining.within(timing::ANSWERS_KEPT, turn.counter());
         let serving: Vec<_> = recent
             .filter(|it| it.1.has_joined && it.1.support.keeps_joined(own))
+            // They may have closed our file because they had not met us.
+            .filter(|it| !(is_newcomer && it.1.knows_more))
             .filter_map(|(node, heard)| Some((heard, turn.other_machine(node)?)))
             .collect();
         let doubt_of = |it: &Heard| Some(it.hidden? + it.doubt.clamp(Span::ZERO, timing::LAG_MAX));

@@ -559,17 +559,17 @@ fn a_step_that_keeps_the_lines_id_lets_no_old_disk_forget_a_time() {
     assert!(time_within(&mut bank, 10_000, B).is_none_or(|it| it > said), "time goes back");
 }
 
-/// Masters keep a node's saved time only until they reboot.
+/// Masters keep a ceiling over all nodes' saved times on their disks.
 #[test]
-#[should_panic(expected = "time goes back")]
-fn known_bug_rebooted_masters_let_an_old_disk_forget_a_time_after_a_step_that_keeps_the_id() {
+fn rebooted_masters_let_no_old_disk_forget_a_time_after_a_step_that_keeps_the_id() {
     let mut bank = three(false).unwrap();
     bank.world.inject(Fault::BackUp { node: B });
     let said = tell_apart(&mut bank).expect("two machines serve");
     bank.step_all_back(ms(6_000));
     (0..5).for_each(|master| bank.world.inject(reboot_of(master)));
     restore_b(&mut bank, None).unwrap();
-    assert!(time_within(&mut bank, 10_000, B).is_none_or(|it| it > said), "time goes back");
+    let told = time_within(&mut bank, 20_000, B).expect("the wait ends");
+    assert!(told > said, "time goes back");
 }
 
 /// Node 0 is frozen through a step that hides in the round trip to region 2, whose nodes hear no more from their masters.

@@ -92,12 +92,12 @@ fn step_far_forward_and_back(length: Span) -> Result<(), Violation> {
 fn an_offset_ends_the_wait_after_two_clocks_were_far_ahead() -> Result<(), Violation> {
     let mut bank = Bank::open(Shape::default(), None)?;
     (0..2)
-        .for_each(|node| bank.world.inject(Fault::Delusion { node, by: YEAR, length: ms(2_000) }));
+        .for_each(|node| bank.world.inject(Fault::Delusion { node, by: HOURS, length: ms(2_000) }));
     bank.world.run_for(ms(1_500))?;
     let said = bank.insist(0, &bank.payment(1, 2))?;
     bank.world.run_for(ms(1_000))?;
     assert_eq!(bank.try_for(ms(20_000), 2, &Request::Now)?, None);
-    (0..3).for_each(|node| bank.world.inject(Fault::TimeOffset { node, offset: YEAR }));
+    (0..3).for_each(|node| bank.world.inject(Fault::TimeOffset { node, offset: HOURS }));
     assert!(bank.try_for(ms(3_000), 2, &bank.payment(1, 2))? > Some(said));
     Ok(())
 }
@@ -148,8 +148,7 @@ fn known_bug_nodes_that_restart_while_the_sources_are_years_ahead_stop_the_ledge
 }
 
 #[test]
-#[should_panic(expected = "the ledger waits for the wrong time")]
-fn known_bug_two_clocks_that_are_years_ahead_alike_stop_the_ledger() {
+fn two_clocks_that_are_years_ahead_alike_do_not_stop_the_ledger() {
     let mut bank = Bank::open(Shape::default(), None).unwrap();
     for node in 0..2 {
         bank.world.inject(Fault::Delusion { node, by: YEAR, length: ms(2_000) });

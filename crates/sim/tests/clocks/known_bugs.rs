@@ -15,20 +15,6 @@ fn known_bug_a_restart_of_all_after_two_dead_machines_were_replaced_stops_the_cl
     assert!(told.is_some(), "the clocks wait for the replaced machines");
 }
 
-/// Either may have been left behind in the pause, and neither may ask its servers for 8 s.
-#[test]
-#[should_panic(expected = "the clocks wait for their servers")]
-fn known_bug_a_pause_beside_a_dead_node_stops_clocks_whose_servers_limit_the_rate() {
-    let mut bank = Bank::open(Shape { stock_masters: true, ..Shape::default() }, None).unwrap();
-    bank.kill([2]);
-    (0..2).for_each(|node| bank.world.send_rate_kisses(node));
-    bank.world.run_for(ms(2_000)).unwrap();
-    bank.world.inject(Fault::Pause { node: 1, length: ms(600) });
-    bank.world.run_for(ms(600)).unwrap();
-    let told = bank.try_for(ms(2_000), 0, &Request::Now).unwrap();
-    assert!(told.is_some(), "the clocks wait for their servers");
-}
-
 /// The silent one may have let them in.
 #[test]
 #[should_panic(expected = "the clocks wait for the successors")]

@@ -316,3 +316,31 @@ fn under_real_servers_restarts_just_after_a_replacement_stop_no_clock() {
     let told = bank.try_for(ms(65_000), 0, &Request::Now).unwrap();
     assert!(told.is_some(), "the clocks wait for the retired node");
 }
+
+/// The others close the file in which the successor and a drained node are half of a group, since none has met the successor.
+#[test]
+fn a_successor_with_an_old_file_tells_no_time_that_is_forgotten() -> Result<(), Violation> {
+    let shape = Shape { nodes: 5, groups: 6, stock_masters: true, ..Shape::default() };
+    let (mut bank, successor) = (Bank::open(shape, None)?, 5);
+    bank.world.inject(Fault::AddNode { region: 0 });
+    bank.part(&[successor], &[0, 1, 2, 3, 4], ms(10_000));
+    bank.world.run_for(ms(5_000))?;
+    let mut groups = bank.world.topology().placement.iter().map(|it| &it.wanted);
+    let drained = *groups.find(|it| it.contains(&successor)).unwrap().iter().min().unwrap();
+    let rest = Vec::from_iter((0..successor).filter(|&it| it != drained));
+    for node in [successor, drained] {
+        bank.world.inject(Fault::StaleFile { node, length: ms(90_000) });
+    }
+    bank.world.inject(Fault::Retire { node: drained });
+    bank.world.run_for(ms(8_000))?;
+    bank.end_processes(rest.clone());
+    bank.world.run_for(ms(79_000))?;
+    let said = bank.try_for(ms(1_000), drained, &Request::Now)?;
+    bank.kill([successor, drained]);
+    bank.step(ms(-70_000));
+    rest.iter().for_each(|&node| bank.world.inject(Fault::Start { node, loss: Loss::Unsynced }));
+    bank.world.run_for(ms(10))?;
+    let told = bank.try_for(ms(65_000), rest[0], &Request::Now)?;
+    assert!(told > said, "time goes back: {told:?} after {said:?}");
+    Ok(())
+}

@@ -136,3 +136,20 @@ fn a_retired_node_tells_the_time_soon_after_a_step() {
     let wait = bank.world.now() - asked_at;
     assert!(wait < ms(500), "the retired node tells the time late, by {wait}");
 }
+
+/// It leaves a doubt, as a restart does, so requests are slower for some seconds.
+#[test]
+fn a_step_that_hides_in_the_round_trip_between_regions_pauses_the_clocks_for_a_second() {
+    for (following_masters, step) in [(true, 20), (true, -20), (false, 20), (false, -20)] {
+        let shape = Shape { regions: 3, wan_delay: ms(40), following_masters, ..Shape::default() };
+        let mut bank = Bank::open(shape, None).unwrap();
+        bank.world.run_for(ms(9_000)).unwrap();
+        bank.step(ms(step));
+        let stepped = bank.world.now();
+        bank.world.run_for(ms(300)).unwrap();
+        assert!(!bank.tells_the_time(0).unwrap(), "the clock has not seen the step");
+        bank.insist(0, &Request::Now).unwrap();
+        let pause = bank.world.calls().last().unwrap().start - stepped;
+        assert!(pause <= ms(1_000), "a step of {step} ms paused the clock for {pause}");
+    }
+}

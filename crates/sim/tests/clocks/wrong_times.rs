@@ -154,11 +154,23 @@ fn known_bug_masters_that_follow_one_wrong_source_give_a_wrong_time() {
     }
 }
 
-/// As when a node has missed a step, but node 2 hears its masters, which have yet to step.
+/// One region's servers spread a leap second over two hours, and the others' have yet to begin. No clock sees a step.
 #[test]
 #[should_panic(expected = "time goes back")]
-fn known_bug_a_frozen_machine_bears_out_one_whose_masters_are_late_to_step() {
-    for settled in (1_200..2_400).step_by(130) {
+fn known_bug_regions_whose_servers_smear_a_leap_second_differently_are_misordered() {
+    let shape = Shape { regions: 3, nodes: 9, stock_masters: true, ..Shape::default() };
+    let mut bank = Bank::open(shape, None).unwrap();
+    for stair in 1..=240 {
+        bank.step_regions(&[0], Span::from_micros(-35) * stair, ms(250) * stair);
+    }
+    assert!(stays_in_order(&mut bank, &[1, 0], ms(60_000)), "time goes back");
+}
+
+/// As when a node has missed a step, but node 2 hears its masters, which have yet to step.
+#[test]
+fn a_frozen_machine_does_not_bear_out_one_whose_masters_are_late_to_step() {
+    let tellings = (1_200..2_400).step_by(130).flat_map(|it| [(it, 2), (it, 0)]);
+    for (settled, asked) in tellings {
         let shape = Shape { regions: 3, nodes: 5, wan_delay: ms(2), ..Shape::default() };
         let mut bank = Bank::open(shape, None).unwrap();
         bank.world.run_for(ms(8_000)).unwrap();
@@ -172,7 +184,7 @@ fn known_bug_a_frozen_machine_bears_out_one_whose_masters_are_late_to_step() {
         bank.world.inject(Fault::Freeze { node: 0, length: ms(1_000) });
         bank.world.run_for(ms(900)).unwrap();
         let said = bank.insist(1, &Request::Now).unwrap();
-        let told = bank.try_for(ms(1_500), 2, &Request::Now).unwrap();
+        let told = bank.try_for(ms(1_500), asked, &Request::Now).unwrap();
         assert!(told.is_none_or(|it| it > said), "time goes back");
     }
 }
