@@ -33,6 +33,7 @@ The three may serve for 13 s without support, so nobody can begin within 10 s. U
 ## Not proved, and not mended
 - **A drain before the successors start, beside a silent node.** That node may have let them in. Newcomers would need sponsors from half of the old file, and those would have to save whom they have met.
 - **A restart beside an empty disk and a dead node.** What the peer's disk showed is only in memory. Saving it needs a longer record.
+- **Restarts between an addition and a drain.** The survivors may have let the successor in just before they stopped. It may then have served with the drained node, and have lost its disk. To rule that out, each would have to save whom it has met before it answers.
 
 ## One mode for all sources
 A review proposed that nodes ask only Meridian's masters, which would name a line whatever they follow. Masters that follow separate sources would have to agree on an id, and keep a ceiling on disk to vouch for it across a power cut.

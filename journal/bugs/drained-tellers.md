@@ -40,7 +40,7 @@ Of 1,900 seeds, 43 need a write-off for the clocks, against 34 without this.
 After the write-off `Now` can still go back, as the command warns (`known_bug_a_write_off_of_two_machines_forgets_the_time_that_they_told`). The rest read the same as if the two had died with them and nothing had stepped.
 Only the lost know better, and a write-off is the decision not to wait for them.
 
-By the source, and with no test: a successor that is let in on an old file after the others have said that they never met it is not waited for. Nor is one that has lost its disk, while a file from before its time is open.
+By the source, and with no test: a successor that has lost its disk is not waited for, while a file from before its time is open. [One that was let in on an old file](successor-on-an-old-file.md) is mended.
 
 ## The tests
 `draining_two_missing_machines_that_held_half_a_group_forgets_no_time`, `machines_that_are_drained_while_cut_off_tell_no_time_that_is_forgotten`, `only_a_write_off_ends_the_wait_for_two_drained_machines` and `no_restart_waits_for_drained_machines_that_were_written_off`

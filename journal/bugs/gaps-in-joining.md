@@ -10,4 +10,4 @@ If the two reach only each other, and neither hears a master, they tell a time t
 A new line could wait for the holdover whenever any machine is missing. Every step or restart beside one dead node would then stop all payments for 18 s to a minute.
 They also served a stale strong read, until [a majority had to confirm those](two-frozen-machines.md). The wrong order is left, as for two frozen machines.
 
-The test of the order is `known_bug_a_frozen_machine_bears_out_one_that_missed_a_step`. The test of the read is `a_frozen_machine_and_one_that_missed_a_step_serve_no_stale_strong_read`.
+The order [has since been mended](left-behind-and-borne-out.md). The test of the read is `a_frozen_machine_and_one_that_missed_a_step_serve_no_stale_strong_read`.

@@ -16,6 +16,6 @@ It also put machines out of step with each other that had been kissed together.
 **Across regions they still did not join after a step.** Two clocks bore each other out only if both had heard their servers within 300 ms, and those moments never met.
 An answer now also counts once a whole holdover has passed, since a clock that still has a reading must have heard its servers.
 
-**What is left.** That wait is about a minute. The tests of both are in `sim/tests/clocks/rate_limits.rs`.
+That wait was about a minute. They now [join with a doubt](small-step-paused-for-seven-seconds.md) at their next poll, and the holdover only ends the doubt. The tests of both are in `sim/tests/clocks/rate_limits.rs`.
 
 **The tests** are the two `servers_that_limit_the_rate…` in `clock/tests/clock/stock_servers.rs`.

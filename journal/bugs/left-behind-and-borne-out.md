@@ -12,7 +12,11 @@ After such a gap it gives and witnesses stamps only while it hears its masters. 
 **The test** is `a_frozen_machine_does_not_bear_out_one_that_missed_a_step` in `sim/tests/clocks/wrong_times.rs`. The model is `left_behind.pml`.
 
 **What it costs** (reasoned). A node that hears no master, has been out of touch for 400 ms, and reaches only one other machine has no holdover.
-Under servers that limit the rate, it waits for its next poll: an independent test measured 8 and 11 s, where 0.3.0 took 0.7 s (`known_bug_a_pause_beside_a_dead_node_…`).
 
-**What is left.** D still counts as the wrong machine while it hears masters that are late to step, for up to 5 s. To wait that out would stop two of three machines for 6 s after each hiccup.
-D also still lets out replies that were stamped before the gap.
+**That stopped two of three machines after a pause.** Under servers that limit the rate, an independent test measured 8 and 11 s, where 0.3.0 took 0.7 s.
+Among three machines, one other now ends the wait if it is still in a run in which it agreed before the gap. No line begins without both, so it would have had to begin a new run.
+The test is `a_pause_beside_a_dead_node_stops_no_clock_…` in `sim/tests/clocks/rate_limits.rs`, and the model's case is `THREE`.
+
+**What is left.** After a restart in place of the pause, the other machine still waits for its servers (`known_bug_a_restart_beside_a_dead_node_…`).
+The restarted one may have served a new line with the dead one, and have been frozen since. To drop the rule among three machines would keep the order, but would let the two tell a time that is not true.
+D also still lets out replies that were stamped before the gap. [Masters that are late to step](lone-machine-with-late-masters.md) needed another rule.

@@ -13,7 +13,7 @@ A node goes by the masters that are locked, if those are enough. If not it keeps
 **Two wrong tries,** both found by independent tests. At first such a node counted as deaf for joining too, so a restart kept it out for the whole holdover.
 Then it counted as hearing its masters everywhere, which let [a frozen machine bear it out](left-behind-and-borne-out.md) again.
 Now it is deaf for every rule but one: it may join with a doubt. A clock that has seen no step may also join by ones in holdover, and keeps that doubt through a lapse of its support.
-Those two changes have tests in `sim/tests/clocks/dead_masters.rs`, and no model.
+Those two changes have tests in `sim/tests/clocks/dead_masters.rs`, and `late.pml` is their model.
 
 **The cost,** reasoned and not measured, and only where masters follow real sources: 0.4 ms more of commit-wait, and a second more of each wait for other regions to follow a step.
 One slow answer now widens its master for half a second. An independent test found that answers of over 20 ms then stopped all payments, so a master passes over those that are far slower, and goes into holdover.

@@ -22,5 +22,21 @@ The setting stays each host's own, so there is no step in the upgrade. Masters o
 Once an offset has been lowered, that region has no id any more, and is as available as under real servers. One master that lies about the offset has the same effect.
 At first the other regions then excluded nobody, since they kept their id, and a reboot beside a dead node stopped all payments. An independent test found that. They now follow another node's exclusion (`an_offset_that_one_region_once_had_…`).
 
-**What is left.** The few masters that answer first may be others than those that were told. And masters forget the saved times at a reboot, so two wrong references, an old disk, a dead node and a reboot of the masters still let time go back.
-Both have a `known_bug_` test beside the others.
+## Masters forgot the saved times at a reboot
+So two wrong references, an old disk, a dead node and a reboot of the masters still let time go back.
+A master now keeps one ceiling over all the saved times on its disk, 1 to 5 s ahead of them. It tells that back for any node whose time it has forgotten. Nothing that is sent has changed.
+
+It costs each master a small synced write every 4 s. Beside a dead node and a master that has just rebooted, a doubted disk waits until up to 7.4 s after the last time that the master had heard.
+The test is `rebooted_masters_let_no_old_disk_forget_…`. `offset.pml` already has the rule, as `A_REBOOT_FORGETS`.
+
+## What no rule can mend
+If no master that answers remembers, A and B see the same in these two runs. In both, C has been down and dropped for a while, and then A loses power.
+
+| | |
+|---|---|
+| Safe | B and the masters lose power with A. C stays dead. All but C start again. |
+| Unsafe | C returns, and B and C tell the time with an offset. C dies. B and the masters start on their disks from when A went down. |
+
+Every disk and every datagram is the same, and the promises have the first run served unaided. It makes no difference if the masters start on empty disks in both, or if those that remember are dead in both.
+Masters could be made to show that their disks are empty, and the nodes could then wait. That would stop every cluster whose masters keep no files, and would leave the run above.
+The test is `known_bug_an_offset_that_no_master_…`.

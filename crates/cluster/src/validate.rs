@@ -15,6 +15,8 @@ const LANES_MAX: u16 = 256;
 const WEIGHT_MAX: u32 = 10_000;
 /// At 200 ppm, a longer wait between polls alone spends a fifth of the 10 ms error limit.
 const POLL_MS_MAX: u32 = 10_000;
+/// At their 900 ppm, and with the jitter, a longer one passes that limit before the next poll.
+const POLL_MS_MAX_UNDER_REFERENCES: u32 = 8_000;
 
 macro_rules! require {
     ($condition:expr, $($problem:tt)+) => {
@@ -71,6 +73,11 @@ fn check_sizes(cluster: &ClusterFile) -> Verdict {
     require!(
         (1..=POLL_MS_MAX).contains(&poll),
         "`clock_poll_ms` is {poll}, but must be from 1 to {POLL_MS_MAX}"
+    );
+    require!(
+        cluster.references.is_empty() || poll <= POLL_MS_MAX_UNDER_REFERENCES,
+        "`clock_poll_ms` is {poll}, but under the simulated references a clock would lose the time \
+         between polls: it must be at most {POLL_MS_MAX_UNDER_REFERENCES}"
     );
     Ok(())
 }

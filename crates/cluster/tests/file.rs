@@ -34,6 +34,7 @@ fn each_fault_is_named() {
         ("liars = 2", "liars = 3", "`liars = 3` needs 7"),
         ("machine = \"master1\"", "machine = \"master0\"", "masters on 4 machines"),
         ("shards = 64\n", "", "missing field `shards`"),
+        ("clock_poll_ms = 100", "clock_poll_ms = 10000", "must be at most 8000"),
         ("shards = 64", "shards = 0", "`shards` is 0"),
         ("groups = 64", "groups = 65", "`groups` is 65"),
         ("replicas = 3", "replicas = 2", "must be 1, 3, 5 or 7"),

@@ -369,14 +369,9 @@ impl<D: Disk> Engine<D> {
             }
             // This turn's reading was taken after the question arrived.
             Message::Witness { round, asker } => {
-                lane.peers.send(
-                    from,
-                    Message::Witnessed {
-                        round,
-                        asker,
-                        reading: lane.order.second_reading(&lane.turn),
-                    },
-                );
+                let may_pair = !lane.order.may_lag_behind(&lane.turn, from.node);
+                let reading = lane.order.second_reading(&lane.turn).filter(|_| may_pair);
+                lane.peers.send(from, Message::Witnessed { round, asker, reading });
             }
             Message::ClockQuestion(question) => {
                 lane.order.answer_clock_question(&lane.turn, &mut lane.peers, from, question)

@@ -4,25 +4,45 @@
 //! But when an authority is no longer trusted, the connections with peers are made again.
 
 use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use arc_swap::ArcSwap;
 use meridian_cluster::{Error, NodeKeys, Secrets};
+use meridian_time::{Span, Timestamp};
+use parking_lot::Mutex;
 
 use crate::Node;
 
 const FILES_PERIOD: Duration = Duration::from_millis(500);
 const EXPIRY_PERIOD: Duration = Duration::from_millis(200);
+/// A clock that serves is not further ahead of its last proof.
+const PROOF_LAG: Span = Span::from_secs(2);
 
 pub struct Keys {
     secrets: Secrets,
     pub current: ArcSwap<NodeKeys>,
+    /// The last time that was proved past, and when that was first seen.
+    proof: Mutex<(Timestamp, Instant)>,
 }
 
 impl Keys {
     pub fn load(secrets: Secrets, node: &meridian_cluster::Node) -> Result<Self, Error> {
-        Ok(Self { current: ArcSwap::from_pointee(secrets.node_keys(node)?), secrets })
+        let proof = Mutex::new((Timestamp::ZERO, Instant::now()));
+        Ok(Self { current: ArcSwap::from_pointee(secrets.node_keys(node)?), secrets, proof })
     }
+
+    /// Where that time has come to by now, since a node that is paused or cut off gets no newer proof.
+    fn carry_on(&self, proved: Timestamp) -> Timestamp {
+        let mut last = self.proof.lock();
+        if proved > last.0 {
+            *last = (proved, Instant::now());
+        }
+        last.0 + last.1.elapsed().into()
+    }
+}
+
+fn system_seconds() -> i64 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as i64
 }
 
 impl Node {
@@ -70,17 +90,23 @@ impl Node {
         Ok(())
     }
 
-    /// Since 1970, by the cluster's time. A node that does not know that yet goes by its system clock.
+    /// Since 1970, by the node's clock. One that does not know the time goes by its system clock.
     fn seconds_now(&self) -> i64 {
-        let offset = i64::from(self.cluster.load().settings.time_offset_s);
-        match self.clock.read().interval {
-            Ok(now) => now.earliest.as_nanos() / 1_000_000_000 - offset,
-            Err(_) => UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as i64,
-        }
+        self.clock
+            .read()
+            .interval
+            .map_or_else(|_| system_seconds(), |now| self.seconds_at(now.earliest))
     }
 
+    fn seconds_at(&self, time: Timestamp) -> i64 {
+        time.as_nanos() / 1_000_000_000 - i64::from(self.cluster.load().settings.time_offset_s)
+    }
+
+    /// An expiry is final to a caller. So the node's clock counts only as far as another machine or the system clock bears it out.
     pub(crate) fn expire_tokens(&self) {
-        self.access.expire(self.seconds_now());
+        let proved = self.lanes.proved_past().time;
+        let reach = self.keys.as_ref().map_or(proved, |it| it.carry_on(proved)) + PROOF_LAG;
+        self.access.expire(self.seconds_now().min(self.seconds_at(reach).max(system_seconds())));
     }
 
     /// Between reading a caller's bytes and acting on them. After a pause, sockets can be read before any timer runs.

@@ -224,3 +224,16 @@ fn init_gives_masters_their_sources_and_no_references() {
         assert!(file.contains(part) && !file.contains("[[references]]"), "{part}: {file}");
     }
 }
+
+#[test]
+fn a_leap_that_the_nodes_do_not_follow_expires_no_token() {
+    let Some((cluster, servers)) = following_real_servers() else { return };
+    let token = crate::tokens::add(&cluster, "books --role auditor --expires 1d");
+    servers.step_all(3 * 86_400_000);
+    let has_leapt = || cluster.run("status").said().contains("have leapt");
+    eventually("the nodes refuse the leap", has_leapt);
+    for _ in 0..5 {
+        let said = crate::tokens::run_with(&cluster, &token, "now --timeout 300ms").said();
+        assert!(!said.contains("expired"), "{said}");
+    }
+}

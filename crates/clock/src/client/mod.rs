@@ -68,6 +68,11 @@ const STEP_PAUSE_MIN: Span = Span::from_millis(400);
 
 /// For so long after a step forward, the ledger may have no proof of how far the new line has come.
 const UNPROVED_RISE: Span = Span::from_millis(1_400);
+/// A greater one is served only once two machines have saved it. To wait for it too would keep a node out although nobody had.
+const RISE_MAX: Span = Span::from_secs(30);
+
+/// A long poll period has a window of fewer polls. Old samples are too wide to help, and each second of the window widens the cover.
+const WINDOW_WANTED: Span = Span::from_secs(4);
 
 /// With the jittered round that notices, this is within the pause. It lets a master lose one answer.
 const SUSPECT_POLLS: i64 = 2;
@@ -140,7 +145,7 @@ impl ClientOptions {
             sources,
             liars,
             poll,
-            window_polls: 8,
+            window_polls: (WINDOW_WANTED.as_nanos() / poll.as_nanos().max(1)).clamp(2, 8) as usize,
             jitter_percent: 25,
             drift: Drift::UNDER_SERVERS,
             role: Role::Observer,
@@ -617,8 +622,7 @@ impl Client {
         let (rise, at) = self.rise;
         let rise = if now - at <= UNPROVED_RISE { rise } else { Span::ZERO };
         let undone = (Span::ZERO - step).clamp(Span::ZERO, rise);
-        // A greater step is not served so soon.
-        self.rise = if step > Span::ZERO && step <= STEP_MAX {
+        self.rise = if step > Span::ZERO && step <= RISE_MAX {
             (rise + step, now)
         } else {
             (rise - undone, at)

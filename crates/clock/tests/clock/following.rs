@@ -124,3 +124,19 @@ fn a_master_takes_slow_answers_that_serve_rather_than_go_into_holdover() {
         },
     );
 }
+
+/// Commit-wait pays for the cover's width.
+#[test]
+fn the_cover_of_a_clock_that_polls_every_five_seconds_stays_within_25_ms() {
+    let (mut node, mut now) = (client(5, Span::from_secs(5), Role::Node), STEP_AT);
+    while now < STEP_AT + Span::from_secs(200) {
+        poll(&mut node, &mut now, |_, at| {
+            let interval = Interval { earliest: time(at), latest: time(at) };
+            Some(Estimate { at, interval, drift: Drift::UNDER_SERVERS })
+        });
+        now += Span::from_millis(50);
+        let width = node.cover().unwrap().project(now).width();
+        assert!(width < Span::from_millis(25), "it is {width} wide");
+        assert!(now < node.run().covered_until, "it has a gap");
+    }
+}

@@ -1,5 +1,6 @@
-//! More ways in which the sources can be a year ahead for a while.
+//! More ways in which the sources can be far ahead for a while.
 
+use meridian_model::Request;
 use meridian_sim::{Fault, Shape, Violation};
 use meridian_time::Span;
 
@@ -44,4 +45,42 @@ fn an_offset_that_the_operator_sets_is_no_leap() -> Result<(), Violation> {
     let far = bank.world.now() + offset;
     assert!(bank.try_for(ms(4_000), 0, &bank.payment(1, 2))? > Some(far));
     Ok(())
+}
+
+#[test]
+fn a_node_that_alone_was_an_hour_ahead_for_a_moment_soon_serves_again() {
+    for length in [300, 900, 1_300].map(ms) {
+        let mut bank = Bank::open(Shape { regions: 3, ..Shape::default() }, None).unwrap();
+        bank.step_regions(&[0], ms(3_600_000), Span::ZERO);
+        bank.step_regions(&[0], Span::ZERO, length);
+        bank.world.run_for(length + ms(200)).unwrap();
+        let told = bank.try_for(ms(4_000), 0, &Request::Now).unwrap();
+        assert!(told.is_some(), "it waits for a time that nobody used, after {length}");
+    }
+}
+
+/// No clock waits for so great a rise, so the order rests on what the machines have saved.
+#[test]
+fn a_great_step_that_is_undone_at_once_lets_no_time_go_back() {
+    let mut served = 0;
+    for (length, nodes) in (350..1_400).step_by(70).flat_map(|it| [(ms(it), 3), (ms(it), 5)]) {
+        let mut bank = Bank::open(Shape { nodes, lanes: 2, ..Shape::default() }, None).unwrap();
+        bank.world.inject(Fault::Pause { node: 2, length });
+        bank.step(ms(3_600_000));
+        let (end, mut said) = (bank.world.now() + length, None);
+        while bank.world.now() < end {
+            said = said.max(bank.try_for(ms(1), 0, &Request::Now).unwrap());
+        }
+        served += usize::from(said > Some(end + ms(60_000)));
+        bank.step(Span::ZERO);
+        bank.end_processes([0]);
+        for node in [2, 1, 2] {
+            let told = bank.try_for(ms(2_000), node, &Request::Now).unwrap();
+            assert!(
+                told.is_none() || told > said,
+                "time goes back after {length} on {nodes} nodes"
+            );
+        }
+    }
+    assert!(served > 10, "the step was served only {served} times");
 }

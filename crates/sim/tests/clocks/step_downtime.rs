@@ -153,3 +153,29 @@ fn a_step_that_hides_in_the_round_trip_between_regions_pauses_the_clocks_for_a_s
         assert!(pause <= ms(1_000), "a step of {step} ms paused the clock for {pause}");
     }
 }
+
+/// Region 2 is silent, and one of its two nodes is retired. The others wait until its masters must have stepped too.
+fn serves_within_seven_seconds_beside_a_silent_region(following_masters: bool) -> bool {
+    let shape = Shape { regions: 3, nodes: 6, following_masters, ..Shape::default() };
+    let mut bank = Bank::open(shape, None).unwrap();
+    bank.world.inject(Fault::Retire { node: 5 });
+    bank.world.run_for(ms(20_000)).unwrap();
+    bank.kill([2, 5]);
+    bank.step(ms(300));
+    bank.world.run_for(ms(300)).unwrap();
+    bank.try_for(ms(6_700), 0, &Request::Now).unwrap().is_some()
+}
+
+#[test]
+fn a_step_beside_a_silent_region_with_a_retired_node_costs_seven_seconds() {
+    assert!(serves_within_seven_seconds_beside_a_silent_region(false));
+}
+
+#[test]
+#[should_panic(expected = "the pause is longer than promised")]
+fn known_bug_under_following_masters_a_step_beside_a_silent_region_costs_eight_seconds() {
+    assert!(
+        serves_within_seven_seconds_beside_a_silent_region(true),
+        "the pause is longer than promised"
+    );
+}

@@ -58,8 +58,14 @@ impl VmClock {
             true if self.offers_counter() => Ok(self.word(Self::GENERATION_COUNTER_AT)),
             true => Err(io::Error::other("the host has withdrawn its generation counter")),
             // Inverted, so that the next process cannot take a new host's counter for the old one's marker.
-            false => Ok(!self.word(Self::DISRUPTION_MARKER_AT)),
+            false => Ok(!self.disruption_marker()),
         }
+    }
+
+    /// It changes whenever the host has disturbed the counter, as by a live migration.
+    #[inline]
+    pub fn disruption_marker(&self) -> u64 {
+        self.word(Self::DISRUPTION_MARKER_AT)
     }
 
     #[inline]

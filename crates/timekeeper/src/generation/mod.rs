@@ -23,7 +23,7 @@ use meridian_clock::protection::{Inquiry, Protection};
 use meridian_cluster::ClusterFile;
 use meridian_time::Generation;
 
-use signal::Signal;
+pub(crate) use signal::Signal;
 pub use signal::Unprotected;
 
 /// The process has seen a restore, and should be started again. It is `EX_TEMPFAIL` of `sysexits.h`.

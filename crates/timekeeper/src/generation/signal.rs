@@ -64,6 +64,11 @@ impl Signal {
         Ok(Self { vmclock: None, id, protection })
     }
 
+    /// None without VMClock.
+    pub fn disruption_marker(&self) -> Option<u64> {
+        self.vmclock.as_ref().map(VmClock::disruption_marker)
+    }
+
     #[inline]
     pub fn read(&self, simulated: u64) -> io::Result<Generation> {
         Ok(Generation {
