@@ -8,6 +8,6 @@
 
 **The fix.** The window is at most 4 s, or two polls. A cluster file with references and a period of over 8,000 ms is refused, with the reason.
 
-**The cost.** With over 500 ms between polls, fewer samples filter out slow packets. At 5,000 ms the cover still adds about 16 ms, which is what keeps order across a step that no clock sees.
+**The cost.** With over 500 ms between polls, fewer samples filter out slow packets. At 5,000 ms the median is now 28 ms, and at 8,000 it is 42 ms. What remains above 0.3.0 is the cover, which keeps order across a step that no clock sees.
 
 **The tests** are `the_cover_of_a_clock_that_polls_every_five_seconds_…` in `clock/tests/clock/following.rs`, and a row of `each_fault_is_named` in `cluster/tests/file.rs`.

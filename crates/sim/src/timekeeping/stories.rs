@@ -373,3 +373,21 @@ fn a_line_that_is_founded_without_the_old_files_gets_another_id() {
         Ok(())
     });
 }
+
+/// The other two have parted meanwhile, and the one that returns has no time by which to decide between them.
+#[test]
+#[should_panic(expected = "the nodes wait for a cold start")]
+fn known_bug_a_drifting_reference_beside_one_that_loses_its_file_costs_a_cold_start() {
+    tell(8, |run| {
+        let ([drifting, forgetful, _], era, raw) = (run.cast(), run.hosts.era(), run.hosts.raw());
+        run.hosts.machines[forgetful].reference_paused_until = run.hosts.now + secs(4);
+        run.break_clock(drifting, None);
+        run.hosts.machines[drifting].reference_oscillator.set_drift(raw, 8_000_000);
+        run.run_for(secs(4))?;
+        run.hosts.machines[forgetful].disk = Default::default();
+        run.hosts.restart_reference(forgetful);
+        run.recover()?;
+        assert_eq!(run.hosts.era(), era, "the nodes wait for a cold start");
+        Ok(())
+    });
+}
