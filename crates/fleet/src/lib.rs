@@ -31,3 +31,4 @@ pub use propose::Quorum;
 pub use publish::{Canvass, hand_to_most};
 pub use survey::{Goal, Survey, Surveyor, block_on};
 pub use traffic::{Audits, Findings, Load, Measured, Traffic, Workload};
+pub use waits::Awaited;

@@ -12,7 +12,7 @@ use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use meridian_client::{Cause, Courier, Role};
-use meridian_cluster::{Change, ClusterFile, Error, Followers, TOKEN_VARIABLE, Verifier};
+use meridian_cluster::{Change, ClusterFile, Error, Followers, Node, TOKEN_VARIABLE, Verifier};
 use meridian_model::NodeId;
 
 use crate::propose::Proposer;
@@ -218,21 +218,24 @@ impl Canvass {
         change: &Change,
         next: &ClusterFile,
     ) -> Result<()> {
+        let is_unstarted = |&(id, node): &(NodeId, &Node)| {
+            base.epoch > 0 && node.joined == base.epoch && !self.has_answered(id)
+        };
+        let unstarted =
+            Vec::from_iter(base.active_nodes().filter(is_unstarted).map(|it| &*it.1.name));
         let can_wait = change.add.is_empty()
-            && change.retire.is_empty()
+            && change.retire.iter().all(|it| unstarted.contains(&it.as_str()))
+            && next.active_nodes().any(|it| is_unstarted(&it))
             && next.write_offs == base.write_offs
             && next.revoked_tokens() == base.revoked_tokens();
-        let is_unstarted = |node: NodeId| {
-            next.nodes[usize::from(node)].joined == base.epoch && !self.has_answered(node)
-        };
-        let before = base.electorate().has_majority(|node| self.has_answered(node));
-        let after = next.electorate().has_majority(|node| !is_unstarted(node));
-        let silent = next.active_nodes().filter(|it| is_unstarted(it.0));
+        let [before, after] =
+            [base, next].map(|it| it.electorate().has_majority(|node| self.has_answered(node)));
         ensure!(
             after || !before || !can_wait,
             "after this change the new nodes have their full votes, and no further one would get a majority \
-             without {}. Start or drain those first. Nothing was changed",
-            Vec::from_iter(silent.map(|it| it.1.name.as_str())).join(", ")
+             without {}. Start or drain those first, all in one command: `meridian drain {}`. Nothing was changed",
+            unstarted.join(", "),
+            unstarted.join(" ")
         );
         Ok(())
     }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 use futures_util::future::join_all;
 use meridian_api::pb::group_status::Role;
-use meridian_api::pb::{GroupStatus, NodeStatus};
+use meridian_api::pb::{GroupStatus, NodeStatus, disk_space};
 use meridian_client::{Client, Options};
 use meridian_cluster::ClusterFile;
 use meridian_model::{GroupId, NodeId, Topology};
@@ -234,6 +234,13 @@ impl Survey<'_> {
         matches!(self.nodes.get(node as usize), Some(Ok(it)) if it.disk_hung)
     }
 
+    /// Whether the replica has missed a commit, and is sent no more until its disk has room.
+    fn is_left_behind(&self, node: NodeId, replica: &GroupStatus) -> bool {
+        let space = self.nodes[usize::from(node)].as_ref().ok().and_then(|it| it.disk_space);
+        space.is_some_and(|it| it.state() == disk_space::State::Full)
+            && self.replicas(replica.group).any(|it| it.1.applied_index > replica.last_index)
+    }
+
     /// Those that take no transfers, for whatever reason.
     pub fn stopped_groups(&self) -> Vec<GroupId> {
         let is_read_only = |group| self.leader(group).is_some_and(|it| it.1.is_read_only());
@@ -281,8 +288,12 @@ impl Survey<'_> {
                 && self.damaged(group).all(|(node, _)| !wanted.contains(&node))
                 && wanted.iter().all(|&node| self.replica(node, group).is_some_and(in_step))
         };
+        let is_left_behind = |(node, it): (NodeId, &GroupStatus)| {
+            status.voters.contains(&node.into()) && self.is_left_behind(node, it)
+        };
         match goal {
             Goal::Led | Goal::Serving => true,
+            _ if self.replicas(group).any(is_left_behind) => false,
             Goal::Healed => status.voters.iter().all(is_well),
             Goal::Whole => whole(),
             Goal::Settled => whole() && (leader == wanted[0] || status.on_loan),
@@ -437,7 +448,12 @@ impl Survey<'_> {
                 if it.stand_ins.contains(&node.into()) { format!("stand-in {role}") } else { role };
             let role = if it.disputed { format!("disputed {role}") } else { role };
             let role = if it.stalled { format!("stalled {role}") } else { role };
-            let disk = if self.has_hung_disk(node.into()) { ", on a hung disk" } else { "" };
+            let disk = match () {
+                () if self.has_hung_disk(node.into()) => ", on a hung disk",
+                () if self.is_left_behind(node, it) => ", behind on a full disk",
+                () if it.refilling && !it.voters.is_empty() => ", not yet refilled",
+                () => "",
+            };
             let (name, term, last) = (self.name(node), it.term, it.last_index);
             let breach = match () {
                 () if !it.breach.is_empty() => ", waiting for `meridian resume`",

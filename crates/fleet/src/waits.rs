@@ -10,7 +10,36 @@ use crate::Survey;
 
 const NAMES_SHOWN: usize = 10;
 
+/// The nodes that some groups wait for, by what is wrong with each.
+#[derive(Default)]
+pub struct Awaited {
+    pub silent: BTreeSet<u32>,
+    /// Voters that answer, and have no sound copy of a group that waits for them.
+    pub emptied: BTreeSet<u32>,
+    /// The others that answer.
+    pub unreached: BTreeSet<u32>,
+}
+
 impl Survey<'_> {
+    pub fn awaited_by(&self, groups: impl Iterator<Item = GroupId>) -> Awaited {
+        let mut awaited = Awaited::default();
+        for (_, replica) in groups.flat_map(|group| self.replicas(group)) {
+            for &node in &replica.waiting_for {
+                let copy = self.replica(node as NodeId, replica.group);
+                let has_copy =
+                    copy.is_some_and(|it| !it.voters.is_empty() && it.role() != Role::Damaged);
+                if self.nodes.get(node as usize).is_none_or(Result::is_err) {
+                    awaited.silent.insert(node);
+                } else if replica.voters.contains(&node) && !has_copy {
+                    awaited.emptied.insert(node);
+                } else {
+                    awaited.unreached.insert(node);
+                }
+            }
+        }
+        awaited
+    }
+
     /// In words: whom the clocks and the replicas of leaderless groups wait for, and what ends that.
     pub fn waits(&self) -> Option<String> {
         let old_files = self.old_files(0..self.cluster.groups);
@@ -97,34 +126,34 @@ impl Survey<'_> {
 
     /// No replica is held, so a plain release has nothing to end.
     fn lost_majorities(&self) -> Option<String> {
-        let (mut groups, mut awaited) = (0, BTreeSet::new());
+        let (mut groups, mut awaited) = (vec![], BTreeSet::new());
         for group in (0..self.cluster.groups).filter(|&it| self.leader(it).is_none()) {
             let nodes = Vec::from_iter(self.replicas(group).flat_map(|it| &it.1.waiting_for));
-            groups += usize::from(!nodes.is_empty());
+            groups.extend(nodes.first().map(|_| group));
             awaited.extend(nodes);
         }
-        let (remedy, awaited) = (self.remedy(&awaited), self.names(awaited));
+        let (remedy, awaited, groups) = (self.remedy(&groups), self.names(awaited), groups.len());
         (groups > 0).then(|| {
             format!(
-                "{groups} groups cannot go on without {awaited}. {remedy}: \
-                 that is always safe. If they are gone for good, or have lost their data, \
+                "{groups} groups cannot go on without {awaited}. {remedy} If they are gone for good, \
+                 or have lost their data, \
                  `meridian release --write-off` of them ends the wait."
             )
         })
     }
 
     fn holds(&self) -> Option<String> {
-        let (mut groups, mut holders, mut awaited) = (0, BTreeSet::new(), BTreeSet::new());
+        let (mut groups, mut holders, mut awaited) = (vec![], BTreeSet::new(), BTreeSet::new());
         let mut may_release = false;
         for group in (0..self.cluster.groups).filter(|&it| self.leader(it).is_none()) {
             let waits = |it: &GroupStatus| it.role() == Role::Held && !it.waiting_for.is_empty();
             let held: Vec<_> = self.replicas(group).filter(|it| waits(it.1)).collect();
-            groups += usize::from(!held.is_empty());
+            groups.extend(held.first().map(|_| group));
             may_release |= held.iter().any(|it| !it.1.refuses_release);
             holders.extend(held.iter().map(|it| u32::from(it.0)));
             awaited.extend(held.iter().flat_map(|it| &it.1.waiting_for));
         }
-        let (remedy, stock) = (self.remedy(&awaited), self.stock_servers());
+        let (remedy, stock, groups) = (self.remedy(&groups), self.stock_servers(), groups.len());
         let (holders, awaited) = (self.names(holders), self.names(awaited));
         let release = match may_release {
             true => {
@@ -139,7 +168,7 @@ impl Survey<'_> {
         (groups > 0).then(|| {
             format!(
                 "{groups} groups are held on {holders}, and wait for {awaited}, which may know of later \
-                 transfers. {remedy}: that is always safe. {release} it takes \
+                 transfers. {remedy} {release} it takes \
                  `meridian release --write-off` of the nodes that are switched off or have lost their \
                  data.{stock}"
             )
@@ -156,16 +185,22 @@ impl Survey<'_> {
         }
     }
 
-    /// It is no use telling an operator to start a node that answers.
-    fn remedy(&self, awaited: &BTreeSet<u32>) -> String {
-        let is_silent = |&it: &u32| self.nodes.get(it as usize).is_none_or(Result::is_err);
-        match self.names(awaited.iter().copied().filter(is_silent).collect()) {
-            silent if silent.is_empty() => {
-                "Those run, so see that the nodes reach each other".into()
-            }
-            silent => format!(
-                "Start {silent} with their data and the newest cluster file, or mend the network"
-            ),
+    /// A sentence on what is always safe. It is no use to start a node that answers, nor to reach one that has no data.
+    fn remedy(&self, groups: &[GroupId]) -> String {
+        let Awaited { silent, emptied, .. } = self.awaited_by(groups.iter().copied());
+        if !silent.is_empty() {
+            format!(
+                "Start {} with their data and the newest cluster file, or mend the network: that is always safe.",
+                self.names(silent)
+            )
+        } else if !emptied.is_empty() {
+            format!(
+                "{} run without a sound copy of those groups. If their data is only misplaced, restart \
+                 them with it: that is always safe.",
+                self.names(emptied)
+            )
+        } else {
+            "Those run, so see that the nodes reach each other: that is always safe.".into()
         }
     }
 

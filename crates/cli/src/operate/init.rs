@@ -232,6 +232,13 @@ pub fn run(args: Args) -> Result<()> {
     if let Some(first) = cluster.references.first() {
         allow_creation(&cluster.locate(&first.state_file))?;
     }
+    if cluster.references.iter().any(|it| it.region != cluster.references[0].region) {
+        eprintln!(
+            "The references are in different regions. From a round trip of 8 ms none can take over from \
+             another, and from 10 ms the cluster has no time. If your regions are that far apart, start \
+             anew with `follows=SERVER` for each master: see docs/clock.md."
+        );
+    }
     if args.restores.is_none() {
         eprintln!(
             "Without --restores, processes start only on bare metal or with VMClock. For other virtual \

@@ -267,12 +267,22 @@ fn way_out(survey: &Survey, groups: &BTreeSet<GroupId>) -> String {
     }
     let is_silent = |&node: &NodeId| survey.nodes[usize::from(node)].is_err();
     let mut lost: BTreeSet<_> = (0..survey.nodes.len() as NodeId).filter(is_silent).collect();
-    let awaited =
-        groups.iter().flat_map(|&it| survey.replicas(it)).flat_map(|it| &it.1.waiting_for);
+    let awaited = survey.awaited_by(groups.iter().copied());
     // One whose certificate is revoked answers us, but not the other nodes.
-    lost.extend(awaited.map(|&it| it as NodeId).filter(|&it| !survey.cluster.is_node_revoked(it)));
+    let heeded = |nodes: BTreeSet<u32>| {
+        nodes.into_iter().map(|it| it as NodeId).filter(|&it| !survey.cluster.is_node_revoked(it))
+    };
+    lost.extend(heeded(awaited.emptied));
+    let unreached = names(survey, heeded(awaited.unreached));
+    if lost.is_empty() {
+        return "see that the nodes reach each other, since all are up".into();
+    }
+    let network = match unreached.is_empty() {
+        true => unreached,
+        false => format!("see that the others reach {unreached}, and "),
+    };
     format!(
-        "start the nodes that they wait for, which may have gone on without the rest. If those are \
+        "{network}start the nodes that they wait for, which may have gone on without the rest. If those are \
          surely switched off, and not just cut off, or have lost their data, run `meridian release \
          --write-off {} --accept-data-loss`",
         names(survey, lost).replace(", ", ",")

@@ -158,17 +158,7 @@ impl Follow {
         cluster.outgrown().inspect(|warning| eprintln!("{warning}"));
         let asked_by = Instant::now() + ASKING_WAIT;
         if change.retire.iter().any(|it| missed.contains(it)) && missed.len() > 1 {
-            // A write-off must name them all, even those that were retired long ago.
-            let nodes = canvass.newest.nodes.iter().zip(&before.nodes);
-            let silent =
-                nodes.filter(|(node, answer)| answer.is_err() || missed.contains(&node.name));
-            let silent = Vec::from_iter(silent.map(|it| it.0.name.as_str()));
-            eprintln!(
-                "The nodes that did not answer may still be telling the time, so the next restart of \
-                 the cluster may wait for them. Start any that you can. If all are switched off for good, \
-                 run `meridian release --write-off {} --accept-data-loss`.",
-                silent.join(",")
-            );
+            advise_write_off(&before, &cluster, &missed);
         }
         let mut fleet = Fleet::of(&std::env::current_exe()?, cluster.clone(), Lifetime::Detached);
         let local = cluster.is_local() && fleet.missing() != fleet.names();
@@ -215,6 +205,36 @@ impl Follow {
             (false, retired) => format!("Every group is in place. None needs {retired} any more."),
         })
     }
+}
+
+/// A write-off must name every silent node, even one that was retired long ago. But a node that was added, and is in
+/// no group yet, has rather to be started.
+fn advise_write_off(before: &Survey, next: &ClusterFile, missed: &[String]) {
+    let replicas = || before.nodes.iter().flatten().flat_map(|it| &it.groups);
+    let (mut unstarted, mut lost) = (vec![], vec![]);
+    for (id, node) in (0..).zip(&next.nodes) {
+        let has_answered = before.nodes.get(id as usize).is_some_and(Result::is_ok);
+        if has_answered && !missed.contains(&node.name) {
+            continue;
+        }
+        let has_run = node.joined == 0
+            || replicas().any(|it| it.voters.contains(&id) || it.written_off.contains(&id));
+        match has_run || node.retired.is_some() {
+            true => lost.push(node.name.as_str()),
+            false => unstarted.push(node.name.as_str()),
+        }
+    }
+    let first = match unstarted.join(", ") {
+        names if names.is_empty() => names,
+        names => format!("start {names}, and then "),
+    };
+    eprintln!(
+        "{} did not answer and may still be telling the time, so the next restart of the cluster may \
+         wait for them. Start any that you can. If all are switched off for good, {first}run \
+         `meridian release --write-off {} --accept-data-loss`.",
+        lost.join(", "),
+        lost.join(",")
+    );
 }
 
 /// Writes a line when more groups are in place, and says what it is waiting for when none are.

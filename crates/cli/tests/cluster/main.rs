@@ -2,6 +2,7 @@
 //! fast, so their waits are long. A test that fails keeps its folder, and says where it is.
 
 mod access;
+mod advice;
 mod agreeing;
 mod archive;
 mod backup;
