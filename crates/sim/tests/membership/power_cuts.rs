@@ -158,3 +158,30 @@ fn known_bug_until_an_upgrade_is_final_one_missing_node_stops_all_regions_after_
     let whole = story.groups_apart_from(&[11]);
     assert_eq!(story.led_groups(), whole, "groups that have all their replicas do not serve");
 }
+
+/// The missing node has no replica, and is one machine of seven.
+#[test]
+#[should_panic(expected = "the group waits for a node that it has never been on")]
+fn known_bug_under_stock_servers_any_missing_node_stops_all_groups_after_a_power_cut() {
+    let mut story = Story::begin_in(one_group_among(7, true), Options::default()).unwrap();
+    assert!(!story.nodes::<3>().contains(&6));
+    story.cut_power(&[6], Loss::Unsynced).unwrap();
+    assert_does_not_wait_for(&story, 6);
+}
+
+/// The region is one machine of four, and has no replica of the group.
+#[test]
+#[should_panic(expected = "the group waits for a node that it has never been on")]
+fn known_bug_a_small_region_that_is_missing_stops_all_groups_after_a_power_cut() {
+    let shape = Shape { regions: 4, nodes: 4, groups: 4, real_store: false, ..Shape::default() };
+    let mut story = Story::begin_in(shape, Options::default()).unwrap();
+    let missing = (1..4).find(|it| !story.nodes::<3>().contains(it)).unwrap();
+    story.cut_power(&[missing], Loss::Unsynced).unwrap();
+    assert_does_not_wait_for(&story, missing);
+}
+
+fn assert_does_not_wait_for(story: &Story, missing: NodeId) {
+    let awaited = story.replica(story.nodes::<3>()[0]).unwrap().waiting_for;
+    assert_ne!(awaited, [missing], "the group waits for a node that it has never been on");
+    assert!(story.world.leader_of(0).is_some());
+}

@@ -98,3 +98,21 @@ fn known_bug_a_release_of_a_volume_that_was_put_back_loses_a_transfer_under_stoc
     };
     tell().unwrap();
 }
+
+/// B's power fails in the middle of a write, which it has not acknowledged.
+#[test]
+#[should_panic(expected = "a good disk is not trusted")]
+fn known_bug_a_torn_write_stops_a_group_whose_disks_are_trusted() {
+    for after in 0..40 {
+        let mut story = begin(true).unwrap();
+        let [a, b, _] = story.nodes();
+        story.then(Fault::CrashInStore { node: b, after, length: secs(1) });
+        for wallets in (4..4_004).step_by(100) {
+            (wallets..wallets + 100).for_each(|wallet| story.open_wallet(wallet));
+            story.wait(BRIEFLY).unwrap();
+        }
+        story.stop(a);
+        story.wait(secs(10)).unwrap();
+        assert!(!story.replica(b).unwrap().refuses_release, "a good disk is not trusted");
+    }
+}
