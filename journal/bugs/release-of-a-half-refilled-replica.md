@@ -14,10 +14,9 @@ A write-off of A said that it would lose nothing unless a disk was an older copy
 |---|---|
 | The node's file `incomplete`, when a folder is formatted | It misses a damaged replica. And it is cleared once the node's replicas have caught up, of which a drained node or a stand-in has none at first. |
 | Refuse whenever `rejoined_in` is 0 | That also refuses a good disk after a second reboot, and every group of one replica. |
-| A special value of `rejoined_in` | Release 0.3.0 with `trust_disks` would trust it. |
-| The founding term as the last term led | Chosen. Nobody leads that term, and a replica that began blank has led none. The record keeps its layout, and 0.3.0 acts as it does on 0. |
+| The founding term as the last term led | Chosen. Nobody leads that term, and a replica that began blank has led none. The record keeps its layout. |
 
-A refill that 0.3.0 began has no such note.
+**What is left.** What nodes store may change only with the format. So before `upgrade finalize` the note is only in memory, and a restart loses it (`known_bug_before_finalize_a_release_of_a_half_refilled…`).
 
 **The cost.** Such a group takes a write-off where a release was accepted.
 

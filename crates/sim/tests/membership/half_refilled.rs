@@ -2,13 +2,13 @@
 //! not all that it once acknowledged.
 
 use meridian_cluster::write_off;
-use meridian_sim::{Fault, Loss, Options, Step, Violation};
+use meridian_sim::{Fault, Loss, Options, Shape, Step, Violation};
 
 use crate::story::*;
 
 /// A and B confirm a transfer that C misses. B loses its data, and A dies when B has only an earlier checkpoint.
-fn half_refill(reboots: bool) -> Result<Story, Violation> {
-    let mut story = Story::begin_in(one_group_among(3, true), Options::default())?;
+fn half_refill(shape: Shape, reboots: bool) -> Result<Story, Violation> {
+    let mut story = Story::begin_in(shape, Options::default())?;
     let [a, b, c] = story.nodes();
     // The leader makes a checkpoint for this refill, and keeps it for the next.
     story.restart(c, Loss::Everything);
@@ -34,7 +34,7 @@ fn half_refill(reboots: bool) -> Result<Story, Violation> {
 #[test]
 fn a_half_refilled_replica_is_not_released() -> Ending {
     for reboots in [true, false] {
-        let mut story = half_refill(reboots)?;
+        let mut story = half_refill(one_group_among(3, true), reboots)?;
         let [a, b, _] = story.nodes();
         story.then(Fault::Release { node: b, group: 0 });
         story.wait(secs(5))?;
@@ -47,10 +47,20 @@ fn a_half_refilled_replica_is_not_released() -> Ending {
 
 #[test]
 fn a_write_off_counts_a_half_refilled_replica_among_the_lost_voters() -> Ending {
-    let mut story = half_refill(true)?;
+    let mut story = half_refill(one_group_among(3, true), true)?;
     let [a, _, _] = story.nodes();
     story.begin_write_off(&[a]);
     let run = story.world.last_write_off().unwrap().as_ref().unwrap();
     assert_eq!(run.plan.loss(), write_off::Loss::Unreplicated);
     Ok(())
+}
+
+/// Only the newest format saves that a replica is being refilled.
+#[test]
+#[should_panic(expected = "check: OneLog")]
+fn known_bug_before_finalize_a_release_of_a_half_refilled_replica_loses_a_transfer() {
+    let shape = Shape { is_upgrading: true, ..one_group_among(3, true) };
+    let mut story = half_refill(shape, true).unwrap();
+    story.then(Fault::Release { node: story.nodes::<3>()[1], group: 0 });
+    story.wait(secs(5)).unwrap();
 }

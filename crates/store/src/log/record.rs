@@ -34,7 +34,7 @@ const COMPACT: u8 = 6;
 const CLEAR: u8 = 7;
 const MANIFEST: u8 = 8;
 
-/// In place of the last term that a replica has led. Nobody leads the founding term, so to release 0.3.0 it means none.
+/// In place of the last term that a replica has led. Nobody leads the founding term.
 const REFILLING: u64 = 1;
 
 #[derive(Debug, PartialEq)]
@@ -254,9 +254,8 @@ fn record<'a>(kind: u8, input: &mut Input<'a>, frame_bytes: usize) -> io::Result
             let (led, rejoined_in) = (input.unsigned()?, narrow(input.unsigned()?)?);
             let incarnations = borsh::BorshDeserialize::deserialize(&mut input.0)
                 .map_err(|_| damaged("a replica's state is cut short"))?;
-            // Release 0.3.0 keeps it when it rejoins.
-            let is_refilling = led == REFILLING && rejoined_in == 0;
-            let led = if led == REFILLING { 0 } else { led };
+            let is_refilling = led == REFILLING;
+            let led = if is_refilling { 0 } else { led };
             let state = ReplicaState {
                 replica,
                 term,
@@ -346,17 +345,13 @@ mod tests {
     }
 
     #[test]
-    fn a_replica_is_refilling_until_either_release_has_saved_that_it_rejoined() {
-        let refilling = ReplicaState { is_refilling: true, ..ReplicaState::default() };
-        let rejoined = ReplicaState { rejoined_in: 9, ..ReplicaState::default() };
-        let by_0_3_0 = ReplicaState { led: REFILLING, ..rejoined.clone() };
-        for (written, read) in [(refilling.clone(), refilling), (by_0_3_0, rejoined)] {
-            let mut frame = Frame::default();
-            frame.state(9, &written);
-            let bytes = frame.seal(FILE, 0);
-            let first = records(frame.padded(bytes)).next();
-            assert_eq!(first.unwrap().unwrap(), Record::State(9, read));
-        }
+    fn a_refilling_replica_is_read_back_as_one_that_has_led_no_term() {
+        let state = ReplicaState { is_refilling: true, ..ReplicaState::default() };
+        let mut frame = Frame::default();
+        frame.state(9, &state);
+        let bytes = frame.seal(FILE, 0);
+        let first = records(frame.padded(bytes)).next();
+        assert_eq!(first.unwrap().unwrap(), Record::State(9, state));
     }
 
     #[test]
