@@ -11,6 +11,7 @@ mod half_refilled;
 mod healing;
 mod interrupted_write_offs;
 mod known_stops;
+mod look_alikes;
 mod missed_moves;
 mod new_ids;
 mod new_replicas;
