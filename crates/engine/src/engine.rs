@@ -5,7 +5,7 @@ mod frames;
 use meridian_model::{Endpoint, GroupId, NodeId, Topology, prefetch_all, prefetch_together};
 use meridian_protocol::batching::Period;
 use meridian_protocol::ports::*;
-use meridian_protocol::wire::{Answer, LedgerMessage, Message, ReplicaId};
+use meridian_protocol::wire::{Answer, LedgerMessage, Message, Query, ReplicaId};
 use meridian_protocol::{Caller, timing};
 use meridian_replication::replica::FOUNDING;
 use meridian_time::{Monotonic, Span, Timestamp};
@@ -317,7 +317,12 @@ impl<D: Disk> Engine<D> {
         let lane = &mut self.lane;
         match input {
             Input::Requests(requests) => self.take_requests(requests),
-            Input::Frame { from, frame } => self.take_frame(from, &frame),
+            Input::Frame { from, frame } => self.take_frame(from, &frame, true),
+            Input::FrameUnderNewerFile { from, frame } => {
+                lane.order.pause_haste(&lane.turn, timing::HASTE_WARY);
+                self.take_frame(from, &frame, false)
+            }
+            Input::Revoked(tokens) => self.front.revoke(tokens),
             Input::Persisted { batch } => self.groups.persisted(lane, batch),
             Input::Fetched { group, book } => self.groups.fetched(lane, group, book),
             Input::Topology(topology) if topology.epoch > lane.turn.config.topology.epoch => {
@@ -447,6 +452,13 @@ impl<D: Disk> Engine<D> {
                 message: LedgerMessage::Ask { call, stamp, ref query, .. },
             } if BulkReads::takes(&self.groups, group, stamp, query) => {
                 self.bulk.add(lane, Caller { front: from, call }, group, stamp, query.clone());
+            }
+            Message::Ledger {
+                group,
+                message: LedgerMessage::Ask { call, stamp, query: Query::Lookup(identity), .. },
+            } if let Some(refusal) = lane.turn.refusal_of_lookup(identity) => {
+                let caller = Caller { front: from, call };
+                lane.order.answer(&mut lane.peers, caller, group, stamp, refusal);
             }
             Message::Ledger { group, ref message } => {
                 match self.paging.defers(lane, &self.groups, group, message) {
