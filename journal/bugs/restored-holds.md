@@ -11,3 +11,4 @@
 **The test.** `holds_release_only_what_they_reserve_once_a_restore_has_joined_their_groups`.
 
 **The cost,** by reasoning. Each plan of a capture or void reads the tallies once more for each held wallet in the hold's group. That read can wait for the disk.
+At first [refused draws paid it too](refused-captures-read-every-wallet.md).

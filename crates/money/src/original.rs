@@ -64,6 +64,10 @@ impl Original {
         self.legs.len()
     }
 
+    pub fn payers(&self) -> impl Iterator<Item = WalletId> {
+        self.legs.iter().filter(|leg| leg.change < 0).map(|leg| leg.wallet)
+    }
+
     pub(crate) fn leg(&self, wallet: WalletId) -> Option<ResolvedLeg> {
         self.legs.binary_search_by_key(&wallet, |leg| leg.wallet).ok().map(|at| self.legs[at])
     }

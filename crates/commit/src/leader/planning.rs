@@ -12,8 +12,8 @@ use std::collections::BTreeMap;
 
 use meridian_links::Sent;
 use meridian_model::{
-    Currency, Endpoint, Format, GroupId, GroupPlan, Identity, Invalid, Kind, Reason, Transfer,
-    WalletId,
+    Currency, Endpoint, Format, GroupId, GroupPlan, Identity, Invalid, Kind, Position, Reason,
+    Transfer, WalletId,
 };
 use meridian_money::{Original, Planned};
 use meridian_protocol::ports::Book;
@@ -195,10 +195,11 @@ impl<B: Book> Leader<'_, B> {
         {
             return Ok(Planned::void_of_lost_hold(request, currency));
         }
-        let read = found.as_ref().map_or(0, Original::leg_count);
+        let read = found.as_ref().map_or(0, |it| it.0.leg_count());
         if !self.lane.turn.wide_draws.admits(original, [asked, read], now) {
             return Err(over_limit);
         }
+        let found = found.map(|it| self.with_reserved(it)).transpose()?;
         let planned = plan(found.as_ref());
         let legs = planned.as_ref().map_or(0, |it| it.transfer.legs.len());
         self.lane.turn.wide_draws.charge(original.owner, [asked, read, legs], lanes, now);
@@ -209,7 +210,7 @@ impl<B: Book> Leader<'_, B> {
         &mut self,
         original: Identity,
         stamp: Timestamp,
-    ) -> Result<Option<Original>, LookupError> {
+    ) -> Result<Option<(Original, Position)>, LookupError> {
         if self.leadership.may_change(original) {
             return Err(LookupError::NotYet);
         }
@@ -224,13 +225,21 @@ impl<B: Book> Leader<'_, B> {
             Some((_, timestamp)) if timestamp >= stamp => {
                 Err(LookupError::Invalid(Invalid::FutureTimestamp { timestamp }))
             }
-            Some((mut found, _)) => {
-                found
-                    .reserved
-                    .extend(self.leadership.reservations.reported(original).into_iter().flatten());
-                Ok(Some(found))
+            Some((found, timestamp)) => {
+                Ok(Some((found, Position { timestamp, identity: original })))
             }
         }
+    }
+
+    /// For a wide hold this is most of a plan's work, so it comes after the limit.
+    fn with_reserved(
+        &self,
+        (mut found, placed): (Original, Position),
+    ) -> Result<Original, LookupError> {
+        self.ledger.read_reserved(&mut found, placed).or(Err(LookupError::NotYet))?;
+        let reported = self.leadership.reservations.reported(placed.identity);
+        found.reserved.extend(reported.into_iter().flatten());
+        Ok(found)
     }
 
     /// Each answer is used once, so an attempt whose plan was out of date gets a new one.
@@ -346,6 +355,7 @@ impl<B: Book> Leader<'_, B> {
             return true;
         };
         let found = draw.original().and_then(|it| self.read_original(it, stamp).ok()?);
+        let found = found.and_then(|it| self.with_reserved(it).ok());
         let again = draw
             .currency_of(draw.identity.owner)
             .and_then(|it| meridian_money::plan(draw, it, found.as_ref()).ok());

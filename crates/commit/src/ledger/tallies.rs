@@ -182,28 +182,29 @@ impl<B: Book> Ledger<B> {
             }
         }
         let mut drawn = BTreeMap::from_iter(drawn);
-        let lost_draws = || self.state.agreement.lost_draws_on(Position { timestamp, identity });
-        for (wallet, amount) in lost_draws() {
+        for (wallet, amount) in self.state.agreement.lost_draws_on(Position { timestamp, identity })
+        {
             let sum = drawn.entry(wallet).or_default();
             *sum = sum.wrapping_add(amount);
         }
-        let Some(mut original) = Original::new(transfer, timestamp, currency, drawn) else {
-            return Ok(None);
-        };
-        if let Some(expiry) = original.expiry {
-            // A restore can join the groups whose counts a write-off has left apart.
-            let steps = transfer.operation.iter().flat_map(|it| &it.plan.steps);
-            for step in steps.filter(|it| it.action.held_change() > 0) {
-                if self.sharding.group_of(step.wallet) == self.group && expiry > self.state.closed {
-                    original
-                        .reserved
-                        .insert(step.wallet, self.reserved(step.wallet, identity, expiry)?);
-                }
-            }
-            for (wallet, _) in lost_draws() {
-                original.over_reserved.insert(wallet, self.reserved(wallet, identity, expiry)?);
-            }
+        Ok(Original::new(transfer, timestamp, currency, drawn).map(|it| (it, timestamp)))
+    }
+
+    /// Adds what this book reserves for the original at `placed`, if that is a hold. It takes a read for each held wallet.
+    pub fn read_reserved(
+        &self,
+        original: &mut Original,
+        placed: Position,
+    ) -> Result<(), Unreadable> {
+        let Some(expiry) = original.expiry else { return Ok(()) };
+        let read = |wallet| Ok((wallet, self.reserved(wallet, placed.identity, expiry)?));
+        // A restore can join the groups whose counts a write-off has left apart.
+        if expiry > self.state.closed {
+            let ours = original.payers().filter(|&it| self.sharding.group_of(it) == self.group);
+            original.reserved = ours.map(read).collect::<Result<_, _>>()?;
         }
-        Ok(Some((original, timestamp)))
+        let lost = self.state.agreement.lost_draws_on(placed);
+        original.over_reserved = lost.map(|it| read(it.0)).collect::<Result<_, _>>()?;
+        Ok(())
     }
 }

@@ -52,6 +52,7 @@ struct Pages {
     scheduled: bool,
     saved: Option<Arc<Checkpoint>>,
     reads: u64,
+    tally_reads: u64,
     is_resident: bool,
     reads_hang: bool,
     /// Damage that nobody has met yet, and in how many ticks the scrubber will.
@@ -227,6 +228,10 @@ impl MemoryBook {
         self.0.lock().reads_hang = true;
     }
 
+    pub fn tally_reads(&self) -> u64 {
+        self.0.lock().tally_reads
+    }
+
     pub fn note_copied(&self) {
         self.0.lock().is_copied = true;
     }
@@ -378,6 +383,7 @@ impl Book for MemoryBook {
         limit: usize,
     ) -> Result<Vec<(TallyKey, i64)>, Unreadable> {
         self.read_history()?;
+        self.0.lock().tally_reads += 1;
         let contents = self.contents();
         Ok(contents
             .tallies

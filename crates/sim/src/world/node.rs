@@ -452,6 +452,11 @@ impl World {
         lanes.map(|lane| lane.engine.status())
     }
 
+    /// How often the group's leader has read the tallies of its book.
+    pub fn tally_reads(&self, group: GroupId) -> Option<u64> {
+        Some(self.nodes[usize::from(self.leader_of(group)?)].disk.book(group)?.tally_reads())
+    }
+
     /// The replicas on `node`, if it is up.
     pub fn replicas_on(&self, node: NodeId) -> Vec<GroupStatus> {
         self.lanes_of(node).flat_map(|lane| lane.groups).collect()

@@ -78,6 +78,28 @@ fn captures_and_voids_count_against_the_limit_by_the_legs_of_their_holds() {
     bank.end();
 }
 
+#[test]
+fn a_capture_over_the_limit_is_refused_before_its_held_wallets_are_read() {
+    let mut bank = Bank::open();
+    let (shop, sharding) = (bank.euros[0], bank.world.topology().sharding);
+    let wallets = Vec::from_iter((1_000..).filter(|&it| sharding.group_of(it) == 1).take(999));
+    let changes = Vec::from_iter(wallets.iter().map(|&it| (it, -1)).chain([(shop, 999)]));
+    let terms = Terms { currency: EUR, opening_balance: 100, overdraft_limit: 0 };
+    bank.ask(Request::Open { terms, wallets });
+    let holds = [(); 60].map(|()| bank.confirms(hold(&changes, ms(600_000))).identity);
+    assert_eq!(sharding.group_of(holds[0].owner), 1);
+    let before = bank.world.tally_reads(1).unwrap();
+    let draws = holds.map(|hold| bank.send(capture(hold, &[], false)));
+    bank.wait(ms(500));
+    let over = Reply::Failed(Refusal::OverLimit(Limit::WideTransfers).into());
+    let planned = draws.iter().filter(|&&it| bank.world.calls()[it].reply() != Some(&over)).count();
+    let reads = bank.world.tally_reads(1).unwrap() - before;
+    assert!(planned <= 20, "{planned} were planned");
+    assert!(reads <= 1_000 * (planned as u64 + 1), "{planned} captures took {reads} reads");
+    draws.into_iter().for_each(|call| assert_eq!(bank.outcome(call).reason, None));
+    bank.end();
+}
+
 /// Each of these owners keeps one capture of the same hold under way, for 3 s. Returns the most that
 /// were confirmed while one waited.
 fn most_passed(owners: impl Fn(&Bank) -> Vec<WalletId>) -> usize {
