@@ -32,6 +32,5 @@ Up to 16 participants of a refund are sent all of it, and keep a tally for each 
 
 **What is left.**
 - Before `upgrade finalize` there is neither a note nor a second half: `known_bug_a_refund_that_is_lost_before_an_upgrade_is_final_does_not_count`.
-- A backup does not carry the notes: `known_bug_a_restore_does_not_count_a_refund_that_its_originals_owner_has_lost`. It would need a call that lists them. A draw that another group owned is in the journal, and a restore counts it.
-- A draw that [two groups have lost](draw-lost-in-two-groups.md) does not count.
+- [More lost draws](draw-lost-in-two-groups.md) and [some wrong marks](half-applied-marks.md) were mended later.
 - A draw is taken for posted if its original's owner has any posting in that very nanosecond.

@@ -30,9 +30,21 @@ So a replica also begins anew, and ends its tenure, when most voters have restar
 
 **What is left.** The transfers that most of a group's disks have lost are gone, and the check only keeps them from being posted again.
 - Until the sums differ, A serves its old balances, says "nothing" to a lookup of a lost id, and takes transfers that have no leg in B. To wait for every group would let one stopped group stop all after a power cut.
-- By reading: a leader that was paused throughout can begin the resend as it wakes, before it hears of the restarts. The restored voters then commit it.
-- A loss that no other group had a part in is never seen. A power cut at the moment of the copy leaves the same bytes on every node.
+- A loss that no other group had a part in is never seen. A power cut at the moment of the copy leaves the same bytes on every node. The test is `known_bug_a_group_whose_disks_are_put_back_tells_old_balances`.
 - A group with no wallet logs no restart, so that a new cluster need not ask. A copy from before its first wallet is caught by the sums alone, and no resend is valid until the wallets are opened again.
+
+## A leader that was paused throughout paid twice
+**Who found it.** A reading of the fix above. The simulator then showed it at the first try.
+
+**How it showed.** A's leader is paused. Its successor pays B, and the two other voters are put back. The old leader wakes with the resend in its socket, and sends B a Prepare before it hears of any restart. The restored voters commit that.
+
+**The cause.** B refused only attempts below A's watermark. The first Prepare of a new term still has a watermark in the old one.
+
+**The fix.** B prepares no new attempt from an earlier term than one that it has seen of A. Within the assumptions such a leader is deposed, and its successor fences the attempt. To the models this is a lost message. It needs no format.
+
+**The test** is `a_resend_is_not_paid_again_by_a_leader_that_was_paused_while_the_others_were_restored`.
+
+**The cost.** One comparison for each Prepare. One that a successor's has overtaken is tried again.
 
 ## A sole voter's restart passed for a write-off
 **Who found it.** An independent test of moves, with one replica to a group. After a restart during a move, the group was read-only until an unrelated node was back, and `backup` began a new series.

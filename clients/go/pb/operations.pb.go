@@ -634,7 +634,7 @@ func (x *Wallet) GetStatus() WalletStatus {
 
 type DrawsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The owner of the hold or transfer.
+	// The owner of the hold or transfer, or a wallet with a leg in the commit.
 	Wallet uint64 `protobuf:"fixed64,1,opt,name=wallet,proto3" json:"wallet,omitempty"`
 	// The commit of the capture, void or refund.
 	By            *Position `protobuf:"bytes,2,opt,name=by,proto3" json:"by,omitempty"`
@@ -696,7 +696,7 @@ func (x *DrawsRequest) GetSeen() int64 {
 
 type DrawsReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Empty if the commit drew on nothing that the wallet owns, or is the wallet's own.
+	// Empty unless another owner's commit drew on what the wallet owns, or its shard has noted the draw.
 	Draws         []*DrawsReply_Draw `protobuf:"bytes,1,rep,name=draws,proto3" json:"draws,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

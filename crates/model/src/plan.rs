@@ -6,8 +6,11 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Amendment, Currency, Expiry, GroupId, Identity, Sharding, Transfer, TransferId, WalletId,
+    Amendment, Currency, Expiry, GroupId, Identity, Leg, Sharding, Transfer, TransferId, WalletId,
 };
+
+/// So many participants note a draw. Each is sent all of it, and any one of them can tell of it.
+const NOTES_MAX: usize = 16;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Plan {
@@ -26,7 +29,7 @@ pub struct GroupPlan {
     pub draw: Option<Transfer>,
 }
 
-/// What a participant keeps of a draw, in case the one group that counts it should lose it.
+/// What a participant keeps of a draw, in case the groups that count it should lose it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct DrawNote {
     pub original: Identity,
@@ -88,13 +91,32 @@ impl Transfer {
         }))
     }
 
-    /// Whether it is a draw that no group but its owner's keeps count of. A held wallet's group counts what is reserved.
-    pub fn needs_note(&self, sharding: Sharding) -> bool {
-        let is_owners =
-            |wallet| sharding.group_of(wallet) == sharding.group_of(self.identity.owner);
-        self.original().is_some_and(|it| is_owners(it.owner))
-            && (self.operation.as_ref().is_some_and(|it| it.plan.hold.is_none())
-                || self.legs.iter().any(|leg| leg.change < 0 && is_owners(leg.wallet)))
+    /// Whether it is a draw that this participant is to note, in case the others should lose it.
+    /// A group that has all of a capture's debits need not, since it counts what is reserved.
+    pub fn needs_note(&self, group: GroupId, sharding: Sharding) -> bool {
+        let Some(original) = self.original() else { return false };
+        let is_refund = self.operation.as_ref().is_some_and(|it| it.plan.hold.is_none());
+        let mut debits = self.legs.iter().filter(|leg| leg.change < 0);
+        if !is_refund && debits.all(|leg| sharding.group_of(leg.wallet) == group) {
+            return false;
+        }
+        let counting = [self.identity.owner, original.owner].map(|it| sharding.group_of(it));
+        let (mut noting, mut count) = ([0; NOTES_MAX], 0);
+        for other in self.legs.iter().map(|leg| sharding.group_of(leg.wallet)) {
+            if count == NOTES_MAX {
+                break;
+            } else if !counting.contains(&other) && !noting[..count].contains(&other) {
+                (noting[count], count) = (other, count + 1);
+            }
+        }
+        noting[..count].contains(&group)
+    }
+
+    /// Whether this leg of it changes its wallet. A hold's credit, for one, does not.
+    pub fn has_effect(&self, leg: &Leg) -> bool {
+        let action = self.operation.as_ref().map(|it| it.plan.action_on(leg.wallet));
+        leg.change != 0
+            || action.is_some_and(|it| it.held_change() != 0 || matches!(it, Action::Amend(_)))
     }
 
     /// As its plan has it.
@@ -102,4 +124,22 @@ impl Transfer {
         let mut steps = self.operation.as_ref()?.plan.steps.iter();
         steps.find(|step| step.wallet == wallet).map(|step| step.currency)
     }
+}
+
+/// A write-off may take it from all the others.
+#[test]
+#[should_panic(expected = "a group posts it without a note")]
+fn known_bug_only_sixteen_groups_note_a_wide_refund() {
+    let sharding = Sharding { regions: 1, shards: 64, groups: 64 };
+    let legs = (0..100).map(|wallet| crate::AskedLeg {
+        wallet,
+        change: if wallet == 0 { -99 } else { 1 },
+        currency: None,
+    });
+    let refunds = Some(Identity { owner: 0, id: 1 });
+    let kind = crate::Kind::Transfer { legs: legs.collect(), refunds, is_privileged: false };
+    let refund = Transfer::of_kind(2, None, kind, None, "".into()).unwrap();
+    let mut groups = refund.legs.iter().map(|leg| sharding.group_of(leg.wallet));
+    let is_noted = groups.all(|it| it == sharding.group_of(0) || refund.needs_note(it, sharding));
+    assert!(is_noted, "a group posts it without a note");
 }

@@ -230,7 +230,8 @@ fn route(sharding: Sharding, routes: &mut Routes, record: &Record, offset: usize
         }
         Record::Event(_) => {}
         Record::HalfApplied(half) => {
-            half.missing.iter().chain(&half.unrecorded).for_each(|leg| add(leg.wallet))
+            half.missing.iter().chain(&half.unrecorded).for_each(|leg| add(leg.wallet));
+            half.drawn.iter().take(1).for_each(|it| add(it.original.owner));
         }
     }
 }

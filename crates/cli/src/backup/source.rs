@@ -95,7 +95,10 @@ impl Source for Cluster {
         }
         for HalfApplied { position, unrecorded, drawn, .. } in &mut all {
             for leg in unrecorded {
-                drawn.extend(self.client.draws(leg.wallet, *position).await.map_err(failed)?);
+                // Whoever knows of the draw knows all of it.
+                if drawn.is_empty() {
+                    *drawn = self.client.draws(leg.wallet, *position).await.map_err(failed)?;
+                }
             }
         }
         Ok(all)

@@ -310,12 +310,11 @@ fn a_lost_refund_or_capture_still_counts_against_every_leg_of_its_original() {
     }
 }
 
-/// No journal has that refund, and a backup does not carry the note that Bob's group made of it.
+/// No journal has that refund. Only Bob's group has a note of it.
 #[test]
-#[should_panic(expected = "the refunds exceed their original")]
-fn known_bug_a_restore_does_not_count_a_refund_that_its_originals_owner_has_lost() {
+fn a_restore_counts_a_refund_that_its_originals_owner_has_lost() {
     let (mut old, [one, two, survivor], bob) = start_with_groups_apart();
-    let place = tempfile::tempdir().unwrap();
+    let places = [(); 2].map(|()| tempfile::tempdir().unwrap());
     // Only with the survivor is there a majority for the original.
     old.fleet.kill(&one).unwrap();
     old.pay(1, &[(1, -20), (bob, 20)]);
@@ -329,10 +328,12 @@ fn known_bug_a_restore_does_not_count_a_refund_that_its_originals_owner_has_lost
     old.run("audit --transfers").succeeds();
     write_off(&mut old, [&one, &two], &survivor);
     old.run(&refund(3)).fails(1, "exceeded");
-    back_up(&old, place.path());
-    let new = restore(place.path(), "--shards 3");
-    new.run(&refund(4));
-    assert_eq!(new.balances(&[bob]), old.balances(&[bob]), "the refunds exceed their original");
+    // The second backup is made from a restored cluster.
+    for (place, shards) in places.iter().zip([1, 3]) {
+        back_up(&old, place.path());
+        old = restore(place.path(), &format!("--shards {shards}"));
+        old.run(&refund(3 + shards)).fails(1, "exceeded");
+    }
 }
 
 #[test]
@@ -384,6 +385,21 @@ fn holds_release_only_what_they_reserve_once_a_restore_has_joined_their_groups()
     send(&new, format!("hold --id 6 --expires 1h 1:-30 {bob}:30")).succeeds();
     let wallets = block_on(new.client.wallets(&[1, bob], ReadAt::Strong)).unwrap().wallets;
     assert_eq!(Vec::from_iter(wallets.iter().map(|it| (it.posted, it.held))), [(140, 30), (0, 0)]);
+}
+
+#[test]
+fn a_held_wallet_can_void_a_lost_hold_once_a_restore_has_joined_their_groups() {
+    let (mut old, [one, two, survivor], bob) = start_with_groups_apart();
+    let place = tempfile::tempdir().unwrap();
+    old.fleet.kill(&survivor).unwrap();
+    old.run(&format!("hold --id 1 --expires 1h --owner 1 {bob}:-100 1:100 --timeout 2m"))
+        .succeeds();
+    old.run("audit --transfers").succeeds();
+    write_off(&mut old, [&one, &two], &survivor);
+    back_up(&old, place.path());
+    let new = restore(place.path(), "--shards 1");
+    new.run(&format!("void --id 2 --owner {bob} --hold 1:1 --timeout 2m")).succeeds();
+    new.run(&format!("transfer --id 3 {bob}:-100 1:100 --timeout 2m")).succeeds();
 }
 
 #[test]

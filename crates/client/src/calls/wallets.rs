@@ -55,6 +55,7 @@ impl Client {
     }
 
     /// What another owner's capture, void or refund took of a hold or transfer that `wallet` owns.
+    /// Or else what the wallet's group has noted of that commit.
     pub async fn draws(&self, wallet: WalletId, by: Position) -> Result<Vec<Draw>, Error> {
         let request = pb::DrawsRequest { wallet, by: Some(by.into()), seen: self.0.seen.nanos() };
         let reply = self.call(self.routes().to_read(wallet), |mut to| async move {

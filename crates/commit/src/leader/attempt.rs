@@ -20,9 +20,6 @@ use super::pending::{FundsCheck, PendingTransfer, TransferView};
 use crate::Context;
 use crate::ledger::{Posting, PrepareNumber, Ring};
 
-/// So many participants note a draw. Each is sent all of it, and any one of them can tell of it.
-const NOTES_MAX: usize = 16;
-
 /// Sorted by group.
 pub type Participants = SmallVec<[Participant; 2]>;
 
@@ -294,9 +291,8 @@ impl Attempt {
             plan: underway.transfer.plan_for(to.group, sharding),
         });
         if let Some(plan) = &mut row.plan
-            && at < NOTES_MAX
             && lane.turn.config.topology.format >= SHARED_FORMAT
-            && underway.transfer.needs_note(sharding)
+            && underway.transfer.needs_note(to.group, sharding)
         {
             plan.draw.get_or_insert_with(|| underway.transfer.clone());
         }

@@ -3,6 +3,7 @@
 //! Each peer [lists](super::shared_listing) the confirmed transfers that it owns and that have a leg here. We name
 //! those that we never posted, and **the peer logs them as half applied before it answers again.** It also lists
 //! the draws on our originals that it knows. **We log those that we never posted, and later draws count them.**
+//! We keep what we have named, and list it for the peer if that should reconcile in its turn.
 //!
 //! A page is judged only once an entry has committed since it came, and none of its Prepares is open here.
 //! So a posting that is missing then is missing for good. `models/lost_legs.pml` has the argument.
@@ -10,7 +11,7 @@
 use std::collections::BTreeMap;
 
 use meridian_links::Sent;
-use meridian_model::{GroupId, Position, StatementLine, WalletId};
+use meridian_model::{GroupId, Outcome, Position, StatementLine, WalletId};
 use meridian_protocol::ports::Book;
 use meridian_protocol::sizes::OPEN_PREPARES_MAX;
 use meridian_protocol::wire::{AgreementMessage, Listing, SharedCursor, SharedListing, SharedPage};
@@ -60,7 +61,7 @@ impl<B: Book> Leader<'_, B> {
 
     /// A leader that has been deposed may lack postings, and one that has not may have yet to apply a Prepare.
     pub(super) fn receive_shared(&mut self, peer: GroupId, page: &SharedPage) {
-        if page.transfers.is_empty() && page.draws.is_empty() {
+        if page.transfers.is_empty() && page.draws.is_empty() && page.unposted.is_empty() {
             self.judge_shared(peer, page);
         } else if self.awaits(peer, page) {
             self.close_then(Timestamp::ZERO, AgreementStep::JudgeShared(peer, page.clone()));
@@ -84,6 +85,18 @@ impl<B: Book> Leader<'_, B> {
                     .then_some(())?;
                 lost_draws.push((at, draw));
             }
+        }
+        let mut torn = vec![];
+        for &position @ Position { timestamp, identity } in &page.unposted {
+            (!self.leadership.transfers.contains_key(&identity)).then_some(())?;
+            let outcome = self.ledger.book.decision(identity).ok()?.map(|it| it.outcome);
+            torn.extend((outcome == Some(Outcome::confirmed(timestamp))).then_some(position));
+        }
+        if !torn.is_empty() {
+            self.leadership.log_agreement(AgreementRecord::HalfApplied(torn));
+        }
+        if !lost.is_empty() {
+            self.leadership.log_agreement(AgreementRecord::Unposted { peer, lost: lost.clone() });
         }
         if !lost_draws.is_empty() {
             self.leadership.log_agreement(AgreementRecord::LostDraws(lost_draws));

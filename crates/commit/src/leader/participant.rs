@@ -84,11 +84,8 @@ impl<B: Book> Leader<'_, B> {
         match self.ledger.state.participant_votes.recall(attempt) {
             VoteState::Unseen => return true,
             VoteState::Past => {
-                self.lane.turn.counters.late_prepares += 1;
                 let term = self.ledger.state.participant_votes.watermark(attempt.owner).term;
-                if may_have_gone_back(attempt.serial.term, term) {
-                    self.vote(from, attempt, Vote::Outdated(term));
-                }
+                self.ignore_late(from, attempt, term);
             }
             VoteState::Riding => {
                 if let Some(prepare) = self.leadership.remote_attempts.find(attempt) {
@@ -105,6 +102,14 @@ impl<B: Book> Leader<'_, B> {
         false
     }
 
+    /// Its owner is known to have reached `term`.
+    fn ignore_late(&mut self, from: Endpoint, attempt: AttemptId, term: u64) {
+        self.lane.turn.counters.late_prepares += 1;
+        if may_have_gone_back(attempt.serial.term, term) {
+            self.vote(from, attempt, Vote::Outdated(term));
+        }
+    }
+
     pub(super) fn prepare_all(&mut self, from: Endpoint, Batch { head, rows }: &Batch<Prepare>) {
         let Some(highest) = rows.iter().max_by_key(|row| row.sequence) else { return };
         let unlogged = self.leadership.remote_attempts.raise_newest(head.attempt(highest));
@@ -113,6 +118,11 @@ impl<B: Book> Leader<'_, B> {
         for row in rows {
             let attempt = head.attempt(row);
             if attempt.serial > newest || self.is_new(from, attempt) {
+                // Its leader has been deposed. It can commit only with voters that have lost the later term.
+                if attempt.serial.term < newest.term {
+                    self.ignore_late(from, attempt, newest.term);
+                    continue;
+                }
                 newest = newest.max(attempt.serial);
                 self.prepare(from, head, row);
             }

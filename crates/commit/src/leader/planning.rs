@@ -191,9 +191,12 @@ impl<B: Book> Leader<'_, B> {
         let found = self.read_original(original, stamp)?;
         if matches!((request.kind(), &found), (Some(Kind::Void { .. }), None))
             && self.ledger.state.agreement.half_applied.contains_key(&original)
-            && !self.keeps(request.identity)
         {
-            return Ok(Planned::void_of_lost_hold(request, currency));
+            // A restore can join a held wallet's group to the one that has lost the hold.
+            let held = self.ledger.open_hold(request.identity.owner, original, None);
+            if !self.keeps(request.identity) || held.or(Err(LookupError::NotYet))?.is_some() {
+                return Ok(Planned::void_of_lost_hold(request, currency));
+            }
         }
         let read = found.as_ref().map_or(0, |it| it.0.leg_count());
         if !self.lane.turn.wide_draws.admits(original, [asked, read], now) {
@@ -211,7 +214,8 @@ impl<B: Book> Leader<'_, B> {
         original: Identity,
         stamp: Timestamp,
     ) -> Result<Option<(Original, Position)>, LookupError> {
-        if self.leadership.may_change(original) {
+        // A group that we await may know of a draw that we have lost.
+        if self.leadership.may_change(original) || !self.ledger.state.agreement.awaited.is_empty() {
             return Err(LookupError::NotYet);
         }
         // If it cannot be read, the leadership is about to end.
@@ -354,6 +358,13 @@ impl<B: Book> Leader<'_, B> {
         else {
             return true;
         };
+        // It may be a late copy of a lost one, which counts already.
+        if draw
+            .original()
+            .is_some_and(|it| self.ledger.state.agreement.has_lost_draw_since(it, stamp))
+        {
+            return false;
+        }
         let found = draw.original().and_then(|it| self.read_original(it, stamp).ok()?);
         let found = found.and_then(|it| self.with_reserved(it).ok());
         let again = draw

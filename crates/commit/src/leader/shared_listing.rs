@@ -1,8 +1,8 @@
 //! A group lists what another [may have lost](super::lost_legs) besides the outcomes of its own transfers.
 //!
 //! First come the confirmed transfers of ours that have a leg there, from the journal. One reading serves all who
-//! ask for that part of it, and the one that is furthest behind goes first. Then come the draws that we have
-//! noted for that group, because it owned both the draw and its original.
+//! ask for that part of it, and the one that is furthest behind goes first. Then come the draws on its originals
+//! that we have noted. Last come its transfers whose legs we have lost, since it may have lost its record of that.
 
 use std::collections::BTreeMap;
 
@@ -33,12 +33,18 @@ pub struct Asker {
     came: Timestamp,
 }
 
+fn first_draws(after: Timestamp) -> SharedCursor {
+    SharedCursor::Draws(TallyRange::noted_after(after).keys.start)
+}
+
 impl<B: Book> Leader<'_, B> {
     /// For another group's Prepare.
     pub(super) fn note_for(&self, plan: &GroupPlan) -> Option<DrawNote> {
         let has_notes = self.lane.turn.config.topology.format >= SHARED_FORMAT;
-        let draw =
-            plan.draw.as_ref().filter(|it| has_notes && it.needs_note(self.ledger.sharding))?;
+        let draw = plan
+            .draw
+            .as_ref()
+            .filter(|it| has_notes && it.needs_note(self.group(), self.ledger.sharding))?;
         Some(DrawNote {
             original: draw.original()?,
             amounts: meridian_money::draws(draw).collect(),
@@ -83,8 +89,13 @@ impl<B: Book> Leader<'_, B> {
         );
         *budget = budget.saturating_sub(journal.as_ref().map_or(0, |it| ROW * it.decisions.len()));
         askers.retain(|&peer, &mut Asker { to, asked, came }| {
-            let mut page =
-                SharedPage { asked, transfers: vec![], draws: vec![], next: SharedCursor::End };
+            let mut page = SharedPage {
+                asked,
+                transfers: vec![],
+                draws: vec![],
+                unposted: vec![],
+                next: SharedCursor::End,
+            };
             let next = match asked.cursor {
                 SharedCursor::Start => self.first_cursor(peer, asked.after, came),
                 SharedCursor::Transfers { after, until } => {
@@ -97,6 +108,7 @@ impl<B: Book> Leader<'_, B> {
                 SharedCursor::Draws(from) => {
                     self.add_noted_draws(&mut page, peer, from, budget).ok()
                 }
+                SharedCursor::Unposted(from) => Some(self.add_unposted(&mut page, peer, from)),
                 SharedCursor::End => Some(SharedCursor::End),
             };
             let Some(next) = next else { return true };
@@ -108,17 +120,20 @@ impl<B: Book> Leader<'_, B> {
         self.leadership.shared_listings = askers;
     }
 
-    /// None while an attempt of ours may yet commit on a vote that the peer has lost.
+    /// None while an attempt of ours, or a draw that we note, may yet commit on a vote that the peer has lost.
     fn first_cursor(
         &self,
         peer: GroupId,
         after: Timestamp,
         came: Timestamp,
     ) -> Option<SharedCursor> {
-        let open =
+        let mut open =
             self.ledger.state.prepared.iter().map(|it| it.1).take_while(|it| it.stamp <= came);
-        let mut own = open.filter(|it| it.attempt.owner == self.group());
-        if own.any(|it| self.wallet_in(peer, &it.body.transfer()).is_some()) {
+        let is_peers = |wallet| self.ledger.sharding.group_of(wallet) == peer;
+        if open.any(|it| match it.attempt.owner == self.group() {
+            true => it.body.transfer().legs.iter().any(|leg| is_peers(leg.wallet)),
+            false => it.body.original().is_some_and(|it| is_peers(it.owner)),
+        }) {
             return None;
         }
         Some(match self.ledger.state.agreement.may_have_posted(peer, after) {
@@ -126,16 +141,15 @@ impl<B: Book> Leader<'_, B> {
                 after: Position::end_of(after),
                 until: self.leadership.floor,
             },
-            false => SharedCursor::End,
+            false => first_draws(after),
         })
     }
 
+    /// One that the transfer changes.
     fn wallet_in(&self, peer: GroupId, transfer: &Transfer) -> Option<WalletId> {
-        transfer
-            .legs
-            .iter()
-            .map(|leg| leg.wallet)
-            .find(|&it| self.ledger.sharding.group_of(it) == peer)
+        let mut legs =
+            transfer.legs.iter().filter(|it| self.ledger.sharding.group_of(it.wallet) == peer);
+        legs.find(|it| transfer.has_effect(it)).map(|it| it.wallet)
     }
 
     fn add_transfers(
@@ -146,11 +160,9 @@ impl<B: Book> Leader<'_, B> {
         (after, until): (Position, Timestamp),
     ) -> SharedCursor {
         for &(position, ref decision) in &journal.decisions {
-            if after < position
-                && decision.outcome.verdict == Verdict::Confirmed
-                && let Some(wallet) = self.wallet_in(peer, &decision.transfer)
-            {
-                page.transfers.push((position, wallet));
+            if after < position && decision.outcome.verdict == Verdict::Confirmed {
+                page.transfers
+                    .extend(self.wallet_in(peer, &decision.transfer).map(|it| (position, it)));
                 if let Some(original) = decision.transfer.original()
                     && self.ledger.sharding.group_of(original.owner) == peer
                 {
@@ -162,7 +174,7 @@ impl<B: Book> Leader<'_, B> {
         }
         match journal.full_at.filter(|it| it.timestamp <= until) {
             Some(after) => SharedCursor::Transfers { after, until },
-            None => SharedCursor::Draws(TallyRange::noted_after(page.asked.after).keys.start),
+            None => first_draws(page.asked.after),
         }
     }
 
@@ -184,6 +196,15 @@ impl<B: Book> Leader<'_, B> {
                 page.draws.push((at, Draw { original, wallet, amount }));
             }
         }
-        Ok(rows.get(LISTED_MAX).map_or(SharedCursor::End, |it| SharedCursor::Draws(it.0)))
+        let rest = SharedCursor::Unposted(Position::end_of(Timestamp::ZERO));
+        Ok(rows.get(LISTED_MAX).map_or(rest, |it| SharedCursor::Draws(it.0)))
+    }
+
+    /// All of them, since nothing says when the peer logged each.
+    fn add_unposted(&self, page: &mut SharedPage, peer: GroupId, from: Position) -> SharedCursor {
+        let later = self.ledger.state.agreement.unposted.range((peer, from)..);
+        let mut rest = later.take_while(|it| it.0 == peer).map(|it| it.1);
+        page.unposted.extend(rest.by_ref().take(LISTED_MAX));
+        rest.next().map_or(SharedCursor::End, SharedCursor::Unposted)
     }
 }

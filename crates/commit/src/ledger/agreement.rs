@@ -7,14 +7,14 @@
 //!
 //! This file is the part that is in the log and the checkpoints, and so outlives any leader.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_model::feed::Loss;
 use meridian_model::{Draw, GroupId, Identity, Position, WalletId};
 use meridian_protocol::ports::{Book, Decision, Disagreement, Reconciling, Serial};
-use meridian_time::Timestamp;
+use meridian_time::{Span, Timestamp};
 use rustc_hash::FxHashMap;
 
 use super::Ledger;
@@ -66,6 +66,11 @@ pub enum AgreementRecord {
     },
     /// Since format 27. Another group has posted these draws on our originals, and we have lost them.
     LostDraws(Vec<(Timestamp, Draw)>),
+    /// Since format 27. We have lost our legs of these transfers of the peer's.
+    Unposted {
+        peer: GroupId,
+        lost: Vec<Position>,
+    },
 }
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -100,6 +105,9 @@ pub struct Agreement {
     /// By original, wallet and timestamp. The book's tallies lack them.
     #[borsh(skip)]
     pub(super) lost_draws: BTreeMap<(Identity, WalletId, Timestamp), i64>,
+    /// Other groups' transfers whose legs we have lost. They are kept for ever.
+    #[borsh(skip)]
+    pub unposted: BTreeSet<(GroupId, Position)>,
 }
 
 impl Agreement {
@@ -116,11 +124,17 @@ impl Agreement {
         if parts >= [3] {
             agreement.lost_draws = BTreeMap::deserialize_reader(reader)?;
         }
+        if parts >= [4] {
+            agreement.unposted = BTreeSet::deserialize_reader(reader)?;
+        }
         Ok(agreement)
     }
 
     pub fn write(&self, writer: &mut impl io::Write) -> io::Result<()> {
         match self.unchecked.may_have_any() {
+            _ if !self.unposted.is_empty() => {
+                (4u8, self, &self.unchecked, &self.lost_draws, &self.unposted).serialize(writer)
+            }
             _ if !self.lost_draws.is_empty() => {
                 (3u8, self, &self.unchecked, &self.lost_draws).serialize(writer)
             }
@@ -148,6 +162,12 @@ impl Agreement {
         let later = self.lost_draws.range((original.identity, 0, Timestamp::ZERO)..);
         let all = later.take_while(move |(key, _)| key.0 == original.identity);
         all.filter(move |(key, _)| key.2 > original.timestamp).map(|(key, &amount)| (key.1, amount))
+    }
+
+    pub fn has_lost_draw_since(&self, identity: Identity, stamp: Timestamp) -> bool {
+        self.lost_draws_on(Position { timestamp: stamp - Span::NANOSECOND, identity })
+            .next()
+            .is_some()
     }
 
     /// Whether the group starts nothing new.
@@ -253,6 +273,9 @@ impl<B: Book> Ledger<B> {
                 let rows =
                     draws.into_iter().map(|(at, it)| ((it.original, it.wallet, at), it.amount));
                 agreement.lost_draws.extend(rows);
+            }
+            AgreementRecord::Unposted { peer, lost } => {
+                agreement.unposted.extend(lost.into_iter().map(|it| (peer, it)));
             }
             AgreementRecord::Restarted { term } => {
                 // What was lost before that term has been reconciled, or is still unchecked.

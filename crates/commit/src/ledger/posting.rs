@@ -1,7 +1,7 @@
 //! What a commit writes to the book: its postings, its tallies, and in the owner's group its decision.
 
 use meridian_model::packing::Unpacker;
-use meridian_model::{Action, Draw, Identity, Leg, Position, Step, Transfer, WalletId};
+use meridian_model::{Action, Draw, DrawNote, Identity, Leg, Position, Step, Transfer, WalletId};
 use meridian_money::ActionKind;
 use meridian_protocol::ports::{
     Account, Book, Breach, PackedDecision, Rule, Slot, Tally, TallyKey,
@@ -17,15 +17,13 @@ use super::{Digests, Flaw, Ledger, NOT_OPEN, Posting, PrepareNumber, digest};
 pub fn tallies_of(book: &impl Book, position: Position, content: &[u8]) -> Vec<(TallyKey, i64)> {
     let Some(plan) = Unpacker(content).plan() else { return vec![] };
     let (Position { timestamp: at, identity }, mut tallies) = (position, Vec::with_capacity(8));
-    let mut add = |tally: Tally, amount| tallies.push((tally.key(), amount));
     let transfer = Unpacker(content).transfer(identity);
     let mut original = transfer.as_ref().and_then(Transfer::original);
     if let Some(note) = Unpacker(content).note() {
         original = Some(note.original);
-        for (wallet, amount) in note.amounts {
-            add(Tally::Noted { at, original: note.original, wallet }, amount);
-        }
+        tallies.extend(tallies_of_note(position, note));
     }
+    let mut add = |tally: Tally, amount| tallies.push((tally.key(), amount));
     for Step { wallet, action, .. } in plan.steps {
         let held = action.held_change();
         if let Action::Amend(amendment) = action
@@ -50,6 +48,15 @@ pub fn tallies_of(book: &impl Book, position: Position, content: &[u8]) -> Vec<(
         }
     }
     tallies
+}
+
+pub(super) fn tallies_of_note(
+    by: Position,
+    DrawNote { original, amounts }: DrawNote,
+) -> impl Iterator<Item = (TallyKey, i64)> {
+    let row =
+        move |(wallet, amount)| (Tally::Noted { at: by.timestamp, original, wallet }.key(), amount);
+    amounts.into_iter().map(row).chain([(Tally::noted_by(by, original).key(), 1)])
 }
 
 /// `slot` is that of the original's owner.

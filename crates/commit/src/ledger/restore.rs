@@ -4,13 +4,13 @@
 use meridian_model::feed::Loss;
 use meridian_model::packing::{put_content, put_plan};
 use meridian_model::{
-    Action, Draw, Expiry, Leg, OpenHold, Plan, Position, Step, Terms, Verdict, WalletId,
+    Action, Draw, DrawNote, Expiry, Leg, OpenHold, Plan, Position, Step, Terms, Verdict, WalletId,
 };
 use meridian_protocol::ports::{Book, Decision, Tally};
 use meridian_time::{Span, Timestamp};
 
 use super::checks::require;
-use super::posting::tallies_of_draw;
+use super::posting::{tallies_of_draw, tallies_of_note};
 use super::{Flaw, Ledger, Posting, Record, tallies_of};
 
 impl<B: Book> Ledger<B> {
@@ -71,9 +71,9 @@ impl<B: Book> Ledger<B> {
             self.state.digests.decide(&decision);
             self.book.decide_packed(&decision);
             let half_applied = &mut self.state.agreement.half_applied;
-            match missing {
-                [] => half_applied.remove(&position.identity),
-                _ => half_applied.insert(position.identity, position.timestamp),
+            match missing.iter().any(|leg| transfer.has_effect(leg)) {
+                false => half_applied.remove(&position.identity),
+                true => half_applied.insert(position.identity, position.timestamp),
             };
         }
         Ok(())
@@ -100,13 +100,7 @@ impl<B: Book> Ledger<B> {
             put_plan(&mut content, &Plan { hold: Some((hold.id, Expiry::At(expiry))), steps });
             self.restore_tallies(Position { timestamp, identity: hold }, &content, &[]);
         }
-        for &draw in drawn {
-            let Some(slot) = self.book.find(draw.original.owner) else { continue };
-            for (key, amount) in tallies_of_draw(slot, position, draw) {
-                self.state.digests.tally(key, amount);
-                self.book.add_to_tally(key, amount, timestamp);
-            }
-        }
+        self.restore_draws(position, legs, drawn);
         if self.sharding.group_of(identity.owner) == self.group {
             let agreement = &mut self.state.agreement;
             if self.book.decision(identity).or(Err("its book cannot be read"))?.is_none() {
@@ -121,6 +115,29 @@ impl<B: Book> Ledger<B> {
         Ok(())
     }
 
+    /// If the original's owner lacks its leg, its group counts the draw as lost, and the others keep their note.
+    fn restore_draws(&mut self, position: Position, legs: &[Leg], drawn: &[Draw]) {
+        let Some(&Draw { original, .. }) = drawn.first() else { return };
+        let (slot, mut tallies) = (self.book.find(original.owner), vec![]);
+        if legs.iter().all(|leg| leg.wallet != original.owner) {
+            if slot.is_some() {
+                let rows =
+                    drawn.iter().map(|it| ((original, it.wallet, position.timestamp), it.amount));
+                self.state.agreement.lost_draws.extend(rows);
+            }
+            if legs.iter().any(|leg| self.book.find(leg.wallet).is_some()) {
+                let amounts = drawn.iter().map(|it| (it.wallet, it.amount)).collect();
+                tallies.extend(tallies_of_note(position, DrawNote { original, amounts }));
+            }
+        } else if let Some(slot) = slot {
+            tallies.extend(drawn.iter().flat_map(|&it| tallies_of_draw(slot, position, it)));
+        }
+        for (key, amount) in tallies {
+            self.state.digests.tally(key, amount);
+            self.book.add_to_tally(key, amount, position.timestamp);
+        }
+    }
+
     fn restore_tallies(&mut self, position: Position, content: &[u8], missing: &[Leg]) {
         for (key, amount) in tallies_of(&self.book, position, content) {
             let is_lost = |leg: &Leg| match Tally::of(key) {
@@ -131,7 +148,8 @@ impl<B: Book> Ledger<B> {
                     | Tally::Hold { slot, .. }
                     | Tally::Expiring { slot, .. },
                 ) => self.book.find(leg.wallet) == Some(slot),
-                Some(Tally::Amended { .. } | Tally::Noted { .. }) | None => false,
+                Some(Tally::Amended { .. } | Tally::Noted { .. } | Tally::NotedBy { .. })
+                | None => false,
             };
             if !missing.iter().any(is_lost) {
                 self.state.digests.tally(key, amount);

@@ -148,9 +148,16 @@ impl<B: Book> Ledger<B> {
             Tally::Draw { original: id, wallet, .. } => {
                 Some(Draw { original: Identity { owner, id }, wallet, amount })
             }
+            Tally::Noted { original, wallet, .. } => Some(Draw { original, wallet, amount }),
             _ => None,
         };
-        let tallies = self.book.tallies(&TallyRange::draws_by(slot, by), limit)?;
+        let mut tallies = self.book.tallies(&TallyRange::draws_by(slot, by), limit)?;
+        if tallies.is_empty()
+            && let Some((key, _)) = self.book.tallies(&TallyRange::noted_by(by), 1)?.pop()
+            && let Some(Tally::NotedBy { at, original, .. }) = Tally::of(key)
+        {
+            tallies = self.book.tallies(&TallyRange::noted_of(original, at), limit)?;
+        }
         Ok(Page { rows: Rows::Draws(tallies.into_iter().filter_map(draw).collect()), next: None })
     }
 

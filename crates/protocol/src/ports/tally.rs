@@ -25,8 +25,10 @@ pub enum Tally {
     /// One commit's part of that, if it has another owner, whose group may lose it. Only a backup reads it.
     /// `slot` is that of the original's owner, and `by` a hash of the commit's identity.
     Draw { slot: Slot, at: Timestamp, by: u64, original: TransferId, wallet: WalletId },
-    /// Since format 27. The same in a participant's book, if one other group owns both the commit and its original.
+    /// Since format 27. The same in a participant's book, in case the original's group should lose it.
     Noted { at: Timestamp, original: Identity, wallet: WalletId },
+    /// One, for each commit that is noted. Only a backup reads it.
+    NotedBy { at: Timestamp, by: u64, original: Identity },
     /// How much more of a wallet was reserved at this timestamp, or less.
     Held { slot: Slot, at: Timestamp },
     /// The same for one hold.
@@ -46,6 +48,7 @@ const LIMIT: u64 = 4 << 32;
 const STATUS: u64 = 5 << 32;
 const DRAW: u64 = 6 << 32;
 const NOTED: u64 = 7 << 32;
+const NOTED_BY: u64 = 8 << 32;
 
 const EVER: Timestamp = Timestamp::from_nanos(i64::MIN);
 
@@ -75,11 +78,17 @@ fn beyond(words: &[u64]) -> TallyKey {
     padded(words, u64::MAX)
 }
 
+fn hash_of(Identity { owner, id }: Identity) -> u64 {
+    hash_words([owner, (id >> 64) as u64, id as u64])
+}
+
 impl Tally {
     pub fn draw(slot: Slot, by: Position, original: TransferId, wallet: WalletId) -> Self {
-        let Position { timestamp: at, identity: Identity { owner, id } } = by;
-        let by = hash_words([owner, (id >> 64) as u64, id as u64]);
-        Self::Draw { slot, at, by, original, wallet }
+        Self::Draw { slot, at: by.timestamp, by: hash_of(by.identity), original, wallet }
+    }
+
+    pub fn noted_by(by: Position, original: Identity) -> Self {
+        Self::NotedBy { at: by.timestamp, by: hash_of(by.identity), original }
     }
 
     pub fn key(self) -> TallyKey {
@@ -97,6 +106,9 @@ impl Tally {
             ],
             Self::Noted { at, original: Identity { owner, id }, wallet } => {
                 [NOTED, word(at), owner, (id >> 64) as u64, id as u64, wallet]
+            }
+            Self::NotedBy { at, by, original: Identity { owner, id } } => {
+                [NOTED_BY, word(at), by, owner, (id >> 64) as u64, id as u64]
             }
             Self::Held { slot, at } => first(&[HELD + u64::from(slot), word(at)]),
             Self::Hold { slot, expiry, hold: Identity { owner, id }, at } => [
@@ -132,6 +144,7 @@ impl Tally {
                 wallet: e,
             },
             NOTED => Self::Noted { at: timestamp(a), original: identity(b, c, d), wallet: e },
+            NOTED_BY => Self::NotedBy { at: timestamp(a), by: b, original: identity(c, d, e) },
             HELD => Self::Held { slot, at: timestamp(a) },
             HOLD => {
                 Self::Hold { slot, expiry: timestamp(a), hold: identity(b, c, d), at: timestamp(e) }
@@ -197,12 +210,28 @@ impl TallyRange {
         Self { keys: start..beyond(&start[..4]), after: timestamp }
     }
 
+    /// The keys that share so many words with `key`. For those that use every word, `beyond` would leave out the last.
+    fn alike(key: TallyKey, words: usize) -> Self {
+        let (start, mut end) = (first(&key[..words]), first(&key[..words]));
+        for word in end[..words].iter_mut().rev() {
+            *word = word.wrapping_add(1);
+            if *word != 0 {
+                break;
+            }
+        }
+        Self { keys: start..end, after: EVER }
+    }
+
     pub fn draws_by(slot: Slot, by: Position) -> Self {
-        let start = Tally::draw(slot, by, 0, 0).key();
-        // These keys use every word, so the last of them is not below `beyond`.
-        let (by, carry) = start[2].overflowing_add(1);
-        let end = first(&[start[0], start[1].saturating_add(carry.into()), by]);
-        Self { keys: start..end.max(start), after: EVER }
+        Self::alike(Tally::draw(slot, by, 0, 0).key(), 3)
+    }
+
+    pub fn noted_by(by: Position) -> Self {
+        Self::alike(Tally::noted_by(by, by.identity).key(), 3)
+    }
+
+    pub fn noted_of(original: Identity, at: Timestamp) -> Self {
+        Self::alike(Tally::Noted { at, original, wallet: 0 }.key(), 5)
     }
 
     pub fn noted_after(at: Timestamp) -> Self {

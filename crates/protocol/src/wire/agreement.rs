@@ -92,6 +92,7 @@ pub enum SharedCursor {
     Start,
     Transfers { after: Position, until: Timestamp },
     Draws(TallyKey),
+    Unposted(Position),
     End,
 }
 
@@ -102,6 +103,8 @@ pub struct SharedPage {
     pub transfers: Vec<(Position, WalletId)>,
     /// What was confirmed of the asker's originals, and when.
     pub draws: Vec<(Timestamp, Draw)>,
+    /// The asker's transfers whose legs the lister has lost.
+    pub unposted: Vec<Position>,
     pub next: SharedCursor,
 }
 
@@ -119,8 +122,9 @@ impl AgreementMessage {
                     && asked.after < Timestamp::MAX
                     && lost.iter().all(|it| is_ours(it.identity) && is_stamp(it.timestamp))
             }
-            Self::ListedShared(SharedPage { transfers, draws, .. }) => {
-                transfers.len() <= LISTED_MAX
+            Self::ListedShared(SharedPage { transfers, draws, unposted, .. }) => {
+                transfers.len().max(unposted.len()) <= LISTED_MAX
+                    && unposted.iter().all(|it| is_ours(it.identity) && is_stamp(it.timestamp))
                     && transfers
                         .iter()
                         .all(|it| sharding.group_of(it.1) == recipient && is_stamp(it.0.timestamp))

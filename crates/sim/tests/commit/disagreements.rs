@@ -1,6 +1,6 @@
 //! All of a group's disks are put back from copies. Nothing in that group shows it, but the others know more.
 
-use meridian_model::{Failure, GroupId, Reply, Verdict, WalletId};
+use meridian_model::{Endpoint, Failure, GroupId, Reply, Verdict, WalletId};
 use meridian_sim::{Cut, Fault, Loss};
 use meridian_time::Span;
 
@@ -264,4 +264,51 @@ fn a_resend_is_not_paid_again_by_a_voter_that_ran_on_while_the_others_were_resto
         assert_eq!((story.balances(&[bob]), peers(&story)[0]), (vec![10], Some(1)), "{place}");
     }
     Ok(())
+}
+
+/// The resend waits in its sockets, so it begins that before it hears of the restarts.
+#[test]
+fn a_resend_is_not_paid_again_by_a_leader_that_was_paused_while_the_others_were_restored() -> Ending
+{
+    for seed in 1..=4 {
+        let mut story = Story::begin(seed)?;
+        let ([alice], [bob]) = (story.open(0, [100]), story.open(1, [0]));
+        let ([paused, restored @ ..], [front, ..]) = (story.nodes(0), story.nodes(1));
+        assert!(story.pays(&[(alice, -1), (bob, 1)]));
+        back_up(&mut story, 0)?;
+        let wakes = story.world.now() + SECOND * 8;
+        story.world.inject(Fault::Pause { node: paused, length: SECOND * 8 });
+        let cut = Cut { from: restored.to_vec(), to: vec![paused], delays: false };
+        story.world.inject(Fault::Cut { cut, length: SECOND * 7 });
+        story.wait(SECOND * 3)?;
+        let payment = story.send_by(front, &[(alice, -9), (bob, 9)]);
+        assert_eq!(story.verdict(payment), Verdict::Confirmed);
+        story.wait(SECOND)?;
+        story.stop(&restored);
+        story.wait(wakes - story.world.now() - Span::from_millis(5))?;
+        story.world.has_rewound_majority = true;
+        for turn in 0..2_000 {
+            let request = story.world.calls()[payment].request.clone();
+            story.world.ask(Endpoint { node: paused, lane: 0 }, request);
+            story.wait(Span::from_millis(5))?;
+            for node in restored.into_iter().filter(|_| turn == 20) {
+                story.world.inject(Fault::Start { node, loss: Loss::SinceBackup });
+            }
+        }
+        assert_eq!((story.balances(&[bob]), peers(&story)[0]), (vec![10], Some(1)), "{seed}");
+    }
+    Ok(())
+}
+
+/// To every node this is a power cut at the moment of the copy.
+#[test]
+#[should_panic(expected = "a confirmed transfer is gone")]
+fn known_bug_a_group_whose_disks_are_put_back_tells_old_balances() {
+    let mut story = Story::begin(1).unwrap();
+    let [alice, ada] = story.open(0, [100, 0]);
+    back_up(&mut story, 0).unwrap();
+    assert!(story.pays(&[(alice, -9), (ada, 9)]));
+    restore(&mut story, 0).unwrap();
+    let has_stopped = peers(&story)[0].is_some();
+    assert!(has_stopped || story.balances(&[ada]) == [9], "a confirmed transfer is gone");
 }

@@ -294,3 +294,30 @@ fn owners_learn_exactly_which_of_their_transfers_a_participant_has_lost() -> End
     assert_eq!(story.world.unsettled(), None);
     Ok(())
 }
+
+/// The owner's survivor has the transfers, and was down when the payee's group named them.
+#[test]
+fn transfers_stay_half_applied_after_a_write_off_of_their_owners_group_too() -> Ending {
+    let mut story = Story::begin(1)?;
+    let ([alice], [bob]) = (story.open(0, [10_000]), story.open(1, [0]));
+    let ([a1, a2, a3], [b1, b2, b3]) = (story.nodes(0), story.nodes(1));
+    story.wait(SECOND)?;
+    story.stop(&[b3]);
+    let payments = Vec::from_iter((0..1_500).map(|_| story.send(&[(alice, -1), (bob, 1)])));
+    story.wait(SECOND * 2)?;
+    story.stop(&[a3]);
+    let wholly_lost = story.send(&[(alice, -7), (bob, 7)]);
+    assert_eq!(story.verdict(wholly_lost), Verdict::Confirmed);
+    story.stop(&[b1, b2]);
+    story.start_all(&[b1, b2]);
+    story.world.inject(Fault::Pause { node: a3, length: SECOND * 23 });
+    story.write_off(&[b1, b2])?;
+    assert_eq!(story.status(0).half_applied, 1_501);
+    story.stop(&[a1, a2, a3]);
+    story.write_off(&[a1, a2])?;
+    assert_eq!((story.status(0).half_applied, story.world.unsettled()), (1_500, None));
+    assert_eq!(story.repeat(payments[0]), story.half_applied(payments[0]));
+    assert!(matches!(story.repeat(wholly_lost), Reply::Transfer(_)));
+    assert_eq!(story.balances(&[bob]), [7]);
+    Ok(())
+}

@@ -1,9 +1,9 @@
 //! A write-off takes a hold, or a draw on one, from one of the groups that share it.
 
 use meridian_model::*;
-use meridian_sim::{CallId, Fault, Shape, Violation};
+use meridian_sim::{CallId, Fault, Shape, Violation, Weather};
 
-use crate::operations::{capture, hold, refund};
+use crate::operations::{capture, hold, pay, refund};
 use crate::story::{Ending, MOMENT, SECOND, Story};
 
 /// The shop, in the first group, owns the holds. The payer, in the second, is opened with 1,000.
@@ -283,24 +283,104 @@ fn known_bug_a_refund_that_is_lost_before_an_upgrade_is_final_does_not_count() {
     assert!(it.reason(it.shop, whole).is_some(), "the refunds exceed their original");
 }
 
-/// The third group has posted its leg, but keeps no note of a draw that two other groups count.
-#[test]
-#[should_panic(expected = "the refunds exceed their original")]
-fn known_bug_a_refund_that_its_owners_and_its_originals_groups_both_lose_does_not_count() {
-    let mut it = Shop::open(Story::begin(1).unwrap());
+/// One write-off takes a draw from the shop's group and the payer's. Only a fee's group has posted it.
+fn repeat_a_draw_that_two_groups_lost(is_capture: bool, owners: [usize; 2]) -> Ending {
+    let mut it = Shop::open(Story::begin(1)?);
     let [fee] = it.story.open(2, [1_000]);
+    let [keeper, owner] = owners.map(|group| [it.shop, it.payer][group]);
     let legs = [(it.payer, -600), (it.shop, 400), (fee, 200)];
-    let paid = it.story.send(&legs);
-    assert_eq!(it.story.verdict(paid), Verdict::Confirmed);
-    let whole = refund(it.story.identity(paid), &legs.map(|(wallet, change)| (wallet, -change)));
+    let first = if is_capture { hold(&legs, SECOND * 10_000) } else { pay(&legs) };
+    let first = it.story.apply(keeper, first);
+    assert_eq!(it.story.verdict(first), Verdict::Confirmed);
+    let original = it.story.identity(first);
+    let half = match is_capture {
+        true => capture(original, &legs.map(|(wallet, change)| (wallet, change / 2)), true),
+        false => refund(original, &legs.map(|(wallet, change)| (wallet, -change / 2))),
+    };
     let [[a, b, shops_survivor], [c, d, payers_survivor]] =
         [SHOPS, PAYERS].map(|group| it.story.nodes(group));
-    it.story.wait(SECOND).unwrap();
+    it.story.wait(SECOND * 30)?;
     it.story.stop(&[shops_survivor, payers_survivor]);
-    it.confirms(whole.clone());
-    it.story.wait(SECOND).unwrap();
+    assert_eq!(it.reason(owner, half.clone()), None);
+    it.story.wait(SECOND)?;
     it.story.stop(&[a, b, c, d]);
-    it.story.write_off(&[a, b, c, d]).unwrap();
-    assert_eq!(it.story.balances(&[it.payer, it.shop, fee]), [400, 400, 1_000]);
-    assert!(it.reason(it.shop, whole).is_some(), "the refunds exceed their original");
+    it.story.write_off(&[a, b, c, d])?;
+    assert_eq!(it.reason(owner, half.clone()), None);
+    assert!(it.reason(owner, half).is_some(), "the draws of {owners:?} exceed their original");
+    assert_eq!(it.story.balances(&[fee]), [if is_capture { 1_200 } else { 1_000 }]);
+    Ok(())
+}
+
+const OWNERS: [[usize; 2]; 4] = [[PAYERS, SHOPS], [SHOPS, PAYERS], [SHOPS; 2], [PAYERS; 2]];
+
+#[test]
+fn a_refund_that_its_owners_and_its_originals_groups_both_lose_still_counts() -> Ending {
+    OWNERS.into_iter().try_for_each(|owners| repeat_a_draw_that_two_groups_lost(false, owners))
+}
+
+#[test]
+fn a_capture_that_only_its_fees_group_has_kept_still_counts() -> Ending {
+    OWNERS.into_iter().try_for_each(|owners| repeat_a_draw_that_two_groups_lost(true, owners))
+}
+
+#[test]
+fn a_late_copy_of_a_lost_refunds_prepare_does_not_make_it_count_twice() -> Ending {
+    for seed in 1..=8 {
+        let mut it = Shop::open(Story::begin(seed)?);
+        let paid = it.confirms(pay(&it.legs(100)));
+        let part = |it: &Shop, amount: i64| refund(it.story.identity(paid), &it.legs(-amount));
+        let nodes @ [survivor, ..] = it.story.nodes(SHOPS);
+        it.story.wait(SECOND)?;
+
+        // The Prepare commits on the followers' disks alone, and a copy of its frame is very late.
+        it.story.world.inject(Fault::SlowDisk { node: survivor, length: MOMENT * 20 });
+        let weather = Weather { repeated: 100, delay: SECOND * 60, ..Weather::default() };
+        it.story.world.inject(Fault::Weather { weather, length: MOMENT });
+        assert_eq!(it.reason(it.payer, part(&it, 30)), None);
+        it.story.stop(&nodes);
+        it.story.write_off(&nodes[1..])?;
+        it.story.wait(SECOND * 40)?;
+        let tries = [71, 70].map(|amount| it.reason(it.payer, part(&it, amount)));
+        assert_eq!(tries, [Some(Reason::Exceeded), None], "seed {seed}");
+    }
+    Ok(())
+}
+
+/// The operator lets the shop's group go on while the only group that knows of the refund is down.
+#[test]
+fn another_groups_refund_waits_while_its_originals_group_may_have_lost_one() -> Ending {
+    let mut it = Shop::open(Story::begin(1)?);
+    let [courier] = it.story.open(2, [1_000]);
+    let till = (1_000..).find(|&id| it.story.world.topology().sharding.group_of(id) == 0).unwrap();
+    let terms = Terms { currency: Currency(*b"EUR"), opening_balance: 0, overdraft_limit: 0 };
+    let opened = it.story.ask(0, Request::Open { terms, wallets: vec![till] });
+    it.story.reply(opened);
+    let paid = it.confirms(pay(&[(it.payer, -100), (courier, -100), (it.shop, 100), (till, 100)]));
+    let [lost, other] = [it.payer, courier]
+        .map(|to| refund(it.story.identity(paid), &[(it.shop, -100), (to, 100)]));
+    it.miss(SHOPS, |it| it.confirms(lost.clone()))?;
+    it.story.begin_write_off(&it.story.nodes(SHOPS)[..2], "write_offs")?;
+    it.story.stop(&it.story.nodes(PAYERS));
+    it.story.wait(SECOND * 10)?;
+    it.story.resume(0)?;
+    let early = it.story.apply(courier, other.clone());
+    assert!(matches!(it.story.reply(early), Reply::Failed(_)), "the shop's leg is refunded twice");
+    it.story.start_all(&[]);
+    it.story.wait(SECOND * 15)?;
+    assert_eq!(it.reason(courier, other), Some(Reason::Exceeded));
+    Ok(())
+}
+
+#[test]
+fn a_hold_that_has_lost_only_its_payees_empty_leg_stays_confirmed() -> Ending {
+    let mut it = Shop::open(Story::begin(1)?);
+    let placed = it.lose(SHOPS, |it| {
+        let call = it.story.apply(it.payer, hold(&it.legs(600), SECOND * 10_000));
+        assert_eq!(it.story.verdict(call), Verdict::Confirmed);
+        call
+    })?;
+    assert_eq!(it.story.repeat(placed), it.story.reply(placed));
+    it.confirms(capture(it.story.identity(placed), &it.legs(600), false));
+    assert_eq!(it.story.balances(&[it.shop, it.payer]), [600, 400]);
+    Ok(())
 }

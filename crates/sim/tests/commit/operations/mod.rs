@@ -23,7 +23,7 @@ fn legs(changes: &[(WalletId, i64)]) -> Vec<AskedLeg> {
     changes.iter().map(|&(wallet, change)| AskedLeg { wallet, change, currency: None }).collect()
 }
 
-fn pay(changes: &[(WalletId, i64)]) -> Kind {
+pub fn pay(changes: &[(WalletId, i64)]) -> Kind {
     Kind::Transfer { legs: legs(changes), refunds: None, is_privileged: false }
 }
 
