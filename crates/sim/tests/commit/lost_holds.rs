@@ -299,6 +299,7 @@ fn repeat_a_draw_that_two_groups_lost(is_capture: bool, owners: [usize; 2]) -> E
     };
     let [[a, b, shops_survivor], [c, d, payers_survivor]] =
         [SHOPS, PAYERS].map(|group| it.story.nodes(group));
+    // So the original is older than anything that the write-off can have lost.
     it.story.wait(SECOND * 30)?;
     it.story.stop(&[shops_survivor, payers_survivor]);
     assert_eq!(it.reason(owner, half.clone()), None);
@@ -314,7 +315,27 @@ fn repeat_a_draw_that_two_groups_lost(is_capture: bool, owners: [usize; 2]) -> E
 const OWNERS: [[usize; 2]; 4] = [[PAYERS, SHOPS], [SHOPS, PAYERS], [SHOPS; 2], [PAYERS; 2]];
 
 #[test]
-fn a_refund_that_its_owners_and_its_originals_groups_both_lose_still_counts() -> Ending {
+fn a_refund_that_its_owners_and_its_originals_groups_both_lose_still_counts() {
+    let mut it = Shop::open(Story::begin(1).unwrap());
+    let [fee] = it.story.open(2, [1_000]);
+    let legs = [(it.payer, -600), (it.shop, 400), (fee, 200)];
+    let paid = it.story.send(&legs);
+    assert_eq!(it.story.verdict(paid), Verdict::Confirmed);
+    let whole = refund(it.story.identity(paid), &legs.map(|(wallet, change)| (wallet, -change)));
+    let [[a, b, shops_survivor], [c, d, payers_survivor]] =
+        [SHOPS, PAYERS].map(|group| it.story.nodes(group));
+    it.story.wait(SECOND).unwrap();
+    it.story.stop(&[shops_survivor, payers_survivor]);
+    it.confirms(whole.clone());
+    it.story.wait(SECOND).unwrap();
+    it.story.stop(&[a, b, c, d]);
+    it.story.write_off(&[a, b, c, d]).unwrap();
+    assert_eq!(it.story.balances(&[it.payer, it.shop, fee]), [400, 400, 1_000]);
+    assert!(it.reason(it.shop, whole).is_some(), "the refunds exceed their original");
+}
+
+#[test]
+fn a_refund_that_only_its_fees_group_has_kept_counts_once_whoever_owned_it() -> Ending {
     OWNERS.into_iter().try_for_each(|owners| repeat_a_draw_that_two_groups_lost(false, owners))
 }
 
