@@ -30,6 +30,8 @@ pub struct Moment {
     pub line_id: Option<LineId>,
     /// See [`Client::leap_warning`](crate::Client::leap_warning).
     pub leap: u8,
+    /// That of the NTP server which it follows. A reference or a device has 0.
+    pub source_stratum: u8,
 }
 
 #[derive(Debug, Default)]
@@ -154,7 +156,7 @@ impl Master {
 
     /// Fills in the times, or gives `None` if the master cannot bound its error.
     fn stamp(&mut self, blank: Packet, client: u64, moment: Moment) -> Option<Packet> {
-        let Moment { received, now, estimate, line_id, leap } = moment;
+        let Moment { received, now, estimate, line_id, leap, source_stratum } = moment;
         let (estimate, admitted) = match &mut self.faults.lost_reference {
             Some((error, held)) => {
                 *held = held.or(estimate);
@@ -192,7 +194,8 @@ impl Master {
         let source = if holdover { ntp::REFERENCE_HOLDOVER } else { *b"GPS\0" };
         Some(Packet {
             leap,
-            stratum: if holdover { 2 } else { 1 },
+            // Clients would take one more for no time at all.
+            stratum: (source_stratum.saturating_add(1 + u8::from(holdover))).min(ntp::STRATUM_MAX),
             root_dispersion: WireSpan::covering(bound)?,
             reference_id: self.reference_id.unwrap_or(source),
             reference: line_id.map(|it| it.0.into()).unwrap_or_default(),

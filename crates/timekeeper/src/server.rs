@@ -62,6 +62,7 @@ impl MasterServer {
         let socket = StampedSocket::bind(listen)?;
         let mut master = Master::new(key);
         let memory = files.map(|it| Memory::recall(&mut master, it)).unwrap_or_default();
+        let follows_a_server = matches!(upstream, Upstream::Real(Source::Ntp(_)));
         let (clock, _device) = follow(upstream)?;
         let theirs = clock.clone();
         let responder = Responder::start(socket, master, memory, move |arrival| {
@@ -73,6 +74,7 @@ impl MasterServer {
                 estimate,
                 line_id: sync_state.run.line_id,
                 leap: sync_state.leap,
+                source_stratum: if follows_a_server { sync_state.source_stratum } else { 0 },
             }
         })?;
         Ok(Self { clock, responder: Arc::new(responder), _device })
@@ -114,6 +116,7 @@ fn follow(upstream: Upstream) -> io::Result<(Clock, Option<Arc<Responder>>)> {
                     estimate,
                     line_id: None,
                     leap: meridian_clock::ntp::LEAP_NONE,
+                    source_stratum: 0,
                 }
             };
             let server =
@@ -267,6 +270,7 @@ fn a_master_takes_the_counts_over_from_its_last_process() {
             estimate: None,
             line_id: None,
             leap: meridian_clock::ntp::LEAP_NONE,
+            source_stratum: 0,
         };
         let responder = Responder::start(socket, master, memory, moment).unwrap();
         let (question, mut bytes) = (Reminder { id, count, round: 1 }, [0; 128]);

@@ -86,6 +86,11 @@ impl fmt::Display for Doubt {
 }
 
 impl Client {
+    /// The highest with which a source last told the time.
+    pub fn source_stratum(&self) -> u8 {
+        self.sources.iter().map(|it| it.stratum).max().unwrap_or(0)
+    }
+
     pub fn diagnostics(&self, now: Monotonic) -> Diagnostics {
         let agreed = self.estimate.map(|estimate| estimate.project(now));
         let since = now - self.options.window();

@@ -47,6 +47,7 @@ pub(super) struct Source {
     pub line_id: Option<LineId>,
     /// In its last answer that told the time.
     pub warning: Option<Warning>,
+    pub stratum: u8,
     /// If a request is wanted before the next round.
     pub wanted_from: Option<Monotonic>,
     pub last_answer: Option<(Monotonic, Claim)>,
@@ -73,6 +74,7 @@ impl Source {
             has_left_line: false,
             line_id: None,
             warning: None,
+            stratum: 0,
             wanted_from: None,
             last_answer: None,
             contradicted_itself_at: None,
@@ -148,6 +150,7 @@ impl Source {
         let holdover = packet.reference_id == ntp::REFERENCE_HOLDOVER;
         self.last_answer = Some((received, if holdover { Claim::Holdover } else { Claim::Locked }));
         self.warning = Warning::in_packet(&packet, self.offset);
+        self.stratum = packet.stratum;
         self.stated_bound = Some(bound);
         self.round_trip = Some((received - sent) - (left - arrived));
         Ok(())

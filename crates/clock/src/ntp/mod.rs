@@ -25,6 +25,7 @@ pub const LEAP_DELETED: u8 = 2;
 pub const LEAP_UNSYNCHRONISED: u8 = 3;
 /// The reference id of a master that has lost its reference and is running on its own counter.
 pub const REFERENCE_HOLDOVER: [u8; 4] = *b"HOLD";
+pub const STRATUM_MAX: u8 = 15;
 
 const NANOS_PER_SEC: i64 = 1_000_000_000;
 const SECS_FROM_1900_TO_1970: i64 = 2_208_988_800;
@@ -187,7 +188,7 @@ impl Packet {
     /// How far from true time the sender says its timestamps may be: NTP's root distance plus its
     /// precision. `None` if it makes no claim.
     pub fn error_bound(&self) -> Option<Span> {
-        if self.leap == LEAP_UNSYNCHRONISED || !(1..=15).contains(&self.stratum) {
+        if self.leap == LEAP_UNSYNCHRONISED || !(1..=STRATUM_MAX).contains(&self.stratum) {
             return None;
         }
         let precision = match self.precision {

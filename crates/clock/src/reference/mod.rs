@@ -304,7 +304,14 @@ impl Reference {
         }
         if !Message::is_one(datagram) {
             let (estimate, line_id) = (self.served(now), self.state.line_id);
-            let moment = Moment { received, now, estimate, line_id, leap: crate::ntp::LEAP_NONE };
+            let moment = Moment {
+                received,
+                now,
+                estimate,
+                line_id,
+                leap: crate::ntp::LEAP_NONE,
+                source_stratum: 0,
+            };
             return self.server.answer(datagram, 0, moment).map(|answer| answer.to_vec());
         }
         match Message::decode(datagram, self.key.as_ref())? {

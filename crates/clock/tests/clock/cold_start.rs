@@ -45,6 +45,7 @@ fn one_counter_that_jumps_does_not_begin_time_far_ahead() {
                             estimate: Some(estimate),
                             line_id: None,
                             leap: meridian_clock::ntp::LEAP_NONE,
+                            source_stratum: 0,
                         };
                         let answer = Master::new(None).answer(&question, 0, moment);
                         (Some(place), answer.unwrap().to_vec())

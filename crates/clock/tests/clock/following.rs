@@ -28,7 +28,14 @@ fn poll(
 ) {
     while let Some((place, request)) = client.poll_transmit(*now) {
         let estimate = knows(place, *now);
-        let moment = Moment { received: *now, now: *now, estimate, line_id: None, leap: 0 };
+        let moment = Moment {
+            received: *now,
+            now: *now,
+            estimate,
+            line_id: None,
+            leap: 0,
+            source_stratum: 0,
+        };
         let answer = Master::new(None).answer(&request, 0, moment).unwrap();
         *now += Span::from_micros(20);
         client.receive(Some(place), &answer, *now, *now);
@@ -88,7 +95,14 @@ fn through_a_slow_spell(mut clock: Client, slow: Span, check: impl Fn(&Client, M
             let at = now + one_way;
             let interval = Interval { earliest: time(at), latest: time(at) };
             let estimate = Some(Estimate { at, interval, drift: Drift::UNDER_SERVERS });
-            let moment = Moment { received: at, now: at, estimate, line_id: None, leap: 0 };
+            let moment = Moment {
+                received: at,
+                now: at,
+                estimate,
+                line_id: None,
+                leap: 0,
+                source_stratum: 0,
+            };
             let answer = Master::new(None).answer(&request, 0, moment).unwrap();
             now = at + one_way;
             clock.receive(Some(place), &answer, now, now);

@@ -93,7 +93,8 @@ fn a_master_passes_the_warning_on_and_tells_no_time_beyond_the_leap() {
     let (estimate, leap) = (client.estimate(), client.leap_warning());
     let told_after = |millis| {
         let now = now + Span::from_millis(millis);
-        let moment = Moment { received: now, now, estimate, line_id: None, leap };
+        let moment =
+            Moment { received: now, now, estimate, line_id: None, leap, source_stratum: 0 };
         let answer = Master::new(None).answer(&Packet::request(1).encode(None), 0, moment);
         Packet::decode(&answer.unwrap(), None).unwrap().leap
     };

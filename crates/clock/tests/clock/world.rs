@@ -193,6 +193,7 @@ impl World {
             estimate,
             line_id: None,
             leap: meridian_clock::ntp::LEAP_NONE,
+            source_stratum: 0,
         };
         self.remotes[master].master.answer(request, self.rng.random_range(0..4), moment)
     }

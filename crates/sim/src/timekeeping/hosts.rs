@@ -462,6 +462,7 @@ impl Processes {
                     estimate,
                     line_id,
                     leap: meridian_clock::ntp::LEAP_NONE,
+                    source_stratum: 0,
                 };
                 return master.answer(bytes, from as u64, moment).map(|answer| answer.to_vec());
             }

@@ -125,6 +125,7 @@ impl TimeMaster {
         let time = arrival + if arrival < self.step.1 { self.step.0 } else { self.step.2 };
         let interval = Interval { earliest: time - self.reach.0, latest: time + self.reach.1 };
         let moment = Moment {
+            source_stratum: 0,
             received: now,
             now,
             estimate: Some(Estimate { at: now, interval, drift: Drift::UNDER_SERVERS }),

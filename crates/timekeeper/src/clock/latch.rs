@@ -35,6 +35,7 @@ pub struct SyncState {
     pub run: Run,
     pub cover: Option<Estimate>,
     pub leap: u8,
+    pub source_stratum: u8,
 }
 
 impl Latch {
@@ -68,7 +69,7 @@ impl Latch {
             covered_until.as_nanos(),
             checked_at,
             line_id,
-            sync_state.leap.into(),
+            u16::from_le_bytes([sync_state.leap, sync_state.source_stratum]).into(),
             step,
             apart,
             holdover,
@@ -103,7 +104,8 @@ impl Latch {
             }
             let [estimate, cover] = [[e0, e1, e2, e3], [c0, c1, c2, c3]].map(from_words);
             let oscillator = Oscillator::from_words([a, b, c]);
-            let [locked_until, covered_until, checked_at, line_id, leap, spans @ ..] = rest;
+            let [locked_until, covered_until, checked_at, line_id, small, spans @ ..] = rest;
+            let [leap, source_stratum, ..] = small.to_le_bytes();
             let line_id = (line_id != 0).then_some(LineId(Timestamp::from_nanos(line_id)));
             let [step, apart, holdover, offset] = spans.map(Span::from_nanos);
             let [locked_until, covered_until, checked_at] =
@@ -122,7 +124,7 @@ impl Latch {
                 offset,
             };
             let sync_state =
-                SyncState { may_witness: may_witness != 0, run, cover, leap: leap as u8 };
+                SyncState { may_witness: may_witness != 0, run, cover, leap, source_stratum };
             return View { raw, oscillator, estimate, sync_state };
         }
     }

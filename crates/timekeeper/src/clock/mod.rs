@@ -341,6 +341,7 @@ impl State {
             run: self.client.run(),
             cover: self.client.cover(),
             leap: self.client.leap_warning(),
+            source_stratum: self.client.source_stratum(),
         }
     }
 

@@ -198,6 +198,7 @@ mod tests {
             estimate: None,
             line_id: None,
             leap: meridian_clock::ntp::LEAP_NONE,
+            source_stratum: 0,
         };
         let (answer, node) = loop {
             let mut bytes = [0; 128];

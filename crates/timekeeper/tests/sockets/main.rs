@@ -66,3 +66,25 @@ fn stays_true(clock: &Clock, line: &Line, length: Duration) {
         served > 10 && began.elapsed() > length
     });
 }
+
+#[test]
+fn a_master_is_one_stratum_below_the_server_that_it_follows() {
+    use meridian_clock::ntp::Packet;
+    use meridian_timekeeper::{MasterOptions, MasterServer, Upstream};
+
+    let follow = |server: SocketAddr| {
+        let source = meridian_cluster::Source::Ntp(server.to_string().parse().unwrap());
+        let (listen, upstream) = (private_address(), Upstream::Real(source));
+        MasterServer::start(MasterOptions { listen, key: None, upstream }).unwrap()
+    };
+    let local = LocalMasters::start(1, None).unwrap();
+    let second = follow(local.masters[0].address());
+    let third = follow(second.address());
+    let (asker, mut bytes) = (UdpSocket::bind("127.0.0.1:0").unwrap(), [0; 128]);
+    asker.set_read_timeout(Some(PATIENCE)).unwrap();
+    eventually("it answers with stratum 3", || {
+        asker.send_to(&Packet::request(1).encode(None), third.address()).unwrap();
+        let length = asker.recv(&mut bytes).unwrap();
+        Packet::decode(&bytes[..length], None).unwrap().stratum == 3
+    });
+}
