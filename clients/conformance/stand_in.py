@@ -5,6 +5,7 @@ import os
 import re
 import subprocess
 import sys
+import tomllib
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -37,6 +38,13 @@ def found_cluster(folder: Path) -> None:
     )
     command = [os.environ["MERIDIAN"], "init", "--dir", folder, "--hosts", "-"]
     subprocess.run(command, input="\n".join(hosts), text=True, capture_output=True, check=True)
+
+
+def members_of(folder: Path) -> Any:
+    file = tomllib.loads((folder / "cluster.toml").read_text())
+    nodes = [ledger.Member(name=it["name"], address=it["api"]) for it in file["nodes"]]
+    shape = {key: file[key] for key in ("regions", "shards", "groups")}
+    return ledger.Members(cluster_id=file["id"], nodes=nodes, **shape)
 
 
 @contextlib.contextmanager

@@ -9,8 +9,8 @@ from typing import Any
 import pytest
 from grpc import ServicerContext, StatusCode
 
-from harness import CLIENTS
-from stand_in import NOW, client_of_stand_in, ledger
+from harness import CLIENTS, wait_until
+from stand_in import NOW, client_of_stand_in, ledger, members_of
 
 pytestmark = pytest.mark.parametrize("name", CLIENTS)
 
@@ -83,3 +83,17 @@ def test_a_long_answer_that_is_stalled_ends_by_its_deadline(name: str, tmp_path:
 
     with client_of_stand_in(name, tmp_path, timeout_ms=4_000, Audit=audit) as client:
         assert client.ask("audit") == ["refused"]
+
+
+def test_an_idle_client_does_not_keep_asking_a_sick_node_for_changes(
+    name: str, tmp_path: Path
+) -> None:
+    """One that is cut off from its peers hears of no change, not even of its own retirement."""
+    connections = set()
+
+    def routes(request: Any, context: ServicerContext) -> Any:
+        connections.add(context.peer())
+        return ledger.RoutesReply(sick=True, members=members_of(tmp_path))
+
+    with client_of_stand_in(name, tmp_path, Routes=routes):
+        wait_until("it has asked three nodes", lambda: len(connections) >= 3)

@@ -1,6 +1,5 @@
 """A retired node's key may be a thief's, who must get no token at another node's address."""
 
-import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -9,7 +8,7 @@ import grpc
 import pytest
 
 from harness import CLIENTS, wait_until
-from stand_in import NOW, Node, client_of_stand_in, ledger, ledger_services
+from stand_in import NOW, Node, client_of_stand_in, ledger, ledger_services, members_of
 
 
 @pytest.mark.parametrize("name", CLIENTS)
@@ -25,11 +24,9 @@ def test_another_nodes_key_gets_the_token_unless_that_node_is_retired(
     def routes(request: Any, context: grpc.ServicerContext) -> Any:
         if not added:
             return ledger.RoutesReply()
-        file = tomllib.loads((tmp_path / "cluster.toml").read_text())
-        nodes = [ledger.Member(name=it["name"], address=it["api"]) for it in file["nodes"]]
-        nodes[2].retired = is_retired
-        shape = {key: file[key] for key in ("regions", "shards", "groups")}
-        members = ledger.Members(cluster_id=file["id"], epoch=1, nodes=nodes + added, **shape)
+        members = members_of(tmp_path)
+        members.epoch, members.nodes[2].retired = 1, is_retired
+        members.nodes.extend(added)
         return ledger.RoutesReply(members=members)
 
     def refuse(request: Any, context: grpc.ServicerContext) -> None:

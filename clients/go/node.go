@@ -229,6 +229,8 @@ func (c *Client) follow() {
 		nodes := c.cluster.reachable()
 		for range nodes {
 			if n := nodes[turn%len(nodes)]; c.reach(c.ctx, n, patience) == nil && c.askRoutes(n, patience) == nil {
+				// One that is sick may be cut off, and would then never tell of a change.
+				turn += count(n.isShunned())
 				break
 			}
 			turn++

@@ -90,10 +90,15 @@ async fn keep_up(dialer: Arc<Dialer>) {
                         (node, dialer.connect(node).await.ok()?.ledger)
                     }
                 };
-                dialer.routes(&mut ledger).await.ok().map(|_| (node, ledger))
+                dialer
+                    .routes(&mut ledger)
+                    .await
+                    .ok()
+                    .map(|hints| (!hints.sick).then_some((node, ledger)))
             };
             if let Ok(Some(answered)) = timeout(PATIENCE, poll).await {
-                asked = Some(answered);
+                // One that is sick may be cut off, and would then never tell of a change.
+                asked = answered;
                 break;
             }
         }

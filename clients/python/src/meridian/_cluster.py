@@ -18,6 +18,8 @@ class Node:
     address: str
     region: int | None = None
     shunned_until: float = 0.0
+    is_sick: bool = False
+    """By its last routes."""
 
     def shun(self, seconds: float) -> None:
         self.shunned_until = time.monotonic() + seconds

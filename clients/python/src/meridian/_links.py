@@ -119,6 +119,7 @@ class Links:
         with connection.call("Routes", request.SerializeToString()) as call:
             hints = ledger.RoutesReply.FromString(await call.only_message())
         self.cluster.learn(hints)
+        node.is_sick = hints.sick
         if hints.sick:
             node.shun(SHUN_SILENT)
 
@@ -146,7 +147,8 @@ class Links:
         while True:
             await asyncio.sleep(POLL_GAP)
             nodes = random.sample(self.cluster.active, len(self.cluster.active))
-            for node in sorted(nodes, key=lambda node: node not in self._links):
+            # One that is sick may be cut off, and would then never tell of a change.
+            for node in sorted(nodes, key=lambda node: (node.is_sick, node not in self._links)):
                 with contextlib.suppress(TryFailed):
                     await self.reach(node, Tries(0, time.monotonic() + POLL_GAP))
                     if await self._probe(node, self._links[node]):

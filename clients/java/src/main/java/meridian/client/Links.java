@@ -71,7 +71,7 @@ final class Links {
 
   private final Supplier<String> token;
   private final Set<ManagedChannel> channels = new HashSet<>();
-  private final int firstPolled = ThreadLocalRandom.current().nextInt();
+  private int firstPolled = ThreadLocalRandom.current().nextInt();
   private final Map<Thread, Future<?>> awaited = new ConcurrentHashMap<>();
   private volatile boolean isClosed;
   private long routesAskedAt = System.nanoTime();
@@ -308,6 +308,8 @@ final class Links {
           if (failure != null && nodes.hasNext()) {
             poll(nodes);
           } else {
+            // One that is sick may be cut off, and would then never tell of a change.
+            firstPolled += node.isShunned() ? 1 : 0;
             after(POLL_GAP, () -> poll(cluster.reachable(firstPolled).iterator()));
           }
         };
