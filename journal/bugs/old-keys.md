@@ -30,6 +30,10 @@ The test is `the_time_key_is_replaced_one_process_at_a_time_and_the_old_one_stop
 Nor can the cluster change the key by itself, since masters and stock servers hold no other secret under which to be sent the next.
 It takes a key for each pair, or NTS, and so another way to hand out keys. That was not built. A master still asks its own source with no key.
 
+**Two runs that look alike.** A master's host has `cluster.toml` and `ntp.key`, and no other secret. A retired node's host has both.
+In one run master0's host is rebuilt. In the other it is cut off, and the thief starts `meridian master --name master0` at its address, with a source of their choice. The same program runs on the same files, so no question tells the two apart.
+So no release can mend a cluster that exists, unless its operator takes a new secret to every master. That is what replacing the key does. Keys for each pair would spare a new cluster that step, and remain untried.
+
 ## Fault ports kept a revoked token
 **How it showed.** A port read `operator.token` once, at its start.
 

@@ -20,3 +20,7 @@ One seed in eight also ends with a fault that stays, and wants its requests answ
 That found [more faults](ever-later-leader.md). The audit has the episodes `starved`, `starved-badly` and `starved-struck`, which have no delay.
 
 **The tests** are in `crates/sim/tests/sick_node.rs`: `a_node_that_is_too_starved_to_catch_up_says_that_it_is_sick` and the two after it. The client's is `a_node_that_speaks_only_for_a_moment_now_and_then_gets_no_more_work`.
+
+**On an overloaded host** the audit's `starved-badly` waited for 8 s in vain. That is the rule that a sick node has prompt peers, and is four times as late as they are.
+One of three real nodes shared a core with 25 to 60 loops. With up to 6 loops beside each peer, it said that it was sick after 1.2 to 2.1 s, in six runs of six.
+With 40 against 12 or 25 it had not after 14 s, although it answered each `Status` within 1.4 s. [The promise](../../docs/promises-in-detail.md#one-sick-node-or-link) is not for a node whose peers are late too. Nothing was changed.
