@@ -261,6 +261,7 @@ fn a_late_answer_is_taken_for_a_few_rounds_even_if_all_later_ones_have_come() {
             let time = Timestamp::from_nanos(1_800_000_000_000_000_000) + (now - Monotonic::ZERO);
             let interval = Interval { earliest: time, latest: time };
             let moment = Moment {
+                source_stratum: 0,
                 received: now,
                 now,
                 estimate: Some(Estimate { at: now, interval, drift }),
