@@ -7,7 +7,7 @@ The token [can no longer](forged-cluster-file.md) change the file there, or give
 
 **The cause.** A token was checked only by the node that took the call, against that node's file, and only as the call came in.
 
-**The fix.** It changes no frame, so it also works beside 0.3.0. A stamp needs a witness on another machine, which answers after the request has arrived. And a peer announces its epoch before any frame that it makes under it.
+**The fix.** It also works beside 0.3.0. A stamp needs a witness on another machine, which answers after the request has arrived. And a peer announces its epoch before any frame that it makes under it.
 
 - A lane ignores a witness's answer that came by a peer with a later epoch than the node has examined (`peers/file_versions.rs`). It also stops sending hasty transfers. Replication goes on.
 - The node asks that peer for its file. It tells its lanes which tokens are revoked before it takes that peer as a witness again, and they refuse those tokens' requests that have no stamp yet.
@@ -22,7 +22,8 @@ To the protocol an ignored answer is a lost frame, so the models are unchanged.
 | Refuse calls while any peer has shown a later epoch | Calls that were admitted just before still commit, and one node could stop all by claiming an epoch. |
 | Send the front's epoch with each request, for the leader to check | The stale node may be the leader. It also changes the frames, and shuts out a node that cannot save the file. |
 
-**The cost.** A node that gets any new epoch later than all its witnesses stamps nothing until it has seen the file. It asks within 250 ms. If it can reach their peer ports but not their API ports, it waits until it is given the file.
+**The cost.** A node that gets a revocation later than all its witnesses stamps nothing until it has seen the file. It asks within 250 ms. If it can reach their peer ports but not their API ports, it waits until it is given the file.
+At first that held for any new epoch, and a test stopped a node that was out of descriptors by a mere `token add`. So from format 27 an announcement has four more bytes, with the last epoch that revoked a token. `status` also names the cause.
 
 **The test** is `a_node_that_missed_a_revocation_gets_no_transfer_or_strong_read_past_a_peer_that_has_it`.
 

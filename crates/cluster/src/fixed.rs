@@ -19,6 +19,8 @@ pub struct Roster {
     epoch: u32,
     /// The epoch since which the cluster has had its format.
     pub format_epoch: u32,
+    /// The last epoch that revoked a token, or 0. Peers are told of it from format 27.
+    pub revoked_in: Option<u32>,
     digests: Vec<Digest>,
 }
 
@@ -81,7 +83,9 @@ impl ClusterFile {
             *hash.clone().finish().as_ref().first_chunk().expect("a hash is longer")
         });
         let format_epoch = self.formats.last().map_or(0, |it| it.epoch);
-        Roster { epoch: self.epoch, format_epoch, digests: digests.collect() }
+        let revoking = self.revocations.iter().filter(|it| it.token.is_some()).map(|it| it.epoch);
+        let revoked_in = (self.format() >= 27).then(|| revoking.max().unwrap_or(0));
+        Roster { epoch: self.epoch, format_epoch, revoked_in, digests: digests.collect() }
     }
 
     /// Fails if this copy has changed anything fixed since `earlier`, which `whose` has. A node with

@@ -165,12 +165,18 @@ fn a_node_that_missed_a_revocation_gets_no_transfer_or_strong_read_past_a_peer_t
     let mut without_node2 = founding.clone();
     without_node2.nodes[2].api = silent(2);
     hosts.give("ada", &without_node2);
+    hosts.run("ada", "token add shop --role payer").succeeds();
+    block_on(operator.now()).expect("an epoch that revokes nothing stops nothing");
     hosts.run("ada", "token revoke payer").succeeds();
 
     let theft = || transfer(2, &[(1, -50), (2, 50)]);
     assert!(block_on(brief.balances(&[1], ReadAt::Strong)).is_err(), "a revoked token has read");
     assert!(block_on(brief.transfer(theft())).is_err(), "a revoked token has paid");
     assert_eq!(hosts.file("node2").epoch, 0);
+    eventually("it says why", || {
+        block_on(operator.status(2, false))
+            .is_ok_and(|it| it.not_serving_because.contains("revoke"))
+    });
 
     // What it has admitted by the time that the file comes does not go on either.
     std::thread::scope(|scope| {

@@ -175,6 +175,10 @@ impl Node {
     pub(super) async fn survey_and_serving(&self) -> (Survey, Result<(), String>) {
         let (survey, serving) = tokio::join!(self.survey(), self.serving());
         let lacks_witness = serving == Err(Refusal::NoWitness.to_string());
+        let serving = match lacks_witness && self.transport.file_versions.is_any_unexamined() {
+            true => Err("it cannot fetch a peer's newer cluster file, which may revoke a token; copy it here".into()),
+            false => serving,
+        };
         (Survey { lacks_witness, ..survey }, serving)
     }
 

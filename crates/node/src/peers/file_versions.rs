@@ -6,7 +6,7 @@
 //! lasts, so each end announces that before it sends anything more.
 //!
 //! A later epoch may revoke a token. So a peer that has announced one is no witness for our requests
-//! until we have examined its file.
+//! until we have examined its file, or it has said that those epochs revoke none.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -41,7 +41,7 @@ struct Known {
     suspects: BTreeSet<NodeId>,
     /// The engines know all the revocations up to this epoch, which we may not have saved.
     examined: u32,
-    /// What each peer had announced when it last showed us its file, whether or not we could take that.
+    /// What each peer had announced when it last showed us its file, taken or not, or said that it revokes nothing new.
     shown: BTreeMap<NodeId, FileVersion>,
 }
 
@@ -117,6 +117,24 @@ impl FileVersions {
     /// The peer has shown its file since it announced this. A claim that nothing proves must not stop us.
     pub fn shown(&self, peer: NodeId, announced: FileVersion) {
         self.known.lock().shown.insert(peer, announced);
+    }
+
+    /// See [`Roster::revoked_in`]. It holds for any version that was taken before it.
+    pub fn revoked_in(&self) -> Option<u32> {
+        self.known.lock().ours.revoked_in
+    }
+
+    /// The same of the file that a peer has announced.
+    pub fn hear_revoked_in(&self, peer: NodeId, announced: FileVersion, epoch: u32) {
+        let mut known = self.known.lock();
+        if epoch <= known.examined {
+            known.shown.insert(peer, announced);
+        }
+    }
+
+    pub fn is_any_unexamined(&self) -> bool {
+        let known = self.known.lock();
+        known.theirs.keys().any(|&peer| known.unexamined(peer).is_some())
     }
 
     /// A file of that epoch has parted from ours, so it is no use waiting for it.

@@ -11,6 +11,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use bytes::Buf;
 use meridian_engine::relay::RelayHeader;
 use meridian_model::{Endpoint, NodeId};
 use parking_lot::Mutex;
@@ -212,10 +213,12 @@ impl Link {
             while let Some(frame) = decoder.next_frame().map_err(io::Error::other)? {
                 has_frames = true;
                 if frame.to.lane == FILE_VERSIONS {
-                    let file_version = decode_file_version(&mut &frame.payload[..]);
-                    transport
-                        .file_versions
-                        .hear(self.peer, file_version.map_err(io::Error::other)?)?;
+                    let mut rest = &frame.payload[..];
+                    let theirs = decode_file_version(&mut rest).map_err(io::Error::other)?;
+                    transport.file_versions.hear(self.peer, theirs)?;
+                    if let Ok(epoch) = rest.try_get_u32_le() {
+                        transport.file_versions.hear_revoked_in(self.peer, theirs, epoch);
+                    }
                     is_ahead = transport.file_versions.unexamined(self.peer).is_some();
                 } else if !is_cut {
                     transport.arrived(self.peer, frame, is_ahead);
@@ -256,7 +259,10 @@ impl Link {
                 let [from, to] = [transport.credentials.me, self.peer]
                     .map(|node| Endpoint { node, lane: FILE_VERSIONS });
                 let mut first = Vec::new();
-                let payload = encode_file_version(file_version);
+                let mut payload = encode_file_version(file_version);
+                if let Some(epoch) = transport.file_versions.revoked_in() {
+                    payload.extend(epoch.to_le_bytes());
+                }
                 Frame { from, to, way: RelayHeader::new(false), payload }.encode(&mut first);
                 bytes.splice(0..0, first);
             }
