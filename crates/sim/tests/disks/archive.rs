@@ -1,6 +1,6 @@
 //! An object store that fails holds up only the requests that need it.
 
-use meridian_engine::Limits;
+use meridian_engine::{Limits, Role};
 use meridian_model::*;
 use meridian_sim::{ArchiveFault, Fault, Loss, Options, Shape, Violation, World};
 use meridian_time::Span;
@@ -292,4 +292,30 @@ fn books_are_mended_while_their_groups_pay_each_other() -> Result<(), Violation>
         world.judge()?;
     }
     Ok(())
+}
+
+/// Node 2 returns too far behind for the log, just after node 1 has died.
+fn only_the_leader_has_the_newest_entries(has_lost_objects: bool) -> Result<(), Violation> {
+    let mut world = aged(false)?;
+    world.inject(Fault::Crash { node: 2, loss: Loss::Nothing, length: SECOND * 16 });
+    pay_promptly(&mut world, 150)?;
+    world.inject(Fault::Crash { node: 1, loss: Loss::Unsynced, length: SECOND * 200 });
+    if has_lost_objects {
+        lose_the_objects_of(&mut world, LEADER);
+    }
+    world.run_for(SECOND * 60)?;
+    let leads = |node| world.replicas_on(node)[0].role == Role::Leader;
+    assert!(leads(0) || leads(2), "the group has stopped");
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "the group has stopped")]
+fn known_bug_a_bad_object_of_the_only_current_replica_stops_its_group() {
+    only_the_leader_has_the_newest_entries(true).unwrap();
+}
+
+#[test]
+fn a_voter_that_is_far_behind_takes_a_dead_ones_place() -> Result<(), Violation> {
+    only_the_leader_has_the_newest_entries(false)
 }

@@ -36,20 +36,18 @@ impl Services {
         })
     }
 
-    /// A source whose copy named a bad object is refused, while another may be sound.
+    /// A source whose copy named a bad object is refused until it is sound again, while another may be.
     pub fn check_source(&self, group: GroupId, from: NodeId) -> io::Result<()> {
         let sources = self.sound_sources.lock().get(&group).cloned().unwrap_or_default();
+        let report = |node| self.runs.bucket.ask::<Report>(node, &Question::Replica(group, None));
         let may_be_sound = |&node: &NodeId| {
-            let report = self.runs.bucket.ask(node, &Question::Replica(group, None));
-            matches!(
-                report,
-                Some(Report {
-                    voters: Some(_),
-                    condition: Condition::Sound { .. } | Condition::Checking
-                })
-            )
+            report(node).is_some_and(|it| {
+                it.voters.is_some() && !matches!(it.condition, Condition::Lacking)
+            })
         };
-        if !sources.contains(&from) && sources.iter().any(may_be_sound) {
+        let is_sound =
+            || matches!(report(from), Some(Report { condition: Condition::Sound { .. }, .. }));
+        if !sources.contains(&from) && sources.iter().any(may_be_sound) && !is_sound() {
             return Err(io::Error::other("another replica has sounder objects in the archive"));
         }
         Ok(())

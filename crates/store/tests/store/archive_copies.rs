@@ -371,3 +371,15 @@ fn a_move_to_a_node_with_another_store_waits_and_says_why() {
     assert!(new.node.copy_from(&group.replicas[0].node).is_err());
     assert!(new.node.store.archive_health().failure.unwrap().contains("mount or key"));
 }
+
+#[test]
+fn a_source_that_was_refused_is_taken_once_it_is_sound_again() {
+    let group = Group::new();
+    let names = [0, 1, 2].map(|it| group.archive(it));
+    let all = group.bucket.objects.lock().clone();
+    group.lose(&names[0][..1]);
+    let [source, behind] = [0, 1].map(|it| &group.replicas[it].node);
+    assert!(behind.copy_from(source).is_err());
+    *group.bucket.objects.lock() = all;
+    group.tend_until("it is taken", || behind.copy_from(source).is_ok());
+}
