@@ -14,6 +14,8 @@ Raft sees none of it, so the rule of one replica at a time is gone, and so is it
 
 A timeout is now blamed on the object if it happens twice, and each time the store then answers for a name that was never written. The search for an older object passes over such a one.
 
+A source that was refused for a bad object also stayed refused after it had been mended. It is now taken once it has read its objects again: `a_source_that_was_refused…`.
+
 | other option | why not |
 |---|---|
 | Install the checkpoint, and let Raft apply the log again | The members would go back while the replica votes. |

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use meridian_time::Timestamp;
 
 use crate::head::Head;
+use crate::repository::TWIN_SUFFIX;
 use crate::series::{Extent, LATE_SUFFIX, Note};
 use crate::{Error, Result, Series, SeriesId};
 
@@ -14,7 +15,7 @@ pub struct Catalog {
     pub series: Vec<Series>,
     /// What is left of those that have been pruned.
     pub(crate) dead: Vec<Series>,
-    /// When the head was, by its writer's host.
+    /// When the newest segment was, by the host that wrote the head.
     pub written: Option<Timestamp>,
     lacks_head: bool,
 }
@@ -25,6 +26,7 @@ impl Catalog {
         let (mut all, empty) = (BTreeMap::new(), |id: &SeriesId| Series::empty(id.clone()));
         let mut tombstones = vec![];
         for (name, bytes) in listing {
+            let name = name.strip_suffix(TWIN_SUFFIX).unwrap_or(&name);
             let Some((Ok(id), file)) =
                 name.split_once('/').map(|it| (it.0.parse::<SeriesId>(), it.1))
             else {
@@ -40,7 +42,9 @@ impl Catalog {
                 tombstones.push(id);
             }
         }
-        let written = head.as_ref().map(|it| it.written);
+        // Release 0.3.0 adds segments, and leaves the head as it is.
+        let newest = all.values().filter_map(Series::newest).max().unwrap_or_default();
+        let written = head.as_ref().map(|it| it.written + (newest.max(it.until) - it.until));
         for (id, series) in &mut all {
             let noted = head.iter().flat_map(|it| &it.noted).filter(|it| it.began == id.began);
             (series.since_in_head, series.lacks_head) =

@@ -4,6 +4,7 @@
 //! <cluster>-<began>/<after>-<until>.segment     the events above `after`, up to `until`
 //! <cluster>-<began>/<segment's name>.late       its late declines, before format 27
 //! <cluster>-<began>/<time>.since                times up to this one belong to earlier series
+//! <name>.twin                                   a second copy of late declines, or of a note that the head lacks
 //! head                                          where the backup ends
 //! ```
 //!

@@ -2,7 +2,7 @@
 //! is ever deleted: old segments are merged, and other series go whole. The newest takes over
 //! those of their instants at which it has the same history, and the rest can no longer be restored.
 //!
-//! A segment is deleted only after one that covers more than it has been read back. So the widest
+//! A segment is deleted only after longer ones that cover it have been read back. So the longest at each instant
 //! always stays, however many prune at once and wherever they are killed.
 
 use futures_util::StreamExt;
@@ -41,8 +41,11 @@ impl Repository {
                 .any(|it| it.id == new.id && (it.newest() < new.newest() || it.notes != new.notes))
         };
         if !fresh.series.iter().any(has_grown) {
-            for name in notes.into_iter().chain(old.iter().map(|it| it.id.tombstone_name())) {
-                self.objects.put(name, vec![]).await?;
+            for name in notes {
+                self.put_twice(name, vec![]).await?;
+            }
+            for series in &old {
+                self.objects.put(series.id.tombstone_name(), vec![]).await?;
             }
             for series in old {
                 self.delete_series(series).await?;
@@ -53,17 +56,17 @@ impl Repository {
         for series in &fresh.dead {
             self.delete_series(series).await?;
         }
-        let (mut run, mut bytes) = (vec![], 0);
+        let (mut run, mut bytes, mut last) = (vec![], 0, None);
         for link in current.chain(Timestamp::ZERO).into_iter().take_while(|it| it.until <= cutoff) {
             let size = current.segments[&link.extent];
             if bytes + size > self.segment_bytes as u64 || run.len() == MERGED_MAX {
-                self.merge(current, std::mem::take(&mut run), &mut pruned).await?;
+                last = self.merge(current, last, std::mem::take(&mut run), &mut pruned).await?;
                 bytes = 0;
             }
             run.push(link);
             bytes += size;
         }
-        self.merge(current, run, &mut pruned).await?;
+        self.merge(current, last, run, &mut pruned).await?;
         Ok(pruned)
     }
 
@@ -97,22 +100,42 @@ impl Repository {
         let segments = series.segments.keys().map(|&it| series.id.segment_name(it));
         let notes = series.notes.iter().map(|&it| series.id.note_name(it));
         let late = series.late.iter().map(|&it| series.id.late_name(it));
-        for name in Vec::from_iter(segments.chain(late).chain(notes)) {
+        for name in Vec::from_iter(segments) {
             self.objects.delete(name).await?;
+        }
+        for name in Vec::from_iter(late.chain(notes)) {
+            self.delete_twice(name).await?;
         }
         Ok(())
     }
 
-    /// Leaves one segment in place of a run of neighbours and all that they overlap.
-    async fn merge(&self, series: &Series, run: Vec<Link>, pruned: &mut Pruned) -> Result<()> {
-        let (Some(&first), Some(last)) = (run.first(), run.last()) else { return Ok(()) };
+    /// Leaves one segment in place of a run of neighbours and all that they overlap, and returns it.
+    /// `previous` is the one that the run before has left.
+    async fn merge(
+        &self,
+        series: &Series,
+        previous: Option<Extent>,
+        run: Vec<Link>,
+        pruned: &mut Pruned,
+    ) -> Result<Option<Extent>> {
+        let (Some(&first), Some(last)) = (run.first(), run.last()) else { return Ok(None) };
         let (id, span) = (&series.id, (first.after, last.until));
         let from = |after| Extent { after, until: after, is_audited: false };
-        let within = series.segments.range(from(span.0)..from(span.1)).map(|it| *it.0);
-        let covered: Vec<_> =
-            within.filter(|it| it.until <= span.1 && (it.after, it.until) != span).collect();
+        let start = previous.map_or(span.0, |it| it.after);
+        let length = |it: Extent| it.until - it.after;
+        let is_covered = |&it: &Extent| {
+            span.0 < it.until
+                && it.until <= span.1
+                && length(it) < span.1 - span.0
+                && (span.0 <= it.after || Some(length(it)) < previous.map(length))
+        };
+        let near = series.segments.range(from(start)..from(span.1)).map(|it| *it.0);
+        let covered = Vec::from_iter(near.filter(is_covered));
         if covered.is_empty() {
-            return Ok(());
+            return Ok((run.len() == 1).then_some(first.extent));
+        }
+        if let Some(previous) = previous.filter(|_| covered[0].after < span.0) {
+            self.read(id, previous).await?;
         }
         let others = covered
             .iter()
@@ -127,11 +150,11 @@ impl Repository {
         for extent in covered.into_iter().filter(|it| !forks.contains(it)) {
             self.objects.delete(id.segment_name(extent)).await?;
             if series.late.contains(&extent) {
-                self.objects.delete(id.late_name(extent)).await?;
+                self.delete_twice(id.late_name(extent)).await?;
             }
             pruned.segments_deleted += 1;
         }
-        Ok(())
+        Ok(Some(kept))
     }
 
     async fn concatenate(&self, id: &SeriesId, run: Vec<Link>) -> Result<Segment> {

@@ -8,6 +8,9 @@ use crate::segment::{Header, Segment};
 use crate::series::{Extent, Link};
 use crate::{Catalog, Error, Key, Objects, Result, SeriesId, head, seal};
 
+/// Nothing would show the loss of a note or of late declines, so each has a second object whose name ends so.
+pub(crate) const TWIN_SUFFIX: &str = ".twin";
+
 #[derive(Clone)]
 pub struct Repository {
     pub(crate) objects: Arc<dyn Objects>,
@@ -30,6 +33,17 @@ impl Repository {
         Ok(Catalog::of(listing, head, lacks_head))
     }
 
+    pub(crate) async fn put_twice(&self, name: String, bytes: Vec<u8>) -> Result<()> {
+        let twin = self.objects.put(name.clone() + TWIN_SUFFIX, bytes.clone());
+        let (first, second) = tokio::join!(self.objects.put(name, bytes), twin);
+        first.and(second)
+    }
+
+    pub(crate) async fn delete_twice(&self, name: String) -> Result<()> {
+        self.objects.delete(name.clone() + TWIN_SUFFIX).await?;
+        self.objects.delete(name).await
+    }
+
     /// Fails if the series has been pruned.
     pub(crate) async fn check_alive(&self, series: &SeriesId) -> Result<()> {
         match self.objects.get(series.tombstone_name()).await {
@@ -46,7 +60,7 @@ impl Repository {
                 (series.late_name(extent), records.split_off(records.len() - late_bytes));
             let end = borsh::to_vec(&header.end).expect("it encodes");
             let object = seal::seal(self.key.as_ref(), &name, [&end, &late]);
-            self.objects.put(name, object).await?;
+            self.put_twice(name, object).await?;
         }
         let name = series.segment_name(extent);
         let seal = if late_bytes > 0 && embeds_late { seal::seal_with_late } else { seal::seal };
@@ -72,7 +86,10 @@ impl Repository {
         let mut segment = self.read(series, link.extent).await?;
         if link.has_late_object && !segment.embeds_late {
             let name = series.late_name(link.extent);
-            let mut object = self.objects.get(name.clone()).await?;
+            let mut object = match self.objects.get(name.clone()).await {
+                Err(Error::Deleted(_)) => self.objects.get(name.clone() + TWIN_SUFFIX).await?,
+                object => object?,
+            };
             let end = borsh::to_vec(&segment.header.end).expect("it encodes");
             // Otherwise its writer was killed before the segment, and the cluster then lost history.
             let late = seal::open(self.key.as_ref(), &name, &mut object)?.strip_prefix(&end[..]);

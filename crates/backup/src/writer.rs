@@ -183,7 +183,13 @@ impl<'a, S: Source> Writer<'a, S> {
         }
         // That may have been a new series too, since a cluster of format 24 does not remember its losses.
         let goal = self.begin(true).await?;
-        self.copy(Some(goal), |_| ()).await.map(|()| goal)
+        match self.copy(Some(goal), |_| ()).await {
+            // The cluster has lost history again meanwhile, so another try can succeed.
+            Err(Error::Mismatch(_)) if self.source.audit(Some(goal.at)).await? != goal => {
+                Err(Error::HistoryLost)
+            }
+            copied => copied.map(|()| goal),
+        }
     }
 
     /// Completes the current series, fills its gaps and brings it up to date. If there is none, it begins one.
@@ -495,7 +501,7 @@ async fn check_newest(repository: &Repository, reader: &mut Option<Reader>) -> R
     if let Err(Error::Unsound(at)) = checked {
         // A time before the first audit is compared with that one anyway.
         let at = reader.agreed_at.unwrap_or(at);
-        repository.objects.put(series.note_name(Note::End(at)), vec![]).await?;
+        repository.put_twice(series.note_name(Note::End(at)), vec![]).await?;
     }
     checked
 }
@@ -524,9 +530,9 @@ async fn note_unless_explained(
         let is_explained = present.as_ref().is_ok_and(|&it| it != history);
         may_exist |= !is_explained;
         let written = match is_explained {
-            true if may_exist => repository.objects.delete(note.clone()).await,
+            true if may_exist => repository.delete_twice(note.clone()).await,
             true => Ok(()),
-            false => repository.objects.put(note.clone(), vec![]).await,
+            false => repository.put_twice(note.clone(), vec![]).await,
         };
         match present.and(written) {
             Ok(()) => return,

@@ -66,6 +66,15 @@ pub fn told_by(records: &[Record], at: Timestamp) -> Vec<Record> {
     records.iter().filter(|it| date(it) <= at).cloned().collect()
 }
 
+/// A restored cluster is a new one, and has none of the old one's losses.
+pub fn unlabelled(records: Vec<Record>) -> Vec<Record> {
+    let strip = |record| match record {
+        Record::Event(it) => Record::Event(Event::new(it.position, it.kind)),
+        record => record,
+    };
+    records.into_iter().map(strip).collect()
+}
+
 impl State {
     fn history(&self, at: Timestamp) -> History {
         History::of(self.losses.iter().filter(|loss| loss.after < at))

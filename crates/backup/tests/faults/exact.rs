@@ -9,7 +9,7 @@ use meridian_time::{Span, Timestamp};
 use tokio::time::sleep;
 
 use crate::World;
-use crate::cluster::{QUIET, START, State, told_by};
+use crate::cluster::{QUIET, START, State, told_by, unlabelled};
 
 impl World {
     async fn catalog(&self) -> Catalog {
@@ -19,6 +19,12 @@ impl World {
     async fn after<T>(&self, millis: u64, act: impl FnOnce(&mut State) -> T) -> T {
         sleep(Duration::from_millis(millis)).await;
         act(&mut self.cluster.state())
+    }
+
+    fn delete_all_that_end_with(&self, ending: &str) {
+        let deleted =
+            self.store.state().objects.extract_if(.., |name, _| name.ends_with(ending)).count();
+        assert_ne!(deleted, 0);
     }
 
     fn delete(&self, prefix: &str) {
@@ -386,13 +392,6 @@ async fn pruning_keeps_just_the_instants_that_lost_nothing_however_early_the_los
     let (world, _, given) = after_a_loss_that_is_dated_early().await;
     assert_eq!(world.repository.prune(Span::ZERO).await.unwrap().series_deleted, 1);
     assert!(world.restore(given.last().unwrap().0).await.is_err());
-    let unlabelled = |records: Vec<Record>| {
-        let strip = |record| match record {
-            Record::Event(it) => Record::Event(Event::new(it.position, it.kind)),
-            record => record,
-        };
-        Vec::from_iter(records.into_iter().map(strip))
-    };
     for (at, records) in given {
         let kept = Some(unlabelled(told_by(&world.cluster.state().records, at)));
         let kept = kept.filter(|it| *it == unlabelled(records));
@@ -413,4 +412,92 @@ async fn a_gap_in_an_old_series_is_filled_unless_the_cluster_has_lost_its_events
     let segments = world.catalog().await.series[0].objects();
     world.back_up().await.unwrap();
     assert_eq!(world.catalog().await.series[0].objects(), segments);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_late_object_costs_no_decline() {
+    let world = World::new(21);
+    world.cluster.state().format = 26;
+    let (at, _) =
+        tokio::join!(world.back_up(), world.after(1_000, |it| it.decline(QUIET[0], BACKDATED_MAX)));
+    world.delete_all_that_end_with(".late");
+    world.assert_restores_the_cluster(at.unwrap()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_series_that_was_given_up_stays_so_if_that_note_is_lost() {
+    let world = World::new(22);
+    let at = world.back_up().await.unwrap() + Span::from_secs(1);
+    world.after(5_000, |it| it.stray = Fingerprint::of_amended(1, 0, 2)).await;
+    world.back_up().await.unwrap_err();
+    world.delete_all_that_end_with(".end");
+    assert!(matches!(world.restore(at).await, Err(Error::Mixed(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn instants_that_were_handed_over_stay_so_if_that_note_is_lost() {
+    let (world, _, given) = after_a_loss_that_is_dated_early().await;
+    world.repository.prune(Span::ZERO).await.unwrap();
+    [".shared", ".pruned"].into_iter().for_each(|it| world.delete_all_that_end_with(it));
+    world.assert_restores_the_cluster(given[3].0).await;
+    world.catalog().await.check_unbroken().unwrap();
+}
+
+/// `backup --follow` ends at a mismatch, since copying again would only fill the store.
+#[tokio::test(start_paused = true)]
+async fn a_second_loss_during_the_copy_of_a_new_series_is_no_mismatch() {
+    let world = World::new(23);
+    world.follow(30_000).await;
+    world.cluster.state().put_back(Span::from_secs(5));
+    let second_loss = async {
+        while !world.store.state().objects.keys().any(|it| it.ends_with(".since")) {
+            sleep(Duration::from_millis(1)).await;
+        }
+        world.cluster.state().put_back(Span::from_secs(10));
+    };
+    assert!(matches!(tokio::join!(world.back_up(), second_loss).0, Err(Error::HistoryLost)));
+    world.assert_restores_the_cluster(world.back_up().await.unwrap()).await;
+}
+
+/// Release 0.3.0 adds segments, and leaves the head as it is.
+#[tokio::test(start_paused = true)]
+async fn segments_beyond_the_head_make_the_backup_younger() {
+    let world = World::new(24);
+    let (first, head) =
+        (world.back_up().await.unwrap(), world.store.state().objects["head"].clone());
+    let second = world.back_up().await.unwrap();
+    world.store.state().objects.insert("head".into(), head);
+    assert_eq!(world.catalog().await.written, Some(START + (second - first)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn pruning_leaves_no_segment_of_a_second_writer_across_two_merged_ones() {
+    for seed in 0..12 {
+        let world = World::new(seed);
+        tokio::join!(world.follow(60_000), async {
+            sleep(Duration::from_millis(2_500)).await;
+            world.follow(40_000).await;
+        });
+        world.repository.prune(Span::from_secs(5)).await.unwrap();
+        let mut reached = 0;
+        for name in world.names() {
+            let mut times =
+                name.split(['/', '-', '.']).skip(2).map(|it| it.parse::<u64>().unwrap());
+            assert_eq!(times.next(), Some(reached), "{seed}: {name}");
+            reached = times.next().unwrap();
+        }
+        for at in world.reported.take() {
+            world.assert_restores_the_cluster(at).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "input/output error")]
+async fn known_bug_an_unreadable_later_segment_blocks_the_restore_of_earlier_times() {
+    let world = World::new(25);
+    let at = world.back_up().await.unwrap();
+    world.follow(10_000).await;
+    world.store.state().unreadable = world.names().pop();
+    world.assert_restores_the_cluster(at).await;
 }

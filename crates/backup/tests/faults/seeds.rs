@@ -13,7 +13,7 @@ use rand::{Rng, SeedableRng};
 use tokio::time::{sleep, timeout};
 
 use crate::World;
-use crate::cluster::{START, told_by};
+use crate::cluster::{START, told_by, unlabelled};
 
 struct Run {
     world: World,
@@ -81,7 +81,7 @@ impl Run {
             is_real,
             "seed {seed}: the cluster never had what was restored at {at}: {names:#?}"
         );
-        let mut given = self.given.borrow_mut();
+        let (mut given, records) = (self.given.borrow_mut(), unlabelled(records));
         assert!(
             *given.entry(at).or_insert(records.clone()) == records,
             "seed {seed}: {at} has changed"
@@ -123,7 +123,9 @@ impl Run {
             let state = world.cluster.state();
             let mut former = state.former.iter().filter(|it| at <= it.1);
             let is_pruned = matches!(restored, Err(Error::SeriesGone(_)))
-                && former.any(|it| told_by(&it.0, at) != told_by(&state.records, at));
+                && former.any(|it| {
+                    unlabelled(told_by(&it.0, at)) != unlabelled(told_by(&state.records, at))
+                });
             assert!(
                 damages || restored.is_ok() || is_pruned,
                 "seed {seed}: {at} is lost: {restored:?} {:#?}",

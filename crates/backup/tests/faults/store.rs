@@ -17,12 +17,23 @@ pub struct State {
     pub objects: BTreeMap<String, Vec<u8>>,
     pub millis_max: u64,
     pub failures: f64,
+    /// Every read of this object fails.
+    pub unreadable: Option<String>,
 }
 
 impl Store {
     pub fn new(seed: u64) -> Self {
         let random = SmallRng::seed_from_u64(seed);
-        Self(State { random, objects: BTreeMap::new(), millis_max: 20, failures: 0.0 }.into())
+        Self(
+            State {
+                random,
+                objects: BTreeMap::new(),
+                millis_max: 20,
+                failures: 0.0,
+                unreadable: None,
+            }
+            .into(),
+        )
     }
 
     pub fn state(&self) -> MutexGuard<'_, State> {
@@ -56,7 +67,11 @@ impl Objects for Store {
     }
 
     fn get(&self, name: String) -> BoxFuture<'_, Result<Vec<u8>>> {
-        self.request(|all| all.get(&name).cloned().ok_or(Error::Deleted(name)))
+        let fails = self.state().unreadable.as_ref() == Some(&name);
+        self.request(move |all| match all.get(&name) {
+            Some(_) if fails => Err(Error::Store("input/output error".into())),
+            found => found.cloned().ok_or(Error::Deleted(name)),
+        })
     }
 
     fn put(&self, name: String, bytes: Vec<u8>) -> BoxFuture<'_, Result<()>> {

@@ -297,7 +297,7 @@ fn books_are_mended_while_their_groups_pay_each_other() -> Result<(), Violation>
 /// Node 2 returns too far behind for the log, just after node 1 has died.
 fn only_the_leader_has_the_newest_entries(has_lost_objects: bool) -> Result<(), Violation> {
     let mut world = aged(false)?;
-    world.inject(Fault::Crash { node: 2, loss: Loss::Nothing, length: SECOND * 16 });
+    world.inject(Fault::Pause { node: 2, length: SECOND * 16 });
     pay_promptly(&mut world, 150)?;
     world.inject(Fault::Crash { node: 1, loss: Loss::Unsynced, length: SECOND * 200 });
     if has_lost_objects {
