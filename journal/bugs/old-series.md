@@ -10,7 +10,7 @@
 
 **The fix** is in `backup/src/overlap.rs`. From where the sums part, the records are compared one by one, without labels. Leaving the label out of the sums would have changed the format of 0.3.0.
 
-**The test** is `pruning_keeps_just_the_instants_that_lost_nothing…`.
+**The test** is `pruning_keeps_just_the_instants_that_lost_nothing…`. The seeds now compare instants without labels too, since no restore keeps those. They had excused every instant whose labels differed.
 
 ## Rot
 

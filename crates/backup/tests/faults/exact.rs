@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use meridian_backup::{Catalog, Error, Record};
 use meridian_model::Fingerprint;
-use meridian_model::feed::{BACKDATED_MAX, Event};
+use meridian_model::feed::BACKDATED_MAX;
 use meridian_time::{Span, Timestamp};
 use tokio::time::sleep;
 
