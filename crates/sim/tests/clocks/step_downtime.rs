@@ -136,3 +136,46 @@ fn a_retired_node_tells_the_time_soon_after_a_step() {
     let wait = bank.world.now() - asked_at;
     assert!(wait < ms(500), "the retired node tells the time late, by {wait}");
 }
+
+/// It leaves a doubt, as a restart does, so requests are slower for some seconds.
+#[test]
+fn a_step_that_hides_in_the_round_trip_between_regions_pauses_the_clocks_for_a_second() {
+    for (following_masters, step) in [(true, 20), (true, -20), (false, 20), (false, -20)] {
+        let shape = Shape { regions: 3, wan_delay: ms(40), following_masters, ..Shape::default() };
+        let mut bank = Bank::open(shape, None).unwrap();
+        bank.world.run_for(ms(9_000)).unwrap();
+        bank.step(ms(step));
+        let stepped = bank.world.now();
+        bank.world.run_for(ms(300)).unwrap();
+        assert!(!bank.tells_the_time(0).unwrap(), "the clock has not seen the step");
+        bank.insist(0, &Request::Now).unwrap();
+        let pause = bank.world.calls().last().unwrap().start - stepped;
+        assert!(pause <= ms(1_000), "a step of {step} ms paused the clock for {pause}");
+    }
+}
+
+/// Region 2 is silent, and one of its two nodes is retired. The others wait until its masters must have stepped too.
+fn serves_within_seven_seconds_beside_a_silent_region(following_masters: bool) -> bool {
+    let shape = Shape { regions: 3, nodes: 6, following_masters, ..Shape::default() };
+    let mut bank = Bank::open(shape, None).unwrap();
+    bank.world.inject(Fault::Retire { node: 5 });
+    bank.world.run_for(ms(20_000)).unwrap();
+    bank.kill([2, 5]);
+    bank.step(ms(300));
+    bank.world.run_for(ms(300)).unwrap();
+    bank.try_for(ms(6_700), 0, &Request::Now).unwrap().is_some()
+}
+
+#[test]
+fn a_step_beside_a_silent_region_with_a_retired_node_costs_seven_seconds() {
+    assert!(serves_within_seven_seconds_beside_a_silent_region(false));
+}
+
+#[test]
+#[should_panic(expected = "the pause is longer than promised")]
+fn known_bug_under_following_masters_a_step_beside_a_silent_region_costs_eight_seconds() {
+    assert!(
+        serves_within_seven_seconds_beside_a_silent_region(true),
+        "the pause is longer than promised"
+    );
+}
