@@ -38,6 +38,8 @@ end:
     :: d_step { agrees(_pid) -> agreed[_pid] = 0; unproved = 0 }
 #ifdef THREE
     :: d_step { !has_stepped[_pid] -> kept_run = 0; unproved = 0 }
+    /* It restarts on the old line, as under masters in holdover. The third cannot serve the new one alone. */
+    :: d_step { has_stepped[_pid] = false; paused[_pid] = 0; has_begun = false }
 #endif
     :: d_step { agrees(_pid) && !had_gap ->
 #ifdef REACH

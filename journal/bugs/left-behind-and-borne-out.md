@@ -17,6 +17,9 @@ After such a gap it gives and witnesses stamps only while it hears its masters. 
 Among three machines, one other now ends the wait if it is still in a run in which it agreed before the gap. No line begins without both, so it would have had to begin a new run.
 The test is `a_pause_beside_a_dead_node_stops_no_clock_…` in `sim/tests/clocks/rate_limits.rs`, and the model's case is `THREE`.
 
-**What is left.** After a restart in place of the pause, the other machine still waits for its servers (`known_bug_a_restart_beside_a_dead_node_…`).
-The restarted one may have served a new line with the dead one, and have been frozen since. To drop the rule among three machines would keep the order, but would let the two tell a time that is not true.
+**So did a restart,** as another independent test found, for as long as the survivor's masters were in holdover. A run now also counts if it agreed before it had joined, since the third machine serves no line alone.
+The survivor puts its question ahead of the answer on which the other may join. The tests are the two `a_restart_beside_a_dead_node_stops_no_clock_…`.
+To drop the whole rule among three machines would keep the order, but would let a frozen machine and D tell a time that is not true.
+
+**What is left,** by reading. A lane still waits for its masters if that one answer is lost, or if the restarted node has fewer lanes and so does not ask it. A retired machine counts as a fourth until it is revoked.
 D also still lets out replies that were stamped before the gap. [Masters that are late to step](lone-machine-with-late-masters.md) needed another rule.

@@ -514,7 +514,7 @@ impl Client {
                     Role::Observer => false,
                     Role::Follower => self.is_far_slower(agreed),
                     Role::Node => self.is_only_slower(agreed),
-                    Role::Master => is_worse || at_one_moment.is_none(),
+                    Role::Master => is_worse || at_one_moment.is_none() || self.is_torn(agreed),
                 };
                 if !keeps_last {
                     self.adopt(agreed, is_locked);

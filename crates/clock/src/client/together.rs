@@ -9,7 +9,9 @@ use meridian_time::{Interval, Monotonic};
 
 use super::Client;
 use super::source::Source;
+use crate::Estimate;
 use crate::agreement::Agreement;
+use crate::estimate::overlap;
 
 impl Client {
     /// That of the most sources that were steady at one moment, and of the latest such moment.
@@ -23,5 +25,13 @@ impl Client {
         let heard: Vec<Interval> =
             steady_at(moment).filter_map(|it| it.named_interval(now)).collect();
         (heard.len() > self.options.liars).then(|| (self.rule)(&heard, self.options.liars))
+    }
+
+    /// Whether this agreement is wider than the last only because no two sources agree. To widen with two
+    /// that drift apart would lose what tells them which of them is wrong.
+    pub(super) fn is_torn(&self, agreed: Estimate) -> bool {
+        let said = || self.sources.iter().filter_map(|it| it.interval(agreed.at));
+        self.read(agreed.at).is_ok_and(|last| last.width() < agreed.interval.width())
+            && said().all(|one| said().filter_map(|it| overlap(one, it)).count() == 1)
     }
 }

@@ -5,12 +5,14 @@
 //! After such a gap a clock gives and witnesses stamps only while it hears its masters. That ends when two other machines
 //! that have kept their line agree with it, or when its masters must have shown any step. `models/left_behind.pml` has the rule.
 //!
-//! Among three machines one is enough, if it is still in a run in which it agreed before the gap. No line begins without both
-//! of the two, and one that has begun would be a new run of that machine. Were it wrong about that, one of the two would
-//! still have let out each earlier answer.
+//! Among three machines one is enough, if it is still in a run in which it agreed before the gap, or before it joined.
+//! No line begins without both of the two, and one that has begun would be a new run of that machine. Were it wrong
+//! about that, one of the two would still have let out each earlier answer.
 
 use std::collections::BTreeMap;
 
+use meridian_links::Peers;
+use meridian_model::Endpoint;
 use meridian_protocol::wire::ClockAnswer;
 use meridian_protocol::{Turn, timing};
 use meridian_time::{Interval, Monotonic, Timestamp};
@@ -25,8 +27,8 @@ pub(super) struct Contact {
     gap_at: Option<Monotonic>,
     /// The last machine that has agreed since, and our `earliest` when we asked it.
     first: Option<(u32, Timestamp)>,
-    /// Among three machines: the same for each one's last agreement before the gap.
-    before_gap: BTreeMap<u32, Timestamp>,
+    /// Among three machines: the same for each one's last agreement before the gap, or before it had joined.
+    on_our_line: BTreeMap<u32, Timestamp>,
 }
 
 impl TimeOrder {
@@ -48,19 +50,30 @@ impl TimeOrder {
         self.joining.contact.gap_at.is_some() && !self.is_fresh(turn) && has_two_others(turn)
     }
 
+    /// The asker may join on our answer. So we ask it first, while it can still say that it has not.
+    pub(super) fn ask_back(&self, turn: &Turn, peers: &mut Peers, asker: Endpoint, own: Interval) {
+        if !self.third_clock.has_three_others && self.may_be_left_behind(turn) {
+            self.ask(turn, peers, asker, own, false);
+        }
+    }
+
     pub(super) fn hear_contact(&mut self, machine: u32, own: Interval, answer: &ClockAnswer) {
         let (contact, asked) = (&mut self.joining.contact, answer.question.asker.earliest);
         let has_served = answer.has_joined || answer.has_kept_line;
-        if !has_served || answer.reading_if_alike(own).is_none() {
-            return;
-        }
         let is_one_of_three = !self.third_clock.has_three_others;
-        if contact.gap_at.is_none() {
-            contact.before_gap.extend(is_one_of_three.then_some((machine, asked)));
+        if !(has_served || is_one_of_three) || answer.reading_if_alike(own).is_none() {
             return;
         }
-        let before = contact.before_gap.get(&machine).filter(|_| is_one_of_three);
-        let has_kept_run = before.is_some_and(|&it| own.latest - it <= answer.settled_for);
+        if is_one_of_three && (contact.gap_at.is_none() || !has_served) {
+            contact.on_our_line.insert(machine, asked);
+        }
+        if contact.gap_at.is_none() {
+            return;
+        }
+        // A later run would have begun with a pause, which is longer than a round.
+        let run_reaches = own.latest - answer.settled_for - timing::JOINING_ROUND;
+        let has_kept_run =
+            is_one_of_three && contact.on_our_line.get(&machine) >= Some(&run_reaches);
         let other = contact.first.replace((machine, asked)).filter(|it| it.0 != machine);
         if let Some(agreed_at) = has_kept_run.then_some(asked).or(other.map(|it| it.1.min(asked)))
             && own.latest <= agreed_at + timing::STEP_NOTICED

@@ -200,7 +200,8 @@ impl TimeOrder {
             // It may join on this answer. The proofs that it then makes must not raise our minimum timestamp.
             self.past.end_wait();
         }
-        if reading.is_some() && question.is_urgent {
+        if let Some(own) = reading.filter(|_| question.is_urgent) {
+            self.ask_back(turn, peers, from, own);
             self.tell_served_line(turn, peers, from);
             self.tell_exclusion(turn, peers, from);
         }

@@ -374,10 +374,9 @@ fn a_line_that_is_founded_without_the_old_files_gets_another_id() {
     });
 }
 
-/// The other two have parted meanwhile, and the one that returns has no time by which to decide between them.
+/// The other two have parted meanwhile, and only the masters can decide between them.
 #[test]
-#[should_panic(expected = "the nodes wait for a cold start")]
-fn known_bug_a_drifting_reference_beside_one_that_loses_its_file_costs_a_cold_start() {
+fn a_drifting_reference_beside_one_that_loses_its_file_costs_no_cold_start() {
     tell(8, |run| {
         let ([drifting, forgetful, _], era, raw) = (run.cast(), run.hosts.era(), run.hosts.raw());
         run.hosts.machines[forgetful].reference_paused_until = run.hosts.now + secs(4);

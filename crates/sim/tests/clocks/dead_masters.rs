@@ -90,3 +90,25 @@ fn a_frozen_machine_does_not_bear_out_one_whose_masters_missed_a_step() {
         assert!(told.is_none_or(|it| it > woke), "the two serve the old line");
     }
 }
+
+#[test]
+fn a_restart_beside_a_dead_node_stops_no_clock_whose_masters_are_in_holdover() {
+    for (regions, wan_delay) in [(1, 0), (3, 1), (3, 40)] {
+        let shape = Shape { regions, lanes: 2, wan_delay: ms(wan_delay), ..Shape::default() };
+        let mut bank = Bank::open(Shape { following_masters: true, ..shape }, None).unwrap();
+        bank.world.run_for(ms(9_000)).unwrap();
+        bank.kill([1]);
+        for master in 0..5 {
+            let (region, fault) =
+                (usize::from(regions) - 1, Some(meridian_clock::Fault::LoseReference(Span::ZERO)));
+            bank.world.inject(Fault::Master { region, master, fault, length: ms(60_000) });
+        }
+        for _ in 0..3 {
+            bank.world.run_for(ms(3_000)).unwrap();
+            assert!(bank.tells_the_time(2).unwrap(), "the clock has stopped again");
+            bank.restart_processes([0]).unwrap();
+            let paid = bank.try_for(ms(2_400), 2, &bank.payment(1, 2)).unwrap();
+            assert!(paid.is_some(), "payments wait for the sources: {regions}, {wan_delay}");
+        }
+    }
+}

@@ -49,10 +49,8 @@ fn a_pause_beside_a_dead_node_stops_no_clock_whose_servers_limit_the_rate() {
     }
 }
 
-/// The one that restarts may have served another line with the dead one.
 #[test]
-#[should_panic(expected = "the clocks wait for their servers")]
-fn known_bug_a_restart_beside_a_dead_node_stops_a_clock_whose_servers_limit_the_rate() {
+fn a_restart_beside_a_dead_node_stops_no_clock_whose_servers_limit_the_rate() {
     let mut bank = limited_beside_a_dead_node();
     bank.restart_processes([1]).unwrap();
     let told = bank.try_for(ms(2_000), 0, &Request::Now).unwrap();
