@@ -19,4 +19,5 @@ Nothing is done while a second voter is short of room, since the whole cluster i
 ## What is left
 If a second voter dies before the stand-in votes, or there is no spare, the group serves no strong read (`known_bug_a_full_voter_that_is_far…`).
 Such a read needs a lease in the log, so that the next leader stamps above it. The only majority has the full voter, which cannot save that entry without all that it has missed.
+To read with no lease fails on two runs that look alike to the leader. In one the third voter is dead. In the other it is cut off, the leader dies, and the full one restarts with room and elects it. Neither then knows of the read, so only clocks would keep a commit above it.
 A higher limit than 1,024 entries would move the wait by seconds under load, and a disk that really fills ends the node with all its groups.

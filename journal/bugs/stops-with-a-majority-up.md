@@ -1,7 +1,7 @@
 # Groups that stop with a majority up on good disks
 
 Independent tests of restarts, and a review of the documented waits, listed these. Plain Raft would go on in each, since it assumes that no disk is ever put back and has no write-off.
-The aim was that after kills, pauses and cuts alone, any majority serves. None of them is fixed. The arguments below are on paper, and their options were not built.
+The aim was that after kills, pauses and cuts alone, any majority serves. None of them is fixed. An argument below is on paper unless it names a test or a model.
 A, B and C keep the group. Each case has a `known_bug_` test in `sim/tests/membership`.
 
 ## Two runs that look alike
@@ -13,6 +13,8 @@ In each row the nodes that are up have the same disks and get the same messages.
 | `two_processes_that_restart…` | C is dead and dropped. A and B are killed, and start again. | In between, both are written off and C goes on, with new nodes and masters beyond a cut. The marks prove the disks, and say nothing of that. |
 | `a_power_cut_during_a_move…` | N is a learner in C's place, and dies in the power cut. | B was cut off, N was promoted, and C removed. A and N confirm a transfer. A and C come back on old disks, of which only A's still counts. |
 | `the_sole_survivor…` | B and C are written off, and A reboots. | B and C had returned and been promoted, and are now cut off. A's disk is from before that. |
+
+`look_alikes.rs` tells both runs of the last two rows. The replicas that are up have the same logs and members in both, and wait for the same nodes.
 
 The masters often know of the second run, and larger clusters already [go by them](census-passed-over-the-survivor.md). But they may be replaced or lose their disks, which is a known loss. To go by them here would widen it.
 
@@ -26,7 +28,7 @@ A and B cannot tell these apart, since B took no part in what A and C did. The s
 We keep the reboot, since among many machines one is nearly always dead. A lease would tell the runs apart, but durability trusts no clock.
 
 ## A pause that outlasts a shutdown
-`a_pause_that_outlasts…`: A is shut down while B is silent, so [B is dropped](pause-beside-a-shutdown.md). This one is not impossible. Three ways were weighed:
+`a_pause_that_outlasts…`: A is shut down while B is silent, so [B is dropped](pause-beside-a-shutdown.md). Three ways were weighed:
 
 | way | what it gives up |
 |---|---|
@@ -34,11 +36,22 @@ We keep the reboot, since among many machines one is nearly always dead. A lease
 | For a while, every quorum must contain C | A new kind of quorum in elections, commits, read rounds and write-offs. |
 | A seals its disk and leaves a token with C, and its next start must hear C | A new way out of recovery. A proved start and a release must honour the seal too, or an old disk redeems the token. |
 
-Under real time servers the clocks exclude B at the same moment, and would need the same change.
+`models/taking_back.pml` tries the last in two forms, and also lets C take B back by itself. Two of the three lose a transfer, and one waits where the promises say that it does not, because these runs look alike:
+
+1. B returns, and confirms a transfer with C. B dies, C's disk is put back to before B returned, and A starts.
+2. B was dead all along. C reboots too, and A starts.
+
+The second is any planned restart of a larger cluster beside a dead node. Under real time servers the clocks exclude B at the same moment, and would need the same change.
 
 ## An interrupted write-off
 `an_interrupted_write_off…`: A is frozen, and B and C return. A may not thaw, since it cannot tell an interrupted command from a slow one that has yet to fence the others.
-With every voter back, the replicas could finish it themselves. That takes the command's plan, fence and install inside the engine, and was not attempted. `status` says to run the command again.
+Once the fence is in the cluster file, the replicas could finish it themselves. No two runs are known to forbid that, but it was not built. It would need three rules:
+
+- A slow command may still install on any survivor, even one that is no member. So every node of the file must first answer, and give up that command's freeze.
+- The survivor may have installed, confirmed transfers alone, and been put back. So every disk must be proved.
+- Two replicas with equal logs must not both install.
+
+`status` says to run the command again.
 
 ## Replicas that are not remade
 - **`a_second_dead_node…`.** Starts and requests look for a group on its wanted nodes, so those must stay a majority of its voters. Without that rule `models/stand_in.pml` fails (`ANY_NUMBER_STAND_IN`), and [7 of 900 seeds failed](../self-healing.md#how-it-was-checked).
