@@ -15,6 +15,7 @@ In each row the nodes that are up have the same disks and get the same messages.
 | `the_sole_survivor…` | B and C are written off, and A reboots. | B and C had returned and been promoted, and are now cut off. A's disk is from before that. |
 
 `look_alikes.rs` tells both runs of the last two rows. The replicas that are up have the same logs and members in both, and wait for the same nodes.
+We tried a search that gives up on silent nodes after 20 s. The sole survivor then served, and in its other run it led without a confirmed transfer. The group that was moving still waited.
 
 The masters often know of the second run, and larger clusters already [go by them](census-passed-over-the-survivor.md). But they may be replaced or lose their disks, which is a known loss. To go by them here would widen it.
 
@@ -57,3 +58,4 @@ Once the fence is in the cluster file, the replicas could finish it themselves. 
 - **`a_second_dead_node…`.** Starts and requests look for a group on its wanted nodes, so those must stay a majority of its voters. Without that rule `models/stand_in.pml` fails (`ANY_NUMBER_STAND_IN`), and [7 of 900 seeds failed](../self-healing.md#how-it-was-checked).
   A start would have to wait for the spares, which trades this for a stop after each power cut beside a dead spare. `replace` mends it.
 - **`a_dead_node_is_not_replaced…`.** A census does without a third of the machines. If a group could move by a file that another third lacks, then restoring the last third would hide the move, where it now takes half (`models/census.pml`).
+  We tried that limit. It ends the stop, but it is the model's failing case `NODES=12 UNTOLD=4`, so it was not kept.
