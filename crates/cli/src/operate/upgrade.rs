@@ -26,7 +26,7 @@ enum Command {
     Status,
     /// Turn on what this release adds. No node can go back afterwards.
     Finalize {
-        /// Nodes that are down. They will need this release before they can serve again.
+        /// Nodes that are down, or on a hung disk. They will need this release before they can serve again.
         #[arg(long, value_name = "NODES", value_delimiter = ',')]
         without: Vec<String>,
     },
@@ -48,6 +48,8 @@ struct NodeReport {
     /// The one that it follows, and the newest that its release has.
     format: Option<Format>,
     format_max: Option<Format>,
+    #[serde(skip)]
+    has_hung_disk: bool,
 }
 
 pub fn run(Args { command, common }: Args) -> Result<()> {
@@ -83,6 +85,7 @@ fn survey(cluster: &ClusterFile) -> Result<Vec<NodeReport>> {
                 .map(|it| if it.release.is_empty() { "0.1.0" } else { &it.release }.into()),
             format: status.map(|it| it.format),
             format_max: status.map(|it| it.format_max),
+            has_hung_disk: status.is_some_and(|it| it.disk_hung),
         }
     });
     Ok(nodes.collect())
@@ -97,6 +100,12 @@ fn names(nodes: &[NodeReport], is_chosen: impl Fn(&NodeReport) -> bool) -> Optio
 fn check_ready(nodes: &[NodeReport], without: &[String]) -> Result<()> {
     if let Some(old) = names(nodes, |it| it.format_max.is_some_and(|max| max < FORMAT)) {
         bail!("nothing was changed: install {RELEASE} on {old} first");
+    }
+    if let Some(hung) = names(nodes, |it| it.has_hung_disk && !without.contains(&it.name)) {
+        bail!(
+            "nothing was changed, since the disk of {hung} hangs, and a node is shut out until it has \
+             saved the change. Mend each, or name it with --without"
+        );
     }
     let silent = names(nodes, |it| it.release.is_none() && !without.contains(&it.name));
     ensure!(
@@ -130,4 +139,17 @@ fn describe(Report { format, nodes, next_step }: &Report) -> String {
     };
     let rows = table(["NODE", "RELEASE", "FORMAT", "NEWEST FORMAT"], nodes.iter().map(row));
     format!("{rows}\n\nThe cluster has format {format}. {next_step}")
+}
+
+#[test]
+fn an_upgrade_is_not_finalized_beside_a_hung_disk_unless_its_node_is_named() {
+    let check = |has_hung_disk, without: &[String]| {
+        let (name, release, format) = ("node2".into(), Some(RELEASE.into()), Some(FORMAT));
+        check_ready(
+            &[NodeReport { name, release, format, format_max: format, has_hung_disk }],
+            without,
+        )
+    };
+    assert!(check(true, &[]).unwrap_err().to_string().contains("the disk of node2 hangs"));
+    assert!(check(true, &["node2".into()]).is_ok() && check(false, &[]).is_ok());
 }
