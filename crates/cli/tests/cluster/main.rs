@@ -6,6 +6,7 @@ mod advice;
 mod agreeing;
 mod archive;
 mod backup;
+mod backup_folders;
 mod backup_s3;
 mod bad_input;
 mod chrony;
