@@ -21,5 +21,6 @@ The test is `a_pause_beside_a_dead_node_stops_no_clock_…` in `sim/tests/clocks
 The survivor puts its question ahead of the answer on which the other may join. The tests are the two `a_restart_beside_a_dead_node_stops_no_clock_…`.
 To drop the whole rule among three machines would keep the order, but would let a frozen machine and D tell a time that is not true.
 
-**What is left,** by reading. A lane still waits for its masters if that one answer is lost, or if the restarted node has fewer lanes and so does not ask it. A retired machine counts as a fourth until it is revoked.
+**What is left,** by reading. A lane still waits for its masters if that one answer is lost, or if the restarted node has fewer lanes and so does not ask it.
+A retired machine counts as a fourth until it is revoked, and the stop then remains (`known_bug_a_pause_beside_a_dead_and_a_retired_node_…`).
 D also still lets out replies that were stamped before the gap. [Masters that are late to step](lone-machine-with-late-masters.md) needed another rule.

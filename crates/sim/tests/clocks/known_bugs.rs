@@ -41,3 +41,20 @@ fn known_bug_under_real_servers_restarts_between_an_addition_and_a_drain_stop_th
     let told = bank.try_for(ms(65_000), 0, &Request::Now).unwrap();
     assert!(told.is_some(), "the clocks wait for the retired node");
 }
+
+/// Until it is revoked, the retired machine could be serving a new line with the dead one.
+#[test]
+#[should_panic(expected = "the clocks wait for their servers")]
+fn known_bug_a_pause_beside_a_dead_and_a_retired_node_stops_clocks_whose_servers_limit_the_rate() {
+    let shape = Shape { nodes: 4, stock_masters: true, ..Shape::default() };
+    let mut bank = Bank::open(shape, None).unwrap();
+    bank.world.inject(Fault::Retire { node: 3 });
+    bank.world.run_for(ms(20_000)).unwrap();
+    bank.kill([2, 3]);
+    (0..2).for_each(|node| bank.world.send_rate_kisses(node));
+    bank.world.run_for(ms(2_000)).unwrap();
+    bank.world.inject(Fault::Pause { node: 1, length: ms(600) });
+    bank.world.run_for(ms(600)).unwrap();
+    let told = bank.try_for(ms(2_000), 0, &Request::Now).unwrap();
+    assert!(told.is_some(), "the clocks wait for their servers");
+}
