@@ -146,9 +146,12 @@ impl Book {
         let (summaries, last) =
             (&mut self.guide.borrow_mut().summaries, self.wallets.get(slot).last);
         let link = summaries.visit(&self.active.postings, slot, last, floor, visitor);
+        self.wallets.note(self.active.postings.flips.check());
         match (link, &mut self.past.borrow_mut().frozen) {
             (Some(link), Some((frozen, guide))) => {
-                guide.summaries.visit(&frozen.postings, slot, link, floor, visitor).is_some()
+                let link = guide.summaries.visit(&frozen.postings, slot, link, floor, visitor);
+                self.wallets.note(frozen.postings.flips.check());
+                link.is_some()
             }
             _ => link.is_some(),
         }
@@ -348,6 +351,7 @@ impl meridian_engine::Book for Book {
         ))?;
         for memtable in past.memtables(&self.active) {
             memtable.tallies.within(range).take(limit).for_each(|(key, amount)| take(key, amount));
+            self.wallets.note(memtable.tallies.flips.check());
         }
         Ok(found.iter().take(limit).collect())
     }
@@ -357,7 +361,9 @@ impl meridian_engine::Book for Book {
         let archived =
             self.shelf.check(past.edition.archive.tally_sum(range, &mut past.bookmarks))?;
         let unsaved = past.memtables(&self.active).flat_map(|it| it.tallies.within(range));
-        Ok(unsaved.fold(archived, |sum, (_, amount)| sum.wrapping_add(amount)))
+        let sum = unsaved.fold(archived, |sum, (_, amount)| sum.wrapping_add(amount));
+        self.wallets.note(past.memtables(&self.active).try_for_each(|it| it.tallies.flips.check()));
+        Ok(sum)
     }
 
     #[inline]

@@ -3,9 +3,33 @@
 //! It is tested at each use, so one flipped bit gives no wrong answer. The ledger's digests find
 //! far more kinds of damage, but only within a minute.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
 /// A bit has changed in memory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Flipped;
+
+/// Whether a test has ever failed, in rows that a checkpoint's thread reads too.
+#[derive(Default)]
+pub struct Flips(AtomicBool);
+
+impl Flips {
+    /// Takes note of a test, and returns its result.
+    #[inline]
+    pub fn passes(&self, is_intact: bool) -> bool {
+        if !is_intact {
+            self.0.store(true, Relaxed);
+        }
+        is_intact
+    }
+
+    /// An error if any read so far may have been wrong.
+    #[inline]
+    pub fn check(&self) -> Result<(), Flipped> {
+        if self.0.load(Relaxed) { Err(Flipped) } else { Ok(()) }
+    }
+}
 
 /// The XOR of all the bytes. A row keeps one byte that makes this zero.
 #[inline(always)]

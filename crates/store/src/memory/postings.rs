@@ -4,12 +4,13 @@
 //! to a posting of the same wallet. That is exact: if this memtable has an earlier posting of the
 //! wallet, the link was set by it, and if it has none, no link can pass the test.
 
-use bytemuck::{Pod, Zeroable};
+use bytemuck::{Pod, Zeroable, bytes_of};
 use meridian_engine::Slot;
 use meridian_model::{Identity, Position};
 use meridian_time::Timestamp;
 
 use super::arena::Arena;
+use super::parity::{Flips, parity};
 use super::sort;
 
 pub const BLOCK: usize = 32;
@@ -23,8 +24,8 @@ pub type Link = u32;
 pub struct Posting {
     pub timestamp: i64,
     pub change: i64,
-    /// Neither this posting nor any that the wallet had before it is above this.
-    pub ceiling: i64,
+    /// Its lowest byte is the row's parity.
+    ceiling: i64,
     pub slot: Slot,
     pub previous: Link,
     owner: u64,
@@ -32,6 +33,12 @@ pub struct Posting {
 }
 
 impl Posting {
+    /// Neither this posting nor any that the wallet had before it is above this.
+    #[inline]
+    pub fn ceiling(&self) -> Timestamp {
+        Timestamp::from_nanos(self.ceiling | i64::from(u8::MAX))
+    }
+
     #[inline]
     pub fn prefetch(&self) {
         meridian_model::prefetch(&self.timestamp);
@@ -54,6 +61,8 @@ pub struct Postings {
     pub(super) block_ends: Vec<Link>,
     /// The latest that went to the wallet which owns its transfer.
     pub latest_own: Option<Link>,
+    /// Their summaries' too.
+    pub flips: Flips,
 }
 
 impl Postings {
@@ -72,13 +81,19 @@ impl Postings {
     ) -> Link {
         let (timestamp, ceiling) = (position.timestamp.as_nanos(), ceiling.as_nanos());
         let (owner, id) = (position.identity.owner, bytemuck::cast(position.identity.id));
-        self.rows.push(Posting { timestamp, change, ceiling, slot, previous, owner, id })
+        let row = Posting { timestamp, change, ceiling, slot, previous, owner, id };
+        self.rows.push(Posting { ceiling: ceiling ^ i64::from(parity(bytes_of(&row))), ..row })
+    }
+
+    #[inline]
+    pub(super) fn intact(&self, link: Link) -> Option<&Posting> {
+        Some(&self.rows[link]).filter(|&row| self.flips.passes(parity(bytes_of(row)) == 0))
     }
 
     /// The posting that `link` leads to, if it is the wallet's and came before `below`.
     #[inline]
     pub fn follow(&self, slot: Slot, link: Link, below: Link) -> Option<&Posting> {
-        (link < below).then(|| &self.rows[link]).filter(|posting| posting.slot == slot)
+        (link < below).then(|| self.intact(link))?.filter(|posting| posting.slot == slot)
     }
 
     /// Gives each wallet's postings in the order of their positions, by rising slot. `hint` is told of each a little earlier.
@@ -113,13 +128,16 @@ impl Postings {
     }
 }
 
-/// Wallets and decisions have parity. A posting is checked only when it is saved.
 #[test]
-#[should_panic(expected = "a statement has the wrong amount")]
-fn known_bug_a_flipped_bit_in_an_unsaved_posting_is_read_until_the_next_checkpoint() {
-    let (mut postings, at) = (Postings::default(), Timestamp::ZERO);
-    let link = postings.push(0, Position::end_of(at), 5, at, Link::MAX);
-    postings.rows[link].change ^= 1_024;
-    let read = postings.follow(0, link, postings.len());
-    assert!(read.is_none_or(|it| it.change == 5), "a statement has the wrong amount");
+fn any_flipped_bit_of_an_unsaved_posting_is_met_at_the_next_read() {
+    for bit in 0..8 * size_of::<Posting>() {
+        let (mut postings, at) = (Postings::default(), Timestamp::ZERO);
+        let link = postings.push(0, Position::end_of(at), 5, at, Link::MAX);
+        assert!(postings.follow(0, link, 1).is_some() && postings.flips.check().is_ok());
+        bytemuck::bytes_of_mut(&mut postings.rows[link])[bit / 8] ^= 1 << (bit % 8);
+        assert!(
+            postings.follow(0, link, 1).is_none() && postings.flips.check().is_err(),
+            "bit {bit}"
+        );
+    }
 }

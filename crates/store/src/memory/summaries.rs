@@ -8,12 +8,13 @@
 //! But when all come late, hundreds of blocks straddle each read. So a summary gets a sorted copy
 //! of its amounts once the reads below it have done as much work as sorting would.
 
-use bytemuck::{Pod, Zeroable};
+use bytemuck::{Pod, Zeroable, bytes_of};
 use meridian_engine::Slot;
 use meridian_model::Position;
 use meridian_time::Timestamp;
 
 use super::arena::Arena;
+use super::parity::parity;
 use super::postings::{BLOCK, Link, Posting, Postings};
 
 const FAN: usize = 8;
@@ -35,6 +36,8 @@ struct Summary {
     oldest: i64,
     newest: i64,
     sum: i64,
+    /// The XOR of those three and `sorted`.
+    parity: i64,
     /// How many blocks below it reads have summed.
     work: u32,
     /// Its place among the [`Sorted`].
@@ -42,15 +45,25 @@ struct Summary {
 }
 
 impl Summary {
-    const EMPTY: Self = Self { oldest: i64::MAX, newest: i64::MIN, sum: 0, work: 0, sorted: None };
+    const EMPTY: Self = Self::new(i64::MAX, i64::MIN, 0);
 
+    const fn new(oldest: i64, newest: i64, sum: i64) -> Self {
+        Self { oldest, newest, sum, parity: oldest ^ newest ^ sum, work: 0, sorted: None }
+    }
+
+    fn flipped_bits(self) -> i64 {
+        self.oldest ^ self.newest ^ self.sum ^ self.sorted_word() ^ self.parity
+    }
+
+    fn sorted_word(self) -> i64 {
+        self.sorted.map_or(0, |place| !i64::from(place))
+    }
+
+    /// It fails its parity if either part does.
     fn join(self, other: Self) -> Self {
-        Self {
-            oldest: self.oldest.min(other.oldest),
-            newest: self.newest.max(other.newest),
-            sum: self.sum.wrapping_add(other.sum),
-            ..Self::EMPTY
-        }
+        let (oldest, newest) = (self.oldest.min(other.oldest), self.newest.max(other.newest));
+        let both = Self::new(oldest, newest, self.sum.wrapping_add(other.sum));
+        Self { parity: both.parity ^ (self.flipped_bits() | other.flipped_bits()), ..both }
     }
 }
 
@@ -71,8 +84,33 @@ impl Amounts {
     }
 }
 
-/// Timestamps in order, each with the sum of its change and the later ones.
-struct Sorted(Vec<(i64, i64)>);
+/// Where to find [`BLOCK`] postings of one wallet.
+#[derive(Clone, Copy)]
+struct Block {
+    last: Link,
+    /// The number of its [`Amounts`].
+    amounts: u32,
+    /// The XOR of those two.
+    parity: u32,
+    amounts_parity: u8,
+}
+
+impl Block {
+    #[inline]
+    fn intact_amounts<'a>(
+        self,
+        (postings, all): (&Postings, &'a Arena<Amounts>),
+    ) -> Option<&'a Amounts> {
+        let amounts = postings
+            .flips
+            .passes(self.last ^ self.amounts == self.parity)
+            .then(|| &all[self.amounts]);
+        amounts.filter(|&it| postings.flips.passes(parity(bytes_of(it)) == self.amounts_parity))
+    }
+}
+
+/// Timestamps in order, each with the sum of its change and the later ones, and the XOR of the two.
+struct Sorted(Vec<[i64; 3]>);
 
 impl Sorted {
     fn new<'a>(blocks: impl Iterator<Item = &'a Amounts>) -> Self {
@@ -82,21 +120,23 @@ impl Sorted {
         for at in (1..rows.len()).rev() {
             rows[at - 1].1 = rows[at - 1].1.wrapping_add(rows[at].1);
         }
-        Self(rows)
+        Self(rows.into_iter().map(|(at, sum)| [at, sum, at ^ sum]).collect())
     }
 
-    fn sum_above(&self, at: Timestamp) -> i64 {
-        let first = self.0.partition_point(|(timestamp, _)| *timestamp <= at.as_nanos());
-        self.0.get(first).map_or(0, |(_, sum)| *sum)
+    /// The search is right if the rows on both sides of its end are.
+    fn sum_above(&self, postings: &Postings, at: Timestamp) -> i64 {
+        let (below, above) = self.0.split_at(self.0.partition_point(|row| row[0] <= at.as_nanos()));
+        let mut ends = below.last().into_iter().chain(above.first());
+        postings.flips.passes(ends.all(|&[at, sum, parity]| at ^ sum == parity));
+        above.first().map_or(0, |row| row[1])
     }
 }
 
 /// The summaries of one wallet.
 struct Hot {
-    /// The first posting of the first block. The chain goes on below it.
-    first: Link,
-    /// The last posting of each block, and the number of its [`Amounts`].
-    blocks: Vec<(Link, u32)>,
+    /// The first posting of the first block, twice. The chain goes on below it.
+    first: [Link; 2],
+    blocks: Vec<Block>,
     /// Level 0 has a summary for each block, and each further level one for [`FAN`] of those below.
     levels: Vec<Vec<Summary>>,
     sorted: Vec<Sorted>,
@@ -141,7 +181,7 @@ fn is_short(
     let mut below = postings.len();
     for _ in 0..steps {
         match postings.follow(slot, link, below) {
-            Some(posting) if posting.ceiling >= floor.as_nanos() => {
+            Some(posting) if posting.ceiling() >= floor => {
                 (below, link) = (link, posting.previous);
             }
             _ => return true,
@@ -186,19 +226,19 @@ impl Summaries {
             // The rest of the block is in an older memtable.
             let Some(posting) = postings.follow(slot, link, below) else { return };
             let Posting { timestamp, change, previous, .. } = *posting;
-            summary = summary.join(Summary {
-                oldest: timestamp,
-                newest: timestamp,
-                sum: change,
-                ..Summary::EMPTY
-            });
+            summary = summary.join(Summary::new(timestamp, timestamp, change));
             (amounts.timestamps[at], amounts.changes[at]) = (timestamp, change);
             (below, link) = (link, previous);
         }
-        let first =
-            || Hot { first: below, blocks: Vec::new(), levels: Vec::new(), sorted: Vec::new() };
+        let first = || Hot {
+            first: [below; 2],
+            blocks: Vec::new(),
+            levels: Vec::new(),
+            sorted: Vec::new(),
+        };
         let hot = self.hot.entry(slot).or_insert_with(first);
-        hot.blocks.push((last, self.amounts.push(amounts)));
+        let (amounts_parity, amounts) = (parity(bytes_of(&amounts)), self.amounts.push(amounts));
+        hot.blocks.push(Block { last, amounts, parity: last ^ amounts, amounts_parity });
         for level in &mut hot.levels {
             level.push(summary);
             if level.len() % FAN != 0 {
@@ -231,11 +271,11 @@ impl Summaries {
         }
         let mut below = postings.rows.len();
         while let Some(posting) = postings.follow(slot, link, below) {
-            if posting.ceiling < floor.as_nanos() {
+            if posting.ceiling() < floor {
                 return None;
             }
             if let Some(hot) =
-                hot.take_if(|hot| hot.blocks.last().is_some_and(|last| last.0 == link))
+                hot.take_if(|hot| hot.blocks.last().is_some_and(|it| it.last == link))
             {
                 // From the top down, the summaries that no higher one covers run from old to new.
                 let wants_newest = visitor.wants_newest();
@@ -245,7 +285,9 @@ impl Summaries {
                         hot.descend((postings, &self.amounts), level, at, visitor);
                     }
                 }
-                (below, link) = (hot.first, postings.rows[hot.first].previous);
+                below =
+                    postings.flips.passes(hot.first[0] == hot.first[1]).then_some(hot.first[0])?;
+                link = postings.intact(below)?.previous;
             } else {
                 visitor.posting(posting.position(), posting.change);
                 (below, link) = (link, posting.previous);
@@ -264,13 +306,15 @@ impl Hot {
         at: usize,
         visitor: &mut impl Visitor,
     ) -> u32 {
-        let Summary { oldest, newest, sum, work, sorted } = self.levels[level][at];
-        if !visitor.opens(Timestamp::from_nanos(oldest), Timestamp::from_nanos(newest), sum) {
+        let summary @ Summary { oldest, newest, sum, work, sorted, .. } = self.levels[level][at];
+        if !postings.flips.passes(summary.flipped_bits() == 0)
+            || !visitor.opens(Timestamp::from_nanos(oldest), Timestamp::from_nanos(newest), sum)
+        {
             return 0;
         } else if level == 0 {
             return self.open_block((postings, amounts), at, visitor);
         } else if let Some(sorted) = sorted
-            && visitor.takes_sum(|at| self.sorted[sorted as usize].sum_above(at))
+            && visitor.takes_sum(|at| self.sorted[sorted as usize].sum_above(postings, at))
         {
             return 1;
         }
@@ -284,8 +328,10 @@ impl Hot {
             && summary.work > SORTING_COST * blocks as u32
         {
             summary.sorted = Some(self.sorted.len() as u32);
+            summary.parity ^= summary.sorted_word();
             let blocks = self.blocks[at * blocks..][..blocks].iter();
-            self.sorted.push(Sorted::new(blocks.map(|block| &amounts[block.1])));
+            self.sorted
+                .push(Sorted::new(blocks.filter_map(|it| it.intact_amounts((postings, amounts)))));
         }
         more
     }
@@ -296,12 +342,13 @@ impl Hot {
         at: usize,
         visitor: &mut impl Visitor,
     ) -> u32 {
-        let (mut link, number) = self.blocks[at];
-        if visitor.takes_sum(|at| amounts[number].sum_above(at)) {
+        let Some(amounts) = self.blocks[at].intact_amounts((postings, amounts)) else { return 0 };
+        let mut link = self.blocks[at].last;
+        if visitor.takes_sum(|at| amounts.sum_above(at)) {
             return 1;
         }
         for _ in 0..BLOCK {
-            let posting = &postings.rows[link];
+            let Some(posting) = postings.intact(link) else { break };
             visitor.posting(posting.position(), posting.change);
             link = posting.previous;
         }
@@ -338,4 +385,44 @@ fn the_first_read_of_a_large_memtable_summarises_only_part_of_it_and_is_right() 
         assert!(summaries.blocks - before <= BACKLOG_BLOCKS);
     }
     assert_eq!(summaries.blocks, postings.block_ends.len());
+}
+
+#[test]
+fn a_flipped_bit_in_a_hot_wallets_summaries_is_met_at_the_next_read() {
+    const AT: Timestamp = Timestamp::from_nanos(1);
+    struct Above(i64);
+    impl Visitor for Above {
+        fn opens(&mut self, _: Timestamp, _: Timestamp, _: i64) -> bool {
+            true
+        }
+        fn takes_sum(&mut self, sum_above: impl FnOnce(Timestamp) -> i64) -> bool {
+            self.0 += sum_above(AT);
+            true
+        }
+        fn posting(&mut self, _: Position, _: i64) {
+            unreachable!("all are in blocks")
+        }
+    }
+    let flip_after = |reads: u32, flip: fn(&mut Hot, &mut Amounts)| {
+        let (mut postings, mut summaries, mut last) =
+            (Postings::default(), Summaries::default(), Link::MAX);
+        for count in 1..=FAN * BLOCK {
+            let at = Timestamp::from_nanos(1 + count as i64 % 2);
+            last = postings.push(0, Position::end_of(at), 2, Timestamp::from_nanos(2), last);
+            postings.block_ends.extend((count % BLOCK == 0).then_some(last));
+        }
+        let read = |summaries: &mut Summaries| {
+            let mut above = Above(0);
+            summaries.visit(&postings, 0, last, Timestamp::ZERO, &mut above);
+            postings.flips.check().ok().map(|()| above.0 as usize)
+        };
+        (0..reads).for_each(|_| assert_eq!(read(&mut summaries), Some(FAN * BLOCK)));
+        flip(summaries.hot.get_mut(&0).unwrap(), &mut summaries.amounts[0]);
+        assert_eq!(read(&mut summaries), None);
+    };
+    flip_after(1, |hot, _| hot.levels[1][0].sum ^= 4);
+    flip_after(1, |hot, _| hot.blocks[3].amounts ^= 1 << 20);
+    flip_after(1, |hot, _| hot.first[0] ^= 1 << 20);
+    flip_after(1, |_, amounts| amounts.changes[1] ^= 4);
+    flip_after(2 * SORTING_COST, |hot, _| hot.sorted[0].0[FAN * BLOCK / 2][1] ^= 4);
 }
