@@ -25,7 +25,10 @@ A leader still takes transfers until a follower has applied the entry. To close 
 **The attack: a log is copied too.** C is down while A and B commit an entry. It goes wrong in A's log, and A restarts and leads a new term. C catches up from A's log, so it has A's fault and no source.
 The chained checksums do not show that, since they start anew in each term and the append goes past that point. The simulator's check of one log objected when C took the entry (`digests/catching_up.rs`).
 Counting every follower as a copy of its leader would leave no separate votes. So a leader checks each entry that it reads from the disk for a follower against the saved checksum, and a mismatch is damage to its own log.
-That costs one more hash, and only while a follower catches up. It does not cover entries of format 24, which have no checksum, nor an entry that goes wrong while it is still in the leader's memory.
+That costs one more hash, and only while a follower catches up. It does not cover entries of format 24, which have no checksum.
+
+An entry that went wrong in the leader's memory was copied in the same way, as `an_entry_that_goes_wrong_in_its_leaders_memory_is_not_sent_to_a_follower` showed. So each entry is also checked whenever it leaves the cache, to be sent or applied.
+That costs every replica one more hash of each entry, by reasoning a few nanoseconds for a transfer. What is wrong before its checksum is worked out is [the leader's miscount](flipped-bits.md).
 
 Read, and found sound: a checkpoint of format 24 that names no source, a copy of a copy, a restart just after a copy, and a move with four voters. No ordinary fault was found that makes digests differ, and only that starts a dispute.
 

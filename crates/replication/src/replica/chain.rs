@@ -43,7 +43,7 @@ fn chain((term, checksum): (u64, u64), entry: &Entry) -> u64 {
     }
 }
 
-/// Whether these entries, as read from the disk, are those for which their checksums were worked out.
+/// Whether these entries are still those for which their checksums were worked out.
 pub fn are_intact(mut before: (u64, u64), entries: &[Entry]) -> bool {
     entries.iter().all(|entry| {
         let (found, saved) = (chain(before, entry), checksum_of(entry));

@@ -169,6 +169,18 @@ impl Log {
         }
     }
 
+    /// Raft takes no error. Nothing is sent or applied once the log is damaged.
+    #[cold]
+    fn stand_in_for_damaged(&self, index: u64) -> raft::Result<Entry> {
+        self.is_damaged.set(true);
+        Ok(Entry { index, term: raft::Storage::term(self, index)?, ..Entry::default() })
+    }
+
+    #[cfg(test)]
+    pub fn last_cached_mut(&mut self) -> Option<&mut Entry> {
+        self.cache.back_mut()
+    }
+
     /// Drops the entries from `index` on.
     pub fn truncate(&mut self, index: u64) {
         while self.last() >= index {
@@ -245,7 +257,14 @@ impl raft::Storage for Log {
             && (entries.is_empty() || bytes < max)
         {
             if next >= first_cached {
-                entries.push(self.cache[(next - first_cached) as usize].clone());
+                let entry = &self.cache[(next - first_cached) as usize];
+                let term = self.term(next - 1)?;
+                let before = if term == entry.term { self.checksum(next - 1) } else { UNCHAINED };
+                if !are_intact((term, before), std::slice::from_ref(entry)) {
+                    entries.push(self.stand_in_for_damaged(next)?);
+                    break;
+                }
+                entries.push(entry.clone());
             } else {
                 let end = high.min(first_cached);
                 let read = (self.reader)(self.group, next, end, max - bytes, can_wait);
@@ -256,8 +275,7 @@ impl raft::Storage for Log {
                     !is_to_be_sent || are_intact((term, self.checksum(next - 1)), it)
                 };
                 let Some(read) = read.ok().filter(is_sound) else {
-                    self.is_damaged.set(true);
-                    entries.push(Entry { index: next, term: self.term(next)?, ..Entry::default() });
+                    entries.push(self.stand_in_for_damaged(next)?);
                     break;
                 };
                 match read.first() {

@@ -120,3 +120,23 @@ fn a_repeated_append_that_names_an_entry_of_another_term_is_no_fork() {
     let replaced = Checksum { entry: LogEnd { term: 4, index: FIRST }, value: 9 };
     assert!(!scene.objects_to(append(3, entries(3, FIRST + 1, &["a"])), Some(replaced)));
 }
+
+/// The follower's answer would name the first entry of the new term, whose checksum starts anew.
+#[test]
+fn an_entry_that_goes_wrong_in_its_leaders_memory_is_not_sent_to_a_follower() {
+    for data in ["a", "x"] {
+        let mut scene = Scene::new(&[ME, B, C], &[]);
+        scene.rejoin();
+        scene.take(append(BASE.term, entries(3, FIRST, &["", "a"])));
+        scene.replica.log_mut().last_cached_mut().unwrap().data = data.as_bytes().to_vec().into();
+        scene.win_election();
+        scene.sent();
+        let (index, term) = (FIRST + 1, scene.replica.term());
+        let lacking = Message { reject: true, reject_hint: BASE.index, index, ..at(BASE) };
+        scene.step(C, MessageType::MsgAppendResponse, term, lacking);
+        let is_sent = scene.said(|it| {
+            matches!(it, ReplicaMessage::Raft(raft) if raft.0.entries.iter().any(|it| it.index == index))
+        });
+        assert_eq!((is_sent, scene.replica.log().is_damaged.get()), (data == "a", data != "a"));
+    }
+}
