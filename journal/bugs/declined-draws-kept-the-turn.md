@@ -16,4 +16,7 @@ A turn only orders draws. Which may be under way together is unchanged, so `draw
 
 **The cost,** by reasoning. Such a decline takes one more round trip to the original's leader, which may be in another region.
 
-**What is left.** A draw that its own leader rejects, as for an overflow, has no wallet check. If it had queued, its turn lasts until that leader's next question, or for 600 ms.
+**Rejections did the same,** as for a full disk or an overflow: the next refund waited 607 ms. Such a draw now sends the original's leader a wallet check too, and nobody awaits the answer.
+The test is `a_refund_that_its_own_leader_rejects_keeps_no_turn_on_its_original`.
+
+**What is left,** by reading. A capture that has queued, and names a missing wallet of its own group, still keeps its turn until that leader's next question, or for 600 ms.

@@ -351,6 +351,7 @@ impl<B: Book> Leader<'_, B> {
     /// The answer waits until the log keeps a late copy of the request from taking effect. Until then the
     /// transfer must stay under way, or that copy would be judged afresh.
     pub(super) fn reject(&mut self, underway: &PendingTransfer, stamp: Timestamp, why: Invalid) {
+        self.give_up_turn(underway);
         let records = underway.rejections(self.next_serial(), why);
         let then = RareAfterCommit::Rejected(underway.transfer.identity, why);
         self.leadership.log_then(&Record::Close(stamp), then);

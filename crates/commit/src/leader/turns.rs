@@ -6,7 +6,7 @@
 //! A draw on another group's original waits twice. Its own leader asks for the plan of the oldest alone. The
 //! original's leader keeps that question in its queue, answers it in turn, and then keeps the turn for its Prepare.
 //! None comes if the draw's own leader ends it. That shows in the [wallet check](super::wallet_check) before a
-//! decline, or else in that leader's next question.
+//! decline or a rejection, or else in that leader's next question.
 
 use std::collections::BTreeMap;
 

@@ -124,6 +124,16 @@ impl<B: Book> Leader<'_, B> {
         self.leadership.transfers.insert(underway);
     }
 
+    /// For a draw that is rejected after it got its plan. The original's leader takes a check for the end of its turn.
+    pub(super) fn give_up_turn(&mut self, underway: &PendingTransfer) {
+        let original = underway.transfer.original().filter(|_| underway.unplanned.is_none());
+        if let Some(original) = original.filter(|&it| !self.keeps(it)) {
+            let group = self.ledger.sharding.group_of(original.owner);
+            let unawaited = (self.group(), self.lane.turn.rng.random());
+            Asked { group, sent: None, is_nearby: false }.send(&mut self.lane, unawaited, underway);
+        }
+    }
+
     /// As the leader of another group.
     pub(super) fn wallet_check(&mut self, from: Endpoint, wallet_check: &WalletCheck) {
         if let Some(draw) = wallet_check.plan.as_ref().and_then(|it| it.draw.as_ref())

@@ -1,5 +1,6 @@
 //! An operation that is called invalid has no effect, though its plan may become valid a moment later.
 
+use meridian_engine::Room;
 use meridian_sim::Weather;
 
 use super::*;
@@ -33,5 +34,29 @@ fn a_copy_of_a_request_is_not_planned_again_while_its_rejection_is_being_logged(
     );
     story.wait(SECOND * 5)?;
     assert_eq!(story.balances(&[outsider, shop]), [0, 20]);
+    Ok(())
+}
+
+/// The shop's refund queues behind another, and its leader then has no room for it.
+#[test]
+fn a_refund_that_its_own_leader_rejects_keeps_no_turn_on_its_original() -> Ending {
+    let mut story = Story::begin(1)?;
+    let ([payer], [shop], [other]) = (story.open(0, [100]), story.open(1, [0]), story.open(2, [0]));
+    let paid = story.send(&[(payer, -100), (shop, 50), (other, 50)]);
+    assert_eq!(story.verdict(paid), Verdict::Confirmed);
+    let paid = story.identity(paid);
+    let from = |wallet| refund(paid, &[(wallet, -1), (payer, 1)]);
+    story.nodes(1).into_iter().for_each(|node| story.world.set_disk_room(node, Room::Low));
+    story.wait(SECOND)?;
+
+    story.delay(story.nodes(2)[0], story.nodes(0)[0], ms(30));
+    story.apply(payer, from(other));
+    story.wait(ms(5))?;
+    let rejected = story.apply(shop, from(shop));
+    assert_eq!(story.reply(rejected), Reply::Failed(Refusal::DiskFull.into()));
+    let (began, next) = (story.world.now(), story.apply(payer, from(other)));
+    assert_eq!(story.verdict(next), Verdict::Confirmed);
+    let waited = story.world.now() - began;
+    assert!(waited < ms(100), "the next waited {waited:?}");
     Ok(())
 }
