@@ -67,6 +67,22 @@ fn the_command_prints_each_event_and_resumes_after_any_in_its_own_partition() {
 }
 
 #[test]
+fn a_feed_that_starts_at_its_last_watermark_does_not_repeat_it() {
+    let cluster = Cluster::start();
+    cluster.open(2, 10);
+    let end = cluster.pay(1, &[(1, -7), (2, 7)]).timestamp.as_nanos();
+    let feed = |start: &str| {
+        lines(cluster.run(&format!("feed --json --until {end} --timeout 2m {start}")))
+    };
+    let after = |event: &Value| feed(&format!("--after {}", event["cursor"].as_str().unwrap()));
+    let all = feed("");
+    let rest = after(all.iter().find(|it| it["kind"] == "commit").unwrap());
+    let [watermark] = &rest[..] else { panic!("{rest:?}") };
+    assert_eq!((&watermark["kind"], Some(watermark)), (&json!("complete"), all.last()));
+    assert!(after(watermark).is_empty() && feed(&format!("--after {end}")).is_empty());
+}
+
+#[test]
 fn a_consumer_gets_every_outcome_once_and_in_order_while_each_node_is_killed_in_turn() {
     let mut cluster = Cluster::start();
     cluster.open(40, 20);

@@ -37,6 +37,23 @@ fn an_import_that_is_killed_and_run_again_pays_each_row_once_and_in_order() {
 }
 
 #[test]
+fn nothing_is_sent_if_a_leg_contradicts_its_rows_currency() {
+    let cluster = Cluster::start();
+    cluster.run("open 1-2 --currency EUR --balance 10").succeeds();
+    cluster.run("open 3-4 --currency USD --balance 10").succeeds();
+    let import = |row: &str| {
+        let text = format!("id,currency,legs\n1,eur,1:-1:EUR 2:1\n2,{row}\n");
+        cluster.run(&format!("import {} --timeout 2m", saved(&cluster, "rows.csv", &text)))
+    };
+    for row in ["EUR,3:-5:USD 4:5:USD", "EUR,1:-2 2:2 3:-5:USD 4:5:USD"] {
+        import(row).fails(2, "line 3: the row's currency is EUR");
+    }
+    assert_eq!(cluster.balances(&[1, 2, 3, 4]), [10; 4]);
+    import(",1:-2:EUR 2:2:EUR 3:-5:USD 4:5:USD").succeeds();
+    assert_eq!(cluster.balances(&[1, 2, 3, 4]), [7, 13, 5, 15]);
+}
+
+#[test]
 fn rows_that_follow_an_invalid_one_on_its_wallets_wait_until_it_is_mended() {
     let cluster = Cluster::start();
     cluster.open(4, 10);

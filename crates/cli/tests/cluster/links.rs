@@ -47,4 +47,5 @@ fn three_nodes_that_are_far_apart_become_ready() {
         let said: serde_json::Value = serde_json::from_slice(&status.stdout).unwrap();
         status.status.success() && (0..3).all(|node| said["nodes"][node]["serving"] == true)
     });
+    eventually("the console agrees", || cluster.console().matches(">serving<").count() == 3);
 }

@@ -147,6 +147,36 @@ fn the_console_shows_a_lying_master_and_a_dead_node() {
 }
 
 #[test]
+fn the_console_points_to_the_references_when_they_are_dead() {
+    let mut cluster = Cluster::start();
+    (0..3).for_each(|it| cluster.fleet.kill(&format!("reference{it}")).unwrap());
+    let wanted = ["unable to commit", "the references or servers that they follow"];
+    once_it_shows(&wanted, || cluster.console());
+}
+
+/// The page is given overviews a second apart, in which a node keeps its pid, as in a container.
+#[test]
+fn the_console_shows_no_negative_rate_after_a_restart_with_the_same_pid() {
+    let cluster = Cluster::start();
+    let bearer = ["--oauth2-bearer", &token(&cluster, Role::Auditor)];
+    let get = |path| curl(&cluster, "https", path, &bearer).1;
+    let overview = once_it_shows(&["totals"], || get("/overview.json"));
+    let story = format!(
+        "for (const [second, confirmed] of [9000, 9005, 3, 10].entries()) {{
+            const overview = {{ ...{overview}, at_ms: 1000 * second }};
+            overview.nodes.find((node) => node.totals).totals.confirmed = confirmed;
+            take(overview);
+            document.title += ` ${{document.querySelector('.figure b').textContent}}`;
+        }}"
+    );
+    let path = cluster.folder().join("page.html");
+    let page = format!("{}<script>{}{story}</script>", get("/"), get("/console.js"));
+    std::fs::write(&path, page).unwrap();
+    let page = document_at(&format!("file://{}", path.display()), "--virtual-time-budget=100");
+    assert!(page.contains(" – 5 0 7</title>"), "{page}");
+}
+
+#[test]
 fn the_console_shows_whether_there_is_a_backup() {
     let mut cluster = Cluster::create(&crate::harness::small());
     let place = cluster.folder().join("backup");

@@ -20,6 +20,7 @@ fn a_late_node_is_done_without_until_it_is_restarted() {
     let node0 = |cluster: &Cluster| cluster.run("status --json").json()["nodes"][0].clone();
     eventually("it leads nothing", || node0(&cluster)["leaders"] == 0);
     assert_sound(traffic);
+    once_it_shows(&[" sick", "its answers have been"], || cluster.console());
 
     // The load's client has taken its last reads elsewhere, but node0 still finishes and counts its copies.
     let surveyor = cluster.surveyor();

@@ -54,7 +54,16 @@ fn transfer(
     let currency = is_given(currency).then(|| parse("currency", &currency.to_ascii_uppercase()));
     let Id(id) = parse("id", id)?;
     let currency = currency.transpose()?;
-    legs.iter_mut().for_each(|leg| leg.currency = leg.currency.or(currency));
+    if let Some(currency) = currency {
+        for leg in &mut legs {
+            let (wallet, own) = (leg.wallet, *leg.currency.get_or_insert(currency));
+            ensure!(
+                own == currency,
+                "the row's currency is {currency}, but the leg of wallet {wallet} names {own}. \
+                 For several currencies, name each leg's and leave the row's empty"
+            );
+        }
+    }
     let kind = Kind::Transfer { legs, refunds: None, is_privileged: false };
     Ok(Transfer::of_kind(id, owner, kind, None, reference.into())?)
 }

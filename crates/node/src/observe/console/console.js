@@ -50,11 +50,17 @@ function quantile(counts, bounds, q) {
   return bounds.at(-1);
 }
 
+/** Whether any of the totals, however nested, is below what it was. */
+const hasFallen = (now, before) =>
+  now instanceof Object ? Object.keys(now).some((key) => hasFallen(now[key], before?.[key])) : now < before;
+
 function measure(now, before) {
   const seconds = (now.at_ms - before.at_ms) / 1e3;
   const earlier = new Map(before.nodes.map((node) => [node.name, node]));
-  // A node that has restarted counts from zero again, so it sits this sample out.
-  const steady = now.nodes.filter((node) => node.pid && node.pid === earlier.get(node.name)?.pid);
+  // A node that has restarted counts from zero again, so it sits this sample out. In a container it keeps its pid.
+  const goesOn = (node, old) =>
+    node.pid && node.pid === old?.pid && !hasFallen([node.totals, node.latency], [old.totals, old.latency]);
+  const steady = now.nodes.filter((node) => goesOn(node, earlier.get(node.name)));
   const rateOf = (node, key) => (node.totals[key] - earlier.get(node.name).totals[key]) / seconds;
   const rate = (key) => sum(steady.map((node) => rateOf(node, key)));
   const p99 = (kind) => {
@@ -210,16 +216,17 @@ function diskCell(space) {
 }
 
 function drawNodes({ nodes }, rates) {
+  const ailment = (node) => node.trouble ?? node.disk ?? node.sick;
   const row = (node) => html("tr", {},
     html("td", {}, node.name), html("td", {}, String(node.region)),
-    html("td", { class: node.trouble ? "bad" : node.disk ? "warn" : "good" }, node.trouble ?? node.disk ?? "serving"),
+    html("td", { class: node.trouble ? "bad" : node.disk || node.sick ? "warn" : "good" }, ailment(node) ?? "serving"),
     [
       time(node.error_bound_us), whole(node.shards_led), rates?.cores.get(node.name)?.toFixed(2) ?? "–",
       node.resident_bytes ? `${whole(node.resident_bytes / 2 ** 20)} MiB` : "–",
     ].map((cell) => html("td", {}, cell)),
     diskCell(node.space));
   const heads = ["node", "region", "state", "error bound", "shards led", "cores", "memory", "disk"];
-  const sorted = [...nodes].sort((a, b) => Boolean(b.trouble ?? b.disk) - Boolean(a.trouble ?? a.disk));
+  const sorted = [...nodes].sort((a, b) => Boolean(ailment(b)) - Boolean(ailment(a)));
   show("nodes", html("table", {}, html("tr", {}, heads.map((head) => html("th", {}, head))), sorted.map(row)));
 }
 
@@ -229,14 +236,20 @@ function announce(text, colour) {
 
 /** What to do about the most urgent trouble. The quoted titles are the runbook's. */
 function nextStep(nodes, clocks, stopped, backup) {
+  // A doubt that all of a region's masters share has a common cause, and to stop them would not help.
+  const allDoubted = clocks.some(({ masters }) => masters.length > 0 && masters.every((master) => master.doubt));
+  const checkSources = ["check the masters, and the references or servers that they follow", "A node does not know the time"];
   const steps = [
+    [allDoubted && nodes.some((node) => node.pid && node.trouble), ...checkSources],
     [stopped, "start the nodes that the stopped shards wait for", "Shards have no leader"],
     [nodes.some((node) => !node.pid), "start the nodes that do not answer", "A node is down"],
     [nodes.some((node) => node.disk), "restart no node until the disk is well or replaced", "A disk is slow or hangs"],
     [nodes.some((node) => node.trouble), "find out why a node does not serve", "A node does not know the time"],
+    [allDoubted, ...checkSources],
     [nodes.some((node) => node.space?.is_short), "free disk space or add nodes", "A disk is filling"],
     [clocks.some((clock) => clock.masters.some((master) => master.doubt)), "mend or stop the doubted masters", "A master is doubted"],
     [nodes.some((node) => node.cut_from?.length), "check the network between the two nodes", "A link is cut"],
+    [nodes.some((node) => node.sick), "check the sick node's network and CPU", "A node is sick"],
   ];
   const advice = backup ? "Next: run “meridian backup status”, and see that “meridian backup” runs." : "";
   const [, action, title] = steps.find(([applies]) => applies) ?? [];
@@ -252,6 +265,7 @@ function drawVerdict({ nodes, clocks, epoch, served_by, backup }, groups) {
     ...some(stopped, "shard", "unable to commit"),
     ...some(nodes.filter((node) => node.trouble).length, "node", "not serving"),
     ...some(nodes.filter((node) => node.disk).length, "node", "with a sick disk"),
+    ...some(nodes.filter((node) => node.sick && !node.disk).length, "node", "sick"),
     ...some(nodes.filter((node) => node.space?.is_short).length, "node", "short of disk space"),
     ...some(shardsThatAre(groups, "healed"), "shard", "healed by a stand-in"),
     ...some(shardsThatAre(groups, "degraded"), "shard", "degraded"),

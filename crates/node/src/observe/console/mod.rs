@@ -31,6 +31,8 @@ pub const SCRIPT: &str = include_str!("console.js");
 const FRESH: Duration = Duration::from_millis(500);
 /// A node that takes longer is shown as not answering.
 const PATIENCE: Duration = Duration::from_millis(900);
+/// Between far regions a node may first wait for two timestamps. The page gives up after 4 s.
+const FAR_PATIENCE_MAX: Duration = Duration::from_secs(3);
 
 pub struct Console {
     watch: Mutex<Option<Watch>>,
@@ -73,7 +75,9 @@ impl Console {
         if let Some((_, overview)) = watch.last.as_ref().filter(|(at, _)| at.elapsed() < FRESH) {
             return Ok(overview.clone());
         }
-        let (mut overview, now) = (watch.overview(node.id).await, node.lanes.proved_past().time);
+        let patience = (PATIENCE + node.lanes.farthest_region() * 4).min(FAR_PATIENCE_MAX);
+        let (mut overview, now) =
+            (watch.overview(node.id, patience).await, node.lanes.proved_past().time);
         overview["backup"] = self.backup.as_ref().map(|it| it.view(&cluster.id, now)).into();
         let overview = Bytes::from(overview.to_string());
         watch.last = Some((Instant::now(), overview.clone()));
@@ -87,14 +91,14 @@ impl Watch {
         Ok(Self { cluster: cluster.clone(), topology, client, began: Instant::now(), last: None })
     }
 
-    async fn overview(&self, me: NodeId) -> Value {
+    async fn overview(&self, me: NodeId, patience: Duration) -> Value {
         let at_ms = self.began.elapsed().as_millis() as u64;
         // A connection that was kept may be of no more use. The second try has a new one.
         let status = async |id| match self.client.status(id, true).await {
             Ok(status) => Ok(status),
             Err(_) => self.client.status(id, true).await,
         };
-        let ask = async |id| tokio::time::timeout(PATIENCE, status(id)).await;
+        let ask = async |id| tokio::time::timeout(patience, status(id)).await;
         let statuses = join_all((0..self.cluster.nodes.len() as NodeId).map(ask)).await;
         let statuses: Vec<_> = statuses.into_iter().map(|status| status.ok()?.ok()).collect();
         let nodes = || self.cluster.nodes.iter().zip(&statuses);
@@ -135,6 +139,7 @@ fn node_view(node: &meridian_cluster::Node, status: &Option<pb::NodeStatus>) -> 
         "region": node.region,
         "trouble": (!status.serving).then_some(&status.not_serving_because),
         "disk": Some(&status.disk_trouble).filter(|it| !it.is_empty()),
+        "sick": Some(&status.sick_because).filter(|it| !it.is_empty()),
         "space": status.disk_space.map(|space| json!({
             "total_bytes": space.total_bytes,
             "free_bytes": space.free_bytes,
