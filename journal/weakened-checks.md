@@ -44,3 +44,14 @@ Each test that is called restored or tightened was run. The other verdicts come 
 | `put_back_an_idle_node` | Its disks are now short of room, since an idle group otherwise logs the time. That keeps its fault alive, but it is no longer told with ample room. |
 | The cursors of `released.rs` | As strict. It compares positions and not texts, and also resumes from the old cursor. |
 | A leader's wrong balance; `reads_that_wait_for_the_archive…`; the audit's `limited-debits` | Their first rewrites were looser. **Tightened** by their authors: a miscount stays a known bug, 1,024 reads must wait, and forbidden holds and refunds are tried under the token's own name too. |
+| **Since `6cc6a07e`** | |
+| The oracle's `kept_by_new_book` | As strict. It counts commits beyond the checkpoint only if both the disk's log and the replica's go on from there. A lost object no longer excuses a damaged replica, which is stricter. |
+| `paid()` in the cluster's `archive.rs` | As strict. Its second payment puts the first in the archive, now that the last postings stay on the disk. |
+| `archive_copies.rs`, and the simulator's stories of the archive | As strict. No replica gives itself up now, so they assert its source and that it keeps its vote. The scene of a silent voter went with that rule. |
+| `archive.pml`, deleted | Its protocol is gone, but it also stood for the announcement before an unread copy, which remains. **Restored** as `archive_unread.pml`. |
+| `archive_moves.pml`, `late.pml`, `left_behind.pml` | As strict, over more schedules. `late.pml` now also judges order after a step back is complete. |
+| `a_refund_that_its_owners_and_its_originals…` | It has more cases, but a wait of 1 s became 30, and it no longer asserts that the refund was lost. It hid no bug: the old scene passes unchanged, and the new ones pass with 1 s. |
+| `an_offset_ends_the_wait_after_two_clocks…`, a year to 23 hours | Looser, since no offset then ended a wait of over a day. **Restored** beside it, as `an_offset_ends_a_wait_of_a_year`. |
+| `a_restore_counts_a_refund…`, the lost note, legs that cancel out, rebooted masters, limited rates, masters that are late to step | As strict or stricter. Each keeps its fault, and asserts at least the old outcome. |
+| The backup's seeds, which compare instants without labels | Stricter. They excuse fewer pruned instants, and each restore must still match a real history with its labels. |
+| `bench` counts no miss for a settlement of an unknown original | **Still weak.** It also excuses one that was sent after its original was confirmed, and `check` sees only a refusal. |

@@ -156,3 +156,18 @@ fn two_clocks_that_are_years_ahead_alike_do_not_stop_the_ledger() {
     bank.world.run_for(ms(2_000)).unwrap();
     assert_payments_resume(bank);
 }
+
+#[test]
+fn an_offset_ends_a_wait_of_a_year() -> Result<(), Violation> {
+    let mut bank = Bank::open(Shape::default(), None)?;
+    bank.step(YEAR);
+    bank.restart(0..3)?;
+    bank.world.run_for(ms(5_000))?;
+    let said = bank.insist(0, &bank.payment(1, 2))?;
+    bank.step(Span::ZERO);
+    bank.world.run_for(ms(1_000))?;
+    assert_eq!(bank.try_for(ms(20_000), 2, &Request::Now)?, None);
+    (0..3).for_each(|node| bank.world.inject(Fault::TimeOffset { node, offset: YEAR }));
+    assert!(bank.try_for(ms(3_000), 2, &bank.payment(1, 2))? > Some(said));
+    Ok(())
+}
