@@ -140,17 +140,17 @@ fn parted_over_a_new_node(layout: &LocalLayout, epochs: u32) -> (Hosts, ClusterF
     hosts.saved_by(2).commit(&pin(2, 2)).unwrap();
     let operator = &mut hosts.cluster.fleet;
     let add = vec![operator.cluster().next_node(0, LOOPBACK)];
-    let changes = [
-        Change { add, pin: [pin(1, 3).pin, pin(2, 2).pin].concat(), ..Change::default() },
-        pin(0, 0),
-    ];
-    for change in &changes[..epochs as usize] {
-        Canvass::of(operator.cluster()).unwrap().publish(change).unwrap();
-        operator.reload().unwrap();
-    }
+    let change = Change { add, pin: [pin(1, 3).pin, pin(2, 2).pin].concat(), ..Change::default() };
+    Canvass::of(operator.cluster()).unwrap().publish(&change).unwrap();
+    operator.reload().unwrap();
     operator.start("node3").unwrap();
     let surveyor = hosts.cluster.surveyor();
     eventually("node3 leads", || surveyor.survey().leader(1).is_some_and(|it| it.0 == 3));
+    if epochs == 2 {
+        let operator = &mut hosts.cluster.fleet;
+        Canvass::of(operator.cluster()).unwrap().publish(&pin(0, 0)).unwrap();
+        operator.reload().unwrap();
+    }
     hosts.nodes[2].start("node2").unwrap();
     eventually("node2 leads", || surveyor.survey().leader(2).is_some_and(|it| it.0 == 2));
     let ours = hosts.cluster.fleet.cluster().clone();
