@@ -11,6 +11,7 @@
 
 While the store works, a copy still stores its objects first. Otherwise every move would keep four voters for hours, and four voters in three regions do not outlast the loss of each region.
 A node whose own mount or key is wrong still gets no replica by a move, since its source can read what it cannot. `status` now says so.
+The first version took any timeout for the store's fault, and an independent test saw a node with a wrong endpoint take the lead. So the source must have failed too, which can take about 90 s if the store hangs: `a_move_to_a_node_that_cannot_reach_the_store…`.
 
 **The cost.** Such a group has four voters until the store is back and the objects are stored. `drain` and `replace` end only then, and the group's next move waits too.
 With the archive on, a removal takes one question to each voter, and waits for a silent one until that is dropped. Format 27 has one more question.

@@ -18,7 +18,7 @@
 
 **The cause.** Both looked only at the newest series.
 
-**The fix.** A plain `verify` reads every series. A single `backup` fills an older one's gap from the newest series, with the old labels, if that leads to exactly the sums behind the gap.
+**The fix.** A plain `verify` reads every series. It passes over one that is pruned meanwhile, which an independent test found that it first called unsound. A single `backup` fills an older one's gap from the newest series, with the old labels, if that leads to exactly the sums behind the gap.
 A missing last segment has no such sums, and events that the cluster has lost are nowhere else. Those stay refused, and `status` says so.
 
 **The tests** are `a_gap_in_an_old_series_is_filled…` and `verify_finds_rot_in_an_older_series`.

@@ -98,6 +98,17 @@ impl Repository {
         });
         stream::iter(tasks).buffered(SEGMENTS_AT_ONCE)
     }
+
+    /// Reads and checks all of an older series, unless it is pruned meanwhile.
+    pub async fn verify_older(&self, series: &Series) -> Result<()> {
+        let until = series.last_restorable().unwrap_or(Timestamp::ZERO);
+        match Reader::new(self, series).read(until, |(), _, _| (), |_| Ok(())).await {
+            Err(_) if matches!(self.check_alive(&series.id).await, Err(Error::Deleted(_))) => {
+                Ok(())
+            }
+            read => read.map(drop),
+        }
+    }
 }
 
 /// Fails unless the piece begins with the sums that all before it came to.

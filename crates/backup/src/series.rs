@@ -176,7 +176,7 @@ impl Series {
     }
 
     /// The same, without the times that are refused because a writer gave it up.
-    pub fn last_restorable(&self) -> Option<Timestamp> {
+    pub(crate) fn last_restorable(&self) -> Option<Timestamp> {
         self.newest().map(|it| it.min(self.given_up_at().unwrap_or(it)))
     }
 

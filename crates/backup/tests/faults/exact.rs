@@ -501,3 +501,11 @@ async fn known_bug_an_unreadable_later_segment_blocks_the_restore_of_earlier_tim
     world.store.state().unreadable = world.names().pop();
     world.assert_restores_the_cluster(at).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_series_that_is_pruned_while_it_is_verified_is_not_called_unsound() {
+    let world = after_a_loss_that_is_dated_early().await.0;
+    let old = world.catalog().await.series.remove(0);
+    assert_eq!(world.repository.prune(Span::ZERO).await.unwrap().series_deleted, 1);
+    world.repository.verify_older(&old).await.unwrap();
+}

@@ -314,8 +314,7 @@ async fn verify(from: FromArgs, point: PointArgs) -> Result<()> {
         |_| format!("{series} is sound up to {time} ({at}): {events} events"),
     )?;
     for old in older {
-        let (until, mut reader) = (old.last_restorable(), Reader::new(&repository, old));
-        let read = reader.read(until.unwrap_or(Timestamp::ZERO), |(), _, _| (), |_| anyhow::Ok(()));
+        let read = repository.verify_older(old);
         read.await.with_context(|| format!("the older series {} is not sound", old.id))?;
     }
     Ok(())

@@ -116,18 +116,23 @@ impl Services {
                 continue;
             }
             // One chunk tells sooner than a part that the store is down.
-            let found = bucket.check_answers(group).map(|()| bucket.find_landmark());
-            let lacks_landmarks = matches!(found, Ok(Err(_)));
-            let Err(failure) = found.flatten().and_then(|()| self.secure(custody)) else {
-                continue;
+            let found = bucket.check_answers(group).and_then(|()| bucket.find_landmark());
+            let has_the_store = found.is_ok();
+            let Err(failure) = found.and_then(|()| self.secure(custody)) else { continue };
+            // One of an earlier release hangs up.
+            let ask = |inquiry| {
+                Some(bucket.ask::<Report>(from, &Question::Replica(group, inquiry))?.condition)
             };
-            // So that the source finds it too. One of an earlier release hangs up.
-            let report =
-                bucket.ask::<Report>(from, &Question::Replica(group, self.inquiry(period)));
+            let condition = match ask(None) {
+                // An inquiry would start its check again, which during an outage takes longer than our tries.
+                checking @ Some(Condition::Checking) if !has_the_store => checking,
+                // So that the source finds it too.
+                _ => ask(self.inquiry(period)),
+            };
             if let Failure::Unknown(_) = failure {
-                // Otherwise it is this node's mount or key that is wrong, and it had better not lead.
-                let is_the_stores_fault = !lacks_landmarks
-                    || report.is_some_and(|it| matches!(it.condition, Condition::Lacking));
+                // Otherwise it is this node's address, mount or key that is wrong, and it had better not lead.
+                let is_the_stores_fault =
+                    has_the_store || matches!(condition, Some(Condition::Lacking));
                 if is_move && keeps_old_voter {
                     *bucket.write_failure.lock() = Some(failure.to_string());
                 }

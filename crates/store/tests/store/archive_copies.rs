@@ -383,3 +383,20 @@ fn a_source_that_was_refused_is_taken_once_it_is_sound_again() {
     *group.bucket.objects.lock() = all;
     group.tend_until("it is taken", || behind.copy_from(source).is_ok());
 }
+
+#[test]
+fn a_move_to_a_node_that_cannot_reach_the_store_goes_on_only_if_its_source_cannot_either() {
+    let group = Group::new();
+    group.archive(0);
+    group.is_moving.store(true, SeqCst);
+    let new = group.open(
+        3,
+        create(),
+        Bucket { is_out_of_reach: true.into(), ..Bucket::default() }.into(),
+    );
+    new.node.store.tend_archive();
+    let copies = || new.node.copy_from(&group.replicas[0].node).is_ok();
+    assert!(!copies());
+    group.bucket.is_out_of_reach.store(true, SeqCst);
+    wait_until("the copy is taken", copies);
+}

@@ -19,6 +19,8 @@ pub struct Bucket {
     pub spoils: Mutex<Option<&'static str>>,
     /// Reads of these get no answer until they are written again.
     pub silent: Mutex<Vec<String>>,
+    /// No read gets an answer.
+    pub is_out_of_reach: AtomicBool,
 }
 
 impl ObjectStore for Bucket {
@@ -31,7 +33,7 @@ impl ObjectStore for Bucket {
     }
 
     fn get(&self, name: &str, Range { start, end }: Range<u64>) -> io::Result<Vec<u8>> {
-        if self.silent.lock().iter().any(|it| it == name) {
+        if self.is_out_of_reach.load(SeqCst) || self.silent.lock().iter().any(|it| it == name) {
             return Err(io::ErrorKind::TimedOut.into());
         }
         let objects = self.objects.lock();
