@@ -18,3 +18,4 @@
 **The cost.** Each lost leg takes 36 bytes of its group's checkpoints for good, and about 50 of memory. Format 27 has one more record, and a longer page for reconciling.
 
 **What is left.** A mark is final, and is never withdrawn. So it stays if the leg is posted late, or comes back with a written-off disk that is the next survivor. `audit --transfers` shows what is posted.
+The test is `known_bug_a_transfer_whose_lost_leg_comes_back_stays_half_applied`. No fix has been tried.

@@ -129,3 +129,27 @@ fn an_attempt_that_its_participant_has_aborted_does_not_commit_after_a_write_off
     assert_eq!(story.balances(&[alice, bob]), [91, 9]);
     Ok(())
 }
+
+/// A mark is never withdrawn. The same happens if a written-off disk brings the leg back.
+#[test]
+#[should_panic(expected = "a whole transfer is called half applied")]
+fn known_bug_a_transfer_whose_lost_leg_comes_back_stays_half_applied() {
+    for seed in 1..=40 {
+        let mut story = Story::begin(seed).unwrap();
+        let ([alice], [bob], nodes) = (story.open(0, [100]), story.open(1, [0]), story.nodes(1));
+        story.wait(SECOND).unwrap();
+        story.world.inject(Fault::SlowDisk { node: nodes[0], length: MOMENT * 10 });
+        let weather = Weather { repeated: 100, delay: SECOND * 60, ..Weather::default() };
+        story.world.inject(Fault::Weather { weather, length: MOMENT });
+        let payment = story.send_by(story.nodes(0)[1], &[(alice, -9), (bob, 9)]);
+        assert_eq!(story.verdict(payment), Verdict::Confirmed);
+        story.stop(&nodes);
+        story.write_off(&nodes[1..]).unwrap();
+        story.wait(SECOND * 40).unwrap();
+        let is_marked = story.repeat(payment) == story.half_applied(payment);
+        assert!(
+            !is_marked || story.balances(&[bob]) == [0],
+            "a whole transfer is called half applied"
+        );
+    }
+}
