@@ -17,8 +17,9 @@ const PLACE_BITS: u32 = 16;
 pub const RECORD_BYTES: usize = 32;
 /// Of all records together.
 pub const MEMORY_BYTES: usize = RECORD_BYTES << PLACE_BITS;
-const CEILING_STEP: u64 = Reminder::CEILING_STEP;
-/// The disk has so many nanoseconds to write a new ceiling over the saved times.
+/// The ceiling over the saved times rises by so many nanoseconds at once, and so goes to the disk that often...
+const CEILING_STEP: u64 = 4_000_000_000;
+/// ...which has this long for the write.
 const CEILING_AHEAD: u64 = 1_000_000_000;
 
 /// One count as a master keeps it for its next process, and where. It may take another's place, which is

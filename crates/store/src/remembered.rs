@@ -52,8 +52,6 @@ pub struct Remembered {
     time: Count,
     /// The highest that they have told back beyond what this process had told them.
     lost_time: u64,
-    /// The same of their ceilings.
-    ceiling: u64,
     offset: Count,
     /// Answers to earlier rounds were for another process, and may be from before a restore.
     first_round: u64,
@@ -79,7 +77,6 @@ impl Remembered {
             whole_at_start: nanos(saved.whole_at),
             time: count(SAVED_TIME + u32::from(me), nanos(saved.time)),
             lost_time: 0,
-            ceiling: 0,
             offset: count(Reminder::OFFSET, 0),
             first_round: random >> 1,
             round: random >> 1,
@@ -117,7 +114,7 @@ impl Remembered {
     pub fn rollback_evidence(&self, is_restored: bool) -> RollbackEvidence {
         let [epoch, whole_at] = [&self.epoch, &self.whole_at].map(|it| it.highest(&self.masters));
         let [time, offset] = [
-            (&self.time, self.lost_time()),
+            (&self.time, self.lost_time),
             (&self.offset, self.offset.highest.max(self.offset.own)),
         ]
         .map(|(it, highest)| {
@@ -135,14 +132,6 @@ impl Remembered {
             lost_time: time.map(|it| if it > Timestamp::ZERO { it + TELLING } else { it }),
             highest_offset: offset.map(|it| it - Timestamp::ZERO),
         }
-    }
-
-    /// A ceiling is seconds too high, so it counts only while too few masters remember the time itself.
-    fn lost_time(&self) -> u64 {
-        let answers = self.masters.names.iter().filter_map(|name| self.time.heard.get(name));
-        let needs_ceiling = self.ceiling > self.lost_time
-            && answers.filter(|it| !is_ceiling(it.1)).count() < self.masters.fewest.max(1);
-        if needs_ceiling { self.ceiling } else { self.lost_time }
     }
 
     /// Those for each of the masters, if they are due.
@@ -173,16 +162,10 @@ impl Remembered {
             *newest = (round, count).max(*newest);
             it.tally(&self.masters);
             if is_lost {
-                let highest =
-                    if is_ceiling(count) { &mut self.ceiling } else { &mut self.lost_time };
-                *highest = count.max(*highest);
+                self.lost_time = self.lost_time.max(count);
             }
         }
     }
-}
-
-fn is_ceiling(count: u64) -> bool {
-    count.is_multiple_of(Reminder::CEILING_STEP)
 }
 
 fn nanos(time: Timestamp) -> u64 {
@@ -272,19 +255,6 @@ mod tests {
             assert_eq!(it.rollback_evidence(false).may_be_rewound, is_rewound);
             assert_eq!(it.has_caught_up(), has_caught_up);
         }
-    }
-
-    #[test]
-    fn a_rebooted_masters_ceiling_counts_until_enough_others_remember_the_time() {
-        let saved = ProvedPast { time: Timestamp::from_nanos(5), ..ProvedPast::default() };
-        let masters = Rememberers::new(["a", "b", "c"].map(String::from).into(), 1);
-        let mut it = Remembered::new(("ours", 0), 1, saved, masters, 0);
-        let [_, _, time, _] = it.reminders(Monotonic::ZERO).unwrap();
-        it.hear("a", Reminder { count: Reminder::CEILING_STEP, ..time });
-        it.hear("b", time);
-        assert!(it.rollback_evidence(false).lost_time > Some(saved.time));
-        it.hear("c", time);
-        assert_eq!(it.rollback_evidence(false).lost_time, Some(Timestamp::ZERO));
     }
 
     #[test]

@@ -252,9 +252,6 @@ impl Reminder {
     /// Each node's saved time, by its number.
     pub const SAVED_TIMES: Range<u32> = 2 << 16..3 << 16;
 
-    /// The ceiling is a multiple of so many nanoseconds. So it seldom goes to the disk, and a node can tell it from a saved time.
-    pub const CEILING_STEP: u64 = 4_000_000_000;
-
     pub fn subject(self) -> u32 {
         (self.id >> 32) as u32
     }
