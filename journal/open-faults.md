@@ -7,11 +7,19 @@ This page has the rest. Most of it comes from reading the code or from one run, 
 None of these has been tried.
 
 - A successor that has lost its disk [is not waited for](bugs/drained-tellers.md#what-is-left) while a file from before its time is open.
-- An entry that goes wrong in its leader's memory is [copied to a follower unnoticed](bugs/copies-are-no-votes.md). A leader that misses a breach takes transfers until a follower has applied it.
+- A leader that misses a breach takes transfers until a follower has applied it.
 - A frozen machine may bear out one that [hears only its region's late masters](bugs/lone-machine-with-late-masters.md), while its neighbour has followed the rest.
+- A node announces an epoch a moment before it can hand out that file. A peer that asks just then takes it as a witness without its revocations, until it next compares files.
+- A backup's lost `.twin` object is neither written again nor reported.
 
 ## Could stop or slow something
 - 65,536 ordinary elections may pass for a write-off, and over 600,000 currencies may be too many for an audit.
+- In one of 288 seeds in which a node kept losing archived objects amid other faults, a refund never ended. It was not traced.
+- A voter that alone cannot reach the archive's store keeps the lead, so resends of archived transfers wait.
+- Groups were twice held for over 80 s after a dead node was replaced and a process restarted, amid a holdover and a small step. It was not traced, and 79 runs of a later commit did not show it.
+- After an epoch is made by hand on one node only, another that restarts stayed out for over 20 s, and blamed its clock.
+- Recovery from a reference's wrong clock twice [took over 30 s](long-runs-of-faults.md). [The likely cause](bugs/masters-widened-with-a-drift.md) is mended, but those runs were not repeated.
+- Among three machines, a lane [still waits for its masters](bugs/left-behind-and-borne-out.md) after a restart beside a dead node, if one answer is lost or the restarted node has fewer lanes.
 - A voter that was dropped while a cluster file cannot spread may stay out.
 - `chaos --seed 31` missed 442 requests, and one run of the archive 226,558 on an overloaded host. Transfers once waited 9 s beside a damaged archive, and a read got no answer as disks filled. None was traced.
 - With thousands of currencies, audits that wait [keep the totals of their scans](bugs/one-line-for-all-audits.md), which count against no limit. A lane also adds up a page in time that grows with the square of its currencies.
@@ -25,7 +33,7 @@ None of these has been tried.
 - [An aged ledger](aged-ledger.md) is slow for its first seconds after a start, and probably after a change of leader.
 
 ## Could mislead an operator
-- A master claims stratum 1 whatever it follows.
+- The console says "All is well" with one of three references dead, since it does not ask them.
 
 ## Tried again, and not seen
 | what was reported | what was tried |
@@ -35,6 +43,7 @@ None of these has been tried.
 
 ## Checks that are missing or weak
 - No master has followed a real PTP device.
+- `bench` excuses every unknown hold or transfer, even after its original was confirmed. No seed loses an archived object for good.
 - 600 processes [settle on one machine](bugs/links-fed-their-own-lateness.md). On 18 machines they did not before that fix, and have not been tried since.
 - No seed draws `--trust-disks`, or a second bad disk beside a relieved voter. No model has a write-off during a move.
 - `.ci/run` plays only those episodes of the audit that judge no waits. `checkers/audit/at-once` plays all.

@@ -50,8 +50,9 @@ Each test that is called restored or tightened was run. The other verdicts come 
 | `archive_copies.rs`, and the simulator's stories of the archive | As strict. No replica gives itself up now, so they assert its source and that it keeps its vote. The scene of a silent voter went with that rule. |
 | `archive.pml`, deleted | Its protocol is gone, but it also stood for the announcement before an unread copy, which remains. **Restored** as `archive_unread.pml`. |
 | `archive_moves.pml`, `late.pml`, `left_behind.pml` | As strict, over more schedules. `late.pml` now also judges order after a step back is complete. |
-| `a_refund_that_its_owners_and_its_originals…` | It has more cases, but a wait of 1 s became 30, and it no longer asserts that the refund was lost. It hid no bug: the old scene passes unchanged, and the new ones pass with 1 s. |
+| `a_refund_that_its_owners_and_its_originals…` | Its rewrite waited 30 s for 1, and did not assert that the refund was lost. **Restored** beside the new scenes, which also pass with 1 s. |
 | `an_offset_ends_the_wait_after_two_clocks…`, a year to 23 hours | Looser, since no offset then ended a wait of over a day. **Restored** beside it, as `an_offset_ends_a_wait_of_a_year`. |
 | `a_restore_counts_a_refund…`, the lost note, legs that cancel out, rebooted masters, limited rates, masters that are late to step | As strict or stricter. Each keeps its fault, and asserts at least the old outcome. |
 | The backup's seeds, which compare instants without labels | Stricter. They excuse fewer pruned instants, and each restore must still match a real history with its labels. |
 | `bench` counts no miss for a settlement of an unknown original | **Still weak.** It also excuses one that was sent after its original was confirmed, and `check` sees only a refusal. |
+| The backup's seeds, which ignore the events' labels | As strict on all that a restore keeps. |

@@ -29,6 +29,8 @@ One entry each: how it showed, the cause, the fix, its cost and the test. Read t
 - [waits-for-a-stopped-group](waits-for-a-stopped-group.md): four waits that no rule in the healthy group can end.
 - [idle-group-served-no-stale-read](idle-group-served-no-stale-read.md): the last replica of an idle group served no stale read.
 - [declined-draws-kept-the-turn](declined-draws-kept-the-turn.md) †: a declined refund kept its original's turn.
+- [half-applied-marks](half-applied-marks.md): what a write-off left half applied was told wrongly.
+- [refused-captures-read-every-wallet](refused-captures-read-every-wallet.md): refused captures read every held wallet.
 
 ## The store
 - [two-bits-in-a-filter](two-bits-in-a-filter.md): two flipped bits in a filter paid a transfer twice.
@@ -58,6 +60,8 @@ One entry each: how it showed, the cause, the fix, its cost and the test. Read t
 - [waiting-for-the-archive](waiting-for-the-archive.md): three waits for the archive that are still open. †
 - [copies-of-unread-objects](copies-of-unread-objects.md) †: copies put unread names in the place of sound history.
 - [reads-of-the-archive-held-others-up](reads-of-the-archive-held-others-up.md): reads waited for a lost object, and kept other reads out.
+- [moves-waited-for-the-store](moves-waited-for-the-store.md): a move waited for the archive's store.
+- [replica-given-up-for-an-object](replica-given-up-for-an-object.md): a replica gave up its vote for one bad object.
 
 ## Backups, restores and cursors
 - [audit-shortened-a-series](audit-shortened-a-series.md): a write-off during an audit cut a minute off the backup.
@@ -78,6 +82,11 @@ One entry each: how it showed, the cause, the fix, its cost and the test. Read t
 - [two-histories-in-one-series](two-histories-in-one-series.md): four more ways for an instant to get the wrong history.
 - [restored-holds](restored-holds.md): after a restore on another layout, holds released money that they did not reserve.
 - [lost-note-passes-status](lost-note-passes-status.md) †: a backup that has lost a note passes for whole.
+- [legs-that-cancelled-out](legs-that-cancelled-out.md): a backup stored transfers whose lost legs cancelled out.
+- [lost-note](lost-note.md): a lost `.since` made times unrestorable, unreported.
+- [old-series](old-series.md): an older series of a backup lost instants that were sound.
+- [small-objects-of-a-backup](small-objects-of-a-backup.md): a backup did not outlast the loss of its small objects, and four smaller faults.
+- [up-after-a-killed-restore](up-after-a-killed-restore.md): `up` founded an empty ledger in the folder of a killed restore.
 
 ## The references, and one machine's clock
 For the rules as they stand, see [clock.md](../../docs/clock.md#the-references).
@@ -97,6 +106,11 @@ For the rules as they stand, see [clock.md](../../docs/clock.md#the-references).
 - [jump-hidden-by-a-wide-agreement](jump-hidden-by-a-wide-agreement.md): a wide agreement hid a jump of the counter.
 - [cloned-reference](cloned-reference.md): a clone of a running reference made a second line.
 - [clockbound-slew](clockbound-slew.md): the bound of `clockbound` grew too slowly under slewing.
+- [clockbound-after-a-restore](clockbound-after-a-restore.md): `clockbound` published a false bound after a restore.
+- [long-poll-periods](long-poll-periods.md): long poll periods were slow, and the longest never served.
+- [masters-widened-with-a-drift](masters-widened-with-a-drift.md): a drifting reference beside a lost file cost a cold start.
+- [reference-reboots-beside-a-dead-one](reference-reboots-beside-a-dead-one.md): a reference that reboots beside a dead one stops the time.
+- [stratum](stratum.md): a master claimed stratum 1 whatever it followed.
 
 ## Order across a step of the sources, or a freeze
 For the rules as they stand, see [Joining](../../docs/design.md#joining).
@@ -135,6 +149,9 @@ For the rules as they stand, see [Joining](../../docs/design.md#joining).
 - [exclusion-prolonged-by-an-old-disk](exclusion-prolonged-by-an-old-disk.md): an old disk's exclusion let time go back, in two ways.
 - [unheard-retired-machine](unheard-retired-machine.md): two frozen machines misordered a transfer beside a retired one.
 - [file-closed-before-the-drain](file-closed-before-the-drain.md) †: a cluster file was closed between an addition and a drain.
+- [lone-machine-with-late-masters](lone-machine-with-late-masters.md): a frozen machine bore out one whose masters were late to step.
+- [small-step-paused-for-seven-seconds](small-step-paused-for-seven-seconds.md): a small step paused all regions for over 7 s.
+- [successor-on-an-old-file](successor-on-an-old-file.md): a successor with an old cluster file told a time that was forgotten.
 
 ## Clocks that did not serve
 - [time-far-ahead](time-far-ahead.md): a step far forward and back stopped all payments until that time.
@@ -153,6 +170,8 @@ For the rules as they stand, see [Joining](../../docs/design.md#joining).
 - [step-after-two-were-replaced](step-after-two-were-replaced.md) †: a step stopped the clocks, long after two dead machines were replaced.
 - [write-off-left-the-clocks-waiting](write-off-left-the-clocks-waiting.md): a write-off of two of four nodes left the clocks waiting.
 - [return-taken-for-a-leap](return-taken-for-a-leap.md): a clock that had been far behind took its return for a leap.
+- [brief-leap-kept-a-node-out](brief-leap-kept-a-node-out.md): a node that was an hour ahead for a second stayed out for the hour.
+- [never-ready-far-apart](never-ready-far-apart.md): three nodes that were far apart never became ready.
 
 ## A restored machine that went unnoticed
 For the rules as they stand, see [Restored machines](../../docs/replication.md#restored-machines).
@@ -242,6 +261,7 @@ For the rules as they stand, see [Moving](../../docs/replication.md#moving).
 - [old-disks-beside-an-earlier-stand-in](old-disks-beside-an-earlier-stand-in.md) †: two old disks and an earlier stand-in formed a second group.
 - [masters-word-in-the-census](masters-word-in-the-census.md): the masters' word in a census: missing before an upgrade is final, and of any age after.
 - [stops-with-a-majority-up](stops-with-a-majority-up.md): groups that stop with a majority up on good disks.
+- [release-of-a-half-refilled-replica](release-of-a-half-refilled-replica.md): a release took a replica that was only half refilled.
 
 ## Write-offs that left two groups, or passed over a copy
 For the rules as they stand, see [The operator's word](../../docs/replication.md#operator-commands).
@@ -342,6 +362,10 @@ For the rules as they stand, see [The operator's word](../../docs/replication.md
 - [change-that-no-node-took](change-that-no-node-took.md): a change that no node took was reported as done.
 - [uuid-of-digits](uuid-of-digits.md): a UUID of only digits was two ids.
 - [printed-original-ids](printed-original-ids.md): an original's id was printed in a form that the commands refuse.
+- [console-misled](console-misled.md): the console misled in four ways.
+- [finalize-beside-a-hung-disk](finalize-beside-a-hung-disk.md): `upgrade finalize` shut out a node whose disk hung.
+- [import-two-currencies](import-two-currencies.md): `import` paid a row in another currency than its column named.
+- [small-faults-of-commands](small-faults-of-commands.md): four small faults of commands and documents.
 
 ## Slow disks
 - [slow-disks-stop](slow-disks-stop.md): slow disks stopped all commits.
@@ -372,6 +396,7 @@ For the rules as they stand, see [The operator's word](../../docs/replication.md
 - [returning-follower](returning-follower.md): a follower that came back and got nothing for 48 s.
 - [starved-client](starved-client.md): why a client of 600 nodes fell behind for good, and the one line that cured it.
 - [pause-beside-a-shutdown](pause-beside-a-shutdown.md): a pause beside a clean shutdown stopped payments. †
+- [kill-under-a-heavy-load](kill-under-a-heavy-load.md): a kill under a heavy load costs over 250 ms (open).
 
 ## Sick and overloaded nodes
 For the rules as they stand, see [policy.md](../../docs/policy.md#a-sick-node).
@@ -408,6 +433,7 @@ For the rules as they stand, see [policy.md](../../docs/policy.md#a-sick-node).
 - [token-after-a-write-off](token-after-a-write-off.md): after a write-off of most nodes, no token could be added or revoked.
 - [token-beside-new-nodes](token-beside-new-nodes.md): a token was added without its secret, beside new nodes that had not started.
 - [token-files-in-clients](token-files-in-clients.md): two faults of the clients' token files.
+- [leap-expired-tokens](leap-expired-tokens.md): a leap that no node followed expired valid tokens.
 
 ## Callers
 For the rules as they stand, see [api.md](../../docs/api.md#limits).
@@ -437,6 +463,10 @@ For the rules as they stand, see [api.md](../../docs/api.md#limits).
 - [clients-stayed-at-a-full-node](clients-stayed-at-a-full-node.md): clients stayed at a node whose limit they were over.
 - [few-calls-kept-many-pages](few-calls-kept-many-pages.md): a few calls of each size kept the memory of many.
 - [flood-refused-other-payers](flood-refused-other-payers.md) †: one payer's flood had other payers refused.
+- [idle-client-asks-a-stale-node](idle-client-asks-a-stale-node.md): an idle client kept asking a node that was cut off.
+- [python-forks-and-exits](python-forks-and-exits.md): the Python client hung at a program's end and after forks.
+- [slow-backlog](slow-backlog.md): a backlog drained slowly once the load had stopped.
+- [wide-lookups](wide-lookups.md): lookups of wide operations stopped other payers.
 
 ## Faults in the checks themselves
 - [model-of-the-log](model-of-the-log.md): the simulator's model followed the wrong log after a crash.

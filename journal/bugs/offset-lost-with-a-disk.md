@@ -27,6 +27,7 @@ So two wrong references, an old disk, a dead node and a reboot of the masters st
 A master now keeps one ceiling over all the saved times on its disk, 1 to 5 s ahead of them. It tells that back for any node whose time it has forgotten. Nothing that is sent has changed.
 
 It costs each master a small synced write every 4 s. Beside a dead node and a master that has just rebooted, a doubted disk waits until up to 7.4 s after the last time that the master had heard.
+An independent test measured 6.5 s in place of 1.5. Passing over ceilings once enough other masters had answered was tried, and undone: masters that had only been down outvoted them, and time went back by 11 s in six runs of six.
 The test is `rebooted_masters_let_no_old_disk_forget_…`. `offset.pml` already has the rule, as `A_REBOOT_FORGETS`.
 
 ## What no rule can mend

@@ -16,3 +16,8 @@ A smaller number of lookups under way at the API port would have covered this to
 **The cost.** A node answers about 125 lookups a second of 1,000 legs, which a statement with references also counts against. Up to 64 legs nothing is limited. The limit is shared by owners, so a flood over many owners can keep out others' wide lookups.
 
 **Other small requests.** A resend or a conflict reads the wide outcome too, but its answer is small. `Draws` and `Holds` are pages, which are metered and read in the time for bulk reads.
+
+## A bug that this fix caused (open)
+An independent test of the fix paid 20 payrolls of 1,000 legs. Then 30 payees read their newest 20 lines with references, all at once. 27 and 29 were refused, after up to 42 s. Before, all were done in 0.2 s.
+A statement looks up each line, and is charged for all its legs although it wants only the reference. One refused line discards the page, and the next try pays again.
+It needs a query that returns only the reference. The limit stays meanwhile, since without it one caller can stop all payments.

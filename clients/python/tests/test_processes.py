@@ -102,7 +102,8 @@ def test_a_child_is_refused_its_parents_listing_and_does_not_spoil_it(node: List
     assert output_of(node, story) == ["True", str(PARTS * ROWS)]
 
 
-def test_an_idle_worker_asks_for_changes_of_the_nodes(node: Listing) -> None:
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has no loop before a call")
+def test_known_bug_an_idle_worker_misses_changes_of_the_nodes(node: Listing) -> None:
     story = """
         client = meridian.Client(**OPTIONS)
         if not fork():
@@ -110,5 +111,8 @@ def test_an_idle_worker_asks_for_changes_of_the_nodes(node: Listing) -> None:
     """
     with subprocess.Popen(program(node, story), stdin=subprocess.PIPE) as parent:
         parent.wait()
+        node.was_asked_for_routes.clear()
+        # The first question may be a late one of the parent's.
+        assert node.was_asked_for_routes.wait(60)
         node.was_asked_for_routes.clear()
         assert node.was_asked_for_routes.wait(60)

@@ -138,10 +138,6 @@ class AsyncClient:
             session = self._current = _Session(loop, links, Batcher(links))
         return session
 
-    def _follow_unless_closed(self) -> None:
-        if self._current is not None:
-            self._session()
-
     async def close(self) -> None:
         """Requests that are under way may finish."""
         if self._current is not None:

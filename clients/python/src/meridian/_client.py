@@ -35,9 +35,6 @@ _T = TypeVar("_T")
 
 _loops: dict[Process, asyncio.AbstractEventLoop] = {}
 """A forked process has its parent's loop, but not the thread that ran it."""
-_open_clients = weakref.WeakSet[AsyncClient]()
-_AFTER_FORK = 1.0
-"""The seconds that a forked process gets for closing descriptors, before a loop opens its own."""
 
 
 def _loop() -> asyncio.AbstractEventLoop:
@@ -48,23 +45,6 @@ def _loop() -> asyncio.AbstractEventLoop:
         else:
             loop.close()
     return _loops[process]
-
-
-def _follow_after_fork() -> None:
-    """A worker may be idle until all the nodes that its parent knew have been replaced."""
-
-    def follow() -> None:
-        for client in list(_open_clients):
-            client._follow_unless_closed()
-
-    if _open_clients:
-        timer = threading.Timer(_AFTER_FORK, lambda: _loop().call_soon_threadsafe(follow))
-        timer.daemon = True
-        timer.start()
-
-
-if hasattr(os, "register_at_fork"):
-    os.register_at_fork(after_in_child=_follow_after_fork)
 
 
 def _run(work: Coroutine[Any, Any, _T]) -> _T:
@@ -110,19 +90,13 @@ class Client:
     ) -> None:
         async def make() -> AsyncClient:
             """On the loop, where it follows the nodes even if this process only forks workers."""
-            client = AsyncClient(cluster_file, **options)
-            _open_clients.add(client)
-            return client
+            return AsyncClient(cluster_file, **options)
 
         self._inner = _run(make())
         weakref.finalize(self, _close_soon, self._inner).atexit = False
 
     def close(self) -> None:
-        async def close() -> None:
-            _open_clients.discard(self._inner)
-            await self._inner.close()
-
-        _run(close())
+        _run(self._inner.close())
 
     def __enter__(self) -> Self:
         return self

@@ -67,7 +67,9 @@ fn a_transfer_posted_twice_on_one_replica_is_caught_and_repaired_under_load() {
         post_in_memory(&cluster, &name, [(payer, left, -7), (payee, got, 7)]);
 
         let log = || fs::read_to_string(cluster.fleet.log_path(&name)).unwrap();
-        eventually("it is caught", || log().contains("is not what its log makes it"));
+        // Parity catches it if the wallet is read before the digests are compared.
+        let flaws = ["is not what its log makes it", "a bit has flipped in its memory"];
+        eventually("it is caught", || flaws.iter().any(|it| log().contains(it)));
         let surveyor = cluster.surveyor();
         eventually("it is repaired", || {
             surveyor.survey().total("replicas_repaired") == round as u64
