@@ -56,3 +56,5 @@ Each test that is called restored or tightened was run. The other verdicts come 
 | The backup's seeds, which compare instants without labels | Stricter. They excuse fewer pruned instants, and each restore must still match a real history with its labels. |
 | `bench` counts no miss for a settlement of an unknown original | **Still weak.** It also excuses one that was sent after its original was confirmed, and `check` sees only a refusal. |
 | The backup's seeds, which ignore the events' labels | As strict on all that a restore keeps. |
+| `parted_over_a_new_node` | As strict. The new node now starts before the second epoch, which would be refused otherwise. |
+| `a_transfer_posted_twice…` | It failed once, as parity caught the changed balance before the digests did. Taking either message was looser. **Restored:** the test now keeps the parity right. On a busy host its load can end before the change is made. |

@@ -41,11 +41,16 @@ fn post_in_memory(cluster: &Cluster, node: &str, postings: [(WalletId, i64, i64)
             found = find_balance(pid, &memory, wallet, balance);
             !found.is_empty()
         });
-        writes.extend(found.into_iter().map(|address| (address, balance + change)));
+        writes.extend(found.into_iter().map(|address| (address, balance, balance + change)));
     }
     cluster.fleet.pause(node).unwrap();
-    for (address, balance) in writes {
-        memory.write_all_at(&balance.to_le_bytes(), address).unwrap();
+    for (address, old, new) in writes {
+        memory.write_all_at(&new.to_le_bytes(), address).unwrap();
+        // A real posting keeps the row's parity right, so only the digests can catch it.
+        let mut parity = [0];
+        memory.read_exact_at(&mut parity, address + 8).unwrap();
+        (old ^ new).to_le_bytes().iter().for_each(|byte| parity[0] ^= byte);
+        memory.write_all_at(&parity, address + 8).unwrap();
     }
     cluster.fleet.resume(node).unwrap();
 }
@@ -67,9 +72,7 @@ fn a_transfer_posted_twice_on_one_replica_is_caught_and_repaired_under_load() {
         post_in_memory(&cluster, &name, [(payer, left, -7), (payee, got, 7)]);
 
         let log = || fs::read_to_string(cluster.fleet.log_path(&name)).unwrap();
-        // Parity catches it if the wallet is read before the digests are compared.
-        let flaws = ["is not what its log makes it", "a bit has flipped in its memory"];
-        eventually("it is caught", || flaws.iter().any(|it| log().contains(it)));
+        eventually("it is caught", || log().contains("is not what its log makes it"));
         let surveyor = cluster.surveyor();
         eventually("it is repaired", || {
             surveyor.survey().total("replicas_repaired") == round as u64
