@@ -31,6 +31,8 @@ pub enum Request {
     Lookup(Identity),
     /// The same, but answered by [`Reply::Find`].
     Find(Identity),
+    /// Only that transfer's reference, however many legs it has. Answered by [`Reply::Reference`].
+    Reference(Identity),
     /// Answered by [`Reply::Balances`]. With no wallets it only picks a timestamp, which is how a
     /// long read gets the one that all its pages share. Every group must confirm a strong one.
     Balances { wallets: Few<WalletId>, at: ReadAt },
@@ -295,6 +297,8 @@ pub enum Reply {
         timestamp: Timestamp,
         found: Found,
     },
+    /// It is empty if the transfer has no outcome. `None` comes only before format 27: read the journal instead.
+    Reference(Option<Box<str>>),
     /// In the order asked.
     Wallets(Vec<WalletState>),
     /// In the order asked.

@@ -3,9 +3,9 @@
 use futures_util::future::join_all;
 use futures_util::{FutureExt, Stream, StreamExt};
 use meridian_api::pb::ledger_client::LedgerClient;
-use meridian_api::{Bearer, failure_of, pb};
+use meridian_api::{Bearer, Lines, Period, failure_of, pb};
 use meridian_cluster::Role;
-use meridian_model::{Failure, ReadAt, Refusal};
+use meridian_model::{Failure, ReadAt, Refusal, Transfer};
 use tonic::Status;
 
 use crate::access::{channel, token};
@@ -74,6 +74,29 @@ fn audits_that_share_a_scan_are_each_later_than_what_came_before_them() {
         }
     };
     meridian_fleet::block_on(join_all((1..=300).map(pay_and_audit)));
+}
+
+#[test]
+fn payees_of_wide_payrolls_read_their_references_at_once_and_meet_no_limit() {
+    let cluster = Cluster::start();
+    cluster.open(1_000, 100_000);
+    let client = &cluster.client;
+    let legs = Vec::from_iter((2..=1_000).map(|payee| (payee, 1)).chain([(1, -999)]));
+    let references = Vec::from_iter((0..20).map(|month| format!("pay of month {month}")));
+    for (id, reference) in (0..).zip(&references) {
+        let payroll = Transfer { reference: reference[..].into(), ..transfer(id, &legs) };
+        assert_eq!(meridian_fleet::block_on(client.transfer(payroll)).unwrap().reason, None);
+    }
+    let read = async |payee| {
+        let (lines, mut told) = (Lines { with_references: true, ..Lines::default() }, vec![]);
+        let each = |rows: Vec<(_, String, _)>| told.extend(rows.into_iter().map(|row| row.1));
+        client.statement_with(payee, Period::all(), lines, each).await.unwrap();
+        assert_eq!(told, references);
+    };
+    meridian_fleet::block_on(join_all((2..32).map(read)));
+    for node in cluster.surveyor().survey().nodes.iter().flatten() {
+        assert_eq!(node.counters["refused_wide_draws"], 0);
+    }
 }
 
 /// Asks for an audit 1.9 s ahead. Returns that timestamp, the first part's, and the node's `latest` once that had come.

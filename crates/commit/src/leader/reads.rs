@@ -392,19 +392,21 @@ impl<B: Book> Leader<'_, B> {
             Query::Lookup(_) if !leased && !self.lane.turn.keeps(Safeguard::LookupRound) => {
                 Err(Obstacle::Lease)
             }
-            Query::Lookup(identity) => match self.leadership.transfers.get(identity) {
-                None if self.leadership.transfers.contains_key(identity) => {
-                    Ok((at, Answer::Found(Found::Pending)))
+            Query::Lookup(identity) | Query::Reference(identity) => {
+                match self.leadership.transfers.get(identity) {
+                    None if self.leadership.transfers.contains_key(identity) => {
+                        Ok((at, Answer::Found(Found::Pending)))
+                    }
+                    None => Ok(self
+                        .ledger
+                        .final_outcome(*identity, query)?
+                        .or_else(|| Some((at, self.uncertain_lookup_answer(*identity)?)))
+                        .unwrap_or((at, Answer::Found(Found::Nothing)))),
+                    // An earlier leader may have confirmed it, so "pending" could be stale.
+                    Some(underway) if underway.is_inherited() => Err(Obstacle::Other),
+                    Some(_) => Ok((at, Answer::Found(Found::Pending))),
                 }
-                None => Ok(self
-                    .ledger
-                    .final_outcome(*identity)?
-                    .or_else(|| Some((at, self.uncertain_lookup_answer(*identity)?)))
-                    .unwrap_or((at, Answer::Found(Found::Nothing)))),
-                // An earlier leader may have confirmed it, so "pending" could be stale.
-                Some(underway) if underway.is_inherited() => Err(Obstacle::Other),
-                Some(_) => Ok((at, Answer::Found(Found::Pending))),
-            },
+            }
             _ => Err(Obstacle::Other),
         }
     }

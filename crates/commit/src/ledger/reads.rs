@@ -5,7 +5,7 @@ use meridian_model::{
     WalletId,
 };
 use meridian_protocol::ports::{Account, Book, Slot, Unreadable};
-use meridian_protocol::wire::{Answer, ReadMode};
+use meridian_protocol::wire::{Answer, Query, ReadMode};
 use meridian_time::Timestamp;
 
 use super::{Ledger, Prepared};
@@ -51,14 +51,18 @@ impl<B: Book> Ledger<B> {
     pub fn final_outcome(
         &self,
         identity: Identity,
+        query: &Query,
     ) -> Result<Option<(Timestamp, Answer)>, Unreadable> {
         let Some(decision) = self.book.decision(identity)? else { return Ok(None) };
         if self.state.agreement.lacks_legs(&decision) {
             let at = decision.outcome.timestamp;
             return Ok(Some((at, Answer::HalfApplied(at))));
         }
-        let found = Found::Final(Box::new((decision.transfer, decision.outcome)));
-        Ok(Some((decision.outcome.timestamp, Answer::Found(found))))
+        let answer = match query {
+            Query::Reference(_) => Answer::Reference(decision.transfer.reference),
+            _ => Answer::Found(Found::Final(Box::new((decision.transfer, decision.outcome)))),
+        };
+        Ok(Some((decision.outcome.timestamp, answer)))
     }
 
     /// Whether the scan's rows up to `at` can never change. Beyond the safe time that takes a look at the open

@@ -4,6 +4,7 @@ use meridian_model::feed::LOSSES_ACROSS;
 use meridian_model::limits::PAGE_WEIGHT;
 use meridian_model::{Endpoint, GroupId, Position, ReadAt, Request, Scan};
 use meridian_protocol::timing;
+use meridian_protocol::wide_draws::OVER_LIMIT_FORMAT;
 use meridian_protocol::wire::{LedgerMessage, Message, Query};
 use meridian_time::Span;
 
@@ -40,6 +41,11 @@ pub fn send(lane: &mut Lane, mut sharing: Option<&mut Sharing>, call: &mut Call,
         {
             *after = Position::end_of(call.stamp);
         }
+        if let Query::Reference(identity) = query
+            && lane.turn.config.topology.format < OVER_LIMIT_FORMAT
+        {
+            query = Query::Lookup(identity);
+        }
         if let (Query::Balances { wallets, how }, Some(sharing), None) = (&query, sharing, nearby)
             && let [wallet] = wallets[..]
             && let question =
@@ -67,6 +73,7 @@ fn another_replica(lane: &Lane, request: &Request, group: GroupId, tries: u8) ->
             | Request::Wallets { .. }
             | Request::Lookup(_)
             | Request::Find(_)
+            | Request::Reference(_)
             | Request::Balances { at: ReadAt::Timestamp(_), .. }
     );
     let replicas = is_of_the_past.then(|| lane.turn.possible_replicas(group, false))?;

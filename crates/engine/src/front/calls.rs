@@ -97,7 +97,8 @@ impl Call {
             }
             Request::Transfer(Transfer { identity, .. })
             | Request::Lookup(identity)
-            | Request::Find(identity) => {
+            | Request::Find(identity)
+            | Request::Reference(identity) => {
                 asking.add(sharding.group_of(identity.owner), false);
             }
             Request::Scan { group, .. } => asking.add(*group, true),
@@ -131,10 +132,16 @@ impl Call {
             | (Answer::Conflict, Request::Transfer(_))
             | (
                 Answer::HalfApplied(_),
-                Request::Transfer(_) | Request::Lookup(_) | Request::Find(_),
+                Request::Transfer(_)
+                | Request::Lookup(_)
+                | Request::Find(_)
+                | Request::Reference(_),
             )
             | (Answer::Opened { .. }, Request::Open { .. })
-            | (Answer::Found(_), Request::Lookup(_) | Request::Find(_)) => true,
+            | (Answer::Reference(_), Request::Reference(_))
+            | (Answer::Found(_), Request::Lookup(_) | Request::Find(_) | Request::Reference(_)) => {
+                true
+            }
             (Answer::Newest, request) => request.asks_every_group(),
             (Answer::MovedUp(moved), Request::Balances { .. }) => {
                 self.is_unconfirmed
@@ -227,6 +234,7 @@ impl Asking {
             Request::Transfer(transfer) if is_hasty => Query::HastyTransfer(transfer.clone()),
             Request::Transfer(transfer) => Query::Transfer(transfer.clone()),
             Request::Lookup(identity) | Request::Find(identity) => Query::Lookup(*identity),
+            Request::Reference(identity) => Query::Reference(*identity),
             Request::Scan { scan, limit, .. } => Query::Scan { scan: *scan, limit: *limit },
             Request::Balances { wallets, .. }
             | Request::Wallets { wallets, .. }

@@ -19,12 +19,13 @@ use std::collections::BTreeSet;
 
 use meridian_model::limits::Limit;
 use meridian_model::{
-    CommitWait, Endpoint, Failure, Few, GroupId, Invalid, OPEN_WALLETS_MAX, Overload,
+    CommitWait, Endpoint, Failure, Few, Found, GroupId, Invalid, OPEN_WALLETS_MAX, Overload,
     READ_WALLETS_MAX, ReadAt, Refusal, Reply, Request, SettledBalance, Sharding, Verdict,
     WalletState,
 };
 use meridian_protocol::ports::{Effect, RequestTime, Safeguard, Ticket, TokenId};
 use meridian_protocol::timing;
+use meridian_protocol::wide_draws::OVER_LIMIT_FORMAT;
 use meridian_protocol::wire::{Answer, CallId};
 use meridian_time::{ERROR_BOUND_MAX, Interval, Monotonic, Span, Timestamp};
 use rand::Rng;
@@ -408,6 +409,13 @@ impl Front {
                 (call.is_hasty, call.stage) = (false, Stage::Restamping);
                 return self.witnesses.enqueue(lane, id);
             }
+            // It was asked as a lookup, and this is how the limit on wide ones shows.
+            Answer::Again
+                if matches!(call.request, Request::Reference(_))
+                    && lane.turn.config.topology.format < OVER_LIMIT_FORMAT =>
+            {
+                Reply::Reference(None)
+            }
             Answer::Again | Answer::NeedsWitness => {
                 part.tries = part.tries.saturating_add(1);
                 part.not_before = lane.turn.now
@@ -493,7 +501,14 @@ impl Front {
                 // The log is closed up to the stamp, and `after` may be above that.
                 Reply::Find { timestamp: call.stamp, found }
             }
+            Answer::Found(found) if matches!(call.request, Request::Reference(_)) => {
+                Reply::Reference(Some(match found {
+                    Found::Final(found) => found.0.reference,
+                    Found::Nothing | Found::Pending => "".into(),
+                }))
+            }
             Answer::Found(found) => Reply::Lookup(found),
+            Answer::Reference(reference) => Reply::Reference(Some(reference)),
             Answer::Page(page) => Reply::Page(page),
         };
         call.window.take().inspect(|&it| self.admission.finish(lane.turn.now, it, call.token));
@@ -641,7 +656,11 @@ fn check(request: &Request, sharding: Sharding) -> Result<(), Invalid> {
             sharding.group_of(wallet) == *group
         }
         Request::Scan { group, .. } => *group < sharding.groups,
-        Request::Now | Request::Transfer(_) | Request::Lookup(_) | Request::Find(_) => true,
+        Request::Now
+        | Request::Transfer(_)
+        | Request::Lookup(_)
+        | Request::Find(_)
+        | Request::Reference(_) => true,
     };
     if fits { Ok(()) } else { Err(Invalid::Oversized) }
 }
@@ -711,6 +730,7 @@ fn reply(lane: &mut Lane, ticket: Ticket, reply: Reply) {
         Reply::Now(_) => &mut counters.times_told,
         Reply::Lookup(_)
         | Reply::Find { .. }
+        | Reply::Reference(_)
         | Reply::Wallets(_)
         | Reply::Settled { .. }
         | Reply::Balances { .. }

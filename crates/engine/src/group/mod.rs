@@ -256,9 +256,11 @@ impl<B: Book> Group<B> {
     #[inline]
     fn read_safe(&mut self, lane: &mut Lane, at: Timestamp, query: &Query) -> Option<Answer> {
         // Its leader may have lost the object of the archive that has this outcome.
-        if let (None, &Query::Lookup(identity)) = (&self.leadership, query) {
+        if let (None, &(Query::Lookup(identity) | Query::Reference(identity))) =
+            (&self.leadership, query)
+        {
             self.replica.leader().filter(|_| self.is_sound())?;
-            let (decided_at, answer) = self.ledger.final_outcome(identity).ok()??;
+            let (decided_at, answer) = self.ledger.final_outcome(identity, query).ok()??;
             return (decided_at <= at.min(self.ledger.safe_time()))
                 .then(|| lane.turn.limit_lookup(answer));
         }

@@ -143,7 +143,9 @@ impl Lanes {
             | Request::Wallets { wallets, .. }
             | Request::Settled { wallets } => wallets.first().copied(),
             Request::Open { wallets, .. } => wallets.first().copied(),
-            Request::Lookup(identity) | Request::Find(identity) => Some(identity.owner),
+            Request::Lookup(identity) | Request::Find(identity) | Request::Reference(identity) => {
+                Some(identity.owner)
+            }
             Request::Scan { group, .. } => return self.of_group(*group),
             Request::Now => None,
         };

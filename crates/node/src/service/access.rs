@@ -148,6 +148,7 @@ impl Permit {
             | Request::Open { .. }
             | Request::Lookup(_)
             | Request::Find(_)
+            | Request::Reference(_)
             | Request::Wallets { .. }
             | Request::Settled { .. }
             | Request::Balances { .. }

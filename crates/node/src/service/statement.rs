@@ -4,7 +4,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use meridian_api::{Lines, Period, RowCursors, pb, statement_part};
 use meridian_model::limits::PAGE_ROWS;
 use meridian_model::{
-    Failure, Format, Found, Identity, Position, Reply, Request, Rows, Scan, TransferId, WalletId,
+    Failure, Format, Identity, Position, Reply, Request, Rows, Scan, TransferId, WalletId,
 };
 use meridian_time::Span;
 use tonic::Status;
@@ -62,15 +62,17 @@ impl LongRead {
 
     /// It is empty if the owner's group has lost the transfer in a write-off.
     async fn reference(&self, position: Position) -> Result<String, Status> {
-        match self.ask(Request::Lookup(position.identity)).await {
-            Reply::Lookup(Found::Final(found)) => Ok(found.0.reference.into()),
-            Reply::Lookup(_) => Ok(String::new()),
-            Reply::Failed(Failure::HalfApplied { .. }) => self.reference_in_journal(position).await,
+        match self.ask(Request::Reference(position.identity)).await {
+            Reply::Reference(Some(reference)) => Ok(reference.into()),
+            Reply::Reference(None) | Reply::Failed(Failure::HalfApplied { .. }) => {
+                self.reference_in_journal(position).await
+            }
             other => Err(failure(other)),
         }
     }
 
     /// The journal has a half-applied transfer if only other groups than its owner's have lost it.
+    /// Its pages take turns, so it also serves where a lookup is over the limit.
     async fn reference_in_journal(&self, position: Position) -> Result<String, Status> {
         let Position { timestamp, identity: Identity { owner, id } } = position;
         let at = |owner, id| Position { timestamp, identity: Identity { owner, id } };

@@ -474,6 +474,8 @@ pub enum Query {
     },
     /// A strong read of all the group's wallets, which asks only for [`Answer::Newest`].
     Newest(Option<FrontRound>),
+    /// From format 27. A lookup that is answered [`Answer::Reference`] if it finds an outcome.
+    Reference(Identity),
 }
 
 impl Query {
@@ -541,6 +543,8 @@ pub enum Answer {
     Newest,
     /// The group has lost this transfer, and another has posted a leg of it at this timestamp.
     HalfApplied(Timestamp),
+    /// From format 27.
+    Reference(Box<str>),
 }
 
 /// The balances of a strong read, at a higher timestamp than was asked for.

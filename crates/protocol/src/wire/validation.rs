@@ -133,7 +133,7 @@ impl Recipient {
             Query::Open { terms, wallets } => {
                 terms.check().is_ok() && holds_all(wallets, OPEN_WALLETS_MAX)
             }
-            Query::Lookup(identity) => self.holds(identity.owner),
+            Query::Lookup(identity) | Query::Reference(identity) => self.holds(identity.owner),
             Query::Balances { wallets, .. } => holds_all(wallets, READ_WALLETS_MAX),
             Query::Scan { scan, .. } => scan.wallet().is_none_or(|wallet| self.holds(wallet)),
             Query::Newest(_) => true,

@@ -249,6 +249,13 @@ impl Judge<'_> {
                     decision.is_some_and(|it| (&it.transfer, it.outcome) == (&found.0, found.1));
                 require!(same, Durable, "the ledger has {decision:?}");
             }
+            (Request::Reference(_), Reply::Reference(None)) => {}
+            (Request::Reference(identity), Reply::Reference(Some(told))) => {
+                let decision = self.ledger.decisions.get(identity);
+                let known = self.known.get(identity).is_some_and(|&known| known < call.start);
+                let same = decision.is_some_and(|it| it.transfer.reference == *told);
+                require!(same || told.is_empty() && !known, Durable, "the ledger has {decision:?}");
+            }
             (Request::Lookup(identity), Reply::Lookup(_))
             | (Request::Find(identity), Reply::Find { .. }) => {
                 let known = self.known.get(identity).is_some_and(|&known| known < call.start);

@@ -31,7 +31,7 @@ pub fn window_for(lane: &Lane, request: &Request) -> GroupId {
             wallets.iter().map(|&wallet| sharding.group_of(wallet)).max_by_key(risk)
         }
         Request::Open { wallets, .. } => wallets.first().map(|&it| sharding.group_of(it)),
-        Request::Lookup(identity) | Request::Find(identity) => {
+        Request::Lookup(identity) | Request::Find(identity) | Request::Reference(identity) => {
             Some(sharding.group_of(identity.owner))
         }
         // Followers serve the past.

@@ -108,6 +108,37 @@ fn lookups_count_against_a_limit_by_the_legs_that_they_find() {
 }
 
 #[test]
+fn no_reference_of_a_wide_transfer_is_refused_or_put_off_in_either_format() {
+    let mut bank = Bank::with(Shape { nodes: 9, is_upgrading: true, ..Shape::default() });
+    let (payer, sharding) = (bank.euros[0], bank.world.topology().sharding);
+    let wallets = Vec::from_iter((1_000..).filter(|&it| sharding.group_of(it) == 1).take(999));
+    let changes = Vec::from_iter(wallets.iter().map(|&it| (it, 1)).chain([(payer, -999)]));
+    let terms = Terms { currency: EUR, opening_balance: 0, overdraft_limit: 0 };
+    bank.ask(Request::Open { terms, wallets });
+    bank.confirms(limit(payer, 999));
+    let payroll = Transfer { reference: "May".into(), ..bank.request(pay(&changes), None) };
+    let identity = payroll.identity;
+    bank.ask(Request::Transfer(payroll));
+    // How many of 200 were told it, and how many were sent to the journal. A lookup follows them.
+    let read = |bank: &mut Bank| {
+        let calls = [(); 200].map(|()| bank.call(Request::Reference(identity)));
+        let lookup = bank.call(Request::Find(identity));
+        bank.wait(ms(500));
+        let reply = |call: CallId| bank.world.calls()[call].reply();
+        assert!(matches!(reply(lookup), Some(Reply::Find { found: Found::Final(_), .. })));
+        [Some("May".into()), None]
+            .map(Reply::Reference)
+            .map(|wanted| calls.iter().filter(|&&it| reply(it) == Some(&wanted)).count())
+    };
+    let [told, sent_on] = read(&mut bank);
+    assert!((1..=40).contains(&told) && told + sent_on == 200, "{told} and {sent_on}");
+    bank.world.inject(Fault::Finalize);
+    bank.wait(ms(5_000));
+    assert_eq!(read(&mut bank), [200, 0]);
+    bank.end();
+}
+
+#[test]
 fn a_capture_over_the_limit_is_refused_before_its_held_wallets_are_read() {
     let mut bank = Bank::open();
     let (shop, sharding) = (bank.euros[0], bank.world.topology().sharding);
