@@ -32,8 +32,29 @@ A wallet's newest timestamp is now kept to 8 µs, so a read within that of a pos
 Each unsaved tally takes 8 bytes more, and each read of tallies one more search in memory.
 
 **What is left.** Parity finds one flipped bit, and no wrong computation. The amounts that are freed as holds expire, and transfers under way, have none.
-The test is `known_bug_a_leader_that_miscounts_a_balance_confirms_an_overdraft`.
+The tests are `known_bug_a_leader_that_miscounts_a_balance_confirms_an_overdraft` and `…_declines_a_covered_payment`.
 
 **No check by the leader can end that.** In one run a wallet has 1,124 and pays 500. In another it has 100, and the processor adds 1,024 wherever it works out that balance or its digest.
 The leader's memory is then the same in both, and so is every answer of its followers, which only say that they have saved the entry. It must confirm in the first run, so it does in the second.
-A fix needs a second machine to judge each transfer before it is confirmed. A follower cannot do that from the log: the leader spends credits that it has posted ahead of it, and its reads are in no log. That is a new commit protocol, and was not built.
+So a fix needs a second machine to judge each answer before it is given.
+
+## An attempt that failed: followers refuse an overdraft
+We had thought that a follower cannot judge a debit, since the leader spends credits that it has posted ahead of the log. That was wrong: it logs each Commit before whatever is claimed because of it.
+
+**What was built,** in about 100 lines. Before it acknowledged an append, a follower played its unapplied entries over its own book. It dropped the append if a new debit of the leader's term exceeded the balance and the limit, less the open debits.
+That adds no round trip. It left out riders, operations and held money, and went through all open Prepares for each debit. Its speed was not measured.
+
+| in the simulator | today | with the refusal |
+|---|---|---|
+| 250 seeds, with no miscount | | No refusal, and no violation |
+| The leader counts 1,024 too much, and is asked for an overdraft | Confirmed | **Declined,** after 446 ms |
+| The same, and all three restart 30 ms later | Confirmed | Refused by both followers, and then **confirmed** |
+| The leader counts 64 too little, and is asked for a covered payment | Declined | **Declined** |
+| One voter is dead, and the other follower counts 64 too little | Confirmed in 6 ms | **No answer** to 20 tries in 100 s |
+
+**Why it was not kept.** It passes the first test, and does not end the bug.
+- The refused entry stays in the leader's log, and commits if that log wins the next election. Followers cannot refuse entries of earlier terms: one may have been confirmed, and a group that refused it would never commit again.
+- Two replicas cannot tell which of them miscounts. So beside a dead voter, a wrong follower holds up a sound payment.
+- A read is in no log, and a decline was not judged. A follower would have to repeat each at its timestamp, and a leased read would then need a round trip.
+
+What is left to try is a commit that counts only with a second replica's logged verdict, so that a new leader can abort a Prepare that has none. That changes what "committed" means, and was not built.

@@ -47,3 +47,16 @@ fn known_bug_a_leader_that_miscounts_a_balance_confirms_an_overdraft() {
         "an overdraft is confirmed"
     );
 }
+
+/// No debit is logged, so a follower that refused overdrafts would not notice.
+#[test]
+#[should_panic(expected = "a payment that is covered is declined")]
+fn known_bug_a_leader_that_miscounts_a_balance_declines_a_covered_payment() {
+    let mut scene = Scene::new(1, Limits::default()).unwrap();
+    scene.corrupt(scene.nodes[0], Corruption::Miscount { wallet: 1, by: -64 });
+    assert_ne!(
+        scene.pay(8, 50, "").unwrap(),
+        Some(Verdict::Declined { wallet: 1 }),
+        "a payment that is covered is declined"
+    );
+}
