@@ -24,3 +24,5 @@ That found [more faults](ever-later-leader.md). The audit has the episodes `star
 **On an overloaded host** the audit's `starved-badly` waited for 8 s in vain. That is the rule that a sick node has prompt peers, and is four times as late as they are.
 One of three real nodes shared a core with 25 to 60 loops. With up to 6 loops beside each peer, it said that it was sick after 1.2 to 2.1 s, in six runs of six.
 With 40 against 12 or 25 it had not after 14 s, although it answered each `Status` within 1.4 s. [The promise](../../docs/promises-in-detail.md#one-sick-node-or-link) is not for a node whose peers are late too. Nothing was changed.
+The test is `known_bug_a_badly_starved_node_is_not_sick_while_its_peers_are_starved_too`. In the simulator, with 40 loops against 12, some node fell sick in 10 runs of 12. Against 25, one did in 2 of 12.
+At 200 transfers a second, the reads' p99 was about 470 ms against 25 loops, and 650 ms with 40 on every node. No lower ratio was tried.

@@ -153,6 +153,22 @@ fn a_badly_starved_node_says_that_it_is_sick_within_five_seconds() {
     }
 }
 
+/// It shares its core with 40 busy loops, and each of its peers with 25.
+#[test]
+#[should_panic(expected = "it does not say that it is sick")]
+fn known_bug_a_badly_starved_node_is_not_sick_while_its_peers_are_starved_too() {
+    let falls_sick_beside = |peers_loops| {
+        (1..=3).all(|seed| {
+            let faults = (0..).zip([40, peers_loops, peers_loops]);
+            let faults = faults.map(|(node, loops)| sick(node, Crowded(loops), 100));
+            let mix = Mix::new(Workload::Peak, 2_000, 200.0, 14.0);
+            from_seed(seed, 10, shape(3, 1), mix, faults).servers.counters_per_s["fell_sick"] > 0.0
+        })
+    };
+    assert!(falls_sick_beside(1));
+    assert!(falls_sick_beside(25), "it does not say that it is sick");
+}
+
 /// Beside the most loops it hardly runs, and the client must find that out by itself.
 #[test]
 fn a_badly_starved_node_is_avoided_within_five_seconds() {
