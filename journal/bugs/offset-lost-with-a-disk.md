@@ -29,6 +29,7 @@ A master now keeps one ceiling over all the saved times on its disk, 1 to 5 s ah
 It costs each master a small synced write every 4 s. Beside a dead node and a master that has just rebooted, a doubted disk waits until up to 7.4 s after the last time that the master had heard.
 An independent test measured 6.5 s in place of 1.5. Passing over ceilings once enough other masters had answered was tried, and undone: masters that had only been down outvoted them, and time went back by 11 s in six runs of six.
 The test is `rebooted_masters_let_no_old_disk_forget_…`. `offset.pml` already has the rule, as `A_REBOOT_FORGETS`.
+The wait is still open, as `known_bug_a_host_with_a_master_reboots_slowly_beside_a_dead_node`. By reasoning, a finer ceiling would not end it: its margin, the time between reminders and the unsaved time add up to 3.4 s. That was not tried.
 
 ## What no rule can mend
 If no master that answers remembers, A and B see the same in these two runs. In both, C has been down and dropped for a while, and then A loses power.

@@ -130,6 +130,26 @@ fn under_real_servers_an_empty_disk_beside_a_dead_node_stops_no_clock() {
     assert!(time_within(&mut bank, 70_000, A).is_some(), "the clocks wait");
 }
 
+/// To itself it is a newcomer again, and only A is left to let it in.
+#[test]
+fn a_successor_that_loses_its_disk_beside_a_dead_node_stops_no_clock() -> Ending {
+    for stock_masters in [false, true] {
+        let (mut bank, successor) = (three(stock_masters)?, 3);
+        bank.world.inject(Fault::AddNode { region: 0 });
+        bank.world.inject(Fault::Retire { node: B });
+        bank.world.run_for(ms(30_000))?;
+        bank.kill([B]);
+        bank.world.inject(Fault::Revoke { node: B });
+        bank.world.run_for(ms(30_000))?;
+        bank.kill([C]);
+        bank.world.run_for(ms(60_000))?;
+        reboot(&mut bank, successor, Loss::Everything, ms(1))?;
+        bank.world.run_for(ms(20_000))?;
+        assert!(time_within(&mut bank, 70_000, A).is_some(), "the clocks wait: {stock_masters}");
+    }
+    Ok(())
+}
+
 #[test]
 fn under_real_servers_a_large_cluster_excludes_a_dead_node() {
     let shape = Shape { nodes: 66, groups: 1, stock_masters: true, ..Shape::default() };
@@ -570,6 +590,28 @@ fn rebooted_masters_let_no_old_disk_forget_a_time_after_a_step_that_keeps_the_id
     restore_b(&mut bank, None).unwrap();
     let told = time_within(&mut bank, 20_000, B).expect("the wait ends");
     assert!(told > said, "time goes back");
+}
+
+/// C is long dead, and B's host reboots at once, with these masters. It tries each second of a ceiling's step.
+fn always_serves_soon_after_a_reboot_with(masters: &[usize]) -> bool {
+    (0..4).all(|second| {
+        let mut bank = three(false).unwrap();
+        bank.kill([C]);
+        bank.world.run_for(ms(30_000 + 1_000 * second)).unwrap();
+        masters.iter().for_each(|&master| bank.world.inject(reboot_of(master)));
+        reboot(&mut bank, B, Loss::Unsynced, ms(1)).unwrap();
+        time_within(&mut bank, 3_000, B).is_some()
+    })
+}
+
+#[test]
+#[should_panic(expected = "the clocks wait for the master's ceiling")]
+fn known_bug_a_host_with_a_master_reboots_slowly_beside_a_dead_node() {
+    assert!(always_serves_soon_after_a_reboot_with(&[]));
+    assert!(
+        always_serves_soon_after_a_reboot_with(&[1]),
+        "the clocks wait for the master's ceiling"
+    );
 }
 
 /// Node 0 is frozen through a step that hides in the round trip to region 2, whose nodes hear no more from their masters.
