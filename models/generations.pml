@@ -219,6 +219,32 @@ proctype command(byte me) {
     }
 }
 
+#ifdef FINISHES
+/* Not in the product: once every node is back and frozen by the fence, the best log is installed with no command. */
+active proctype finish() {
+end:
+    do
+    :: d_step { !down && fence ->
+            best = 0; peers = 0;
+            for (i : 0 .. N - 1) {
+                best = (rank(i) > rank(best) -> i : best);
+                peers = peers | (is_frozen(i) && promised[i] == fence) << i
+            }
+#ifndef ON_ANY_DISK
+            peers = peers & ~rewound;
+#endif
+            if
+            :: peers == ALL ->
+#ifndef BESIDE_THE_COMMAND
+                for (i : 0 .. N - 1) { frozen_by[i] = 0 }
+#endif
+                leased = 0; installed[best] = fence; unbacked = unbacked & ~(1 << best)
+            :: else
+            fi }
+    od
+}
+#endif
+
 init {
     byte n;
     atomic {

@@ -52,6 +52,9 @@ Once the fence is in the cluster file, the replicas could finish it themselves. 
 - The survivor may have installed, confirmed transfers alone, and been put back. So every disk must be proved.
 - Two replicas with equal logs must not both install.
 
+`models/generations.pml` has that as `FINISHES`, in one atomic step, and it holds. It fails without the first rule (`BESIDE_THE_COMMAND`) or the second (`ON_ANY_DISK`).
+So a fix seems possible, with a new exchange among all nodes. It would not help once a lost node has rebooted, or while any node of the file is switched off. No code was written.
+
 `status` says to run the command again.
 
 ## Replicas that are not remade
