@@ -11,7 +11,7 @@ The token [can no longer](forged-cluster-file.md) change the file there, or give
 
 - A lane ignores a witness's answer that came by a peer with a later epoch than the node has examined (`peers/file_versions.rs`). It also stops sending hasty transfers. Replication goes on.
 - The node asks that peer for its file. It tells its lanes which tokens are revoked before it takes that peer as a witness again, and they refuse those tokens' requests that have no stamp yet.
-- A peer that shows a file which cannot be taken is a witness again. So a false claim stops nothing, and a node that cannot save the file still serves.
+- A peer that shows a file which cannot be taken is a witness again. So a false file stops nothing, and a node that cannot save the file still serves.
 
 `token revoke` succeeds once most nodes have the file. Among three, any witness of the third is one of them. A hasty transfer has no witness, but needs another machine's time from the last 25 ms, so it can pass for that long.
 To the protocol an ignored answer is a lost frame, so the models are unchanged.
@@ -26,6 +26,20 @@ To the protocol an ignored answer is a lost frame, so the models are unchanged.
 At first that held for any new epoch, and a test stopped a node that was out of descriptors by a mere `token add`. So from format 27 an announcement has four more bytes, with the last epoch that revoked a token. `status` also names the cause.
 
 **The test** is `a_node_that_missed_a_revocation_gets_no_transfer_or_strong_read_past_a_peer_that_has_it`.
+
+## A race in that fix
+**Who found it.** A reviewer, by reading.
+
+**How it showed.** With stand-ins for its peers' API ports that still gave the earlier file, node2 answered a revoked token's strong read.
+
+**The cause.** A node announces an epoch before its engines get it, and gives the file out only after that. node2 took any answer in between for the announced file, even "nothing new".
+It then used that peer as a witness until it got the file in some other way, as by its random question every 5 s.
+
+**The fix.** An answer counts only if it has the announced epoch or a later one, or cannot be read at all (`spread.rs`). To give the file out before announcing it would not help beside peers that run 0.3.0.
+
+**The cost.** One more question, 250 ms later. A peer that announces an epoch and never shows it is no witness, like one whose API port is silent.
+
+**The test** is `a_peer_that_has_announced_a_revocation_is_no_witness_until_it_shows_that_epoch`.
 
 ## What is left
 **Two runs that look alike.** node2 starts alone, with a file in which the tokens A and B are valid. In one run A was revoked meanwhile, and in the other B. Its disk and all that it hears are the same.

@@ -122,11 +122,11 @@ async fn reconcile(
     let announced = node.transport.file_versions.unexamined(peer);
     let Ok(answer) = courier.reconcile(peer, &ours).await else { return false };
     // Whoever has a revoked key could claim a parted file, and so have us give up our leads.
-    if let Some(text) = answer.filter(|_| !ours.is_node_revoked(peer))
-        && let Err(error) = take(node.clone(), text.clone(), peer).await
-    {
+    let Some(text) = answer.filter(|_| !ours.is_node_revoked(peer)) else { return true };
+    let theirs = || ClusterFile::parse(&text, &ours.path);
+    if let Err(error) = take(node.clone(), text.clone(), peer).await {
         if matches!(error, Error::Parted { .. })
-            && ClusterFile::parse(&text, &ours.path).is_ok_and(|it| lacks(&it, peer, node.id))
+            && theirs().is_ok_and(|it| lacks(&it, peer, node.id))
         {
             (0..node.lanes.count()).for_each(|lane| node.lanes.tell(lane, Input::UnknownToPeer));
             // The lanes soon forget it, so we keep asking.
@@ -138,7 +138,12 @@ async fn reconcile(
             tracing::error!(peer, %error, refused, "cannot take a peer's cluster file");
         }
     }
-    announced.inspect(|&it| node.transport.file_versions.shown(peer, it));
+    // A peer announces an epoch a little before it gives that out.
+    if let Some(announced) = announced
+        && !theirs().is_ok_and(|it| it.epoch < announced.epoch)
+    {
+        node.transport.file_versions.shown(peer, announced);
+    }
     true
 }
 

@@ -39,6 +39,7 @@ mod marks;
 mod measuring;
 mod memory;
 mod misleading;
+mod missed_epochs;
 mod observe;
 mod old_files;
 mod old_keys;

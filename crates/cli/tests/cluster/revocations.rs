@@ -1,14 +1,10 @@
 //! A revocation must reach a node that is in trouble, and must not stand in the way of a recovery.
 
-use std::net::TcpListener;
-use std::time::Duration;
-
-use meridian_client::{Cause, Client, Courier, Options, Role};
+use meridian_client::{Cause, Courier, Role};
 use meridian_cluster::Change;
 use meridian_fleet::{Canvass, Goal, PATIENCE, block_on, disk};
-use meridian_model::ReadAt;
 
-use crate::harness::{eventually, transfer};
+use crate::harness::eventually;
 use crate::hosts::{Hosts, OPERATOR, layout};
 
 /// By the book, so that `old` is revoked. It goes on running.
@@ -18,7 +14,7 @@ pub fn replace_and_revoke(hosts: &mut Hosts, old: &str, new: &str) {
     hosts.run(OPERATOR, &format!("cert revoke {old}")).succeeds();
 }
 
-fn with_one_payment() -> Hosts {
+pub fn with_one_payment() -> Hosts {
     let hosts = Hosts::start(&layout(1));
     hosts.cluster.open(2, 100);
     hosts.pay(1);
@@ -135,62 +131,4 @@ fn a_node_that_hangs_in_saving_one_epoch_denies_a_token_that_the_next_revokes() 
     }
     let is_denied = || matches!(block_on(payer.fetch_any(2)), Err(Cause::Denied(_)));
     eventually("node2 denies the token", is_denied);
-}
-
-#[test]
-fn a_node_that_missed_a_revocation_gets_no_transfer_or_strong_read_past_a_peer_that_has_it() {
-    let mut hosts = with_one_payment();
-    // Frames pass between the nodes, but no cluster file.
-    let listeners = [(); 3].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-    let silent = |node: usize| listeners[node].local_addr().unwrap().to_string().parse().unwrap();
-    for node in ["node0", "node1", "node2"] {
-        let mut file = hosts.file(node);
-        for (id, other) in file.nodes.iter_mut().enumerate().filter(|it| it.1.name != node) {
-            other.api = silent(id);
-        }
-        hosts.host(node).stop(node).unwrap();
-        hosts.give(node, &file);
-        hosts.boot(node);
-        hosts.wait_for(Goal::Whole);
-    }
-    let founding = hosts.file(OPERATOR);
-    let by_node2 = |role, deadline| {
-        let mut file = founding.clone();
-        file.nodes.iter_mut().for_each(|it| it.api = founding.nodes[2].api.clone());
-        file.path = hosts.file("node2").path;
-        Client::new(&file, Options { role, deadline, ..Options::default() }).unwrap()
-    };
-    let brief = by_node2(Role::Payer, Duration::from_secs(2));
-    let [patient, operator] = [Role::Payer, Role::Operator].map(|it| by_node2(it, PATIENCE));
-    let mut without_node2 = founding.clone();
-    without_node2.nodes[2].api = silent(2);
-    hosts.give("ada", &without_node2);
-    hosts.run("ada", "token add shop --role payer").succeeds();
-    block_on(operator.now()).expect("an epoch that revokes nothing stops nothing");
-    hosts.run("ada", "token revoke payer").succeeds();
-
-    let theft = || transfer(2, &[(1, -50), (2, 50)]);
-    assert!(block_on(brief.balances(&[1], ReadAt::Strong)).is_err(), "a revoked token has read");
-    assert!(block_on(brief.transfer(theft())).is_err(), "a revoked token has paid");
-    assert_eq!(hosts.file("node2").epoch, 0);
-    eventually("it says why", || {
-        block_on(operator.status(2, false))
-            .is_ok_and(|it| it.not_serving_because.contains("revoke"))
-    });
-
-    // What it has admitted by the time that the file comes does not go on either.
-    std::thread::scope(|scope| {
-        let paying = scope.spawn(|| block_on(patient.transfer(theft())));
-        assert!(block_on(brief.now()).is_err());
-        let courier = Courier::new(&founding, Role::Operator, PATIENCE).unwrap();
-        assert_eq!(
-            block_on(courier.offer(2, &hosts.file("ada").to_text().unwrap())).unwrap(),
-            None
-        );
-        assert!(paying.join().unwrap().is_err(), "a transfer outlasted its token");
-    });
-    assert_eq!(
-        block_on(operator.balances(&[1, 2], ReadAt::Strong)).unwrap().balances[..],
-        [90, 110]
-    );
 }

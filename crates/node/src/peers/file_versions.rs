@@ -114,7 +114,7 @@ impl FileVersions {
         self.known.lock().unexamined(peer)
     }
 
-    /// The peer has shown its file since it announced this. A claim that nothing proves must not stop us.
+    /// The peer has shown the file that it announced, or a later one. One that cannot be taken must not stop us.
     pub fn shown(&self, peer: NodeId, announced: FileVersion) {
         self.known.lock().shown.insert(peer, announced);
     }
