@@ -27,7 +27,12 @@ pub fn layout(groups: u32) -> LocalLayout {
 
 impl Hosts {
     pub fn start(layout: &LocalLayout) -> Self {
-        let mut it = Self { hosts: BTreeMap::new(), cluster: Cluster::create(layout) };
+        Self::start_from(Cluster::create(layout))
+    }
+
+    /// For a cluster that is formatted, with nothing running.
+    pub fn start_from(cluster: Cluster) -> Self {
+        let mut it = Self { hosts: BTreeMap::new(), cluster };
         let founding = it.cluster.fleet.cluster().clone();
         it.give(OPERATOR, &founding);
         for name in it.cluster.fleet.names() {
