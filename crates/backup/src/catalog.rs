@@ -8,24 +8,24 @@ use meridian_time::Timestamp;
 use crate::head::Head;
 use crate::repository::TWIN_SUFFIX;
 use crate::series::{Extent, LATE_SUFFIX, Note};
-use crate::{Error, Result, Series, SeriesId};
+use crate::{Error, Listed, Result, Series, SeriesId};
 
 pub struct Catalog {
     /// Oldest first.
     pub series: Vec<Series>,
     /// What is left of those that have been pruned.
     pub(crate) dead: Vec<Series>,
-    /// When the newest segment was, by the host that wrote the head.
+    /// When the newest segment was, by the host that wrote the head, or else by the store.
     pub written: Option<Timestamp>,
     lacks_head: bool,
 }
 
 impl Catalog {
     /// Objects with other names are no part of the backup, and are left alone.
-    pub(crate) fn of(listing: Vec<(String, u64)>, head: Option<Head>, lacks_head: bool) -> Self {
+    pub(crate) fn of(listing: Vec<Listed>, head: Option<Head>, lacks_head: bool) -> Self {
         let (mut all, empty) = (BTreeMap::new(), |id: &SeriesId| Series::empty(id.clone()));
-        let mut tombstones = vec![];
-        for (name, bytes) in listing {
+        let (mut tombstones, mut last) = (vec![], None);
+        for Listed { name, bytes, modified } in listing {
             let name = name.strip_suffix(TWIN_SUFFIX).unwrap_or(&name);
             let Some((Ok(id), file)) =
                 name.split_once('/').map(|it| (it.0.parse::<SeriesId>(), it.1))
@@ -34,6 +34,7 @@ impl Catalog {
             };
             if let Some(extent) = Extent::parse(file) {
                 all.entry(id).or_insert_with_key(empty).segments.insert(extent, bytes);
+                last = last.max(Some((extent.until, Reverse(modified))));
             } else if let Some(extent) = file.strip_suffix(LATE_SUFFIX).and_then(Extent::parse) {
                 all.entry(id).or_insert_with_key(empty).late.insert(extent);
             } else if let Some(note) = Note::parse(file) {
@@ -42,9 +43,13 @@ impl Catalog {
                 tombstones.push(id);
             }
         }
-        // Release 0.3.0 adds segments, and leaves the head as it is.
+        // Release 0.3.0 adds segments, and leaves the head as it is. The ledger's time may have leapt since, and
+        // a copy of the backup has new times in the store. Either errs only upwards, so the earlier counts.
         let newest = all.values().filter_map(Series::newest).max().unwrap_or_default();
-        let written = head.as_ref().map(|it| it.written + (newest.max(it.until) - it.until));
+        let by_head = head.as_ref().map(|it| it.written + (newest.max(it.until) - it.until));
+        let is_past_head = head.as_ref().is_none_or(|it| it.until < newest);
+        let by_store = last.filter(|_| is_past_head).map(|(_, Reverse(modified))| modified);
+        let written = by_head.into_iter().chain(by_store).min();
         for (id, series) in &mut all {
             let noted = head.iter().flat_map(|it| &it.noted).filter(|it| it.began == id.began);
             (series.since_in_head, series.lacks_head) =

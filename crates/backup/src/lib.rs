@@ -40,7 +40,7 @@ mod writer;
 pub use archive::Archive;
 pub use catalog::Catalog;
 use meridian_time::Timestamp;
-pub use objects::{Location, Objects};
+pub use objects::{Listed, Location, Objects};
 pub use prune::Pruned;
 pub use reader::{Cut, Piece, Reader};
 pub use repository::Repository;

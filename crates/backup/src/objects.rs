@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use futures_util::TryStreamExt;
 use futures_util::future::BoxFuture;
+use meridian_time::Timestamp;
 use object_store::aws::{AmazonS3Builder, Checksum};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
@@ -17,9 +18,16 @@ use url::Url;
 
 use crate::{Error, Result, SeriesId};
 
+pub struct Listed {
+    pub name: String,
+    pub bytes: u64,
+    /// By the store's clock. It only tells the backup's age.
+    pub modified: Timestamp,
+}
+
 pub trait Objects: Send + Sync {
-    /// Every name at the top or in a series' folder, with its size.
-    fn list(&self) -> BoxFuture<'_, Result<Vec<(String, u64)>>>;
+    /// Every object at the top or in a series' folder.
+    fn list(&self) -> BoxFuture<'_, Result<Vec<Listed>>>;
     /// Fails with [`Error::Deleted`] if there is none.
     fn get(&self, name: String) -> BoxFuture<'_, Result<Vec<u8>>>;
     /// Atomic, and durable when it returns. After an error it may have taken effect.
@@ -143,7 +151,7 @@ fn failed(error: object_store::Error) -> Error {
 }
 
 impl Objects for Location {
-    fn list(&self) -> BoxFuture<'_, Result<Vec<(String, u64)>>> {
+    fn list(&self) -> BoxFuture<'_, Result<Vec<Listed>>> {
         Box::pin(async {
             let ListResult { mut objects, common_prefixes, .. } =
                 self.0.list_with_delimiter(None).await.map_err(failed)?;
@@ -155,7 +163,13 @@ impl Objects for Location {
                     );
                 }
             }
-            Ok(objects.into_iter().map(|it| (it.location.to_string(), it.size)).collect())
+            let listed = objects.into_iter().map(|it| Listed {
+                name: it.location.to_string(),
+                bytes: it.size,
+                modified: (it.last_modified.timestamp_nanos_opt())
+                    .map_or(Timestamp::MAX, Timestamp::from_nanos),
+            });
+            Ok(listed.collect())
         })
     }
 
@@ -212,5 +226,6 @@ async fn a_folder_that_cannot_be_walked_and_is_no_series_spoils_no_listing() {
     for (name, _) in objects.clone() {
         location.put(name, vec![0]).await.unwrap();
     }
-    assert_eq!(location.list().await.unwrap(), objects);
+    let listed = location.list().await.unwrap().into_iter().map(|it| (it.name, it.bytes));
+    assert_eq!(Vec::from_iter(listed), objects);
 }

@@ -28,7 +28,7 @@ impl Repository {
         // The head comes first, so that its segment is in the listing.
         let (head, listing) = (self.head().await?, self.objects.list().await?);
         let lacks_head = head.is_none()
-            && listing.iter().any(|it| it.0 == head::FLAG)
+            && listing.iter().any(|it| it.name == head::FLAG)
             && self.head().await?.is_none();
         Ok(Catalog::of(listing, head, lacks_head))
     }

@@ -470,6 +470,23 @@ async fn segments_beyond_the_head_make_the_backup_younger() {
     assert_eq!(world.catalog().await.written, Some(START + (second - first)));
 }
 
+/// The hosts' clocks stand still, so all of the ledger's progress is a rise of `time_offset_s`.
+#[tokio::test(start_paused = true)]
+async fn a_leap_of_the_ledgers_time_beyond_the_head_does_not_make_the_backup_younger() {
+    let world = World::new(26);
+    world.back_up().await.unwrap();
+    let head = world.store.state().objects["head"].clone();
+    world.after(60_000, |_| ()).await;
+    world.back_up().await.unwrap();
+    world.store.state().modified = START - Span::from_secs(1);
+    assert_eq!(world.catalog().await.written, Some(START), "the store's clock is not needed");
+    world.store.state().modified = START;
+    world.store.state().objects.insert("head".into(), head);
+    assert_eq!(world.catalog().await.written, Some(START));
+    world.delete_all_that_end_with("head");
+    assert_eq!(world.catalog().await.written, Some(START), "only 0.3.0 has written this one");
+}
+
 #[tokio::test(start_paused = true)]
 async fn pruning_leaves_no_segment_of_a_second_writer_across_two_merged_ones() {
     for seed in 0..12 {

@@ -5,7 +5,8 @@ use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 use futures_util::future::BoxFuture;
-use meridian_backup::{Error, Objects, Result};
+use meridian_backup::{Error, Listed, Objects, Result};
+use meridian_time::Timestamp;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tokio::time::sleep;
@@ -19,6 +20,8 @@ pub struct State {
     pub failures: f64,
     /// Every read of this object fails.
     pub unreadable: Option<String>,
+    /// Of every object.
+    pub modified: Timestamp,
 }
 
 impl Store {
@@ -31,6 +34,7 @@ impl Store {
                 millis_max: 20,
                 failures: 0.0,
                 unreadable: None,
+                modified: Timestamp::MAX,
             }
             .into(),
         )
@@ -62,8 +66,16 @@ impl Store {
 }
 
 impl Objects for Store {
-    fn list(&self) -> BoxFuture<'_, Result<Vec<(String, u64)>>> {
-        self.request(|all| Ok(all.iter().map(|it| (it.0.clone(), it.1.len() as u64)).collect()))
+    fn list(&self) -> BoxFuture<'_, Result<Vec<Listed>>> {
+        let modified = self.state().modified;
+        self.request(move |all| {
+            let listed = all.iter().map(|it| Listed {
+                name: it.0.clone(),
+                bytes: it.1.len() as u64,
+                modified,
+            });
+            Ok(listed.collect())
+        })
     }
 
     fn get(&self, name: String) -> BoxFuture<'_, Result<Vec<u8>>> {

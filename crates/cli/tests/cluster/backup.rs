@@ -522,8 +522,13 @@ fn a_restored_cluster_whose_clock_is_behind_the_cut_serves_nothing_until_it_is_p
     old.open(2, 100);
     old.pay(1, &[(1, -7), (2, 7)]);
     let at = back_up(&old, place.path());
-    meridian(&format!("backup status --max-age 1us --from {}", place.path().display()))
-        .fails(1, "behind");
+    let check_age = format!("backup status --max-age 1us --from {}", place.path().display());
+    meridian(&check_age).fails(1, "behind");
+    // As release 0.3.0 leaves it.
+    for name in ["head", "has-head"] {
+        std::fs::remove_file(place.path().join(name)).unwrap();
+    }
+    meridian(&check_age).fails(1, "behind");
     let new = start_restored(place.path(), "--shards 3");
     let status = || String::from_utf8(new.run("status").0.stdout).unwrap();
     eventually("status names the way out", || status().contains("time_offset_s"));
