@@ -17,3 +17,4 @@ The head could have repeated the notes, as it does `.since`. But pruning writes 
 
 **What is left.** If the store fails every read of one segment, earlier times cannot be restored until that object is deleted, as `known_bug_an_unreadable_later_segment…` shows.
 A restore looks through later segments for declines that 0.3.0 filed late. A lasting error looks like a passing one, and to go on after a passing one could leave out a decline.
+From format 27 no decline is more than 1 s late, so a restore could stop there. But no object says when every leader had that format, and a writer that has it may be copying older events.

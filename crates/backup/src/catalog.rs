@@ -1,13 +1,13 @@
 //! A backup's series, and which of them each instant belongs to. Missing objects never change that.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_time::Timestamp;
 
 use crate::head::Head;
-use crate::repository::TWIN_SUFFIX;
 use crate::series::{Extent, LATE_SUFFIX, Note};
+use crate::twins::TWIN_SUFFIX;
 use crate::{Error, Listed, Result, Series, SeriesId};
 
 pub struct Catalog {
@@ -17,6 +17,8 @@ pub struct Catalog {
     pub(crate) dead: Vec<Series>,
     /// When the newest segment was, by the host that wrote the head, or else by the store.
     pub written: Option<Timestamp>,
+    /// The names of all but segments.
+    pub(crate) small_objects: BTreeSet<String>,
     lacks_head: bool,
 }
 
@@ -25,6 +27,8 @@ impl Catalog {
     pub(crate) fn of(listing: Vec<Listed>, head: Option<Head>, lacks_head: bool) -> Self {
         let (mut all, empty) = (BTreeMap::new(), |id: &SeriesId| Series::empty(id.clone()));
         let (mut tombstones, mut last) = (vec![], None);
+        let names = listing.iter().map(|it| &it.name);
+        let small_objects = names.filter(|it| !it.ends_with(".segment")).cloned().collect();
         for Listed { name, bytes, modified } in listing {
             let name = name.strip_suffix(TWIN_SUFFIX).unwrap_or(&name);
             let Some((Ok(id), file)) =
@@ -59,7 +63,7 @@ impl Catalog {
             all.entry(series).or_insert_with_key(empty).head = Some(until);
         }
         let dead = tombstones.iter().filter_map(|id| all.remove(id)).collect();
-        Self { series: all.into_values().collect(), dead, written, lacks_head }
+        Self { series: all.into_values().collect(), dead, written, small_objects, lacks_head }
     }
 
     pub fn check_cluster(&self, cluster: &str) -> Result<()> {

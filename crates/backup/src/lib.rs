@@ -34,6 +34,7 @@ mod repository;
 mod seal;
 mod segment;
 mod series;
+mod twins;
 mod unposted;
 mod writer;
 
@@ -83,6 +84,8 @@ pub enum Error {
          run `backup` again, or name a time with `--at`"
     )]
     HeadGone(Timestamp),
+    #[error("{0} is missing, so only one of two copies is left; `backup` writes it again")]
+    TwinGone(String),
     #[error("the backup's events do not add up to the fingerprint that the cluster had at {0}")]
     Unsound(Timestamp),
     #[error(

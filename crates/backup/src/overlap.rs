@@ -11,7 +11,7 @@ use meridian_time::{Span, Timestamp};
 
 use crate::segment::{Header, Segment};
 use crate::series::Extent;
-use crate::{Error, Piece, Record, Repository, Result, Series, Sums};
+use crate::{Catalog, Error, Piece, Record, Repository, Result, Series, Sums};
 
 /// A series' sums at some time, and the times around it at which it has the same records.
 struct Steady {
@@ -135,8 +135,7 @@ impl Repository {
     }
 
     /// Copies what older series lack from the newest, wherever that leads to the sums behind the gap.
-    pub(crate) async fn fill_old_gaps(&self) -> Result<()> {
-        let catalog = self.catalog().await?;
+    pub(crate) async fn fill_old_gaps(&self, catalog: &Catalog) -> Result<()> {
         let newest = catalog.newest()?.0;
         for old in catalog.series.iter().filter(|it| it.id != newest.id) {
             let mut last: Option<Extent> = None;

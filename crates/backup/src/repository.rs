@@ -8,9 +8,6 @@ use crate::segment::{Header, Segment};
 use crate::series::{Extent, Link};
 use crate::{Catalog, Error, Key, Objects, Result, SeriesId, head, seal};
 
-/// Nothing would show the loss of a note or of late declines, so each has a second object whose name ends so.
-pub(crate) const TWIN_SUFFIX: &str = ".twin";
-
 #[derive(Clone)]
 pub struct Repository {
     pub(crate) objects: Arc<dyn Objects>,
@@ -31,17 +28,6 @@ impl Repository {
             && listing.iter().any(|it| it.name == head::FLAG)
             && self.head().await?.is_none();
         Ok(Catalog::of(listing, head, lacks_head))
-    }
-
-    pub(crate) async fn put_twice(&self, name: String, bytes: Vec<u8>) -> Result<()> {
-        let twin = self.objects.put(name.clone() + TWIN_SUFFIX, bytes.clone());
-        let (first, second) = tokio::join!(self.objects.put(name, bytes), twin);
-        first.and(second)
-    }
-
-    pub(crate) async fn delete_twice(&self, name: String) -> Result<()> {
-        self.objects.delete(name.clone() + TWIN_SUFFIX).await?;
-        self.objects.delete(name).await
     }
 
     /// Fails if the series has been pruned.
@@ -86,10 +72,7 @@ impl Repository {
         let mut segment = self.read(series, link.extent).await?;
         if link.has_late_object && !segment.embeds_late {
             let name = series.late_name(link.extent);
-            let mut object = match self.objects.get(name.clone()).await {
-                Err(Error::Deleted(_)) => self.objects.get(name.clone() + TWIN_SUFFIX).await?,
-                object => object?,
-            };
+            let mut object = self.get_either(&name).await?;
             let end = borsh::to_vec(&segment.header.end).expect("it encodes");
             // Otherwise its writer was killed before the segment, and the cluster then lost history.
             let late = seal::open(self.key.as_ref(), &name, &mut object)?.strip_prefix(&end[..]);

@@ -145,7 +145,9 @@ impl<'a, S: Source> Writer<'a, S> {
             audited = self.copy_all().await?;
             check_newest(self.repository, &mut self.checker).await?;
         }
-        self.repository.fill_old_gaps().await.map(|()| audited)
+        let catalog = self.repository.catalog().await?;
+        self.repository.fill_old_gaps(&catalog).await?;
+        self.repository.mend_twins(&catalog).await.map(|()| audited)
     }
 
     /// Goes on until something fails, and tells `stored` each new time that can be restored.
@@ -537,7 +539,9 @@ async fn note_unless_explained(
         match present.and(written) {
             Ok(()) => return,
             // A writer need not be allowed to delete.
-            Err(error) if is_explained => return tracing::warn!(%error, "delete {note}"),
+            Err(error) if is_explained => {
+                return tracing::warn!(%error, "delete {note} and its twin");
+            }
             Err(error) => {
                 tracing::warn!(%error, "an audit has failed, and that is not yet settled")
             }

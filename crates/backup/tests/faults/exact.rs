@@ -443,6 +443,50 @@ async fn instants_that_were_handed_over_stay_so_if_that_note_is_lost() {
     world.catalog().await.check_unbroken().unwrap();
 }
 
+impl World {
+    /// First the twins of the objects whose names end so are lost, and then those objects.
+    async fn lose_each_copy_in_turn(&self, ending: &str) {
+        let check = async || self.repository.check_twins(&self.catalog().await).await;
+        check().await.unwrap();
+        for ending in [&format!("{ending}.twin"), ending] {
+            self.delete_all_that_end_with(ending);
+            assert!(matches!(check().await, Err(Error::TwinGone(name)) if name.ends_with(ending)));
+            self.back_up().await.unwrap();
+            check().await.unwrap();
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_twin_of_a_note_is_reported_and_written_again() {
+    let (world, _, given) = after_a_loss_that_is_dated_early().await;
+    world.repository.prune(Span::ZERO).await.unwrap();
+    world.lose_each_copy_in_turn(".shared").await;
+    world.lose_each_copy_in_turn(".pruned").await;
+    world.assert_restores_the_cluster(given[3].0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_twin_of_late_declines_is_written_again_unless_the_other_is_damaged() {
+    for seed in [0, 1] {
+        let world = World::new(seed);
+        world.cluster.state().format = 26;
+        restores_late_declines(&world).await;
+        let decline = world.after(500, |it| it.decline(QUIET[0], BACKDATED_MAX));
+        let at = tokio::join!(world.back_up(), decline).0.unwrap();
+        world.lose_each_copy_in_turn(".late").await;
+        world.assert_restores_the_cluster(at).await;
+
+        world.delete_all_that_end_with(".twin");
+        for (_, late) in world.store.state().objects.iter_mut().filter(|it| it.0.ends_with(".late"))
+        {
+            *late.last_mut().unwrap() ^= 1;
+        }
+        world.repository.mend_twins(&world.catalog().await).await.unwrap();
+        assert!(!world.store.state().objects.keys().any(|it| it.ends_with(".twin")));
+    }
+}
+
 /// `backup --follow` ends at a mismatch, since copying again would only fill the store.
 #[tokio::test(start_paused = true)]
 async fn a_second_loss_during_the_copy_of_a_new_series_is_no_mismatch() {

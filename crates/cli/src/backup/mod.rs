@@ -255,7 +255,7 @@ async fn follow(
     }
 }
 
-/// Prunes every hour, until it finds that the writer is adding to a series that has a gap.
+/// Mends lost twins, and prunes every hour, until it finds that the writer is adding to a series that has a gap.
 async fn keep_up(repository: &Repository, age: Option<Duration>, has_stored: &Cell<bool>) -> Error {
     let (mut pruning_due, mut objects) = (Instant::now(), 0);
     loop {
@@ -263,12 +263,16 @@ async fn keep_up(repository: &Repository, age: Option<Duration>, has_stored: &Ce
         if !has_stored.take() {
             continue;
         }
-        let checked = repository.catalog().await.and_then(|catalog| {
+        if let Ok(catalog) = repository.catalog().await {
             objects = catalog.series.iter().map(|it| it.objects() as u32).sum();
-            catalog.newest()?.0.check_unbroken()
-        });
-        if let Err(gap @ Error::Gap { .. }) = checked {
-            return gap;
+            if let Err(gap @ Error::Gap { .. }) =
+                catalog.newest().and_then(|it| it.0.check_unbroken())
+            {
+                return gap;
+            }
+            if let Err(error) = repository.mend_twins(&catalog).await {
+                tracing::warn!(%error, "cannot write a missing object again");
+            }
         }
         if let Some(age) = age.filter(|_| Instant::now() >= pruning_due) {
             pruning_due = Instant::now() + PRUNING_PERIOD;
@@ -280,7 +284,7 @@ async fn keep_up(repository: &Repository, age: Option<Duration>, has_stored: &Ce
 }
 
 async fn status(from: FromArgs, max_age: Option<Duration>) -> Result<()> {
-    let (_, catalog) = from.open().await?;
+    let (repository, catalog) = from.open().await?;
     let at = catalog.newest()?.1;
     let series = catalog.series.iter().map(|it| {
         let (name, ts) = (it.id.to_string(), it.newest().map(Timestamp::as_nanos));
@@ -297,7 +301,7 @@ async fn status(from: FromArgs, max_age: Option<Duration>) -> Result<()> {
     // Under a `time_offset_s` the ledger's time is ahead of any host's.
     let age = host_time() - at.min(catalog.written.unwrap_or(at));
     ensure!(max_age.is_none_or(|most| age <= most.into()), "the backup is {age} behind");
-    Ok(())
+    Ok(repository.check_twins(&catalog).await?)
 }
 
 async fn verify(from: FromArgs, point: PointArgs) -> Result<()> {

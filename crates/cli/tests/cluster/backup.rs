@@ -714,6 +714,21 @@ fn a_backup_that_is_erased_while_it_follows_is_made_again_and_stays_private() {
 }
 
 #[test]
+fn a_lost_twin_fails_the_status_until_a_following_backup_writes_it_again() {
+    let (cluster, place) = (Cluster::start(), tempfile::tempdir().unwrap());
+    cluster.open(2, 100);
+    back_up(&cluster, place.path());
+    let status = || meridian(&format!("backup status --json --from {}", place.path().display()));
+    let series = place.path().join(status().json()["series"][0]["name"].as_str().unwrap());
+    let note = "0000000000000000000.pruned";
+    fs::write(series.join(note), "").unwrap();
+    status().fails(1, &format!("{note}.twin is missing"));
+    let _follower = Follower::start(&cluster, place.path());
+    eventually("it is written again", || series.join(format!("{note}.twin")).exists());
+    status().succeeds();
+}
+
+#[test]
 fn a_decline_of_release_0_1_0_at_an_openings_position_has_a_cursor_of_its_own() {
     let (at, currency) = (Timestamp::from_nanos(1 << 60), Currency(*b"EUR"));
     let (transfer, outcome) =
