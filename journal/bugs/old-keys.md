@@ -28,11 +28,39 @@ The test is `the_time_key_is_replaced_one_process_at_a_time_and_the_old_one_stop
 
 **What is left.** Until then a retired host can answer for every master. A key for each node, derived from one that only masters have, would not end that: the documented layout has a master on every node's host.
 Nor can the cluster change the key by itself, since masters and stock servers hold no other secret under which to be sent the next.
-It takes a key for each pair, or NTS, and so another way to hand out keys. That was not built. A master still asks its own source with no key.
+It takes a key for each pair, or NTS, and so another way to hand out keys. One was tried, as below. A master still asks its own source with no key.
 
 **Two runs that look alike.** A master's host has `cluster.toml` and `ntp.key`, and no other secret. A retired node's host has both.
 In one run master0's host is rebuilt. In the other it is cut off, and the thief starts `meridian master --name master0` at its address, with a source of their choice. The same program runs on the same files, so no question tells the two apart.
-So no release can mend a cluster that exists, unless its operator takes a new secret to every master. That is what replacing the key does. Keys for each pair would spare a new cluster that step, and remain untried.
+So no release can mend a cluster that exists, unless its operator takes a new secret to every master. That is what replacing the key does. Keys that `init` makes for each pair would spare a new cluster that step, and remain untried.
+
+### An attempt: keys from the nodes' own keys
+The documented layout has a node on each master's host, so most masters do have a secret of their own at hand. A prototype of about 100 lines used it, with no step for the operator:
+
+- A master takes a seed from the private key of the node on its machine. Its key for node N is the AES-CMAC of N under that seed, and a request's key id names N. It still answers under `ntp.key` too.
+- From format 27, each node asks the master's neighbour for its key, over the peer port, which refuses a revoked certificate. It keeps the key on disk, and takes no other from that master.
+- The neighbour first checks that its master answers under that key. If it answers only under `ntp.key`, the *lenient* form tells the nodes to go back to that. The *strict* form does not.
+
+It ran on three loopback hosts, each with a node, a master, a reference and only its own files. All nine pairs got their keys. Each cell is one run, and says whether wallets could be opened 50 s after the change.
+
+| change | should | before | strict | lenient |
+|---|---|---|---|---|
+| master0 and master1 are replaced by ones that run on node2's files | refuse | serves | refuses | **serves** |
+| The references are replaced by ones that run on node2's files, and begin a time of their own | refuse | | **serves** | **serves** |
+| Two masters go back to 0.3.0 | serve | | **refuses** | serves |
+| Two masters run from a folder with only `ntp.key`, as the manual allows | serve | | **refuses** | serves |
+| node0 dies, master0 goes back to 0.3.0, and master1 dies | serve | serves | | **refuses** |
+
+With the references dead and not replaced, it refused. So in the second row the time did come from the false ones.
+In the first row the false masters also got the neighbour's check, as they had the very address. The lenient form should stop a thief who can only divert traffic between hosts, but that was not run.
+
+**Why it was dropped.**
+
+- Either form can take the time from a sound cluster. `upgrade finalize` does not look at the masters' release, and a shared `machine` does not mean a shared folder.
+- The thief still sets every master's time, one step further up. The references use `ntp.key`, and an NTP source is asked with no key. Only masters that follow a PTP clock would have been safe.
+- By reasoning, a master on a host with no node gains nothing, nor does a stock server or `clockbound`.
+
+The same keys could be carried up to the references, which was not built. That would leave the first and last of these.
 
 ## Fault ports kept a revoked token
 **How it showed.** A port read `operator.token` once, at its start.
