@@ -19,4 +19,5 @@ A turn only orders draws. Which may be under way together is unchanged, so `draw
 **Rejections did the same,** as for a full disk or an overflow: the next refund waited 607 ms. Such a draw now sends the original's leader a wallet check too, and nobody awaits the answer.
 The test is `a_refund_that_its_own_leader_rejects_keeps_no_turn_on_its_original`.
 
-**What is left,** by reading. A capture that has queued, and names a missing wallet of its own group, still keeps its turn until that leader's next question, or for 600 ms.
+**So did a capture that names a missing wallet of its own group,** which was found by reading. Its leader ends it before it is under way, and sent no check: the next capture waited 611 ms. It now sends that check too, which costs one message.
+The test is `a_capture_that_names_a_missing_wallet_of_its_own_group_keeps_no_turn_on_its_hold`.

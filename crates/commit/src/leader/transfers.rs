@@ -179,6 +179,12 @@ impl<B: Book> Leader<'_, B> {
             Err(LookupError::NotYet) => self.answer(caller, stamp, Answer::Again),
             // Committing the stamp proves that no newer leader has opened the wallet.
             Err(LookupError::Invalid(why)) => {
+                if transfer.original().is_some() && currency.is_some() {
+                    let (draw, postings) = (transfer.clone(), Few::default());
+                    let mut draw = PendingTransfer::new(key, Some(caller), stamp, draw, postings);
+                    draw.currency = currency;
+                    self.give_up_turn(&draw);
+                }
                 let then = RareAfterCommit::Answer(caller, stamp, Answer::Invalid(why));
                 self.leadership.log_then(&Record::Close(stamp), then);
             }

@@ -252,3 +252,29 @@ fn a_refund_that_its_own_group_declines_keeps_no_turn_on_its_original() {
     });
     assert!(short.max(frozen) < ms(200), "payable refunds waited {short:?} and {frozen:?}");
 }
+
+#[test]
+fn a_capture_that_names_a_missing_wallet_of_its_own_group_keeps_no_turn_on_its_hold() {
+    let mut bank = Bank::open();
+    let ([shop, payer, courier], sharding) = (bank.euros, bank.world.topology().sharding);
+    let is_beside_courier = |&it: &WalletId| sharding.group_of(it) == sharding.group_of(courier);
+    let missing = (1_000..).find(is_beside_courier).unwrap();
+    let placed = bank.send_as(shop, hold(&[(payer, -100), (shop, 100)], ms(60_000)));
+    assert_eq!(bank.outcome(placed).reason, None);
+    let held = Identity { owner: shop, id: bank.ids };
+    let sound = capture(held, &[(payer, -1), (shop, 1)], true);
+    let unsound = capture(held, &[(payer, -2), (courier, 1), (missing, 1)], true);
+    // The first ones make it queue, and the last is younger.
+    for _ in 0..10 {
+        bank.send_as(shop, sound.clone());
+    }
+    bank.wait(ms(1));
+    let rejected = bank.send_as(courier, unsound);
+    bank.wait(ms(5));
+    let (sent, last) = (bank.world.now(), bank.send_as(shop, sound));
+    assert!(matches!(bank.reply(rejected), Reply::Failed(Failure::Invalid(_))));
+    assert_eq!(bank.outcome(last).reason, None);
+    let waited = bank.world.now() - sent;
+    assert!(waited < ms(200), "a sound capture waited {waited:?}");
+    bank.end();
+}
