@@ -20,4 +20,4 @@ No frame changed: the windows already keep the excess at the fronts, and out of 
 
 **The cost.** Three look-ups in a small hash table for each request, and a submission for each token where unary calls shared one. That is reasoned, not measured.
 
-**What is left.** A leader knows no tokens. So one payer with many owners' holds can use up [its limit on wide captures](wide-captures.md). By reading, a leader that a flood through other nodes has put 400 ms behind is shed for every token of a node that sees none of that flood.
+**What is left.** A leader knows the tokens only of [draws and lookups](wide-captures.md). By reading, a leader that a flood through other nodes has put 400 ms behind is shed for every token of a node that sees none of that flood.

@@ -18,8 +18,13 @@ The refusal is logged like a rejection, so no copy of the request takes effect. 
 
 **The cost.** A node plans about 125 draws a second on holds of 1,000 legs. Originals of up to 64 legs are not limited.
 
-**Sharing it.** At first one caller could use that limit up for all. A leader does not know the token, so it now shares the limit by the originals' owners, and keeps a burst's room for those that have used none.
-That is `a_flood_of_wide_captures_on_a_few_owners_holds_leaves_room_for_another_owners`. It fails against a caller with wide holds of a hundred owners, which is
-`known_bug_a_flood_of_wide_captures_on_many_owners_holds_keeps_out_the_others`. To end that, every draw must carry its token to the leader, in a new frame. That was not built.
+**Sharing it.** At first one caller could use that limit up for all. A leader did not know the token, so it shared the limit by the originals' owners, and kept a burst's room for those that had used none.
+That failed against a caller with wide holds of over thirty owners. Beside a flood on 150, on real processes, another token had 14 of 60 captures refused, and 45 of 60 lookups.
+
+From format 27 a draw, its question for a plan and a lookup carry a tag of the token, and the limit is shared by token first. A token that owes nothing is always let in. None of those 60 is now refused.
+Within one token it is shared by owners, exactly as before. Before `upgrade finalize` no tag is sent, so all callers count as one token.
+It costs 5 bytes for each such message. Several tokens together can now owe twice as much as one, and one request each beyond that. The rate is the same.
+
+The tests are `a_flood_of_wide_captures_on_many_owners_holds_leaves_room_for_another_tokens` and three `a_flood_of_wide_…_gets_no_other_tokens_refused`.
 
 **What is left.** A leader must read a hold once to learn that it is wide. For the 4,096 holds that still made another payer wait 1.2 to 2.0 s, in the dev profile, with three nodes on three cores of a busy machine. No node grew by over 10 MiB.

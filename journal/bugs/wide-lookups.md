@@ -13,7 +13,7 @@ A smaller number of lookups under way at the API port would have covered this to
 
 **The test** is `lookups_count_against_a_limit_by_the_legs_that_they_find`. The first case, on two cores, had a longest wait of 3.0 s and four elections. It now has 0.35 s and none, against 0.39 s with holds of two legs.
 
-**The cost.** A node answers about 125 lookups a second of 1,000 legs. Up to 64 legs nothing is limited. The limit is shared by owners, so a flood over many owners can keep out others' wide lookups.
+**The cost.** A node answers about 125 lookups a second of 1,000 legs. Up to 64 legs nothing is limited. It is [shared by tokens](wide-captures.md).
 
 **Other small requests.** A resend or a conflict reads the wide outcome too, but its answer is small. `Draws` and `Holds` are pages, which are metered and read in the time for bulk reads.
 

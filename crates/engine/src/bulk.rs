@@ -269,6 +269,7 @@ impl BulkReads {
                         stamp: at,
                         deadline: Timestamp::MAX,
                         query,
+                        token: caller.token,
                     };
                     letters.push(DeferredMessage { from: caller.front, group, message });
                 }

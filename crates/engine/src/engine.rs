@@ -422,7 +422,7 @@ impl<D: Disk> Engine<D> {
                 lane.turn.counters.expired_at_leader += 1;
                 lane.order.answer(
                     &mut lane.peers,
-                    Caller { front: from, call },
+                    Caller::new(from, call),
                     group,
                     stamp,
                     Answer::Again,
@@ -434,25 +434,20 @@ impl<D: Disk> Engine<D> {
             {
                 let answer =
                     if lane.order.clock.is_ok() { Answer::Again } else { Answer::NotLeader };
-                lane.order.answer(
-                    &mut lane.peers,
-                    Caller { front: from, call },
-                    group,
-                    stamp,
-                    answer,
-                );
+                lane.order.answer(&mut lane.peers, Caller::new(from, call), group, stamp, answer);
             }
             Message::Ledger {
                 group,
                 message: LedgerMessage::Ask { call, stamp, ref query, .. },
             } if BulkReads::takes(&self.groups, group, stamp, query) => {
-                self.bulk.add(lane, Caller { front: from, call }, group, stamp, query.clone());
+                self.bulk.add(lane, Caller::new(from, call), group, stamp, query.clone());
             }
             Message::Ledger {
                 group,
-                message: LedgerMessage::Ask { call, stamp, query: Query::Lookup(identity), .. },
-            } if let Some(refusal) = lane.turn.refusal_of_lookup(identity) => {
-                let caller = Caller { front: from, call };
+                message:
+                    LedgerMessage::Ask { call, stamp, query: Query::Lookup(identity), token, .. },
+            } if let Some(refusal) = lane.turn.refusal_of_lookup(identity, token) => {
+                let caller = Caller::new(from, call);
                 lane.order.answer(&mut lane.peers, caller, group, stamp, refusal);
             }
             Message::Ledger { group, ref message } => {

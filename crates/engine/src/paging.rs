@@ -27,7 +27,7 @@ impl DeferredMessage {
     /// Other messages than a front's are repeated until they are answered.
     fn refuse(&self, lane: &mut Lane, answer: Answer) {
         if let LedgerMessage::Ask { call, stamp, .. } = self.message {
-            let caller = Caller { front: self.from, call };
+            let caller = Caller::new(self.from, call);
             lane.order.answer(&mut lane.peers, caller, self.group, stamp, answer);
         }
     }

@@ -12,13 +12,22 @@ use crate::ports::{
 };
 use crate::timing::{self, Profile};
 use crate::wide_draws::WideDraws;
-use crate::wire::CallId;
+use crate::wire::{CallId, TokenTag};
 
 /// Where an answer goes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Caller {
     pub front: Endpoint,
     pub call: CallId,
+    pub token: TokenTag,
+}
+
+impl Caller {
+    /// For what counts against no token's share.
+    #[inline]
+    pub fn new(front: Endpoint, call: CallId) -> Self {
+        Self { front, call, token: 0 }
+    }
 }
 
 pub struct Turn {

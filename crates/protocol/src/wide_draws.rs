@@ -1,8 +1,9 @@
 //! The limit on wide transfers, for legs that a request does not show.
 //!
 //! A capture, void or refund of a few bytes can have an original of a thousand legs. The node that takes it
-//! cannot know that, so the lane that plans it keeps this limit, for all callers together. It knows no tokens,
-//! so it shares the limit by the originals' owners: each may owe only as much as is then left for the others.
+//! cannot know that, so the lane that plans it keeps this limit, for all callers together.
+//! Each token may owe only as much as is then left for the others, and one that owes nothing is always let in.
+//! A token's share is split by the originals' owners in the same way, since many callers may use one token.
 //!
 //! A lookup is as small, and its answer has all those legs. So lookups have such a limit too.
 
@@ -14,7 +15,7 @@ use meridian_time::{Monotonic, Span};
 
 use crate::Turn;
 use crate::sizes::REQUESTS_MAX;
-use crate::wire::Answer;
+use crate::wire::{Answer, TokenTag};
 
 /// The first that has [`Invalid::OverLimit`]. Until then such a request is told to come again.
 pub const OVER_LIMIT_FORMAT: Format = 27;
@@ -27,10 +28,17 @@ const READS_PER_LEG: usize = 8;
 pub struct WideDraws {
     /// When all that was let in will have been paid for.
     paid_until: Monotonic,
-    /// Of each that may be unpaid: its owner, its cost, and when it will have been paid for.
-    debts: VecDeque<(WalletId, Span, Monotonic)>,
+    /// Those that may be unpaid, oldest first.
+    debts: VecDeque<Debt>,
     /// The wide originals that were lately read, so that to refuse another draw on one takes no read.
     originals: BTreeSet<Identity>,
+}
+
+struct Debt {
+    token: TokenTag,
+    owner: WalletId,
+    cost: Span,
+    paid_at: Monotonic,
 }
 
 fn time_for(legs: usize) -> Span {
@@ -39,21 +47,34 @@ fn time_for(legs: usize) -> Span {
 
 impl WideDraws {
     /// Whether a draw whose request has so many legs is known to be over the limit.
-    pub fn refuses(&self, original: Identity, asked_legs: usize, now: Monotonic) -> bool {
+    pub fn refuses(
+        &self,
+        token: TokenTag,
+        original: Identity,
+        asked_legs: usize,
+        now: Monotonic,
+    ) -> bool {
         asked_legs <= SMALL_TRANSFER_LEGS
             && self.originals.contains(&original)
-            && self.is_spent(original.owner, now)
+            && self.is_spent(token, original.owner, now)
     }
 
-    fn is_spent(&self, owner: WalletId, now: Monotonic) -> bool {
-        let own = self.debts.iter().filter(|it| it.0 == owner && it.2 > now);
-        let own = own.fold(Span::ZERO, |sum, &(_, cost, paid)| sum + cost.min(paid - now));
-        self.paid_until - now + own > time_for(LIMIT.under_way * LEGS_PER_WEIGHT) * 2
+    fn is_spent(&self, token: TokenTag, owner: WalletId, now: Monotonic) -> bool {
+        let (mut of_token, mut of_owner) = (Span::ZERO, Span::ZERO);
+        for debt in self.debts.iter().filter(|it| it.token == token && it.paid_at > now) {
+            let unpaid = debt.cost.min(debt.paid_at - now);
+            of_token += unpaid;
+            of_owner += if debt.owner == owner { unpaid } else { Span::ZERO };
+        }
+        let burst = time_for(LIMIT.under_way * LEGS_PER_WEIGHT);
+        of_token + of_owner > burst * 2
+            || of_token > Span::ZERO && self.paid_until - now + of_token > burst * 4
     }
 
     /// Whether a draw may be planned, by the legs of its request and of its original.
     pub fn admits(
         &mut self,
+        token: TokenTag,
         original: Identity,
         [asked, read]: [usize; 2],
         now: Monotonic,
@@ -65,12 +86,13 @@ impl WideDraws {
             self.originals.clear();
         }
         self.originals.insert(original);
-        !self.is_spent(original.owner, now)
+        !self.is_spent(token, original.owner, now)
     }
 
     /// By the legs of its plan too. Each of the node's `lanes` has an equal share of the limit.
     pub fn charge(
         &mut self,
+        token: TokenTag,
         owner: WalletId,
         [asked, read, planned]: [usize; 3],
         lanes: usize,
@@ -80,27 +102,28 @@ impl WideDraws {
             let hidden = planned.max(read / READS_PER_LEG).saturating_sub(asked);
             let cost = time_for(hidden * lanes);
             self.paid_until = self.paid_until.max(now) + cost;
-            while self.debts.pop_front_if(|it| it.2 <= now).is_some() {}
-            self.debts.extend((hidden > 0).then_some((owner, cost, self.paid_until)));
+            while self.debts.pop_front_if(|it| it.paid_at <= now).is_some() {}
+            let debt = Debt { token, owner, cost, paid_at: self.paid_until };
+            self.debts.extend((hidden > 0).then_some(debt));
         }
     }
 }
 
 impl Turn {
     /// The answer to a lookup that is known to be over the limit, for which nothing need be read.
-    pub fn refusal_of_lookup(&self, identity: Identity) -> Option<Answer> {
-        self.wide_lookups.refuses(identity, 0, self.now).then(|| self.over_limit())
+    pub fn refusal_of_lookup(&self, identity: Identity, token: TokenTag) -> Option<Answer> {
+        self.wide_lookups.refuses(token, identity, 0, self.now).then(|| self.over_limit())
     }
 
     /// Charges a lookup for the legs in its answer, or else refuses it.
-    pub fn limit_lookup(&mut self, answer: Answer) -> Answer {
+    pub fn limit_lookup(&mut self, answer: Answer, token: TokenTag) -> Answer {
         let Answer::Found(Found::Final(found)) = &answer else { return answer };
         let (identity, legs) = (found.0.identity, found.0.legs.len());
-        if !self.wide_lookups.admits(identity, [0, legs], self.now) {
+        if !self.wide_lookups.admits(token, identity, [0, legs], self.now) {
             return self.over_limit();
         }
         let lanes = self.config.topology.nodes[usize::from(self.config.me.node)].lanes.into();
-        self.wide_lookups.charge(identity.owner, [0, legs, legs], lanes, self.now);
+        self.wide_lookups.charge(token, identity.owner, [0, legs, legs], lanes, self.now);
         answer
     }
 
@@ -112,28 +135,29 @@ impl Turn {
     }
 }
 
-/// Whether another owner's capture is let in after each millisecond of a flood of the widest.
+/// Whether a capture of another owner's hold, by this token, is let in after each millisecond of a flood of the
+/// widest. The flood's tokens count from 1.
 #[cfg(test)]
-fn is_let_in_beside_a_flood(owners: WalletId) -> bool {
+fn is_let_in_beside_a_flood(token: TokenTag, tokens: TokenTag, owners: WalletId) -> bool {
     let mut draws = WideDraws::default();
-    (0..1_000).map(|it| Monotonic::ZERO + Span::from_millis(it)).all(|now| {
-        for owner in (1..=owners).cycle().take(100) {
-            if draws.admits(Identity { owner, id: 1 }, [0, 1_000], now) {
-                draws.charge(owner, [0, 1_000, 1_000], 1, now);
+    let most = Span::from_millis(if tokens == 1 { 300 } else { 550 + 8 * i64::from(tokens) });
+    (0..2_000).map(|it| Monotonic::ZERO + Span::from_millis(it)).all(|now| {
+        for (token, owner) in (1..=tokens).cycle().zip((1..=owners).cycle()).take(100) {
+            if draws.admits(token, Identity { owner, id: 1 }, [0, 1_000], now) {
+                draws.charge(token, owner, [0, 1_000, 1_000], 1, now);
             }
         }
-        assert!(draws.paid_until - now < Span::from_millis(300), "the flood is not limited");
-        draws.admits(Identity { owner: 0, id: 1 }, [0, 1_000], now)
+        assert!(draws.paid_until - now < most, "the flood is not limited");
+        draws.admits(token, Identity { owner: 0, id: 1 }, [0, 1_000], now)
     })
 }
 
 #[test]
 fn a_flood_of_wide_captures_on_a_few_owners_holds_leaves_room_for_another_owners() {
-    assert!([1, 2, 5].into_iter().all(is_let_in_beside_a_flood));
+    assert!([1, 2, 5].into_iter().all(|owners| is_let_in_beside_a_flood(1, 1, owners)));
 }
 
 #[test]
-#[should_panic(expected = "one caller has used up the limit")]
-fn known_bug_a_flood_of_wide_captures_on_many_owners_holds_keeps_out_the_others() {
-    assert!(is_let_in_beside_a_flood(100), "one caller has used up the limit");
+fn a_flood_of_wide_captures_on_many_owners_holds_leaves_room_for_another_tokens() {
+    assert!([1, 3, 100].into_iter().all(|tokens| is_let_in_beside_a_flood(101, tokens, 100)));
 }

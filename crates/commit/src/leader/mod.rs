@@ -406,8 +406,8 @@ impl<B: Book> Leader<'_, B> {
             LedgerMessage::WhoLeads | LedgerMessage::ConfirmTerm(_) => {
                 unreachable!("the group answers this itself")
             }
-            LedgerMessage::Ask { call, stamp, ref query, .. } => {
-                let caller = Caller { front: from, call };
+            LedgerMessage::Ask { call, stamp, ref query, token, .. } => {
+                let caller = Caller { front: from, call, token };
                 self.leadership.floor =
                     self.leadership.floor.max(self.lane.order.past.least_stamp());
                 match query {

@@ -12,12 +12,15 @@ use std::collections::BTreeMap;
 
 use meridian_links::Sent;
 use meridian_model::{
-    Currency, Endpoint, Format, GroupId, GroupPlan, Identity, Invalid, Kind, Position, Reason,
-    Transfer, WalletId,
+    Currency, Endpoint, GroupId, GroupPlan, Identity, Invalid, Kind, Position, Reason, Transfer,
+    WalletId,
 };
 use meridian_money::{Original, Planned};
 use meridian_protocol::ports::Book;
-use meridian_protocol::wire::{Answer, AttemptId, LedgerMessage, PlanAnswer, PlanRequest, Prepare};
+use meridian_protocol::wide_draws::OVER_LIMIT_FORMAT;
+use meridian_protocol::wire::{
+    Answer, AttemptId, LedgerMessage, PlanAnswer, PlanRequest, Prepare, TokenTag,
+};
 use meridian_protocol::{Turn, timing};
 use meridian_time::{Monotonic, Span, Timestamp};
 
@@ -28,8 +31,6 @@ use crate::ledger::Record;
 
 /// Further answers are dropped, and asked for again.
 const ANSWERS_MAX: usize = 1_024;
-/// The first that has [`Invalid::OverLimit`]. Until then such a request is told to come again.
-const OVER_LIMIT_FORMAT: Format = 27;
 
 #[derive(Clone, Copy)]
 pub enum Draw {
@@ -100,8 +101,9 @@ impl<B: Book> Leader<'_, B> {
         &mut self,
         stamp: Timestamp,
         request: &Transfer,
+        token: TokenTag,
     ) -> Result<Planned, LookupError> {
-        let planned = self.try_plan(stamp, request);
+        let planned = self.try_plan(stamp, request, token);
         let may_be_half_applied = match &planned {
             Ok(planned) => self.awaits_a_group_of(&planned.transfer),
             // Without a plan, there is no telling where an earlier try had its legs.
@@ -113,12 +115,17 @@ impl<B: Book> Leader<'_, B> {
         planned.inspect(|_| self.leadership.note_draw(request))
     }
 
-    fn try_plan(&mut self, stamp: Timestamp, request: &Transfer) -> Result<Planned, LookupError> {
+    fn try_plan(
+        &mut self,
+        stamp: Timestamp,
+        request: &Transfer,
+        token: TokenTag,
+    ) -> Result<Planned, LookupError> {
         let owner = request.identity.owner;
         let currency = self.currency_of(owner, stamp)?;
         let mut planned = match request.original() {
             Some(original) if !self.keeps(original) => {
-                let mut planned = self.ask_for_plan(original, stamp, request, currency)?;
+                let mut planned = self.ask_for_plan(original, stamp, request, currency, token)?;
                 self.free_stranded(&mut planned).or(Err(LookupError::NotYet))?;
                 let by = (Draw::Own(request.identity), request.identity);
                 if let (Some(operation), None) = (&planned.transfer.operation, planned.decline)
@@ -129,7 +136,7 @@ impl<B: Book> Leader<'_, B> {
                 planned
             }
             _ => {
-                let mut planned = self.plan_within_limit(stamp, request, currency)?;
+                let mut planned = self.plan_within_limit(stamp, request, currency, token)?;
                 self.free_stranded(&mut planned).or(Err(LookupError::NotYet))?;
                 planned
             }
@@ -174,6 +181,7 @@ impl<B: Book> Leader<'_, B> {
         stamp: Timestamp,
         request: &Transfer,
         currency: Currency,
+        token: TokenTag,
     ) -> Result<Planned, LookupError> {
         let Turn { ref config, now, ref wide_draws, .. } = *self.lane.turn;
         let lanes = config.topology.nodes[usize::from(config.me.node)].lanes.into();
@@ -185,7 +193,7 @@ impl<B: Book> Leader<'_, B> {
             |found| meridian_money::plan(request, currency, found).map_err(LookupError::Invalid);
         let Some(original) = request.original() else { return plan(None) };
         let asked = request.legs.len();
-        if wide_draws.refuses(original, asked, now) {
+        if wide_draws.refuses(token, original, asked, now) {
             return Err(over_limit);
         }
         let found = self.read_original(original, stamp)?;
@@ -199,13 +207,13 @@ impl<B: Book> Leader<'_, B> {
             }
         }
         let read = found.as_ref().map_or(0, |it| it.0.leg_count());
-        if !self.lane.turn.wide_draws.admits(original, [asked, read], now) {
+        if !self.lane.turn.wide_draws.admits(token, original, [asked, read], now) {
             return Err(over_limit);
         }
         let found = found.map(|it| self.with_reserved(it)).transpose()?;
         let planned = plan(found.as_ref());
         let legs = planned.as_ref().map_or(0, |it| it.transfer.legs.len());
-        self.lane.turn.wide_draws.charge(original.owner, [asked, read, legs], lanes, now);
+        self.lane.turn.wide_draws.charge(token, original.owner, [asked, read, legs], lanes, now);
         planned
     }
 
@@ -253,10 +261,11 @@ impl<B: Book> Leader<'_, B> {
         stamp: Timestamp,
         request: &Transfer,
         currency: Currency,
+        token: TokenTag,
     ) -> Result<Planned, LookupError> {
         let answer = self.leadership.planning.answers.remove(&(request.identity, stamp));
         let Some((_, answer)) = answer.filter(|it| it.1.transfer.is_same_request(request)) else {
-            let question = PlanRequest { transfer: request.clone(), stamp, currency };
+            let question = PlanRequest { transfer: request.clone(), stamp, currency, token };
             let group = self.ledger.sharding.group_of(original.owner);
             let now = self.lane.peers.sent_now(self.lane.turn, group);
             let first = *self.leadership.planning.unanswered.entry(group).or_insert(now);
@@ -297,7 +306,7 @@ impl<B: Book> Leader<'_, B> {
     pub(super) fn answer_plan(
         &mut self,
         to: Endpoint,
-        asked @ &PlanRequest { ref transfer, stamp, currency }: &PlanRequest,
+        asked @ &PlanRequest { ref transfer, stamp, currency, token }: &PlanRequest,
     ) {
         let original = transfer.original().expect("only a draw is asked about");
         // A leader asks about one draw at a time, so its older ones have ended.
@@ -309,7 +318,7 @@ impl<B: Book> Leader<'_, B> {
         if self.leadership.must_wait_for_turn(original, (stamp, transfer.identity)) {
             return self.leadership.turns.add_remote(original, to, asked, self.lane.turn.now);
         }
-        let (transfer, decline) = match self.plan_within_limit(stamp, transfer, currency) {
+        let (transfer, decline) = match self.plan_within_limit(stamp, transfer, currency, token) {
             Ok(planned) => (planned.transfer, Ok(planned.decline)),
             Err(LookupError::Invalid(why)) => (transfer.clone(), Err(why)),
             Err(LookupError::NotYet) => {

@@ -280,7 +280,7 @@ impl<B: Book> Leader<'_, B> {
             };
             self.answer_once_confirmed(confirmation, caller, after, answer);
         } else if !denies || !self.lane.turn.keeps(Safeguard::LookupRound) {
-            let answer = self.lane.turn.limit_lookup(answer);
+            let answer = self.lane.turn.limit_lookup(answer, caller.token);
             self.answer(caller, after, answer);
         } else if self.leadership.then.len() >= self.lane.turn.config.limits.requests {
             self.answer(caller, after, Answer::Again);

@@ -126,7 +126,7 @@ impl<B: Book> Leader<'_, B> {
             {
                 return unplanned(Unplanned::Waiting(original, Span::ZERO));
             }
-            planned = match self.plan(stamp, transfer) {
+            planned = match self.plan(stamp, transfer, caller.token) {
                 Ok(planned) => planned,
                 Err(LookupError::NotYet)
                     if let Some(original) = transfer.original()

@@ -3,9 +3,10 @@
 use meridian_model::feed::LOSSES_ACROSS;
 use meridian_model::limits::PAGE_WEIGHT;
 use meridian_model::{Endpoint, GroupId, Position, ReadAt, Request, Scan};
+use meridian_protocol::ports::TokenId;
 use meridian_protocol::timing;
 use meridian_protocol::wide_draws::OVER_LIMIT_FORMAT;
-use meridian_protocol::wire::{LedgerMessage, Message, Query};
+use meridian_protocol::wire::{LedgerMessage, Message, Query, TokenTag};
 use meridian_time::Span;
 
 use super::calls::{Call, Part, Stage};
@@ -56,12 +57,24 @@ pub fn send(lane: &mut Lane, mut sharing: Option<&mut Sharing>, call: &mut Call,
             return lane.peers.sent_now(&lane.turn, group);
         }
         let (stamp, deadline) = (call.stamp, call.deadline);
-        let ask = |call| LedgerMessage::Ask { call, stamp, deadline, query };
+        let token = tag_for(lane, &query, call.token);
+        let ask = |call| LedgerMessage::Ask { call, stamp, deadline, query, token };
         lane.peers.send_with(to, || Message::Ledger { group, message: ask(call.id) });
         lane.peers.sent_now(&lane.turn, group)
     });
     let part = &mut asking.parts[at];
     (part.sent, part.nearby) = (sent, nearby.is_some());
+}
+
+/// Only a replica can know that a draw or a lookup is wide, so it is told whose each is.
+#[inline(always)]
+fn tag_for(lane: &Lane, query: &Query, token: TokenId) -> TokenTag {
+    let may_be_wide = match query {
+        Query::Transfer(it) | Query::HastyTransfer(it) => it.original().is_some(),
+        _ => matches!(query, Query::Lookup(_)),
+    };
+    let is_sent = may_be_wide && lane.turn.config.topology.format >= OVER_LIMIT_FORMAT;
+    if is_sent { token as TokenTag } else { 0 }
 }
 
 /// The leader may have lost an object of the archive. A follower that cannot answer sends the read back to it.

@@ -21,7 +21,8 @@ use meridian_protocol::ports::{
     Book, BookSize, Damage, GroupStatus, PagingIn, Read, Role, Safeguard,
 };
 use meridian_protocol::wire::{
-    Answer, Batch, LedgerMessage, LogEnd, Message, Query, ReadRound, ReplicaId, WalletCheckResult,
+    Answer, Batch, LedgerMessage, LogEnd, Message, Query, ReadRound, ReplicaId, TokenTag,
+    WalletCheckResult,
 };
 use meridian_protocol::{Caller, timing};
 use meridian_replication::StoreBacklog;
@@ -98,12 +99,12 @@ impl<B: Book> Group<B> {
 
     #[inline]
     pub fn receive(&mut self, lane: &mut Lane, from: Endpoint, message: &LedgerMessage) {
-        if let LedgerMessage::Ask { call, stamp, query, .. } = message
-            && let Some(answer) = self.read_safe(lane, *stamp, query)
+        if let LedgerMessage::Ask { call, stamp, query, token, .. } = message
+            && let Some(answer) = self.read_safe(lane, *stamp, query, *token)
         {
             return lane.order.answer(
                 &mut lane.peers,
-                Caller { front: from, call: *call },
+                Caller::new(from, *call),
                 self.id(),
                 *stamp,
                 answer,
@@ -254,7 +255,13 @@ impl<B: Book> Group<B> {
     }
 
     #[inline]
-    fn read_safe(&mut self, lane: &mut Lane, at: Timestamp, query: &Query) -> Option<Answer> {
+    fn read_safe(
+        &mut self,
+        lane: &mut Lane,
+        at: Timestamp,
+        query: &Query,
+        token: TokenTag,
+    ) -> Option<Answer> {
         // Its leader may have lost the object of the archive that has this outcome.
         if let (None, &(Query::Lookup(identity) | Query::Reference(identity))) =
             (&self.leadership, query)
@@ -262,7 +269,7 @@ impl<B: Book> Group<B> {
             self.replica.leader().filter(|_| self.is_sound())?;
             let (decided_at, answer) = self.ledger.final_outcome(identity, query).ok()??;
             return (decided_at <= at.min(self.ledger.safe_time()))
-                .then(|| lane.turn.limit_lookup(answer));
+                .then(|| lane.turn.limit_lookup(answer, token));
         }
         let (None, &Query::Balances { ref wallets, how }) = (&self.leadership, query) else {
             return None;
@@ -631,7 +638,7 @@ pub fn turn_away(
             }
             lane.order.answer(
                 &mut lane.peers,
-                Caller { front: from, call },
+                Caller::new(from, call),
                 group,
                 stamp,
                 Answer::NotLeader,

@@ -30,6 +30,9 @@ pub use replication::*;
 pub type BootId = u64;
 /// Names a request at its front.
 pub type CallId = u64;
+/// Tells callers' tokens apart, for [their shares](crate::wide_draws) of a limit. It is sent only with draws and
+/// lookups, and from format 27. Otherwise it is zero.
+pub type TokenTag = u32;
 /// Numbers a lane's frames, to whomever they go. It starts at random in each boot, and above zero.
 pub type Sequence = u64;
 
@@ -364,6 +367,9 @@ pub enum LedgerMessage {
         /// A leader that knows this to be past starts nothing.
         deadline: Timestamp,
         query: Query,
+        // It is packed by hand, before the message.
+        #[borsh(skip)]
+        token: TokenTag,
     },
     // A batch is always packed by hand.
     Prepares(#[borsh(skip)] Batch<Prepare>),
@@ -420,6 +426,9 @@ pub struct PlanRequest {
     pub stamp: Timestamp,
     /// Of the owner's wallet.
     pub currency: Currency,
+    /// As in [`LedgerMessage::Ask`].
+    #[borsh(skip)]
+    pub token: TokenTag,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

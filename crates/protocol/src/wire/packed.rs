@@ -11,7 +11,7 @@ use meridian_model::packing::{Unpacker, put_content, put_sized};
 use meridian_model::{Few, GroupId, Identity, Outcome};
 use meridian_time::Timestamp;
 
-use super::{Answer, Batch, CallId, LedgerMessage, Message, Query, ReadMode, encode};
+use super::{Answer, Batch, CallId, LedgerMessage, Message, Query, ReadMode, TokenTag, encode};
 
 const OTHER: u8 = 0;
 const TRANSFER: u8 = 1;
@@ -22,6 +22,8 @@ const CONFIRMED: u8 = 5;
 const READ: u8 = 6;
 const BALANCES: u8 = 7;
 const HASTY_TRANSFER: u8 = 8;
+/// From format 27. It has a [`TokenTag`], and then the message whose tag that is.
+const BY_TOKEN: u8 = 9;
 
 /// Always inlined, because the caller nearly always knows the shape.
 #[inline(always)]
@@ -66,12 +68,21 @@ macro_rules! take {
 /// Each shape starts with its tag and a group. A question or an answer goes on with a time.
 #[inline(always)]
 fn put_for_ledger(out: &mut Vec<u8>, group: GroupId, message: &LedgerMessage) -> bool {
+    let token = match message {
+        LedgerMessage::Ask { token, .. } => *token,
+        LedgerMessage::Plan(request) => request.token,
+        _ => 0,
+    };
+    if token != 0 {
+        put!(out, BY_TOKEN, token);
+    }
     match *message {
         LedgerMessage::Ask {
             call,
             stamp,
             deadline,
             query: ref query @ (Query::Transfer(ref transfer) | Query::HastyTransfer(ref transfer)),
+            ..
         } => {
             let shape = if matches!(query, Query::Transfer(_)) { TRANSFER } else { HASTY_TRANSFER };
             let Identity { owner, id } = transfer.identity;
@@ -83,6 +94,7 @@ fn put_for_ledger(out: &mut Vec<u8>, group: GroupId, message: &LedgerMessage) ->
             stamp,
             deadline,
             query: Query::Balances { ref wallets, how },
+            ..
         } => {
             put!(out, READ, group, stamp.as_nanos(), call, deadline.as_nanos());
             encode(&how, out);
@@ -142,6 +154,9 @@ pub fn take(input: &mut Unpacker, place: &mut Message) -> Option<()> {
         input.0 = rest;
         return Some(());
     }
+    if shape == BY_TOKEN {
+        return take_by_token(input, place);
+    }
     let group = take!(input, u32);
     let tell = |message| Message::Ledger { group, message };
     if let PREPARES | VOTES | COMMITS = shape {
@@ -159,6 +174,7 @@ pub fn take(input: &mut Unpacker, place: &mut Message) -> Option<()> {
             stamp: time,
             deadline: Timestamp::from_nanos(deadline),
             query,
+            token: 0,
         })
     };
     let answer = |call, answer| Message::Answer { group, call, after: time, answer };
@@ -192,6 +208,19 @@ pub fn take(input: &mut Unpacker, place: &mut Message) -> Option<()> {
     Some(())
 }
 
+#[inline(never)]
+fn take_by_token(input: &mut Unpacker, place: &mut Message) -> Option<()> {
+    let tag = take!(input, TokenTag);
+    input.0.first().filter(|&&shape| shape != BY_TOKEN)?;
+    take(input, place)?;
+    match place {
+        Message::Ledger { message: LedgerMessage::Ask { token, .. }, .. } => *token = tag,
+        Message::Ledger { message: LedgerMessage::Plan(request), .. } => request.token = tag,
+        _ => return None,
+    }
+    Some(())
+}
+
 #[inline(always)]
 fn take_identity(input: &mut Unpacker) -> Option<Identity> {
     Some(Identity { owner: take!(input, u64), id: take!(input, u128) })
@@ -212,7 +241,7 @@ mod tests {
 
     use super::*;
     use crate::ports::Serial;
-    use crate::wire::{AttemptId, Stamped, StampedHead, Vote};
+    use crate::wire::{AttemptId, PlanRequest, Stamped, StampedHead, Vote};
 
     /// One of each packed shape, and then some that come close to one.
     fn messages(n: u64) -> Vec<Message> {
@@ -227,8 +256,9 @@ mod tests {
         let rows = vec![Stamped { sequence: n, position: !n, at: other }];
         let stamps = Batch { head: StampedHead { from: group ^ 2, term: n }, rows };
         let tell = |message| Message::Ledger { group, message };
-        let ask =
-            |query| tell(LedgerMessage::Ask { call, stamp: time, deadline: Timestamp::MAX, query });
+        let (token, deadline) = (n as TokenTag, Timestamp::MAX);
+        let ask = |query| tell(LedgerMessage::Ask { call, stamp: time, deadline, query, token });
+        let plan = PlanRequest { transfer: transfer.clone(), stamp: time, currency, token };
         let vote = |vote| tell(LedgerMessage::Vote { serial, participant: group ^ 2, vote });
         let answer = |answer| Message::Answer { group, call, after: time, answer };
         let strong = ReadMode::Strong(n.try_into().ok());
@@ -248,6 +278,8 @@ mod tests {
             answer(Answer::Outcome(Outcome::confirmed(other))),
             tell(LedgerMessage::Abort { attempt, lost_until: None }),
             vote(Vote::Fenced),
+            ask(Query::Lookup(Identity { owner: n, id: 1 })),
+            tell(LedgerMessage::Plan(Box::new(plan))),
         ]
     }
 

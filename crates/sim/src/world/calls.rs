@@ -6,7 +6,7 @@
 
 use std::hash::Hash;
 
-use meridian_engine::{Input, Reading, RequestTime, Requests};
+use meridian_engine::{Input, Reading, RequestTime, Requests, TokenId};
 use meridian_model::{Endpoint, Failure, Kind, NodeId, Reason, Reply, Request, Transfer};
 use meridian_time::{Span, Timestamp};
 
@@ -57,6 +57,11 @@ impl World {
     pub fn ask_within(&mut self, to: Endpoint, request: Request, left: Span) -> Option<CallId> {
         let time = RequestTime { deadline: self.counter(to.node) + left, ..RequestTime::default() };
         self.ask_for(to, request, time, None)
+    }
+
+    /// The same for a caller with this token.
+    pub fn ask_by(&mut self, to: Endpoint, request: Request, token: TokenId) -> Option<CallId> {
+        self.ask_for(to, request, RequestTime { token, ..RequestTime::default() }, None)
     }
 
     /// The same for a caller that has `seen` a timestamp.

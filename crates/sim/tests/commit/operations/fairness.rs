@@ -107,6 +107,63 @@ fn lookups_count_against_a_limit_by_the_legs_that_they_find() {
     bank.end();
 }
 
+/// One token floods a leader with requests about an owner's wide holds. Returns how many of another token's were
+/// refused meanwhile. They are about that owner too, so only the token tells the two apart.
+fn refused_beside_a_flood(about: impl Fn(&mut Bank, Identity) -> Request) -> usize {
+    let mut bank = Bank::open();
+    let sharding = bank.world.topology().sharding;
+    let wallets = Vec::from_iter((1_000..).filter(|&it| sharding.group_of(it) == 1).take(997));
+    let (owner, shops) = (wallets[0], [(bank.euros[0], 49_850), (bank.euros[1], 49_850)]);
+    let changes = Vec::from_iter(wallets.iter().map(|&it| (it, -100)).chain(shops));
+    let terms = Terms { currency: EUR, opening_balance: 1 << 20, overdraft_limit: 0 };
+    bank.ask(Request::Open { terms, wallets });
+    let holds = [(); 16].map(|()| {
+        let placed = bank.send_as(owner, hold(&changes, ms(600_000)));
+        assert_eq!(bank.outcome(placed).reason, None);
+        Identity { owner, id: bank.ids }
+    });
+    let (mut flood, mut others) = (vec![], vec![]);
+    let ask = |bank: &mut Bank, hold: Identity, token| {
+        let request = about(bank, hold);
+        bank.world.ask_by(Endpoint { node: 8, lane: 0 }, request, token).unwrap()
+    };
+    for step in 0..30 {
+        flood.extend(holds[1..].iter().map(|&it| ask(&mut bank, it, 1)));
+        others.extend((step % 3 == 0).then(|| ask(&mut bank, holds[0], 2)));
+        bank.wait(ms(5));
+    }
+    bank.wait(ms(1_000));
+    let over = Reply::Failed(Refusal::OverLimit(Limit::WideTransfers).into());
+    let reply = |call: &CallId| bank.world.calls()[*call].reply().unwrap();
+    assert!(flood.iter().any(|it| *reply(it) == over), "the flood is not limited");
+    others.iter().filter(|it| matches!(reply(it), Reply::Failed(_))).count()
+}
+
+#[test]
+fn a_flood_of_wide_lookups_gets_no_other_tokens_refused() {
+    assert_eq!(refused_beside_a_flood(|_, hold| Request::Find(hold)), 0);
+}
+
+/// The captures belong to the wallet that they pay.
+fn captures_refused_beside_a_flood(group: usize) -> usize {
+    refused_beside_a_flood(|bank, hold| {
+        let shop = bank.euros[group];
+        let kind = capture(hold, &[(hold.owner, -1), (shop, 1)], true);
+        bank.ids += 1;
+        Request::Transfer(Transfer::of_kind(bank.ids, Some(shop), kind, None, "".into()).unwrap())
+    })
+}
+
+#[test]
+fn a_flood_of_wide_captures_gets_no_other_tokens_refused() {
+    assert_eq!(captures_refused_beside_a_flood(1), 0);
+}
+
+#[test]
+fn a_flood_of_wide_captures_from_another_group_gets_no_other_tokens_refused() {
+    assert_eq!(captures_refused_beside_a_flood(0), 0);
+}
+
 #[test]
 fn no_reference_of_a_wide_transfer_is_refused_or_put_off_in_either_format() {
     let mut bank = Bank::with(Shape { nodes: 9, is_upgrading: true, ..Shape::default() });
