@@ -123,10 +123,16 @@ fn send(
                 command,
                 survivors,
                 applied: (applied_term, applied_index),
+                keeps_all,
             } => {
                 request.command = command;
-                let install =
-                    write_off_request::Install { group, survivors, applied_term, applied_index };
+                let install = write_off_request::Install {
+                    group,
+                    survivors,
+                    applied_term,
+                    applied_index,
+                    keeps_all,
+                };
                 request.installs.push(install);
             }
         }

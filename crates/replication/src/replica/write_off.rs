@@ -8,9 +8,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_model::{
-    Freeze, GENERATION_MAX, LEASE_WAIT, NodeId, WriteOffOrder, first_term_of, generation_of,
+    Freeze, GENERATION_MAX, KEEPS_ALL_FORMAT, LEASE_WAIT, NodeId, WriteOffOrder, first_term_of,
+    generation_of,
 };
-use meridian_protocol::terms::is_a_skip;
+use meridian_protocol::terms::{Kept, is_a_skip};
 use meridian_protocol::timing;
 use meridian_protocol::wire::{Cutoff, LogEnd, Members, ReplicaId, ReplicaMessage, Report};
 use meridian_time::Timestamp;
@@ -35,17 +36,35 @@ pub(super) struct NewGeneration {
     cutoff: Cutoff,
     /// The source's safe time by what it knew to be committed. The rest of its log may be a deposed leader's.
     agreed_until: Timestamp,
+    /// If so, [`KEEPS_ALL`] follows the other fields.
+    #[borsh(skip)]
+    keeps_all: bool,
 }
 
-/// If the entry begins a generation: the time up to which that has the same history as the last.
-pub fn history_kept_by(entry: &Entry) -> Option<Timestamp> {
+const KEEPS_ALL: &[u8] = &[1];
+
+/// If the entry begins a generation: how much that has of the last one's history.
+pub fn history_kept_by(entry: &Entry) -> Option<Kept> {
     let change = (entry.entry_type == EntryType::EntryConfChange).then(|| change_in(entry))?;
-    let generation = borsh::from_slice::<NewGeneration>(&change.context).ok()?;
-    ((change.change_type, ReplicaId(change.node_id)) == BEGIN_GENERATION)
-        .then_some(generation.agreed_until)
+    let NewGeneration { agreed_until, cutoff, keeps_all, .. } =
+        NewGeneration::decode(&change.context)?;
+    let kept = Kept { agreed_until, last_term: cutoff.kept.term, has_every_commit: keeps_all };
+    ((change.change_type, ReplicaId(change.node_id)) == BEGIN_GENERATION).then_some(kept)
 }
 
 impl NewGeneration {
+    fn encode(&self) -> Vec<u8> {
+        let mut context = borsh::to_vec(self).expect("it encodes");
+        context.extend(if self.keeps_all { KEEPS_ALL } else { &[] });
+        context
+    }
+
+    pub(super) fn decode(mut context: &[u8]) -> Option<Self> {
+        let generation = Self::deserialize(&mut context).ok()?;
+        let keeps_all = context == KEEPS_ALL;
+        (keeps_all || context.is_empty()).then_some(Self { keeps_all, ..generation })
+    }
+
     /// If most voters survive, the members stay, and one that returns needs no new copy.
     pub(super) fn apply_to(self, members: &mut Members) {
         let Self { source, survivors, cutoff, .. } = self;
@@ -136,12 +155,13 @@ impl Replica {
                     lane.turn.note(self.group, self.term(), "frozen by an operator's write-off");
                 }
             }
-            WriteOffOrder::Install { command, survivors, applied: (term, index) } => {
+            WriteOffOrder::Install { command, survivors, applied: (term, index), keeps_all } => {
                 if self.saved_freeze() != Some(Freeze { command, lacks_a_commit: false }) {
                     return;
                 }
                 if index <= self.applied.index || self.raft.raft.raft_log.match_term(index, term) {
-                    self.install(lane, survivors.into_iter().map(ReplicaId).collect(), safe_time);
+                    let survivors = survivors.into_iter().map(ReplicaId).collect();
+                    self.install(lane, survivors, safe_time, keeps_all);
                 } else {
                     self.freeze = Some(Freeze { command, lacks_a_commit: true });
                 }
@@ -149,7 +169,13 @@ impl Replica {
         }
     }
 
-    fn install(&mut self, lane: &mut Context, survivors: Vec<ReplicaId>, agreed_until: Timestamp) {
+    fn install(
+        &mut self,
+        lane: &mut Context,
+        survivors: Vec<ReplicaId>,
+        agreed_until: Timestamp,
+        keeps_all: bool,
+    ) {
         self.skip_past(lane, self.term());
         let (kept, term) = (self.log_end(), self.term());
         let generation = NewGeneration {
@@ -157,10 +183,11 @@ impl Replica {
             survivors,
             cutoff: Cutoff { kept, term },
             agreed_until,
+            keeps_all: keeps_all && lane.turn.config.topology.format >= KEEPS_ALL_FORMAT,
         };
         let change = ConfChange {
             change_type: BEGIN_GENERATION.0,
-            context: borsh::to_vec(&generation).expect("it encodes").into(),
+            context: generation.encode().into(),
             ..ConfChange::default()
         };
         let (entry_type, index) = (EntryType::EntryConfChange, kept.index + 1);

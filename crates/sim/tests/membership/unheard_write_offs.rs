@@ -1,9 +1,9 @@
-//! A write-off that its losers never hear of, and one that keeps entries which were never committed.
+//! A write-off that its losers never hear of, and what the feed says of one.
 
 use meridian_engine::Role;
 use meridian_model::feed::GroupEvents;
 use meridian_model::{Endpoint, NodeId, Position, Reply, Request, Rows, Scan};
-use meridian_sim::{Fault, Options, Shape, Violation};
+use meridian_sim::{Fault, Loss, Options, Shape, Violation};
 use meridian_time::Timestamp;
 
 use crate::story::*;
@@ -75,6 +75,47 @@ fn the_feed_dates_a_loss_before_an_entry_that_only_the_write_off_has_committed()
         let after = feed_until(&mut story, a, watermark)?;
         let added = after.events.iter().find(|it| !before.events.contains(it)).expect("it is kept");
         assert!(after.losses.iter().any(|it| it.after < added.position.timestamp), "{after:?}");
+    }
+    Ok(())
+}
+
+/// Returns whether group 0 has logged a loss, once it takes payments again.
+fn has_lost_history(mut story: Story, lost: &[NodeId]) -> Result<bool, Violation> {
+    let [a, ..] = story.nodes::<3>();
+    lost.iter().for_each(|&node| story.start(node));
+    story.wait(secs(20))?;
+    assert!(story.pay_from(a, (3, 1), secs(5))?);
+    let now = story.world.now();
+    let has_lost = !feed_until(&mut story, a, now)?.losses.is_empty();
+    story.end(&[]).map(|()| has_lost)
+}
+
+fn write_off_all(story: &mut Story, lost: &[NodeId]) -> Ending {
+    let before = story.installs();
+    story.wait(secs(7))?;
+    story.then(Fault::WriteOff { groups: vec![], lost: lost.to_vec() });
+    assert!(story.wait_until(secs(5), |it| it.installs() > before)?, "{:?}", story.refusal());
+    story.wait(secs(1))
+}
+
+/// C is dropped before B dies, so A has every commit. Once A has rebooted, nothing shows that.
+#[test]
+fn only_a_write_off_that_is_proved_to_lose_nothing_leaves_cursors_good() -> Ending {
+    for groups in [1, 2] {
+        for (is_upgrading, reboots) in [(false, false), (true, false), (false, true)] {
+            let shape = Shape { groups, is_upgrading, ..Shape::default() };
+            let mut story = Story::begin_in(shape, Options::default())?;
+            let [a, b, c] = story.nodes();
+            story.kill_all(&[c]);
+            story.wait(secs(30))?;
+            assert!(story.pay(a, 2, secs(2))?);
+            story.kill_all(&[b]);
+            if reboots {
+                story.restart(a, Loss::Unsynced);
+            }
+            write_off_all(&mut story, &[b, c])?;
+            assert_eq!(has_lost_history(story, &[b, c])?, is_upgrading || reboots, "{groups}");
+        }
     }
     Ok(())
 }
