@@ -135,6 +135,7 @@ impl Catalog {
             return Err(Error::Setup(format!("there is no series {id} here")));
         }
         self.series[0].notes.clear();
+        self.series[0].is_named = true;
         (self.series[0].since_in_head, self.series[0].lacks_head) = (None, false);
         Ok(self)
     }

@@ -6,7 +6,7 @@ use futures_util::{StreamExt, stream};
 use meridian_model::feed::Event;
 use meridian_model::packing::Unpacker;
 use meridian_model::{Fingerprint, WalletId};
-use meridian_time::Timestamp;
+use meridian_time::{Span, Timestamp};
 
 use crate::segment::Segment;
 use crate::series::{Extent, Link};
@@ -102,7 +102,15 @@ impl Repository {
     /// Reads and checks all of an older series, unless it is pruned meanwhile.
     pub async fn verify_older(&self, series: &Series) -> Result<()> {
         let until = series.last_restorable().unwrap_or(Timestamp::ZERO);
-        match Reader::new(self, series).read(until, |(), _, _| (), |_| Ok(())).await {
+        let mut reader = Reader::new(self, series);
+        let read = async {
+            // A series that was given up at its first audit refuses all its times already.
+            reader
+                .check_audits(until - Span::from_nanos(series.given_up_at().is_some().into()))
+                .await?;
+            reader.read(until, |(), _, _| (), |_| Ok(())).await
+        };
+        match read.await {
             Err(_) if matches!(self.check_alive(&series.id).await, Err(Error::Deleted(_))) => {
                 Ok(())
             }
@@ -156,20 +164,34 @@ impl Reader {
         Self { repository, series, sums, unposted, late, unusable, agreed_at: None }
     }
 
-    /// The cluster's audit from the last readable segment that has one and ends by `until`, or else from the next.
-    async fn nearest_audit(&self, until: Timestamp) -> Result<Option<Audited>> {
+    /// The cluster's last audit up to `at`, and its first after that, of those that can be read.
+    async fn audits_around(&self, at: Timestamp) -> Result<[Option<Audited>; 2]> {
         let mut chain = self.series.chain(Timestamp::ZERO);
         chain.retain(|it| it.extent.is_audited && it.extent.until <= it.until);
-        let (earlier, later) = chain.split_at(chain.partition_point(|it| it.until <= until));
-        for &Link { extent, .. } in earlier.iter().rev().chain(later).take(SEGMENTS_AT_ONCE) {
-            match self.repository.read(&self.series.id, extent).await {
-                Ok(segment) => return Ok(segment.header.audited),
-                Err(error @ Error::Store(_)) => return Err(error),
-                // If its records are needed, reading them reports it.
-                Err(_) => {}
+        let (earlier, later) = chain.split_at(chain.partition_point(|it| it.until <= at));
+        let mut last = None;
+        for link in earlier.iter().rev().take(SEGMENTS_AT_ONCE) {
+            last = self.audit_in(link.extent).await?;
+            if last.is_some() {
+                break;
             }
         }
-        Ok(None)
+        // An audit can be stored some segments after its time.
+        for link in later.iter().take(SEGMENTS_AT_ONCE) {
+            match self.audit_in(link.extent).await? {
+                Some(next) if next.at > at => return Ok([last, Some(next)]),
+                audit => last = audit.or(last),
+            }
+        }
+        Ok([last, None])
+    }
+
+    /// None if the segment cannot be used. If its records are needed, reading them reports it.
+    async fn audit_in(&self, extent: Extent) -> Result<Option<Audited>> {
+        match self.repository.read(&self.series.id, extent).await {
+            Err(error @ Error::Store(_)) => Err(error),
+            segment => Ok(segment.ok().and_then(|it| it.header.audited)),
+        }
     }
 
     /// Reads and checks all that a restore does, and keeps nothing.
@@ -177,23 +199,32 @@ impl Reader {
         self.cut_at(at, |(), _, _| (), |_| Ok(())).await.map(|it| it.sums)
     }
 
-    /// Gives out the records up to `at`, as [`Reader::read`] does, and checks the series against the cluster's audit.
+    /// Gives out the records up to `at`, as [`Reader::read`] does, and checks the series against the cluster's
+    /// audits on both sides. Another history may have joined it at any time before one that fails.
     pub async fn cut_at<I: Default + Send + 'static, E: From<Error>>(
         mut self,
         at: Timestamp,
         note: impl Fn(&mut I, &Record, usize) + Copy + Send + 'static,
         mut each: impl FnMut(Piece<I>) -> std::result::Result<(), E>,
     ) -> std::result::Result<Cut, E> {
-        let mut audit = self.nearest_audit(at).await?;
-        if let Some(audit) = audit.take_if(|it| it.at <= at) {
-            self.read(audit.at, note, &mut each).await?;
-            self.compare(audit)?;
+        let [last, mut next] = self.audits_around(at).await?;
+        if let Some(last) = last {
+            self.read(last.at, note, &mut each).await?;
+            self.compare(last)?;
+            // A writer gives a series up at an audit that it found good, which pruning may have dropped since.
+            let end = self.series.given_up_at();
+            next.take_if(|it| {
+                last.at == at || self.series.is_named || end.is_some_and(|end| end < it.at)
+            });
         }
         self.read(at, note, each).await?;
         self.repository.check_unforked(&self.series, self.sums).await?;
         let mut cut = self.cut();
-        match self.read_rest(audit, &mut cut.late).await {
+        match self.read_rest(next, &mut cut.late).await {
             Ok(()) | Err(Error::Gap { .. }) => {}
+            Err(Error::Unsound(_)) if let Some(last) = last => {
+                return Err(Error::Mixed(last.at).into());
+            }
             Err(error) => return Err(error.into()),
         }
         cut.late.sort_by_key(|it| it.position);
@@ -205,14 +236,15 @@ impl Reader {
     pub(crate) async fn check_newest(&mut self) -> Result<()> {
         self.unusable.clear();
         self.list_again().await?;
+        self.check_audits(Timestamp::MAX).await
+    }
+
+    async fn check_audits(&mut self, until: Timestamp) -> Result<()> {
         let mut chain = self.series.chain(self.sums.until);
         chain.retain(|it| it.extent.is_audited && it.extent.until <= it.until);
         for Link { extent, .. } in chain {
-            let audit = match self.repository.read(&self.series.id, extent).await {
-                Err(error @ Error::Store(_)) => return Err(error),
-                segment => segment.ok().and_then(|it| it.header.audited),
-            };
-            if let Some(audit) = audit.filter(|it| it.at >= self.sums.until) {
+            let audit = self.audit_in(extent).await?;
+            if let Some(audit) = audit.filter(|it| (self.sums.until..=until).contains(&it.at)) {
                 self.read(audit.at, |(), _, _| (), |_| Result::Ok(())).await?;
                 self.compare(audit)?;
                 self.agreed_at = Some(audit.at);

@@ -157,6 +157,8 @@ pub struct Series {
     pub(crate) lacks_head: bool,
     /// Where the backup's head says that it ends, if the head is in it.
     pub(crate) head: Option<Timestamp>,
+    /// The operator has picked it, and accepts that it may mix two histories.
+    pub(crate) is_named: bool,
 }
 
 impl Series {
@@ -166,7 +168,16 @@ impl Series {
 
     pub(crate) fn empty(id: SeriesId) -> Self {
         let (segments, late, notes) = Default::default();
-        Self { id, segments, late, notes, since_in_head: None, lacks_head: false, head: None }
+        Self {
+            id,
+            segments,
+            late,
+            notes,
+            since_in_head: None,
+            lacks_head: false,
+            head: None,
+            is_named: false,
+        }
     }
 
     /// The newest time that it should be able to restore. A series that is not yet complete has none.

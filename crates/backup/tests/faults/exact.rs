@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use meridian_backup::{Catalog, Error, Record};
+use meridian_backup::{Catalog, Error, Reader, Record};
 use meridian_model::Fingerprint;
 use meridian_model::feed::BACKDATED_MAX;
 use meridian_time::{Span, Timestamp};
@@ -209,6 +209,25 @@ async fn a_series_that_misses_a_freeze_of_its_audit_is_refused_from_then_on_and_
     assert_eq!(world.catalog().await.series.len(), 2);
     world.assert_restores_the_cluster(sound).await;
     world.assert_restores_the_cluster(anew).await;
+}
+
+/// Release 0.3.0 compared only posted money, so it went on in such a series and left no note.
+#[tokio::test(start_paused = true)]
+async fn the_times_before_a_failed_audit_are_refused_although_no_writer_has_noted_it() {
+    let world = World::new(27);
+    let good = world.back_up().await.unwrap();
+    world.after(5_000, |it| it.stray = Fingerprint::of_amended(1, 0, 2)).await;
+    world.back_up().await.unwrap_err();
+    let (mixed, old) = (good + Span::from_secs(3), world.catalog().await.series.remove(0));
+    world.repository.verify_older(&old).await.unwrap();
+    [".end", ".end.twin"].into_iter().for_each(|it| world.delete_all_that_end_with(it));
+
+    assert!(matches!(world.restore(mixed).await, Err(Error::Mixed(at)) if at == good));
+    world.assert_restores_the_cluster(good).await;
+    let old = world.catalog().await.series.remove(0);
+    assert!(matches!(world.repository.verify_older(&old).await, Err(Error::Unsound(_))));
+    let named = world.catalog().await.only(&old.id).unwrap();
+    Reader::new(&world.repository, &named.series[0]).verify(mixed).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]

@@ -321,6 +321,10 @@ async fn verify(from: FromArgs, point: PointArgs) -> Result<()> {
         let read = repository.verify_older(old);
         read.await.with_context(|| format!("the older series {} is not sound", old.id))?;
     }
+    // Only the later series show what an older one has lost of its end.
+    if is_whole_backup {
+        repository.catalog().await?.check_unbroken()?;
+    }
     Ok(())
 }
 

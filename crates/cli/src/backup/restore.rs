@@ -38,7 +38,7 @@ pub struct Args {
     #[arg(long, env = "MERIDIAN_CLUSTER", value_name = "FILE")]
     cluster: Option<PathBuf>,
     /// On a real host: the node whose data folder to make.
-    #[arg(long, requires = "cluster", conflicts_with_all = ["dir", "at", "series", "base_port", "nodes",
+    #[arg(long, requires = "cluster", conflicts_with_all = ["dir", "at", "base_port", "nodes",
         "regions", "masters", "lanes", "wan_ms", "ShapeArgs"])]
     name: Option<String>,
     /// The first of the consecutive ports to use. [default: a free run]
@@ -80,17 +80,27 @@ struct Restore {
 
 pub fn run(args: Args) -> Result<()> {
     let (mut cluster, mut point) = (None, args.point);
+    let is_named = point.series.is_some();
     if let (Some(path), Some(name)) = (args.cluster, &args.name) {
         let file = ClusterFile::load(path)?;
         let why = "a restore makes a new cluster: write its file with `meridian init --from URL`";
         let Restored { series, ts } = file.restored.as_ref().ok_or(Usage(why.into()))?;
         let at = Some(Moment::At(Timestamp::from_nanos(*ts)));
-        point = PointArgs { at, series: Some(series.parse()?) };
+        let series = series.parse()?;
+        ensure!(
+            point.series.is_none_or(|it| it == series),
+            Usage(format!("the cluster file has the series {series}"))
+        );
+        point = PointArgs { at, series: Some(series) };
         let (id, node) = file.node(name)?;
         ensure!(node.joined == 0, "{name} joined the cluster after it was founded: just start it");
         cluster = Some((file, id));
     }
     let (repository, catalog) = block_on(args.from.open())?;
+    // The cluster file has a series even if `init` was given none. That must not waive its checks.
+    if let (false, Some(Moment::At(at))) = (is_named, &point.at) {
+        point.series.take_if(|id| catalog.covering(*at).is_ok_and(|it| it.id == *id));
+    }
     let (series, at) = point.find(catalog)?;
     let restore = Restore { repository, series, at };
     let (fingerprint, next) = if let Some((cluster, node)) = cluster {

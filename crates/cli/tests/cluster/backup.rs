@@ -418,6 +418,13 @@ fn a_cluster_that_was_put_back_to_old_disks_is_not_joined_to_what_it_lost() {
     old.pay(2, &[(1, -100), (3, 100)]);
     back_up(&old, place.path());
     assert_eq!(restore(place.path(), "--shards 3").balances(&[1, 2, 3]), [0, 100, 200]);
+
+    let from =
+        |line: &str| meridian(&format!("backup {line} --json --from {}", place.path().display()));
+    from("verify").succeeds();
+    let older = place.path().join(from("status").json()["series"][0]["name"].as_str().unwrap());
+    fs::remove_dir_all(older).unwrap();
+    from("verify").fails(1, "pruned or is missing");
 }
 
 #[test]
