@@ -60,6 +60,40 @@ fn a_long_answer_that_misses_a_shard_ends_in_an_error() {
     });
 }
 
+async fn last_failure<T>(parts: impl Stream<Item = Result<T, Status>>) -> Option<Failure> {
+    failure_of(&parts.collect::<Vec<_>>().await.pop()?.err()?)
+}
+
+/// The missing shard only keeps them under way. A node that waited its pages out would blame that shard.
+#[test]
+fn a_long_answer_sends_its_client_on_once_its_node_is_cut_off() {
+    let mut layout = small();
+    layout.shape.replicas = 1;
+    let mut cluster = Cluster::start_with(&layout);
+    cluster.open(5_000, 5);
+    cluster.fleet.kill("node2").unwrap();
+    let bearer = Bearer::new(&token(&cluster, Role::Auditor)).unwrap();
+    let mut begun = None;
+    eventually("both begin", || {
+        begun = meridian_fleet::block_on(async {
+            let mut ledger =
+                LedgerClient::with_interceptor(channel(&cluster).await, bearer.clone());
+            let period =
+                Some(pb::Period { until: audit_of_the_present().at, ..Default::default() });
+            let journal = ledger.journal(pb::JournalRequest { period, ..Default::default() }).await;
+            let audit = ledger.audit(audit_of_the_present()).await;
+            Some((journal.ok()?.into_inner(), audit.ok()?.into_inner()))
+        });
+        begun.is_some()
+    });
+    let (journal, audit) = begun.unwrap();
+    cluster.fleet.cut(&[0], &[1], true).unwrap();
+    let ends = meridian_fleet::block_on(async {
+        [last_failure(journal).await, last_failure(audit).await]
+    });
+    assert_eq!(ends, [(); 2].map(|()| Some(Refusal::NoWitness.into())));
+}
+
 #[test]
 fn audits_that_share_a_scan_are_each_later_than_what_came_before_them() {
     let cluster = Cluster::start();

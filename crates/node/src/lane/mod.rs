@@ -120,6 +120,11 @@ impl Lanes {
         Standing::is_best_avoided(indexes.map(|it| Standing::ALL[it]))
     }
 
+    /// Whether a lane hears a majority of none of its groups.
+    pub fn is_cut_off(&self) -> bool {
+        self.lanes.iter().any(|lane| lane.standing.load(Relaxed) == Standing::CutOff as u8)
+    }
+
     /// The usual round trip to it, or zero.
     pub fn farthest_region(&self) -> Duration {
         let all =

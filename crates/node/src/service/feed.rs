@@ -7,12 +7,12 @@ use meridian_api::{failure_of, pb, status_of};
 use meridian_engine::feed::{Feed, in_pages};
 use meridian_model::feed::{Event, History, Kind, Query};
 use meridian_model::limits::{JOURNAL_ROW_BYTES, PAGE_ROWS, merged_page_rows};
-use meridian_model::{Failure, Invalid, Position, ReadAt, Refusal, Reply, Request};
+use meridian_model::{Failure, Invalid, Position, ReadAt, Refusal};
 use meridian_time::Span;
 use tokio::time::Instant;
 use tonic::Status;
 
-use super::long::{LongRead, LongReads, Out, Parts, SIGN_OF_LIFE};
+use super::long::{LongRead, LongReads, Out, Parts};
 use super::meters::Caller;
 
 /// A busy group's followers are about this far behind, so they serve its pages without asking the leader.
@@ -48,24 +48,9 @@ pub async fn begin(
                     read.losses_known_to(query.partition, &[Some(cursors.of_feed(query))]).await?;
                 query.history = Some(History::below(&losses, query.after));
             }
-            tokio::select! {
-                ended = serve(read, &caller, query, reply, out) => ended,
-                refusal = until_cut_off(&caller) => Err(status_of(refusal)),
-            }
+            serve(read, &caller, query, reply, out).await
         },
     ))
-}
-
-/// Pages are retried for seconds. If the fault is this node's, its consumer should move on sooner.
-async fn until_cut_off(caller: &Caller) -> Refusal {
-    loop {
-        tokio::time::sleep(SIGN_OF_LIFE).await;
-        if let Reply::Failed(Failure::Refused(refusal @ (Refusal::NoWitness | Refusal::Clock(_)))) =
-            caller.ask(Request::Now).await
-        {
-            return refusal;
-        }
-    }
 }
 
 async fn serve(

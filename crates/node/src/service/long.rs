@@ -5,6 +5,8 @@
 //! after every page has arrived; any failure ends the stream with an error instead.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -49,6 +51,7 @@ pub struct Out<T> {
     place: Arc<Place>,
     /// The stream shares this.
     charge: Arc<Mutex<Charge>>,
+    has_sent: Arc<AtomicBool>,
 }
 
 impl<T> Out<T> {
@@ -62,6 +65,7 @@ impl<T> Out<T> {
     }
 
     pub async fn send(&self, part: T) -> Result<(), Status> {
+        self.has_sent.store(true, Relaxed);
         let sent = self.parts.send(Ok(part));
         let sent = match &self.reader {
             Some(reader) => reader.wait_for(sent).await,
@@ -76,7 +80,7 @@ impl<T> Out<T> {
 /// from the timestamp. Only an answer of one part may go without a `reader`.
 /// The signs of life are timed from when the call `began`.
 pub fn stream_parts<T, F>(
-    thread: &Handle,
+    (thread, lanes): (&Handle, Arc<Lanes>),
     (place, reader): (Arc<Place>, Option<Arc<Reader>>),
     (at, began, progress): (Timestamp, Instant, Arc<Progress>),
     empty: fn(i64) -> T,
@@ -89,7 +93,14 @@ where
     let (sender, receiver) = mpsc::channel(3);
     let charge = Arc::new(Mutex::new(place.charge(reader.as_ref().map_or(0, |_| LONG_READ_BYTES))));
     let timestamp = at.as_nanos();
-    let read = read(Out { parts: sender.clone(), reader, place, charge: charge.clone() });
+    let has_sent = Arc::new(AtomicBool::new(false));
+    let read = read(Out {
+        parts: sender.clone(),
+        reader,
+        place,
+        charge: charge.clone(),
+        has_sent: has_sent.clone(),
+    });
     thread.spawn(async move {
         let signs_of_life = async {
             let mut due = began + SIGN_OF_LIFE;
@@ -99,15 +110,38 @@ where
                 let _ = sender.try_send(Ok(empty(timestamp).with_stalled(progress.is_stalled())));
             }
         };
-        tokio::select! {
-            ended = read => if let Err(status) = ended {
-                let _ = sender.send(Err(status)).await;
-            },
-            () = signs_of_life => {}
+        // A list with no cursors cannot go on elsewhere, so once it has begun it waits for as long as it can.
+        let may_move = || progress.is_stalled() && (T::HAS_CURSORS || !has_sent.load(Relaxed));
+        let ended = tokio::select! {
+            ended = read => ended,
+            refusal = until_cut_off(&lanes, may_move) => Err(status_of(refusal)),
+            () = signs_of_life => Ok(()),
+        };
+        if let Err(status) = ended {
+            let _ = sender.send(Err(status)).await;
         }
     });
     // The parts that wait outlast the read, and so must their charge.
     ReceiverStream::new(receiver).inspect(move |_| _ = charge.as_ref()).boxed()
+}
+
+/// Pages are retried for about as long as a client waits. If the fault is this node's, the client must move on sooner.
+async fn until_cut_off(lanes: &Lanes, may_move: impl Fn() -> bool) -> Refusal {
+    loop {
+        tokio::time::sleep(SIGN_OF_LIFE).await;
+        if !may_move() {
+            continue;
+        }
+        let refusal = match lanes.ask(Request::Now).await {
+            Reply::Failed(Failure::Refused(it @ (Refusal::NoWitness | Refusal::Clock(_)))) => it,
+            // Its witness may be cut off with it.
+            _ if lanes.is_cut_off() => Refusal::Unavailable,
+            _ => continue,
+        };
+        if may_move() {
+            return refusal;
+        }
+    }
 }
 
 /// With no caller it is the node's own work, which has bounds of its own.
@@ -290,7 +324,8 @@ impl LongRead {
         let (thread, reader) = (self.thread.clone(), self.reader.clone());
         let place = self.caller.as_ref().expect("only a caller is sent parts").place.clone();
         let timing = (self.at, self.began, self.progress.clone());
-        stream_parts(&thread, (place, reader), timing, empty, |out| read(self, out))
+        let host = (&thread, self.lanes.clone());
+        stream_parts(host, (place, reader), timing, empty, |out| read(self, out))
     }
 
     pub async fn ask(&self, request: Request) -> Reply {

@@ -38,12 +38,17 @@ impl Progress {
 
 /// A message of a long answer.
 pub trait Part: Send + 'static {
+    /// Whether its rows have cursors, from which another node can go on.
+    const HAS_CURSORS: bool;
+
     fn with_stalled(self, stalled: bool) -> Self;
 }
 
 macro_rules! parts {
-    ($($part:ty),*) => {$(
+    ($has_cursors:literal: $($part:ty),*) => {$(
         impl Part for $part {
+            const HAS_CURSORS: bool = $has_cursors;
+
             fn with_stalled(self, stalled: bool) -> Self {
                 Self { stalled, ..self }
             }
@@ -51,4 +56,5 @@ macro_rules! parts {
     )*};
 }
 
-parts!(pb::StatementPart, pb::JournalPart, pb::PostingsPart, pb::AuditPart, pb::FeedPart);
+parts!(true: pb::StatementPart, pb::JournalPart, pb::FeedPart);
+parts!(false: pb::PostingsPart, pb::AuditPart);

@@ -87,7 +87,7 @@ impl Totals {
                 .await?;
         let (this, scanned) = (self.clone(), totals.clone());
         let parts = stream_parts(
-            thread,
+            (thread, meters.lanes.clone()),
             (place, None),
             (at, began, progress),
             empty_audit_part,

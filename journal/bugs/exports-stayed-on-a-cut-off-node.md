@@ -1,0 +1,17 @@
+# A journal failed on a drained or cut-off node, beside healthy ones
+
+**Who found it.** An independent test of the clients, on real processes. [An earlier fix](clients-that-hung.md) caused it.
+
+**How it showed.** The node that served a journal of 200,000 rows was drained, or cut off. The export waited there for its whole 10 s and failed, 11 times of 11. The client of 0.3.0 went on elsewhere after 10.4 s.
+
+**The cause.** A node retries a page for about 10.4 s, also when the fault is its own. Its signs of life are `stalled` meanwhile, and those no longer earn time. So the client's deadline came first.
+Only the feed checked whether its node was cut off.
+
+**The fix.** Every long answer now checks that twice a second while it is stalled (`until_cut_off` in `node/src/service/long.rs`). It ends with a refusal, and the client resumes on another node.
+The feed's check only asked for the time, which two nodes that are cut off together still tell each other. A feed in a cut-off region of two nodes stood still for 9.7 s. So a node that hears no majority of a lane's groups gives up too.
+
+A list of balances or postings has no cursors, and cannot go on elsewhere. Once it has sent rows it waits as before, so that a short cut does not end it.
+
+**The test** is `a_long_answer_sends_its_client_on_once_its_node_is_cut_off`. The first case now waits 1.1 s after a cut, and 0.9 s after a drain. The region's feed moves on too, which was checked only on real processes.
+
+**The cost.** A stalled answer asks its node for the time twice a second. An audit of the totals starts again on another node after a cut of about a second, which it used to wait out.
