@@ -8,6 +8,13 @@
 **The fix.** Commands do not call a node that their file has revoked. `release` still does, since that node may have the last copy of a group. So `status` no longer shows whether a revoked node runs.
 The test is `commands_take_no_token_to_a_revoked_nodes_address`.
 
+**`bench` still called it.** An independent test on real processes found that: a listener with the old key got the operator's token, and made itself another.
+Each command had to leave revoked nodes out by itself, and the one that asks nodes for their usage did not.
+Now the client refuses to connect to a node that its file has revoked (`client/src/dial.rs`), unless it was made `with_revoked`. Only `release` asks for that, and nodes that pass the cluster file on, which have no token.
+The cost is that `fault` can no longer cut a revoked node's links or sicken its disk. The same test now runs `bench` too.
+
+`bench --callers` has connections of its own, which took a retired node's key at an active node's address. They now use the check below. The test is `a_caller_takes_no_retired_nodes_key_at_an_active_nodes_address`.
+
 ## A client took a revoked key at any address
 **How it showed.** Every node's certificate names `api.meridian`. So a thief with a retired host's key, who could also divert traffic, collected tokens until the authority was replaced.
 

@@ -43,6 +43,8 @@ struct Known {
     /// Indexed by [`NodeId`]. One never changes, so an operator's call reaches the node that was meant.
     nodes: Vec<Arc<Target>>,
     active: Vec<NodeId>,
+    /// These are not called, since whoever has the key and address of one would be sent our token.
+    revoked: Vec<NodeId>,
     /// What a node last said, if that was news.
     members: Option<Arc<pb::Members>>,
 }
@@ -71,7 +73,14 @@ impl Dialer {
     pub fn new(cluster: &ClusterFile, keyring: Keyring) -> Self {
         let nodes = cluster.nodes.iter().map(|it| Target::new(&it.name, it.api.clone())).collect();
         let active = cluster.active_nodes().map(|(id, _)| id).collect();
-        let known = Known { epoch: cluster.epoch, nodes, active, members: None };
+        let revoked = (0..).take(cluster.nodes.len()).filter(|&it| cluster.is_node_revoked(it));
+        let known = Known {
+            epoch: cluster.epoch,
+            nodes,
+            active,
+            revoked: revoked.collect(),
+            members: None,
+        };
         Self { cluster_id: cluster.id.clone(), known: known.into(), keyring }
     }
 
@@ -81,13 +90,22 @@ impl Dialer {
         credentials: Option<&Credentials>,
     ) -> Result<Self, SetupError> {
         let nodes = seeds.iter().map(|address| Target::new("a node", address.clone())).collect();
-        let known =
-            Known { epoch: 0, nodes, active: (0..).take(seeds.len()).collect(), members: None };
+        let known = Known {
+            epoch: 0,
+            nodes,
+            active: (0..).take(seeds.len()).collect(),
+            revoked: Vec::new(),
+            members: None,
+        };
         Ok(Self {
             cluster_id: String::new(),
             known: known.into(),
             keyring: Keyring::fixed(credentials)?,
         })
+    }
+
+    pub fn allow_revoked(&self) {
+        self.known.write().expect("never poisoned").revoked.clear();
     }
 
     fn known(&self) -> RwLockReadGuard<'_, Known> {
@@ -140,8 +158,13 @@ impl Dialer {
     }
 
     /// It waits only for the first answer about the node's name, and that is kept if the caller gives up.
+    /// Every connection begins with it, so this is where revoked nodes are refused.
     pub async fn look_up(&self, node: NodeId) -> Result<Vec<SocketAddr>, Cause> {
         let Target { label, address, lookup } = &*self.target(node);
+        if self.known().revoked.contains(&node) {
+            let why = format!("{label}: its certificate is revoked, so it was not called");
+            return Err(Cause::Connection(why.into()));
+        }
         lookup.find(address).await.map_err(|error| Cause::broken(label, &error))
     }
 

@@ -28,6 +28,7 @@ impl Courier {
     }
 
     /// For one of the cluster's nodes, which shows its certificate. It may fetch and offer.
+    /// It has no token, and calls revoked nodes too, which may have been restored with an old file.
     pub fn of_node(
         cluster: &ClusterFile,
         node: NodeId,
@@ -36,7 +37,14 @@ impl Courier {
         Ok(Self {
             dialer: Dialer::new(cluster, Keyring::of(cluster, Holder::node(cluster, node))?),
             patience,
-        })
+        }
+        .with_revoked())
+    }
+
+    /// See [`Client::with_revoked`](crate::Client::with_revoked).
+    pub fn with_revoked(self) -> Self {
+        self.dialer.allow_revoked();
+        self
     }
 
     /// The node's file, if it has any history that `ours` lacks. It may turn out not to continue ours.

@@ -291,7 +291,7 @@ impl Canvass {
 
     /// Offers the newest file to every node that answered. The next survey shows who took it.
     pub fn spread(&self) -> Result<()> {
-        self.offer_to(&self.answered, OFFER_WAIT)
+        self.offer_to(&self.answered, Courier::new(&self.newest, Role::Operator, OFFER_WAIT)?)
     }
 
     /// For a recovery, which may need a revoked node that no living peer would tell. Most are long gone.
@@ -300,12 +300,11 @@ impl Canvass {
         self.spread()?;
         self.offer_to(
             &Vec::from_iter(nodes.filter(|&it| self.newest.is_node_revoked(it))),
-            FETCH_WAIT,
+            Courier::new(&self.newest, Role::Operator, FETCH_WAIT)?.with_revoked(),
         )
     }
 
-    fn offer_to(&self, nodes: &[NodeId], patience: Duration) -> Result<()> {
-        let courier = Courier::new(&self.newest, Role::Operator, patience)?;
+    fn offer_to(&self, nodes: &[NodeId], courier: Courier) -> Result<()> {
         let text = with_authority(self.newest.clone()).to_text()?;
         block_on(join_all(nodes.iter().map(|&node| courier.offer(node, &text))));
         Ok(())

@@ -50,7 +50,6 @@ pub struct Surveyor {
     cluster: ClusterFile,
     topology: Topology,
     client: Client,
-    asks_revoked: bool,
 }
 
 pub struct Survey<'a> {
@@ -66,17 +65,12 @@ impl Surveyor {
             cluster,
             Options { deadline: ANSWER_WAIT, seen: None, ..Options::default() },
         )?;
-        Ok(Self {
-            cluster: cluster.clone(),
-            topology: cluster.topology(),
-            client,
-            asks_revoked: false,
-        })
+        Ok(Self { cluster: cluster.clone(), topology: cluster.topology(), client })
     }
 
     /// For a recovery, in which a revoked node may have the best copy. Whoever has its key and address is sent our token.
     pub fn with_revoked(self) -> Self {
-        Self { asks_revoked: true, ..self }
+        Self { client: self.client.with_revoked(), ..self }
     }
 
     pub fn client(&self) -> &Client {
@@ -85,9 +79,6 @@ impl Surveyor {
 
     pub fn survey(&self) -> Survey<'_> {
         let ask = async |node: NodeId| {
-            if !self.asks_revoked && self.cluster.is_node_revoked(node) {
-                return Err("its certificate is revoked, so it was not asked".into());
-            }
             let mut status = self.client.status(node, true).await.map_err(|it| it.to_string())?;
             // A successor may have the address of a retired node, under the same name or another.
             if status.name != self.cluster.nodes[usize::from(node)].name {

@@ -11,7 +11,7 @@ use bytes::{BufMut, Bytes, BytesMut};
 use http::{HeaderMap, HeaderName, HeaderValue};
 use meridian_api::{failure_of, pb};
 use meridian_client::Item;
-use meridian_cluster::{API_SERVER_NAME, ClusterFile, Role};
+use meridian_cluster::{API_SERVER_NAME, ApiVerifier, ClusterFile, Role};
 use meridian_history::Answer;
 use meridian_model::{Failure, Invalid, Outcome, Refusal};
 use meridian_time::Timestamp;
@@ -60,7 +60,13 @@ impl Dialer {
         if let Some(secrets) = cluster.secrets() {
             let token = secrets.client_token(Role::Payer)?;
             headers.push(("authorization", format!("Bearer {}", token.expose())));
-            tls = Some(Arc::new(secrets.api_client_tls()?).into());
+            let retired = (0..).zip(&cluster.nodes).filter(|it| it.1.retired.is_some());
+            let verifier = ApiVerifier::new(&secrets.ca_pem()?, retired.map(|it| it.0).collect());
+            let mut config = secrets.api_client_tls()?;
+            config
+                .dangerous()
+                .set_certificate_verifier(verifier.context("ca.pem has no certificate")?);
+            tls = Some(Arc::new(config).into());
         }
         let near = cluster.active_nodes().filter(|(_, it)| region.is_none_or(|r| it.region == r));
         let addresses = near.map(|(_, node)| node.api.to_string()).collect();
@@ -218,4 +224,23 @@ impl Caller {
         let failure = Status::from_header_map(&headers).as_ref().and_then(failure_of);
         Err(failure.map_or(Miss::Lost, Miss::Node))
     }
+}
+
+#[test]
+fn a_caller_takes_no_retired_nodes_key_at_an_active_nodes_address() {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let folder = tempfile::tempdir().unwrap();
+    let mut file = meridian_cluster::LocalLayout::default().found(folder.path(), 1_000);
+    file.create().unwrap();
+    let keys = file.secrets().unwrap().node_keys(&file.nodes[2]).unwrap();
+    let node2 = tokio_rustls::TlsAcceptor::from(keys.api);
+    let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+    file.nodes.iter_mut().for_each(|it| it.api.port = listener.local_addr().unwrap().port());
+    let connects = [None, Some(1)].map(|retired| {
+        file.nodes[2].retired = retired;
+        let dialer = Dialer::new(&file, None, PATIENCE).unwrap();
+        let serve = async { node2.accept(listener.accept().await.unwrap().0).await };
+        runtime.block_on(futures_util::future::join(dialer.connect(), serve)).0.is_ok()
+    });
+    assert_eq!(connects, [true, false]);
 }

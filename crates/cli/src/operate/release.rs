@@ -119,7 +119,8 @@ fn release(
     mut waiting: Held,
 ) -> Result<(BTreeSet<GroupId>, BTreeSet<NodeId>)> {
     let options = Options { deadline: RULING_WAIT, ..Options::default() };
-    let (client, epoch) = (Client::new(survey.cluster, options)?, survey.cluster.epoch);
+    let (client, epoch) =
+        (Client::new(survey.cluster, options)?.with_revoked(), survey.cluster.epoch);
     let (mut released, mut unsure) = (BTreeSet::new(), BTreeSet::new());
     let last_try = Instant::now() + SEARCH_WAIT;
     while !waiting.is_empty() {

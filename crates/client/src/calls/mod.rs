@@ -112,6 +112,13 @@ impl Client {
         })))
     }
 
+    /// Lets it and its clones call the nodes that its file has revoked, for a recovery in which one may have the
+    /// best copy. Whoever has the key and address of such a node is then sent the token.
+    pub fn with_revoked(self) -> Self {
+        self.0.dialer.allow_revoked();
+        self
+    }
+
     /// The newest epoch of the cluster file whose nodes it knows.
     pub fn epoch(&self) -> u32 {
         self.routes().epoch()
