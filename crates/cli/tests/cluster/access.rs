@@ -134,10 +134,20 @@ fn every_call_and_port_wants_the_right_token() {
 
 /// The status code and body of a request to node0's HTTP port.
 pub fn curl(cluster: &Cluster, scheme: &str, page: &str, arguments: &[&str]) -> (u16, String) {
+    curl_at(cluster, 0, scheme, page, arguments)
+}
+
+pub fn curl_at(
+    cluster: &Cluster,
+    node: usize,
+    scheme: &str,
+    page: &str,
+    arguments: &[&str],
+) -> (u16, String) {
     let mut curl = Command::new("curl");
     curl.args(["--silent", "--noproxy", "*", "--write-out", "%{http_code}"]).args(arguments);
     curl.arg("--cacert").arg(cluster.folder().join("secrets/ca.pem"));
-    curl.arg(format!("{scheme}://{}{page}", cluster.fleet.cluster().nodes[0].http));
+    curl.arg(format!("{scheme}://{}{page}", cluster.fleet.cluster().nodes[node].http));
     let mut body = String::from_utf8(curl.output().expect("curl is installed").stdout).unwrap();
     (body.split_off(body.len() - 3).parse().unwrap(), body)
 }

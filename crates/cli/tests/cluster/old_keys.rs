@@ -7,7 +7,7 @@ use meridian_cluster::Role;
 use meridian_fleet::{Goal, PATIENCE, block_on};
 use meridian_timekeeper::cluster::ask_protections;
 
-use crate::access::token;
+use crate::access::{curl_at, token};
 use crate::harness::{Cluster, eventually};
 use crate::hosts::{Hosts, OPERATOR, layout};
 use crate::revocations::replace_and_revoke;
@@ -27,10 +27,56 @@ fn commands_take_no_token_to_a_revoked_nodes_address() {
     file.nodes[2].api = old_host.local_addr().unwrap().to_string().parse().unwrap();
     file.save().unwrap();
     old_host.set_nonblocking(true).unwrap();
+    let bench = "bench --workload uniform --wallets 100 --rate 10 --seconds 2";
+    hosts.run(OPERATOR, bench);
+    assert!(old_host.accept().is_err(), "`bench` called the revoked node");
+    block_on(hosts.client(OPERATOR).sicken_disk(2, Default::default())).unwrap_err();
+    assert!(old_host.accept().is_err(), "a client called the revoked node");
     for line in ["status --wait whole", "token revoke payer", "cert status", "upgrade finalize"] {
         hosts.run(OPERATOR, line).succeeds();
         assert!(old_host.accept().is_err(), "`{line}` called the revoked node");
     }
+}
+
+/// The nodes that the console of `node` shows, or what it says instead.
+fn shown_by(hosts: &Hosts, node: usize) -> Result<Vec<String>, String> {
+    let bearer = ["--oauth2-bearer", &token(&hosts.cluster, Role::Auditor)];
+    let (_, body) = curl_at(&hosts.cluster, node, "https", "/overview.json", &bearer);
+    let overview: serde_json::Value = serde_json::from_str(&body).map_err(|_| body)?;
+    let nodes = overview["nodes"].as_array().unwrap().iter();
+    Ok(nodes.map(|it| it["name"].as_str().unwrap().to_owned()).collect())
+}
+
+#[test]
+fn no_console_shows_a_revoked_node_and_its_own_says_why_it_sees_nothing() {
+    let hosts = with_a_revoked_node();
+    for node in ["node0", "node2"] {
+        eventually("it has the revocation", || hosts.file(node).is_node_revoked(2));
+    }
+    eventually("node0 leaves it out", || {
+        shown_by(&hosts, 0).is_ok_and(|it| it == ["node0", "node1", "node3"])
+    });
+    // An answer that comes late is left out too, so one look proves little.
+    for _ in 0..5 {
+        std::thread::sleep(std::time::Duration::from_millis(600));
+        assert_eq!(shown_by(&hosts, 0).unwrap(), ["node0", "node1", "node3"]);
+    }
+    eventually("node2 says so", || shown_by(&hosts, 2).is_err_and(|it| it.contains("revoked")));
+}
+
+#[test]
+fn a_console_does_not_take_one_nodes_answer_for_a_retired_ones() {
+    let mut hosts = Hosts::start(&layout(1));
+    hosts.replace("node2", "node3");
+    hosts.wait_for(Goal::Settled);
+    // As if its address had gone to another node, under another name.
+    let mut file = hosts.file("node0");
+    file.nodes[2].api = format!("localhost:{}", file.nodes[3].api.port).parse().unwrap();
+    hosts.host("node0").stop("node0").unwrap();
+    hosts.give("node0", &file);
+    hosts.boot("node0");
+    hosts.wait_for(Goal::Whole);
+    assert_eq!(shown_by(&hosts, 0).unwrap(), ["node0", "node1", "node3"]);
 }
 
 #[test]

@@ -67,6 +67,11 @@ impl Console {
 
     pub async fn overview(&self, node: &Node) -> anyhow::Result<Bytes> {
         let cluster = node.cluster.load_full();
+        // The others refuse it, so it would show them all as dead.
+        anyhow::ensure!(
+            !cluster.is_node_revoked(node.id),
+            "it is retired, and its certificate is revoked. Open another node's console"
+        );
         let mut watch = self.watch.lock().await;
         let watch = match &mut *watch {
             Some(watch) if watch.cluster == *cluster => watch,
@@ -100,7 +105,10 @@ impl Watch {
         };
         let ask = async |id| tokio::time::timeout(patience, status(id)).await;
         let statuses = join_all((0..self.cluster.nodes.len() as NodeId).map(ask)).await;
-        let statuses: Vec<_> = statuses.into_iter().map(|status| status.ok()?.ok()).collect();
+        // A successor may have the address of a retired node.
+        let answers = statuses.into_iter().zip(&self.cluster.nodes);
+        let statuses: Vec<_> =
+            answers.map(|(it, node)| it.ok()?.ok().filter(|it| it.name == node.name)).collect();
         let nodes = || self.cluster.nodes.iter().zip(&statuses);
         let shown = nodes().filter(|(node, status)| node.retired.is_none() || status.is_some());
 
