@@ -41,7 +41,7 @@ pub struct State {
     /// Raising it breaks every connection.
     pub restarts: u32,
     /// Those of a group's nodes, which break no connection to another node.
-    group_restarts: u32,
+    pub group_restarts: u32,
     pub format: Format,
     /// A feed of all groups from below this needs an archive whose store is away.
     pub archived_until: Timestamp,

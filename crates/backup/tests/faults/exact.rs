@@ -168,6 +168,27 @@ async fn one_group_that_is_put_back_and_loses_no_money_begins_a_new_series() {
     }
 }
 
+/// Release 0.3.0 did not look at restarts, so the first writer is told of none.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "two histories are joined")]
+async fn known_bug_a_series_that_release_0_3_0_mixed_is_restored_if_no_audit_shows_it() {
+    let world = World::new(28);
+    let put_back_unseen = async {
+        world.after(3_000, |it| it.decline(QUIET[0], Span::ZERO)).await;
+        world.after(5_000, |it| it.put_back_group_of(QUIET[0])).await;
+        world.cluster.state().group_restarts = 0;
+    };
+    tokio::join!(world.follow(20_000), put_back_unseen);
+    world.back_up().await.unwrap();
+    let at = world.last_reported();
+    if let Ok(restored) = world.restore(at).await {
+        assert!(
+            restored == told_by(&world.cluster.state().records, at),
+            "two histories are joined"
+        );
+    }
+}
+
 async fn a_group_is_put_back_during_one_call(stall: Span) {
     let world = World::new(10);
     let put_back = async {
