@@ -33,8 +33,14 @@ func NewID() (id ID) {
 // IDOf is the id that commands write as that number.
 func IDOf(number uint64) ID { return decodeID(&pb.TransferId{Low: number}) }
 
-// String gives the id in decimal, as commands print it.
-func (id ID) String() string { return new(big.Int).SetBytes(id[:]).String() }
+// String gives the id in decimal, as commands print it. Exactly 32 digits could be a UUID, so they get a 0 in front.
+func (id ID) String() string {
+	digits := new(big.Int).SetBytes(id[:]).String()
+	if len(digits) == 32 {
+		return "0" + digits
+	}
+	return digits
+}
 
 func (id ID) halves() (high, low uint64) {
 	return binary.BigEndian.Uint64(id[:8]), binary.BigEndian.Uint64(id[8:])

@@ -15,4 +15,7 @@
 
 **The tests.** `a_uuid_of_only_digits_is_not_paid_again_without_its_hyphens` and `an_id_of_any_length_is_taken_back_as_it_is_printed`.
 
+**Go's client** printed such an id without the 0, so a command refused what a log had. A tester saw that by reading. `ID.String` now adds it, as `TestAnIDOf32DigitsHasTheZeroThatCommandsWant` shows.
+The other clients print no ids: Rust's and Python's are plain integers, and Java's is a UUID, which has its hyphens.
+
 **The cost.** A script whose decimal ids have 32 digits must add the 0. One random id in four million has that length.
