@@ -4,6 +4,7 @@ mod support;
 
 use std::time::Duration;
 
+use meridian_api::pb;
 use meridian_client::{Answer, Client, Error, Item, Options, Period};
 use meridian_model::{ReadAt, Terms};
 use support::{COMMITS, Cut, SIGN_OF_LIFE, StandIn, TODAY, payment};
@@ -80,6 +81,17 @@ async fn a_client_asks_for_changes_of_the_nodes_before_its_first_call() {
     let _client = Client::new(&node.serve(), patient()).unwrap();
     let asked = tokio::time::timeout(patient().deadline, node.was_asked_for_routes.notified());
     asked.await.expect("it never asked");
+}
+
+#[tokio::test]
+async fn a_single_call_asks_for_the_members_as_it_connects() {
+    let new = StandIn::default().serve();
+    let address = new.nodes[0].api.to_string();
+    let mut nodes = vec![pb::Member { retired: true, ..Default::default() }; 3];
+    nodes.push(pb::Member { address, ..Default::default() });
+    let members = pb::Members { cluster_id: new.id, epoch: 1, nodes, ..Default::default() };
+    let old = StandIn { successors: Some(members), ..Default::default() }.serve();
+    Client::new(&old, patient()).unwrap().lookup(payment(1).identity).await.unwrap();
 }
 
 #[tokio::test]

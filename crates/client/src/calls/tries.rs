@@ -5,6 +5,7 @@
 //! Each caller has one try under way and backs off, so these calls need no retry budget.
 
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use meridian_api::pb;
@@ -36,6 +37,7 @@ pub struct Peer {
     connection: tokio::sync::Mutex<Option<Connection>>,
     shunned_until: Mutex<Option<Instant>>,
     sick_at: Mutex<Option<Instant>>,
+    was_asked_for_members: AtomicBool,
 }
 
 impl Peer {
@@ -152,6 +154,7 @@ impl<'a> Tries<'a> {
             return Err(Cause::NoAnswer);
         };
         let connection = connection?;
+        self.client.ask_for_members_once(node, &connection);
         if let Some(identity) = self.lookup {
             let mut ledger = connection.ledger.clone();
             let found =
@@ -306,6 +309,15 @@ impl Client {
         match &*held {
             Some(connection) => Ok(connection.clone()),
             None => Ok(held.insert(self.0.dialer.connect(node).await?).clone()),
+        }
+    }
+
+    /// The cluster file may be old, and this node retired. No call waits for the answer, but the next try has it.
+    fn ask_for_members_once(&self, node: NodeId, connection: &Connection) {
+        if !self.peer(node).was_asked_for_members.swap(true, Ordering::Relaxed) {
+            let (dialer, mut ledger) = (self.0.dialer.clone(), connection.ledger.clone());
+            let asked = async move { dialer.routes(&mut ledger).await };
+            tokio::spawn(timeout(self.0.options.deadline, asked));
         }
     }
 

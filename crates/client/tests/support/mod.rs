@@ -1,6 +1,7 @@
 //! A stand-in for a node, with real sockets and no ledger: it confirms everything. It can
 //! do on demand what a real node does only by accident, such as cutting an answer short.
 
+use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -46,6 +47,9 @@ pub struct StandIn {
     /// How many parts without rows, a [`SIGN_OF_LIFE`] apart, come before an audit's answer.
     pub signs_of_life: usize,
     pub was_asked_for_routes: Arc<tokio::sync::Notify>,
+    /// It refuses lookups, and tells of these members, but only on a connection that has had a lookup.
+    pub successors: Option<pb::Members>,
+    pub refused: tokio::sync::watch::Sender<Vec<Option<SocketAddr>>>,
 }
 
 impl StandIn {
@@ -170,8 +174,14 @@ impl pb::ledger_server::Ledger for StandIn {
         Ok(self.maybe_cut(parts)?.map(|parts| waiting.chain(parts).boxed()))
     }
 
-    async fn routes(&self, _: Request<pb::RoutesRequest>) -> Answer<pb::RoutesReply> {
+    async fn routes(&self, request: Request<pb::RoutesRequest>) -> Answer<pb::RoutesReply> {
         self.was_asked_for_routes.notify_one();
+        if self.successors.is_some() && request.get_ref().members_from_epoch.is_some() {
+            let caller = request.remote_addr();
+            self.refused.subscribe().wait_for(|it| it.contains(&caller)).await.unwrap();
+            let members = self.successors.clone();
+            return Ok(Response::new(pb::RoutesReply { members, ..Default::default() }));
+        }
         Ok(Response::new(Default::default()))
     }
 
@@ -223,7 +233,11 @@ impl pb::ledger_server::Ledger for StandIn {
         Err(Status::unimplemented("the stand-in keeps no holds"))
     }
 
-    async fn lookup(&self, _: Request<pb::LookupRequest>) -> Answer<pb::LookupReply> {
+    async fn lookup(&self, request: Request<pb::LookupRequest>) -> Answer<pb::LookupReply> {
+        if self.successors.is_some() {
+            self.refused.send_modify(|it| it.push(request.remote_addr()));
+            return Err(Status::unavailable("it is retired"));
+        }
         if self.is_cut_off {
             std::future::pending::<()>().await;
         }
