@@ -141,7 +141,9 @@ impl Follow {
     }
 
     pub fn carry_out(&self, canvass: &Canvass, change: Change) -> Result<()> {
-        let next = canvass.newest.with(&change)?.topology();
+        let next = canvass.newest.with(&change)?;
+        check_leaves_a_node_to_call(canvass, &next)?;
+        let next = next.topology();
         let surveyor = Surveyor::new(&canvass.newest)?;
         let before = surveyor.survey();
         if let Some(lack) = before.lack_of_room(&next) {
@@ -205,6 +207,20 @@ impl Follow {
             (false, retired) => format!("Every group is in place. None needs {retired} any more."),
         })
     }
+}
+
+/// A client that starts from the file calls no retired node, since its key may have been revoked since.
+fn check_leaves_a_node_to_call(canvass: &Canvass, next: &ClusterFile) -> Result<()> {
+    let has_one = |file: &ClusterFile| file.active_nodes().any(|it| canvass.has_answered(it.0));
+    let known = next.active_nodes().filter(|it| usize::from(it.0) < canvass.newest.nodes.len());
+    let silent = Vec::from_iter(known.map(|it| &*it.1.name));
+    ensure!(
+        has_one(next) || !has_one(&canvass.newest) || silent.is_empty(),
+        "none of the nodes that would be left answers, and new clients call no drained one: start {} \
+         first. Nothing was changed",
+        silent.join(", ")
+    );
+    Ok(())
 }
 
 /// A write-off must name every silent node, even one that was retired long ago. But a node that was added, and is in

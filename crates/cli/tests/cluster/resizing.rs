@@ -5,10 +5,11 @@ use std::process::{Command, Stdio};
 
 use meridian_client::{Client, Credentials, Error, Options, Role, SetupError};
 use meridian_cluster::{Address, Change, LOOPBACK, LocalLayout};
-use meridian_fleet::{Goal, Lifetime, PATIENCE, Ports, block_on, disk, spawn};
+use meridian_fleet::{Canvass, Goal, Lifetime, PATIENCE, Ports, block_on, disk, spawn};
 use meridian_model::ReadAt;
 
 use crate::harness::{BINARY, Cluster, assert_sound, eventually, small, transfer};
+use crate::hosts::{Hosts, OPERATOR, layout};
 
 #[test]
 fn doubling_and_then_draining_under_load_loses_nothing() {
@@ -145,4 +146,37 @@ fn a_client_that_was_given_one_address_outlives_every_node_that_it_first_knew() 
     assert!((0..3).all(|node| cluster.fleet.process(&format!("node{node}")).is_none()));
     let paid = pay(2);
     assert!(block_on(client.now()).unwrap().earliest > paid.timestamp);
+}
+
+#[test]
+fn the_last_node_that_clients_can_call_is_drained_only_once_a_successor_runs() {
+    let mut hosts = Hosts::start(&layout(1));
+    hosts.cluster.open(2, 100);
+    hosts.run(OPERATOR, "add-node --count 3 --no-wait").succeeds();
+    let drain = "drain node0 node1 node2 --no-wait";
+    hosts.run(OPERATOR, drain).fails(1, "start node3, node4, node5 first");
+    hosts.pay(1);
+    ["node3", "node4", "node5"].into_iter().for_each(|node| hosts.join(node));
+    eventually("it is drained", || hosts.run(OPERATOR, drain).0.status.success());
+    hosts.pay(2);
+    assert_eq!(hosts.balances(OPERATOR), [80, 120]);
+}
+
+/// The commands of 0.3.0 make such an epoch. A file cannot show that a retired node has not been revoked since.
+#[test]
+#[should_panic(expected = "the retired nodes serve, but a new client is refused")]
+fn known_bug_a_new_client_calls_no_retired_node_even_if_no_other_runs() {
+    let paid = {
+        let hosts = Hosts::start(&layout(1));
+        hosts.cluster.open(2, 100);
+        hosts.run(OPERATOR, "add-node --count 3 --no-wait").succeeds();
+        let retire = ["node0", "node1", "node2"].map(String::from).into();
+        let canvass = Canvass::of(&hosts.file(OPERATOR)).unwrap();
+        let (file, _) = canvass.publish(&Change { retire, ..Change::default() }).unwrap();
+        let old = Client::new(hosts.cluster.fleet.cluster(), Options::default()).unwrap();
+        eventually("a retired node tells the time", || block_on(old.now_on(0)).is_ok());
+        let new = Client::new(&file, Options::default()).unwrap();
+        block_on(new.transfer(transfer(2, &[(1, -1), (2, 1)])))
+    };
+    assert!(paid.is_ok(), "the retired nodes serve, but a new client is refused");
 }
