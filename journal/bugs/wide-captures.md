@@ -22,7 +22,7 @@ The refusal is logged like a rejection, so no copy of the request takes effect. 
 That failed against a caller with wide holds of over thirty owners. Beside a flood on 150, on real processes, another token had 14 of 60 captures refused, and 45 of 60 lookups.
 
 From format 27 a draw, its question for a plan and a lookup carry a tag of the token, and the limit is shared by token first. A token that owes nothing is always let in. None of those 60 is now refused.
-Within one token it is shared by owners, exactly as before. Before `upgrade finalize` no tag is sent, so all callers count as one token.
+Within one token it is shared by owners, exactly as before. Before `upgrade finalize` no tag is sent, so all callers count as one token, and others' requests wait. That is `known_bug_before_finalize_a_flood_of_wide_lookups_keeps_another_tokens_waiting`.
 It costs 5 bytes for each such message. Several tokens together can now owe twice as much as one, and one request each beyond that. The rate is the same.
 
 The tests are `a_flood_of_wide_captures_on_many_owners_holds_leaves_room_for_another_tokens` and three `a_flood_of_wide_…_gets_no_other_tokens_refused`.

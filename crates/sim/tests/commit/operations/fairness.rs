@@ -108,9 +108,8 @@ fn lookups_count_against_a_limit_by_the_legs_that_they_find() {
 }
 
 /// One token floods a leader with requests about an owner's wide holds. Returns how many of another token's were
-/// refused meanwhile. They are about that owner too, so only the token tells the two apart.
-fn refused_beside_a_flood(about: impl Fn(&mut Bank, Identity) -> Request) -> usize {
-    let mut bank = Bank::open();
+/// refused, or still wait a second later. They are about that owner too, so only the token tells the two apart.
+fn refused_beside_a_flood(mut bank: Bank, about: impl Fn(&mut Bank, Identity) -> Request) -> usize {
     let sharding = bank.world.topology().sharding;
     let wallets = Vec::from_iter((1_000..).filter(|&it| sharding.group_of(it) == 1).take(997));
     let (owner, shops) = (wallets[0], [(bank.euros[0], 49_850), (bank.euros[1], 49_850)]);
@@ -134,19 +133,29 @@ fn refused_beside_a_flood(about: impl Fn(&mut Bank, Identity) -> Request) -> usi
     }
     bank.wait(ms(1_000));
     let over = Reply::Failed(Refusal::OverLimit(Limit::WideTransfers).into());
-    let reply = |call: &CallId| bank.world.calls()[*call].reply().unwrap();
-    assert!(flood.iter().any(|it| *reply(it) == over), "the flood is not limited");
-    others.iter().filter(|it| matches!(reply(it), Reply::Failed(_))).count()
+    let reply = |call: &CallId| bank.world.calls()[*call].reply();
+    let is_limited = flood.iter().any(|it| reply(it).is_none_or(|it| *it == over));
+    assert!(is_limited, "the flood is not limited");
+    others.iter().filter(|it| matches!(reply(it), None | Some(Reply::Failed(_)))).count()
 }
 
 #[test]
 fn a_flood_of_wide_lookups_gets_no_other_tokens_refused() {
-    assert_eq!(refused_beside_a_flood(|_, hold| Request::Find(hold)), 0);
+    assert_eq!(refused_beside_a_flood(Bank::open(), |_, hold| Request::Find(hold)), 0);
+}
+
+/// The old format has no place for the token.
+#[test]
+#[should_panic(expected = "one caller has used up the limit")]
+fn known_bug_before_finalize_a_flood_of_wide_lookups_keeps_another_tokens_waiting() {
+    let bank = Bank::with(Shape { nodes: 9, is_upgrading: true, ..Shape::default() });
+    let waiting = refused_beside_a_flood(bank, |_, hold| Request::Find(hold));
+    assert_eq!(waiting, 0, "one caller has used up the limit");
 }
 
 /// The captures belong to the wallet that they pay.
 fn captures_refused_beside_a_flood(group: usize) -> usize {
-    refused_beside_a_flood(|bank, hold| {
+    refused_beside_a_flood(Bank::open(), |bank, hold| {
         let shop = bank.euros[group];
         let kind = capture(hold, &[(hold.owner, -1), (shop, 1)], true);
         bank.ids += 1;
