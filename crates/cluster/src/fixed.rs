@@ -1,4 +1,4 @@
-//! What can never change: the cluster's shape, and what each node was when it joined.
+//! What can never change: the cluster's shape, the backup that it was founded on, and what each node was when it joined.
 //!
 //! Where a wallet is, and who may vote on it, is computed from these. So a data folder remembers
 //! them, and two nodes talk only if they agree on them.
@@ -8,7 +8,7 @@ use std::path::Path;
 use meridian_model::NodeId;
 
 use crate::file::{read_sealed, write_sealed};
-use crate::{ClusterFile, Error, Node, Result};
+use crate::{ClusterFile, Error, Node, Restored, Result};
 
 /// In a data folder: the cluster file as it was when it last gained a node.
 const REMEMBERED: &str = "cluster-seen";
@@ -64,10 +64,18 @@ impl ClusterFile {
     pub(crate) fn shape(&self) -> String {
         let Self { regions, shards, groups, replicas, .. } = self;
         let founders = self.nodes.iter().filter(|node| node.joined == 0).count();
+        let origin = self.fixed_origin().map_or(String::new(), |Restored { series, ts }| {
+            format!(", restored from series = {series}, ts = {ts}")
+        });
         format!(
             "regions = {regions}, shards = {shards}, groups = {groups}, replicas = {replicas}, \
-             {founders} founders"
+             {founders} founders{origin}"
         )
+    }
+
+    /// A cluster that was founded before format 27 has labels, greetings and signatures without it.
+    pub(crate) fn fixed_origin(&self) -> Option<&Restored> {
+        self.restored.as_ref().filter(|_| self.formats_until(0).any(|it| it.format >= 27))
     }
 
     /// For the label of the node's data folder.

@@ -3,7 +3,9 @@
 use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
 
-use meridian_cluster::{Address, Change, ClusterFile, Error, Lead, LocalLayout, PeerTls, Role};
+use meridian_cluster::{
+    Address, Change, ClusterFile, Error, Lead, LocalLayout, PeerTls, Restored, Role, Upgrade,
+};
 use rustls::{ClientConnection, Connection, ServerConnection};
 use tempfile::TempDir;
 
@@ -21,6 +23,34 @@ fn a_saved_file_reads_back_and_can_be_moved() {
     let text = std::fs::read_to_string(&cluster.path).unwrap();
     let moved = ClusterFile::parse(&text, "/srv/meridian/cluster.toml".as_ref()).unwrap();
     assert_eq!(moved.locate(&moved.nodes[0].data_dir).to_str(), Some("/srv/meridian/data/node0"));
+}
+
+fn restored_to(ts: i64, cluster: &ClusterFile) -> ClusterFile {
+    ClusterFile { restored: Some(Restored { series: "a".into(), ts }), ..cluster.clone() }
+}
+
+#[test]
+fn folders_peers_and_running_nodes_refuse_another_restored_time() {
+    let (_folder, plain) = created();
+    let ours = restored_to(1, &plain);
+    for theirs in [restored_to(2, &plain), plain] {
+        assert!(ours.roster().contradicts(theirs.roster().file_version()));
+        assert_ne!(ours.shape_for(0), theirs.shape_for(0));
+        assert!(ours.check_unedited(&theirs, "the folder").is_err());
+        assert!(ours.check_successor(&theirs).is_err());
+    }
+}
+
+#[test]
+fn a_cluster_that_an_earlier_release_restored_keeps_its_labels_and_greetings() {
+    let (_folder, mut old) = created();
+    old.formats[0].format = 26;
+    let finalize = Change { formats: vec![Upgrade::to_this_release()], ..Change::default() };
+    for plain in [old.with(&finalize).unwrap(), old] {
+        let restored = restored_to(1, &plain);
+        assert_eq!(restored.roster().file_version(), plain.roster().file_version());
+        assert_eq!(restored.shape_for(0), plain.shape_for(0));
+    }
 }
 
 #[test]
