@@ -368,6 +368,7 @@ impl Store {
         self.0.services.runs.bucket.is_tended.store(true, std::sync::atomic::Ordering::Relaxed);
         let shelves = self.shelves();
         shelves.iter().for_each(Shelf::secure_objects);
+        self.0.services.seek_readers(&shelves);
         self.0.services.scrub_archive(&shelves, self.0.chores.scrub_period);
         let bare: u64 = shelves.iter().filter_map(|it| it.edition().archive.bare_bytes()).sum();
         if bare <= self.space().spare_bytes() / IDENTITIES_ROOM_DIVISOR {

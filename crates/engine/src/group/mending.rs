@@ -19,6 +19,8 @@ use crate::lane::Lane;
 pub struct Mending<B> {
     /// As of the last tick. None unless the book is to be replaced.
     pub source: Option<NodeId>,
+    /// The voter that had better lead: that source, or one that reaches the archive's store while we do not.
+    pub better_leader: Option<NodeId>,
     /// When it next tells its peers, and asks for a round if it needs one.
     due_at: Monotonic,
     replacement: Option<Box<Replacement<B>>>,
@@ -34,7 +36,8 @@ struct Replacement<B> {
 }
 
 impl<B> Mending<B> {
-    pub const NONE: Self = Self { source: None, due_at: Monotonic::ZERO, replacement: None };
+    pub const NONE: Self =
+        Self { source: None, better_leader: None, due_at: Monotonic::ZERO, replacement: None };
 
     /// The log must keep all entries after this one.
     pub fn base_index(&self) -> Option<u64> {
@@ -52,22 +55,24 @@ impl<B: Book> Group<B> {
     pub(super) fn mend(&mut self, lane: &mut Lane, install: impl FnOnce(&mut B)) -> bool {
         let is_in_service = || self.is_sound() && !self.replica.is_frozen();
         self.mending.source = self.ledger.book.sounder_replica().filter(|_| is_in_service());
+        self.mending.better_leader =
+            self.mending.source.or_else(|| self.ledger.book.replica_with_the_archive());
+        let is_due = self.mending.better_leader.is_some() && lane.turn.now >= self.mending.due_at;
+        if is_due {
+            self.mending.due_at = lane.turn.now + timing::LIVENESS_CHECK;
+            self.replica.tell_of_mending(&mut lane.for_replica());
+        }
         let Some(from) = self.mending.source else {
             self.mending.replacement = None;
             return false;
         };
         // A source that has been copied saves a newer checkpoint.
         self.mending.replacement.take_if(|it| !self.replica.has_log_from(it.base));
-        if lane.turn.now >= self.mending.due_at {
-            self.mending.due_at = lane.turn.now + timing::LIVENESS_CHECK;
-            self.replica.tell_of_mending(&mut lane.for_replica());
-            if self.mending.replacement.is_none() && self.copying.begin_mending_round(from) {
-                let what =
-                    "copying a peer's checkpoint, since the archive has lost an object of ours";
-                lane.turn.note(self.id(), self.replica.term(), what);
-                lane.turn.counters.fetches += 1;
-                lane.turn.effects.push(Effect::Fetch { group: self.id(), from });
-            }
+        if is_due && self.mending.replacement.is_none() && self.copying.begin_mending_round(from) {
+            let what = "copying a peer's checkpoint, since the archive has lost an object of ours";
+            lane.turn.note(self.id(), self.replica.term(), what);
+            lane.turn.counters.fetches += 1;
+            lane.turn.effects.push(Effect::Fetch { group: self.id(), from });
         }
         self.advance_replacement();
         self.take_replacement(lane, install).is_some()

@@ -548,7 +548,8 @@ impl<B: Book> Group<B> {
     }
 
     fn successor(&self, lane: &Lane) -> Option<ReplicaId> {
-        let sounder = || self.replica.successor_while_mending(lane.view(), self.mending.source?);
+        let sounder =
+            || self.replica.successor_while_mending(lane.view(), self.mending.better_leader?);
         self.replica.successor(lane.view()).or_else(sounder)
     }
 

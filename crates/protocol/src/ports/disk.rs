@@ -331,6 +331,11 @@ pub trait Book {
     /// Whether a peer has fetched a whole checkpoint of this book since the last call.
     fn take_copied(&mut self) -> bool;
 
+    /// If this node cannot read the book's archive, for whatever reason: a voter that can read its own.
+    fn replica_with_the_archive(&self) -> Option<NodeId> {
+        None
+    }
+
     /// If the archive has lost an object of this book: a voter whose book should be copied in its place.
     fn sounder_replica(&self) -> Option<NodeId> {
         None

@@ -1,6 +1,6 @@
 //! What a replica offers to the mending of its book, which the engine's `group/mending.rs` describes.
 //!
-//! A voter whose book has lost part of its archive votes as before. It only had better not lead.
+//! A voter that cannot read all of its archive votes as before. It only had better not lead.
 
 use meridian_model::NodeId;
 use meridian_protocol::timing;

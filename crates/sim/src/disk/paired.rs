@@ -274,6 +274,10 @@ impl Book for NodeBook {
         self.model.quarantine(damage);
     }
 
+    fn replica_with_the_archive(&self) -> Option<NodeId> {
+        self.real()?.book.replica_with_the_archive()
+    }
+
     fn sounder_replica(&self) -> Option<NodeId> {
         self.real()?.book.sounder_replica()
     }

@@ -37,6 +37,8 @@ struct Contents {
     /// The node that is at work, and the one that wrote each object.
     writer: NodeId,
     writers: BTreeMap<String, NodeId>,
+    /// Each of its calls times out.
+    cut_off: Option<NodeId>,
 }
 
 #[derive(Default)]
@@ -55,6 +57,21 @@ impl Member {
     fn placement(&self, group: GroupId) -> GroupPlacement {
         self.1.1.lock().topology.as_ref().expect("it is connected").placement[group as usize]
             .clone()
+    }
+
+    fn bucket(&self) -> io::Result<&Bucket> {
+        let is_reached = self.1.0.lock().cut_off != Some(self.0);
+        is_reached.then_some(&*self.1).ok_or(io::ErrorKind::TimedOut.into())
+    }
+}
+
+impl ObjectStore for Member {
+    fn put(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        self.bucket()?.put(name, bytes)
+    }
+
+    fn get(&self, name: &str, range: Range<u64>) -> io::Result<Vec<u8>> {
+        self.bucket()?.get(name, range)
     }
 }
 
@@ -152,6 +169,12 @@ impl World {
         archive.hung_until = if fault == ArchiveFault::Hung { self.now + length } else { self.now };
     }
 
+    /// That node alone does not reach the store, until the next call.
+    pub fn cut_off_from_archive(&mut self, node: Option<NodeId>) {
+        self.narrate(format_args!("the object store is out of reach of {node:?}"));
+        self.archive.as_ref().expect("the archive is on").bucket.0.lock().cut_off = node;
+    }
+
     /// Before anything that may use the node's store.
     pub(super) fn connect_archive(&self, node: NodeId) {
         let Some((archive, store)) = self.archive.as_ref().zip(self.real_store(node)) else {
@@ -159,7 +182,8 @@ impl World {
         };
         archive.bucket.0.lock().fault.take_if(|_| self.now >= archive.fault_until);
         archive.bucket.1.lock().topology = Some(self.topology.clone());
-        store.use_archive(archive.bucket.clone(), Member(node, archive.bucket.clone()));
+        let member = || Member(node, archive.bucket.clone());
+        store.use_archive(Arc::new(member()), member());
     }
 
     /// Lets the node's store ask questions of the others while it works.

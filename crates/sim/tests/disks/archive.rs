@@ -181,6 +181,51 @@ fn a_resend_is_answered_although_its_leader_has_lost_the_object() -> Result<(), 
     beside_a_dead_node_and_a_lost_object(5)
 }
 
+#[test]
+fn a_leader_that_alone_cannot_reach_the_store_lends_its_group_until_it_can() -> Result<(), Violation>
+{
+    let mut world = aged(false)?;
+    world.cut_off_from_archive(Some(LEADER));
+    assert!(answers_old_requests(&mut world, 5)?, "a request waits for the store");
+    let handovers = world.coverage()["handovers"];
+    world.run_for(SECOND * 30)?;
+    assert_eq!(world.coverage()["handovers"], handovers);
+    world.cut_off_from_archive(None);
+    world.run_for(SECOND * 20)?;
+    assert_eq!((world.unsettled(), world.leader_of(0)), (None, Some(LEADER)));
+    world.judge()
+}
+
+#[test]
+fn a_new_replica_that_cannot_reach_the_store_votes_and_does_not_lead() -> Result<(), Violation> {
+    let mut world = aged(false)?;
+    world.inject(Fault::Crash { node: LEADER, loss: Loss::Everything, length: SECOND * 25 });
+    world.cut_off_from_archive(Some(LEADER));
+    world.run_for(SECOND * 55)?;
+    assert!(world.replicas_on(1)[0].voters.contains(&LEADER));
+    assert!(matches!(world.leader_of(0), Some(1 | 2)), "it leads");
+    assert!(answers_old_requests(&mut world, 5)?);
+    Ok(())
+}
+
+#[test]
+fn no_lead_moves_while_the_store_fails_for_all_nodes() -> Result<(), Violation> {
+    for fault in [ArchiveFault::Down, ArchiveFault::Hung, ArchiveFault::Flaky, ArchiveFault::Lying]
+    {
+        let mut world = aged(false)?;
+        let handovers = world.coverage()["handovers"];
+        world.fail_archive(fault, SECOND * 20);
+        for paid in (1..400).step_by(20) {
+            world.ask(FRONT, world.calls()[paid].request.clone());
+            pay_promptly(&mut world, 10)?;
+        }
+        world.run_for(SECOND * 10)?;
+        assert_eq!(world.coverage()["handovers"], handovers, "{fault:?}");
+        world.judge()?;
+    }
+    Ok(())
+}
+
 fn move_node_2_while_the_store_is_down(seconds: i64) -> Result<World, Violation> {
     let mut world = aged(false)?;
     world.fail_archive(ArchiveFault::Down, SECOND * seconds);

@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use meridian_engine::Paged;
+use meridian_model::NodeId;
 use meridian_time::Timestamp;
 use parking_lot::Mutex;
 
@@ -31,6 +32,8 @@ pub struct Archiving {
     /// By a copy whose objects could not be read.
     pub may_be_replaced: AtomicBool,
     pub mending: Mutex<Mending>,
+    /// See `Book::replica_with_the_archive`.
+    pub reader: Mutex<Option<NodeId>>,
     pub roll_call: Mutex<Option<RollCall>>,
 }
 
@@ -42,6 +45,7 @@ impl Default for Archiving {
             is_completing: false.into(),
             may_be_replaced: false.into(),
             mending: Mutex::default(),
+            reader: Mutex::default(),
             roll_call: Mutex::default(),
         }
     }

@@ -11,6 +11,7 @@ mod archiving;
 mod firsts;
 mod mending;
 mod paging;
+mod readers;
 mod replacing;
 mod scrub;
 mod searches;
@@ -431,6 +432,10 @@ impl meridian_engine::Book for Book {
         let unsaved = self.past.get_mut().frozen.replace((frozen.clone(), self.guide.take()));
         assert!(unsaved.is_none(), "a checkpoint began before the last one was saved");
         self.shelf.save(frozen, state);
+    }
+
+    fn replica_with_the_archive(&self) -> Option<NodeId> {
+        *self.shelf.archiving.reader.lock()
     }
 
     fn sounder_replica(&self) -> Option<NodeId> {

@@ -166,6 +166,10 @@ pub struct Bucket {
     pub write_failure: Mutex<Option<String>>,
     /// The cluster has format 27, so nodes keep copies of their own.
     pub is_tended: AtomicBool,
+    /// The last read to end has timed out.
+    pub is_silent: AtomicBool,
+    /// Whether a job of `book/readers.rs` is queued or under way.
+    pub is_seeking_readers: AtomicBool,
     archived_until: AtomicI64,
     cache: Mutex<Cache<(Name, u64)>>,
     /// The stubs of each group, in the order in which they were opened.
@@ -188,6 +192,8 @@ impl Bucket {
             remote,
             write_failure,
             is_tended,
+            is_silent: false.into(),
+            is_seeking_readers: false.into(),
             archived_until,
             cache,
             landmarks,
@@ -248,7 +254,9 @@ impl Bucket {
             io::ErrorKind::TimedOut => Failure::Unknown(format!("{name}: {error}")),
             _ => Failure::Bad(format!("{name}: {error}")),
         };
-        let stored = self.remote()?.objects.get(&name, start..start + bytes).map_err(failed)?;
+        let stored = self.remote()?.objects.get(&name, start..start + bytes).map_err(failed);
+        self.is_silent.store(matches!(stored, Err(Failure::Unknown(_))), Relaxed);
+        let stored = stored?;
         let check = |(number, stored): (u64, &[u8])| {
             let (chunk, checksum) = stored.split_last_chunk()?;
             (object.checksum(number, chunk) == *checksum).then(|| chunk.into())
