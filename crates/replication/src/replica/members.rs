@@ -149,10 +149,11 @@ impl Replica {
     }
 
     /// A member's node has no replica. Whether or not it ever had, the one that it starts is recovering.
-    /// One of two voters cannot lead until then.
+    /// One of two voters cannot lead until then, nor can one of three whose log drops the third.
     pub fn vacant(&mut self, lane: &mut Context, replica: ReplicaId) {
-        let voters = &self.members.voters;
-        let is_only_peer = *voters == [self.id, replica] || *voters == [replica, self.id];
+        let dropped = self.pending_drop();
+        let voters = Vec::from_iter(self.electorate().filter(|&it| Some(it) != dropped));
+        let is_only_peer = voters == [self.id, replica] || voters == [replica, self.id];
         if self.leads() && self.members.all().any(|member| member == replica)
             || self.has_rejoined() && is_only_peer
         {
