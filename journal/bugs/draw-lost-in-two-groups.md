@@ -15,5 +15,22 @@ A note is filed by timestamp and original, and many draws can share a timestamp.
 **The cost,** by reasoning. More draws are noted, and each note has one more tally. Both need format 27.
 A group that reconciles also waits for other groups' open draws on its originals. If it is resumed early, nobody can draw on them until every group has answered.
 
-**What is left.** Only 16 participants note a draw, since each is sent all of it. If one write-off takes it from all those, from its owner's group and from its original's, it does not count.
-For 1,000 legs in 1,000 groups, a note in each would be a million tallies. The test is `known_bug_only_sixteen_groups_note_a_wide_refund`.
+## Wide draws
+
+At first only 16 participants noted a draw. A write-off that took it from those, from its owner's group and from its original's, left it uncounted, although other groups had posted it.
+Now every participant notes all of it. The tests are `a_wide_refund_that_only_its_last_group_has_kept_still_counts` and `a_wide_capture_that_only_its_last_group_has_kept_still_counts`. Both failed before.
+
+| option | why not |
+|---|---|
+| A group notes only its own legs, or those and the debits that fund them | The cost would be linear, but the draw would count only in part. Any group may be the last that has it, so each needs all of it. |
+| A partly known draw uses up its original | Wrong declines, for ever. |
+
+**The cost.** A draw takes a tally for each of its legs in each of its groups, for good. Nothing changes up to 16 participants.
+These are refunds of 1,000 legs, one at a time, on three nodes that shared five cores of a busy machine. "Before" is a release build, and "after" a development build, which takes 1.2 to 1.7 times the CPU for a plain transfer of that width.
+
+| groups in the cluster | CPU of all nodes, before | after |
+|---|---|---|
+| 108 | 47 ms | 252 ms |
+| 1,000 | 108 ms | 1,318 ms |
+
+So the limit on wide draws now charges for the notes (`protocol/src/wide_draws.rs`). A node plans about 20 such draws a second over 116 groups, and 2 over 1,000, and refuses more as over the limit.

@@ -9,9 +9,6 @@ use crate::{
     Amendment, Currency, Expiry, GroupId, Identity, Leg, Sharding, Transfer, TransferId, WalletId,
 };
 
-/// So many participants note a draw. Each is sent all of it, and any one of them can tell of it.
-const NOTES_MAX: usize = 16;
-
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Plan {
     /// The id of the hold that it places or settles, and its expiry.
@@ -91,7 +88,7 @@ impl Transfer {
         }))
     }
 
-    /// Whether it is a draw that this participant is to note, in case the others should lose it.
+    /// Whether it is a draw that this participant is to note, in case all the others should lose it.
     /// A group that has all of a capture's debits need not, since it counts what is reserved.
     pub fn needs_note(&self, group: GroupId, sharding: Sharding) -> bool {
         let Some(original) = self.original() else { return false };
@@ -100,16 +97,7 @@ impl Transfer {
         if !is_refund && debits.all(|leg| sharding.group_of(leg.wallet) == group) {
             return false;
         }
-        let counting = [self.identity.owner, original.owner].map(|it| sharding.group_of(it));
-        let (mut noting, mut count) = ([0; NOTES_MAX], 0);
-        for other in self.legs.iter().map(|leg| sharding.group_of(leg.wallet)) {
-            if count == NOTES_MAX {
-                break;
-            } else if !counting.contains(&other) && !noting[..count].contains(&other) {
-                (noting[count], count) = (other, count + 1);
-            }
-        }
-        noting[..count].contains(&group)
+        [self.identity.owner, original.owner].iter().all(|&it| sharding.group_of(it) != group)
     }
 
     /// Whether this leg of it changes its wallet. A hold's credit, for one, does not.
@@ -124,22 +112,4 @@ impl Transfer {
         let mut steps = self.operation.as_ref()?.plan.steps.iter();
         steps.find(|step| step.wallet == wallet).map(|step| step.currency)
     }
-}
-
-/// A write-off may take it from all the others.
-#[test]
-#[should_panic(expected = "a group posts it without a note")]
-fn known_bug_only_sixteen_groups_note_a_wide_refund() {
-    let sharding = Sharding { regions: 1, shards: 64, groups: 64 };
-    let legs = (0..100).map(|wallet| crate::AskedLeg {
-        wallet,
-        change: if wallet == 0 { -99 } else { 1 },
-        currency: None,
-    });
-    let refunds = Some(Identity { owner: 0, id: 1 });
-    let kind = crate::Kind::Transfer { legs: legs.collect(), refunds, is_privileged: false };
-    let refund = Transfer::of_kind(2, None, kind, None, "".into()).unwrap();
-    let mut groups = refund.legs.iter().map(|leg| sharding.group_of(leg.wallet));
-    let is_noted = groups.all(|it| it == sharding.group_of(0) || refund.needs_note(it, sharding));
-    assert!(is_noted, "a group posts it without a note");
 }

@@ -5,6 +5,8 @@
 //! Each token may owe only as much as is then left for the others, and one that owes nothing is always let in.
 //! A token's share is split by the originals' owners in the same way, since many callers may use one token.
 //!
+//! Each participant also notes the whole of a draw, so the work of a wide one grows with its groups. That counts here too.
+//!
 //! A lookup is as small, and its answer has all those legs. So lookups have such a limit too.
 
 use std::collections::{BTreeSet, VecDeque};
@@ -23,6 +25,8 @@ pub const OVER_LIMIT_FORMAT: Format = 27;
 const LIMIT: Meter = Metered::WideTransfer.limit();
 /// To read and plan so many legs is about as much work as to post one.
 const READS_PER_LEG: usize = 8;
+/// The same for so many legs of a note. The limits allow for as many notes of each draw.
+const NOTES_PER_LEG: usize = 16;
 
 #[derive(Default)]
 pub struct WideDraws {
@@ -100,12 +104,39 @@ impl WideDraws {
     ) {
         if read > SMALL_TRANSFER_LEGS.max(asked) {
             let hidden = planned.max(read / READS_PER_LEG).saturating_sub(asked);
-            let cost = time_for(hidden * lanes);
-            self.paid_until = self.paid_until.max(now) + cost;
-            while self.debts.pop_front_if(|it| it.paid_at <= now).is_some() {}
-            let debt = Debt { token, owner, cost, paid_at: self.paid_until };
-            self.debts.extend((hidden > 0).then_some(debt));
+            self.add_debt(token, owner, hidden * lanes, now);
         }
+    }
+
+    /// Whether a planned draw with so many legs may be noted by so many groups. If so, it is charged.
+    pub fn takes_notes(
+        &mut self,
+        token: TokenTag,
+        owner: WalletId,
+        [legs, groups]: [usize; 2],
+        lanes: usize,
+        now: Monotonic,
+    ) -> bool {
+        if legs > SMALL_TRANSFER_LEGS && groups > NOTES_PER_LEG {
+            if self.is_spent(token, owner, now) {
+                return false;
+            }
+            self.add_debt(
+                token,
+                owner,
+                legs * (groups - NOTES_PER_LEG) / NOTES_PER_LEG * lanes,
+                now,
+            );
+        }
+        true
+    }
+
+    fn add_debt(&mut self, token: TokenTag, owner: WalletId, legs: usize, now: Monotonic) {
+        let cost = time_for(legs);
+        self.paid_until = self.paid_until.max(now) + cost;
+        while self.debts.pop_front_if(|it| it.paid_at <= now).is_some() {}
+        let debt = Debt { token, owner, cost, paid_at: self.paid_until };
+        self.debts.extend((legs > 0).then_some(debt));
     }
 }
 
@@ -155,6 +186,16 @@ fn is_let_in_beside_a_flood(token: TokenTag, tokens: TokenTag, owners: WalletId)
 #[test]
 fn a_flood_of_wide_captures_on_a_few_owners_holds_leaves_room_for_another_owners() {
     assert!([1, 2, 5].into_iter().all(|owners| is_let_in_beside_a_flood(1, 1, owners)));
+}
+
+#[test]
+fn wide_draws_are_limited_by_the_groups_that_note_them() {
+    let in_a_second = |size| {
+        let (mut draws, at) = (WideDraws::default(), |it| Monotonic::ZERO + Span::from_millis(it));
+        (0..1_000).filter(|&it| draws.takes_notes(1, 1, size, 1, at(it))).count()
+    };
+    let sizes = [[64, 64], [1_000, 16], [1_000, 116], [1_000, 1_000]];
+    assert_eq!(sizes.map(in_a_second), [1_000, 1_000, 23, 3]);
 }
 
 #[test]

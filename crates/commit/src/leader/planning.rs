@@ -213,8 +213,12 @@ impl<B: Book> Leader<'_, B> {
         let found = found.map(|it| self.with_reserved(it)).transpose()?;
         let planned = plan(found.as_ref());
         let legs = planned.as_ref().map_or(0, |it| it.transfer.legs.len());
-        self.lane.turn.wide_draws.charge(token, original.owner, [asked, read, legs], lanes, now);
-        planned
+        let draw = planned.as_ref().ok().filter(|it| it.decline.is_none());
+        let noting = draw.map_or(0, |it| self.groups_that_note(&it.transfer));
+        let wide_draws = &mut self.lane.turn.wide_draws;
+        let is_within = wide_draws.takes_notes(token, original.owner, [legs, noting], lanes, now);
+        wide_draws.charge(token, original.owner, [asked, read, legs], lanes, now);
+        if is_within { planned } else { Err(over_limit) }
     }
 
     fn read_original(

@@ -4,10 +4,10 @@
 //! ask for that part of it, and the one that is furthest behind goes first. Then come the draws on its originals
 //! that we have noted. Last come its transfers whose legs we have lost, since it may have lost its record of that.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_model::{
-    Draw, DrawNote, Endpoint, GroupId, GroupPlan, Position, Transfer, Verdict, WalletId,
+    Draw, DrawNote, Endpoint, GroupId, GroupPlan, Position, Topology, Transfer, Verdict, WalletId,
 };
 use meridian_protocol::ports::{Book, JournalPage, Tally, TallyKey, TallyRange, Unreadable};
 use meridian_protocol::wire::{
@@ -49,6 +49,15 @@ impl<B: Book> Leader<'_, B> {
             original: draw.original()?,
             amounts: meridian_money::draws(draw).collect(),
         })
+    }
+
+    pub(super) fn groups_that_note(&self, draw: &Transfer) -> usize {
+        let Topology { format, sharding, .. } = *self.lane.turn.config.topology;
+        let groups = BTreeSet::from_iter(draw.legs.iter().map(|it| sharding.group_of(it.wallet)));
+        groups
+            .iter()
+            .filter(|&&it| format >= SHARED_FORMAT && draw.needs_note(it, sharding))
+            .count()
     }
 
     /// The entry that proves that we still lead also has what the asker has `lost`.

@@ -344,6 +344,57 @@ fn a_capture_that_only_its_fees_group_has_kept_still_counts() -> Ending {
     OWNERS.into_iter().try_for_each(|owners| repeat_a_draw_that_two_groups_lost(true, owners))
 }
 
+/// The first group's wallet owns both, and has the first leg. One write-off takes the draw from that group and
+/// twenty more. Only the group of the last leg, which has the highest wallet, has posted it.
+fn repeat_a_wide_draw_that_one_group_has_kept(is_capture: bool) -> Ending {
+    let mut story = Story::begin_in(Shape { nodes: 4, groups: 96, ..Shape::default() }, 1)?;
+    let (lost @ [a, b, survivor], topology) = (story.nodes(0), story.world.topology().clone());
+    let count_in = |wallet: WalletId| {
+        let nodes = &topology.placement[topology.sharding.group_of(wallet) as usize].wanted;
+        nodes.iter().filter(|it| lost.contains(it)).count()
+    };
+    let mut wallets = Vec::from_iter((0..).filter(|&it| count_in(it) == 3).take(200));
+    let groups = wallets.iter().map(|&it| topology.sharding.group_of(it));
+    assert!(std::collections::BTreeSet::from_iter(groups).len() > 20);
+    wallets.extend((wallets[199]..).find(|&it| count_in(it) < 3));
+    let terms = Terms { currency: Currency(*b"EUR"), opening_balance: 1_000, overdraft_limit: 0 };
+    for &wallet in &wallets {
+        let opened = story.ask(0, Request::Open { terms, wallets: vec![wallet] });
+        assert!(matches!(story.reply(opened), Reply::Opened { .. }));
+    }
+    let mut it = Shop { story, shop: wallets[0], payer: wallets[0] };
+    let legs = |each: i64| {
+        let others = wallets[1..].iter().map(|&it| (it, each));
+        Vec::from_iter([(wallets[0], -200 * each)].into_iter().chain(others))
+    };
+    let first =
+        it.confirms(if is_capture { hold(&legs(2), SECOND * 10_000) } else { pay(&legs(2)) });
+    let original = it.story.identity(first);
+    let half =
+        if is_capture { capture(original, &legs(1), true) } else { refund(original, &legs(-1)) };
+    it.story.wait(SECOND * 30)?;
+    it.story.stop(&[survivor]);
+    it.story.wait(SECOND)?;
+    it.confirms(half.clone());
+    it.story.wait(SECOND)?;
+    it.story.stop(&[a, b]);
+    it.story.write_off(&[a, b])?;
+    it.confirms(half.clone());
+    assert!(it.reason(it.shop, half).is_some(), "the draws exceed their original");
+    assert_eq!(it.story.balances(&wallets[200..]), [if is_capture { 1_002 } else { 1_000 }]);
+    Ok(())
+}
+
+#[test]
+fn a_wide_refund_that_only_its_last_group_has_kept_still_counts() -> Ending {
+    repeat_a_wide_draw_that_one_group_has_kept(false)
+}
+
+#[test]
+fn a_wide_capture_that_only_its_last_group_has_kept_still_counts() -> Ending {
+    repeat_a_wide_draw_that_one_group_has_kept(true)
+}
+
 #[test]
 fn a_late_copy_of_a_lost_refunds_prepare_does_not_make_it_count_twice() -> Ending {
     for seed in 1..=8 {

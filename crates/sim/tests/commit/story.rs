@@ -25,7 +25,10 @@ impl Story {
     }
 
     pub fn begin_as(shape: Shape, seed: u64) -> Result<Self, Violation> {
-        let shape = Shape { nodes: 9, groups: 3, ..shape };
+        Self::begin_in(Shape { nodes: 9, groups: 3, ..shape }, seed)
+    }
+
+    pub fn begin_in(shape: Shape, seed: u64) -> Result<Self, Violation> {
         let mut story = Self { world: World::new(shape, seed, Options::default()), transfers: 0 };
         story.wait(SECOND * 5)?;
         Ok(story)
