@@ -39,8 +39,13 @@ Now only a hold with one debit is cut, and any other is declined as `exceeded`. 
 Its negative reservations let the money of later holds be spent. A leader now judges debits with no reservation counted below zero, which changes nothing that is stored.
 The test is `a_hold_that_was_released_and_never_reserved_frees_no_other_holds_money`. On real processes, with the void under 0.3.0 and the new hold after the upgrade, the wallet was no longer overdrawn.
 
+They also lowered the `held` that a read shows. A read now leaves out each hold that is below zero at its timestamp. Fingerprints still count it, so old backups verify.
+The book's index says which wallets and expiries to look at, but forgets them at the expiry. So from format 27 on a leader logs them, and a snapshot stays the same for good.
+To add up every hold instead would make a read of the past as long as the wallet's history. The cost is 12 bytes of each checkpoint for each such reservation, and a read of the disk for its wallet.
+The test is `a_lost_hold_that_an_old_release_voided_does_not_lower_what_is_shown_as_held`, which showed 100 for 900 before.
+
 ## What is left
-- A negative reservation that 0.3.0 has written still lowers the `held` that a read shows, until its hold expires: `known_bug_a_lost_hold_that_an_old_release_voided_lowers_what_is_shown_as_held`.
-  Snapshots and their fingerprints must not change. It also still cancels a hold that expires in the very same nanosecond.
+- A negative reservation that 0.3.0 has written still cancels a hold that expires in the very same nanosecond, when a debit is judged. Reads miss it too if that hold is as large, and was placed before `upgrade finalize`.
+- If it has expired before `upgrade finalize`, or before a restore, reads of the time when it was open show what 0.3.0 showed.
 - The hold's group never learns the difference for good. So a hold that was left with nothing reserved can be voided again and again, each time with no effect.
 - Refunds and captures that only one group counted were [mended later](lost-legs.md).

@@ -11,9 +11,9 @@ use std::collections::BTreeMap;
 
 use meridian_model::{Format, Identity, Kind, Plan, Reason, Transfer, WalletId};
 use meridian_money::Planned;
-use meridian_protocol::ports::{Book, Unreadable};
+use meridian_protocol::ports::{Book, Safeguard, Unreadable};
 use meridian_protocol::timing;
-use meridian_protocol::wire::AgreementMessage;
+use meridian_protocol::wire::{AgreementMessage, LISTED_MAX};
 use meridian_time::{Monotonic, Timestamp};
 
 use super::agreement::AgreementStep;
@@ -21,6 +21,7 @@ use super::hashing::{IdentityMap, identity_map};
 use super::planning::Draw;
 use super::tables::shrink_after_burst;
 use super::{Leader, Leadership};
+use crate::ledger::AgreementRecord;
 
 /// The first that has [`AgreementMessage::Reserved`]. Until then a draw that needs a report waits.
 const REPORT_FORMAT: Format = 27;
@@ -40,11 +41,16 @@ pub struct Reservations {
     undecided: IdentityMap<Vec<HoldChange>>,
     /// By hold, for this group's holds, with the time of the last report. One that is forgotten is made again.
     reported: IdentityMap<(Monotonic, Amounts)>,
+    has_logged_overreleased: bool,
 }
 
 impl Reservations {
     pub fn new(seed: u64) -> Self {
-        Self { undecided: identity_map(seed), reported: identity_map(seed) }
+        Self {
+            undecided: identity_map(seed),
+            reported: identity_map(seed),
+            has_logged_overreleased: false,
+        }
     }
 
     pub fn reported(&self, hold: Identity) -> Option<&Amounts> {
@@ -81,6 +87,21 @@ impl Leadership {
 }
 
 impl<B: Book> Leader<'_, B> {
+    /// Once in a tenure, since only release 0.3.0 has made such reservations.
+    pub(super) fn log_overreleased(&mut self) {
+        if self.lane.turn.config.topology.format < REPORT_FORMAT
+            || std::mem::replace(&mut self.leadership.reservations.has_logged_overreleased, true)
+        {
+            return;
+        }
+        let book = &self.ledger.book;
+        let mut found = book.overreleased(0..book.wallets(), book.held_horizon());
+        found.retain(|it| !self.ledger.state.agreement.overreleased.contains(it));
+        for found in found.chunks(LISTED_MAX) {
+            self.leadership.log_agreement(AgreementRecord::Overreleased(found.to_vec()));
+        }
+    }
+
     /// With its hold. None unless the plan changes what another group's hold reserves here.
     fn hold_change(
         &self,
@@ -136,7 +157,7 @@ impl<B: Book> Leader<'_, B> {
                 short.insert(wallet, reserved);
             }
         }
-        if short.is_empty() {
+        if short.is_empty() || !self.lane.turn.keeps(Safeguard::Reservations) {
             undecided.push(change);
             return true;
         }

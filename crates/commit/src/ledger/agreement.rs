@@ -13,7 +13,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_model::feed::Loss;
 use meridian_model::{Draw, GroupId, Identity, Position, WalletId};
-use meridian_protocol::ports::{Book, Decision, Disagreement, Reconciling, Serial};
+use meridian_protocol::ports::{Book, Decision, Disagreement, Reconciling, Serial, Slot};
 use meridian_protocol::terms::{Kept, may_have_lost_entries};
 use meridian_time::{Span, Timestamp};
 use rustc_hash::FxHashMap;
@@ -72,6 +72,8 @@ pub enum AgreementRecord {
         peer: GroupId,
         lost: Vec<Position>,
     },
+    /// Since format 27. Of these wallets' holds with these expiries, more was released than reserved.
+    Overreleased(Vec<(Slot, Timestamp)>),
 }
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -109,6 +111,9 @@ pub struct Agreement {
     /// Other groups' transfers whose legs we have lost. They are kept for ever.
     #[borsh(skip)]
     pub unposted: BTreeSet<(GroupId, Position)>,
+    /// By wallet and expiry. The book's index forgets them once they expire, and reads of the past still need them.
+    #[borsh(skip)]
+    pub overreleased: BTreeSet<(Slot, Timestamp)>,
 }
 
 impl Agreement {
@@ -128,20 +133,22 @@ impl Agreement {
         if parts >= [4] {
             agreement.unposted = BTreeSet::deserialize_reader(reader)?;
         }
+        if parts >= [5] {
+            agreement.overreleased = BTreeSet::deserialize_reader(reader)?;
+        }
         Ok(agreement)
     }
 
     pub fn write(&self, writer: &mut impl io::Write) -> io::Result<()> {
-        match self.unchecked.may_have_any() {
-            _ if !self.unposted.is_empty() => {
-                (4u8, self, &self.unchecked, &self.lost_draws, &self.unposted).serialize(writer)
-            }
-            _ if !self.lost_draws.is_empty() => {
-                (3u8, self, &self.unchecked, &self.lost_draws).serialize(writer)
-            }
-            true => (2u8, self, &self.unchecked).serialize(writer),
-            false => (1u8, self).serialize(writer),
-        }
+        let later_parts = [
+            (self.unchecked.may_have_any(), borsh::to_vec(&self.unchecked)?),
+            (!self.lost_draws.is_empty(), borsh::to_vec(&self.lost_draws)?),
+            (!self.unposted.is_empty(), borsh::to_vec(&self.unposted)?),
+            (!self.overreleased.is_empty(), borsh::to_vec(&self.overreleased)?),
+        ];
+        let needed = later_parts.iter().rposition(|it| it.0).map_or(0, |last| last + 1);
+        (1 + needed as u8, self).serialize(writer)?;
+        later_parts[..needed].iter().try_for_each(|it| writer.write_all(&it.1))
     }
 
     pub fn pair(&self, peer: GroupId) -> Pair {
@@ -296,6 +303,7 @@ impl<B: Book> Ledger<B> {
             AgreementRecord::Unposted { peer, lost } => {
                 agreement.unposted.extend(lost.into_iter().map(|it| (peer, it)));
             }
+            AgreementRecord::Overreleased(found) => agreement.overreleased.extend(found),
             AgreementRecord::Restarted { term } => {
                 // What was lost before that term has been reconciled, or is still unchecked.
                 let settled = Serial { term: agreement.term, sequence: 0 };

@@ -23,7 +23,30 @@ impl<B: Book> Ledger<B> {
     pub fn wallet_at(&self, slot: Slot, at: Timestamp) -> Result<WalletState, Unreadable> {
         let account =
             Account { balance: self.book.balance_at(slot, at)?, ..self.book.account(slot) };
-        Ok(account.state(self.amendments_at(slot, at)?, self.held_at(slot, at)?))
+        let held = self.held_at(slot, at)?.saturating_sub(self.held_below_zero(slot, at)?);
+        Ok(account.state(self.amendments_at(slot, at)?, held))
+    }
+
+    /// The sum of the holds of which more had been released at `at` than was reserved. Release 0.3.0 did that
+    /// to holds that a write-off had lost. Fingerprints count them, and must not change.
+    fn held_below_zero(&self, slot: Slot, at: Timestamp) -> Result<i64, Unreadable> {
+        let (book, logged) = (&self.book, &self.state.agreement.overreleased);
+        let mut found = book.overreleased(slot..slot + 1, at.max(book.held_horizon()));
+        found.retain(|it| !logged.contains(it));
+        let mut holds = BTreeMap::<_, i64>::new();
+        for &(_, expiry) in logged.range((slot, at)..=(slot, Timestamp::MAX)).chain(&found) {
+            for (key, amount) in
+                book.tallies(&TallyRange::holds_expiring(slot, expiry), usize::MAX)?
+            {
+                if let Some(Tally::Hold { hold, at: changed, .. }) = Tally::of(key)
+                    && changed <= at
+                {
+                    let sum = holds.entry((expiry, hold)).or_default();
+                    *sum = sum.wrapping_add(amount);
+                }
+            }
+        }
+        Ok(holds.into_values().filter(|&it| it < 0).fold(0, i64::saturating_add))
     }
 
     /// What is reserved until `at` or longer, less what has been reserved since.

@@ -284,6 +284,9 @@ pub trait Book {
     fn held(&self, slot: Slot, at: Timestamp) -> i64;
     /// The same with no hold counted below zero. Release 0.3.0 could release one that a write-off had lost.
     fn unspendable(&self, slot: Slot, at: Timestamp) -> i64;
+    /// The wallets and expiries, from this one on, of the reservations that are below zero. It needs no disk,
+    /// and is complete from [`Book::held_horizon`] on.
+    fn overreleased(&self, slots: Range<Slot>, from: Timestamp) -> Vec<(Slot, Timestamp)>;
     /// No later than the book's newest commit.
     fn held_horizon(&self) -> Timestamp;
     /// Of every commit so far. It needs no disk.

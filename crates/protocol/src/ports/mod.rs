@@ -382,6 +382,8 @@ pub enum Safeguard {
     Tokens,
     /// Without it entries are compared by their terms and indexes alone.
     Chain,
+    /// Without it a participant releases what a hold does not reserve there, as release 0.3.0 did.
+    Reservations,
     /// Without it a node takes frames of a newer format than its own.
     Formats,
 }

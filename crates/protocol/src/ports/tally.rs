@@ -254,6 +254,11 @@ impl TallyRange {
         Self::rest_from(start.max(Self::holds_reaching(slot, at).keys.start), EVER)
     }
 
+    /// All changes to those of the wallet's holds that have this expiry.
+    pub fn holds_expiring(slot: Slot, expiry: Timestamp) -> Self {
+        Self::alike(Self::holds_reaching(slot, expiry).keys.start, 2)
+    }
+
     /// All changes to what one hold reserves of the wallet.
     pub fn of_hold(slot: Slot, expiry: Timestamp, hold: Identity) -> Self {
         let start = Tally::Hold { slot, expiry, hold, at: EVER }.key();

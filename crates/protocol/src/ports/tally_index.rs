@@ -198,6 +198,13 @@ impl TallyIndex {
         negative.fold(held, |held, key| held.saturating_sub(part.reserved[key]))
     }
 
+    /// See [`Book::overreleased`](super::Book::overreleased).
+    pub fn overreleased(&self, slots: Range<Slot>, from: Timestamp) -> Vec<(Slot, Timestamp)> {
+        let keys = (slots.start, from)..(slots.end, from);
+        let negative = self.parts_of(slots).flat_map(|it| it.negative.range(keys.clone()));
+        negative.filter(|it| it.0 < keys.end.0 && it.1 >= from).copied().collect()
+    }
+
     #[inline]
     pub fn amendments(&self, slot: Slot) -> Amendments {
         let Some(part) = self.part(slot) else { return Amendments::default() };
@@ -208,8 +215,12 @@ impl TallyIndex {
 
     /// Whether these wallets are in memory as they were put there.
     pub fn is_intact(&self, slots: Range<Slot>) -> bool {
+        self.parts_of(slots).all(Part::is_intact)
+    }
+
+    fn parts_of(&self, slots: Range<Slot>) -> impl Iterator<Item = &Part> {
         let parts = self.parts.iter().take((slots.end as usize).div_ceil(PART_WALLETS));
-        parts.skip(slots.start as usize / PART_WALLETS).all(Part::is_intact)
+        parts.skip(slots.start as usize / PART_WALLETS)
     }
 }
 
@@ -358,13 +369,13 @@ fn a_hold_that_was_released_and_never_reserved_frees_no_other_holds_money() {
 }
 
 #[test]
-#[should_panic(expected = "too little is shown as held")]
-fn known_bug_a_lost_hold_that_an_old_release_voided_lowers_what_is_shown_as_held() {
-    assert_eq!(
-        with_a_lost_hold_voided().held(1, Timestamp::ZERO),
-        700,
-        "too little is shown as held"
-    );
+fn a_reservation_below_zero_is_listed_for_its_own_wallet_until_it_expires() {
+    let (index, at) = (with_a_lost_hold_voided(), Timestamp::from_nanos);
+    assert_eq!(index.overreleased(1..2, at(5)), [(1, at(5))]);
+    assert_eq!(index.overreleased(0..9, at(0)), [(1, at(5))]);
+    for (slots, from) in [(0..9, 6), (0..1, 0), (0..1, 6), (2..9, 0)] {
+        assert_eq!(index.overreleased(slots, at(from)), []);
+    }
 }
 
 #[test]

@@ -407,6 +407,10 @@ impl Book for MemoryBook {
         self.0.lock().index.unspendable(slot, at)
     }
 
+    fn overreleased(&self, slots: Range<Slot>, from: Timestamp) -> Vec<(Slot, Timestamp)> {
+        self.0.lock().index.overreleased(slots, from)
+    }
+
     fn held_horizon(&self) -> Timestamp {
         self.0.lock().index.horizon()
     }

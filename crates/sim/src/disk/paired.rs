@@ -211,6 +211,10 @@ impl Book for NodeBook {
         self.ask("so much unspendable:", |it| it.unspendable(slot, at))
     }
 
+    fn overreleased(&self, slots: Range<Slot>, from: Timestamp) -> Vec<(Slot, Timestamp)> {
+        self.ask("reservations below zero:", |it| it.overreleased(slots.clone(), from))
+    }
+
     /// After a start, the store's is later than the model's.
     fn held_horizon(&self) -> Timestamp {
         let real = self.real().map_or(Timestamp::ZERO, |it| it.book.held_horizon());

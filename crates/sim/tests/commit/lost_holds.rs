@@ -1,7 +1,8 @@
 //! A write-off takes a hold, or a draw on one, from one of the groups that share it.
 
 use meridian_model::*;
-use meridian_sim::{CallId, Fault, Shape, Violation, Weather};
+use meridian_sim::{CallId, Fault, Options, Safeguard, Shape, Violation, Weather};
+use meridian_time::Timestamp;
 
 use crate::operations::{capture, hold, pay, refund};
 use crate::story::{Ending, MOMENT, SECOND, Story};
@@ -66,7 +67,11 @@ impl Shop {
     }
 
     fn posted_and_held(&mut self) -> (i64, i64) {
-        let (wallets, at) = ([self.payer].into_iter().collect(), self.story.world.now());
+        self.posted_and_held_at(self.story.world.now())
+    }
+
+    fn posted_and_held_at(&mut self, at: Timestamp) -> (i64, i64) {
+        let wallets = [self.payer].into_iter().collect();
         let call = self.story.ask(2, Request::Wallets { wallets, at });
         let Reply::Wallets(states) = self.story.reply(call) else { panic!() };
         (states[0].posted, states[0].held)
@@ -196,6 +201,33 @@ fn a_draw_beyond_what_is_reserved_waits_until_the_upgrade_is_final() -> Ending {
     it.story.world.inject(Fault::Finalize);
     it.story.wait(SECOND * 5)?;
     assert!(matches!(it.story.repeat(void), Reply::Transfer(Outcome { reason: None, .. })));
+    Ok(())
+}
+
+#[test]
+fn a_lost_hold_that_an_old_release_voided_does_not_lower_what_is_shown_as_held() -> Ending {
+    let without = Some(Safeguard::Engine(meridian_engine::Safeguard::Reservations));
+    let shape = Shape { nodes: 9, groups: 3, is_upgrading: true, ..Shape::default() };
+    let mut it = Shop::open(Story::begin_in(shape, 1, Options { without, ..Options::default() })?);
+    it.hold(200);
+    let lost = it.lose(PAYERS, |it| it.confirms(hold(&it.legs(800), SECOND * 60)))?;
+    let mut past = vec![(it.story.world.now(), 200)];
+    it.confirms(Kind::Void { hold: it.story.identity(lost) });
+    it.hold(700);
+    assert_eq!(it.posted_and_held(), (1_000, 900), "too little is shown as held");
+    past.push((it.story.world.now(), 900));
+
+    // Those snapshots stay the same once the lost hold has expired, and has left every replica's memory.
+    it.story.world.inject(Fault::Finalize);
+    it.story.wait(SECOND * 60)?;
+    it.hold(1);
+    it.story.stop(&it.story.nodes(PAYERS));
+    it.story.start_all(&[]);
+    it.story.wait(SECOND * 15)?;
+    past.push((it.story.world.now(), 901));
+    for (at, held) in past {
+        assert_eq!(it.posted_and_held_at(at), (1_000, held));
+    }
     Ok(())
 }
 
@@ -347,7 +379,8 @@ fn a_capture_that_only_its_fees_group_has_kept_still_counts() -> Ending {
 /// The first group's wallet owns both, and has the first leg. One write-off takes the draw from that group and
 /// twenty more. Only the group of the last leg, which has the highest wallet, has posted it.
 fn repeat_a_wide_draw_that_one_group_has_kept(is_capture: bool) -> Ending {
-    let mut story = Story::begin_in(Shape { nodes: 4, groups: 96, ..Shape::default() }, 1)?;
+    let mut story =
+        Story::begin_in(Shape { nodes: 4, groups: 96, ..Shape::default() }, 1, Options::default())?;
     let (lost @ [a, b, survivor], topology) = (story.nodes(0), story.world.topology().clone());
     let count_in = |wallet: WalletId| {
         let nodes = &topology.placement[topology.sharding.group_of(wallet) as usize].wanted;

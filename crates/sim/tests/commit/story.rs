@@ -25,11 +25,11 @@ impl Story {
     }
 
     pub fn begin_as(shape: Shape, seed: u64) -> Result<Self, Violation> {
-        Self::begin_in(Shape { nodes: 9, groups: 3, ..shape }, seed)
+        Self::begin_in(Shape { nodes: 9, groups: 3, ..shape }, seed, Options::default())
     }
 
-    pub fn begin_in(shape: Shape, seed: u64) -> Result<Self, Violation> {
-        let mut story = Self { world: World::new(shape, seed, Options::default()), transfers: 0 };
+    pub fn begin_in(shape: Shape, seed: u64, options: Options) -> Result<Self, Violation> {
+        let mut story = Self { world: World::new(shape, seed, options), transfers: 0 };
         story.wait(SECOND * 5)?;
         Ok(story)
     }

@@ -377,6 +377,10 @@ impl meridian_engine::Book for Book {
         self.index.unspendable(slot, at)
     }
 
+    fn overreleased(&self, slots: Range<Slot>, from: Timestamp) -> Vec<(Slot, Timestamp)> {
+        self.index.overreleased(slots, from)
+    }
+
     fn held_horizon(&self) -> Timestamp {
         self.index.horizon()
     }
