@@ -17,5 +17,27 @@
 
 **The cost.** Each lost leg takes 36 bytes of its group's checkpoints for good, and about 50 of memory. Format 27 has one more record, and a longer page for reconciling.
 
-**What is left.** A mark is final, and is never withdrawn. So it stays if the leg is posted late, or comes back with a written-off disk that is the next survivor. `audit --transfers` shows what is posted.
-The test is `known_bug_a_transfer_whose_lost_leg_comes_back_stays_half_applied`. No fix has been tried.
+## A transfer that was whole again
+
+A mark was the final answer. So a transfer was still called half applied after its leg had been posted late, or had come back with a written-off disk that was the next survivor. An operator who then repaired it paid twice.
+
+Now the mark only says that the legs are in doubt. For each resend or lookup, the owner's leader asks every group that has a leg (`leader/marked.rs`, `models/marked.pml`). Each commits an entry, and looks in its book.
+One that lacks a leg makes the answer "half applied", and it takes all of them to make it "confirmed". A group logs where it posts legs late, so that it need not search a wallet's history. A restore rebuilds that list.
+
+| option | why not |
+|---|---|
+| Log that the mark is withdrawn | A second write-off can take a late leg again, and reconciling would not list a transfer that is older than the loss. It would stay confirmed. |
+| Refuse late copies of a lost Prepare | It throws away a confirmed leg, and does nothing for a disk that returns. |
+| Answer by the mark while a group is silent | A whole transfer would again be called half applied. |
+
+**The tests.** Each failed before:
+- `a_transfer_is_half_applied_only_until_its_lost_leg_is_posted_late`
+- `a_late_leg_that_is_lost_in_its_turn_leaves_its_transfer_half_applied`
+- `a_transfer_is_whole_again_once_a_written_off_disk_has_brought_its_leg_back`
+
+**The cost,** by reasoning. A request about a marked transfer takes a round trip and an entry in each of its other groups, and no follower answers it.
+While one of those groups is down and no other lacks a leg, it ends `unknown`.
+Format 27 has two more messages, one more record, and 32 bytes of the checkpoint for each late posting, or after a restore for each transfer that is in no journal.
+
+**What is left.** `status` counts marks, whether or not their legs are back. A hold that was posted late and expires after a span stays half applied, since its groups then disagree about its expiry.
+A leg that was posted late before `upgrade finalize` is not found.

@@ -19,7 +19,7 @@ use meridian_model::{Endpoint, GroupId};
 use meridian_protocol::ports::Book;
 use meridian_protocol::terms::may_have_gone_back;
 use meridian_protocol::wire::{
-    AgreementMessage, LedgerMessage, Listing, RestartCheck, SharedPage, Sum,
+    AgreementMessage, LedgerMessage, LegsQuestion, Listing, RestartCheck, SharedPage, Sum,
 };
 use meridian_time::{Monotonic, Span, Timestamp};
 use rustc_hash::FxHashMap;
@@ -52,6 +52,7 @@ pub enum AgreementStep {
     List(Endpoint, GroupId, Listing),
     ListShared(GroupId, Asker),
     JudgeShared(GroupId, SharedPage),
+    FindLegs(Endpoint, GroupId, LegsQuestion),
     Tell(GroupId, AgreementMessage),
     Nothing,
 }
@@ -118,6 +119,7 @@ impl Leadership {
 impl<B: Book> Leader<'_, B> {
     /// At every tick.
     pub fn check_agreement(&mut self) {
+        self.expire_marked();
         if self.ledger.state.agreement.must_skip_terms {
             let has_skipped = self.leadership.has_unlogged_loss(self.ledger);
             self.leadership.term_to_pass = (!has_skipped).then_some(self.leadership.term);
@@ -170,6 +172,10 @@ impl<B: Book> Leader<'_, B> {
                 self.list_shared_once_confirmed((from, peer), asked, lost)
             }
             AgreementMessage::ListedShared(ref page) => self.receive_shared(peer, page),
+            AgreementMessage::FindLegs(ref asked) => {
+                self.close_then(Timestamp::ZERO, AgreementStep::FindLegs(from, peer, asked.clone()))
+            }
+            AgreementMessage::FoundLegs { id, has_all } => self.hear_of_legs(peer, id, has_all),
             AgreementMessage::Reserved { hold, ref amounts } => {
                 self.leadership.reservations.take_report(hold, amounts, self.lane.turn.now)
             }
@@ -187,6 +193,7 @@ impl<B: Book> Leader<'_, B> {
                 _ = self.leadership.shared_listings.insert(peer, asker)
             }
             AgreementStep::JudgeShared(peer, page) => _ = self.judge_shared(peer, &page),
+            AgreementStep::FindLegs(to, peer, asked) => self.tell_of_legs(to, peer, &asked),
             AgreementStep::Tell(peer, message) => {
                 let message = self.agreement_message(message);
                 self.lane.peers.ask_leader(self.lane.turn, peer, message);

@@ -6,7 +6,7 @@
 //! We keep what we have named, and list it for the peer if that should reconcile in its turn.
 //!
 //! A page is judged only once an entry has committed since it came, and none of its Prepares is open here.
-//! So a posting that is missing then is missing for good. `models/lost_legs.pml` has the argument.
+//! So a posting that is missing then was lost, though it [may come back](super::marked). `models/lost_legs.pml` has the argument.
 
 use std::collections::BTreeMap;
 
@@ -112,14 +112,22 @@ impl<B: Book> Leader<'_, B> {
     }
 
     /// None if the book cannot be read now.
-    fn postings_at(&self, wallet: WalletId, at: Timestamp) -> Option<Vec<StatementLine>> {
+    pub(super) fn postings_at(
+        &self,
+        wallet: WalletId,
+        at: Timestamp,
+    ) -> Option<Vec<StatementLine>> {
         let Some(slot) = self.ledger.book.find(wallet) else { return Some(vec![]) };
         // All that share a timestamp were open together.
         let before = Position::end_of(at - Span::NANOSECOND);
         self.ledger.book.statement(slot, before, at, OPEN_PREPARES_MAX).ok()
     }
 
-    fn has_no_open_prepare(&self, until: Timestamp, is_meant: impl Fn(&Body) -> bool) -> bool {
+    pub(super) fn has_no_open_prepare(
+        &self,
+        until: Timestamp,
+        is_meant: impl Fn(&Body) -> bool,
+    ) -> bool {
         let open = self.ledger.state.prepared.iter().map(|it| it.1);
         !open.take_while(|it| it.stamp <= until).any(|it| is_meant(&it.body))
     }

@@ -17,6 +17,7 @@ mod legs;
 mod listing;
 mod lost_legs;
 mod lost_votes;
+mod marked;
 mod opening;
 mod outbox;
 mod packed;
@@ -58,6 +59,7 @@ use escrow::{
 use legs::LookupError;
 pub use listing::LISTING_PER_TICK;
 use listing::Listings;
+use marked::MarkedRequests;
 use opening::Openings;
 use outbox::Outbox;
 pub use outbox::vote_for_leader;
@@ -154,6 +156,7 @@ pub struct Leadership {
     lists: Lists,
     listings: Listings,
     shared_listings: SharedListings,
+    marked: MarkedRequests,
     spare_transfers: Spares<PendingTransfer>,
     /// The careful remote attempts that were parked, when each is next held to wait-die, and how many times
     /// it will be let off.
@@ -246,6 +249,7 @@ impl Leadership {
             lists: Lists::default(),
             listings: Listings::new(),
             shared_listings: SharedListings::new(),
+            marked: MarkedRequests::new(),
             spare_transfers: Spares::default(),
             patient: VecDeque::new(),
             awaiting_room: BTreeSet::new(),
@@ -415,6 +419,11 @@ impl<B: Book> Leader<'_, B> {
                     Query::HastyTransfer(transfer) => self.hasty_transfer(caller, stamp, transfer),
                     Query::Open { terms, wallets } => {
                         self.open(caller, stamp, *terms, wallets.clone())
+                    }
+                    &Query::Lookup(identity)
+                        if let Some(marked) = self.marked_decision(identity) =>
+                    {
+                        self.look_up_marked(caller, &marked)
                     }
                     read => self.read(caller, stamp, read),
                 }

@@ -392,6 +392,10 @@ impl<B: Book> Leader<'_, B> {
             Query::Lookup(_) if !leased && !self.lane.turn.keeps(Safeguard::LookupRound) => {
                 Err(Obstacle::Lease)
             }
+            // When it came, its transfer was not yet marked, or could not be read.
+            Query::Lookup(identity) if self.marked_decision(*identity).is_some() => {
+                Ok((at, Answer::Again))
+            }
             Query::Lookup(identity) | Query::Reference(identity) => {
                 match self.leadership.transfers.get(identity) {
                     None if self.leadership.transfers.contains_key(identity) => {

@@ -88,6 +88,10 @@ impl<B: Book> Leader<'_, B> {
         if let Some(decision) = decided {
             self.lane.turn.counters.replays += 1;
             let same = decision.transfer.is_same_request(transfer);
+            if same && self.is_marked(decision) {
+                self.answer_marked(caller, decision, Answer::Outcome(decision.outcome));
+                return None;
+            }
             let answer = if same && self.ledger.state.agreement.lacks_legs(decision) {
                 Answer::HalfApplied(decision.outcome.timestamp)
             } else if same {

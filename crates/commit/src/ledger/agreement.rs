@@ -74,6 +74,8 @@ pub enum AgreementRecord {
     },
     /// Since format 27. Of these wallets' holds with these expiries, more was released than reserved.
     Overreleased(Vec<(Slot, Timestamp)>),
+    /// Since format 27. Our legs of this transfer are to be posted here, which is above its timestamp.
+    PostedLate(Position),
 }
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -114,6 +116,9 @@ pub struct Agreement {
     /// By wallet and expiry. The book's index forgets them once they expire, and reads of the past still need them.
     #[borsh(skip)]
     pub overreleased: BTreeSet<(Slot, Timestamp)>,
+    /// Where to look for legs that are not at their transfer's timestamp. Only the book says whether they are there.
+    #[borsh(skip)]
+    pub posted_late: BTreeSet<(Identity, Timestamp)>,
 }
 
 impl Agreement {
@@ -136,6 +141,9 @@ impl Agreement {
         if parts >= [5] {
             agreement.overreleased = BTreeSet::deserialize_reader(reader)?;
         }
+        if parts >= [6] {
+            agreement.posted_late = BTreeSet::deserialize_reader(reader)?;
+        }
         Ok(agreement)
     }
 
@@ -145,6 +153,7 @@ impl Agreement {
             (!self.lost_draws.is_empty(), borsh::to_vec(&self.lost_draws)?),
             (!self.unposted.is_empty(), borsh::to_vec(&self.unposted)?),
             (!self.overreleased.is_empty(), borsh::to_vec(&self.overreleased)?),
+            (!self.posted_late.is_empty(), borsh::to_vec(&self.posted_late)?),
         ];
         let needed = later_parts.iter().rposition(|it| it.0).map_or(0, |last| last + 1);
         (1 + needed as u8, self).serialize(writer)?;
@@ -160,7 +169,7 @@ impl Agreement {
         timestamp_of(self.pair(peer).newest().max(self.known_from)) > after
     }
 
-    /// Whether another group has lost its legs of this transfer of ours.
+    /// Whether another group has ever lost its legs of this transfer of ours.
     pub fn lacks_legs(&self, Decision { transfer, outcome, .. }: &Decision) -> bool {
         self.half_applied.get(&transfer.identity) == Some(&outcome.timestamp)
     }
@@ -304,6 +313,9 @@ impl<B: Book> Ledger<B> {
                 agreement.unposted.extend(lost.into_iter().map(|it| (peer, it)));
             }
             AgreementRecord::Overreleased(found) => agreement.overreleased.extend(found),
+            AgreementRecord::PostedLate(Position { timestamp, identity }) => {
+                agreement.posted_late.insert((identity, timestamp));
+            }
             AgreementRecord::Restarted { term } => {
                 // What was lost before that term has been reconciled, or is still unchecked.
                 let settled = Serial { term: agreement.term, sequence: 0 };

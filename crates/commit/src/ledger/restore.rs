@@ -90,6 +90,10 @@ impl<B: Book> Ledger<B> {
     ) -> Result<(), Flaw> {
         let Position { timestamp, identity } = position;
         self.restore_legs(position, legs)?;
+        // They may be those that an earlier commit lacks.
+        if legs.iter().any(|leg| self.sharding.group_of(leg.wallet) == self.group) {
+            self.state.agreement.posted_late.insert((identity, timestamp));
+        }
         for &(wallet, OpenHold { hold, amount, expiry }) in held {
             let Some(slot) = self.book.find(wallet) else { continue };
             let action =

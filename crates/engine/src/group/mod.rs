@@ -268,7 +268,9 @@ impl<B: Book> Group<B> {
         {
             self.replica.leader().filter(|_| self.is_sound())?;
             let (decided_at, answer) = self.ledger.final_outcome(identity, query).ok()??;
-            return (decided_at <= at.min(self.ledger.safe_time()))
+            // Only the leader can ask whether lost legs have come back.
+            let is_final = !matches!(answer, Answer::HalfApplied(_));
+            return (is_final && decided_at <= at.min(self.ledger.safe_time()))
                 .then(|| lane.turn.limit_lookup(answer, token));
         }
         let (None, &Query::Balances { ref wallets, how }) = (&self.leadership, query) else {

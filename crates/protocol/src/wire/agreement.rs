@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridian_model::{Draw, Format, GroupId, Identity, LEGS_MAX, Position, Sharding, WalletId};
+use meridian_model::{
+    Draw, Format, GroupId, Identity, LEGS_MAX, Leg, Position, Sharding, WalletId,
+};
 use meridian_time::Timestamp;
 
 use super::validation::is_stamp;
@@ -46,6 +48,21 @@ pub enum AgreementMessage {
         lost: Vec<Position>,
     },
     ListedShared(SharedPage),
+    /// Since format 27: "have you posted these legs of a transfer that we have marked as half applied?"
+    FindLegs(LegsQuestion),
+    FoundLegs {
+        id: u64,
+        has_all: bool,
+    },
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct LegsQuestion {
+    pub id: u64,
+    pub position: Position,
+    pub legs: Vec<Leg>,
+    /// Whether postings at a later timestamp will do.
+    pub may_be_late: bool,
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -135,7 +152,13 @@ impl AgreementMessage {
             Self::Reserved { hold, amounts } => {
                 is_ours(*hold) && amounts.len() <= LEGS_MAX && amounts.values().all(|&it| it >= 0)
             }
-            Self::Compare(_)
+            Self::FindLegs(LegsQuestion { position, legs, .. }) => {
+                is_stamp(position.timestamp)
+                    && legs.len() <= LEGS_MAX
+                    && legs.iter().all(|it| sharding.group_of(it.wallet) == recipient)
+            }
+            Self::FoundLegs { .. }
+            | Self::Compare(_)
             | Self::Compared(_)
             | Self::List(_)
             | Self::Check(_)

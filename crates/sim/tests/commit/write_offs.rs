@@ -1,7 +1,7 @@
 //! After a write-off one group has forgotten what others remember. No group may be lost or stuck for that.
 
-use meridian_model::{Reply, Verdict};
-use meridian_sim::{Fault, Weather};
+use meridian_model::{Failure, Found, Reply, Verdict, WalletId};
+use meridian_sim::{CallId, Fault, Loss, Violation, Weather};
 
 use crate::story::{Ending, MOMENT, SECOND, Story};
 
@@ -130,26 +130,100 @@ fn an_attempt_that_its_participant_has_aborted_does_not_commit_after_a_write_off
     Ok(())
 }
 
-/// A mark is never withdrawn. The same happens if a written-off disk brings the leg back.
-#[test]
-#[should_panic(expected = "a whole transfer is called half applied")]
-fn known_bug_a_transfer_whose_lost_leg_comes_back_stays_half_applied() {
-    for seed in 1..=40 {
-        let mut story = Story::begin(seed).unwrap();
-        let ([alice], [bob], nodes) = (story.open(0, [100]), story.open(1, [0]), story.nodes(1));
-        story.wait(SECOND).unwrap();
-        story.world.inject(Fault::SlowDisk { node: nodes[0], length: MOMENT * 10 });
-        let weather = Weather { repeated: 100, delay: SECOND * 60, ..Weather::default() };
-        story.world.inject(Fault::Weather { weather, length: MOMENT });
-        let payment = story.send_by(story.nodes(0)[1], &[(alice, -9), (bob, 9)]);
-        assert_eq!(story.verdict(payment), Verdict::Confirmed);
-        story.stop(&nodes);
-        story.write_off(&nodes[1..]).unwrap();
-        story.wait(SECOND * 40).unwrap();
-        let is_marked = story.repeat(payment) == story.half_applied(payment);
-        assert!(
-            !is_marked || story.balances(&[bob]) == [0],
-            "a whole transfer is called half applied"
-        );
+/// The payee's group loses a payment from Alice to Bob. A very late copy of its Prepare may then be posted.
+fn lose_a_leg_beside_a_late_copy(seed: u64) -> Result<(Story, CallId, WalletId), Violation> {
+    let mut story = Story::begin(seed)?;
+    let ([alice], [bob], nodes) = (story.open(0, [100]), story.open(1, [0]), story.nodes(1));
+    story.wait(SECOND)?;
+    story.world.inject(Fault::SlowDisk { node: nodes[0], length: MOMENT * 10 });
+    let weather = Weather { repeated: 100, delay: SECOND * 60, ..Weather::default() };
+    story.world.inject(Fault::Weather { weather, length: MOMENT });
+    let payment = story.send_by(story.nodes(0)[1], &[(alice, -9), (bob, 9)]);
+    assert_eq!(story.verdict(payment), Verdict::Confirmed);
+    story.stop(&nodes);
+    story.write_off(&nodes[1..])?;
+    Ok((story, payment, bob))
+}
+
+/// Whether a resend and a lookup say that the transfer is confirmed. If not, they say that it is half applied.
+#[track_caller]
+fn is_called_whole(story: &mut Story, payment: CallId) -> bool {
+    let (resent, found) = (story.repeat(payment), story.look_up(payment));
+    if resent == story.half_applied(payment) {
+        assert_eq!(found, resent);
+        return false;
     }
+    assert_eq!(resent, story.reply(payment));
+    let Reply::Lookup(Found::Final(found)) = found else { panic!("a lookup gave {found:?}") };
+    assert_eq!(Reply::Transfer(found.1), resent);
+    true
+}
+
+#[test]
+fn a_transfer_is_half_applied_only_until_its_lost_leg_is_posted_late() -> Ending {
+    let mut marked_and_whole = 0;
+    for seed in 1..=20 {
+        let (mut story, payment, bob) = lose_a_leg_beside_a_late_copy(seed)?;
+        story.wait(SECOND * 40)?;
+        let is_whole = story.balances(&[bob]) == [9];
+        assert_eq!(is_called_whole(&mut story, payment), is_whole, "seed {seed}");
+        marked_and_whole += usize::from(is_whole && story.status(0).half_applied > 0);
+
+        story.stop(&[story.nodes(0), story.nodes(1)].concat());
+        story.start_all(&[]);
+        story.wait(SECOND * 15)?;
+        assert_eq!(is_called_whole(&mut story, payment), is_whole, "seed {seed}");
+    }
+    assert!(marked_and_whole > 0, "no copy came after the write-off");
+    Ok(())
+}
+
+#[test]
+fn a_late_leg_that_is_lost_in_its_turn_leaves_its_transfer_half_applied() -> Ending {
+    for seed in 1..=40 {
+        let (mut story, payment, bob) = lose_a_leg_beside_a_late_copy(seed)?;
+        if story.balances(&[bob]) == [9] {
+            continue;
+        }
+        let leader = story.world.leader_of(1).unwrap();
+        let behind = story.nodes(1).into_iter().find(|&it| it != leader).unwrap();
+        story.stop(&[behind]);
+        for _ in 0..150 {
+            story.wait(MOMENT * 20)?;
+            if story.count("legs_posted_late") > 0 {
+                assert!(is_called_whole(&mut story, payment));
+                let mut lost = story.nodes(1).to_vec();
+                lost.retain(|&it| it != behind);
+                story.stop(&lost);
+                assert_eq!(story.repeat(payment), Reply::Failed(Failure::Unknown));
+                story.write_off(&lost)?;
+                assert_eq!(story.balances(&[bob]), [0]);
+                assert!(!is_called_whole(&mut story, payment));
+                return Ok(());
+            }
+        }
+    }
+    panic!("no copy came after the write-off");
+}
+
+#[test]
+fn a_transfer_is_whole_again_once_a_written_off_disk_has_brought_its_leg_back() -> Ending {
+    let mut story = Story::begin(1)?;
+    let ([alice], [bob], [b1, b2, b3]) = (story.open(0, [100]), story.open(1, [0]), story.nodes(1));
+    story.wait(SECOND)?;
+    story.stop(&[b3]);
+    let payment = story.send(&[(alice, -9), (bob, 9)]);
+    assert_eq!(story.verdict(payment), Verdict::Confirmed);
+    story.wait(SECOND)?;
+    story.world.inject(Fault::BackUp { node: b1 });
+    story.stop(&[b1, b2]);
+    story.write_off(&[b1, b2])?;
+    assert!(!is_called_whole(&mut story, payment));
+
+    story.stop(&[b1, b2, b3]);
+    story.world.inject(Fault::Start { node: b1, loss: Loss::SinceBackup });
+    story.write_off(&[b2, b3])?;
+    assert_eq!(story.balances(&[alice, bob]), [91, 9]);
+    assert!(is_called_whole(&mut story, payment));
+    Ok(())
 }

@@ -1,0 +1,143 @@
+//! What a resend or lookup is told of a confirmed transfer that is [marked](super::lost_legs) as half applied.
+//!
+//! A lost leg can come back, with a written-off disk or a late copy of its Prepare, and can then be lost again.
+//! So the mark stays for good, and each request asks the transfer's groups afresh. **It is told "confirmed" only
+//! if each of them has said that it has its legs, and "half applied" only if one has said that it lacks some.**
+//! `models/marked.pml` has the argument.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use meridian_model::{
+    Endpoint, Expiry, Found, GroupId, Identity, Leg, Position, StatementLine, Verdict,
+};
+use meridian_protocol::ports::{Book, Decision};
+use meridian_protocol::wire::{AgreementMessage, Answer, LegsQuestion, SHARED_FORMAT};
+use meridian_protocol::{Caller, timing};
+use meridian_time::{Monotonic, Span, Timestamp};
+use rand::Rng;
+
+use super::Leader;
+use crate::ledger::AgreementRecord;
+
+/// By the id of their questions. Nothing is asked twice, since a front sends its request again.
+pub type MarkedRequests = BTreeMap<u64, MarkedRequest>;
+
+pub struct MarkedRequest {
+    caller: Caller,
+    came: Monotonic,
+    timestamp: Timestamp,
+    if_whole: Answer,
+    /// The groups that are yet to answer.
+    awaited: BTreeSet<GroupId>,
+}
+
+impl<B: Book> Leader<'_, B> {
+    /// The decision, if it is marked and the other groups can be asked about it.
+    pub(super) fn marked_decision(&self, identity: Identity) -> Option<Decision> {
+        let agreement = &self.ledger.state.agreement;
+        agreement.half_applied.get(&identity)?;
+        let decision = self.ledger.book.decision(identity).ok()??;
+        self.is_marked(&decision).then_some(decision)
+    }
+
+    pub(super) fn is_marked(&self, decision: &Decision) -> bool {
+        self.ledger.state.agreement.lacks_legs(decision)
+            && decision.outcome.verdict == Verdict::Confirmed
+            && self.lane.turn.config.topology.format >= SHARED_FORMAT
+    }
+
+    pub(super) fn look_up_marked(&mut self, caller: Caller, decision: &Decision) {
+        let found = Found::Final(Box::new((decision.transfer.clone(), decision.outcome)));
+        match self.lane.turn.limit_lookup(Answer::Found(found), caller.token) {
+            found @ Answer::Found(_) => self.answer_marked(caller, decision, found),
+            refusal => self.answer(caller, decision.outcome.timestamp, refusal),
+        }
+    }
+
+    pub(super) fn answer_marked(&mut self, caller: Caller, decision: &Decision, if_whole: Answer) {
+        let (transfer, timestamp) = (&decision.transfer, decision.outcome.timestamp);
+        let mut legs = BTreeMap::<GroupId, Vec<Leg>>::new();
+        for &leg in transfer.legs.iter().filter(|it| transfer.has_effect(it)) {
+            legs.entry(self.ledger.sharding.group_of(leg.wallet)).or_default().push(leg);
+        }
+        let hold = transfer.operation.as_ref().and_then(|it| it.plan.hold);
+        let id = self.lane.turn.rng.random();
+        let question = |legs| LegsQuestion {
+            id,
+            position: Position { timestamp, identity: transfer.identity },
+            legs,
+            // A hold that was posted late would have another expiry there, and could not be captured.
+            may_be_late: hold.is_none_or(|it| matches!(it.1, Expiry::At(_))),
+        };
+        // A restore can have joined the group that lost them to ours.
+        let own = question(legs.remove(&self.group()).unwrap_or_default());
+        let has_room = self.leadership.marked.len() < self.lane.turn.config.limits.requests;
+        match self.has_legs(&own).filter(|_| has_room) {
+            None => self.answer(caller, timestamp, Answer::Again),
+            Some(false) => self.answer(caller, timestamp, Answer::HalfApplied(timestamp)),
+            Some(true) if legs.is_empty() => self.answer(caller, timestamp, if_whole),
+            Some(true) => {
+                let (came, awaited) = (self.lane.turn.now, legs.keys().copied().collect());
+                let request = MarkedRequest { caller, came, timestamp, if_whole, awaited };
+                self.leadership.marked.insert(id, request);
+                for (peer, legs) in legs {
+                    let message =
+                        self.agreement_message(AgreementMessage::FindLegs(question(legs)));
+                    self.lane.peers.ask_leader(self.lane.turn, peer, message);
+                }
+            }
+        }
+    }
+
+    pub(super) fn hear_of_legs(&mut self, peer: GroupId, id: u64, has_all: bool) {
+        let Some(request) = self.leadership.marked.get_mut(&id) else { return };
+        if request.awaited.remove(&peer)
+            && (!has_all || request.awaited.is_empty())
+            && let Some(MarkedRequest { caller, timestamp, if_whole, .. }) =
+                self.leadership.marked.remove(&id)
+        {
+            let answer = if has_all { if_whole } else { Answer::HalfApplied(timestamp) };
+            self.answer(caller, timestamp, answer);
+        }
+    }
+
+    pub(super) fn expire_marked(&mut self) {
+        let now = self.lane.turn.now;
+        self.leadership.marked.retain(|_, it| now - it.came < timing::REQUEST_DEADLINE);
+    }
+
+    /// As a participant, once an entry has proved that we still lead.
+    pub(super) fn tell_of_legs(&mut self, to: Endpoint, peer: GroupId, asked: &LegsQuestion) {
+        if let Some(has_all) = self.has_legs(asked) {
+            let found = AgreementMessage::FoundLegs { id: asked.id, has_all };
+            self.lane.peers.tell(to, peer, self.agreement_message(found));
+        }
+    }
+
+    /// None if that cannot be told now.
+    fn has_legs(&self, asked: &LegsQuestion) -> Option<bool> {
+        let Position { timestamp, identity } = asked.position;
+        let later = (identity, timestamp + Span::NANOSECOND)..=(identity, Timestamp::MAX);
+        let late = self.ledger.state.agreement.posted_late.range(later).map(|it| it.1);
+        'legs: for leg in &asked.legs {
+            let is_it =
+                |it: &StatementLine| it.position.identity == identity && it.change == leg.change;
+            for at in [timestamp].into_iter().chain(late.clone().filter(|_| asked.may_be_late)) {
+                if self.postings_at(leg.wallet, at)?.iter().any(is_it) {
+                    continue 'legs;
+                }
+            }
+            return self
+                .has_no_open_prepare(Timestamp::MAX, |it| it.identity() == identity)
+                .then_some(false);
+        }
+        self.ledger.flaw().is_none().then_some(true)
+    }
+
+    /// Before the commit's own record, so that no log has that without this.
+    pub(super) fn log_late_posting(&mut self, position: Position) {
+        if self.lane.turn.config.topology.format >= SHARED_FORMAT {
+            self.leadership.log_agreement(AgreementRecord::PostedLate(position));
+        }
+    }
+}
