@@ -34,3 +34,4 @@ These are refunds of 1,000 legs, one at a time, on three nodes that shared five 
 | 1,000 | 108 ms | 1,318 ms |
 
 So the limit on wide draws now charges for the notes (`protocol/src/wide_draws.rs`). A node plans about 20 such draws a second over 116 groups, and 2 over 1,000, and refuses more as over the limit.
+Beside 16 callers that sent such refunds without pause, another payer's longest wait rose from 0.5 s to 0.9 s at 108 groups, and from 1.9 s to 3.0 s at 1,000. A node's peak memory rose from 0.6 to 1.4 GiB, and from 0.8 to 1.7. That is one run of each, on the same machine and builds.

@@ -35,6 +35,8 @@ One that lacks a leg makes the answer "half applied", and it takes all of them t
 - `a_late_leg_that_is_lost_in_its_turn_leaves_its_transfer_half_applied`
 - `a_transfer_is_whole_again_once_a_written_off_disk_has_brought_its_leg_back`
 
+On real processes too, a resend said "half applied" after the first write-off, and "confirmed" once the old disk had survived a second.
+
 **The cost,** by reasoning. A request about a marked transfer takes a round trip and an entry in each of its other groups, and no follower answers it.
 While one of those groups is down and no other lacks a leg, it ends `unknown`.
 Format 27 has two more messages, one more record, and 32 bytes of the checkpoint for each late posting, or after a restore for each transfer that is in no journal.

@@ -42,7 +42,7 @@ The test is `a_hold_that_was_released_and_never_reserved_frees_no_other_holds_mo
 They also lowered the `held` that a read shows. A read now leaves out each hold that is below zero at its timestamp. Fingerprints still count it, so old backups verify.
 The book's index says which wallets and expiries to look at, but forgets them at the expiry. So from format 27 on a leader logs them, and a snapshot stays the same for good.
 To add up every hold instead would make a read of the past as long as the wallet's history. The cost is 12 bytes of each checkpoint for each such reservation, and a read of the disk for its wallet.
-The test is `a_lost_hold_that_an_old_release_voided_does_not_lower_what_is_shown_as_held`, which showed 100 for 900 before.
+The test is `a_lost_hold_that_an_old_release_voided_does_not_lower_what_is_shown_as_held`, which showed 100 for 900 before. On real processes, 0.3.0 showed 0 for 700, this release showed 700 before and after `upgrade finalize`, and a backup of it restored.
 
 ## What is left
 - A negative reservation that 0.3.0 has written still cancels a hold that expires in the very same nanosecond, when a debit is judged. Reads miss it too if that hold is as large, and was placed before `upgrade finalize`.
