@@ -19,7 +19,7 @@
 
 ## A transfer that was whole again
 
-A mark was the final answer. So a transfer was still called half applied after its leg had been posted late, or had come back with a written-off disk that was the next survivor. An operator who then repaired it paid twice.
+A mark was the final answer. So a transfer was still called half applied after its leg had been posted late, or had come back with a written-off disk that was the next survivor. An operator who then repaired it would pay twice.
 
 Now the mark only says that the legs are in doubt. For each resend or lookup, the owner's leader asks every group that has a leg (`leader/marked.rs`, `models/marked.pml`). Each commits an entry, and looks in its book.
 One that lacks a leg makes the answer "half applied", and it takes all of them to make it "confirmed". A group logs where it posts legs late, so that it need not search a wallet's history. A restore rebuilds that list.
