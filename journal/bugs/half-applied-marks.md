@@ -43,3 +43,4 @@ Format 27 has two more messages, one more record, and 32 bytes of the checkpoint
 
 **What is left.** `status` counts marks, whether or not their legs are back. A hold that was posted late and expires after a span stays half applied, since its groups then disagree about its expiry.
 A leg that was posted late before `upgrade finalize` is not found.
+The tests are `known_bug_a_hold_that_is_posted_late_stays_half_applied` and, for the cost, `known_bug_a_resend_of_a_marked_transfer_waits_for_a_stopped_group`.

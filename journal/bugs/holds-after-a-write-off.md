@@ -46,6 +46,8 @@ The test is `a_lost_hold_that_an_old_release_voided_does_not_lower_what_is_shown
 
 ## What is left
 - A negative reservation that 0.3.0 has written still cancels a hold that expires in the very same nanosecond, when a debit is judged. Reads miss it too if that hold is as large, and was placed before `upgrade finalize`.
-- If it has expired before `upgrade finalize`, or before a restore, reads of the time when it was open show what 0.3.0 showed.
+  No fix has been tried. The test is `known_bug_a_lost_hold_that_an_old_release_voided_cancels_one_with_its_expiry`.
+- If it has expired before `upgrade finalize`, or before a restore, reads of the time when it was open show what 0.3.0 showed, though they were right until that expiry.
+  The test is `known_bug_a_lost_hold_that_an_old_release_voided_lowers_the_past_if_it_expires_before_finalize`.
 - The hold's group never learns the difference for good. So a hold that was left with nothing reserved can be voided again and again, each time with no effect.
 - Refunds and captures that only one group counted were [mended later](lost-legs.md).

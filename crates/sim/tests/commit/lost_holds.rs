@@ -204,11 +204,47 @@ fn a_draw_beyond_what_is_reserved_waits_until_the_upgrade_is_final() -> Ending {
     Ok(())
 }
 
-#[test]
-fn a_lost_hold_that_an_old_release_voided_does_not_lower_what_is_shown_as_held() -> Ending {
+/// Its groups release holds as 0.3.0 did.
+fn shop_of_an_old_release() -> Result<Shop, Violation> {
     let without = Some(Safeguard::Engine(meridian_engine::Safeguard::Reservations));
     let shape = Shape { nodes: 9, groups: 3, is_upgrading: true, ..Shape::default() };
-    let mut it = Shop::open(Story::begin_in(shape, 1, Options { without, ..Options::default() })?);
+    Story::begin_in(shape, 1, Options { without, ..Options::default() }).map(Shop::open)
+}
+
+#[test]
+#[should_panic(expected = "held money is spent")]
+fn known_bug_a_lost_hold_that_an_old_release_voided_cancels_one_with_its_expiry() {
+    let mut it = shop_of_an_old_release().unwrap();
+    let mut placed = hold(&it.legs(1_000), SECOND);
+    let Kind::Hold { expiry, .. } = &mut placed else { panic!() };
+    *expiry = Expiry::At(it.story.world.now() + SECOND * 1_000);
+    let lost = it.lose(PAYERS, |it| it.confirms(placed.clone())).unwrap();
+    it.confirms(Kind::Void { hold: it.story.identity(lost) });
+    it.story.world.inject(Fault::Finalize);
+    it.story.wait(SECOND * 5).unwrap();
+    it.confirms(placed);
+    assert!(!it.story.pays(&it.legs(1)), "held money is spent");
+}
+
+#[test]
+#[should_panic(expected = "too little is shown as held")]
+fn known_bug_a_lost_hold_that_an_old_release_voided_lowers_the_past_if_it_expires_before_finalize()
+{
+    let mut it = shop_of_an_old_release().unwrap();
+    let lost = it.lose(PAYERS, |it| it.confirms(hold(&it.legs(800), SECOND * 60))).unwrap();
+    it.confirms(Kind::Void { hold: it.story.identity(lost) });
+    it.hold(900);
+    let at = it.story.world.now();
+    it.story.wait(SECOND * 60).unwrap();
+    it.hold(1);
+    // Every replica has then applied that hold, and forgotten the expired one.
+    it.story.wait(SECOND).unwrap();
+    assert_eq!(it.posted_and_held_at(at), (1_000, 900), "too little is shown as held");
+}
+
+#[test]
+fn a_lost_hold_that_an_old_release_voided_does_not_lower_what_is_shown_as_held() -> Ending {
+    let mut it = shop_of_an_old_release()?;
     it.hold(200);
     let lost = it.lose(PAYERS, |it| it.confirms(hold(&it.legs(800), SECOND * 60)))?;
     let mut past = vec![(it.story.world.now(), 200)];

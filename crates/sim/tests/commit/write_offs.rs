@@ -3,6 +3,7 @@
 use meridian_model::{Failure, Found, Reply, Verdict, WalletId};
 use meridian_sim::{CallId, Fault, Loss, Violation, Weather};
 
+use crate::operations::hold;
 use crate::story::{Ending, MOMENT, SECOND, Story};
 
 #[test]
@@ -226,4 +227,44 @@ fn a_transfer_is_whole_again_once_a_written_off_disk_has_brought_its_leg_back() 
     assert_eq!(story.balances(&[alice, bob]), [91, 9]);
     assert!(is_called_whole(&mut story, payment));
     Ok(())
+}
+
+/// Its groups then differ about its expiry, so the hold cannot be captured.
+#[test]
+#[should_panic(expected = "a hold that reserves its money is called half applied")]
+fn known_bug_a_hold_that_is_posted_late_stays_half_applied() {
+    for seed in 1..=40 {
+        let mut story = Story::begin(seed).unwrap();
+        let ([shop], [payer], nodes) = (story.open(0, [0]), story.open(1, [9]), story.nodes(1));
+        story.wait(SECOND).unwrap();
+        story.world.inject(Fault::SlowDisk { node: nodes[0], length: MOMENT * 20 });
+        let weather = Weather { repeated: 100, delay: SECOND * 60, ..Weather::default() };
+        story.world.inject(Fault::Weather { weather, length: MOMENT });
+        let placed = story.apply(shop, hold(&[(payer, -9), (shop, 9)], SECOND * 1_000));
+        assert_eq!(story.verdict(placed), Verdict::Confirmed);
+        story.stop(&nodes);
+        story.write_off(&nodes[1..]).unwrap();
+        story.wait(SECOND * 40).unwrap();
+        assert!(
+            is_called_whole(&mut story, placed) || story.pays(&[(payer, -9), (shop, 9)]),
+            "a hold that reserves its money is called half applied"
+        );
+    }
+}
+
+/// Only that group knows whether the leg is back.
+#[test]
+#[should_panic(expected = "it gets no answer")]
+fn known_bug_a_resend_of_a_marked_transfer_waits_for_a_stopped_group() {
+    let mut story = Story::begin(1).unwrap();
+    let ([alice], [bob], [b1, b2, b3]) = (story.open(0, [100]), story.open(1, [0]), story.nodes(1));
+    story.wait(SECOND).unwrap();
+    story.stop(&[b3]);
+    let payment = story.send(&[(alice, -9), (bob, 9)]);
+    assert_eq!(story.verdict(payment), Verdict::Confirmed);
+    story.stop(&[b1, b2]);
+    story.write_off(&[b1, b2]).unwrap();
+    assert!(!is_called_whole(&mut story, payment));
+    story.stop(&[b1, b2, b3]);
+    assert_eq!(story.repeat(payment), story.half_applied(payment), "it gets no answer");
 }
