@@ -143,6 +143,7 @@ impl Follow {
     pub fn carry_out(&self, canvass: &Canvass, change: Change) -> Result<()> {
         let next = canvass.newest.with(&change)?;
         check_leaves_a_node_to_call(canvass, &next)?;
+        check_leaves_no_lone_successor(canvass, &next)?;
         let next = next.topology();
         let surveyor = Surveyor::new(&canvass.newest)?;
         let before = surveyor.survey();
@@ -219,6 +220,24 @@ fn check_leaves_a_node_to_call(canvass: &Canvass, next: &ClusterFile) -> Result<
         "none of the nodes that would be left answers, and new clients call no drained one: start {} \
          first. Nothing was changed",
         silent.join(", ")
+    );
+    Ok(())
+}
+
+/// A successor that has started cannot vouch that those added with it have not, so the clocks would wait for one.
+fn check_leaves_no_lone_successor(canvass: &Canvass, next: &ClusterFile) -> Result<()> {
+    let (running, silent): (Vec<_>, Vec<_>) =
+        next.active_nodes().partition(|it| canvass.has_answered(it.0));
+    let [(_, lone)] = running[..] else { return Ok(()) };
+    let fellows = silent.iter().filter(|it| lone.joined > 0 && it.1.joined == lone.joined);
+    let fellows = Vec::from_iter(fellows.map(|it| &*it.1.name));
+    let before = canvass.newest.active_nodes().filter(|it| canvass.has_answered(it.0)).count();
+    ensure!(
+        before == 1 || fellows.is_empty(),
+        "of the nodes that would be left only {} answers, so payments would stop: start or replace {} \
+         first. Nothing was changed",
+        lone.name,
+        fellows.join(", ")
     );
     Ok(())
 }

@@ -162,6 +162,17 @@ fn the_last_node_that_clients_can_call_is_drained_only_once_a_successor_runs() {
     assert_eq!(hosts.balances(OPERATOR), [80, 120]);
 }
 
+#[test]
+fn the_old_nodes_are_not_drained_while_only_one_of_their_successors_runs() {
+    let mut hosts = Hosts::start(&layout(1));
+    hosts.cluster.open(2, 100);
+    hosts.run(OPERATOR, "add-node --count 3 --no-wait").succeeds();
+    hosts.join("node3");
+    eventually("node3 answers", || Canvass::of(&hosts.file(OPERATOR)).unwrap().has_answered(3));
+    hosts.run(OPERATOR, "drain node0 node1 node2 --no-wait").fails(1, "node4, node5 first");
+    hosts.pay(1);
+}
+
 /// The commands of 0.3.0 make such an epoch. A file cannot show that a retired node has not been revoked since.
 #[test]
 #[should_panic(expected = "the retired nodes serve, but a new client is refused")]
