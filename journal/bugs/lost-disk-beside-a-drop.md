@@ -8,7 +8,7 @@
 
 **The fix.** One of three voters whose log drops a second now starts the third, as it would once the drop was applied (`vacant` in `replication/src/replica/members.rs`).
 The new replica recovers from both other voters, as any old disk does. No leader stands behind it, so it also takes a census, as one of two voters does.
-No rule of voting has changed. The fix has no model of its own.
+No rule of voting has changed. `models/refill.pml`, which was written after the code, fails without either the second report or the census.
 
 **The cost.** A blank replica that has no leader, and hears of an undecided removal of a voter, now waits for the census too.
 
