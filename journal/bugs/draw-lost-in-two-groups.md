@@ -35,3 +35,19 @@ These are refunds of 1,000 legs, one at a time, on three nodes that shared five 
 
 So the limit on wide draws now charges for the notes (`protocol/src/wide_draws.rs`). A node plans about 20 such draws a second over 116 groups, and 2 over 1,000, and refuses more as over the limit.
 Beside 16 callers that sent such refunds without pause, another payer's longest wait rose from 0.5 s to 0.9 s at 108 groups, and from 1.9 s to 3.0 s at 1,000. A node's peak memory rose from 0.6 to 1.4 GiB, and from 0.8 to 1.7. That is one run of each, on the same machine and builds.
+
+## A bug in that fix
+
+An independent test found that the limit charged only draws of over 64 legs. One of 64 legs in 64 groups writes about 4,000 tallies, and as a capture without legs it had a weight of 1.
+Now the notes of every draw with more than 16 noting groups are charged. A node plans about 650 draws of that shape a second. Narrower ones are not limited.
+The test is `wide_draws_are_limited_by_the_groups_that_note_them`.
+
+One payer sent 4,096 such draws at once, to three nodes with 108 groups on five cores of a busy machine.
+
+| | another payer's longest wait, before | after | a node's peak memory, before | after |
+|---|---|---|---|---|
+| refunds | 9.2 s | 0.6 s | 1,277 MiB | 237 MiB |
+| captures | 7.3 s | 0.7 s and 1.5 s, in two runs | 1,235 MiB | 291 MiB |
+| captures, sent again and again | 12.1 s | 2.2 s | 2,083 MiB | 715 MiB |
+
+Of one such batch, under 200 are confirmed and the rest refused.

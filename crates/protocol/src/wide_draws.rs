@@ -117,7 +117,7 @@ impl WideDraws {
         lanes: usize,
         now: Monotonic,
     ) -> bool {
-        if legs > SMALL_TRANSFER_LEGS && groups > NOTES_PER_LEG {
+        if groups > NOTES_PER_LEG {
             if self.is_spent(token, owner, now) {
                 return false;
             }
@@ -194,8 +194,8 @@ fn wide_draws_are_limited_by_the_groups_that_note_them() {
         let (mut draws, at) = (WideDraws::default(), |it| Monotonic::ZERO + Span::from_millis(it));
         (0..1_000).filter(|&it| draws.takes_notes(1, 1, size, 1, at(it))).count()
     };
-    let sizes = [[64, 64], [1_000, 16], [1_000, 116], [1_000, 1_000]];
-    assert_eq!(sizes.map(in_a_second), [1_000, 1_000, 23, 3]);
+    let sizes = [[16, 16], [1_000, 16], [64, 64], [1_000, 116], [1_000, 1_000]];
+    assert_eq!(sizes.map(in_a_second), [1_000, 1_000, 736, 23, 3]);
 }
 
 #[test]
