@@ -267,6 +267,10 @@ fn warn(survey: &Survey, plan: &Plan, with_clocks: bool) {
         let nodes = names(survey, BTreeSet::from_iter(nodes.map(|it| it.node)));
         let what = match loss {
             Loss::Nothing => "lose nothing: most of their voters are up, and intact".into(),
+            Loss::IfItRanElsewhere => format!(
+                "lose nothing, unless {nodes} has run on another host, from a copy of its folder. \
+                 Transfers that were confirmed there are lost for good"
+            ),
             Loss::IfADiskIsOld => format!(
                 "lose nothing, unless the disk of {nodes} is an older copy. Confirmed transfers \
                  that such a disk shared only with the lost nodes are lost for good"

@@ -22,6 +22,8 @@ pub struct Request {
 pub enum Loss {
     /// Most voters survive, and are known to have all that they acknowledged.
     Nothing,
+    /// Half of them survive after a drop, and are intact. Only the lost would know if one has since run on another host.
+    IfItRanElsewhere,
     /// Most voters survive, but some have rebooted, and so may be on an older copy of their disk.
     IfADiskIsOld,
     /// Any that had reached only the lost nodes.
@@ -109,11 +111,12 @@ impl Request {
                 return Err(Refusal::NobodyWouldTell(group));
             }
             let loss = loss_of(file, answers, group, &survivors);
+            let lacks_a_quorum = loss > Loss::IfItRanElsewhere;
             // Its leader has a majority that we cannot see, so some named node is alive.
-            if loss > Loss::Nothing && replicas.iter().any(|it| it.leads) {
+            if lacks_a_quorum && replicas.iter().any(|it| it.leads) {
                 continue;
             }
-            let mut damaged = replicas.iter().filter(|it| it.is_damaged && loss > Loss::Nothing);
+            let mut damaged = replicas.iter().filter(|it| it.is_damaged && lacks_a_quorum);
             if let Some(unnamed) = damaged.find(|it| !self.lost.contains(&it.node)) {
                 return Err(Refusal::Damaged(unnamed.node));
             }
@@ -223,8 +226,11 @@ pub(super) fn loss_of(
     let are_all_intact = survivors.iter().all(|it| it.is_intact);
     let intact =
         voters.clone().filter(|it| it.is_intact && (are_all_intact || !was_written_off(it)));
-    if is_majority(intact.count()) {
+    let intact = intact.count();
+    if 2 * intact > best.voters.len() {
         Loss::Nothing
+    } else if is_majority(intact) {
+        Loss::IfItRanElsewhere
     } else if is_majority(voters.count()) {
         Loss::IfADiskIsOld
     } else {
@@ -249,6 +255,9 @@ fn logs_keep_all_only_with_a_majority_of_intact_voters_and_no_other_fence() {
     let keeps_all = |frozen: &[Replica]| plan.keeps_all(&file, &answers, 0, frozen);
     assert!(keeps_all(&[voter(0), voter(1)]));
     assert!(!keeps_all(&[voter(0)]));
+    let one_of_two = [Replica { voters: vec![0, 1], ..voter(0) }];
+    assert!(!keeps_all(&one_of_two));
+    assert_eq!(loss_of(&file, &answers, 0, &one_of_two), Loss::IfItRanElsewhere);
     assert!(!keeps_all(&[voter(0), Replica { is_intact: false, ..voter(1) }]));
     assert!(!keeps_all(&[Replica { voters: vec![0], ..voter(0) }]));
     file.write_offs.push(fence(1));

@@ -60,7 +60,7 @@ impl World {
                 let Plan { lost, generation, groups } = run.plan.clone();
                 for (node, group, order) in orders {
                     if matches!(order, WriteOffOrder::Install { .. }) {
-                        let may_lose = groups[&group].loss > Loss::Nothing;
+                        let may_lose = groups[&group].loss > Loss::IfItRanElsewhere;
                         self.logs[group as usize].allow_install(generation, &lost, may_lose);
                     }
                     self.send_command(node, group, || Input::WriteOff {

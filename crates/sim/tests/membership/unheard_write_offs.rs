@@ -3,7 +3,7 @@
 use meridian_engine::Role;
 use meridian_model::feed::GroupEvents;
 use meridian_model::{Endpoint, NodeId, Position, Reply, Request, Rows, Scan};
-use meridian_sim::{Fault, Loss, Options, Shape, Violation};
+use meridian_sim::{Fault, Options, Shape, Violation};
 use meridian_time::Timestamp;
 
 use crate::story::*;
@@ -98,7 +98,21 @@ fn write_off_all(story: &mut Story, lost: &[NodeId]) -> Ending {
     story.wait(secs(1))
 }
 
-/// C is dropped before B dies, so A has every commit. Once A has rebooted, nothing shows that.
+/// C is dropped before B dies, so A has every commit, unless it has run on another host. Only B would know.
+#[test]
+fn a_write_off_that_leaves_one_of_two_voters_refuses_cursors() -> Ending {
+    let mut story = Story::begin_in(Shape::default(), Options::default())?;
+    let [a, b, c] = story.nodes();
+    story.kill_all(&[c]);
+    story.wait(secs(30))?;
+    assert!(story.pay(a, 2, secs(2))?);
+    story.kill_all(&[b]);
+    write_off_all(&mut story, &[b, c])?;
+    assert!(has_lost_history(story, &[b, c])?, "a cursor from a lost history would be taken");
+    Ok(())
+}
+
+/// A first command freezes A and is interrupted. B and C return with every commit, but not provably after a reboot.
 #[test]
 fn only_a_write_off_that_is_proved_to_lose_nothing_leaves_cursors_good() -> Ending {
     for groups in [1, 2] {
@@ -106,15 +120,18 @@ fn only_a_write_off_that_is_proved_to_lose_nothing_leaves_cursors_good() -> Endi
             let shape = Shape { groups, is_upgrading, ..Shape::default() };
             let mut story = Story::begin_in(shape, Options::default())?;
             let [a, b, c] = story.nodes();
-            story.kill_all(&[c]);
-            story.wait(secs(30))?;
             assert!(story.pay(a, 2, secs(2))?);
-            story.kill_all(&[b]);
-            if reboots {
-                story.restart(a, Loss::Unsynced);
+            story.wait(secs(1))?;
+            match reboots {
+                true => [b, c].into_iter().for_each(|node| story.stop(node)),
+                false => story.kill_all(&[b, c]),
             }
-            write_off_all(&mut story, &[b, c])?;
-            assert_eq!(has_lost_history(story, &[b, c])?, is_upgrading || reboots, "{groups}");
+            story.wait(secs(7))?;
+            story.then(Fault::WriteOff { groups: vec![], lost: vec![b, c] });
+            story.then(Fault::InterruptWriteOffs);
+            [b, c].into_iter().for_each(|node| story.start(node));
+            write_off_all(&mut story, &[])?;
+            assert_eq!(has_lost_history(story, &[])?, is_upgrading || reboots, "{groups}");
         }
     }
     Ok(())
