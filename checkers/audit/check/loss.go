@@ -106,7 +106,8 @@ func (c *checker) survivor(loss *record.Event, s *story, commit record.Commit, h
 		isLater = isLater && (after || e.Op == record.OpLookup || e.Result.HadNoEffect())
 		wasLost = wasLost || e.Result == record.Confirmed && e.TS != commit.TS
 		if e.IsHalfApplied() {
-			c.require(HalfApplied, hasPostings && commit.TS == 0, e, commit)
+			lacksOutcome, lacksLegs := hasPostings && commit.TS == 0, commit.TS != 0 && !isWhole
+			c.require(HalfApplied, lacksOutcome || lacksLegs, e, commit)
 		}
 		if !e.Result.IsOutcome() || !before && !after {
 			continue
