@@ -15,3 +15,11 @@ A list of balances or postings has no cursors, and cannot go on elsewhere. Once 
 **The test** is `a_long_answer_sends_its_client_on_once_its_node_is_cut_off`. The first case now waits 1.1 s after a cut, and 0.9 s after a drain. The region's feed moves on too, which was checked only on real processes.
 
 **The cost.** A stalled answer asks its node for the time twice a second. An audit of the totals starts again on another node after a cut of about a second, which it used to wait out.
+
+## A security bug that this fix caused
+
+A tester of the fix revoked an auditor's token while its feed ran on a node that could not get the new cluster file. The feed delivered 100 of 100 later transfers.
+The feed's own check had run all the time, and the shared one ran only while an answer was stalled. Replication went on, so the feed never stalled.
+
+A feed again asks for the time twice a second, stalled or not, and ends if its node has no witness. That is what it cost before.
+The test is `a_node_that_missed_a_revocation_ends_that_tokens_feed`.

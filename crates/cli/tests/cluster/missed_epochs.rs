@@ -13,6 +13,8 @@ use meridian_client::{Client, Courier, Options, Role};
 use meridian_cluster::{Address, ClusterFile, Upgrade};
 use meridian_fleet::{Goal, PATIENCE, block_on, disk};
 use meridian_model::ReadAt;
+use meridian_model::feed::Query;
+use meridian_time::Timestamp;
 use tonic::body::Body;
 use tonic::codegen::{BoxFuture, Service, http};
 use tonic::server::{Grpc, UnaryService};
@@ -150,6 +152,16 @@ fn a_node_that_missed_a_revocation_gets_no_transfer_or_strong_read_past_a_peer_t
         block_on(operator.balances(&[1, 2], ReadAt::Strong)).unwrap().balances[..],
         [90, 110]
     );
+}
+
+#[test]
+fn a_node_that_missed_a_revocation_ends_that_tokens_feed() {
+    let Apart { hosts, .. } = &Apart::new(with_one_payment(), None);
+    let mut feed = by_node2(hosts, Role::Auditor, BRIEF).feed(Query::after_time(Timestamp::ZERO));
+    eventually("the feed begins", || block_on(feed.next()).is_ok());
+    hosts.run("ada", "token revoke auditor").succeeds();
+    eventually("the feed ends", || block_on(feed.next()).is_err());
+    assert_eq!(hosts.file("node2").epoch, 0);
 }
 
 #[test]

@@ -114,7 +114,7 @@ where
         let may_move = || progress.is_stalled() && (T::HAS_CURSORS || !has_sent.load(Relaxed));
         let ended = tokio::select! {
             ended = read => ended,
-            refusal = until_cut_off(&lanes, may_move) => Err(status_of(refusal)),
+            refusal = until_cut_off(&lanes, T::IS_FEED, may_move) => Err(status_of(refusal)),
             () = signs_of_life => Ok(()),
         };
         if let Err(status) = ended {
@@ -126,20 +126,22 @@ where
 }
 
 /// Pages are retried for about as long as a client waits. If the fault is this node's, the client must move on sooner.
-async fn until_cut_off(lanes: &Lanes, may_move: impl Fn() -> bool) -> Refusal {
+/// A node with no witness may have missed a revocation, so it ends a feed even if the pages still come.
+async fn until_cut_off(lanes: &Lanes, is_feed: bool, may_move: impl Fn() -> bool) -> Refusal {
     loop {
         tokio::time::sleep(SIGN_OF_LIFE).await;
-        if !may_move() {
+        if !is_feed && !may_move() {
             continue;
         }
-        let refusal = match lanes.ask(Request::Now).await {
-            Reply::Failed(Failure::Refused(it @ (Refusal::NoWitness | Refusal::Clock(_)))) => it,
+        match lanes.ask(Request::Now).await {
+            Reply::Failed(Failure::Refused(it @ (Refusal::NoWitness | Refusal::Clock(_))))
+                if is_feed || may_move() =>
+            {
+                return it;
+            }
             // Its witness may be cut off with it.
-            _ if lanes.is_cut_off() => Refusal::Unavailable,
-            _ => continue,
-        };
-        if may_move() {
-            return refusal;
+            _ if lanes.is_cut_off() && may_move() => return Refusal::Unavailable,
+            _ => {}
         }
     }
 }

@@ -40,14 +40,17 @@ impl Progress {
 pub trait Part: Send + 'static {
     /// Whether its rows have cursors, from which another node can go on.
     const HAS_CURSORS: bool;
+    /// Whether it goes on to rows that are newer than the call.
+    const IS_FEED: bool;
 
     fn with_stalled(self, stalled: bool) -> Self;
 }
 
 macro_rules! parts {
-    ($has_cursors:literal: $($part:ty),*) => {$(
+    (has_cursors = $has_cursors:literal, is_feed = $is_feed:literal: $($part:ty),*) => {$(
         impl Part for $part {
             const HAS_CURSORS: bool = $has_cursors;
+            const IS_FEED: bool = $is_feed;
 
             fn with_stalled(self, stalled: bool) -> Self {
                 Self { stalled, ..self }
@@ -56,5 +59,6 @@ macro_rules! parts {
     )*};
 }
 
-parts!(true: pb::StatementPart, pb::JournalPart, pb::FeedPart);
-parts!(false: pb::PostingsPart, pb::AuditPart);
+parts!(has_cursors = true, is_feed = true: pb::FeedPart);
+parts!(has_cursors = true, is_feed = false: pb::StatementPart, pb::JournalPart);
+parts!(has_cursors = false, is_feed = false: pb::PostingsPart, pb::AuditPart);
