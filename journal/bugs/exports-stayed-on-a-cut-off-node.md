@@ -8,7 +8,7 @@
 Only the feed checked whether its node was cut off.
 
 **The fix.** Every long answer now checks that twice a second while it is stalled (`until_cut_off` in `node/src/service/long.rs`). It ends with a refusal, and the client resumes on another node.
-The feed's check only asked for the time, which two nodes that are cut off together still tell each other. A feed in a cut-off region of two nodes stood still for 9.7 s. So a node that hears no majority of a lane's groups gives up too.
+The feed's check only asked for the time, which two nodes that are cut off together still tell each other. A feed in a cut-off region of two nodes stood still for 9.7 s. So a node that hears a majority of none of its groups gives up too. That covers a region, but [not every pair](#still-open).
 
 A list of balances or postings has no cursors, and cannot go on elsewhere. Once it has sent rows it waits as before, so that a short cut does not end it.
 
@@ -23,3 +23,22 @@ The feed's own check had run all the time, and the shared one ran only while an 
 
 A feed again asks for the time twice a second, stalled or not, and ends if its node has no witness. That is what it cost before.
 The test is `a_node_that_missed_a_revocation_ends_that_tokens_feed`.
+
+## Two more flaws of this fix
+
+**Empty pages counted as rows.** A tester cut a node off during a list of a quiet period's postings. It had sent only empty parts, and still held the call for 10.1 s.
+Now only a part with rows keeps a list on its node. The test is `a_list_that_has_had_only_empty_pages_sends_its_client_on_once_its_node_is_cut_off`.
+
+**One lane spoke for its node.** The same tester suspected this. With five nodes and six groups, one group had a lane to itself, and two of its nodes were killed.
+The third then counted as cut off. Over links delayed by 300 ms it refused the statements of all four healthy groups, which it had finished before the fix.
+Now a node gives up only if no lane hears a majority. The test is `a_slow_statement_is_finished_although_the_only_group_of_another_lane_has_stopped`.
+
+A lone survivor of three was suspected of ending slow reads of the past that it used to finish. It does not begin them, with or without the fix, since no reply leaves without a second clock.
+
+## Still open
+
+A tester cut two of five nodes off together. They witness for each other, and are the majority of some groups, so neither counts as cut off.
+A statement of another group stands still there for 10.1 s and fails, although the other three could give it. No answer is wrong.
+
+No fix was built. The node would have to judge by the group that the stalled page asks, of which it may have no replica.
+The test is `known_bug_a_statement_stays_on_a_node_that_is_cut_off_with_the_majority_of_another_group`.

@@ -222,6 +222,11 @@ impl<D: Disk> Engine<D> {
         self.lane.peers.health.farthest_region
     }
 
+    /// Of any of its groups. A lane that has none hears none, and yet is not cut off.
+    pub fn hears_a_majority(&self) -> bool {
+        !self.lane.peers.health.is_cut_off && self.groups.iter().next().is_some()
+    }
+
     pub fn standing(&self) -> Standing {
         if self.lane.peers.health.is_cut_off {
             Standing::CutOff

@@ -1,12 +1,15 @@
 //! Audits and journals, as a client without our library sees them.
 
+use std::time::{Duration, Instant};
+
 use futures_util::future::join_all;
 use futures_util::{FutureExt, Stream, StreamExt};
 use meridian_api::pb::ledger_client::LedgerClient;
 use meridian_api::{Bearer, Lines, Period, failure_of, pb};
-use meridian_cluster::Role;
+use meridian_cluster::{LocalLayout, Role};
+use meridian_fleet::{Goal, block_on};
 use meridian_model::{Failure, ReadAt, Refusal, Transfer};
-use tonic::Status;
+use tonic::{Response, Status, Streaming};
 
 use crate::access::{channel, token};
 use crate::harness::{Cluster, eventually, small, transfer};
@@ -92,6 +95,122 @@ fn a_long_answer_sends_its_client_on_once_its_node_is_cut_off() {
         [last_failure(journal).await, last_failure(audit).await]
     });
     assert_eq!(ends, [(); 2].map(|()| Some(Refusal::NoWitness.into())));
+}
+
+fn present() -> Option<pb::Period> {
+    Some(pb::Period { until: audit_of_the_present().at, ..Default::default() })
+}
+
+#[test]
+fn a_list_that_has_had_only_empty_pages_sends_its_client_on_once_its_node_is_cut_off() {
+    let mut layout = small();
+    layout.shape.replicas = 1;
+    let cluster = Cluster::start_with(&layout);
+    cluster.open(5_000, 5);
+    let bearer = Bearer::new(&token(&cluster, Role::Auditor)).unwrap();
+    let mut end = None;
+    eventually("a list is cut while it is under way", || {
+        cluster.run("fault node0 heal").succeeds();
+        cluster.run("fault node0 delay 400ms").succeeds();
+        let parts = block_on(async {
+            let mut ledger =
+                LedgerClient::with_interceptor(channel(&cluster).await, bearer.clone());
+            let (began, request) =
+                (Instant::now(), pb::JournalRequest { period: present(), ..Default::default() });
+            let (mut parts, mut count) = (ledger.postings(request).await.ok()?.into_inner(), 0);
+            // Any more than the signs of life are pages.
+            while count <= began.elapsed().as_millis() / 500 {
+                parts.message().await.ok()??;
+                count += 1;
+            }
+            Some(parts)
+        });
+        let Some(parts) = parts else { return false };
+        cluster.fleet.cut(&[0], &[1, 2], true).unwrap();
+        end = block_on(last_failure(parts));
+        end.is_some()
+    });
+    assert_eq!(end, Some(Refusal::NoWitness.into()));
+}
+
+/// Also gives the nodes of each group.
+fn five_nodes(lanes: u16, groups: u32) -> (Cluster, Vec<Vec<u16>>) {
+    let mut layout = LocalLayout { nodes: 5, lanes, ..small() };
+    (layout.shape.shards, layout.shape.groups) = (groups, Some(groups));
+    let cluster = Cluster::start_with(&layout);
+    cluster.fleet.wait_for(Goal::Whole).unwrap();
+    cluster.open(200, 5);
+    let topology = cluster.fleet.cluster().topology();
+    let nodes = topology.placement.iter().map(|it| it.wanted.to_vec()).collect();
+    (cluster, nodes)
+}
+
+/// Of a wallet in that group, from node0.
+fn statement(cluster: &Cluster, group: usize) -> Option<Response<Streaming<pb::StatementPart>>> {
+    let sharding = cluster.fleet.cluster().sharding();
+    let wallet = (1..200).find(|&it| sharding.group_of(it) as usize == group).unwrap();
+    let bearer = Bearer::new(&token(cluster, Role::Auditor)).unwrap();
+    block_on(async {
+        let (mut ledger, mut request) = (
+            LedgerClient::with_interceptor(channel(cluster).await, bearer),
+            pb::StatementRequest { wallet, ..Default::default() },
+        );
+        let now = ledger.now(pb::NowRequest::default()).await.ok()?.into_inner();
+        let until = ReadAt::Timestamp(meridian_time::Timestamp::from_nanos(now.earliest));
+        request.period = Some(pb::Period { until: Some(until.into()), ..Default::default() });
+        ledger.statement(request).await.ok()
+    })
+}
+
+#[test]
+fn a_slow_statement_is_finished_although_the_only_group_of_another_lane_has_stopped() {
+    // The last group has the second lane to itself.
+    let (mut cluster, groups) = five_nodes(2, 6);
+    assert!(groups[5].contains(&0));
+    let (dead, alive): (Vec<u16>, _) = (0..5).partition(|it| *it != 0 && groups[5].contains(it));
+    let is_up = |nodes: &[u16]| dead.iter().any(|dead| !nodes.contains(dead));
+    // Each of its pages must come from another node.
+    let healthy = groups.iter().position(|it| is_up(it) && !it.contains(&0)).unwrap();
+    dead.iter().for_each(|it| cluster.fleet.kill(&format!("node{it}")).unwrap());
+    eventually("node0 has noticed", || {
+        statement(&cluster, healthy).is_some_and(|it| it.metadata().contains_key("meridian-sick"))
+    });
+    for node in alive {
+        cluster.run(&format!("fault node{node} delay 300ms")).succeeds();
+    }
+    eventually("a statement that has stalled is finished", || {
+        let Some(parts) = statement(&cluster, healthy) else { return false };
+        let parts: Vec<_> = block_on(parts.into_inner().collect());
+        let failure = parts.last().and_then(|it| failure_of(it.as_ref().err()?));
+        assert_ne!(failure, Some(Refusal::Unavailable.into()));
+        let has = |is: fn(&pb::StatementPart) -> bool| parts.iter().flatten().any(is);
+        has(|it| it.stalled) && has(|it| it.end.is_some())
+    });
+}
+
+#[test]
+#[should_panic(expected = "it kept the statement for as long as a client waits")]
+fn known_bug_a_statement_stays_on_a_node_that_is_cut_off_with_the_majority_of_another_group() {
+    let (cluster, groups) = five_nodes(1, 12);
+    let with = |node: u16, both: bool| {
+        groups.iter().position(|it| it.contains(&0) == both && it.contains(&node) == both)
+    };
+    let (other, group) =
+        (1..5).find_map(|it| Some((it, with(it, true).and(with(it, false))?))).unwrap();
+    let rest = Vec::from_iter((1..5).filter(|&it| it != other));
+    cluster.fleet.cut(&[0, other], &rest, true).unwrap();
+    // On a busy machine, one may end early because its witness is late.
+    for _ in 0..5 {
+        let mut parts = None;
+        eventually("it begins", || {
+            parts = statement(&cluster, group);
+            parts.is_some()
+        });
+        let began = Instant::now();
+        block_on(last_failure(parts.unwrap().into_inner())).unwrap();
+        let is_prompt = began.elapsed() < Duration::from_secs(7);
+        assert!(is_prompt, "it kept the statement for as long as a client waits");
+    }
 }
 
 #[test]

@@ -94,6 +94,7 @@ impl Work for Driver {
         }
         lane.room_in_batch.store(self.engine.room_in_batch() as isize, SeqCst);
         lane.is_sick.store(self.engine.is_sick(), Relaxed);
+        lane.hears_a_majority.store(self.engine.hears_a_majority(), Relaxed);
         lane.standing.store(self.engine.standing() as u8, Relaxed);
         lanes.period.set(self.engine.period());
         let caught_up = self.engine.caught_up();

@@ -56,6 +56,7 @@ struct Lane {
     room_in_batch: AtomicIsize,
     /// As its engine last said.
     is_sick: AtomicBool,
+    hears_a_majority: AtomicBool,
     standing: AtomicU8,
     /// Absent until the engine has replayed its log.
     report: watch::Sender<Option<Arc<Report>>>,
@@ -120,9 +121,10 @@ impl Lanes {
         Standing::is_best_avoided(indexes.map(|it| Standing::ALL[it]))
     }
 
-    /// Whether a lane hears a majority of none of its groups.
+    /// Whether it has groups, and hears a majority of none. One lane cannot tell: its only group may have stopped.
     pub fn is_cut_off(&self) -> bool {
         self.lanes.iter().any(|lane| lane.standing.load(Relaxed) == Standing::CutOff as u8)
+            && !self.lanes.iter().any(|lane| lane.hears_a_majority.load(Relaxed))
     }
 
     /// The usual round trip to it, or zero.

@@ -51,10 +51,10 @@ pub struct Out<T> {
     place: Arc<Place>,
     /// The stream shares this.
     charge: Arc<Mutex<Charge>>,
-    has_sent: Arc<AtomicBool>,
+    is_pinned: Arc<AtomicBool>,
 }
 
-impl<T> Out<T> {
+impl<T: Part> Out<T> {
     /// Their number has no bound like that of a page.
     pub fn make_room_for(&self, totals: &[Total]) -> Result<(), Status> {
         let (bytes, mut charge) = (TOTAL_BYTES * totals.len(), self.charge.lock());
@@ -65,7 +65,7 @@ impl<T> Out<T> {
     }
 
     pub async fn send(&self, part: T) -> Result<(), Status> {
-        self.has_sent.store(true, Relaxed);
+        self.is_pinned.fetch_or(part.pins_its_client(), Relaxed);
         let sent = self.parts.send(Ok(part));
         let sent = match &self.reader {
             Some(reader) => reader.wait_for(sent).await,
@@ -93,13 +93,13 @@ where
     let (sender, receiver) = mpsc::channel(3);
     let charge = Arc::new(Mutex::new(place.charge(reader.as_ref().map_or(0, |_| LONG_READ_BYTES))));
     let timestamp = at.as_nanos();
-    let has_sent = Arc::new(AtomicBool::new(false));
+    let is_pinned = Arc::new(AtomicBool::new(false));
     let read = read(Out {
         parts: sender.clone(),
         reader,
         place,
         charge: charge.clone(),
-        has_sent: has_sent.clone(),
+        is_pinned: is_pinned.clone(),
     });
     thread.spawn(async move {
         let signs_of_life = async {
@@ -110,8 +110,8 @@ where
                 let _ = sender.try_send(Ok(empty(timestamp).with_stalled(progress.is_stalled())));
             }
         };
-        // A list with no cursors cannot go on elsewhere, so once it has begun it waits for as long as it can.
-        let may_move = || progress.is_stalled() && (T::HAS_CURSORS || !has_sent.load(Relaxed));
+        // A list with no cursors cannot go on elsewhere, so once it has sent a row it waits for as long as it can.
+        let may_move = || progress.is_stalled() && !is_pinned.load(Relaxed);
         let ended = tokio::select! {
             ended = read => ended,
             refusal = until_cut_off(&lanes, T::IS_FEED, may_move) => Err(status_of(refusal)),

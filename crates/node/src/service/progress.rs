@@ -38,27 +38,33 @@ impl Progress {
 
 /// A message of a long answer.
 pub trait Part: Send + 'static {
-    /// Whether its rows have cursors, from which another node can go on.
-    const HAS_CURSORS: bool;
     /// Whether it goes on to rows that are newer than the call.
     const IS_FEED: bool;
+
+    /// Whether it has rows without cursors, after which no other node can go on.
+    fn pins_its_client(&self) -> bool;
 
     fn with_stalled(self, stalled: bool) -> Self;
 }
 
-macro_rules! parts {
-    (has_cursors = $has_cursors:literal, is_feed = $is_feed:literal: $($part:ty),*) => {$(
+macro_rules! part {
+    ($part:ty, is_feed = $is_feed:literal $(, without_cursors = $rows:ident)?) => {
         impl Part for $part {
-            const HAS_CURSORS: bool = $has_cursors;
             const IS_FEED: bool = $is_feed;
+
+            fn pins_its_client(&self) -> bool {
+                $(!self.$rows.is_empty() ||)? false
+            }
 
             fn with_stalled(self, stalled: bool) -> Self {
                 Self { stalled, ..self }
             }
         }
-    )*};
+    };
 }
 
-parts!(has_cursors = true, is_feed = true: pb::FeedPart);
-parts!(has_cursors = true, is_feed = false: pb::StatementPart, pb::JournalPart);
-parts!(has_cursors = false, is_feed = false: pb::PostingsPart, pb::AuditPart);
+part!(pb::FeedPart, is_feed = true);
+part!(pb::StatementPart, is_feed = false);
+part!(pb::JournalPart, is_feed = false);
+part!(pb::PostingsPart, is_feed = false, without_cursors = postings);
+part!(pb::AuditPart, is_feed = false, without_cursors = balances);
