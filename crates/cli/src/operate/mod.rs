@@ -3,6 +3,7 @@
 pub mod cert;
 mod disks;
 pub mod drill;
+mod guards;
 pub mod init;
 pub mod local;
 pub mod migrate;

@@ -10,6 +10,7 @@ use meridian_cluster::{Change, ClusterFile, LOOPBACK, Node};
 use meridian_fleet::{Canvass, Fleet, Goal, Lifetime, Quorum, Survey, Surveyor};
 use serde_json::json;
 
+use super::guards::{check_room, check_successors, wait_for_successors};
 use crate::common::{ClusterArg, Output, Usage};
 
 /// The others ask a drained node at least once a second whether it has the new file. If it is switched off before it
@@ -141,21 +142,21 @@ impl Follow {
     }
 
     pub fn carry_out(&self, canvass: &Canvass, change: Change) -> Result<()> {
-        let next = canvass.newest.with(&change)?;
-        check_leaves_a_node_to_call(canvass, &next)?;
-        check_leaves_no_lone_successor(canvass, &next)?;
-        let next = next.topology();
+        let later = wait_for_successors(canvass, &change)?;
+        let canvass = later.as_ref().unwrap_or(canvass);
         let surveyor = Surveyor::new(&canvass.newest)?;
         let before = surveyor.survey();
-        if let Some(lack) = before.lack_of_room(&next) {
-            // More nodes are the way out of a move that waits for room, even if they come one by one.
-            ensure!(
-                change.retire.is_empty() && change.pin.is_empty(),
-                "{lack}. Add nodes first. Nothing was changed"
-            );
-        }
+        check_room(&before, &change)?;
+        let checked = |base: &ClusterFile| {
+            // Another command came first, and two changes that are each safe may not be so together.
+            if base.epoch != canvass.newest.epoch {
+                check_successors(&Canvass::of(base)?, base, &base.with(&change)?)?;
+                check_room(&Surveyor::new(base)?.survey(), &change)?;
+            }
+            Ok(change.tagged())
+        };
         let quorum = if self.without_majority { Quorum::ThoseThatAnswer } else { Quorum::Majority };
-        let (cluster, missed) = canvass.publish_by(&change, quorum)?;
+        let (cluster, missed) = canvass.publish_for(checked, quorum)?;
         let added: Vec<_> = change.add.iter().map(|node| node.name.as_str()).collect();
         eprintln!("Wrote epoch {} of {}.", cluster.epoch, cluster.path.display());
         cluster.outgrown().inspect(|warning| eprintln!("{warning}"));
@@ -208,38 +209,6 @@ impl Follow {
             (false, retired) => format!("Every group is in place. None needs {retired} any more."),
         })
     }
-}
-
-/// A client that starts from the file calls no retired node, since its key may have been revoked since.
-fn check_leaves_a_node_to_call(canvass: &Canvass, next: &ClusterFile) -> Result<()> {
-    let has_one = |file: &ClusterFile| file.active_nodes().any(|it| canvass.has_answered(it.0));
-    let known = next.active_nodes().filter(|it| usize::from(it.0) < canvass.newest.nodes.len());
-    let silent = Vec::from_iter(known.map(|it| &*it.1.name));
-    ensure!(
-        has_one(next) || !has_one(&canvass.newest) || silent.is_empty(),
-        "none of the nodes that would be left answers, and new clients call no drained one: start {} \
-         first. Nothing was changed",
-        silent.join(", ")
-    );
-    Ok(())
-}
-
-/// A successor that has started cannot vouch that those added with it have not, so the clocks would wait for one.
-fn check_leaves_no_lone_successor(canvass: &Canvass, next: &ClusterFile) -> Result<()> {
-    let (running, silent): (Vec<_>, Vec<_>) =
-        next.active_nodes().partition(|it| canvass.has_answered(it.0));
-    let [(_, lone)] = running[..] else { return Ok(()) };
-    let fellows = silent.iter().filter(|it| lone.joined > 0 && it.1.joined == lone.joined);
-    let fellows = Vec::from_iter(fellows.map(|it| &*it.1.name));
-    let before = canvass.newest.active_nodes().filter(|it| canvass.has_answered(it.0)).count();
-    ensure!(
-        before == 1 || fellows.is_empty(),
-        "of the nodes that would be left only {} answers, so payments would stop: start or replace {} \
-         first. Nothing was changed",
-        lone.name,
-        fellows.join(", ")
-    );
-    Ok(())
 }
 
 /// A write-off must name every silent node, even one that was retired long ago. But a node that was added, and is in

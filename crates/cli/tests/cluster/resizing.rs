@@ -1,6 +1,6 @@
 //! Adding, draining and replacing nodes while money moves.
 
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Write};
 use std::process::{Command, Stdio};
 
 use meridian_client::{Client, Credentials, Error, Options, Role, SetupError};
@@ -170,6 +170,68 @@ fn the_old_nodes_are_not_drained_while_only_one_of_their_successors_runs() {
     hosts.join("node3");
     eventually("node3 answers", || Canvass::of(&hosts.file(OPERATOR)).unwrap().has_answered(3));
     hosts.run(OPERATOR, "drain node0 node1 node2 --no-wait").fails(1, "node4, node5 first");
+    hosts.pay(1);
+}
+
+#[test]
+fn a_drain_waits_for_successors_that_have_just_been_started() {
+    let mut hosts = Hosts::start(&layout(1));
+    hosts.cluster.open(2, 100);
+    hosts.run(OPERATOR, "add-node --count 3 --no-wait").succeeds();
+    // They run beside the operator's file, as after `up`. Each stalls before it listens, until its pipe is fed.
+    let (file, successors) = (hosts.file(OPERATOR), ["node3", "node4", "node5"]);
+    let keys = successors.map(|name| {
+        let path = file.folder().join("secrets").join(name).with_extension("key");
+        let aside = path.with_extension("aside");
+        std::fs::rename(&path, &aside).unwrap();
+        assert!(Command::new("mkfifo").arg("-m600").arg(&path).status().unwrap().success());
+        hosts.host(OPERATOR).reload().unwrap();
+        hosts.host(OPERATOR).start(name).unwrap();
+        (path, aside)
+    });
+    let mut command = hosts.host(OPERATOR).command("drain");
+    command.args(["node0", "node1", "node2", "--no-wait"]).stderr(Stdio::piped());
+    let mut child = spawn(command, Lifetime::Tied).unwrap();
+    let mut said = BufReader::new(child.stderr.take().unwrap()).lines().map(Result::unwrap);
+    let first = said.next().unwrap();
+    assert!(first.starts_with("Waiting for node3, node4, node5"), "{first}");
+    for (path, aside) in keys {
+        let mut pipe = std::fs::File::options().write(true).open(&path).unwrap();
+        std::fs::rename(aside, &path).unwrap();
+        pipe.write_all(&std::fs::read(path).unwrap()).unwrap();
+    }
+    let said: String = said.collect();
+    assert!(child.wait().unwrap().success(), "{said}");
+    hosts.pay(1);
+}
+
+#[test]
+fn a_refused_change_does_not_advise_starting_nodes_that_were_written_off() {
+    let mut hosts = Hosts::start(&layout(1));
+    ["node1", "node2"].into_iter().for_each(|node| hosts.destroy(node));
+    hosts.run(OPERATOR, "release --write-off node1,node2 --accept-data-loss").succeeds();
+    hosts.run(OPERATOR, "replace node0 --no-wait").fails(1, ": replace node1, node2 and start");
+}
+
+#[test]
+fn of_two_drains_at_once_that_leave_no_node_to_call_one_is_refused() {
+    let mut hosts = Hosts::start(&LocalLayout { nodes: 5, ..layout(1) });
+    hosts.cluster.open(2, 100);
+    hosts.run(OPERATOR, "add-node --count 3 --no-wait").succeeds();
+    let lock = hosts.file(OPERATOR).lock_for_change().unwrap();
+    let drains = ["node0", "node1 node2 node3 node4"].map(|nodes| {
+        let mut command = hosts.host(OPERATOR).command("drain");
+        command.args(nodes.split(' ')).arg("--no-wait").stdout(Stdio::null());
+        let child = spawn(command, Lifetime::Tied).unwrap();
+        eventually("it waits for the folder's lock", || {
+            let locks = std::fs::read_to_string("/proc/locks").unwrap();
+            locks.lines().any(|it| it.contains("->") && it.contains(&format!(" {} ", child.id())))
+        });
+        child
+    });
+    drop(lock);
+    let [one, other] = drains.map(|mut it| it.wait().unwrap().success());
+    assert_ne!(one, other);
     hosts.pay(1);
 }
 
