@@ -13,3 +13,4 @@ That holds for a cluster that is founded in format 27. One that 0.3.0's `init --
 **The cost.** The label of a cluster that `init --from` founds is longer. Its `[restored]` can no longer be removed from the file.
 
 **The tests** are `folders_peers_and_running_nodes_refuse_another_restored_time` and `a_cluster_that_an_earlier_release_restored_keeps…`, in `crates/cluster/tests/file.rs`.
+`known_bug_hosts_that_restored_different_times_form_one_cluster_if_0_3_0_founded_it` shows what is left.

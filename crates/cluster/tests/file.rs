@@ -54,6 +54,18 @@ fn a_cluster_that_an_earlier_release_restored_keeps_its_labels_and_greetings() {
 }
 
 #[test]
+#[should_panic(expected = "nodes that restored different times talk")]
+fn known_bug_hosts_that_restored_different_times_form_one_cluster_if_0_3_0_founded_it() {
+    let (_folder, mut old) = created();
+    old.formats[0].format = 26;
+    let [ours, theirs] = [1, 2].map(|ts| restored_to(ts, &old));
+    let is_refused = ours.roster().contradicts(theirs.roster().file_version())
+        || ours.shape_for(0) != theirs.shape_for(0)
+        || ours.check_unedited(&theirs, "the folder").is_err();
+    assert!(is_refused, "nodes that restored different times talk");
+}
+
+#[test]
 fn each_fault_is_named() {
     let (_folder, mut cluster) = created();
     cluster.groups = 64;
