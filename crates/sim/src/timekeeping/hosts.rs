@@ -292,6 +292,15 @@ impl Hosts {
         })
     }
 
+    /// The time on that reference's line, if it has drawn one.
+    pub fn line(&self, place: usize) -> Option<Timestamp> {
+        let reference = self.machines[place].running.as_ref()?.reference.as_ref()?;
+        let now = self.references_counter(place);
+        let Status { pledge, cold, .. } = reference.status(now, now);
+        pledge.filter(|&(to, _)| usize::from(to) == place && !cold)?;
+        Some(reference.state().origin()? + (now - Monotonic::ZERO))
+    }
+
     pub fn active(&self) -> Vec<usize> {
         let statuses = self.statuses().into_iter().flatten();
         statuses.filter(|it| it.active).map(|it| it.place.into()).collect()

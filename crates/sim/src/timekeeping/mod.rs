@@ -55,6 +55,9 @@ struct Run {
     /// The highest lower end so far, and who gave it.
     proved: (Timestamp, (&'static str, usize)),
     wrong: Option<Wrong>,
+    /// The last episode's wrong reference, while its line or its interval still misses a right clock's.
+    /// A wide interval can hide a wrong line. Only that process is excused, and no step.
+    still_wrong: Option<usize>,
     /// The largest step that the promises let pass unseen in this episode.
     unseen: Span,
     /// The same for the machines that were wrong earlier in it.
@@ -80,6 +83,7 @@ impl Run {
             coverage: BTreeMap::new(),
             proved: (Timestamp::ZERO, ("", 0)),
             wrong: None,
+            still_wrong: None,
             unseen: Span::ZERO,
             unseen_before: Span::ZERO,
             only_victim: None,
@@ -118,6 +122,7 @@ impl Run {
             if self.hosts.active().len() != 1
                 || self.hosts.refusing().next().is_some()
                 || !self.all_agree()
+                || self.still_wrong.is_some()
                 || self.hosts.line_id(0).is_none()
                 || !self.hosts.disks_keep_up()
             {
@@ -128,7 +133,9 @@ impl Run {
                 return Err(Violation { check: Check::Progress, what });
             }
         }
-        (self.wrong, self.unseen, self.unseen_before) = (None, Span::ZERO, Span::ZERO);
+        let was_wrong = self.wrong.take().map(|it| it.machine);
+        self.still_wrong = was_wrong.filter(|&it| it < REFERENCES && self.is_off(it));
+        (self.unseen, self.unseen_before) = (Span::ZERO, Span::ZERO);
         (self.only_victim, self.refused) = (None, Span::ZERO);
         Ok(())
     }
@@ -181,12 +188,30 @@ impl Run {
         }
     }
 
-    fn check_one_line(&mut self) -> Result<(), Violation> {
+    /// What is served on all machines but the wrong one.
+    fn readings_to_check(&self) -> Vec<((&'static str, usize), Interval)> {
         let wrong = self.wrong.map(|it| it.machine);
         let mut readings = self.hosts.readings();
         readings.retain(|&((_, machine), it): &(_, Interval)| {
             Some(machine) != wrong && it.error_bound() <= ERROR_BOUND_MAX
         });
+        readings
+    }
+
+    /// Whether another process rules out that reference's line, or its whole interval.
+    fn is_off(&self, place: usize) -> bool {
+        let line = self.hosts.line(place).map(|it| Interval { earliest: it, latest: it });
+        let claims = [line, self.hosts.statuses()[place].and_then(|it| it.time)];
+        let misses = |a: Interval, b: Interval| a.latest < b.earliest || b.latest < a.earliest;
+        self.readings_to_check().into_iter().any(|(who, other)| {
+            who != ("reference", place) && claims.iter().flatten().any(|&it| misses(it, other))
+        })
+    }
+
+    fn check_one_line(&mut self) -> Result<(), Violation> {
+        self.still_wrong = self.still_wrong.filter(|&it| self.is_off(it));
+        let mut readings = self.readings_to_check();
+        readings.retain(|&(who, _)| self.still_wrong.is_none_or(|it| who != ("reference", it)));
         self.proved =
             readings.iter().map(|&(who, it)| (it.earliest, who)).fold(self.proved, Ord::max);
         let (proved, prover) = self.proved;

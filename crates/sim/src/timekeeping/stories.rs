@@ -238,6 +238,45 @@ fn a_drift_that_is_not_seen_adds_no_more_than_is_promised() {
     }
 }
 
+/// A standby is down while the active reference drifts, and comes back with the pledge that it had.
+/// Once it is narrow again, the active one narrows to its line at a stroke, and so serves the old drift.
+#[test]
+fn a_wrong_line_that_a_wide_interval_hid_misleads_nobody_else() {
+    let served_wrongly = std::cell::Cell::new(0);
+    tell(20, |run| {
+        let [active, near, away] = run.cast();
+        run.hosts.machines.iter_mut().for_each(|it| it.healthy_drift_ppb = 200_000);
+        run.recover()?;
+        run.hosts.crash(away);
+        run.run_for(millis(6_500))?;
+        run.break_clock(active, None);
+        let raw = run.hosts.raw();
+        run.hosts.machines[active].oscillator.set_drift(raw, 850_000);
+        let pledge = run.status(near).pledge;
+        // The other standby breaks its pledge and makes it anew, so that only the absent one's is old.
+        let end = run.hosts.now + secs(5);
+        let is_renewed = |it: Status| {
+            it.pledge != pledge && it.pledge.is_some_and(|(to, _)| usize::from(to) == active)
+        };
+        while !is_renewed(run.status(near)) && run.hosts.now < end {
+            run.run_for(LOOK)?;
+        }
+        run.split(1 << near | 1 << 3);
+        run.run_for(millis(10_500))?;
+        run.recover()?;
+        // It is outvoted at once, and takes a narrower interval than it had.
+        run.jump_reference(away, YEAR);
+        for _ in 0..500 {
+            run.run_for(LOOK)?;
+            let times = run.status(active).time.zip(run.status(near).time);
+            let is_above = times.is_some_and(|(it, other)| it.earliest > other.latest);
+            served_wrongly.set(served_wrongly.get() + u32::from(is_above));
+        }
+        Ok(())
+    });
+    assert!(served_wrongly.get() > 0, "the wrong line was never served");
+}
+
 #[test]
 fn two_sound_references_do_not_go_on_backing_one_that_cannot_lead() {
     use super::storms::Handicap::{DeadDisk, LostFileAndDeadDisk, SlowPaths, Stall};
