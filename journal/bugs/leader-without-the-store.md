@@ -18,3 +18,4 @@ Now one job asks for all books, beside the checks.
 It reuses a frame and two questions of format 27, so it does nothing before `upgrade finalize`.
 
 **The tests** are `a_leader_that_alone_cannot_reach_the_store…`, `a_new_replica_that_cannot_reach_the_store…` and `no_lead_moves_while_the_store_fails_for_all_nodes`, in `crates/sim/tests/disks/archive.rs`.
+`known_bug_before_finalize_a_leader_that_alone_cannot_reach_the_store_keeps_the_lead` shows what is left, with an archive that was filled before the upgrade.

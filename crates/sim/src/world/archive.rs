@@ -169,6 +169,14 @@ impl World {
         archive.hung_until = if fault == ArchiveFault::Hung { self.now + length } else { self.now };
     }
 
+    /// Lets old history leave once in any format, as release 0.3.0 did before an upgrade.
+    pub fn archive_as_before_the_upgrade(&mut self) {
+        let until = self.now - self.archive.as_ref().expect("the archive is on").age;
+        for running in self.node_ids().filter_map(|it| self.real_store(it)?.running()) {
+            running.store.archive_until(until);
+        }
+    }
+
     /// That node alone does not reach the store, until the next call.
     pub fn cut_off_from_archive(&mut self, node: Option<NodeId>) {
         self.narrate(format_args!("the object store is out of reach of {node:?}"));

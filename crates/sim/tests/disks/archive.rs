@@ -196,6 +196,36 @@ fn a_leader_that_alone_cannot_reach_the_store_lends_its_group_until_it_can() -> 
     world.judge()
 }
 
+fn cut_off_the_leader_of_an_upgraded_cluster(finalizes: bool) -> Result<(), Violation> {
+    let mut world = aged(true)?;
+    for _ in 0..5 {
+        world.archive_as_before_the_upgrade();
+        world.run_for(SECOND)?;
+    }
+    assert_ne!(world.coverage()["store: runs archived"], 0);
+    if finalizes {
+        world.inject(Fault::Finalize);
+    }
+    world.run_for(SECOND * 10)?;
+    world.cut_off_from_archive(Some(LEADER));
+    answers_old_requests(&mut world, 5)?;
+    world.run_for(SECOND * 60)?;
+    assert!(answers_old_requests(&mut world, 5)?, "a request waits for the store");
+    Ok(())
+}
+
+#[test]
+fn after_finalize_a_leader_that_cannot_reach_an_older_archive_lends_its_group() {
+    cut_off_the_leader_of_an_upgraded_cluster(true).unwrap();
+}
+
+/// The questions that find a better leader are of format 27.
+#[test]
+#[should_panic(expected = "a request waits for the store")]
+fn known_bug_before_finalize_a_leader_that_alone_cannot_reach_the_store_keeps_the_lead() {
+    cut_off_the_leader_of_an_upgraded_cluster(false).unwrap();
+}
+
 #[test]
 fn a_new_replica_that_cannot_reach_the_store_votes_and_does_not_lead() -> Result<(), Violation> {
     let mut world = aged(false)?;
