@@ -4,6 +4,8 @@
  *
  * While A is away B and C may commit, and may move the group to other nodes. B's disk may be lost or old at any time.
  * So may C's once it has been replaced, since it then no longer counts against the limit on bad disks.
+ * C's may also be old while B's is empty. That is beyond the limit, and the group must then stay stopped. C recovers until
+ * B reports, and meanwhile gives no pre-vote, without which A starts nothing.
  * The blank replica recovers from A and C, and takes a census, which here always finds the other nodes: see census.pml.
  *
  * Left out: terms and crash vectors (rejoin.pml). A log is ranked by the last commit that it has.
@@ -16,9 +18,9 @@
 #define max(a, b) ((a) > (b) -> (a) : (b))
 
 byte log[3], committed, target;
-bool has_moved, b_knows_of_move, c_knows_of_move, b_votes = true, b_is_started = true, was_lost, has_heard[3], has_counted;
+bool has_moved, b_knows_of_move, c_knows_of_move, b_votes = true, b_is_started = true, was_lost, has_heard[3], has_counted, c_recovers;
 
-#define PAIR(x, y) :: d_step { committed < COMMITS && !has_moved && (b_votes && log[B] >= target || x != B && y != B) \
+#define PAIR(x, y) :: d_step { committed < COMMITS && !has_moved && (!c_recovers || x != C && y != C) && (b_votes && log[B] >= target || x != B && y != B) \
     && max(log[x], log[y]) == committed -> committed++; log[x] = committed; log[y] = committed }
 #ifdef ONLY_ITS_STARTER_REPORTS
 #define has_reports has_heard[A]
@@ -30,6 +32,11 @@ bool has_moved, b_knows_of_move, c_knows_of_move, b_votes = true, b_is_started =
 #else
 #define has_census has_counted
 #endif
+#ifdef NO_PRE_VOTE
+#define has_pre_vote true
+#else
+#define has_pre_vote (!c_recovers)
+#endif
 
 init {
     byte kept;
@@ -40,7 +47,8 @@ init {
     :: atomic { b_is_started ->
             select(kept : 0 .. log[B]); log[B] = kept; b_is_started = kept > 0; kept = 0;
             was_lost = true; b_knows_of_move = false; b_votes = false; target = 0; has_heard[A] = false; has_heard[C] = false; has_counted = false }
-    :: b_is_started = true
+    :: atomic { !b_is_started -> select(kept : 0 .. log[C]); log[C] = kept; c_recovers = true; kept = 0 }
+    :: d_step { has_pre_vote -> b_is_started = true }
     :: d_step { b_is_started && !b_votes -> has_heard[A] = true; target = max(target, log[A]) }
     :: d_step { b_is_started && !b_votes && !c_knows_of_move -> has_heard[C] = true; target = max(target, log[C]) }
     :: d_step { b_is_started && !b_votes && !has_moved -> has_counted = true }

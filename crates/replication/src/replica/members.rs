@@ -149,15 +149,30 @@ impl Replica {
     }
 
     /// A member's node has no replica. Whether or not it ever had, the one that it starts is recovering.
-    /// One of two voters cannot lead until then, nor can one of three whose log drops the third.
+    /// One of two voters cannot lead until then.
     pub fn vacant(&mut self, lane: &mut Context, replica: ReplicaId) {
-        let dropped = self.pending_drop();
-        let voters = Vec::from_iter(self.electorate().filter(|&it| Some(it) != dropped));
-        let is_only_peer = voters == [self.id, replica] || voters == [replica, self.id];
+        let voters = &self.members.voters;
+        let is_only_peer = *voters == [self.id, replica] || *voters == [replica, self.id];
         if self.leads() && self.members.all().any(|member| member == replica)
             || self.has_rejoined() && is_only_peer
         {
             self.tell(lane, replica.node(), ReplicaMessage::Create(replica));
+        }
+    }
+
+    /// Nor can one of three whose log drops the voter that backs it, since that vote does not count.
+    /// A recovering voter gives no pre-vote, so an empty disk beside an old one elects nobody: see `models/refill.pml`.
+    pub(super) fn start_third_voter(&mut self, lane: &mut Context, backer: ReplicaId) {
+        let others = Vec::from_iter(self.electorate().filter(|&it| it != self.id && it != backer));
+        if let [third] = others[..]
+            && self.raft.raft.state == StateRole::PreCandidate
+            && self.pending_drop() == Some(backer)
+            && self
+                .answers
+                .recent(lane.turn.now)
+                .any(|it| it.node == third.node() && it.report.is_none())
+        {
+            self.tell(lane, third.node(), ReplicaMessage::Create(third));
         }
     }
 
