@@ -36,6 +36,7 @@ One that lacks a leg makes the answer "half applied", and it takes all of them t
 - `a_transfer_is_whole_again_once_a_written_off_disk_has_brought_its_leg_back`
 
 On real processes too, a resend said "half applied" after the first write-off, and "confirmed" once the old disk had survived a second.
+A restore of late legs has `a_restored_transfer_is_confirmed_only_if_its_lost_leg_was_posted_late`. Its backup is written from a made-up history, and the restore and the new cluster are real.
 
 **The cost,** by reasoning. A request about a marked transfer takes a round trip and an entry in each of its other groups, and no follower answers it.
 While one of those groups is down and no other lacks a leg, it ends `unknown`.

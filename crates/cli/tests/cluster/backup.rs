@@ -92,7 +92,7 @@ fn start_restored(place: &Path, flags: &str) -> Cluster {
     start_in(|dir, ports| drop(run_restore(place, dir, &format!("{ports} {flags}")).succeeds()))
 }
 
-fn restore(place: &Path, flags: &str) -> Cluster {
+pub fn restore(place: &Path, flags: &str) -> Cluster {
     let cluster = start_restored(place, flags);
     cluster.fleet.wait_for(Goal::Whole).unwrap();
     cluster

@@ -31,6 +31,7 @@ mod harness;
 mod healing;
 mod hosts;
 mod import;
+mod late_legs;
 mod ledger;
 mod limits;
 mod links;
