@@ -256,6 +256,7 @@ impl<B: Book> Ledger<B> {
         agreement.losses.push(Loss { after, group, term });
         let peers = (0..self.sharding.groups).filter(|&peer| peer != group);
         agreement.begin_round(peers.map(|peer| (peer, after)));
+        self.book.count_holds_apart();
     }
 
     pub(super) fn apply_agreement(&mut self, record: AgreementRecord) {
@@ -294,6 +295,7 @@ impl<B: Book> Ledger<B> {
                 agreement.begin_round(peers.into_iter());
                 agreement.valid_from = agreement.valid_from.max(until);
                 (agreement.disagreement, agreement.must_skip_terms) = (None, true);
+                self.book.count_holds_apart();
             }
             AgreementRecord::HalfApplied(found) => {
                 for Position { timestamp, identity } in found {

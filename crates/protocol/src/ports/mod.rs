@@ -11,6 +11,7 @@
 mod checked;
 mod digest;
 mod disk;
+mod hold_sums;
 mod incarnations;
 mod nonces;
 mod proved_past;
@@ -29,6 +30,7 @@ use meridian_time::{ClockRefusal, Interval, Monotonic, Run, Span, Timestamp};
 
 pub use digest::{hash_words, posting_digest};
 pub use disk::*;
+pub use hold_sums::HoldSums;
 pub use incarnations::*;
 pub use nonces::*;
 pub use proved_past::{Exclusion, ProvedPast};

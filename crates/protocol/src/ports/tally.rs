@@ -247,7 +247,11 @@ impl TallyRange {
         Self::rest_from(first(&[HOLD + u64::from(slot), word(at)]), EVER)
     }
 
-    /// Those of them that come after this expiry and identity.
+    pub fn all_holds() -> Self {
+        Self { keys: first(&[HOLD])..first(&[EXPIRING]), after: EVER }
+    }
+
+    /// Those of a wallet's holds that reach `at`, and come after this expiry and identity.
     pub fn holds_after(slot: Slot, after: Position, at: Timestamp) -> Self {
         let Position { timestamp: expiry, identity: hold } = after;
         let start = Tally::Hold { slot, expiry, hold, at: Timestamp::MAX }.key();

@@ -10,7 +10,7 @@ use meridian_model::{Amendment, WalletState, WalletStatus, scatter};
 use meridian_time::{Span, Timestamp};
 
 use super::checked::{CheckedMap, Parity};
-use super::{Account, Slot, Tally, TallyKey, tally_digest};
+use super::{Account, HoldSums, Slot, Tally, TallyKey, tally_digest};
 
 /// So many reservations are looked over for each one that is added, and dropped if they have expired.
 const SWEPT_PER_WRITE: usize = 4;
@@ -109,6 +109,8 @@ pub struct TallyIndex {
     swept: usize,
     has_met_flip: Cell<bool>,
     horizon: Timestamp,
+    /// See [`Book::count_holds_apart`](super::Book::count_holds_apart).
+    pub apart: Option<HoldSums>,
 }
 
 impl TallyIndex {
@@ -152,11 +154,13 @@ impl TallyIndex {
     /// Takes in what a commit at `timestamp` has added.
     pub fn add(&mut self, key: TallyKey, amount: i64, timestamp: Timestamp) {
         self.restore(key, amount);
+        self.apart.iter_mut().for_each(|it| it.add(key, amount, self.horizon));
         if let (Some(Tally::Expiring { slot, .. }), 1..) = (Tally::of(key), amount) {
             let horizon = self.horizon.max(timestamp - Self::RETENTION);
             self.part_mut(slot).sweep(horizon);
             self.swept = (self.swept + 1) % self.parts.len();
             self.parts[self.swept].sweep(horizon);
+            self.apart.iter_mut().for_each(|it| it.sweep(horizon));
             self.horizon = horizon;
         }
     }
@@ -193,6 +197,12 @@ impl TallyIndex {
     #[inline]
     pub fn unspendable(&self, slot: Slot, at: Timestamp) -> i64 {
         let held = self.held(slot, at);
+        if let Some(apart) = &self.apart {
+            return apart
+                .below_zero(slot..slot + 1, at)
+                .map(|it| it.1)
+                .fold(held, i64::saturating_sub);
+        }
         let Some(part) = self.part(slot).filter(|it| !it.negative.is_empty()) else { return held };
         let negative = part.negative.range((slot, at)..=(slot, Timestamp::MAX));
         negative.fold(held, |held, key| held.saturating_sub(part.reserved[key]))
@@ -200,6 +210,9 @@ impl TallyIndex {
 
     /// See [`Book::overreleased`](super::Book::overreleased).
     pub fn overreleased(&self, slots: Range<Slot>, from: Timestamp) -> Vec<(Slot, Timestamp)> {
+        if let Some(apart) = &self.apart {
+            return apart.below_zero(slots, from).map(|it| it.0).collect();
+        }
         let keys = (slots.start, from)..(slots.end, from);
         let negative = self.parts_of(slots).flat_map(|it| it.negative.range(keys.clone()));
         negative.filter(|it| it.0 < keys.end.0 && it.1 >= from).copied().collect()

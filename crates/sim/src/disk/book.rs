@@ -411,6 +411,15 @@ impl Book for MemoryBook {
         self.0.lock().index.overreleased(slots, from)
     }
 
+    fn count_holds_apart(&mut self) {
+        let Pages { live, index, .. } = &mut *self.0.lock();
+        let horizon = index.horizon();
+        if index.apart.is_none() {
+            let sums = index.apart.insert(Default::default());
+            live.tallies.iter().for_each(|(&key, &amount)| sums.add(key, amount, horizon));
+        }
+    }
+
     fn held_horizon(&self) -> Timestamp {
         self.0.lock().index.horizon()
     }

@@ -215,6 +215,10 @@ impl Book for NodeBook {
         self.ask("reservations below zero:", |it| it.overreleased(slots.clone(), from))
     }
 
+    fn count_holds_apart(&mut self) {
+        self.write(|it| it.count_holds_apart());
+    }
+
     /// After a start, the store's is later than the model's.
     fn held_horizon(&self) -> Timestamp {
         let real = self.real().map_or(Timestamp::ZERO, |it| it.book.held_horizon());

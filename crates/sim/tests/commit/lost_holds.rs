@@ -212,8 +212,7 @@ fn shop_of_an_old_release() -> Result<Shop, Violation> {
 }
 
 #[test]
-#[should_panic(expected = "held money is spent")]
-fn known_bug_a_lost_hold_that_an_old_release_voided_cancels_one_with_its_expiry() {
+fn a_lost_hold_that_an_old_release_voided_cancels_none_with_its_expiry() {
     let mut it = shop_of_an_old_release().unwrap();
     let mut placed = hold(&it.legs(1_000), SECOND);
     let Kind::Hold { expiry, .. } = &mut placed else { panic!() };
@@ -224,6 +223,46 @@ fn known_bug_a_lost_hold_that_an_old_release_voided_cancels_one_with_its_expiry(
     it.story.wait(SECOND * 5).unwrap();
     it.confirms(placed);
     assert!(!it.story.pays(&it.legs(1)), "held money is spent");
+}
+
+#[test]
+fn a_lost_hold_that_an_old_release_voided_cancels_no_earlier_one_with_its_expiry() -> Ending {
+    let mut it = shop_of_an_old_release()?;
+    let at = Expiry::At(it.story.world.now() + SECOND * 1_000);
+    let [earlier, later] = [600, 400].map(|amount| {
+        let mut placed = hold(&it.legs(amount), SECOND);
+        let Kind::Hold { expiry, .. } = &mut placed else { panic!() };
+        *expiry = at;
+        placed
+    });
+    it.confirms(earlier);
+    let lost = it.lose(PAYERS, |it| it.confirms(later.clone()))?;
+    it.confirms(Kind::Void { hold: it.story.identity(lost) });
+    for _ in 0..2 {
+        assert!(!it.story.pays(&it.legs(401)), "held money is spent");
+        assert_eq!(it.posted_and_held(), (1_000, 600));
+        it.story.wait(SECOND * 60)?;
+        it.story.stop(&it.story.nodes(PAYERS));
+        it.story.start_all(&[]);
+        it.story.wait(SECOND * 15)?;
+    }
+    assert!(it.story.pays(&it.legs(400)));
+    Ok(())
+}
+
+/// The payer's group has lost nothing, so it does not count its holds apart.
+#[test]
+#[should_panic(expected = "held money is spent")]
+fn known_bug_an_old_releases_second_void_cancels_a_hold_with_its_expiry() {
+    let mut it = shop_of_an_old_release().unwrap();
+    let mut placed = hold(&it.legs(500), SECOND);
+    let Kind::Hold { expiry, .. } = &mut placed else { panic!() };
+    *expiry = Expiry::At(it.story.world.now() + SECOND * 1_000);
+    let [first, _] = [placed.clone(), placed].map(|placed| it.confirms(placed));
+    let hold = it.story.identity(first);
+    it.lose(SHOPS, |it| it.confirms(Kind::Void { hold })).unwrap();
+    it.confirms(Kind::Void { hold });
+    assert!(!it.story.pays(&it.legs(501)), "held money is spent");
 }
 
 #[test]

@@ -381,6 +381,20 @@ impl meridian_engine::Book for Book {
         self.index.overreleased(slots, from)
     }
 
+    fn count_holds_apart(&mut self) {
+        let (past, horizon) = (self.past.get_mut(), self.index.horizon());
+        if self.index.apart.is_none()
+            && let Ok(mut sums) = self.shelf.check(past.edition.archive.hold_sums(horizon))
+        {
+            for Memtable { tallies, .. } in past.memtables(&self.active) {
+                let holds = TallyRange::all_holds();
+                tallies.within(&holds).for_each(|(key, amount)| sums.add(key, amount, horizon));
+                self.wallets.note(tallies.flips.check());
+            }
+            self.index.apart = Some(sums);
+        }
+    }
+
     fn held_horizon(&self) -> Timestamp {
         self.index.horizon()
     }

@@ -3,7 +3,8 @@
 
 use std::io;
 
-use meridian_engine::{TallyIndex, TallyKey, TallyRange};
+use meridian_engine::{HoldSums, Tally, TallyIndex, TallyKey, TallyRange};
+use meridian_time::Timestamp;
 
 use super::file::Source;
 use super::rows::{sign, unsign};
@@ -86,5 +87,31 @@ impl RunArchive {
         let restore = |key, amount| index.restore(key, amount);
         self.tallies(&range, usize::MAX, marks, Patience::ReadAhead, restore)?;
         Ok(index)
+    }
+
+    /// It skips the holds that have expired before `horizon`.
+    pub fn hold_sums(&self, horizon: Timestamp) -> io::Result<HoldSums> {
+        let (mut sums, marks) = (HoldSums::default(), &mut Bookmarks::default());
+        self.visit_tallies(
+            &TallyRange::all_holds(),
+            marks,
+            Patience::ReadAhead,
+            |cursor, source| {
+                while let Some(key) = key(cursor)
+                    && let Some(Tally::Hold { slot, expiry, .. }) = Tally::of(key)
+                {
+                    if expiry < horizon {
+                        let start = TallyRange::holds_reaching(slot, horizon).keys.start;
+                        cursor.seek(source, &row(start, i64::MIN))?;
+                    } else {
+                        let sum = remaining(cursor);
+                        cursor.advance(source)?;
+                        sums.add(key, sum.wrapping_sub(remaining(cursor)), horizon);
+                    }
+                }
+                Ok(())
+            },
+        )?;
+        Ok(sums)
     }
 }

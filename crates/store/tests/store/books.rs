@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use meridian_engine::{Book as _, Decision, Disk as _, LogWrite, Paged, Read, Serial, Slot};
+use meridian_engine::{Book as _, Decision, Disk as _, LogWrite, Paged, Read, Serial, Slot, Tally};
 use meridian_model::*;
 use meridian_store::Book;
 use meridian_time::Timestamp;
@@ -421,4 +421,32 @@ fn a_book_whose_replica_was_cleared_does_not_come_back() {
     node.write(vec![(GROUP, LogWrite::State(state()))]);
     drop(node);
     assert_eq!(Node::open(folder.path()).1.wallets(), 0);
+}
+
+#[test]
+fn holds_that_are_counted_apart_are_read_from_runs_and_from_memory() {
+    let (folder, at) = (create(), |secs: i64| Timestamp::from_nanos(secs * 1_000_000_000));
+    let (node, mut book) = Node::open(folder.path());
+    let terms = Terms { currency: Currency(*b"EUR"), opening_balance: 0, overdraft_limit: 0 };
+    book.open(at(1), terms, &[1, 2]);
+    let change = |book: &mut Book, now, changes: &[(u128, i64, i64)]| {
+        for (slot, &(id, expiry, amount)) in changes.iter().flat_map(|it| [(0, it), (1, it)]) {
+            let (hold, expiry, at) = (Identity { owner: 1, id }, at(expiry), at(now));
+            book.post(slot, Position { timestamp: at, identity: hold }, 0);
+            book.add_to_tally(Tally::Hold { slot, expiry, hold, at }.key(), amount, at);
+            book.add_to_tally(Tally::Expiring { expiry, slot }.key(), amount, at);
+        }
+    };
+    change(&mut book, 2, &[(1, 3, -1), (2, 99, 600), (3, 99, 50)]);
+    save(&mut book, 1);
+    change(&mut book, 10, &[(3, 99, -20), (4, 99, -400)]);
+    save(&mut book, 2);
+    drop((book, node));
+    let (_node, mut book) = Node::open(folder.path());
+    change(&mut book, 11, &[(3, 99, -20), (5, 99, -100)]);
+    assert_eq!(book.unspendable(1, at(11)), 110);
+    book.count_holds_apart();
+    change(&mut book, 12, &[(3, 99, -5)]);
+    assert_eq!([0, 1].map(|slot| book.unspendable(slot, at(12))), [605, 605]);
+    assert_eq!(book.overreleased(0..2, at(12)), [(0, at(99)), (1, at(99))]);
 }
